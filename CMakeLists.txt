@@ -1,0 +1,56 @@
+cmake_minimum_required(VERSION 3.25)
+project(alate VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+option(ALATE_BUILD_TESTS "Define the test and benchmark targets" ON)
+set(ALATE_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+
+# Contraction into FMA would make results depend on the CPU.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off
+                    -fno-math-errno -fno-strict-aliasing)
+if(ALATE_SANITIZE)
+  add_compile_options(-O1 -fsanitize=${ALATE_SANITIZE} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${ALATE_SANITIZE})
+else()
+  add_link_options(-static-libstdc++ -static-libgcc)
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/layers.cmake)
+include(cmake/embedded_library.cmake)
+
+add_layer(base)
+add_layer(math base)
+add_layer(value math)
+add_layer(bytecode value)
+add_layer(heap bytecode)
+add_layer(data heap)
+add_layer(objects data)
+add_layer(codec objects)
+add_layer(compiler codec)
+add_layer(vm compiler)
+add_layer(jit vm)
+add_layer(process jit)
+add_layer(cluster base)
+add_layer(net base)
+add_layer(node process cluster net)
+add_layer(builtins node)
+add_layer(cli builtins)
+embed_scheme_library(alate_compiler)
+
+add_executable(alate src/main.cpp)
+link_layer(alate cli)
+install(TARGETS alate)
+
+if(ALATE_BUILD_TESTS)
+  enable_testing()
+  include(cmake/tests.cmake)
+endif()

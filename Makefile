@@ -1,0 +1,29 @@
+BUILD ?= build
+JOBS ?= $(shell nproc)
+CMAKE_FLAGS ?=
+
+.PHONY: all configure test demo lint clean
+
+all: configure
+	cmake --build $(BUILD) -j $(JOBS) --target alate
+
+configure:
+	@scripts/install_packages.sh build
+	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS) \
+	  $(if $(shell command -v ccache),-DCMAKE_CXX_COMPILER_LAUNCHER=ccache)
+
+test: configure
+	@scripts/install_packages.sh test
+	cmake --build $(BUILD) -j $(JOBS)
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
+	ALATE=$(abspath $(BUILD))/alate /usr/bin/python3 -m pytest -q -n $$(( ($(JOBS) + 3) / 4 ))
+
+demo: all
+	$(BUILD)/alate run --nodes 4 examples/risk/main.scm
+
+lint: configure
+	@scripts/install_packages.sh test lint
+	scripts/lint.sh
+
+clean:
+	rm -rf $(BUILD)

@@ -1,0 +1,10 @@
+# Script: fails if a file under DIRECTORY includes a layer that does not match the pattern VISIBLE.
+file(GLOB_RECURSE files ${DIRECTORY}/*.cpp ${DIRECTORY}/*.h)
+foreach(path ${files})
+  file(STRINGS ${path} includes REGEX "^#include \"")
+  list(FILTER includes EXCLUDE REGEX "^#include \"${VISIBLE}/")
+  if(includes)
+    message(FATAL_ERROR "${path} may include only ${VISIBLE}, but has: ${includes}")
+  endif()
+endforeach()
+file(WRITE ${STAMP} "")

@@ -1,0 +1,23 @@
+#include "base/content_hash.h"
+
+// The EVP interface loads a provider on first use, which costs milliseconds at start-up.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+namespace alate {
+
+ContentHash compute_content_hash(ByteView content) {
+  ContentHash hash;
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, content.data(), content.size());
+  SHA256_Final(hash.data(), &context);
+  return hash;
+}
+
+std::string format_hex(const ContentHash& hash) {
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+}  // namespace alate

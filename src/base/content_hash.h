@@ -1,0 +1,17 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace alate {
+
+/// A SHA-256 digest, which names immutable content on every node.
+using ContentHash = std::array<uint8_t, 32>;
+
+ContentHash compute_content_hash(ByteView content);
+std::string format_hex(const ContentHash& hash);
+
+}  // namespace alate

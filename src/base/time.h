@@ -1,0 +1,11 @@
+#pragma once
+
+#include <chrono>
+
+namespace alate {
+
+using Clock = std::chrono::steady_clock;
+using Instant = Clock::time_point;
+using Duration = Clock::duration;
+
+}  // namespace alate
