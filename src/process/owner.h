@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "process/spin_lock.h"
+
+namespace alate {
+
+class Account;
+class Process;
+
+/// Says on whose behalf a process runs. A child inherits it, also on another node.
+struct OwnerId {
+  /// The client node whose exit kills the process, or kNoNode for daemons and jobs.
+  NodeId client = kNoNode;
+  std::string user;
+  /// The written form of the job's name, or empty outside a job.
+  std::string job;
+  /// The client's evaluation that started the process. Ctrl-C kills one scope.
+  uint64_t scope = 0;
+  /// The task that the process belongs to. `task.node` is kNoNode outside a task.
+  GlobalId task;
+  uint32_t attempt = 0;
+
+  bool is_task() const { return task.node != kNoNode; }
+  friend bool operator==(const OwnerId&, const OwnerId&) = default;
+};
+
+size_t hash_value(const OwnerId& id);
+void write_owner_id(ByteWriter& writer, const OwnerId& id);
+/// Throws DecodeError.
+OwnerId read_owner_id(ByteReader& reader);
+
+/// The processes of this node that have one OwnerId. Obtained from Scheduler::intern_owner; lives
+/// while it has a process or an OwnerPtr. Thread-safe.
+class Owner : public std::enable_shared_from_this<Owner> {
+ public:
+  Owner(OwnerId id, std::shared_ptr<Account> account)
+      : id_(std::move(id)), account_(std::move(account)), may_cause_effects_(!id_.is_task()) {}
+
+  const OwnerId& get_id() const { return id_; }
+  Account& get_account() const { return *account_; }
+  size_t get_process_count() const { return process_count_.load(std::memory_order_relaxed); }
+  /// True after Scheduler::kill_owner. Its processes exit with `killed`, later ones included.
+  bool is_killed() const { return is_killed_.load(std::memory_order_relaxed); }
+  /// False for a task attempt until Scheduler::permit_effects.
+  bool may_cause_effects() const { return may_cause_effects_.load(std::memory_order_acquire); }
+
+ private:
+  friend class OwnerTable;
+  friend class Scheduler;
+
+  const OwnerId id_;
+  const std::shared_ptr<Account> account_;
+  std::atomic<bool> is_killed_ = false;
+  std::atomic<bool> may_cause_effects_;
+  std::atomic<bool> has_requested_claim_ = false;
+
+  // Written at each spawn and exit, so kept off the cache line that each activation reads.
+  alignas(64) SpinLock lock_;
+  Process* first_process_ = nullptr;
+  std::atomic<size_t> process_count_ = 0;
+  std::shared_ptr<Owner> self_reference_;  // Set while `first_process_` is not null.
+};
+
+using OwnerPtr = std::shared_ptr<Owner>;
+
+}  // namespace alate

@@ -1,0 +1,172 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "codec/message.h"
+#include "process/event_poller.h"
+#include "process/owner.h"
+#include "process/request.h"
+#include "process/signal.h"
+
+namespace alate {
+
+class Fiber;
+struct Runtime;
+
+struct SchedulerOptions {
+  std::string node_name = "local";
+  size_t worker_count = 1;
+  /// The limit on all process heaps and mailboxes together. Zero means half of physical memory.
+  size_t max_memory_bytes = 0;
+  /// A file that the nodes of one machine map, so that the batch work of each yields to the
+  /// interactive work of all. Empty for a node that does not coordinate.
+  std::string machine_load_path;
+};
+
+enum class ExitKind : uint8_t { kReturned, kRaised, kExited, kKilled, kMemoryLimit };
+
+/// Called once on the worker as the process exits. `value` is the result for kReturned and
+/// otherwise the exit reason. It is in the running heap and ready to be copied or encoded without a
+/// collection.
+using ExitCallback = std::function<void(ExitKind kind, Value value)>;
+
+struct SpawnOptions {
+  OwnerPtr owner;
+  /// A pid from lease_serials. By default the scheduler allocates one.
+  std::optional<Value> pid;
+  /// A kLink or kMonitor from the parent, applied before the process runs.
+  const Signal* watch = nullptr;
+  /// A process with a callback cannot migrate, and its uncaught error is not logged.
+  ExitCallback on_exit;
+  /// Any C++ state for the process's builtins: see get_current_attachment. Not inherited.
+  std::shared_ptr<void> attachment;
+};
+
+enum class DeliveryStatus : uint8_t {
+  kDelivered,
+  kNoProcess,  ///< The target is not in this node's table.
+  kRetry,      ///< The target has been snapshotted, and its migration is undecided.
+};
+
+/// The usage of one client or job on this node.
+struct AccountStats {
+  NodeId client = kNoNode;
+  std::string user;
+  std::string job;
+  size_t process_count = 0;
+  size_t memory_bytes = 0;
+  uint64_t messages_sent = 0;
+  Duration cpu_time{};
+};
+
+struct SchedulerStats {
+  size_t worker_count = 0;
+  size_t process_count = 0;
+  size_t runnable_count = 0;
+  size_t memory_bytes = 0;
+  uint64_t spawn_count = 0;
+  uint64_t messages_sent = 0;
+};
+
+/// Runs this node's processes on worker threads. At most one exists at a time.
+///
+/// Every method is thread-safe and returns promptly, unless its contract says otherwise. Processes
+/// are named by pid, so a stale name is harmless. Migration is in process/snapshot.h.
+class Scheduler {
+ public:
+  explicit Scheduler(const SchedulerOptions& options);
+  ~Scheduler();
+
+  // Set-up, before start_workers. The arguments must live until stop_workers returns.
+  void set_transport(RemoteTransport* transport);
+  void set_poller(EventPoller* poller);
+  /// `request_claim` is called once per task Owner, on a worker, before the first outside effect of
+  /// any of its processes. They wait until permit_effects or kill_owner.
+  void set_claim_handler(std::function<void(const OwnerPtr&)> request_claim);
+  /// Receives the report of an uncaught error that no link, monitor or callback observes.
+  void set_error_logger(std::function<void(const OwnerId&, const std::string&)> log_error);
+
+  void start_workers();
+  /// Joins the threads. Remaining processes are discarded without signals or callbacks.
+  void stop_workers();
+
+  OwnerPtr intern_owner(const OwnerId& id);
+  /// Kills the owner's processes on this node. Exit callbacks run later, on workers.
+  void kill_owner(Owner& owner);
+  /// Applies kill_owner to each matching owner, and returns the number of their processes.
+  size_t kill_owners(const std::function<bool(const OwnerId&)>& matches);
+  void permit_effects(Owner& owner);
+
+  /// Starts a process and returns its pid. The root of `start` is a thunk, or the list
+  /// (procedure parameters argument ...), where `parameters` is the VM's parameter register.
+  /// Over its account's quota, the process exits with `memory-limit` instead of running.
+  Value spawn_process(MessagePtr start, SpawnOptions options);
+  /// Reserves `count` consecutive pid serials of this node and returns the first.
+  uint64_t lease_serials(uint32_t count);
+  /// Creates the mailbox of a leased pid whose spawn has not arrived. Does nothing if it exists.
+  void reserve_process(Value pid);
+  /// Makes a reserved pid that has not been spawned exit with `node-down`.
+  void abandon_reserved_process(Value pid);
+
+  void kill_process(Value pid);
+  /// Re-executes the builtin in which the process is suspended, or is about to suspend.
+  void wake_process(Value pid);
+  bool has_process(Value pid) const;
+
+  /// Applies a signal to a process of this node. `payload` is null if the signal has none, and is
+  /// consumed only with kDelivered. Sends the kReply of a kAcknowledgedMessage or kInspect.
+  DeliveryStatus deliver_signal(const Signal& signal, MessagePtr&& payload);
+  /// Sends the no-process answer, if its kind has one, for a signal whose target has exited.
+  void answer_no_process(const Signal& signal);
+
+  /// Records that a message from `sender` to `target` on the node `node_name` may have been lost,
+  /// so that a `recv` without `after` raises, unless a monitor or link of `sender` reports the
+  /// failure.
+  void report_loss(Value sender, Value target, Value node_name);
+
+  /// Returns the pid registered under the symbol `name`, or #f.
+  Value find_name(Value name) const;
+
+  /// For the node collector. Calls the visitors for every fiber, message and other Value that the
+  /// scheduler holds, stopping one process at a time. Blocks until done; not for a worker thread.
+  /// The visitors run one at a time, on this thread or on a worker.
+  struct RootVisitor {
+    std::function<void(Fiber&)> visit_fiber;
+    std::function<void(const Message&)> visit_message;
+    std::function<void(Value)> visit_value;
+  };
+  void visit_roots(const RootVisitor& visitor);
+  /// Blocks until each worker has been between two processes, or idle. Not for a worker thread.
+  void await_safepoints();
+
+  /// The number of processes that are running or waiting for a worker. Cheap enough for each task.
+  size_t get_runnable_count() const;
+  SchedulerStats get_stats() const;
+  std::vector<AccountStats> get_account_stats() const;
+
+ private:
+  std::unique_ptr<Runtime> runtime_;
+};
+
+/// The scheduler of this OS process, which must exist.
+Scheduler& get_scheduler();
+
+// For builtins: these refer to the process that the calling worker is running.
+
+Value get_current_pid();
+Owner& get_current_owner();
+/// Moves the running process to `owner`. The REPL calls it to open each evaluation scope.
+void set_current_owner(const OwnerPtr& owner);
+/// SpawnOptions::attachment, or null.
+void* get_current_attachment();
+
+/// Call before writing a shared cell, table or file. If it returns false, the process belongs to a
+/// task attempt without the claim, and the builtin must return `call.suspend()`. Sends check it
+/// too.
+bool acquire_effect_permission();
+
+}  // namespace alate

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "process/scheduler.h"
+
+/// The scheduler's half of migration. Every function is thread-safe.
+///
+/// Source: pause_process, snapshot_process, then remove_migrated_process (commit) or resume_process
+/// (abort). Destination: restore_process on commit, then resume_process.
+namespace alate {
+
+enum class PauseStatus : uint8_t {
+  kPaused,
+  kNoProcess,
+  kAlreadyPaused,
+  kNotMigratable,  ///< It has an exit callback: a task's root process or a client's main process.
+};
+
+/// Stops running the process once it has no request that must finish on this node. It still accepts
+/// signals; a kill takes effect after it resumes. `on_done` runs on this thread or on a worker.
+/// A process that migrates itself must wait in begin_portable_request.
+void pause_process(Value pid, std::function<void(PauseStatus)> on_done);
+
+/// As begin_request, but the pending request moves with the process, so that the token can be
+/// completed at the destination, or at the source after an abort.
+RequestToken begin_portable_request();
+
+struct ProcessSnapshot {
+  OwnerId owner;
+  /// The stack, mailbox, timers, links and monitors as one graph in the running heap. Valid only
+  /// during the callback, which encodes it in the codec's migration mode.
+  Value state;
+};
+
+/// Calls `on_snapshot` on a worker with the state of a paused process. From just before that call,
+/// deliver_signal returns kRetry for the process and local senders go through the transport.
+void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_snapshot);
+
+/// Lets a paused, snapshotted or restored process run and accept signals.
+void resume_process(Value pid);
+
+/// Discards a snapshotted process without signals. Its registered names stay.
+void remove_migrated_process(Value pid);
+/// Removes the names of a process that migrated away and has since exited.
+void unregister_names(Value pid);
+
+/// Creates a paused process from a copy of ProcessSnapshot::state. It accepts signals at once.
+/// Throws DecodeError if `state` is malformed.
+void restore_process(Value pid, const OwnerId& owner, MessagePtr state);
+
+/// The links and monitors of a process, as the signals that would create them: kLink, kMonitor or
+/// kCall with `sender` = `pid` for its own, and kMonitor with `target` = `pid` for its watchers.
+/// The `target` of a node monitor is the node's name.
+std::vector<Signal> list_watches(Value pid);
+
+/// While false, local senders to `pid` go through RemoteTransport::send_signal, so that they cannot
+/// overtake their earlier signals on the old route. It is false after restore_process.
+void set_direct_delivery(Value pid, bool is_enabled);
+
+}  // namespace alate
