@@ -49,6 +49,8 @@ RequestToken begin_request(const RequestOptions& options = {});
 std::optional<Answer> take_answer();
 /// Ends the running process's request without an answer.
 void cancel_request();
+/// Keeps `state` until the running process's request ends in any way, a kill included.
+void set_request_state(std::shared_ptr<void> state);
 
 /// Blocks a builtin until its request is answered. The first execution calls `start(token)`; this
 /// and each re-execution return nothing until the answer is there:

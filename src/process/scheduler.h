@@ -44,6 +44,8 @@ struct SpawnOptions {
   ExitCallback on_exit;
   /// Any C++ state for the process's builtins: see get_current_attachment. Not inherited.
   std::shared_ptr<void> attachment;
+  /// See get_current_lineage. Zero derives it from the pid.
+  uint64_t lineage = 0;
 };
 
 enum class DeliveryStatus : uint8_t {
@@ -163,6 +165,12 @@ Owner& get_current_owner();
 void set_current_owner(const OwnerPtr& owner);
 /// SpawnOptions::attachment, or null.
 void* get_current_attachment();
+/// A hash of the process's position in its task's spawn tree, which is the same on a rerun.
+uint64_t get_current_lineage();
+/// The lineage for the running process's next child or task.
+uint64_t take_child_lineage();
+/// Calls `handler` on a worker when the running process exits or leaves this node.
+void add_exit_handler(std::function<void()> handler);
 
 /// Call before writing a shared cell, table or file. If it returns false, the process belongs to a
 /// task attempt without the claim, and the builtin must return `call.suspend()`. Sends check it
