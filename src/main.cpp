@@ -1,1 +1,8 @@
-int main() { return 0; }
+#include <csignal>
+
+#include "cli/commands.h"
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);  // A write to a closed socket or pipe fails with EPIPE instead.
+  return alate::run_command_line({argv + 1, argv + argc}, "repl", alate::add_all_commands);
+}

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace alate {
+
+/// Defines every subcommand of `alate`.
+void add_all_commands(Command root);
+
+}  // namespace alate

@@ -1,0 +1,299 @@
+"""Drives real `alate` processes. The fixtures in conftest.py create these objects."""
+
+import fcntl
+import json
+import os
+import queue
+import random
+import signal
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+EXECUTABLE = str(Path(os.environ.get("ALATE", REPOSITORY_ROOT / "build/alate")).resolve())
+DEFAULT_TIMEOUT = 120
+PORT_BLOCK_SIZE = 200
+PORT_BLOCKS = range(12000, 32000, PORT_BLOCK_SIZE)  # Below the kernel's ephemeral range.
+
+
+def wait_until(predicate, timeout=30, interval=0.05):
+    """Returns the first true result of `predicate`; fails after `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"the predicate was false for {timeout} s"
+        time.sleep(interval)
+    return result
+
+
+def is_process_running(pid):
+    """Returns whether `pid` exists and is not a zombie."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0] not in "ZX"
+    except OSError:
+        return False
+
+
+def is_port_free(port):
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
+
+
+class Repl:
+    """A piped `alate repl`, or any other command whose output is read line by line."""
+
+    def __init__(self, process):
+        self.process = process
+        self._output_lines = self._start_reader(process.stdout)
+        self._error_lines = self._start_reader(process.stderr)
+        self._errors = ""
+
+    @staticmethod
+    def _start_reader(stream):
+        lines = queue.Queue()
+
+        def copy_lines():
+            for line in stream:
+                lines.put(line)
+            lines.put("")
+
+        threading.Thread(target=copy_lines, daemon=True).start()
+        return lines
+
+    def send_input(self, source):
+        """Writes `source` without waiting for a result."""
+        self.process.stdin.write(source + "\n")
+        self.process.stdin.flush()
+
+    def read_line(self, timeout=DEFAULT_TIMEOUT):
+        try:
+            line = self._output_lines.get(timeout=timeout)
+        except queue.Empty:
+            raise AssertionError(f"no output in {timeout} s; stderr: {self.get_errors()}") from None
+        assert line, f"stdout was closed; stderr: {self.get_errors()}"
+        return line.rstrip("\n")
+
+    def evaluate(self, source, timeout=DEFAULT_TIMEOUT):
+        """Evaluates the forms in `source` and returns their stdout; errors go to get_errors()."""
+        marker = "end-of-evaluation"
+        self.send_input(f"{source}\n'{marker}")
+        lines = [self.read_line(timeout)]
+        while not lines[-1].endswith(marker):
+            lines.append(self.read_line(timeout))
+        return "\n".join(lines).removesuffix(marker).strip()
+
+    def get_errors(self):
+        """Returns all stderr text received so far."""
+        while not self._error_lines.empty():
+            self._errors += self._error_lines.get()
+        return self._errors
+
+    def wait_for_error(self, text, timeout=30):
+        wait_until(lambda: text in self.get_errors(), timeout)
+
+    def close(self):
+        """Ends the input and returns the exit status."""
+        self.process.stdin.close()
+        return self.process.wait(DEFAULT_TIMEOUT)
+
+
+class ClientRunner:
+    """Starts client commands with fixed `client_options`."""
+
+    def __init__(self, alate, client_options):
+        self.alate = alate
+        self.client_options = client_options
+
+    def run_client(self, command, *arguments, **keywords):
+        """Runs a client command, such as `drain`; `keywords` are those of run_command()."""
+        return self.alate.run_command(command, *self.client_options, *arguments, **keywords)
+
+    def evaluate(self, source, *options, timeout=DEFAULT_TIMEOUT):
+        """Returns the stripped stdout of `alate eval`, which must succeed."""
+        return self.run_client("eval", *options, source, timeout=timeout).stdout.strip()
+
+    def run_program(self, source, *options, **keywords):
+        """Runs `source` as a file and returns the CompletedProcess."""
+        path = self.alate.create_path("program.scm")
+        path.write_text(source)
+        return self.run_client("run", path, *options, **keywords)
+
+    def start_repl(self, *options):
+        return Repl(self.alate.start_process("repl", *self.client_options, *options))
+
+
+class Server(ClientRunner):
+    """One `alate node` process."""
+
+    def __init__(self, alate, process, address, log_path):
+        super().__init__(alate, ["--connect", address])
+        self.process = process
+        self.address = address
+        self.log_path = log_path
+
+
+class Cluster(ClientRunner):
+    """The nodes of one `alate cluster start` per simulated machine."""
+
+    def __init__(self, alate):
+        super().__init__(alate, [])
+        self.directories = []
+        self.address = ""  # The first node of each machine, separated by commas.
+
+    def add_machine(self, node_count, *options):
+        directory = self.alate.create_path("cluster")
+        base_port = self.alate.allocate_ports(node_count)
+        join_options = ["--join", self.address] if self.address else []
+        self.directories.append(directory)
+        self.alate.run_command("cluster", "start", "--nodes", node_count, "--dir", directory,
+                               "--base-port", base_port, *join_options, *options)
+        self.address = f"{self.address},127.0.0.1:{base_port}".lstrip(",")
+        self.client_options = ["--connect", self.address]
+
+    def get_status(self, machine_index=0):
+        directory = self.directories[machine_index]
+        result = self.alate.run_command("cluster", "status", "--json", "--dir", directory)
+        return json.loads(result.stdout)
+
+    def get_nodes(self):
+        """Maps each name to its `address`, `os_pid`, `up` and `directory`."""
+        return {node["name"]: {**node, "directory": directory}
+                for index, directory in enumerate(self.directories)
+                for node in self.get_status(index)["nodes"]}
+
+    def get_router_pid(self, machine_index=0):
+        return self.get_status(machine_index)["router"]["os_pid"]
+
+    def signal_node(self, name, signal_number):
+        os.kill(self.get_nodes()[name]["os_pid"], signal_number)
+
+    def kill_node(self, name):
+        self.signal_node(name, signal.SIGKILL)
+        wait_until(lambda: not self.get_nodes()[name]["up"])
+
+    def pause_node(self, name):
+        self.signal_node(name, signal.SIGSTOP)
+
+    def resume_node(self, name):
+        self.signal_node(name, signal.SIGCONT)
+
+    def restart_node(self, name):
+        directory = self.get_nodes()[name]["directory"]
+        self.alate.run_command("cluster", "restart", name, "--dir", directory)
+
+    def read_log(self, name):
+        return (self.get_nodes()[name]["directory"] / f"{name}.log").read_text()
+
+    def stop(self):
+        for directory in self.directories:
+            self.alate.run_command("cluster", "stop", "--dir", directory, check=False)
+
+
+class Alate(ClientRunner):
+    """Runs `alate` with a private home directory and secret, and stops all that it started."""
+
+    def __init__(self, directory):
+        super().__init__(self, [])
+        self.directory = directory
+        self.secret_path = directory / "secret"
+        self.secret_path.touch(0o600)
+        self.secret_path.write_text(os.urandom(16).hex())
+        self.environment = {key: value for key, value in os.environ.items()
+                            if not key.startswith("XDG_")}
+        self.environment.update(HOME=str(directory), ALATE_SECRET_FILE=str(self.secret_path))
+        self._path_count = 0
+        self._processes = []
+        self._clusters = []
+        self._port_locks = []
+        self._free_ports = range(0)
+
+    def create_path(self, suffix):
+        self._path_count += 1
+        return self.directory / f"{self._path_count}-{suffix}"
+
+    def allocate_ports(self, count=1):
+        """Returns the first of `count` consecutive free ports that no concurrent test uses."""
+        assert count <= PORT_BLOCK_SIZE
+        while True:
+            ports, self._free_ports = self._free_ports[:count], self._free_ports[count:]
+            if len(ports) < count:
+                self._lock_port_block()
+            elif all(map(is_port_free, ports)):
+                return ports[0]
+
+    def _lock_port_block(self):
+        first_port = random.SystemRandom().choice(PORT_BLOCKS)
+        lock_directory = Path(tempfile.gettempdir()) / f"alate-test-ports-{os.getuid()}"
+        lock_directory.mkdir(exist_ok=True)
+        lock = (lock_directory / str(first_port)).open("w")
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            lock.close()
+            return
+        self._port_locks.append(lock)
+        self._free_ports = range(first_port, first_port + PORT_BLOCK_SIZE)
+
+    def run_command(self, *arguments, check=True, input="", timeout=DEFAULT_TIMEOUT):
+        """Runs `alate ARGUMENTS` in the repository root. With `check`, it must exit with 0."""
+        result = subprocess.run([EXECUTABLE, *map(str, arguments)], input=input, text=True,
+                                capture_output=True, timeout=timeout, env=self.environment,
+                                cwd=REPOSITORY_ROOT)
+        assert not check or result.returncode == 0, (
+            f"{result.args} exited with {result.returncode}:\n{result.stdout}\n{result.stderr}")
+        return result
+
+    def start_process(self, *arguments, output=subprocess.PIPE):
+        """Starts `alate ARGUMENTS` in the background and returns its Popen."""
+        process = subprocess.Popen([EXECUTABLE, *map(str, arguments)], stdin=subprocess.PIPE,
+                                   stdout=output, stderr=output, text=True, env=self.environment,
+                                   cwd=REPOSITORY_ROOT)
+        self._processes.append(process)
+        return process
+
+    def start_node(self, name, *options, port=None, thread_count=2):
+        """Starts `alate node` and waits until it has joined."""
+        address = f"127.0.0.1:{port or self.allocate_ports()}"
+        log_path = self.create_path(f"{name}.log")
+        with log_path.open("w") as log:
+            process = self.start_process("node", "--name", name, "--listen", address,
+                                         "--threads", thread_count, *options, output=log)
+        wait_until(lambda: process.poll() is not None or "event=node_ready" in log_path.read_text())
+        assert process.poll() is None, log_path.read_text()
+        return Server(self, process, address, log_path)
+
+    def start_cluster(self, node_count, *options, machine_count=1, thread_count=2):
+        """Starts `node_count` nodes on each of `machine_count` simulated machines.
+
+        With one machine the names are n0, n1, ...; with several they are a0, a1, ..., b0, ...,
+        and the --machine labels are a, b, ...
+        """
+        cluster = Cluster(self)
+        self._clusters.append(cluster)
+        for index in range(machine_count):
+            label = chr(ord("a") + index)
+            naming = ["--name-prefix", label, "--machine", label] if machine_count > 1 else []
+            cluster.add_machine(node_count, "--threads", thread_count, *naming, *options)
+        return cluster
+
+    def close(self):
+        """Stops every process, and fails if a server's log has a sanitizer or assertion report."""
+        for process in self._processes:
+            process.kill()
+            process.wait()
+        for cluster in self._clusters:
+            cluster.stop()
+        for lock in self._port_locks:
+            lock.close()
+        for path in self.directory.rglob("*.log"):
+            text = path.read_text(errors="replace")
+            for marker in ("Sanitizer", "runtime error:", "internal error:"):
+                assert marker not in text, f"{path}:\n{text[-8000:]}"

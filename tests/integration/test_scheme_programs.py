@@ -1,0 +1,16 @@
+"""Runs each tests/scheme/**/*_test.scm; those under cluster/ run with three servers."""
+
+import pytest
+
+from harness import REPOSITORY_ROOT
+
+SCHEME_DIRECTORY = REPOSITORY_ROOT / "tests/scheme"
+PROGRAM_PATHS = sorted(str(path.relative_to(SCHEME_DIRECTORY))
+                       for path in SCHEME_DIRECTORY.rglob("*_test.scm"))
+
+
+@pytest.mark.parametrize("path", PROGRAM_PATHS)
+def test_scheme_program(alate, path):
+    options = ["--nodes", 3] if path.startswith("cluster/") else []
+    result = alate.run_command("run", *options, f"tests/scheme/{path}", check=False, timeout=500)
+    assert result.returncode == 0, result.stdout + result.stderr
