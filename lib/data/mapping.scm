@@ -129,14 +129,14 @@
      (apply for-each procedure (map string->list (cons string others))))))
 
 ;; Returns the index of the first character of `string` that is, or satisfies, `pattern`; else #f.
-(define (string-index string pattern . range)
-  (%let-range (start end) (string-index range (string-length string))
-    (let loop ((index start))
-      (and (< index end)
-           (let ((char (string-ref string index)))
-             (if (if (char? pattern) (eqv? char pattern) (pattern char))
-                 index
-                 (loop (+ index 1))))))))
+(define (string-index string pattern #!optional (start 0) (end (string-length string)))
+  (%check-range 'string-index start end (string-length string))
+  (let loop ((index start))
+    (and (< index end)
+         (let ((char (string-ref string index)))
+           (if (if (char? pattern) (eqv? char pattern) (pattern char))
+               index
+               (loop (+ index 1)))))))
 
 ;; Returns an f64vector of `length` elements, where element i is `(procedure i)`.
 (define (f64vector-tabulate procedure length)

@@ -98,12 +98,12 @@
     (bit-field-replace integer (list->bits (reverse field)) start end)))
 
 ;; Returns the bits of `integer` as a list of booleans, bit 0 first, of the optional `length`.
-(define (bits->list integer . length) (vector->list (apply bits->vector integer length)))
+(define (bits->list integer #!optional (length (integer-length integer)))
+  (vector->list (bits->vector integer length)))
 
 ;; Returns the bits of `integer` as a vector of booleans, bit 0 first, of the optional `length`.
-(define (bits->vector integer . length)
-  (let* ((length (%optional-argument length (integer-length integer)))
-         (digits (number->string (copy-bit length (bit-field integer 0 length) #t) 2)))
+(define (bits->vector integer #!optional (length (integer-length integer)))
+  (let ((digits (number->string (copy-bit length (bit-field integer 0 length) #t) 2)))
     (vector-tabulate (lambda (index) (eqv? (string-ref digits (- length index)) #\1)) length)))
 
 ;; Returns the integer whose bits are the list `booleans`, bit 0 first.

@@ -29,16 +29,14 @@
 
 ;; Returns an empty hash table that iterates in insertion order. `same?` defaults to `equal?`.
 ;; `hash-function` is not called when `same?` is `equal?`, `eqv?`, `eq?` or `string=?`.
-(define make-hash-table
-  (case-lambda
-    (() (%make-hash-table 'equal? equal? hash))
-    ((same?) (make-hash-table same? (%get-default-hash-function same?)))
-    ((same? hash-function . ignored)
-     (unless (procedure? same?)
-       (%raise-argument-error 'make-hash-table "an equivalence procedure" same?))
-     (unless (procedure? hash-function)
-       (%raise-argument-error 'make-hash-table "a hash procedure" hash-function))
-     (%make-hash-table (%get-equivalence-name same?) same? hash-function))))
+(define (make-hash-table #!optional (same? equal?)
+                         (hash-function (%get-default-hash-function same?))
+                         size-hint)
+  (unless (procedure? same?)
+    (%raise-argument-error 'make-hash-table "an equivalence procedure" same?))
+  (unless (procedure? hash-function)
+    (%raise-argument-error 'make-hash-table "a hash procedure" hash-function))
+  (%make-hash-table (%get-equivalence-name same?) same? hash-function))
 
 ;; SRFI 69 lets a hash function require a bound as its second argument.
 (define (%hash-custom-key table key)
@@ -98,7 +96,7 @@
   (not (eq? (hash-table-ref/default table key %missing-key-marker) %missing-key-marker)))
 
 ;; The same as `hash-table-exists?`.
-(define (hash-table-contains? table key) (hash-table-exists? table key))
+(define hash-table-contains? hash-table-exists?)
 
 ;; Replaces the value of `key` with `(procedure value)`. For a missing key the value is the result
 ;; of the thunk `on-failure`; raises without one.

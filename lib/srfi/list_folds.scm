@@ -66,16 +66,16 @@
 
 ;; Returns the list of `(mapper seed)` for `seed`, `(successor seed)`, ... until `(stop? seed)`.
 ;; The optional `make-tail` maps the final seed to the tail of the list.
-(define (unfold stop? mapper successor seed . make-tail)
+(define (unfold stop? mapper successor seed #!optional make-tail)
   (let loop ((seed seed))
     (if (stop? seed)
-        (if (pair? make-tail) ((car make-tail) seed) '())
+        (if make-tail (make-tail seed) '())
         (let ((head (mapper seed)))
           (cons head (loop (successor seed)))))))
 
 ;; As `unfold`, but builds the list from right to left onto the optional `tail`.
-(define (unfold-right stop? mapper successor seed . tail)
-  (let loop ((seed seed) (result (%optional-argument tail '())))
+(define (unfold-right stop? mapper successor seed #!optional (tail '()))
+  (let loop ((seed seed) (result tail))
     (if (stop? seed)
         result
         (let ((head (mapper seed)))
@@ -88,7 +88,7 @@
     ((procedure items . lists) (concatenate (apply map procedure items lists)))))
 
 ;; Linear-update variant of `append-map`.
-(define (append-map! procedure items . lists) (apply append-map procedure items lists))
+(define append-map! append-map)
 
 ;; Stores the elements of `source` into the pairs of `target`, and returns `target`.
 (define (%overwrite-list! target source)
@@ -100,7 +100,7 @@
   (%overwrite-list! items (apply map procedure items lists)))
 
 ;; The same as `map`, which always calls `procedure` from left to right.
-(define (map-in-order procedure items . lists) (apply map procedure items lists))
+(define map-in-order map)
 
 ;; As `for-each`, but passes the successive tails of the lists instead of their elements.
 (define (pair-for-each procedure items . lists)

@@ -22,13 +22,13 @@
           (else (loop (cdr items) accepted (cons (car items) rejected))))))
 
 ;; Linear-update variant of `filter`.
-(define (filter! predicate items) (filter predicate items))
+(define filter! filter)
 
 ;; Linear-update variant of `remove`.
-(define (remove! predicate items) (remove predicate items))
+(define remove! remove)
 
 ;; Linear-update variant of `partition`.
-(define (partition! predicate items) (partition predicate items))
+(define partition! partition)
 
 ;; Returns the first tail of `items` whose car satisfies `predicate`, or #f.
 (define (find-tail predicate items)
@@ -50,7 +50,7 @@
         (cons (car items) (loop (cdr items))))))
 
 ;; Linear-update variant of `take-while`.
-(define (take-while! predicate items) (take-while predicate items))
+(define take-while! take-while)
 
 ;; Returns `items` without the longest prefix whose elements satisfy `predicate`.
 (define (drop-while predicate items)
@@ -65,10 +65,10 @@
 (define (break predicate items) (span (lambda (item) (not (predicate item))) items))
 
 ;; Linear-update variant of `span`.
-(define (span! predicate items) (span predicate items))
+(define span! span)
 
 ;; Linear-update variant of `break`.
-(define (break! predicate items) (break predicate items))
+(define break! break)
 
 ;; Applies `predicate` across `lists` until its result is true (or false, if `stop-on` is #f), and
 ;; returns the last result. The call on the last elements is a tail call.
@@ -119,25 +119,23 @@
          (and heads (if (apply predicate heads) index (loop (%get-cdrs lists) (+ index 1)))))))))
 
 ;; Returns `items` without the elements that equal `item`. `same?` defaults to `equal?`.
-(define (delete item items . same?)
-  (let ((same? (%optional-argument same? equal?)))
-    (remove (lambda (element) (same? item element)) items)))
+(define (delete item items #!optional (same? equal?))
+  (remove (lambda (element) (same? item element)) items))
 
 ;; Linear-update variant of `delete`.
-(define (delete! item items . same?) (apply delete item items same?))
+(define delete! delete)
 
 ;; Returns `items` with only the first of each group of equal elements. Takes linear time when
 ;; `same?` is `equal?` (the default), `eqv?`, `eq?` or `string=?`, and quadratic time otherwise.
-(define (delete-duplicates items . same?)
-  (reverse (%adjoin-elements (%optional-argument same? equal?) '() items)))
+(define (delete-duplicates items #!optional (same? equal?))
+  (reverse (%adjoin-elements same? '() items)))
 
 ;; Linear-update variant of `delete-duplicates`.
-(define (delete-duplicates! items . same?) (apply delete-duplicates items same?))
+(define delete-duplicates! delete-duplicates)
 
 ;; Returns `alist` without the entries whose key equals `key`. `same?` defaults to `equal?`.
-(define (alist-delete key alist . same?)
-  (let ((same? (%optional-argument same? equal?)))
-    (remove (lambda (entry) (same? key (car entry))) alist)))
+(define (alist-delete key alist #!optional (same? equal?))
+  (remove (lambda (entry) (same? key (car entry))) alist))
 
 ;; Linear-update variant of `alist-delete`.
-(define (alist-delete! key alist . same?) (apply alist-delete key alist same?))
+(define alist-delete! alist-delete)

@@ -19,7 +19,7 @@
     result))
 
 ;; Returns #t if `value` is a finite list that ends in the empty list.
-(define (proper-list? value) (list? value))
+(define proper-list? list?)
 
 ;; Returns #t if `value` is neither a proper nor a circular list.
 (define (dotted-list? value) (not (or (list? value) (circular-list? value))))
@@ -74,7 +74,7 @@
 (define (car+cdr pair) (values (car pair) (cdr pair)))
 
 ;; Returns a new list of the first `count` elements of `items`.
-(define (list-head items count) (take items count))
+(define list-head take)
 
 ;; Returns the last `count` elements of `items`, which share its structure.
 (define (take-right items count)
@@ -87,16 +87,16 @@
     (if (pair? lead) (cons (car lag) (loop (cdr lead) (cdr lag))) '())))
 
 ;; Linear-update variant of `take`.
-(define (take! items count) (take items count))
+(define take! take)
 
 ;; Linear-update variant of `drop-right`.
-(define (drop-right! items count) (drop-right items count))
+(define drop-right! drop-right)
 
 ;; Returns two values: the first `count` elements of `items`, and the rest.
 (define (split-at items count) (values (take items count) (drop items count)))
 
 ;; Linear-update variant of `split-at`.
-(define (split-at! items count) (split-at items count))
+(define split-at! split-at)
 
 ;; Returns the last element of the non-empty list `items`.
 (define (last items) (car (last-pair items)))
@@ -119,10 +119,10 @@
                 lists))
 
 ;; Linear-update variant of `reverse`.
-(define (reverse! items) (reverse items))
+(define reverse! reverse)
 
 ;; Linear-update variant of `append-reverse`.
-(define (append-reverse! items tail) (append-reverse items tail))
+(define append-reverse! append-reverse)
 
 ;; Returns the list of lists of corresponding elements.
 (define (zip items . lists) (apply map list items lists))

@@ -71,16 +71,16 @@
     (partition (lambda (item) (not (contains? item))) set)))
 
 ;; Linear-update variant of `lset-union`.
-(define (lset-union! same? . lists) (apply lset-union same? lists))
+(define lset-union! lset-union)
 
 ;; Linear-update variant of `lset-intersection`.
-(define (lset-intersection! same? set . lists) (apply lset-intersection same? set lists))
+(define lset-intersection! lset-intersection)
 
 ;; Linear-update variant of `lset-difference`.
-(define (lset-difference! same? set . lists) (apply lset-difference same? set lists))
+(define lset-difference! lset-difference)
 
 ;; Linear-update variant of `lset-xor`.
-(define (lset-xor! same? . lists) (apply lset-xor same? lists))
+(define lset-xor! lset-xor)
 
 ;; Linear-update variant of `lset-diff+intersection`.
-(define (lset-diff+intersection! same? set . lists) (apply lset-diff+intersection same? set lists))
+(define lset-diff+intersection! lset-diff+intersection)

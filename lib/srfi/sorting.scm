@@ -61,37 +61,38 @@
 (define (list-sort less? items) (vector->list (%sort-vector! less? (list->vector items))))
 
 ;; The same as `list-sort`.
-(define (list-stable-sort less? items) (list-sort less? items))
+(define list-stable-sort list-sort)
 
 ;; Linear-update variant of `list-sort`.
-(define (list-sort! less? items) (list-sort less? items))
+(define list-sort! list-sort)
 
 ;; Linear-update variant of `list-stable-sort`.
-(define (list-stable-sort! less? items) (list-sort less? items))
+(define list-stable-sort! list-sort)
 
 ;; Returns a sorted copy of `vector`, or of its range [start, end).
-(define (vector-sort less? vector . range) (%sort-vector! less? (apply vector-copy vector range)))
+(define (vector-sort less? vector #!optional (start 0) (end (vector-length vector)))
+  (%sort-vector! less? (vector-copy vector start end)))
 
 ;; The same as `vector-sort`.
-(define (vector-stable-sort less? vector . range) (apply vector-sort less? vector range))
+(define vector-stable-sort vector-sort)
 
 ;; Sorts `vector`, or its range [start, end), in place.
-(define (vector-sort! less? vector . range)
-  (vector-copy! vector (%optional-argument range 0) (apply vector-sort less? vector range)))
+(define (vector-sort! less? vector #!optional (start 0) (end (vector-length vector)))
+  (vector-copy! vector start (vector-sort less? vector start end)))
 
 ;; The same as `vector-sort!`.
-(define (vector-stable-sort! less? vector . range) (apply vector-sort! less? vector range))
+(define vector-stable-sort! vector-sort!)
 
 ;; Returns #t if no element of `items` is less than its predecessor.
 (define (list-sorted? less? items) (vector-sorted? less? (list->vector items)))
 
 ;; Returns #t if no element of `vector`, or of its range [start, end), is less than its predecessor.
-(define (vector-sorted? less? vector . range)
-  (%let-range (start end) (vector-sorted? range (vector-length vector))
-    (let loop ((index (+ start 1)))
-      (or (>= index end)
-          (and (not (less? (vector-ref vector index) (vector-ref vector (- index 1))))
-               (loop (+ index 1)))))))
+(define (vector-sorted? less? vector #!optional (start 0) (end (vector-length vector)))
+  (%check-range 'vector-sorted? start end (vector-length vector))
+  (let loop ((index (+ start 1)))
+    (or (>= index end)
+        (and (not (less? (vector-ref vector index) (vector-ref vector (- index 1))))
+             (loop (+ index 1))))))
 
 ;; Merges the sorted lists `left` and `right`. Of equal elements, those of `left` come first.
 (define (list-merge less? left right)
@@ -102,24 +103,25 @@
           (else (loop (cdr left) right (cons (car left) merged))))))
 
 ;; Linear-update variant of `list-merge`.
-(define (list-merge! less? left right) (list-merge less? left right))
+(define list-merge! list-merge)
 
-;; Merges the sorted vectors `left` and `right` into a new vector. `ranges` are the optional start
-;; and end of `left`, then of `right`.
-(define (vector-merge less? left right . ranges)
-  (let ((right-range (if (> (length ranges) 2) (cddr ranges) '())))
-    (%let-range (left-start left-end) (vector-merge ranges (vector-length left))
-      (%let-range (right-start right-end) (vector-merge right-range (vector-length right))
-        (let ((result (make-vector (+ (- left-end left-start) (- right-end right-start)))))
-          (%merge-ranges! less? result 0 left left-start left-end right right-start right-end)
-          result)))))
+;; Merges the sorted vectors `left` and `right`, or the given ranges of them, into a new vector.
+(define (vector-merge less? left right
+                      #!optional (left-start 0) (left-end (vector-length left))
+                      (right-start 0) (right-end (vector-length right)))
+  (%check-range 'vector-merge left-start left-end (vector-length left))
+  (%check-range 'vector-merge right-start right-end (vector-length right))
+  (let ((result (make-vector (+ (- left-end left-start) (- right-end right-start)))))
+    (%merge-ranges! less? result 0 left left-start left-end right right-start right-end)
+    result))
 
-;; As `vector-merge`, but stores into `target`. `indexes` are the optional offset in `target` and
-;; then the ranges.
-(define (vector-merge! less? target left right . indexes)
+;; As `vector-merge`, but stores the result into `target` at `offset`.
+(define (vector-merge! less? target left right
+                       #!optional (offset 0) (left-start 0) (left-end (vector-length left))
+                       (right-start 0) (right-end (vector-length right)))
   (vector-copy! target
-                (%optional-argument indexes 0)
-                (apply vector-merge less? left right (if (pair? indexes) (cdr indexes) '()))))
+                offset
+                (vector-merge less? left right left-start left-end right-start right-end)))
 
 ;; Returns `items` with only the first of each run of adjacent elements that satisfy `same?`.
 (define (list-delete-neighbor-dups same? items)
@@ -129,37 +131,37 @@
                  items)))
 
 ;; Linear-update variant of `list-delete-neighbor-dups`.
-(define (list-delete-neighbor-dups! same? items) (list-delete-neighbor-dups same? items))
+(define list-delete-neighbor-dups! list-delete-neighbor-dups)
 
 ;; As `list-delete-neighbor-dups`, for `vector` or its range [start, end).
-(define (vector-delete-neighbor-dups same? vector . range)
-  (list->vector (list-delete-neighbor-dups same? (apply vector->list vector range))))
+(define (vector-delete-neighbor-dups same? vector #!optional (start 0) (end (vector-length vector)))
+  (list->vector (list-delete-neighbor-dups same? (vector->list vector start end))))
 
 ;; As `vector-delete-neighbor-dups`, but packs the result in place and returns its end index.
-(define (vector-delete-neighbor-dups! same? vector . range)
-  (let ((kept (apply vector-delete-neighbor-dups same? vector range))
-        (start (%optional-argument range 0)))
+(define (vector-delete-neighbor-dups! same? vector
+                                      #!optional (start 0) (end (vector-length vector)))
+  (let ((kept (vector-delete-neighbor-dups same? vector start end)))
     (vector-copy! vector start kept)
     (+ start (vector-length kept))))
 
 ;; Returns the median of `vector`, or `default` if it is empty. For an even length, applies the
 ;; optional `average` (the arithmetic mean by default) to the two middle elements.
-(define (vector-find-median less? vector default . average)
-  (apply vector-find-median! less? (vector-copy vector) default average))
+(define (vector-find-median less? vector default #!optional average)
+  (vector-find-median! less? (vector-copy vector) default average))
 
 ;; As `vector-find-median`, and leaves `vector` sorted.
-(define (vector-find-median! less? vector default . average)
+(define (vector-find-median! less? vector default #!optional average)
   (vector-sort! less? vector)
   (let* ((size (vector-length vector)) (middle (quotient size 2)))
     (cond ((= size 0) default)
           ((odd? size) (vector-ref vector middle))
-          (else ((%optional-argument average (lambda (low high) (/ (+ low high) 2)))
-                 (vector-ref vector (- middle 1))
-                 (vector-ref vector middle))))))
+          (else (let ((low (vector-ref vector (- middle 1))) (high (vector-ref vector middle)))
+                  (if average (average low high) (/ (+ low high) 2)))))))
 
 ;; Returns the element of zero-based `rank` in sorted order of `vector` or its range [start, end).
-(define (vector-select! less? vector rank . range)
-  (vector-ref (apply vector-sort less? vector range) rank))
+(define (vector-select! less? vector rank #!optional (start 0) (end (vector-length vector)))
+  (vector-ref (vector-sort less? vector start end) rank))
 
 ;; Moves the `count` smallest elements of `vector`, or of its range [start, end), to the front.
-(define (vector-separate! less? vector count . range) (apply vector-sort! less? vector range))
+(define (vector-separate! less? vector count #!optional (start 0) (end (vector-length vector)))
+  (vector-sort! less? vector start end))

@@ -37,8 +37,8 @@
     result))
 
 ;; Returns a copy of `vector`, or of its range [start, end), in reverse order.
-(define (vector-reverse-copy vector . range)
-  (let ((result (apply vector-copy vector range)))
+(define (vector-reverse-copy vector #!optional (start 0) (end (vector-length vector)))
+  (let ((result (vector-copy vector start end)))
     (vector-reverse! result)
     result))
 
@@ -179,17 +179,19 @@
     (vector-set! vector right element)))
 
 ;; Reverses `vector`, or its range [start, end), in place.
-(define (vector-reverse! vector . range)
-  (%let-range (start end) (vector-reverse! range (vector-length vector))
-    (do ((left start (+ left 1)) (right (- end 1) (- right 1))) ((>= left right))
-      (vector-swap! vector left right))))
+(define (vector-reverse! vector #!optional (start 0) (end (vector-length vector)))
+  (%check-range 'vector-reverse! start end (vector-length vector))
+  (do ((left start (+ left 1)) (right (- end 1) (- right 1))) ((>= left right))
+    (vector-swap! vector left right)))
 
 ;; As `vector-copy!`, but stores the elements in reverse order.
-(define (vector-reverse-copy! target offset source . range)
-  (vector-copy! target offset (apply vector-reverse-copy source range)))
+(define (vector-reverse-copy! target offset vector
+                              #!optional (start 0) (end (vector-length vector)))
+  (vector-copy! target offset (vector-reverse-copy vector start end)))
 
 ;; Returns the elements of `vector`, or of its range [start, end), as a list in reverse order.
-(define (reverse-vector->list vector . range) (reverse (apply vector->list vector range)))
+(define (reverse-vector->list vector #!optional (start 0) (end (vector-length vector)))
+  (reverse (vector->list vector start end)))
 
 ;; Returns the elements of `items` as a vector in reverse order.
 (define (reverse-list->vector items) (list->vector (reverse items)))
