@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "math/functions.h"
+
+namespace alate::math {
+
+/// A counter-based generator. Word i of a stream is word i % 4 of Philox4x64-10 with the key
+/// (seed, stream) and the counter (i / 4, 0, 0, 0). The sequences are fixed for all releases.
+/// Trivially copyable and pointer-free, so it can be the payload of a raw heap object.
+class RandomGenerator {
+ public:
+  RandomGenerator(uint64_t seed, uint64_t stream) : seed_(seed), stream_(stream) {}
+
+  uint64_t draw_word() {
+    if (position_ % 4 == 0) generate_block();
+    return block_[position_++ % 4];
+  }
+
+  /// Returns an odd multiple of 2^-53 in the open interval (0, 1). Consumes one word.
+  double draw_uniform() {
+    return static_cast<double>(static_cast<int64_t>(draw_word() >> 11 | 1)) * 0x1p-53;
+  }
+
+  /// Returns a standard normal variate by inversion. Consumes one word.
+  double draw_normal() { return normal_quantile(draw_uniform()); }
+
+  /// Returns an unbiased integer in [0, bound). `bound` must be positive.
+  uint64_t draw_integer(uint64_t bound);
+
+ private:
+  void generate_block();
+
+  uint64_t seed_;
+  uint64_t stream_;
+  uint64_t position_ = 0;
+  std::array<uint64_t, 4> block_{};
+};
+
+}  // namespace alate::math
