@@ -1,0 +1,60 @@
+#include "process/run_queue.h"
+
+#include <gtest/gtest.h>
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RunQueueTest : public testing::Test {
+ protected:
+  RunQueueTest() { batch_.charge_cpu(1s); }
+
+  Account batch_{1, "batch", ""};
+  Account interactive_{2, "interactive", ""};
+  RunQueue queue_;
+  std::array<RunQueueNode, 4> nodes_;
+};
+
+TEST_F(RunQueueTest, ServesTheLeastRecentUsageFirst) {
+  queue_.push_node(nodes_[0], batch_, RunClass::kWoken);
+  queue_.push_node(nodes_[1], interactive_, RunClass::kUnstarted);
+  EXPECT_EQ(queue_.pop_node({}), &nodes_[1]);
+  EXPECT_EQ(queue_.pop_node({}), &nodes_[0]);
+  EXPECT_EQ(queue_.pop_node({}), nullptr);
+}
+
+TEST_F(RunQueueTest, ServesThePreferredClassAndThenTheDefaultOrder) {
+  queue_.push_node(nodes_[0], batch_, RunClass::kUnstarted);
+  queue_.push_node(nodes_[1], batch_, RunClass::kUnstarted);
+  queue_.push_node(nodes_[2], batch_, RunClass::kPreempted);
+  queue_.push_node(nodes_[3], batch_, RunClass::kWoken);
+  EXPECT_EQ(queue_.pop_node({.preferred_class = RunClass::kUnstarted}), &nodes_[0]);
+  for (const int index : {3, 2, 1}) EXPECT_EQ(queue_.pop_node({}), &nodes_[index]);
+}
+
+TEST_F(RunQueueTest, ServesOnlyWokenProcessesAboveTheUsageLimit) {
+  queue_.push_node(nodes_[0], batch_, RunClass::kPreempted);
+  queue_.push_node(nodes_[1], batch_, RunClass::kWoken);
+  const RunQueue::Policy policy{.preferred_class = RunClass::kPreempted, .usage_limit = 10ms};
+  EXPECT_EQ(queue_.pop_node(policy), &nodes_[1]);
+  EXPECT_EQ(queue_.pop_node(policy), nullptr);
+  EXPECT_EQ(queue_.get_size(), 1);
+}
+
+TEST_F(RunQueueTest, StealsHalfOfTheLeastServedAccount) {
+  queue_.push_node(nodes_[0], batch_, RunClass::kWoken);
+  queue_.push_node(nodes_[1], interactive_, RunClass::kUnstarted);
+  queue_.push_node(nodes_[2], interactive_, RunClass::kUnstarted);
+  RunQueue thief;
+  for (const int index : {1, 2}) {
+    ASSERT_TRUE(thief.steal_from(queue_, 10ms));
+    EXPECT_EQ(thief.pop_node({}), &nodes_[index]);
+  }
+  EXPECT_FALSE(thief.steal_from(queue_, 10ms));
+  EXPECT_EQ(queue_.pop_node({}), &nodes_[0]);
+}
+
+}  // namespace
+}  // namespace alate
