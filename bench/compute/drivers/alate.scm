@@ -1,0 +1,1 @@
+(define (get-seconds) (inexact (/ (current-jiffy) (jiffies-per-second))))

@@ -1,0 +1,2 @@
+(declare (standard-bindings) (extended-bindings) (block))
+(define (get-seconds) (real-time))

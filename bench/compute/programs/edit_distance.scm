@@ -1,0 +1,21 @@
+;; Dynamic programming over strings and vectors.
+(define (compute-distance source target)
+  (let ((row (list->vector (iota (+ (string-length target) 1)))))
+    (do ((source-index 0 (+ source-index 1)))
+        ((= source-index (string-length source)) (vector-ref row (string-length target)))
+      (vector-set! row 0 (+ source-index 1))
+      (let loop ((index 0) (diagonal source-index))
+        (when (< index (string-length target))
+          (let ((above (vector-ref row (+ index 1)))
+                (cost (if (char=? (string-ref source source-index) (string-ref target index)) 0 1)))
+            (vector-set! row (+ index 1)
+                         (min (+ above 1) (+ (vector-ref row index) 1) (+ diagonal cost)))
+            (loop (+ index 1) above)))))))
+
+(define (generate-string seed)
+  (list->string (map (lambda (index) (integer->char (+ 97 (modulo (* index index seed) 23))))
+                     (iota 500))))
+
+(define (run-kernel round-count)
+  (apply + (map (lambda (seed) (compute-distance (generate-string 1) (generate-string seed)))
+                (iota round-count))))

@@ -1,0 +1,16 @@
+;; guard, raise and dynamic-wind.
+(define (check-order index depth)
+  (cond ((> depth 0) (+ 1 (check-order index (- depth 1))))
+        ((zero? (modulo index 3)) (raise 'rejected))
+        (else index)))
+
+(define (run-kernel round-count)
+  (define exit-count 0)
+  (define (try-order index)
+    (guard (condition ((symbol? condition) -1))
+      (dynamic-wind (lambda () #f)
+                    (lambda () (check-order index 4))
+                    (lambda () (set! exit-count (+ exit-count 1))))))
+  (do ((index 0 (+ index 1))
+       (total 0 (+ total (try-order index))))
+      ((= index round-count) (+ total exit-count))))

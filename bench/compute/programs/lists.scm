@@ -1,0 +1,35 @@
+;; Allocation and non-tail recursion: generates, maps, filters, merge sorts and hashes lists.
+(define (generate-integers remaining state)
+  (if (zero? remaining)
+      '()
+      (cons state (generate-integers (- remaining 1) (remainder (* state 48271) 2147483647)))))
+
+(define (select-items keep? items)
+  (cond ((null? items) items)
+        ((keep? (car items)) (cons (car items) (select-items keep? (cdr items))))
+        (else (select-items keep? (cdr items)))))
+
+(define (merge-runs left right)
+  (cond ((null? right) left)
+        ((null? left) right)
+        ((<= (car left) (car right)) (cons (car left) (merge-runs (cdr left) right)))
+        (else (cons (car right) (merge-runs left (cdr right))))))
+
+(define (sort-first item-count items)
+  (if (= item-count 1)
+      (list (car items))
+      (let ((left-count (quotient item-count 2)))
+        (merge-runs (sort-first left-count items)
+                    (sort-first (- item-count left-count) (list-tail items left-count))))))
+
+(define (run-round index checksum)
+  (let ((items (select-items even? (map (lambda (item) (+ (* 3 item) index))
+                                        (generate-integers 10000 index)))))
+    (do ((rest (sort-first (length items) items) (cdr rest))
+         (checksum checksum (remainder (+ (* checksum 31) (car rest)) 1000000007)))
+        ((null? rest) checksum))))
+
+(define (run-kernel round-count)
+  (do ((index 1 (+ index 1))
+       (checksum 0 (run-round index checksum)))
+      ((> index round-count) checksum)))

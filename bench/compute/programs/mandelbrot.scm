@@ -1,0 +1,15 @@
+;; Float loops written with assigned variables.
+(define (count-iterations real imaginary)
+  (let ((x 0.0) (y 0.0) (iteration-count 0))
+    (do () ((or (= iteration-count 100) (> (+ (* x x) (* y y)) 4.0)) iteration-count)
+      (let ((next-x (+ (- (* x x) (* y y)) real)))
+        (set! y (+ (* 2.0 x y) imaginary))
+        (set! x next-x)
+        (set! iteration-count (+ iteration-count 1))))))
+
+(define (run-kernel width)
+  (define total 0)
+  (do ((row 0 (+ row 1))) ((= row width) total)
+    (do ((column 0 (+ column 1))) ((= column width))
+      (set! total (+ total (count-iterations (- (/ (* 3.0 column) width) 2.0)
+                                             (- (/ (* 2.0 row) width) 1.0)))))))
