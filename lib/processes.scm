@@ -1,0 +1,43 @@
+;;; Selective receive and waiting. The primitives are in src/builtins/message_builtins.cpp.
+
+;; (recv (pattern [(where test)] body ...) ... [(after seconds body ...)])
+;; Removes the oldest message that matches a clause and evaluates that clause's body. Waits for one,
+;; at most `seconds` if there is an `after` clause. (recv) returns the next message.
+(define-syntax recv
+  (syntax-rules (after)
+    ((_) (%receive-message))
+    ((_ (after seconds body ...))
+     (begin (sleep seconds) (let () body ...)))
+    ((_ clause ... (after seconds body ...))
+     (%scan-mailbox (%make-deadline seconds) (let () body ...) clause ...))
+    ((_ clause ...)
+     (%scan-mailbox #f #f clause ...))))
+
+;; Examined messages form a list in the heap. The position is a local variable, so a guard may
+;; itself block, and a migrated process continues its scan.
+(define-syntax %scan-mailbox
+  (syntax-rules ()
+    ((_ deadline-expression on-timeout clause ...)
+     (let ((deadline deadline-expression))
+       (let scan ((previous #f))
+         (let ((entry (%next-mailbox-entry previous deadline)))
+           (if entry
+               (%match-message (car entry) (%remove-mailbox-entry! previous entry) (scan entry)
+                               (clause ...) ())
+               on-timeout)))))))
+
+;; Inserts `accept` before the body of each clause.
+(define-syntax %match-message
+  (syntax-rules (where)
+    ((_ message accept reject () (converted ...))
+     (match message converted ... (_ reject)))
+    ((_ message accept reject ((pattern (where test) body ...) clause ...) (converted ...))
+     (%match-message message accept reject (clause ...)
+                     (converted ... (pattern (where test) accept (let () body ...)))))
+    ((_ message accept reject ((pattern body ...) clause ...) (converted ...))
+     (%match-message message accept reject (clause ...)
+                     (converted ... (pattern accept (let () body ...)))))))
+
+;; Suspends the calling process for `seconds`.
+(define (sleep seconds)
+  (%sleep-until (%make-deadline seconds)))
