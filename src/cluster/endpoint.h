@@ -1,0 +1,219 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "cluster/safeguards.h"
+#include "cluster/service.h"
+
+namespace alate {
+
+struct Channel;
+struct DormantChannel;
+struct LaneState;
+struct PacketHeader;
+
+/// A peer is live only while it echoes a packet that was sent within this time.
+inline constexpr std::chrono::milliseconds kFailureTimeout{3500};
+
+/// Carries packets between endpoints. It may lose, duplicate, delay or reorder them.
+class PacketSink {
+ public:
+  virtual ~PacketSink() = default;
+  /// Sends `header` followed by `body` as one packet. Must not call the endpoint.
+  virtual void send_packet(NodeId destination, Lane lane, ByteView header, ByteView body) = 0;
+};
+
+struct EndpointOptions {
+  NodeId node_id = kNoNode;
+  uint64_t random_seed = 0;
+  Instant start_time;
+  Safeguard disabled_safeguard = Safeguard::kNone;
+};
+
+struct EndpointCounters {
+  uint64_t sent_byte_count = 0;
+  uint64_t received_byte_count = 0;
+  uint64_t sent_packet_count = 0;
+  uint64_t retransmission_count = 0;
+  uint64_t timeout_count = 0;
+};
+
+/// A default-constructed id names no timer.
+using TimerId = std::pair<Instant, uint64_t>;
+
+/// A sent frame that the peer has not acknowledged. Valid until the next call that sends.
+struct RetainedFrame {
+  ByteView payload;
+  std::shared_ptr<void> attachment;
+};
+
+/// One node's channels to all others: reliable ordered frames within an epoch, failure detection
+/// and timers, for a set of services. It has no clock, socket or thread, and is not thread-safe.
+/// A channel needs no handshake, so the first frame to a peer arrives after one one-way delay.
+class Endpoint {
+ public:
+  /// `sink` must outlive the endpoint.
+  Endpoint(const EndpointOptions& options, PacketSink& sink);
+  ~Endpoint();
+
+  // For services.
+
+  /// `service` must stay valid for as long as the endpoint is driven.
+  void register_service(ServiceId id, Service& service);
+
+  NodeId get_node_id() const { return options_.node_id; }
+  Instant get_now() const { return now_; }
+  /// A seeded pseudorandom number.
+  uint64_t generate_random();
+
+  /// Queues one frame, `payload` followed by `payload_suffix`, of any size. `destination` may be
+  /// this node, whose epoch never ends. Never fails or blocks: either the frame is applied, or
+  /// Service::handle_epoch_end() follows within kFailureTimeout of the peer's failure.
+  void send_frame(NodeId destination, ServiceId service, ByteView payload,
+                  Lane lane = Lane::kNormal, ByteView payload_suffix = {});
+
+  /// Whether over 1 MiB is unacknowledged. If so, a sender of unbounded data should wait for
+  /// Service::handle_writable() or Service::handle_epoch_end().
+  bool is_congested(NodeId peer, Lane lane = Lane::kNormal);
+
+  /// Keeps `attachment` alive until the frame just sent is acknowledged or the epoch ends.
+  void retain_until_acknowledged(NodeId peer, std::shared_ptr<void> attachment,
+                                 Lane lane = Lane::kNormal);
+
+  /// Calls `callback(true)` once `peer` has applied every frame sent so far on `lane`, which takes
+  /// one round trip, or `callback(false)` after the services have handled the end of the epoch.
+  void call_when_acknowledged(NodeId peer, std::function<void(bool)> callback,
+                              Lane lane = Lane::kNormal);
+
+  /// While a peer is watched, heartbeats run and its failure ends the epoch. Watch a peer whenever
+  /// you wait for a frame from it. Watches are counted, are cheap, and survive the end of an epoch.
+  void watch_peer(NodeId peer);
+  void unwatch_peer(NodeId peer);
+
+  /// Whether `peer` has exited, or its last epoch timed out and it has been silent since.
+  bool is_unreachable(NodeId peer) const {
+    return silent_peers_.contains(peer) || has_exited(peer);
+  }
+  bool has_exited(NodeId peer) const { return exited_peers_.contains(peer); }
+  /// For how long a watched peer has not proved that it is live. Under 1 s for a healthy one.
+  Duration get_unconfirmed_duration(NodeId peer) const;
+  /// Increases at each end of an epoch with `peer`.
+  uint64_t get_epoch(NodeId peer);
+
+  /// Calls `callback` once, after `delay`. Cancelling a timer that has fired does nothing.
+  TimerId start_timer(Duration delay, std::function<void()> callback);
+  void cancel_timer(const TimerId& timer) { timers_.erase(timer); }
+
+  /// Schedules one Service::handle_flush() for `service`. Repeated calls are cheap.
+  void request_flush(ServiceId service) { flush_requests_ |= 1U << static_cast<int>(service); }
+
+  // For membership and signal routing.
+
+  bool is_enabled(Safeguard safeguard) const { return options_.disabled_safeguard != safeguard; }
+  /// Calls `visit` with each registered service, in the order of their ids.
+  void for_each_service(const std::function<void(Service&)>& visit);
+  /// Sets a membership frame that precedes the first frame of every epoch with every peer.
+  void set_greeting(Bytes greeting) { greeting_ = std::move(greeting); }
+  /// Ends every epoch with `peer` up to `epoch`, at once. Only for Service::handle_frame().
+  void fence_epoch(NodeId peer, uint64_t epoch);
+  /// The stream offset of the frame that is being handled, for the sender's find_retained_frame().
+  uint64_t get_current_frame_offset() const { return current_frame_offset_; }
+  /// `peer` retains its unacknowledged frames until it has handled the frame just sent to it.
+  void order_acknowledgements_after_frame(NodeId peer);
+  std::optional<RetainedFrame> find_retained_frame(NodeId peer, uint64_t offset);
+  /// Visits the unacknowledged normal-lane frames of `service`; during Service::handle_epoch_end()
+  /// for `peer`, those of the ended epoch. `visit` must not send.
+  void for_each_retained_frame(NodeId peer, ServiceId service,
+                               const std::function<void(ByteView)>& visit) const;
+  std::vector<NodeId> list_peers_with_retained_frames() const;
+
+  // For the event loop. None of these may be called from a service's callback.
+
+  /// Sets the time that later calls use. An earlier time than the current one is ignored.
+  void advance_time(Instant now) { now_ = std::max(now_, now); }
+  void handle_packet(NodeId source, ByteView packet);
+  /// Runs the timers that are due.
+  void handle_timeout();
+  /// When handle_timeout() is next needed.
+  Instant get_deadline() const;
+  /// Packets to the peers that satisfy `is_affected` may have been lost: probes them.
+  void handle_route_reset(const std::function<bool(NodeId)>& is_affected);
+  /// `peer` is gone for good. Takes effect in the next flush(), so a service may call this one.
+  void report_peer_exit(NodeId peer);
+  /// Tells every recently used peer that this node exits. Nothing may be sent afterwards.
+  void announce_exit();
+  /// Applies frames sent to this node, then passes all pending packets to the sink.
+  void flush();
+  bool needs_flush() const {
+    return !dirty_channels_.empty() || flush_requests_ != 0 || !reported_exits_.empty();
+  }
+
+  const EndpointCounters& get_counters() const { return counters_; }
+
+ private:
+  Channel* find_channel(NodeId peer) const;
+  Channel& get_channel(NodeId peer);
+  uint64_t get_timestamp_ms() const;
+  void mark_dirty(Channel& channel);
+  void mark_active(Channel& channel);
+
+  void apply_packet(Channel& channel, const PacketHeader& header, ByteView body);
+  void apply_stream_bytes(Channel& channel, LaneState& lane, ByteView bytes);
+  void apply_acknowledgement(Channel& channel, LaneState& lane, const PacketHeader& header,
+                             bool is_in_order);
+  void release_frames(Channel& channel, LaneState& lane, uint64_t offset);
+  void end_epoch(Channel& channel, uint64_t next_epoch);
+  void apply_peer_exit(NodeId peer);
+
+  void flush_channel(Channel& channel);
+  void flush_lane(Channel& channel, Lane lane_id);
+  void flush_loopback(Channel& channel);
+  void send_packet(NodeId peer, const PacketHeader& header, ByteView body);
+
+  void schedule_tick();
+  void handle_tick();
+  bool check_channel(Channel& channel);
+  void probe_silent_peers();
+  void compact_idle_channels();
+
+  EndpointOptions options_;
+  PacketSink& sink_;
+  Instant now_;
+  Instant next_tick_ = Instant::max();
+  uint64_t tick_count_ = 0;
+  uint64_t random_state_;
+  std::array<Service*, static_cast<size_t>(ServiceId::kCount)> services_{};
+  uint32_t flush_requests_ = 0;  // A bit per service.
+  Bytes greeting_;
+
+  boost::unordered_flat_map<NodeId, std::unique_ptr<Channel>> channels_;
+  boost::unordered_flat_map<NodeId, std::unique_ptr<DormantChannel>> dormant_channels_;
+  boost::unordered_flat_map<NodeId, Instant> silent_peers_;  // With the time of the first timeout.
+  boost::unordered_flat_set<NodeId> exited_peers_;
+  Channel* last_channel_ = nullptr;  // Consecutive calls usually name the same peer.
+  const Channel* ended_channel_ = nullptr;
+  std::vector<Channel*> dirty_channels_;
+  std::vector<Channel*> active_channels_;
+  std::vector<NodeId> reported_exits_;
+  uint64_t current_frame_offset_ = 0;
+
+  std::map<TimerId, std::function<void()>> timers_;
+  uint64_t timer_count_ = 0;
+  EndpointCounters counters_;
+};
+
+}  // namespace alate

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace alate {
+
+/// At equal versions a later state overrides an earlier one. kExited overrides every version.
+enum class MemberState : uint8_t { kAlive, kSuspect, kDown, kExited };
+
+/// What membership knows about one incarnation of a node.
+struct Member {
+  NodeId id = kNoNode;
+  std::string name;
+  std::string address;  ///< HOST:PORT. Empty for a client.
+  std::string machine;  ///< The failure domain.
+  std::string user;
+  uint32_t thread_count = 1;
+  bool is_client = false;
+  bool is_draining = false;  ///< Nothing new is placed on a draining server.
+  MemberState state = MemberState::kAlive;
+  uint64_t version = 0;     ///< Incremented only by the member itself.
+  uint64_t join_order = 0;  ///< Exceeds that of every server known when this one joined.
+
+  bool is_live() const { return state <= MemberState::kSuspect; }
+};
+
+void write_member(ByteWriter& writer, const Member& member);
+Member read_member(ByteReader& reader);
+
+/// The default name of a client. Any node can derive it, although clients are not gossiped.
+std::string format_client_name(NodeId node);
+
+}  // namespace alate

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace alate {
+
+/// The SplitMix64 finalizer: a bijection that is the same on every node and in every build.
+constexpr uint64_t mix_bits(uint64_t bits) {
+  bits = (bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9;
+  bits = (bits ^ (bits >> 27)) * 0x94D049BB133111EB;
+  return bits ^ (bits >> 31);
+}
+
+}  // namespace alate

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "cluster/service.h"
+
+namespace alate {
+
+// One direction of one lane is a byte stream of frames: varint size, service id, payload. Sequence
+// numbers are offsets into it, so sending a frame is an append, a packet is a slice, and an
+// acknowledgement costs the same for any number of frames.
+
+struct StreamFrame {
+  ServiceId service;
+  ByteView payload;
+  size_t encoded_size;
+};
+
+/// Returns the frame at the start of `bytes`, or nothing if it is incomplete. Throws DecodeError.
+std::optional<StreamFrame> parse_stream_frame(ByteView bytes);
+
+/// Retains sent frames until the peer has applied them.
+/// Invariant: released <= received <= sent <= end, and `released` is a frame boundary.
+class SendStream {
+ public:
+  /// The most bytes that are sent and not known to be received.
+  static constexpr size_t kWindowSize = 1 << 20;
+  static constexpr size_t kMaxPacketBodySize = 60 << 10;
+
+  void append_frame(ServiceId service, ByteView payload, ByteView payload_suffix);
+
+  /// Returns the next slice that the window admits, possibly empty, and counts it as sent.
+  ByteView take_packet_body();
+  bool has_sendable_bytes() const {
+    return sent_offset_ < get_end_offset() && sent_offset_ - received_offset_ < kWindowSize;
+  }
+
+  /// The peer has every byte below `offset`. Throws DecodeError if that was never appended.
+  void handle_received(uint64_t offset);
+  /// Discards the frames below `offset`, which must have been passed to handle_received().
+  void release_frames(uint64_t offset);
+  /// Sends again everything that is not known to be received.
+  void rewind() { sent_offset_ = received_offset_; }
+
+  /// Makes the stream empty, with every offset equal to `offset`, and frees its buffer.
+  void reset(uint64_t offset);
+  /// Frees the buffer space that a past burst left unused.
+  void shrink_buffer();
+
+  uint64_t get_released_offset() const { return released_offset_; }
+  uint64_t get_sent_offset() const { return sent_offset_; }
+  uint64_t get_end_offset() const { return buffer_offset_ + buffer_.size(); }
+  size_t get_retained_size() const { return get_end_offset() - released_offset_; }
+  /// The frames from get_released_offset() on. Valid until the stream changes.
+  ByteView get_retained_bytes() const {
+    return ByteView(buffer_).substr(released_offset_ - buffer_offset_);
+  }
+
+ private:
+  Bytes buffer_;
+  uint64_t buffer_offset_ = 0;  // The stream offset of buffer_[0].
+  uint64_t released_offset_ = 0;
+  uint64_t received_offset_ = 0;
+  uint64_t sent_offset_ = 0;
+};
+
+}  // namespace alate

@@ -1,0 +1,164 @@
+#include "cluster/endpoint.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/cluster/simulated_network.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct RecordingService final : Service {
+  explicit RecordingService(SimulatedNode& node) {
+    node.endpoint.register_service(ServiceId::kAdmin, *this);
+  }
+  void handle_frame(NodeId /*source*/, ByteView payload) override {
+    if (payload == "malformed") throw DecodeError("test frame is malformed");
+    frames.emplace_back(payload);
+  }
+  void handle_epoch_end(NodeId /*peer*/) override { ++epoch_end_count; }
+  void handle_peer_exit(NodeId /*peer*/) override { ++exit_count; }
+  void handle_writable(NodeId /*peer*/) override { ++writable_count; }
+
+  std::vector<Bytes> frames;
+  int epoch_end_count = 0;
+  int exit_count = 0;
+  int writable_count = 0;
+};
+
+/// Two clients with no server, so that membership adds no traffic or watches.
+class EndpointTest : public testing::Test {
+ protected:
+  void send_frame(ByteView payload, Lane lane = Lane::kNormal) {
+    sender_.endpoint.send_frame(receiver_.get_id(), ServiceId::kAdmin, payload, lane);
+  }
+
+  SimulatedNetwork network_{1};
+  SimulatedNode& sender_ = network_.add_client();
+  SimulatedNode& receiver_ = network_.add_client();
+  RecordingService sender_events_{sender_};
+  RecordingService receiver_events_{receiver_};
+};
+
+TEST_F(EndpointTest, FirstFrameArrivesAfterOneDelay) {
+  network_.conditions = {.min_delay = 10ms, .max_delay = 10ms};
+  send_frame("first");
+  network_.run_for(10ms);
+  EXPECT_EQ(receiver_events_.frames, std::vector<Bytes>{"first"});
+}
+
+TEST_F(EndpointTest, FrameToSelfIsDeferredToFlush) {
+  sender_.endpoint.send_frame(sender_.get_id(), ServiceId::kAdmin, "a", Lane::kBulk, "b");
+  EXPECT_TRUE(sender_events_.frames.empty());
+  sender_.endpoint.flush();
+  EXPECT_EQ(sender_events_.frames, std::vector<Bytes>{"ab"});
+}
+
+TEST_F(EndpointTest, DeliversInOrderOnceDespiteLossDuplicationAndReordering) {
+  network_.conditions = {
+      .loss_probability = 0.1, .duplicate_probability = 0.1, .reorder_probability = 0.1};
+  std::vector<Bytes> expected;
+  for (int index = 0; index < 2000; ++index) {
+    expected.push_back(std::to_string(index) + Bytes(index % 100 == 0 ? 200'000 : index, 'x'));
+    send_frame(expected.back());
+    network_.run_for(1ms);
+  }
+  network_.run_for(30s);
+  EXPECT_TRUE(receiver_events_.frames == expected);
+  EXPECT_EQ(sender_events_.epoch_end_count, 0);
+  EXPECT_GT(sender_.endpoint.get_counters().retransmission_count, 0);
+}
+
+TEST_F(EndpointTest, BulkFrameDoesNotDelayNormalFrame) {
+  send_frame(Bytes(20 << 20, 'x'), Lane::kBulk);
+  EXPECT_TRUE(sender_.endpoint.is_congested(receiver_.get_id(), Lane::kBulk));
+  EXPECT_FALSE(sender_.endpoint.is_congested(receiver_.get_id()));
+  send_frame("small");
+  network_.run_for(1s);
+  ASSERT_EQ(receiver_events_.frames.size(), 2);
+  EXPECT_EQ(receiver_events_.frames[0], "small");
+  EXPECT_EQ(sender_events_.writable_count, 1);
+}
+
+TEST_F(EndpointTest, TrafficInBothDirectionsNeedsNoOtherPackets) {
+  sender_.endpoint.watch_peer(receiver_.get_id());
+  for (int index = 0; index < 100; ++index) {
+    send_frame("request");
+    receiver_.endpoint.send_frame(sender_.get_id(), ServiceId::kAdmin, "response");
+    network_.run_for(100ms);
+  }
+  EXPECT_EQ(sender_.endpoint.get_counters().sent_packet_count, 100);
+  EXPECT_EQ(receiver_.endpoint.get_counters().sent_packet_count, 100);
+}
+
+TEST_F(EndpointTest, IdleChannelIsSilentAndResumesInTheSameEpoch) {
+  send_frame("before");
+  network_.run_for(2s);
+  const uint64_t packet_count = sender_.endpoint.get_counters().sent_packet_count;
+  network_.run_for(10min);
+  EXPECT_EQ(sender_.endpoint.get_counters().sent_packet_count, packet_count);
+  send_frame("after");
+  network_.run_for(5s);
+  EXPECT_EQ(receiver_events_.frames, (std::vector<Bytes>{"before", "after"}));
+  EXPECT_EQ(sender_events_.epoch_end_count, 0);
+}
+
+TEST_F(EndpointTest, OneWayPartitionEndsTheEpochOnBothSides) {
+  sender_.endpoint.watch_peer(receiver_.get_id());
+  receiver_.endpoint.watch_peer(sender_.get_id());
+  network_.run_for(10s);
+  EXPECT_EQ(sender_events_.epoch_end_count, 0);
+  network_.block_link(sender_.get_id(), receiver_.get_id());
+  network_.run_for(3800ms);
+  EXPECT_GE(sender_events_.epoch_end_count, 1);
+  EXPECT_GE(receiver_events_.epoch_end_count, 1);
+}
+
+TEST_F(EndpointTest, IdlePeerLearnsOfTheEpochEndWhenThePartitionHeals) {
+  network_.partition_pair(sender_.get_id(), receiver_.get_id());
+  send_frame("lost");
+  network_.run_for(10s);
+  EXPECT_TRUE(sender_.endpoint.is_unreachable(receiver_.get_id()));
+  network_.heal_partitions();
+  network_.run_for(300ms);
+  EXPECT_FALSE(sender_.endpoint.is_unreachable(receiver_.get_id()));
+  EXPECT_EQ(receiver_events_.epoch_end_count, 1);
+  send_frame("delivered");
+  network_.run_for(10ms);
+  EXPECT_EQ(receiver_events_.frames, std::vector<Bytes>{"delivered"});
+}
+
+TEST_F(EndpointTest, OwnPauseDoesNotEndTheEpoch) {
+  sender_.endpoint.watch_peer(receiver_.get_id());
+  network_.run_for(1s);
+  network_.pause_node(sender_);
+  network_.run_for(20s);
+  network_.resume_node(sender_);
+  network_.run_for(10s);
+  EXPECT_EQ(sender_events_.epoch_end_count, 0);
+}
+
+TEST_F(EndpointTest, RequestToExitedPeerFailsWithoutTimeout) {
+  send_frame("first");
+  network_.run_for(1s);
+  network_.stop_node(receiver_);
+  network_.run_for(1ms);
+  EXPECT_EQ(sender_events_.exit_count, 1);
+  int failure_count = 0;
+  sender_.requests.send_request(receiver_.get_id(), "method", {},
+                                [&](auto reply) { failure_count += !reply; });
+  network_.run_for(1ms);
+  EXPECT_EQ(failure_count, 1);
+}
+
+TEST_F(EndpointTest, MalformedFrameEndsTheEpoch) {
+  send_frame("malformed");
+  send_frame("dropped");
+  network_.run_for(10ms);
+  EXPECT_EQ(sender_events_.epoch_end_count, 1);
+  EXPECT_TRUE(receiver_events_.frames.empty());
+}
+
+}  // namespace
+}  // namespace alate

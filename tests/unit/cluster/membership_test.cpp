@@ -1,0 +1,112 @@
+#include "cluster/membership.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/cluster/simulated_network.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+class MembershipTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(network_.run_until_converged(1s)); }
+
+  SimulatedNetwork network_{7};
+  std::vector<SimulatedNode*> servers_ = network_.add_servers(40);
+  SimulatedNode& client_ = network_.add_client();
+};
+
+TEST_F(MembershipTest, CrashedServerLeavesEveryListWithinFiveSeconds) {
+  network_.run_for(2s);
+  network_.crash_node(*servers_[5]);
+  EXPECT_TRUE(network_.run_until_converged(5s));
+  EXPECT_TRUE(client_.membership.is_down(servers_[5]->get_id()));
+  EXPECT_EQ(client_.membership.get_name(servers_[5]->get_id()), "n5");
+}
+
+TEST_F(MembershipTest, ClientFollowsChangesAfterMostServersExit) {
+  for (size_t index = 1; index < servers_.size(); ++index) {
+    network_.stop_node(*servers_[index]);
+    EXPECT_TRUE(network_.run_until_converged(6s));
+  }
+}
+
+TEST_F(MembershipTest, RefusesLiveName) {
+  SimulatedNode& duplicate = network_.add_node({.name = "n3", .address = "other:1"});
+  network_.run_for(100ms);
+  EXPECT_EQ(duplicate.membership.get_join_state(), JoinState::kRefused);
+  EXPECT_EQ(client_.membership.find_member("n3")->id, servers_[3]->get_id());
+}
+
+TEST_F(MembershipTest, RefusesOneOfTwoConcurrentJoinsWithOneName) {
+  SimulatedNode& first = network_.add_node({.name = "extra", .address = "first:1"});
+  SimulatedNode& second = network_.add_node({.name = "extra", .address = "second:1"});
+  network_.run_for(5s);
+  EXPECT_NE(first.membership.get_join_state() == JoinState::kRefused,
+            second.membership.get_join_state() == JoinState::kRefused);
+}
+
+TEST_F(MembershipTest, RestartAtTheSameAddressReplacesTheIncarnationAtOnce) {
+  network_.run_for(1s);
+  network_.crash_node(*servers_[3]);
+  const SimulatedNode& restarted = network_.add_node({.name = "n3", .machine = "m3"});
+  EXPECT_TRUE(network_.run_until_converged(200ms));
+  EXPECT_EQ(client_.membership.find_member("n3")->id, restarted.get_id());
+}
+
+TEST_F(MembershipTest, PartitionOfPairsRemovesNoServer) {
+  for (size_t index = 2; index < servers_.size(); ++index) {
+    network_.partition_pair(servers_[1]->get_id(), servers_[index]->get_id());
+    EXPECT_FALSE(
+        network_.run_until([&] { return client_.membership.get_servers().size() != 40; }, 6s));
+    network_.heal_partitions();
+  }
+}
+
+TEST_F(MembershipTest, HalvesMergeAfterLongPartition) {
+  for (size_t left = 0; left < 20; ++left) {
+    for (size_t right = 20; right < 40; ++right) {
+      network_.partition_pair(servers_[left]->get_id(), servers_[right]->get_id());
+    }
+  }
+  network_.run_for(2min);
+  EXPECT_EQ(servers_[0]->membership.get_servers().size(), 20);
+  network_.heal_partitions();
+  EXPECT_TRUE(network_.run_until_converged(5s));
+}
+
+TEST_F(MembershipTest, RejoiningServerDoesNotRemoveLiveServers) {
+  network_.isolate_node(servers_[9]->get_id());
+  network_.run_for(1min);
+  network_.heal_partitions();
+  EXPECT_FALSE(
+      network_.run_until([&] { return client_.membership.get_servers().size() < 39; }, 5s));
+  EXPECT_TRUE(network_.run_until_converged(1s));
+}
+
+TEST_F(MembershipTest, DrainingFlagReachesClients) {
+  servers_[7]->membership.set_draining(true);
+  network_.run_for(100ms);
+  EXPECT_TRUE(client_.membership.find_member("n7")->is_draining);
+}
+
+TEST_F(MembershipTest, ClientExitReachesEveryServer) {
+  network_.run_for(1s);
+  network_.stop_node(client_);
+  network_.run_for(100ms);
+  for (SimulatedNode* server : servers_) EXPECT_TRUE(server->endpoint.has_exited(client_.get_id()));
+}
+
+TEST_F(MembershipTest, IdleTrafficDoesNotGrowWithTheCluster) {
+  network_.add_servers(260);
+  ASSERT_TRUE(network_.run_until_converged(2s));
+  network_.run_for(2s);
+  const uint64_t packet_count = servers_[1]->endpoint.get_counters().sent_packet_count;
+  network_.run_for(10s);
+  EXPECT_LE(servers_[1]->endpoint.get_counters().sent_packet_count - packet_count, 130);
+}
+
+}  // namespace
+}  // namespace alate

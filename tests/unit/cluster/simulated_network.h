@@ -1,0 +1,144 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "cluster/endpoint.h"
+#include "cluster/membership.h"
+#include "cluster/request_service.h"
+
+namespace alate {
+
+class SimulatedNetwork;
+
+/// One incarnation of a node: the production endpoint and membership on a simulated network.
+/// A test constructs the services under test on top of these members.
+class SimulatedNode final : private PacketSink {
+ public:
+  SimulatedNode(SimulatedNetwork& network, const EndpointOptions& options, Member member);
+
+  NodeId get_id() const { return endpoint.get_node_id(); }
+  bool is_running() const { return !is_crashed && !is_paused; }
+
+  Endpoint endpoint;
+  Membership membership;
+  RequestService requests;
+  bool is_crashed = false;
+  bool is_paused = false;
+  /// This node's clock advances by 1 + clock_drift seconds per second. Set it before time passes.
+  double clock_drift = 0;
+
+ private:
+  friend class SimulatedNetwork;
+  void send_packet(NodeId destination, Lane lane, ByteView header, ByteView body) override;
+
+  SimulatedNetwork& network_;
+  Instant start_time_;
+  Instant wake_time_ = Instant::max();
+  std::vector<std::function<void()>> deferred_actions_;  // Arrived during a pause.
+};
+
+struct NetworkConditions {
+  Duration min_delay = std::chrono::microseconds(100);
+  Duration max_delay = std::chrono::microseconds(500);
+  double loss_probability = 0;
+  double duplicate_probability = 0;
+  /// Such a packet is delayed by up to `max_reorder_delay` more, and later ones overtake it.
+  double reorder_probability = 0;
+  Duration max_reorder_delay = std::chrono::milliseconds(20);
+};
+
+/// A single-threaded discrete-event simulation of a cluster. A seed replays exactly.
+///
+/// A test may call a node's services directly between the run_* calls, which flush every node.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(uint64_t seed, Safeguard disabled_safeguard = Safeguard::kNone);
+
+  /// Starts a node, which founds the cluster if no server is running and otherwise joins it.
+  /// The reference stays valid for the life of the network.
+  SimulatedNode& add_node(Member member);
+  /// Adds servers n0, n1, ... on `machine_count` machines (0: one each), without running.
+  std::vector<SimulatedNode*> add_servers(size_t server_count, size_t machine_count = 0);
+  SimulatedNode& add_client();
+  const std::vector<std::unique_ptr<SimulatedNode>>& get_nodes() const { return nodes_; }
+
+  /// Stops `node` silently and for good. A restart is add_node() with the same name.
+  void crash_node(SimulatedNode& node) { node.is_crashed = true; }
+  /// Stops `node` after it has announced its exit.
+  void stop_node(SimulatedNode& node);
+  /// Packets for a paused node are queued.
+  void pause_node(SimulatedNode& node) { node.is_paused = true; }
+  void resume_node(SimulatedNode& node);
+  /// Drops the packets from `source` to `destination`.
+  void block_link(NodeId source, NodeId destination) {
+    blocked_links_.emplace(source, destination);
+  }
+  /// Delivers the packets from `source` to `destination` only after `duration`, in order.
+  void stall_link(NodeId source, NodeId destination, Duration duration);
+  void partition_pair(NodeId first, NodeId second);
+  /// Cuts `node` off from every existing node.
+  void isolate_node(NodeId node);
+  void heal_partitions() { blocked_links_.clear(); }
+
+  void run_for(Duration duration);
+  /// Runs until `condition` holds, checking it every simulated millisecond. False after `timeout`.
+  bool run_until(const std::function<bool()>& condition,
+                 Duration timeout = std::chrono::seconds(30));
+  /// Runs until every running node lists exactly the running servers.
+  bool run_until_converged(Duration timeout = std::chrono::seconds(30));
+
+  void schedule_event(Duration delay, std::function<void()> event);
+  /// Runs `action` as `node`: not at all after a crash, and only after the end of a pause.
+  void run_on_node(SimulatedNode& node, const std::function<void()>& action);
+
+  Instant get_now() const { return now_; }
+  /// Uniform in [0, bound).
+  uint64_t draw_integer(uint64_t bound);
+  bool draw_boolean(double probability);
+  Duration draw_duration(Duration minimum, Duration maximum);
+  /// A hash of the time and content of every packet sent so far.
+  uint64_t get_trace_hash() const { return trace_hash_; }
+
+  NetworkConditions conditions;
+
+ private:
+  friend class SimulatedNode;
+  struct Event {
+    Instant time;
+    uint64_t order;
+    std::function<void()> action;
+    bool operator>(const Event& other) const {
+      return std::tie(time, order) > std::tie(other.time, other.order);
+    }
+  };
+
+  void transmit_packet(NodeId source, NodeId destination, Lane lane, const Bytes& packet);
+  void request_join(SimulatedNode& node);
+  void flush_all_nodes();
+  void run_events_until(Instant end_time);
+  Instant get_local_time(const SimulatedNode& node) const;
+
+  uint64_t random_state_;
+  Safeguard disabled_safeguard_;
+  Instant now_ = Instant(std::chrono::hours(100));
+  std::vector<std::unique_ptr<SimulatedNode>> nodes_;
+  boost::unordered_flat_map<NodeId, SimulatedNode*> nodes_by_id_;
+  boost::unordered_flat_map<std::tuple<NodeId, NodeId, Lane>, Instant> last_arrival_times_;
+  std::set<std::pair<NodeId, NodeId>> blocked_links_;
+  std::vector<Event> events_;  // A min-heap.
+  uint64_t event_count_ = 0;
+  uint64_t trace_hash_ = 0;
+  size_t server_count_ = 0;
+};
+
+}  // namespace alate
