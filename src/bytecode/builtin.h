@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "value/value.h"
+
+namespace alate {
+
+class CallContext;
+
+/// How the VM calls a procedure that is written in C++. vm/invoke_builtin.h derives one from a
+/// typed function.
+struct BuiltinEntry {
+  static constexpr uint32_t kUnlimited = UINT32_MAX;
+
+  /// Returns the result, or kSignal after recording a request in `call`. The caller has checked
+  /// `count`.
+  Value (*function)(CallContext& call, const Value* arguments, size_t count) noexcept;
+  uint32_t min_argument_count;
+  uint32_t max_argument_count;
+};
+
+/// A procedure that is written in C++, with its text for `help` and the reference manual. A name
+/// that starts with `%` is visible only to lib/.
+struct Builtin {
+  std::string_view signature;  ///< Such as "(vector-ref vector index)".
+  std::string_view summary;
+  BuiltinEntry entry;
+
+  constexpr std::string_view get_name() const {
+    return signature.substr(1, signature.find_first_of(" )") - 1);
+  }
+  constexpr bool accepts(size_t argument_count) const {
+    return argument_count >= entry.min_argument_count && argument_count <= entry.max_argument_count;
+  }
+};
+
+/// Registers built-in procedures. Define one at namespace scope in each file of src/builtins:
+/// `const BuiltinTopic kTopic("Vectors", kVectorBuiltins);`
+struct BuiltinTopic {
+  BuiltinTopic(std::string_view title, std::span<const Builtin> builtins);
+
+  std::string_view title;
+  std::span<const Builtin> builtins;
+};
+
+/// Neither may be called by a static initializer.
+const std::vector<const BuiltinTopic*>& get_builtin_topics();
+const Builtin* find_builtin(std::string_view name);
+
+}  // namespace alate

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "bytecode/code.h"
+#include "value/object.h"
+
+namespace alate {
+
+/// A closure has exactly kFirstFreeSlot + free_count slots. If its code needs_environment(), its
+/// environment is an EnvironmentRef for the same code; otherwise it is #f. The VM trusts both.
+class ClosureRef : public ValueRef {
+ public:
+  using ValueRef::ValueRef;
+  static constexpr size_t kCodeSlot = 0;
+  static constexpr size_t kEnvironmentSlot = 1;
+  static constexpr size_t kFirstFreeSlot = 2;
+  static constexpr std::string_view kTypeName = "a procedure";
+  static bool matches(Value value) { return value.is_closure(); }
+
+  const Code& get_code() const { return Code::from_value(get_slot(kCodeSlot)); }
+  Value get_environment() const { return get_slot(kEnvironmentSlot); }
+  size_t get_free_count() const { return get_header(value_).get_length() - kFirstFreeSlot; }
+  Value get_free_variable(size_t index) const { return get_slot(kFirstFreeSlot + index); }
+
+ private:
+  Value get_slot(size_t index) const {
+    return reinterpret_cast<const Value*>(value_.get_bits() - Value::kClosureTag)[1 + index];
+  }
+};
+
+/// The top-level variables of one lambda, shared by all of its closures. After the fixed slots come
+/// one slot per global name, then one per child.
+///
+/// A global's slot holds its value, kUnbound, or its cell (ObjectType::kVariable or
+/// kSharedVariable) if it is assigned. A child's slot holds the child's environment, or #f if the
+/// child does not need one.
+class EnvironmentRef : public SlotsRef<ObjectType::kEnvironment> {
+ public:
+  using SlotsRef::SlotsRef;
+  static constexpr size_t kCodeSlot = 0;
+  /// For src/compiler: the bindings that the slots mirror. It is #f in every copy.
+  static constexpr size_t kBindingsSlot = 1;
+  /// For src/codec: a cached snapshot. It starts as #f, and is #f in every copy.
+  static constexpr size_t kSnapshotSlot = 2;
+  static constexpr size_t kFirstGlobalSlot = 3;
+
+  static size_t get_child_slot(const Code& code, size_t child_index) {
+    return kFirstGlobalSlot + code.get_definition().global_names.size() + child_index;
+  }
+  static size_t get_slot_count(const Code& code) {
+    return get_child_slot(code, code.get_definition().children.size());
+  }
+
+  const Code& get_code() const { return Code::from_value(load_slot(kCodeSlot)); }
+};
+
+}  // namespace alate

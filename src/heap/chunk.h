@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+#include <new>
+
+#include "value/value.h"
+
+namespace alate {
+
+/// A block of consecutive pairs and objects outside the nursery.
+class alignas(16) Chunk {
+ public:
+  struct Deleter {
+    void operator()(Chunk* chunk) const { std::free(chunk); }
+  };
+  using Pointer = std::unique_ptr<Chunk, Deleter>;
+
+  /// Returns an empty chunk with room for `word_count` words, which must be even.
+  static Pointer create(size_t word_count) {
+    void* memory = std::malloc(sizeof(Chunk) + word_count * sizeof(Value));
+    if (memory == nullptr) throw std::bad_alloc();
+    return Pointer(new (memory) Chunk(word_count));
+  }
+
+  Value* get_begin() { return reinterpret_cast<Value*>(this + 1); }
+  /// The end of the initialized objects.
+  Value* get_end() { return get_begin() + size_t{used_units_} * 2; }
+  void set_end(const Value* end) { used_units_ = (end - get_begin()) / 2; }
+  Value* get_limit() { return get_begin() + size_t{capacity_units_} * 2; }
+  size_t get_size() const { return sizeof(Chunk) + size_t{capacity_units_} * 2 * sizeof(Value); }
+
+  Chunk* next = nullptr;
+
+ private:
+  explicit Chunk(size_t word_count) : capacity_units_(word_count / 2) {}
+
+  // A unit is two words.
+  uint32_t used_units_ = 0;
+  uint32_t capacity_units_;
+};
+
+}  // namespace alate

@@ -1,0 +1,172 @@
+#include "heap/collector.h"
+
+#include <cstring>
+
+#include "heap/heap.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMinChunkWords = 4;
+/// Below the allocator's mmap threshold, so that freed chunks are reused without page faults.
+constexpr size_t kMaxChunkWords = 15 * 1024;
+
+}  // namespace
+
+void Collector::collect(CollectionKind kind, RootScanner& roots) {
+  PrivateHeap& old = *heap_.old_;
+  kind_ = kind;
+  Chunk* condemned_chunks = nullptr;
+  if (kind == CollectionKind::kMajor) {
+    condemned_begin_ = shared_space_base + kSharedSpaceSize;
+    condemned_size_ = -kSharedSpaceSize;
+    condemned_chunks = std::exchange(old.chunks_, nullptr);
+    next_chunk_words_ = old.live_size_ / sizeof(Value) / 2;
+    old.size_ = 0;
+    old.move_epoch_ = 0;
+  } else {
+    condemned_begin_ = reinterpret_cast<uint64_t>(heap_.registers.nursery_begin);
+    condemned_size_ = heap_.get_nursery_size();
+    next_chunk_words_ = old.size_ / sizeof(Value) / 2;
+  }
+  scan_ = top_ = old.chunks_ == nullptr ? nullptr : old.chunks_->get_end();
+  limit_ = old.chunks_ == nullptr ? nullptr : old.chunks_->get_limit();
+
+  if (kind == CollectionKind::kMinor) {
+    for (Value* slot : heap_.remembered_slots_) visit(*slot);
+    for (Chunk* chunk : heap_.unscanned_chunks_) {
+      unscanned_ranges_.emplace_back(chunk->get_begin(), chunk->get_end());
+    }
+  }
+  roots.scan_roots(*this);
+  scan_survivors();
+  if (!ephemerons_.empty()) process_ephemerons();
+  if (old.chunks_ != nullptr) old.chunks_->set_end(top_);
+
+  if (kind == CollectionKind::kMajor) {
+    PrivateHeap::free_chunks(condemned_chunks);
+    sweep_large_objects();
+    old.live_size_ = old.size_;
+  }
+}
+
+Value Collector::evacuate(Value pointer) {
+  if (relocation_copy_ != nullptr) [[unlikely]] {
+    pointer = relocate_value(pointer, relocation_source_, relocation_copy_);
+  }
+  Value* source = pointer.get_address();
+  const Value first_word = source[0];
+  if (first_word == kForwarded) return source[1];
+
+  const size_t word_count = pointer.is_pair() ? 2 : Header(first_word).get_word_count();
+  if (word_count >= Heap::kLargeObjectWords) [[unlikely]] {
+    return evacuate_large_object(pointer, Header(first_word));
+  }
+  if (word_count > static_cast<size_t>(limit_ - top_)) [[unlikely]]
+    add_chunk(word_count);
+  Value* destination = std::exchange(top_, top_ + word_count);
+  size_t index = 0;
+  do {
+    std::memcpy(destination + index, source + index, 2 * sizeof(Value));
+  } while ((index += 2) < word_count);
+  source[0] = kForwarded;
+  return source[1] = Value::from_address(destination, pointer.get_tag());
+}
+
+Value Collector::evacuate_large_object(Value pointer, Header header) {
+  if (header.has_flag(Header::kMarkedFlag)) return pointer;
+  Value* words = pointer.get_address();
+  if (!header.has_flag(Header::kLargeFlag)) {
+    PrivateHeap& old = *heap_.old_;
+    Chunk* chunk = old.insert_chunk(old.large_objects_, Chunk::create(header.get_word_count()));
+    if (kind_ == CollectionKind::kMajor) old.size_ -= chunk->get_size();  // The sweep counts it.
+    chunk->set_end(std::copy_n(words, header.get_word_count(), chunk->get_begin()));
+    words[0] = kForwarded;
+    words[1] = pointer = Value::from_address(chunk->get_begin(), pointer.get_tag());
+    words = chunk->get_begin();
+  }
+  const uint64_t mark = kind_ == CollectionKind::kMajor ? Header::kMarkedFlag : 0;
+  words[0] = header.add_flags(Header::kLargeFlag | mark);
+  if (header.has_slots()) unscanned_ranges_.emplace_back(words, header.get_word_count());
+  return pointer;
+}
+
+void Collector::add_chunk(size_t min_word_count) {
+  PrivateHeap& old = *heap_.old_;
+  if (old.chunks_ != nullptr) old.chunks_->set_end(top_);
+  if (scan_ < top_) unscanned_ranges_.emplace_back(scan_, top_);
+  const size_t word_count = std::max(
+      min_word_count, std::clamp(next_chunk_words_ & ~size_t{1}, kMinChunkWords, kMaxChunkWords));
+  Chunk* chunk = old.insert_chunk(old.chunks_, Chunk::create(word_count));
+  next_chunk_words_ = old.size_ / sizeof(Value) / 2;
+  scan_ = top_ = chunk->get_begin();
+  limit_ = chunk->get_limit();
+}
+
+/// Handles the header at `words`, and returns the next word to scan.
+Value* Collector::scan_object(Value* words) {
+  const Header header(*words);
+  if (header.get_type() == ObjectType::kEphemeron) [[unlikely]] {
+    if (header.get_length() != 2) return words + 1;
+    ephemerons_.push_back(words);
+  } else if (header.has_slots()) {
+    return words + 1;
+  }
+  return words + header.get_word_count();
+}
+
+[[gnu::flatten]] void Collector::scan_survivors() {
+  for (;;) {
+    // scan_ advances before the visit, which may replace it by starting a new chunk.
+    while (scan_ < top_) {
+      if (scan_->is_header()) {
+        scan_ = scan_object(scan_);
+      } else {
+        visit(*scan_++);
+      }
+    }
+    if (unscanned_ranges_.empty()) return;
+    const std::span<Value> range = unscanned_ranges_.back();
+    unscanned_ranges_.pop_back();
+    for (Value* word = range.data(); word < range.data() + range.size();) {
+      if (word->is_header()) {
+        word = scan_object(word);
+      } else {
+        visit(*word++);
+      }
+    }
+  }
+}
+
+bool Collector::is_reachable(Value value) const {
+  if (!is_condemned(value)) return true;
+  const Value first_word =
+      *relocate_value(value, relocation_source_, relocation_copy_).get_address();
+  return first_word == kForwarded ||
+         (first_word.is_header() && Header(first_word).has_flag(Header::kMarkedFlag));
+}
+
+void Collector::process_ephemerons() {
+  const auto retain_if_reachable = [this](Value* words) {
+    if (!is_reachable(words[1])) return false;
+    visit(words[1]);
+    visit(words[2]);
+    return true;
+  };
+  while (std::erase_if(ephemerons_, retain_if_reachable) != 0) scan_survivors();
+  for (Value* words : ephemerons_) words[1] = words[2] = kAbsent;
+  ephemerons_.clear();
+}
+
+void Collector::sweep_large_objects() {
+  PrivateHeap& old = *heap_.old_;
+  for (Chunk* next = std::exchange(old.large_objects_, nullptr); next != nullptr;) {
+    Chunk::Pointer chunk(std::exchange(next, next->next));
+    Value& first_word = *chunk->get_begin();
+    if (first_word == kForwarded || !Header(first_word).has_flag(Header::kMarkedFlag)) continue;
+    first_word = Header(first_word).remove_flags(Header::kMarkedFlag);
+    old.insert_chunk(old.large_objects_, std::move(chunk));
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,175 @@
+#include "heap/heap.h"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <random>
+
+#include "value/error.h"
+#include "value/utf8.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kNurseryWords = (size_t{4} << 20) / sizeof(Value);
+/// Nursery pages past this offset are returned to the OS after a collection.
+constexpr size_t kRetainedNurserySize = size_t{8} << 20;
+
+}  // namespace
+
+Heap::Heap() {
+  auto* nursery = static_cast<Value*>(reserve_address_space(kNurseryReservation));
+  registers = {.top = nursery, .fuel = 0, .nursery_begin = nursery};
+  std::random_device device;
+  last_epoch_ = std::uniform_int_distribution<int64_t>(1, Value::kMaxFixnum / 2)(device);
+  reset_nursery();
+}
+
+Heap::~Heap() { munmap(registers.nursery_begin, kNurseryReservation); }
+
+void Heap::check_allocation_limit(size_t word_count) const {
+  const size_t size = std::min(word_count, Header::kMaxLength) * sizeof(Value);
+  const size_t total_size = get_nursery_size() + direct_size_ + size;
+  if (total_size > std::max(allocation_limit_, kRetainedNurserySize)) {
+    throw SchemeError(ErrorKind::kLimit,
+                      fmt::format("allocating {} bytes exceeds the available memory of {} bytes",
+                                  total_size, allocation_limit_));
+  }
+}
+
+void Heap::handle_soft_limit(size_t word_count) {
+  check_allocation_limit(word_count);
+  registers.fuel = -1;
+}
+
+/// Brings the next collection closer, for memory that was allocated outside the nursery.
+void Heap::lower_soft_limit(size_t word_count) {
+  registers.soft_limit -=
+      std::min<size_t>(word_count, registers.soft_limit - registers.nursery_begin + 1);
+  if (needs_collection()) registers.fuel = -1;
+}
+
+Value Heap::allocate_long_object(ObjectType type, size_t length) {
+  const Header header(type, std::min(length, Header::kMaxLength));
+  const size_t word_count = header.get_word_count();
+  if (word_count < kLargeObjectWords) return initialize_object(allocate_words(word_count), header);
+
+  check_allocation_limit(word_count);
+  Chunk* chunk = old_->insert_chunk(old_->large_objects_, Chunk::create(word_count));
+  chunk->set_end(chunk->get_limit());
+  direct_size_ += chunk->get_size();
+  lower_soft_limit(word_count);
+  if (header.has_slots()) {
+    // The chunk is scanned even if the caller throws before it has initialized every slot.
+    std::fill_n(chunk->get_begin(), word_count, Value{});
+    unscanned_chunks_.push_back(chunk);
+  }
+  return initialize_object(chunk->get_begin(), Header(header.add_flags(Header::kLargeFlag)));
+}
+
+Value Heap::make_boxed_float(double number) {
+  const Value box = initialize_object(allocate_unchecked(2), {ObjectType::kFloat, sizeof(double)});
+  initialize_slot(box, 0, std::bit_cast<Value>(number));
+  return box;
+}
+
+VectorRef Heap::make_vector(size_t length, Value fill) {
+  const Value vector = allocate_object(ObjectType::kVector, length);
+  std::fill_n(vector.get_address() + 1, length, fill);
+  return VectorRef(vector);
+}
+
+Value Heap::make_list(std::span<const Value> elements, Value tail) {
+  Value* words = allocate_words(2 * elements.size());
+  for (size_t index = elements.size(); index-- > 0;) {
+    words[2 * index] = elements[index];
+    words[2 * index + 1] = tail;
+    tail = Value::from_address(words + 2 * index, Value::kPairTag);
+  }
+  return tail;
+}
+
+StringRef Heap::make_string(std::u32string_view text) {
+  const auto string = allocate_array<StringRef>(text.size());
+  std::ranges::copy(text, get_writable_elements(string).begin());
+  return string;
+}
+
+StringRef Heap::make_string(std::string_view utf8) {
+  if (!is_ascii(utf8)) return make_string(decode_utf8(utf8));
+  const auto string = allocate_array<StringRef>(utf8.size());
+  std::ranges::copy(utf8, get_writable_elements(string).begin());
+  return string;
+}
+
+BytevectorRef Heap::make_bytevector(std::string_view bytes) {
+  const auto bytevector = allocate_array<BytevectorRef>(bytes.size());
+  bytes.copy(reinterpret_cast<char*>(get_writable_elements(bytevector).data()), bytes.size());
+  return bytevector;
+}
+
+void Heap::adopt_chunk(Chunk::Pointer chunk) {
+  direct_size_ += chunk->get_size();
+  lower_soft_limit(chunk->get_size() / sizeof(Value));
+  // The first chunk stays first, so that survivors keep filling it.
+  old_->insert_chunk(old_->chunks_ == nullptr ? old_->chunks_ : old_->chunks_->next,
+                     std::move(chunk));
+}
+
+void Heap::throw_for_shared_write(Value pointer) {
+  const NodeObject& owner = find_owner(pointer);
+  if (owner.get_type() != ObjectType::kSegment) {
+    throw SchemeError(ErrorKind::kReadOnly, "a built-in procedure is read-only");
+  }
+  const auto& segment = static_cast<const Segment&>(owner);
+  segment.check_write(pointer);
+  throw CopyOnWriteRequest{&segment};
+}
+
+void Heap::remember_slot(Value* slot) {
+  remembered_slots_.push_back(slot);
+  lower_soft_limit(1);
+}
+
+void Heap::collect(CollectionKind kind, RootScanner& roots) {
+  // A small heap may also grow by what was just allocated, so that a busy process does not copy its
+  // old generation at every collection. An idle one stays within twice its live size.
+  constexpr size_t kMinGrowth = 256;
+  const size_t growth = std::max(old_->live_size_, needs_collection() ? get_nursery_size() : 0);
+  if (has_forwarded_old_object_ || old_->size_ > old_->live_size_ + growth + kMinGrowth) {
+    kind = CollectionKind::kMajor;
+  }
+  collector_.collect(kind, roots);
+  reset_nursery();
+}
+
+void Heap::copy_segment(const Segment& segment, RootScanner& roots) {
+  const std::span<const Value> words = segment.get_words();
+  const Chunk::Pointer copy = Chunk::create(words.size());
+  relocate_objects(words, copy->get_begin());
+  collector_.set_relocation(words, copy->get_begin());
+  collect(CollectionKind::kMajor, roots);
+  collector_.set_relocation({}, nullptr);
+}
+
+void Heap::discard() {
+  old_->clear();
+  old_ = &scratch_;
+  reset_nursery();
+}
+
+void Heap::reset_nursery() {
+  if (get_nursery_size() > kRetainedNurserySize) [[unlikely]] {
+    madvise(registers.nursery_begin + kRetainedNurserySize / sizeof(Value),
+            get_nursery_size() - kRetainedNurserySize, MADV_DONTNEED);
+  }
+  registers.top = registers.nursery_begin;
+  registers.soft_limit = registers.nursery_begin + kNurseryWords;
+  remembered_slots_.clear();
+  unscanned_chunks_.clear();
+  direct_size_ = 0;
+  has_forwarded_old_object_ = false;
+  young_epoch_ = ++last_epoch_;
+}
+
+}  // namespace alate

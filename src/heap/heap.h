@@ -1,0 +1,241 @@
+#pragma once
+
+#include <algorithm>
+#include <initializer_list>
+#include <span>
+#include <vector>
+
+#include "heap/collector.h"
+#include "heap/private_heap.h"
+#include "heap/segment.h"
+#include "value/object.h"
+
+namespace alate {
+
+/// Supplies the roots of a collection.
+class RootScanner {
+ public:
+  /// Calls collector.visit once on each root.
+  virtual void scan_roots(Collector& collector) = 0;
+
+ protected:
+  ~RootScanner() = default;
+};
+
+/// The heap of the process that a worker is running: the worker's nursery, plus the PrivateHeap
+/// that is attached to it. Not thread-safe. With nothing attached it is a scratch arena, and
+/// `discard` empties it.
+///
+/// Allocation never collects. The nursery is a large reservation; passing its soft limit only
+/// empties the fuel, so that the VM collects at its next safepoint. C++ code may therefore hold
+/// Values in local variables until it returns to the VM.
+///
+/// Invariant: each slot of an old object that points into the nursery is in remembered_slots_, or
+/// belongs to one of unscanned_chunks_.
+class Heap {
+ public:
+  /// The state that native code reads and writes directly.
+  struct Registers {
+    Value* top;  ///< The next free word of the nursery.
+    /// The VM subtracts one per call and per loop iteration, and polls when it is negative.
+    int64_t fuel;
+    Value* nursery_begin;
+    Value* soft_limit;
+  };
+
+#if defined(__SANITIZE_THREAD__)
+  static constexpr size_t kNurseryReservation = size_t{4} << 30;
+#else
+  static constexpr size_t kNurseryReservation = size_t{64} << 30;
+#endif
+  /// An object of at least this size gets a chunk of its own and is never copied again.
+  static constexpr size_t kLargeObjectWords = 16384;
+
+  Heap();
+  Heap(const Heap&) = delete;
+  Heap& operator=(const Heap&) = delete;
+  ~Heap();
+
+  // Allocation. All but allocate_unchecked throw a limit error past the allocation limit.
+
+  /// Returns `word_count` (an even number) uninitialized nursery words, for pairs and objects.
+  Value* allocate_words(size_t word_count) {
+    if (static_cast<ptrdiff_t>(word_count) > registers.soft_limit - registers.top) [[unlikely]] {
+      handle_soft_limit(word_count);
+    }
+    return allocate_unchecked(word_count);
+  }
+  /// For the VM, whose allocation between safepoints is bounded.
+  Value* allocate_unchecked(size_t word_count) {
+    return std::exchange(registers.top, registers.top + word_count);
+  }
+
+  /// Returns an object or closure whose slots or bytes the caller must initialize. `length` is a
+  /// slot count or a byte count, depending on `type`.
+  Value allocate_object(ObjectType type, size_t length) {
+    if (length >= kLargeObjectWords) [[unlikely]]
+      return allocate_long_object(type, length);
+    const Header header(type, length);
+    return initialize_object(allocate_words(header.get_word_count()), header);
+  }
+  /// Writes the header and the padding of the object at `words`.
+  static Value initialize_object(Value* words, Header header) {
+    words[header.get_word_count() - 1] = Value{};
+    words[0] = header.get_word();
+    const bool is_closure = header.get_type() == ObjectType::kClosure;
+    return Value::from_address(words, is_closure ? Value::kClosureTag : Value::kObjectTag);
+  }
+  /// Returns a string or numeric vector of `length` elements; fill get_writable_elements.
+  template <typename Array>
+  Array allocate_array(size_t length) {
+    const size_t byte_count =
+        std::min(length, Header::kMaxLength) * sizeof(typename Array::Element);
+    return Array(allocate_object(Array::kType, byte_count));
+  }
+
+  Value make_pair(Value car, Value cdr) {
+    Value* words = allocate_words(2);
+    words[0] = car;
+    words[1] = cdr;
+    return Value::from_address(words, Value::kPairTag);
+  }
+  Value make_float(double number) {
+    const Value value = Value::encode_float(number);
+    return value.is_immediate_float() ? value : make_boxed_float(number);
+  }
+  Value make_object(ObjectType type, std::span<const Value> slots) {
+    const Value object = allocate_object(type, slots.size());
+    std::ranges::copy(slots, object.get_address() + 1);
+    return object;
+  }
+  Value make_object(ObjectType type, std::initializer_list<Value> slots) {
+    return make_object(type, std::span(slots));
+  }
+  VectorRef make_vector(size_t length, Value fill);
+  Value make_list(std::span<const Value> elements, Value tail = kNull);
+  Value make_list(std::initializer_list<Value> elements) { return make_list(std::span(elements)); }
+  StringRef make_string(std::u32string_view text);
+  /// Each invalid byte of `utf8` becomes U+FFFD.
+  StringRef make_string(std::string_view utf8);
+  BytevectorRef make_bytevector(std::string_view bytes);
+
+  /// Makes the objects of `chunk` part of the old generation without copying them. They may point
+  /// to each other and into the shared space only, and none may have Header::kLargeFlag.
+  void adopt_chunk(Chunk::Pointer chunk);
+
+  // The write barrier. Each function may throw a read-only error or a CopyOnWriteRequest, after
+  // which the built-in procedure is executed again, so call ensure_writable before other effects.
+
+  static void ensure_writable(Value pointer) {
+    if (is_in_shared_space(pointer)) [[unlikely]]
+      throw_for_shared_write(pointer);
+  }
+  void store_slot(Value object, size_t index, Value content) {
+    store_word(object, object.get_address() + 1 + index, content);
+  }
+  void store_car(Value pair, Value content) { store_word(pair, pair.get_address(), content); }
+  void store_cdr(Value pair, Value content) { store_word(pair, pair.get_address() + 1, content); }
+  template <ObjectType kType, typename T>
+  static std::span<T> get_writable_elements(ArrayRef<kType, T> array) {
+    ensure_writable(array);
+    return {const_cast<T*>(array.get_elements().data()), array.get_length()};
+  }
+  /// Records that `slot`, in an old object, is about to point into the nursery.
+  void remember_slot(Value* slot);
+
+  // Addresses as hash codes.
+
+  /// Whether `pointer`, which must satisfy Value::is_pointer, points into the nursery.
+  bool is_young(Value pointer) const {
+    return pointer.get_bits() - reinterpret_cast<uint64_t>(registers.nursery_begin) <
+           kNurseryReservation;
+  }
+  /// Positive fixnums that are unique across processes and, with high probability, across nodes.
+  /// Young objects keep their addresses while the first is unchanged, and all other objects while
+  /// the second is. A copy within one process sees the same epochs, so a table must also record its
+  /// own address.
+  int64_t get_young_epoch() const { return young_epoch_; }
+  int64_t get_old_epoch() {
+    if (old_->move_epoch_ == 0) old_->move_epoch_ = ++last_epoch_;
+    return old_->move_epoch_;
+  }
+
+  // Accounting.
+
+  /// Accounts for long work, so that the process is preempted on time. A unit is about 2 ns.
+  void charge_fuel(size_t units) { registers.fuel -= static_cast<int64_t>(units); }
+  /// Limits the bytes that may be allocated between two collections, and so by one built-in call.
+  void set_allocation_limit(size_t size) {
+    allocation_limit_ = std::min(size, kNurseryReservation / 2);
+  }
+  /// The bytes in use in both generations, including garbage.
+  size_t get_size() const { return old_->get_size() + get_nursery_size(); }
+
+  // For the VM.
+
+  /// The nursery must be empty.
+  void attach(PrivateHeap& old) { old_ = &old; }
+  /// Moves the survivors of the nursery to the attached PrivateHeap, and detaches it.
+  void detach(RootScanner& roots) {
+    if (registers.top != registers.nursery_begin || direct_size_ != 0) {
+      collect(CollectionKind::kMinor, roots);
+    }
+    old_ = &scratch_;
+  }
+  /// Frees every object in both generations, and detaches.
+  void discard();
+
+  bool needs_collection() const { return registers.top > registers.soft_limit; }
+  /// A minor collection becomes a major one if the old generation has doubled.
+  void collect(CollectionKind kind, RootScanner& roots);
+  /// Replaces `segment` with a private copy for this process, by a major collection.
+  void copy_segment(const Segment& segment, RootScanner& roots);
+
+  /// Makes the next collection redirect every reference to the private `object` to `replacement`,
+  /// which must be a shared pointer. This overwrites `object`, so no Scheme code may run until
+  /// then: the built-in procedure returns CallContext::collect_and_retry or collect_and_return.
+  void forward_object(Value object, Value replacement) {
+    has_forwarded_old_object_ |= !is_young(object);
+    object.get_address()[0] = kForwarded;
+    object.get_address()[1] = replacement;
+  }
+
+  Registers registers;
+
+ private:
+  friend class Collector;
+
+  void store_word(Value object, Value* slot, Value content) {
+    if (!is_young(object)) {
+      ensure_writable(object);
+      const bool is_remembered = is_young(*slot) && slot->is_pointer();
+      if (is_young(content) && !is_remembered) remember_slot(slot);
+    }
+    *slot = content;
+  }
+
+  size_t get_nursery_size() const {
+    return (registers.top - registers.nursery_begin) * sizeof(Value);
+  }
+  [[noreturn]] static void throw_for_shared_write(Value pointer);
+  void check_allocation_limit(size_t word_count) const;
+  void handle_soft_limit(size_t word_count);
+  void lower_soft_limit(size_t word_count);
+  Value allocate_long_object(ObjectType type, size_t length);
+  Value make_boxed_float(double number);
+  void reset_nursery();
+
+  PrivateHeap scratch_;
+  PrivateHeap* old_ = &scratch_;
+  std::vector<Value*> remembered_slots_;
+  std::vector<Chunk*> unscanned_chunks_;
+  /// The bytes added directly to the old generation since the last collection.
+  size_t direct_size_ = 0;
+  size_t allocation_limit_ = kNurseryReservation / 2;
+  bool has_forwarded_old_object_ = false;
+  int64_t last_epoch_;
+  int64_t young_epoch_ = 0;
+  Collector collector_{*this};
+};
+
+}  // namespace alate

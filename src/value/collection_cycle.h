@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+
+namespace alate {
+
+/// The steps of one mark-and-sweep cycle over the shared space. At most one cycle exists at a time,
+/// it must run to the end, and one thread at a time may call it. The node collector:
+///
+/// 1. constructs it, which turns mark_if_collecting on;
+/// 2. waits until every thread that uses Values has passed a safepoint;
+/// 3. calls mark_pinned_objects, and marks what each process and message refers to;
+/// 4. waits for another safepoint on every thread, so that no C++ local is the only reference;
+/// 5. calls trace_objects until try_finish_marking succeeds, then sweep_pages until it is done.
+class CollectionCycle {
+ public:
+  CollectionCycle();
+
+  /// Each of these does a bounded amount of work, and returns true when none is left.
+  bool mark_pinned_objects(size_t page_count);
+  bool trace_objects(size_t object_count);
+  bool sweep_pages(size_t page_count);
+
+  /// Ends marking unless an object is waiting to be traced.
+  bool try_finish_marking();
+
+ private:
+  size_t page_index_ = 0;
+};
+
+}  // namespace alate

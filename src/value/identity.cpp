@@ -1,0 +1,96 @@
+#include "value/identity.h"
+
+#include <array>
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
+#include <random>
+
+#include "value/error.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMaxOriginCount = size_t{1} << 24;
+
+/// An origin is a GlobalId whose serial holds only the high half. Entries are never removed.
+struct OriginTable {
+  OriginTable() {
+    std::random_device device;
+    origins[0].node = std::uniform_int_distribution<NodeId>(1)(device);
+    indexes.emplace(origins[0], 0);
+  }
+
+  GlobalId* origins =
+      static_cast<GlobalId*>(reserve_address_space(kMaxOriginCount * sizeof(GlobalId)));
+  std::mutex mutex;
+  boost::unordered_flat_map<GlobalId, uint32_t> indexes;
+  /// A direct-mapped cache of `indexes` that needs no lock.
+  std::array<std::atomic<uint32_t>, 1 << 14> cache{};
+};
+
+OriginTable& get_origin_table() {
+  static auto* table = new OriginTable;
+  return *table;
+}
+
+uint64_t intern_origin(GlobalId origin) {
+  OriginTable& table = get_origin_table();
+  std::atomic<uint32_t>& cached_index =
+      table.cache[(hash_value(origin) >> 32) % table.cache.size()];
+  uint32_t index = cached_index.load(std::memory_order_acquire);
+  if (table.origins[index] == origin) return index;
+
+  const std::lock_guard lock(table.mutex);
+  if (const auto entry = table.indexes.find(origin); entry != table.indexes.end()) {
+    index = entry->second;
+  } else if (table.indexes.size() < kMaxOriginCount) {
+    index = table.indexes.size();
+    table.origins[index] = origin;
+    table.indexes.emplace(origin, index);
+  } else {
+    throw SchemeError(ErrorKind::kLimit, "this node has seen 2^24 pid origins; restart it");
+  }
+  cached_index.store(index, std::memory_order_release);
+  return index;
+}
+
+Value make_identity(GlobalId id, uint8_t tag) {
+  return Value::from_bits(id.serial << 32 | intern_origin({id.node, id.serial >> 32}) << 8 | tag);
+}
+
+std::atomic<Value>& get_name_variable() {
+  static std::atomic<Value> name = intern_permanent_symbol("local");
+  return name;
+}
+
+}  // namespace
+
+NodeId get_local_node_id() { return get_origin_table().origins[0].node; }
+
+Value get_local_node_name() { return get_name_variable(); }
+
+void set_local_node_name(std::string_view name) {
+  get_name_variable() = intern_permanent_symbol(name);
+}
+
+GlobalId generate_global_id() {
+  // Each thread takes serials in blocks, so that workers do not contend for the counter.
+  constexpr uint64_t kBlockSize = 1024;
+  static std::atomic<uint64_t> next_block = 0;
+  thread_local uint64_t next_serial = 0;
+  if (next_serial % kBlockSize == 0) next_serial = next_block.fetch_add(kBlockSize) + 1;
+  return {get_local_node_id(), next_serial++};
+}
+
+Value make_pid(GlobalId id) { return make_identity(id, Value::kPidTag); }
+
+Value make_ref(GlobalId id) { return make_identity(id, Value::kRefTag); }
+
+GlobalId get_global_id(Value value) {
+  const GlobalId& origin = get_origin_table().origins[value.get_bits() >> 8 & 0xFFFFFF];
+  return {origin.node, origin.serial << 32 | value.get_bits() >> 32};
+}
+
+}  // namespace alate

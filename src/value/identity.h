@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/ids.h"
+#include "value/value.h"
+
+// Pids and refs are immediates, so `eq?` works on them and they never allocate. Above the tag byte
+// are a 24-bit index into this node's table of origins, (NodeId, serial >> 32), and then the low 32
+// bits of the serial. Origin 0 is (this node, 0). Every function here is thread-safe.
+
+namespace alate {
+
+/// The incarnation of this OS process, chosen at random on first use.
+NodeId get_local_node_id();
+
+/// The symbol that `error-node` gives for errors raised here; `local` until it is set.
+Value get_local_node_name();
+void set_local_node_name(std::string_view name);
+
+/// Returns an id on this node that has not been returned before. Not for pids.
+GlobalId generate_global_id();
+
+/// Both throw a limit error if the table has 2^24 origins.
+Value make_pid(GlobalId id);
+Value make_ref(GlobalId id);
+
+/// `value` must be a pid or a ref.
+GlobalId get_global_id(Value value);
+
+}  // namespace alate

@@ -1,0 +1,44 @@
+#include "value/record_type.h"
+
+#include <fmt/format.h>
+
+#include "value/intern_table.h"
+
+namespace alate {
+namespace {
+
+InternTable<ByteView, RecordType>& get_table() {
+  static auto* table = new InternTable<ByteView, RecordType>;
+  return *table;
+}
+
+}  // namespace
+
+RecordType& RecordType::intern(std::string_view scope, std::string_view name,
+                               std::span<const std::string> field_names) {
+  Bytes key;
+  ByteWriter writer(key);
+  writer.write_bytes(scope);
+  writer.write_bytes(name);
+  for (const std::string& field_name : field_names) writer.write_bytes(field_name);
+  return intern_key(key);
+}
+
+RecordType& RecordType::intern_key(ByteView key) {
+  return get_table().intern(key, [&] {
+    ByteReader reader(key);
+    reader.read_bytes();  // The scope matters only as part of the key.
+    const ByteView name = reader.read_bytes();
+    std::vector<std::string> field_names;
+    while (!reader.is_at_end()) field_names.emplace_back(reader.read_bytes());
+    return new RecordType(key, name, std::move(field_names));
+  });
+}
+
+RecordType::~RecordType() { get_table().remove(*this); }
+
+std::string RecordType::describe() const {
+  return fmt::format("record-type {} ({})", name_, fmt::join(field_names_, " "));
+}
+
+}  // namespace alate

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "value/node_object.h"
+
+namespace alate {
+
+/// A record type, interned per node by scope, name and field names. Immutable.
+class RecordType final : public TypedNodeObject<RecordType, ObjectType::kRecordType> {
+ public:
+  static constexpr std::string_view kTypeName = "a record type";
+
+  /// `scope` is the library of a top-level type, or bytes that are unique to a local one.
+  static RecordType& intern(std::string_view scope, std::string_view name,
+                            std::span<const std::string> field_names);
+  /// Interns the type whose get_key() is `key` on any node. Throws DecodeError if it is malformed.
+  static RecordType& intern_key(ByteView key);
+
+  ~RecordType() override;
+  std::string describe() const override;
+
+  ByteView get_key() const { return key_; }
+  std::string_view get_name() const { return name_; }
+  std::span<const std::string> get_field_names() const { return field_names_; }
+
+ private:
+  RecordType(ByteView key, std::string_view name, std::vector<std::string> field_names)
+      : key_(key), name_(name), field_names_(std::move(field_names)) {}
+
+  Bytes key_;
+  std::string name_;
+  std::vector<std::string> field_names_;
+};
+
+}  // namespace alate

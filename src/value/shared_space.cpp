@@ -1,0 +1,232 @@
+#include "value/shared_space.h"
+
+#include <sys/mman.h>
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "value/error.h"
+
+namespace alate {
+
+uintptr_t shared_space_base;
+
+namespace {
+
+constexpr size_t kPageSize = size_t{64} << 10;
+constexpr size_t kHugePageSize = size_t{2} << 20;
+constexpr uint32_t kPageCount = kSharedSpaceSize / kPageSize;
+constexpr size_t kMaxSmallSize = kPageSize / 4;
+
+struct FreeBlock {
+  FreeBlock* next;
+  uint64_t zero;
+};
+
+/// A page is unused, divided into equal small blocks, or part of one large block.
+struct Page {
+  uint32_t block_size;   ///< Zero unless the page has small blocks.
+  uint32_t first_index;  ///< The page where this page's run starts.
+  uint32_t run_length;   ///< Nonzero for the first page of an allocated run.
+  uint16_t live_count;
+  uint16_t initialized_count;  ///< Later blocks have never been handed out.
+  FreeBlock* free_list;
+
+  bool is_full() const { return live_count == kPageSize / block_size; }
+};
+
+Page* pages;
+
+[[gnu::constructor(101)]] void reserve_shared_space() {
+  shared_space_base = reinterpret_cast<uintptr_t>(reserve_address_space(kSharedSpaceSize));
+  pages = static_cast<Page*>(reserve_address_space(kPageCount * sizeof(Page)));
+}
+
+char* get_page_address(size_t index) {
+  return reinterpret_cast<char*>(shared_space_base + index * kPageSize);
+}
+
+size_t get_page_index(const void* address) {
+  return (reinterpret_cast<uintptr_t>(address) - shared_space_base) / kPageSize;
+}
+
+/// Rounds up to one of four sizes per power of two, which wastes at most 25%.
+size_t round_small_size(size_t size) {
+  const size_t step = std::max<size_t>(16, std::bit_floor(size) / 4);
+  return (size + step - 1) & ~(step - 1);
+}
+
+class BlockAllocator {
+ public:
+  void* allocate_block(size_t size) {
+    const std::lock_guard lock(mutex_);
+    if (size <= kMaxSmallSize) return allocate_small_block(round_small_size(size));
+    const size_t run_length = (size + kPageSize - 1) / kPageSize;
+    char* block = get_page_address(allocate_run(run_length));
+    if (size >= 2 * kHugePageSize) madvise(block, size, MADV_HUGEPAGE);
+    count_allocation(run_length * kPageSize);
+    return block;
+  }
+
+  void free_block(void* block) {
+    const uint32_t index = get_page_index(block);
+    Page& page = pages[index];
+    std::unique_lock lock(mutex_);
+    const uint32_t run_length = page.run_length;
+    live_bytes_ -= page.block_size != 0 ? page.block_size : run_length * kPageSize;
+    if (page.block_size != 0 && !free_small_block(index, block)) return;
+    page = {};
+    lock.unlock();
+    const size_t size = run_length * kPageSize;
+    madvise(get_page_address(index), size, MADV_DONTNEED);
+    if (size >= 2 * kHugePageSize) madvise(get_page_address(index), size, MADV_NOHUGEPAGE);
+    lock.lock();
+    free_run(index, run_length);
+  }
+
+  size_t visit_page(size_t index, const std::function<void(void*)>& visit) {
+    const std::lock_guard lock(mutex_);
+    const Page& page = pages[index];
+    char* address = get_page_address(index);
+    if (page.block_size == 0 && page.run_length != 0) visit(address);
+    for (size_t block = 0; block < page.initialized_count; ++block) {
+      visit(address + block * page.block_size);
+    }
+    index += std::max<size_t>(page.run_length, 1);
+    while (index < used_page_count_ && pages[index].run_length == 0) ++index;
+    return index < used_page_count_ ? index : 0;
+  }
+
+  SharedSpaceUsage get_usage() const { return {live_bytes_, allocated_bytes_}; }
+
+ private:
+  void count_allocation(size_t size) {
+    live_bytes_ += size;
+    allocated_bytes_ += size;
+  }
+
+  void* allocate_small_block(size_t size) {
+    std::set<uint32_t>& available = available_pages_[size / 16];
+    if (available.empty()) pages[*available.insert(allocate_run(1)).first].block_size = size;
+    const uint32_t index = *available.begin();
+    Page& page = pages[index];
+    ++page.live_count;
+    if (page.is_full()) available.erase(available.begin());
+    count_allocation(size);
+    if (page.free_list != nullptr) return std::exchange(page.free_list, page.free_list->next);
+    return get_page_address(index) + page.initialized_count++ * size;
+  }
+
+  /// Returns whether the page should be released. Each size keeps one page, to avoid thrashing.
+  bool free_small_block(uint32_t index, void* block) {
+    Page& page = pages[index];
+    std::set<uint32_t>& available = available_pages_[page.block_size / 16];
+    if (page.is_full()) available.insert(index);
+    page.free_list = new (block) FreeBlock{page.free_list, 0};
+    if (--page.live_count != 0 || available.size() == 1) return false;
+    available.erase(index);
+    return true;
+  }
+
+  uint32_t allocate_run(size_t length) {
+    uint32_t first = used_page_count_;
+    if (const auto run = free_runs_by_length_.lower_bound({length, 0});
+        run != free_runs_by_length_.end()) {
+      const size_t free_length = run->first;
+      first = run->second;
+      remove_free_run(first, free_length);
+      if (free_length > length) add_free_run(first + length, free_length - length);
+    } else if (length <= kPageCount - used_page_count_) {
+      used_page_count_ += length;
+    } else {
+      throw SchemeError(ErrorKind::kLimit, "the node's shared address space is exhausted");
+    }
+    for (size_t index = first; index < first + length; ++index) pages[index].first_index = first;
+    pages[first].run_length = length;
+    return first;
+  }
+
+  void free_run(uint32_t first, size_t length) {
+    if (const auto next = free_runs_.find(first + length); next != free_runs_.end()) {
+      length += next->second;
+      remove_free_run(next->first, next->second);
+    }
+    if (auto previous = free_runs_.lower_bound(first); previous != free_runs_.begin()) {
+      --previous;
+      if (previous->first + previous->second == first) {
+        first = previous->first;
+        length += previous->second;
+        remove_free_run(first, previous->second);
+      }
+    }
+    add_free_run(first, length);
+  }
+
+  void add_free_run(uint32_t first, size_t length) {
+    free_runs_.emplace(first, length);
+    free_runs_by_length_.emplace(length, first);
+  }
+
+  void remove_free_run(uint32_t first, size_t length) {
+    free_runs_.erase(first);
+    free_runs_by_length_.erase({length, first});
+  }
+
+  std::mutex mutex_;
+  uint32_t used_page_count_ = 0;
+  std::map<uint32_t, size_t> free_runs_;
+  std::set<std::pair<size_t, uint32_t>> free_runs_by_length_;
+  std::array<std::set<uint32_t>, kMaxSmallSize / 16 + 1> available_pages_;
+  std::atomic<size_t> live_bytes_ = 0;
+  std::atomic<size_t> allocated_bytes_ = 0;
+};
+
+BlockAllocator& get_allocator() {
+  static auto* allocator = new BlockAllocator;  // Never destroyed: threads may outlive main.
+  return *allocator;
+}
+
+}  // namespace
+
+void* reserve_address_space(size_t size) {
+  void* mapping = mmap(nullptr, size + kHugePageSize, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (mapping == MAP_FAILED) {
+    std::fprintf(stderr,
+                 "alate: cannot reserve %zu MiB of address space. Remove the virtual memory limit "
+                 "(ulimit -v) or vm.overcommit_memory=2, and use --max-memory instead.\n",
+                 size >> 20);
+    std::_Exit(1);
+  }
+  const size_t padding = -reinterpret_cast<uintptr_t>(mapping) % kHugePageSize;
+  char* start = static_cast<char*>(mapping) + padding;
+  munmap(mapping, padding);
+  munmap(start + size, kHugePageSize - padding);
+  madvise(start, size, MADV_DONTDUMP);
+  madvise(start, size, MADV_NOHUGEPAGE);  // An idle node touches only a few pages of each range.
+  return start;
+}
+
+void* allocate_shared_block(size_t size) { return get_allocator().allocate_block(size); }
+
+void free_shared_block(void* block) { get_allocator().free_block(block); }
+
+void* find_shared_block(const void* address) {
+  const Page& page = pages[get_page_index(address)];
+  char* start = get_page_address(page.first_index);
+  if (page.block_size == 0) return start;
+  const uint32_t offset = static_cast<const char*>(address) - start;
+  return start + (offset - offset % page.block_size);
+}
+
+size_t visit_shared_page(size_t page_index, const std::function<void(void*)>& visit) {
+  return get_allocator().visit_page(page_index, visit);
+}
+
+SharedSpaceUsage get_shared_space_usage() { return get_allocator().get_usage(); }
+
+}  // namespace alate

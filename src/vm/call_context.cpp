@@ -1,0 +1,36 @@
+#include "vm/call_context.h"
+
+#include "vm/association.h"
+
+namespace alate {
+
+Value CallContext::get_process_local(Value key) const {
+  const Value entry = find_association(get_dynamic(DynamicRegister::kProcessLocals), key);
+  return entry.is_pair() ? get_cdr(entry) : kFalse;
+}
+
+void CallContext::set_process_local(Value key, Value content) {
+  const Value locals = get_dynamic(DynamicRegister::kProcessLocals);
+  const Value entry = find_association(locals, key);
+  if (entry.is_pair()) return heap_.store_cdr(entry, content);
+  set_dynamic(DynamicRegister::kProcessLocals,
+              heap_.make_pair(heap_.make_pair(key, content), locals));
+}
+
+Value CallContext::handle_current_exception() noexcept {
+  try {
+    throw;
+  } catch (const CopyOnWriteRequest& request) {
+    written_segment_ = request.segment;
+    return make_request(Request::kCopySegment);
+  } catch (SchemeError& error) {
+    error_ = std::move(error);
+  } catch (const std::bad_alloc&) {
+    error_.emplace(ErrorKind::kLimit, "the node is out of memory");
+  } catch (const std::exception& error) {
+    error_.emplace(error.what());
+  }
+  return make_request(Request::kRaiseError);
+}
+
+}  // namespace alate

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <optional>
+
+#include "bytecode/builtin.h"
+#include "bytecode/instruction.h"
+#include "heap/heap.h"
+#include "value/error.h"
+
+namespace alate {
+
+/// What a Machine needs from the worker that owns it.
+class MachineHost : public RootScanner {
+ public:
+  /// Called at a safepoint, after any collection that was due: every few microseconds of
+  /// computation, and whenever the heap has grown by megabytes. Returning true ends Machine::run
+  /// with RunStatus::kYielded.
+  virtual bool should_yield() = 0;
+
+  /// Visits the Values in the running process's heap that the host holds, if any.
+  void scan_roots(Collector& /*collector*/) override {}
+
+ protected:
+  ~MachineHost() = default;
+};
+
+/// The part of a Machine that built-in procedures use.
+class CallContext {
+ public:
+  /// What a built-in procedure that returned kSignal asks for.
+  enum class Request : uint8_t {
+    kRaise,
+    kRaiseError,
+    kSuspend,
+    kYield,
+    kCollectAndRetry,
+    kCollectAndReturn,
+    kCopySegment,
+    kFinish,
+    kFail,
+  };
+
+  Heap& get_heap() { return heap_; }
+  /// src/process downcasts this to reach the running process.
+  MachineHost& get_host() { return host_; }
+
+  // A built-in procedure returns the result of one of the following at once.
+
+  /// Raises any value, as `raise` does. To raise a new error object, throw SchemeError.
+  [[nodiscard]] Value raise(Value object) { return make_request(Request::kRaise, object); }
+  /// Ends Machine::run with kSuspended. The next run executes this call again.
+  [[nodiscard]] Value suspend() { return make_request(Request::kSuspend); }
+  /// Ends Machine::run with kYielded. The next run executes this call again.
+  [[nodiscard]] Value yield_and_retry() { return make_request(Request::kYield); }
+  /// Collects, then executes this call again with no other process in between.
+  [[nodiscard]] Value collect_and_retry(CollectionKind kind = CollectionKind::kMinor) {
+    collection_kind_ = kind;
+    return make_request(Request::kCollectAndRetry);
+  }
+  /// Collects, then completes this call with `result`.
+  [[nodiscard]] Value collect_and_return(Value result,
+                                         CollectionKind kind = CollectionKind::kMinor) {
+    collection_kind_ = kind;
+    return make_request(Request::kCollectAndReturn, result);
+  }
+  /// Ends Machine::run with kFinished or kFailed, without unwinding. `raise` in lib/ reaches fail
+  /// when there is no handler.
+  [[nodiscard]] Value finish(Value result) { return make_request(Request::kFinish, result); }
+  [[nodiscard]] Value fail(Value raised) { return make_request(Request::kFail, raised); }
+
+  /// Makes the next safepoint call MachineHost::should_yield.
+  void request_poll() { heap_.registers.fuel = -1; }
+
+  Value get_dynamic(DynamicRegister name) const { return dynamic_[static_cast<size_t>(name)]; }
+  void set_dynamic(DynamicRegister name, Value content) {
+    dynamic_[static_cast<size_t>(name)] = content;
+  }
+
+  /// State that belongs to the running process and migrates with it, found by an `eq?` key in time
+  /// linear in the number of keys. The value of an unknown key is #f.
+  Value get_process_local(Value key) const;
+  void set_process_local(Value key, Value content);
+
+  /// A vector with three elements for each of the innermost frames that have a file: the
+  /// procedure's name (a symbol or #f), the file (a symbol) and the line.
+  virtual Value capture_backtrace() = 0;
+
+  /// Turns the C++ exception that is being handled into a request, and returns kSignal.
+  Value handle_current_exception() noexcept;
+
+ protected:
+  explicit CallContext(MachineHost& host) : host_(host) {}
+  ~CallContext() = default;
+
+  Value make_request(Request request, Value operand = kFalse) {
+    request_ = request;
+    operand_ = operand;
+    return kSignal;
+  }
+
+  Heap heap_;
+  MachineHost& host_;
+  Value dynamic_[kDynamicRegisterCount] = {};
+  Request request_ = Request::kFinish;
+  Value operand_ = kFalse;  ///< A root.
+  CollectionKind collection_kind_ = CollectionKind::kMinor;
+  const Segment* written_segment_ = nullptr;
+  std::optional<SchemeError> error_;
+};
+
+}  // namespace alate

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "vm/call_context.h"
+#include "vm/fiber.h"
+#include "vm/stack.h"
+
+namespace alate {
+
+enum class RunStatus : uint8_t {
+  kFinished,   ///< The first procedure returned Machine::get_result().
+  kFailed,     ///< No handler caught Machine::get_result().
+  kSuspended,  ///< A built-in procedure called CallContext::suspend.
+  kYielded,    ///< The process is still runnable.
+};
+
+/// Runs one Fiber at a time. Each worker owns one; not thread-safe. An activation is:
+///
+///   attach(fiber); [start(thunk);] run(); then detach(), or discard() if the process has ended.
+///
+/// While a fiber is attached, the owner may also allocate in get_heap() and call run again.
+class Machine final : public CallContext, private RootScanner {
+ public:
+  explicit Machine(MachineHost& host);
+
+  /// Applies to Machines that are created afterwards. `native_tier` must outlive them.
+  static void set_native_tier(NativeTier* native_tier);
+
+  void attach(Fiber& fiber);
+  /// Saves the state in the fiber, and empties the nursery.
+  void detach();
+  /// Frees the fiber's heap and frames, and detaches.
+  void discard();
+
+  /// Makes the next run call `procedure` with the list `arguments`, in place of any frames that the
+  /// fiber has. The heap and the dynamic registers are kept.
+  void start(Value procedure, Value arguments = kNull);
+  RunStatus run();
+  /// Valid from kFinished or kFailed until the next start, detach or discard.
+  Value get_result() const { return operand_; }
+
+  /// Makes the next run raise `object` in place of the instruction where the fiber stopped.
+  void inject_raise(Value object);
+
+  /// Only between runs.
+  void collect(CollectionKind kind) { heap_.collect(kind, *this); }
+
+  /// Returns the frames and dynamic registers as one Value, for migration.
+  Value export_state();
+  /// Continues from a copy of export_state() in this heap. Throws SchemeError if it is malformed.
+  void import_state(Value state);
+
+  Value capture_backtrace() override;
+
+  /// Makes the Machine poll soon after the current built-in call. A watchdog uses it against calls
+  /// that take longer than their fuel. Thread-safe.
+  void interrupt() { is_interrupted_.store(true, std::memory_order_relaxed); }
+
+  // For the native tier.
+  Stack& get_stack() { return stack_; }
+  Value* get_dynamic_registers() { return dynamic_; }
+  const std::atomic<bool>& get_interrupt_flag() const { return is_interrupted_; }
+
+ private:
+  /// What to do next with the current frame.
+  enum class Step : uint8_t {
+    kResume,     ///< Continue at pc, in native code if there is any.
+    kInterpret,  ///< Continue at pc in the interpreter.
+    kPoll,
+    kSlowPath,  ///< Execute the instruction at pc by its general definition.
+    kSignal,    ///< Carry out request_.
+    kReturn,    ///< Return operand_.
+  };
+
+  // machine.cpp
+  void scan_roots(Collector& collector) override;
+  Step resume_frame();
+  Step convert_exit(NativeTier::Result result);
+  Step return_from_frame();
+  Step complete_instruction(Value result);
+  Step handle_request();
+  void raise_error();
+  bool poll();
+
+  // interpreter.cpp
+  Step interpret();
+
+  // slow_paths.cpp
+  Step execute_slow_path();
+  Value execute_primitive(Instruction instruction);
+  Value load_global(Instruction instruction);
+  Step call_procedure(Value callee, std::span<const Value> arguments);
+  Step apply_procedure(Value callee, Value argument_list);
+  std::string_view get_current_builtin_name() const;
+
+  NativeTier* const native_tier_;
+  const uint32_t native_threshold_;
+  Stack stack_;
+  Fiber* fiber_ = nullptr;
+  std::atomic<bool> is_interrupted_ = false;
+  std::vector<Value> spread_arguments_;
+};
+
+}  // namespace alate

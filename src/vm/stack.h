@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+
+#include "bytecode/closure.h"
+#include "bytecode/frames.h"
+#include "heap/heap.h"
+#include "vm/native_tier.h"
+
+namespace alate {
+
+/// The two words below R[0] of a frame on the stack.
+struct FrameLink {
+  /// The caller's kCall instruction, whose operand b is the distance to the caller's R[0]. Null in
+  /// the oldest frame. Not initialized if the link is native.
+  const Instruction* call;
+  /// NativeTier::interpreter_return_address, or else the link is native.
+  const void* return_address;
+};
+
+/// The innermost frames of the running process, which grow upwards in a worker's buffer. Older
+/// frames are in FramesRef objects, and come back a few at a time as the process returns to them.
+/// Both tiers use this layout.
+class Stack {
+ public:
+  /// A frame may be entered only if its R[0] is at most this far from the oldest frame's. Beyond
+  /// that there is room for the frame itself and for what native code inlines into it.
+  static constexpr size_t kCapacityWords = size_t{1} << 17;
+
+  explicit Stack(const NativeTier* native_tier);
+  Stack(const Stack&) = delete;
+  Stack& operator=(const Stack&) = delete;
+  ~Stack();
+
+  static FrameLink& get_link(Value* registers) {
+    return reinterpret_cast<FrameLink*>(registers)[-1];
+  }
+  static const Code& get_code(const Value* registers) {
+    return ClosureRef(registers[0]).get_code();
+  }
+
+  /// Drops every frame. Afterwards `pc` is null.
+  void clear() {
+    frame = bottom;
+    pc = nullptr;
+    parent_ = kFalse;
+    parent_end_ = 0;
+  }
+
+  /// Moves all frames but the current one to the heap.
+  void spill_callers(Heap& heap);
+  /// Spills, and returns a FramesRef for the frames that the current one returns to.
+  Value capture_callers(Heap& heap);
+  /// Drops every frame; the next restore_caller continues with `frames`.
+  void replace_callers(FramesRef frames);
+  /// After the oldest frame has returned: makes its caller current, with `pc` at the kCall. Returns
+  /// false if there is none. Throws SchemeError if the saved frames are malformed.
+  bool restore_caller();
+
+  /// The number of words that save_frames writes.
+  size_t get_saved_word_count() const;
+  /// Writes the slots of a FramesRef whose last frame is the current one, stopped before `pc`.
+  void save_frames(Value* slots) const;
+  /// The inverse of save_frames, for trusted `slots`.
+  void load_frames(std::span<const Value> slots);
+  /// Throws SchemeError unless load_frames may be called on `slots`.
+  static void validate_frames(std::span<const Value> slots);
+
+  void scan_roots(Collector& collector);
+
+  /// Calls `visit(code, instruction_index)` on each frame, innermost first, until it returns false.
+  void visit_frames(const std::function<bool(const Code&, size_t)>& visit) const;
+
+  Value* frame;                     ///< R[0] of the current frame.
+  const Instruction* pc = nullptr;  ///< The instruction that the current frame executes next.
+  Value* const bottom;              ///< R[0] of the oldest frame.
+  Value* const limit;               ///< bottom + kCapacityWords
+  const void* const interpreter_return_address;
+
+ private:
+  const Instruction* get_call(Value* registers) const;
+  void save_callers(Value* slots) const;
+  void link_frames(std::span<const Value> words);
+
+  const NativeTier* native_tier_;
+  Value parent_ = kFalse;  ///< A FramesRef, or #f.
+  size_t parent_end_ = 0;
+};
+
+}  // namespace alate
