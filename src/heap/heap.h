@@ -165,9 +165,11 @@ class Heap {
   /// Accounts for long work, so that the process is preempted on time. A unit is about 2 ns.
   void charge_fuel(size_t units) { registers.fuel -= static_cast<int64_t>(units); }
   /// Limits the bytes that may be allocated between two collections, and so by one built-in call.
+  /// SIZE_MAX disables the check, for allocation that is known to be small.
   void set_allocation_limit(size_t size) {
-    allocation_limit_ = std::min(size, kNurseryReservation / 2);
+    allocation_limit_ = size == SIZE_MAX ? size : std::min(size, kNurseryReservation / 2);
   }
+  size_t get_allocation_limit() const { return allocation_limit_; }
   /// The bytes in use in both generations, including garbage.
   size_t get_size() const { return old_->get_size() + get_nursery_size(); }
 

@@ -74,6 +74,14 @@ class Machine final : public CallContext, private RootScanner {
     kReturn,    ///< Return operand_.
   };
 
+  /// Counts a call or a loop iteration of `code`, and returns whether it is due for native code.
+  bool count_entry(const Code& code) const {
+    if (native_tier_ == nullptr) return false;
+    const uint32_t count = code.entry_count.load(std::memory_order_relaxed);
+    if (count < native_threshold_) code.entry_count.store(count + 1, std::memory_order_relaxed);
+    return count >= native_threshold_;
+  }
+
   // machine.cpp
   void scan_roots(Collector& collector) override;
   Step resume_frame();

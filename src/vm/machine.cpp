@@ -1,0 +1,297 @@
+#include "vm/machine.h"
+
+#include "base/check.h"
+#include "bytecode/named_procedure.h"
+#include "heap/condition.h"
+
+namespace alate {
+namespace {
+
+/// Roughly 10 to 50 microseconds.
+constexpr int64_t kFuelPerPoll = 4096;
+/// A deeper stack moves to the heap on detach, so that each later activation copies only its top.
+constexpr ptrdiff_t kMaxSavedCallerWords = 96;
+constexpr size_t kMaxBacktraceLength = 24;
+constexpr size_t kMaxBacktraceSearch = 256;
+
+NativeTier* default_native_tier = nullptr;
+
+/// The code of `(lambda (procedure arguments) (apply procedure arguments))`.
+const Code& get_apply_code() {
+  static const auto* code = new Pinned(Code::create({
+      .required_count = 2,
+      .register_count = 3,
+      .instructions = {Instruction(Opcode::kTailApply, 1, 2)},
+  }));
+  return code->get_object<Code>();
+}
+
+/// Replaces the current frame of `stack` with a call of `procedure`.
+void replace_frame(Stack& stack, Heap& heap, Value procedure, Value arguments) {
+  if (arguments.is_null() && procedure.is_closure() &&
+      ClosureRef(procedure).get_code().fixed_arity == 0) {
+    stack.frame[0] = procedure;
+  } else {
+    stack.frame[0] = Heap::initialize_object(heap.allocate_unchecked(4),
+                                             {ObjectType::kClosure, ClosureRef::kFirstFreeSlot});
+    initialize_slot(stack.frame[0], ClosureRef::kCodeSlot, get_apply_code().get_value());
+    initialize_slot(stack.frame[0], ClosureRef::kEnvironmentSlot, kFalse);
+    stack.frame[1] = procedure;
+    stack.frame[2] = arguments;
+  }
+  stack.pc = Stack::get_code(stack.frame).instructions;
+}
+
+/// Lets the VM allocate an error object when the process has just exceeded its allocation limit.
+class UnlimitedAllocation {
+ public:
+  explicit UnlimitedAllocation(Heap& heap) : heap_(heap), limit_(heap.get_allocation_limit()) {
+    heap.set_allocation_limit(SIZE_MAX);
+  }
+  UnlimitedAllocation(const UnlimitedAllocation&) = delete;
+  UnlimitedAllocation& operator=(const UnlimitedAllocation&) = delete;
+  ~UnlimitedAllocation() { heap_.set_allocation_limit(limit_); }
+
+ private:
+  Heap& heap_;
+  size_t limit_;
+};
+
+}  // namespace
+
+Machine::Machine(MachineHost& host)
+    : CallContext(host),
+      native_tier_(default_native_tier),
+      native_threshold_(native_tier_ ? native_tier_->threshold : 0),
+      stack_(native_tier_) {}
+
+void Machine::set_native_tier(NativeTier* native_tier) { default_native_tier = native_tier; }
+
+void Machine::attach(Fiber& fiber) {
+  fiber_ = &fiber;
+  heap_.attach(fiber.heap_);
+  heap_.registers.fuel = kFuelPerPoll;
+  operand_ = kFalse;
+  if (fiber.word_count_ == 0) {
+    std::ranges::fill(dynamic_, kNull);
+    return stack_.clear();
+  }
+  const std::span<const Value> words(fiber.words_.get(), fiber.word_count_);
+  std::copy_n(words.data(), kDynamicRegisterCount, dynamic_);
+  stack_.load_frames(words.subspan(kDynamicRegisterCount));
+}
+
+void Machine::detach() {
+  if (stack_.frame - stack_.bottom > kMaxSavedCallerWords) stack_.spill_callers(heap_);
+  operand_ = kFalse;
+  heap_.detach(*this);
+  Fiber& fiber = *std::exchange(fiber_, nullptr);
+  fiber.word_count_ = kDynamicRegisterCount + stack_.get_saved_word_count();
+  if (fiber.word_count_ > fiber.capacity_ || fiber.word_count_ < fiber.capacity_ / 3) {
+    fiber.capacity_ = fiber.word_count_ | 1;  // The allocator would round it up anyway.
+    fiber.words_ = std::make_unique_for_overwrite<Value[]>(fiber.capacity_);
+  }
+  stack_.save_frames(std::copy_n(dynamic_, kDynamicRegisterCount, fiber.words_.get()));
+}
+
+void Machine::discard() {
+  heap_.discard();
+  Fiber& fiber = *std::exchange(fiber_, nullptr);
+  fiber.words_.reset();
+  fiber.word_count_ = fiber.capacity_ = 0;
+}
+
+void Machine::start(Value procedure, Value arguments) {
+  stack_.clear();
+  operand_ = kFalse;
+  replace_frame(stack_, heap_, procedure, arguments);
+}
+
+void Machine::inject_raise(Value object) {
+  static const std::optional<Value> raise_procedure = find_named_procedure("raise");
+  ALATE_CHECK(raise_procedure.has_value());
+  const UnlimitedAllocation unlimited(heap_);
+  replace_frame(stack_, heap_, *raise_procedure, heap_.make_pair(object, kNull));
+}
+
+Value Machine::export_state() {
+  const Value state = heap_.allocate_object(ObjectType::kVector,
+                                            kDynamicRegisterCount + stack_.get_saved_word_count());
+  stack_.save_frames(std::copy_n(dynamic_, kDynamicRegisterCount, state.get_address() + 1));
+  return state;
+}
+
+void Machine::import_state(Value state) {
+  if (!VectorRef::matches(state) || VectorRef(state).get_length() < kDynamicRegisterCount) {
+    throw SchemeError("the process state is malformed");
+  }
+  const std::span<const Value> words = VectorRef(state).get_slots();
+  Stack::validate_frames(words.subspan(kDynamicRegisterCount));
+  std::copy_n(words.data(), kDynamicRegisterCount, dynamic_);
+  stack_.load_frames(words.subspan(kDynamicRegisterCount));
+}
+
+Value Machine::capture_backtrace() {
+  struct {
+    Value elements[3 * kMaxBacktraceLength];
+    size_t element_count = 0;
+    size_t frame_count = 0;
+  } trace;
+  stack_.visit_frames([&trace](const Code& code, size_t index) {
+    const CodeDefinition& definition = code.get_definition();
+    if (!definition.file.is_false()) {
+      trace.elements[trace.element_count++] = definition.name;
+      trace.elements[trace.element_count++] = definition.file;
+      trace.elements[trace.element_count++] =
+          Value::from_fixnum(definition.lines.empty() ? 0 : definition.lines[index]);
+    }
+    return trace.element_count < std::size(trace.elements) &&
+           ++trace.frame_count < kMaxBacktraceSearch;
+  });
+  return heap_.make_object(ObjectType::kVector, std::span(trace.elements, trace.element_count));
+}
+
+void Machine::scan_roots(Collector& collector) {
+  stack_.scan_roots(collector);
+  for (Value& content : dynamic_) collector.visit(content);
+  collector.visit(operand_);
+  host_.scan_roots(collector);
+}
+
+RunStatus Machine::run() {
+  for (Step step = Step::kResume;;) {
+    switch (step) {
+      case Step::kPoll:
+        if (poll()) return RunStatus::kYielded;
+        [[fallthrough]];
+      case Step::kResume:
+        step = resume_frame();
+        break;
+      case Step::kInterpret:
+        step = interpret();
+        break;
+      case Step::kSlowPath:
+        step = execute_slow_path();
+        break;
+      case Step::kReturn:
+        step = return_from_frame();
+        break;
+      case Step::kSignal:
+        if (request_ == Request::kSuspend) return RunStatus::kSuspended;
+        if (request_ == Request::kYield) return RunStatus::kYielded;
+        if (request_ == Request::kFinish) return RunStatus::kFinished;
+        if (request_ == Request::kFail) return RunStatus::kFailed;
+        step = handle_request();
+        break;
+    }
+  }
+}
+
+bool Machine::poll() {
+  if (stack_.frame > stack_.limit) stack_.spill_callers(heap_);
+  if (heap_.needs_collection()) collect(CollectionKind::kMinor);
+  heap_.registers.fuel = kFuelPerPoll;
+  is_interrupted_.store(false, std::memory_order_relaxed);
+  return host_.should_yield();
+}
+
+Machine::Step Machine::resume_frame() {
+  if (native_tier_ == nullptr) return Step::kInterpret;
+  const Code& code = Stack::get_code(stack_.frame);
+  const size_t index = stack_.pc - code.instructions;
+  const std::atomic<const void*>* entries = code.native_entries.load(std::memory_order_acquire);
+  const void* entry = entries == nullptr ? nullptr : entries[index].load(std::memory_order_acquire);
+  if (entry == nullptr && code.entry_count.load(std::memory_order_relaxed) >= native_threshold_) {
+    entry = native_tier_->compile_entry(*this, code, index);
+  }
+  return entry == nullptr ? Step::kInterpret : convert_exit(native_tier_->run(*this, entry));
+}
+
+Machine::Step Machine::convert_exit(NativeTier::Result result) {
+  switch (result.exit) {
+    case NativeTier::Exit::kInterpret:
+      return Step::kInterpret;
+    case NativeTier::Exit::kPoll:
+      return Step::kPoll;
+    case NativeTier::Exit::kSignal:
+      return Step::kSignal;
+    case NativeTier::Exit::kReturn:
+      break;
+  }
+  operand_ = result.result;
+  return Step::kReturn;
+}
+
+Machine::Step Machine::return_from_frame() {
+  const Value result = std::exchange(operand_, kFalse);
+  const FrameLink link = Stack::get_link(stack_.frame);
+  if (link.return_address != stack_.interpreter_return_address) {
+    return convert_exit(native_tier_->run_return(*this, result));
+  }
+  if (link.call != nullptr) {
+    stack_.frame -= link.call->get_b();
+    stack_.pc = link.call;
+    return complete_instruction(result);
+  }
+  try {
+    if (stack_.restore_caller()) {
+      // Returns consume no fuel, so a long chain of them polls here.
+      complete_instruction(result);
+      return (heap_.registers.fuel -= 8) < 0 ? Step::kPoll : Step::kResume;
+    }
+    make_request(Request::kFinish, result);
+  } catch (const SchemeError& error) {
+    const UnlimitedAllocation unlimited(heap_);
+    make_request(Request::kFail, make_condition(heap_, error));
+  }
+  stack_.clear();
+  return Step::kSignal;
+}
+
+Machine::Step Machine::complete_instruction(Value result) {
+  if (result == kSignal) return Step::kSignal;
+  if (is_interrupted_.load(std::memory_order_relaxed)) request_poll();
+  const Instruction instruction = *stack_.pc;
+  if (!can_fall_through(instruction.get_opcode())) {
+    operand_ = result;
+    return Step::kReturn;
+  }
+  if (get_opcode_info(instruction.get_opcode()).operands[0] == Operand::kWrite) {
+    stack_.frame[instruction.get_a()] = result;
+  }
+  ++stack_.pc;
+  return Step::kResume;
+}
+
+Machine::Step Machine::handle_request() {
+  switch (request_) {
+    case Request::kRaise:
+      inject_raise(std::exchange(operand_, kFalse));
+      break;
+    case Request::kRaiseError:
+      raise_error();
+      break;
+    case Request::kCopySegment:
+      heap_.copy_segment(*written_segment_, *this);
+      break;
+    case Request::kCollectAndReturn:
+      collect(collection_kind_);
+      request_poll();
+      return complete_instruction(std::exchange(operand_, kFalse));
+    default:
+      collect(collection_kind_);
+      request_poll();
+      return Step::kInterpret;
+  }
+  return Step::kPoll;
+}
+
+void Machine::raise_error() {
+  const UnlimitedAllocation unlimited(heap_);
+  const std::string_view name = get_current_builtin_name();
+  if (!name.empty() && name[0] != '%') error_->message = std::string(name) + ": " + error_->message;
+  inject_raise(make_condition(heap_, *error_, capture_backtrace()));
+  error_.reset();
+}
+
+}  // namespace alate

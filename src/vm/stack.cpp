@@ -1,0 +1,266 @@
+#include "vm/stack.h"
+
+#include <sys/mman.h>
+
+#include "value/error.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kReservedSize = 2 * Stack::kCapacityWords * sizeof(Value);
+/// How many words restore_caller brings back, so that capturing them again is cheap.
+constexpr size_t kRestoredWords = 32;
+
+Value* reserve_stack() {
+  return static_cast<Value*>(reserve_address_space(kReservedSize)) + kLinkWords;
+}
+
+/// Calls `visit(index)` on each register below `count` that is live before `instruction`.
+template <typename Visitor>
+void visit_live_registers(const Value* registers, const Instruction* instruction, size_t count,
+                          Visitor&& visit) {
+  const Code& code = Stack::get_code(registers);
+  size_t first_index = 0;
+  for (uint64_t bits : code.get_live_registers(instruction - code.instructions)) {
+    for (; bits != 0; bits &= bits - 1) {
+      const size_t index = first_index + std::countr_zero(bits);
+      if (index >= count) return;
+      visit(index);
+    }
+    first_index += 64;
+  }
+}
+
+/// One more than the highest register that is live before instruction `index`.
+size_t count_used_registers(const Code& code, size_t index) {
+  const std::span<const uint64_t> words = code.get_live_registers(index);
+  size_t word = words.size() - 1;
+  while (words[word] == 0) --word;
+  return word * 64 + std::bit_width(words[word]);
+}
+
+/// Writes the `size` words of the heap form of a frame.
+void save_frame(const Value* registers, const Instruction* instruction, size_t size, Value* words) {
+  const Code& code = Stack::get_code(registers);
+  const size_t instruction_index = instruction - code.instructions;
+  const uint64_t* live = code.get_live_registers(instruction_index).data();
+  for (size_t index = 0; index < size - kLinkWords; ++index) {
+    const uint64_t mask = -(live[index / 64] >> index % 64 & 1);
+    words[index] = Value::from_bits(registers[index].get_bits() & mask);
+  }
+  words[size - 2] = Value::from_fixnum(instruction_index);
+  words[size - 1] = Value::from_fixnum(size);
+}
+
+/// The heap form of the frame that ends just before `end`.
+struct SavedFrame {
+  explicit SavedFrame(const Value* end)
+      : size(end[-1].get_fixnum()),
+        instruction_index(end[-2].get_fixnum()),
+        registers(end - size) {}
+
+  const Code& get_code() const { return Stack::get_code(registers); }
+  const Instruction* get_instruction() const { return get_code().instructions + instruction_index; }
+
+  size_t size;
+  size_t instruction_index;
+  const Value* registers;
+};
+
+bool is_fixnum_in(Value value, size_t first, size_t end) {
+  return value.is_fixnum() && static_cast<size_t>(value.get_fixnum()) >= first &&
+         static_cast<size_t>(value.get_fixnum()) < end;
+}
+
+/// Whether a SavedFrame can be read from the first `end` of `slots`.
+bool is_frame_end(std::span<const Value> slots, size_t end) {
+  if (end > slots.size() || end <= FramesRef::kFirstFrameSlot + kLinkWords ||
+      !is_fixnum_in(slots[end - 1], kLinkWords + 1, end - FramesRef::kFirstFrameSlot + 1)) {
+    return false;
+  }
+  const SavedFrame saved(slots.data() + end);
+  return saved.registers[0].is_closure() &&
+         is_fixnum_in(slots[end - 2], 0, saved.get_code().get_definition().instructions.size());
+}
+
+bool is_caller_end(std::span<const Value> slots, size_t end) {
+  if (!is_frame_end(slots, end)) return false;
+  const SavedFrame saved(slots.data() + end);
+  const Instruction call = *saved.get_instruction();
+  return call.get_opcode() == Opcode::kCall && call.get_b() == saved.size;
+}
+
+[[noreturn]] void throw_malformed_frames() { throw SchemeError("the continuation is malformed"); }
+
+}  // namespace
+
+Stack::Stack(const NativeTier* native_tier)
+    : frame(reserve_stack()),
+      bottom(frame),
+      limit(bottom + kCapacityWords),
+      interpreter_return_address(native_tier ? native_tier->interpreter_return_address : nullptr),
+      native_tier_(native_tier) {
+  get_link(bottom) = {nullptr, interpreter_return_address};
+}
+
+Stack::~Stack() { munmap(bottom - kLinkWords, kReservedSize); }
+
+const Instruction* Stack::get_call(Value* registers) const {
+  const FrameLink& link = get_link(registers);
+  return link.return_address == interpreter_return_address
+             ? link.call
+             : native_tier_->get_call_instruction(link.return_address);
+}
+
+void Stack::save_callers(Value* slots) const {
+  slots[FramesRef::kParentSlot] = parent_;
+  slots[FramesRef::kParentEndSlot] = Value::from_fixnum(parent_end_);
+  for (Value* registers = frame; registers != bottom;) {
+    const Instruction* call = get_call(registers);
+    registers -= call->get_b();
+    save_frame(registers, call, call->get_b(),
+               slots + FramesRef::kFirstFrameSlot + (registers - bottom));
+  }
+}
+
+void Stack::spill_callers(Heap& heap) {
+  if (frame == bottom) return;
+  const Header header(ObjectType::kFrames, FramesRef::kFirstFrameSlot + (frame - bottom));
+  const Value frames =
+      Heap::initialize_object(heap.allocate_unchecked(header.get_word_count()), header);
+  save_callers(frames.get_address() + 1);
+  parent_ = frames;
+  parent_end_ = header.get_length();
+  std::copy_n(frame, get_code(frame).register_count, bottom);
+  frame = bottom;
+}
+
+Value Stack::capture_callers(Heap& heap) {
+  spill_callers(heap);
+  if (FramesRef::matches(parent_) && FramesRef(parent_).get_length() == parent_end_) return parent_;
+  const Value frames = Heap::initialize_object(heap.allocate_unchecked(4),
+                                               {ObjectType::kFrames, FramesRef::kFirstFrameSlot});
+  save_callers(frames.get_address() + 1);
+  return frames;
+}
+
+void Stack::replace_callers(FramesRef frames) {
+  clear();
+  parent_ = frames;
+  parent_end_ = frames.get_length();
+}
+
+void Stack::link_frames(std::span<const Value> words) {
+  std::ranges::copy(words, bottom);
+  const SavedFrame innermost(words.data() + words.size());
+  frame = bottom + words.size() - innermost.size;
+  pc = innermost.get_instruction();
+  for (size_t end = frame - bottom; end != 0;) {
+    const SavedFrame caller(words.data() + end);
+    get_link(bottom + end) = {caller.get_instruction(), interpreter_return_address};
+    end -= caller.size;
+  }
+}
+
+bool Stack::restore_caller() {
+  while (!parent_.is_false()) {
+    if (!FramesRef::matches(parent_)) throw_malformed_frames();
+    const std::span<const Value> slots = FramesRef(parent_).get_slots();
+    const size_t end = parent_end_;
+    if (end > slots.size()) throw_malformed_frames();
+    size_t begin = end;
+    while (begin != FramesRef::kFirstFrameSlot && end - begin < kRestoredWords) {
+      if (!is_caller_end(slots, begin)) throw_malformed_frames();
+      begin -= slots[begin - 1].get_fixnum();
+    }
+    parent_end_ = begin;
+    if (begin == FramesRef::kFirstFrameSlot) {
+      parent_ = slots[FramesRef::kParentSlot];
+      parent_end_ = slots[FramesRef::kParentEndSlot].get_fixnum();
+    }
+    if (begin != end) {
+      link_frames(slots.subspan(begin, end - begin));
+      return true;
+    }
+  }
+  return false;
+}
+
+size_t Stack::get_saved_word_count() const {
+  if (pc == nullptr) return FramesRef::kFirstFrameSlot;
+  const Code& code = get_code(frame);
+  return FramesRef::kFirstFrameSlot + (frame - bottom) +
+         count_used_registers(code, pc - code.instructions) + kLinkWords;
+}
+
+void Stack::save_frames(Value* slots) const {
+  save_callers(slots);
+  if (pc == nullptr) return;
+  const size_t offset = FramesRef::kFirstFrameSlot + (frame - bottom);
+  save_frame(frame, pc, get_saved_word_count() - offset, slots + offset);
+}
+
+void Stack::load_frames(std::span<const Value> slots) {
+  clear();
+  parent_ = slots[FramesRef::kParentSlot];
+  parent_end_ = slots[FramesRef::kParentEndSlot].get_fixnum();
+  if (slots.size() > FramesRef::kFirstFrameSlot)
+    link_frames(slots.subspan(FramesRef::kFirstFrameSlot));
+}
+
+void Stack::validate_frames(std::span<const Value> slots) {
+  size_t end = slots.size();
+  if (end == FramesRef::kFirstFrameSlot) return;
+  if (!is_frame_end(slots, end)) throw_malformed_frames();
+  const SavedFrame innermost(slots.data() + end);
+  if (innermost.size !=
+      count_used_registers(innermost.get_code(), innermost.instruction_index) + kLinkWords) {
+    throw_malformed_frames();
+  }
+  end -= innermost.size;
+  if (end > FramesRef::kFirstFrameSlot + kCapacityWords) throw_malformed_frames();
+  for (; end != FramesRef::kFirstFrameSlot; end -= slots[end - 1].get_fixnum()) {
+    if (!is_caller_end(slots, end)) throw_malformed_frames();
+  }
+}
+
+void Stack::scan_roots(Collector& collector) {
+  collector.visit(parent_);
+  Value* registers = frame;
+  size_t count = kMaxRegisterCount;
+  for (const Instruction* instruction = pc; instruction != nullptr;
+       registers -= count + kLinkWords) {
+    collector.visit(registers[0]);  // First: the closure may already be overwritten by a move.
+    visit_live_registers(registers, instruction, count, [&](size_t index) {
+      if (index != 0) collector.visit(registers[index]);
+    });
+    if (registers == bottom) break;
+    instruction = get_call(registers);
+    count = instruction->get_b() - kLinkWords;
+  }
+}
+
+void Stack::visit_frames(const std::function<bool(const Code&, size_t)>& visit) const {
+  Value* registers = frame;
+  for (const Instruction* instruction = pc; instruction != nullptr;
+       registers -= instruction->get_b()) {
+    const Code& code = get_code(registers);
+    if (!visit(code, instruction - code.instructions)) return;
+    if (registers == bottom) break;
+    instruction = get_call(registers);
+  }
+  size_t end = parent_end_;
+  for (Value frames = parent_; FramesRef::matches(frames);) {
+    const std::span<const Value> slots = FramesRef(frames).get_slots();
+    if (slots.size() < FramesRef::kFirstFrameSlot) return;
+    while (is_frame_end(slots, end)) {
+      const SavedFrame saved(slots.data() + end);
+      if (!visit(saved.get_code(), saved.instruction_index)) return;
+      end -= saved.size;
+    }
+    frames = slots[FramesRef::kParentSlot];
+    end = slots[FramesRef::kParentEndSlot].get_fixnum();
+  }
+}
+
+}  // namespace alate
