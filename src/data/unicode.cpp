@@ -41,53 +41,17 @@ bool starts_with_cased_letter(const auto& characters) {
 
 }  // namespace
 
-void append_utf8(std::string& output, char32_t character) {
-  if (character < kAsciiLimit) return output.push_back(static_cast<char>(character));
-  uint8_t bytes[4];
-  const auto size = utf8proc_encode_char(static_cast<int32_t>(character), bytes);
-  output.append(reinterpret_cast<const char*>(bytes), size);
-}
-
-void append_utf8(std::string& output, std::u32string_view text) {
-  for (const char32_t character : text) append_utf8(output, character);
-}
-
-std::string encode_utf8(std::u32string_view text) {
-  std::string output;
-  output.reserve(text.size());
-  append_utf8(output, text);
-  return output;
-}
-
-std::optional<char32_t> consume_utf8(std::string_view& text) {
-  const auto* bytes = reinterpret_cast<const uint8_t*>(text.data());
-  int32_t character = bytes[0];
-  const auto size =
-      bytes[0] < kAsciiLimit ? 1 : utf8proc_iterate(bytes, std::ssize(text), &character);
-  text.remove_prefix(size > 0 ? size : 1);
-  if (size <= 0) return std::nullopt;
-  return static_cast<char32_t>(character);
-}
-
 std::optional<size_t> find_invalid_utf8(std::string_view text) {
-  if (is_ascii(text)) return std::nullopt;
-  for (std::string_view rest = text; !rest.empty();) {
-    if (!consume_utf8(rest)) return text.size() - rest.size() - 1;
+  const auto* bytes = reinterpret_cast<const uint8_t*>(text.data());
+  int32_t character = 0;
+  for (size_t offset = 0; offset < text.size();) {
+    const ptrdiff_t size = bytes[offset] < kAsciiLimit
+                               ? 1
+                               : utf8proc_iterate(bytes + offset, text.size() - offset, &character);
+    if (size <= 0) return offset;
+    offset += size;
   }
   return std::nullopt;
-}
-
-std::u32string decode_utf8(std::string_view text) {
-  std::u32string output;
-  output.reserve(text.size());
-  while (!text.empty()) output += consume_utf8(text).value_or(kReplacementCharacter);
-  return output;
-}
-
-bool is_ascii(std::string_view text) {
-  uint8_t bits = 0;
-  for (const char byte : text) bits |= byte;
-  return bits < kAsciiLimit;
 }
 
 std::optional<char32_t> find_character_by_name(std::string_view name) {

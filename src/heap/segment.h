@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 
@@ -18,6 +20,18 @@ class Segment : public TypedNodeObject<Segment, ObjectType::kSegment> {
   /// its read-only error. If this returns, the writer gets a private copy of the whole segment, and
   /// the pointers in its heap and stack (not those in other segments) are redirected to the copy.
   virtual void check_write(Value object) const = 0;
+
+  /// Returns the indexes that src/data derives from this segment's hash tables. They are created on
+  /// first use and deleted with the segment. Thread-safe; every caller must name the same `T`.
+  template <typename T>
+  T& get_derived_data() const {
+    std::call_once(derived_data_flag_, [this] { derived_data_ = std::make_shared<T>(); });
+    return *static_cast<T*>(derived_data_.get());
+  }
+
+ private:
+  mutable std::once_flag derived_data_flag_;
+  mutable std::shared_ptr<void> derived_data_;
 };
 
 /// Thrown by the write barrier. The VM calls Heap::copy_segment and retries the instruction.

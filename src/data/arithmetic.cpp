@@ -1,0 +1,179 @@
+#include "data/arithmetic.h"
+
+#include <cmath>
+#include <functional>
+#include <numeric>
+
+#include "data/bignum.h"
+#include "value/error.h"
+
+namespace alate {
+namespace {
+
+void check_number(Value value) {
+  if (!is_number(value)) throw_type_error("a number", value);
+}
+
+template <auto kRationalOperation>
+Value combine_rationals(Heap& heap, Value left, Value right) {
+  check_number(left);
+  check_number(right);
+  ScratchRational result;
+  kRationalOperation(result, RationalView(left), RationalView(right));
+  return import_rational(heap, result);
+}
+
+template <typename FloatOperation, auto kIntegerOperation, auto kRationalOperation>
+Value combine_numbers(Heap& heap, Value left, Value right) {
+  if (is_float(left) || is_float(right)) {
+    return heap.make_float(FloatOperation{}(convert_to_double(left), convert_to_double(right)));
+  }
+  if (!is_exact_integer(left) || !is_exact_integer(right)) {
+    return combine_rationals<kRationalOperation>(heap, left, right);
+  }
+  ScratchInteger result;
+  kIntegerOperation(result, IntegerView(left), IntegerView(right));
+  return import_integer(heap, result);
+}
+
+std::partial_ordering compare_float_with_exact(double left, Value right) {
+  constexpr int64_t kMaxExactInDouble = int64_t{1} << 53;
+  if (right.is_fixnum() && std::abs(right.get_fixnum()) <= kMaxExactInDouble) {
+    return left <=> static_cast<double>(right.get_fixnum());
+  }
+  if (!std::isfinite(left)) return left <=> 0.0;
+  ScratchRational exact_left;
+  mpq_set_d(exact_left, left);
+  return mpq_cmp(exact_left, RationalView(right)) <=> 0;
+}
+
+}  // namespace
+
+bool is_integer(Value value) {
+  if (!is_float(value)) return is_exact_integer(value);
+  const double number = get_float(value);
+  return std::isfinite(number) && std::trunc(number) == number;
+}
+
+Value make_integer(Heap& heap, int64_t number) {
+  if (Value::fits_fixnum(number)) return Value::from_fixnum(number);
+  ScratchInteger result;
+  mpz_set_si(result, number);
+  return import_integer(heap, result);
+}
+
+Value make_unsigned_integer(Heap& heap, uint64_t number) {
+  if (number <= Value::kMaxFixnum) return Value::from_fixnum(static_cast<int64_t>(number));
+  ScratchInteger result;
+  mpz_set_ui(result, number);
+  return import_integer(heap, result);
+}
+
+std::optional<int64_t> convert_to_int64(Value value) {
+  if (value.is_fixnum()) return value.get_fixnum();
+  if (!is_bignum(value) || !mpz_fits_slong_p(IntegerView(value))) return std::nullopt;
+  return mpz_get_si(IntegerView(value));
+}
+
+std::optional<uint64_t> convert_to_uint64(Value value) {
+  if (value.is_fixnum() && value.get_fixnum() >= 0) return value.get_fixnum();
+  if (!is_bignum(value) || !mpz_fits_ulong_p(IntegerView(value))) return std::nullopt;
+  return mpz_get_ui(IntegerView(value));
+}
+
+double convert_object_to_double(Value number) {
+  check_number(number);
+  return is_float(number) ? get_float(number) : round_rational_to_double(RationalView(number));
+}
+
+Value convert_to_exact(Heap& heap, Value number) {
+  check_number(number);
+  if (!is_float(number)) return number;
+  const double value = get_float(number);
+  if (!std::isfinite(value)) throw_type_error("a finite number", number);
+  if (std::abs(value) < 0x1p62 && static_cast<double>(static_cast<int64_t>(value)) == value) {
+    return Value::from_fixnum(static_cast<int64_t>(value));
+  }
+  ScratchRational result;
+  mpq_set_d(result, value);
+  return import_rational(heap, result);
+}
+
+Value add_numbers(Heap& heap, Value left, Value right) {
+  if (left.is_fixnum() && right.is_fixnum()) {
+    return make_integer(heap, left.get_fixnum() + right.get_fixnum());
+  }
+  return combine_numbers<std::plus<>, mpz_add, mpq_add>(heap, left, right);
+}
+
+Value subtract_numbers(Heap& heap, Value left, Value right) {
+  if (left.is_fixnum() && right.is_fixnum()) {
+    return make_integer(heap, left.get_fixnum() - right.get_fixnum());
+  }
+  return combine_numbers<std::minus<>, mpz_sub, mpq_sub>(heap, left, right);
+}
+
+Value multiply_numbers(Heap& heap, Value left, Value right) {
+  int64_t product = 0;
+  if (left.is_fixnum() && right.is_fixnum() &&
+      !__builtin_mul_overflow(left.get_fixnum(), right.get_fixnum(), &product)) {
+    return make_integer(heap, product);
+  }
+  if (is_bignum(left) && is_bignum(right)) {
+    check_integer_size(IntegerView(left).get_bit_count() + IntegerView(right).get_bit_count() - 1);
+    charge_for_integer(heap, IntegerView(left));
+  }
+  return combine_numbers<std::multiplies<>, mpz_mul, mpq_mul>(heap, left, right);
+}
+
+Value divide_numbers(Heap& heap, Value left, Value right) {
+  if (right == Value::from_fixnum(0)) throw_division_by_zero();
+  if (is_float(left) || is_float(right)) {
+    return heap.make_float(convert_to_double(left) / convert_to_double(right));
+  }
+  if (!left.is_fixnum() || !right.is_fixnum()) return combine_rationals<mpq_div>(heap, left, right);
+  const int64_t dividend = left.get_fixnum();
+  const int64_t divisor = right.get_fixnum();
+  if (dividend % divisor == 0) return make_integer(heap, dividend / divisor);
+  const int64_t factor = std::gcd(dividend, divisor) * (divisor < 0 ? -1 : 1);
+  return heap.make_object(ObjectType::kRatio, {make_integer(heap, dividend / factor),
+                                               make_integer(heap, divisor / factor)});
+}
+
+Value negate_number(Heap& heap, Value number) {
+  if (is_float(number)) return heap.make_float(-get_float(number));
+  return subtract_numbers(heap, Value::from_fixnum(0), number);
+}
+
+Value select_minimum(Heap& heap, Value left, Value right) {
+  if (!is_float(left) && !is_float(right)) {
+    return std::is_lt(compare_numbers(right, left)) ? right : left;
+  }
+  const double second = convert_to_double(right);
+  const double minimum = std::min(convert_to_double(left), second);
+  return heap.make_float(std::isnan(second) ? second : minimum);
+}
+
+Value select_maximum(Heap& heap, Value left, Value right) {
+  if (!is_float(left) && !is_float(right)) {
+    return std::is_gt(compare_numbers(right, left)) ? right : left;
+  }
+  const double second = convert_to_double(right);
+  const double maximum = std::max(convert_to_double(left), second);
+  return heap.make_float(std::isnan(second) ? second : maximum);
+}
+
+std::partial_ordering compare_numbers(Value left, Value right) {
+  if (left.is_fixnum() && right.is_fixnum()) return left.get_fixnum() <=> right.get_fixnum();
+  if (is_float(left) && is_float(right)) return get_float(left) <=> get_float(right);
+  check_number(left);
+  check_number(right);
+  if (is_float(left)) return compare_float_with_exact(get_float(left), right);
+  // NOLINTNEXTLINE(modernize-use-nullptr): `0 <=> order` reverses the order.
+  if (is_float(right)) return 0 <=> compare_float_with_exact(get_float(right), left);
+  return mpq_cmp(RationalView(left), RationalView(right)) <=> 0;
+}
+
+void throw_division_by_zero() { throw SchemeError("division by zero"); }
+
+}  // namespace alate

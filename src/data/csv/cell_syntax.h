@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+/// Numbers as spreadsheets display them: either decimal separator, digit groups, a currency symbol,
+/// a percent sign, and accounting negatives.
+namespace alate {
+
+/// What the text of a cell allows. A column's traits are the union of its cells' traits. An empty
+/// cell and a missing-value marker such as `#N/A` have none.
+enum CellTrait : uint32_t {
+  kCellText = 1 << 0,
+  kCellNumber = 1 << 1,
+  kCellNeedsDecimalPoint = 1 << 2,  ///< 7.50
+  kCellNeedsDecimalComma = 1 << 3,  ///< 7,50
+  kCellAmbiguousPoint = 1 << 4,     ///< 1.234
+  kCellAmbiguousComma = 1 << 5,     ///< 1,234
+  kCellFractional = 1 << 6,         ///< Not an integer with either decimal separator.
+  kCellHasComma = 1 << 7,
+  kCellZeroPadded = 1 << 8,     ///< 0700, which would lose its zeros as a number.
+  kCellFirstCurrency = 1 << 9,  ///< This and each higher bit stand for one currency symbol.
+};
+
+uint32_t classify_cell(std::string_view text);
+
+/// True for the text of a row of units, such as `$`, `%`, `USD` or `(millions)`.
+bool is_unit_label(std::string_view text);
+
+/// True for labels such as `Total` and `Sum:`.
+bool is_total_label(std::string_view text);
+
+/// Rewrites a cell as `[-]digits[.digits][e[-]digits]`, `[-]inf` or `nan` into `output`.
+/// Returns false if it is not a number with that `decimal_separator`.
+bool normalize_number(std::string_view text, char decimal_separator, std::string& output);
+
+/// A cell of the form `[-]digits[{.,}digits]` with at most 18 digits, which most numeric cells are.
+struct PlainDecimal {
+  uint64_t significand = 0;
+  int integer_digit_count = 0;
+  int fraction_digit_count = 0;
+  char separator = '\0';
+  bool is_negative = false;
+};
+
+inline bool parse_plain_decimal(std::string_view text, PlainDecimal& result) {
+  const char* position = text.data();
+  const char* const end = position + text.size();
+  uint64_t significand = 0;
+  const auto read_digits = [&] {
+    const char* const start = position;
+    for (; position != end && static_cast<uint8_t>(*position - '0') < 10; ++position) {
+      significand = significand * 10 + (*position - '0');
+    }
+    return static_cast<int>(position - start);
+  };
+  result.is_negative = text.starts_with('-');
+  position += result.is_negative;
+  result.integer_digit_count = read_digits();
+  if (position != end && (*position == '.' || *position == ',')) {
+    result.separator = *position++;
+    result.fraction_digit_count = read_digits();
+    if (result.fraction_digit_count == 0) return false;
+  }
+  result.significand = significand;
+  return position == end && result.integer_digit_count > 0 &&
+         result.integer_digit_count + result.fraction_digit_count <= 18;
+}
+
+}  // namespace alate

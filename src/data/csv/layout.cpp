@@ -1,0 +1,210 @@
+#include "data/csv/layout.h"
+
+#include <algorithm>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "data/csv/cell_syntax.h"
+#include "data/errors.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kSampleRowCount = 100;
+constexpr size_t kMaxTitleRowCount = 30;
+
+/// In order of preference on a tie: a comma also occurs inside the numbers of the first two.
+constexpr char kDelimiters[] = {'\t', ';', ',', '|'};
+
+/// The summary of a non-blank row.
+struct SampleRow {
+  CsvCursor start;
+  CsvCursor next;
+  size_t field_count = 0;
+  size_t width = 0;  // The field count without trailing empty fields.
+  size_t filled_count = 0;
+  size_t number_count = 0;
+  size_t text_count = 0;
+  size_t unit_count = 0;
+  bool follows_blank_row = false;
+  bool is_comment = false;
+};
+
+SampleRow summarize_row(const std::vector<CsvField>& fields) {
+  SampleRow row{.field_count = fields.size()};
+  row.is_comment = !fields[0].is_quoted && fields[0].text.starts_with("# ");
+  for (size_t index = 0; index < fields.size(); ++index) {
+    if (fields[index].text.empty()) continue;
+    const uint32_t traits = classify_cell(fields[index].text);
+    row.width = index + 1;
+    ++row.filled_count;
+    row.number_count += (traits & kCellNumber) != 0;
+    row.text_count += (traits & kCellText) != 0;
+    row.unit_count += !fields[index].is_quoted && is_unit_label(fields[index].text);
+  }
+  return row;
+}
+
+struct Sample {
+  std::vector<SampleRow> rows;
+  std::exception_ptr error;  // Why the sample ended early, which a wrong delimiter can cause.
+};
+
+Sample sample_rows(std::string_view text, char delimiter, CsvCursor cursor) {
+  Sample sample;
+  CsvTokenizer tokenizer(text, delimiter, cursor);
+  std::vector<CsvField> fields;
+  try {
+    for (; sample.rows.size() < kSampleRowCount && tokenizer.read_row(fields);
+         cursor = tokenizer.get_cursor()) {
+      if (is_blank_row(fields)) continue;
+      SampleRow row = summarize_row(fields);
+      row.start = cursor;
+      row.next = tokenizer.get_cursor();
+      row.follows_blank_row =
+          !sample.rows.empty() && sample.rows.back().next.offset != cursor.offset;
+      sample.rows.push_back(row);
+    }
+  } catch (const SchemeError&) {
+    sample.error = std::current_exception();
+  }
+  return sample;
+}
+
+struct Mode {
+  size_t value = 0;
+  size_t frequency = 0;
+};
+
+/// Returns the most frequent value of `member`; the greatest on a tie.
+Mode find_mode(std::span<const SampleRow> rows, size_t SampleRow::*member) {
+  std::map<size_t, size_t> frequencies;
+  for (const SampleRow& row : rows) ++frequencies[row.*member];
+  Mode mode;
+  for (const auto& [value, frequency] : frequencies) {
+    if (frequency >= mode.frequency) mode = {value, frequency};
+  }
+  return mode;
+}
+
+/// Drops the leading rows that have one cell, which can outnumber the rows of a short table.
+std::span<const SampleRow> skip_single_cell_rows(std::span<const SampleRow> rows) {
+  while (!rows.empty() && rows[0].width <= 1 && rows[0].number_count == 0) rows = rows.subspan(1);
+  return rows;
+}
+
+/// Returns the number of rows that `delimiter` splits alike, or 0 if the file is one column.
+size_t score_delimiter(std::string_view text, char delimiter, CsvCursor cursor) {
+  const Sample sample = sample_rows(text, delimiter, cursor);
+  const auto rows = skip_single_cell_rows(sample.rows);
+  const Mode mode = find_mode(rows.empty() ? sample.rows : rows, &SampleRow::field_count);
+  if (mode.value < 2) return 0;
+  const size_t title_count = sample.rows.size() - rows.size();
+  if (title_count == 0 || sample.rows[title_count - 1].field_count > 1) return mode.frequency;
+  // Unsplit rows are titles only if a header follows them. Otherwise the delimiter is inside the
+  // values of a single column, as a decimal comma is.
+  return rows[0].text_count > 0 && mode.frequency > 1 ? mode.frequency : 0;
+}
+
+char detect_delimiter(std::string_view text, CsvCursor cursor) {
+  char best_delimiter = kDelimiters[0];
+  size_t best_score = 0;
+  for (const char delimiter : kDelimiters) {
+    const size_t score = score_delimiter(text, delimiter, cursor);
+    if (score <= best_score) continue;
+    best_delimiter = delimiter;
+    best_score = score;
+  }
+  return best_delimiter;
+}
+
+/// Returns the index of the header. A row with several cells counts as a title only if a later row
+/// is clearly the header: it has no numbers, and numbers follow it.
+size_t find_header(std::span<const SampleRow> rows) {
+  const auto body = skip_single_cell_rows(rows);
+  const bool has_several_columns = !body.empty() && body[0].width > 1;
+  const size_t first = has_several_columns ? rows.size() - body.size() : 0;
+  const size_t data_width = find_mode(rows.subspan(first), &SampleRow::width).value;
+  for (size_t index = first + 1; index + 1 < std::min(rows.size(), kMaxTitleRowCount); ++index) {
+    const SampleRow& previous = rows[index - 1];
+    const SampleRow& row = rows[index];
+    if (previous.number_count > 0 && previous.width >= data_width && !previous.is_comment) break;
+    const bool is_header = row.text_count == row.filled_count && row.width >= data_width &&
+                           (rows[first].is_comment || row.width >= rows[first].width) &&
+                           rows[index + 1].number_count > 0;
+    if (!is_header) continue;
+    const bool are_titles_narrower =
+        std::ranges::all_of(rows.first(index), [&](const SampleRow& title) {
+          return title.is_comment || title.width < row.width ||
+                 title.filled_count + 1 < row.filled_count;
+        });
+    if (are_titles_narrower || row.follows_blank_row) return index;
+  }
+  return first;
+}
+
+CsvCursor skip_lines(std::string_view text, CsvCursor cursor, size_t line_count) {
+  for (; line_count > 0 && cursor.offset < text.size(); --line_count) {
+    const size_t end = std::min(text.find_first_of("\r\n", cursor.offset), text.size() - 1);
+    cursor = {end + (text.substr(end, 2) == "\r\n" ? 2 : 1), cursor.row_number + 1};
+  }
+  return cursor;
+}
+
+std::string_view remove_footer(std::string_view text, size_t line_count) {
+  for (; line_count > 0 && !text.empty(); --line_count) {
+    text = text.substr(0, text.find_last_not_of("\r\n\t ,;") + 1);
+    text = text.substr(0, text.find_last_of("\r\n") + 1);
+  }
+  return text;
+}
+
+bool is_separator_line(std::string_view text) {
+  return text.starts_with("sep=") && text.size() > 5 && (text[5] == '\r' || text[5] == '\n');
+}
+
+bool is_unit_row(std::span<const SampleRow> rows, size_t index) {
+  return index + 1 < rows.size() && rows[index].number_count == 0 && rows[index].unit_count > 0 &&
+         rows[index].unit_count == rows[index].text_count &&
+         rows[index + 1].number_count >= rows[index].unit_count;
+}
+
+}  // namespace
+
+CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options) {
+  text = remove_footer(text, options.footer_row_count.value_or(0));
+  CsvCursor cursor;
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (text.starts_with(kByteOrderMark)) cursor.offset = kByteOrderMark.size();
+  if (text.starts_with("PK\x03\x04")) throw_error("the file is a workbook or ZIP archive, not CSV");
+  cursor = skip_lines(text, cursor, options.skipped_row_count.value_or(0));
+  std::optional<char> delimiter = options.delimiter;
+  if (is_separator_line(text.substr(cursor.offset))) {
+    delimiter = delimiter.value_or(text[cursor.offset + 4]);
+    cursor = skip_lines(text, cursor, 1);
+  }
+
+  CsvLayout layout{.delimiter = delimiter ? *delimiter : detect_delimiter(text, cursor),
+                   .has_header = options.has_header.value_or(true),
+                   .end_offset = text.size()};
+  const auto [rows, error] = sample_rows(text, layout.delimiter, cursor);
+  if (error) std::rethrow_exception(error);
+  if (rows.empty()) throw_error("row 1, column 1: expected a header, but the input is empty");
+  const size_t index = options.skipped_row_count || !layout.has_header ? 0 : find_header(rows);
+  const SampleRow& header = rows[index];
+  if (!options.has_header && header.text_count == 0 && header.number_count > 0 &&
+      text[header.start.offset] != '"' && header.filled_count == header.width) {
+    throw_error(
+        "row {}, column 1: expected column names, but the row has only numbers; pass the option "
+        "(header . #f) if there is no header, or (header . #t) if these are the names",
+        header.start.row_number);
+  }
+  layout.column_count = header.field_count;
+  layout.header = header.start;
+  layout.first_data_row =
+      layout.has_header ? rows[index + is_unit_row(rows, index + 1)].next : header.start;
+  return layout;
+}
+
+}  // namespace alate

@@ -1,0 +1,242 @@
+#include "data/equality.h"
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "bytecode/closure.h"
+#include "data/hash_table.h"
+#include "data/hashing.h"
+
+namespace alate {
+namespace {
+
+// Union-find, which makes the comparison terminate, costs far more than a step without it. So the
+// two alternate, as in Adams and Dybvig's algorithm: unchecked steps resume only after
+// kMergesPerRound merges, of which a finite graph has finitely many.
+constexpr int kUncheckedStepsPerRound = 1000;
+constexpr int kMergesPerRound = 20;
+
+/// Entries of hash tables whose keys collide are matched by nested comparisons up to this depth,
+/// and in insertion order below it.
+constexpr int kMaxNestingDepth = 2;
+
+bool have_same_shape(Value left, Value right) {
+  return get_header(left).remove_flags(Header::kStorageFlags) ==
+         get_header(right).remove_flags(Header::kStorageFlags);
+}
+
+bool is_named_procedure(Value closure) {
+  return is_in_shared_space(closure) &&
+         find_owner(closure).get_type() == ObjectType::kNamedProcedure;
+}
+
+struct HashedEntry {
+  uint64_t hash;
+  Value key;
+  Value value;
+};
+
+class GraphComparison {
+ public:
+  explicit GraphComparison(int nesting_depth = 0) : nesting_depth_(nesting_depth) {}
+
+  bool compare_graphs(Value left, Value right) {
+    while (compare_values(left, right)) {
+      if (pending_.empty()) return true;
+      std::tie(left, right) = pending_.back();
+      pending_.pop_back();
+    }
+    return false;
+  }
+
+  size_t get_work() const { return work_; }
+
+ private:
+  /// Returns false if the values certainly differ.
+  bool defer_comparison(Value left, Value right) {
+    if (left == right) return true;
+    if (left.get_tag() != right.get_tag() || !left.is_pointer()) return false;
+    pending_.emplace_back(left, right);
+    return true;
+  }
+
+  bool defer_comparisons(std::span<const Value> left, std::span<const Value> right) {
+    work_ += left.size();
+    return std::ranges::equal(left, right,
+                              [this](Value x, Value y) { return defer_comparison(x, y); });
+  }
+
+  bool compare_values(Value left, Value right) {
+    for (; left != right && left.is_pair() && right.is_pair(); ++work_) {
+      if (!assume_equal(left, right)) return true;
+      if (get_car(left) == get_car(right)) {
+        left = get_cdr(left);
+        right = get_cdr(right);
+      } else {
+        if (!defer_comparison(get_cdr(left), get_cdr(right))) return false;
+        left = get_car(left);
+        right = get_car(right);
+      }
+    }
+    if (left == right) return true;
+    return left.get_tag() == right.get_tag() && left.is_pointer() && compare_objects(left, right);
+  }
+
+  bool compare_objects(Value left, Value right) {
+    if (!have_same_shape(left, right)) return false;
+    const Header header = get_header(left);
+    const ObjectType type = header.get_type();
+    if (type == ObjectType::kCode) {
+      return !assume_equal(left, right) ||
+             compare_code(Code::from_value(left), Code::from_value(right));
+    }
+    if (is_compared_by_identity(header)) return false;
+    if (!header.has_slots()) {
+      work_ += header.get_length() / 32;
+      return get_raw_bytes(left) == get_raw_bytes(right);
+    }
+    if (type == ObjectType::kParameter) return are_objects_eqv(left, right);
+    if (left.is_closure() && (is_named_procedure(left) || is_named_procedure(right))) return false;
+    if (!assume_equal(left, right)) return true;
+    if (HashTableRef::matches(left) && HashTableRef::matches(right)) {
+      return compare_tables(HashTableRef(left), HashTableRef(right));
+    }
+    // The closure has compared the code, and an environment's other fixed slots are caches.
+    const size_t length = header.get_length();
+    const size_t count = type == ObjectType::kEnvironment
+                             ? length - std::min(length, EnvironmentRef::kFirstGlobalSlot)
+                             : length;
+    return defer_comparisons(std::span(left.get_address() + 1, length).last(count),
+                             std::span(right.get_address() + 1, length).last(count));
+  }
+
+  /// The same lambda has separate Code after it is compiled twice, or returns from another node.
+  bool compare_code(const Code& left_code, const Code& right_code) {
+    const CodeDefinition& left = left_code.get_definition();
+    const CodeDefinition& right = right_code.get_definition();
+    const auto get_signature = [](const CodeDefinition& code) {
+      return std::tie(code.required_count, code.has_rest, code.is_dispatcher, code.instructions,
+                      code.global_names);
+    };
+    return get_signature(left) == get_signature(right) &&
+           defer_comparisons(left.constants, right.constants) &&
+           std::ranges::equal(left.children, right.children, [this](const Code* x, const Code* y) {
+             return defer_comparison(x->get_value(), y->get_value());
+           });
+  }
+
+  static std::vector<HashedEntry> sort_entries_by_hash(HashTableRef table) {
+    std::vector<HashedEntry> entries;
+    table.visit_entries([&](Value key, Value value) {
+      entries.push_back({compute_equal_hash(key), key, value});
+    });
+    std::ranges::stable_sort(entries, {}, &HashedEntry::hash);
+    return entries;
+  }
+
+  /// Pairs the entries by structural hash, because the keys of a copied `eq?` table are not `eq?`
+  /// to the originals.
+  bool compare_tables(HashTableRef left_table, HashTableRef right_table) {
+    if (left_table.get_size() != right_table.get_size()) return false;
+    const std::vector<HashedEntry> left = sort_entries_by_hash(left_table);
+    std::vector<HashedEntry> right = sort_entries_by_hash(right_table);
+    work_ += 64 * left.size();
+    if (!std::ranges::equal(left, right, {}, &HashedEntry::hash, &HashedEntry::hash)) return false;
+    for (size_t index = 0; index < left.size(); ++index) {
+      move_match_to_front(left[index], std::span(right).subspan(index));
+      if (!defer_comparison(left[index].key, right[index].key) ||
+          !defer_comparison(left[index].value, right[index].value)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Selects among the leading `candidates` that have the hash of `entry`; the last if none equals
+  /// it.
+  void move_match_to_front(const HashedEntry& entry, std::span<HashedEntry> candidates) const {
+    if (nesting_depth_ == kMaxNestingDepth) return;
+    const auto compare = [this](Value left, Value right) {
+      return GraphComparison(nesting_depth_ + 1).compare_graphs(left, right);
+    };
+    size_t index = 0;
+    while (index + 1 < candidates.size() && candidates[index + 1].hash == entry.hash &&
+           !(compare(entry.key, candidates[index].key) &&
+             compare(entry.value, candidates[index].value))) {
+      ++index;
+    }
+    std::swap(candidates[0], candidates[index]);
+  }
+
+  /// Returns false if the two objects are already assumed to be equal.
+  bool assume_equal(Value left, Value right) {
+    return --unchecked_steps_ >= 0 || merge_classes(left, right);
+  }
+
+  [[gnu::noinline]] bool merge_classes(Value left, Value right) {
+    unchecked_steps_ = 0;
+    work_ += 32;
+    left = find_representative(left);
+    right = find_representative(right);
+    if (left == right) {
+      merge_count_ = 0;
+      return false;
+    }
+    parents_[left] = right;
+    if (++merge_count_ % kMergesPerRound == 0) unchecked_steps_ = kUncheckedStepsPerRound;
+    return true;
+  }
+
+  Value find_representative(Value object) {
+    Value root = object;
+    for (auto link = parents_.find(root); link != parents_.end(); link = parents_.find(root)) {
+      root = link->second;
+    }
+    while (object != root) object = std::exchange(parents_[object], root);
+    return root;
+  }
+
+  int nesting_depth_;
+  int unchecked_steps_ = kUncheckedStepsPerRound;
+  size_t merge_count_ = 0;
+  size_t work_ = 0;
+  boost::container::small_vector<std::pair<Value, Value>, 32> pending_;
+  boost::unordered_flat_map<Value, Value> parents_;
+};
+
+}  // namespace
+
+bool are_objects_eqv(Value left, Value right) {
+  if (!have_same_shape(left, right)) return false;
+  switch (get_header(left).get_type()) {
+    case ObjectType::kFloat:
+    case ObjectType::kBignum:
+      return get_raw_bytes(left) == get_raw_bytes(right);
+    case ObjectType::kRatio:
+      return is_eqv(load_slot(left, 0), load_slot(right, 0)) &&
+             is_eqv(load_slot(left, 1), load_slot(right, 1));
+    case ObjectType::kParameter:
+      return load_slot(left, 0) == load_slot(right, 0);
+    default:
+      return left == right;
+  }
+}
+
+bool is_equal(Value left, Value right) {
+  if (left == right) return true;
+  if (left.get_tag() != right.get_tag() || !left.is_pointer()) return false;
+  if (StringRef::matches(left)) {
+    return StringRef::matches(right) && get_raw_bytes(left) == get_raw_bytes(right);
+  }
+  return GraphComparison().compare_graphs(left, right);
+}
+
+bool is_equal(Heap& heap, Value left, Value right) {
+  if (!left.is_pointer()) return left == right;
+  GraphComparison comparison;
+  const bool result = comparison.compare_graphs(left, right);
+  heap.charge_fuel(comparison.get_work());
+  return result;
+}
+
+}  // namespace alate

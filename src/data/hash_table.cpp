@@ -1,0 +1,287 @@
+#include "data/hash_table.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
+#include <shared_mutex>
+
+#include "data/arithmetic.h"
+#include "data/equality.h"
+#include "data/hashing.h"
+#include "value/error.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMinCapacity = 4;
+constexpr size_t kMaxCapacity = size_t{1} << 30;
+constexpr uint64_t kHashMask = kMaxCapacity - 1;
+
+/// The third word of an entry.
+struct Link {
+  uint32_t hash;
+  uint32_t previous;  // As in a bucket: the entry number plus one, or zero.
+
+  static Link decode_word(Value word) {
+    const auto bits = static_cast<uint64_t>(word.get_fixnum());
+    return {static_cast<uint32_t>(bits >> 32), static_cast<uint32_t>(bits)};
+  }
+  Value encode_word() const { return Value::from_fixnum(int64_t{hash} << 32 | previous); }
+};
+
+/// Runs of 64 consecutive numbers go to consecutive buckets, which share cache lines.
+uint64_t hash_with_locality(uint64_t number) { return number + mix_bits(number >> 6); }
+
+uint64_t hash_address(Value pointer) { return hash_with_locality(pointer.get_bits() >> 4); }
+
+/// For each table in one segment, the entries of the keys that are hashed by address.
+struct SideIndexes {
+  using Index = boost::unordered_flat_map<Value, size_t>;
+
+  std::shared_mutex mutex;
+  boost::unordered_flat_map<Value, Index> indexes;
+};
+
+}  // namespace
+
+HashTableRef HashTableRef::create(Heap& heap, KeyEquivalence equivalence,
+                                  Value equivalence_procedure, Value hash_procedure) {
+  Value slots[kSlotCount] = {};
+  slots[kEquivalence] = Value::from_fixnum(static_cast<int64_t>(equivalence));
+  slots[kEquivalenceProcedure] = equivalence_procedure;
+  slots[kHashProcedure] = hash_procedure;
+  const HashTableRef table(heap.make_object(ObjectType::kHashTable, slots));
+  table.allocate_storage(heap, kMinCapacity);
+  return table;
+}
+
+HashTableRef HashTableRef::copy_table(Heap& heap) const {
+  const HashTableRef copy(
+      heap.make_object(ObjectType::kHashTable, std::span(value_.get_address() + 1, kSlotCount)));
+  copy.rebuild_storage(heap);
+  return copy;
+}
+
+inline bool HashTableRef::is_hashed_by_address(Value key) const {
+  if (!key.is_pointer() || is_symbol(key)) return false;
+  if (get_equivalence() == KeyEquivalence::kEqv) {
+    return !is_number(key) && !ParameterRef::matches(key);
+  }
+  return key.is_object() && is_compared_by_identity(get_header(key));
+}
+
+/// Entry numbers decrease along a chain, so the bound also ends the search of a corrupt table.
+inline size_t HashTableRef::search_bucket(uint64_t hash, auto&& is_match) const {
+  size_t bound = get_field(kEntryCount);
+  size_t entry = size_t{get_buckets().get_elements()[hash & (get_capacity() - 1)]} - 1;
+  while (entry < bound) {
+    const Link link = Link::decode_word(get_entry_words(entry)[kLinkWord]);
+    if (link.hash == (hash & kHashMask) && is_match(entry)) return entry;
+    bound = std::exchange(entry, size_t{link.previous} - 1);
+  }
+  return kNoEntry;
+}
+
+[[gnu::always_inline]] inline size_t HashTableRef::find_entry(Heap& heap, Value key,
+                                                              uint64_t& hash) const {
+  if (key.is_fixnum()) {
+    hash = hash_with_locality(key.get_fixnum());
+  } else if (is_symbol(key)) {
+    hash = Symbol::from_value(key).get_hash();
+  } else if (is_hashed_by_address(key)) {
+    hash = hash_address(key);
+    if (get_field(kOwnAddress) == 0) return kNoEntry;
+    if (is_in_shared_space(value_)) return find_in_side_index(key);
+    refresh_address_hashes(heap);
+  } else {
+    hash = compute_equal_hash(key);
+    heap.charge_fuel(8);
+    // In an `eqv?` table these keys are numbers and parameters, on which the two predicates agree.
+    return search_bucket(hash, [&](size_t entry) { return is_equal(key, get_entry_key(entry)); });
+  }
+  return search_bucket(hash, [&](size_t entry) { return get_entry_key(entry) == key; });
+}
+
+size_t HashTableRef::find_in_side_index(Value key) const {
+  auto& side = static_cast<const Segment&>(find_owner(value_)).get_derived_data<SideIndexes>();
+  const auto search_index = [key](const SideIndexes::Index& index) {
+    const auto found = index.find(key);
+    return found == index.end() ? kNoEntry : found->second;
+  };
+  {
+    const std::shared_lock lock(side.mutex);
+    const auto found = side.indexes.find(value_);
+    if (found != side.indexes.end()) return search_index(found->second);
+  }
+  SideIndexes::Index index;
+  for (size_t entry = 0; entry < get_field(kEntryCount); ++entry) {
+    if (is_hashed_by_address(get_entry_key(entry))) index.emplace(get_entry_key(entry), entry);
+  }
+  const std::unique_lock lock(side.mutex);
+  return search_index(side.indexes.try_emplace(value_, std::move(index)).first->second);
+}
+
+Value HashTableRef::find_value(Heap& heap, Value key) const {
+  uint64_t hash = 0;
+  const size_t entry = find_entry(heap, key, hash);
+  return entry == kNoEntry ? kAbsent : get_entry_value(entry);
+}
+
+void HashTableRef::store_value(Heap& heap, Value key, Value value) const {
+  uint64_t hash = 0;
+  const size_t entry = find_entry(heap, key, hash);
+  if (entry != kNoEntry) return store_entry_value(heap, entry, value);
+  append_entry(heap, hash, key, value);
+  if (!is_hashed_by_address(key)) return;
+  if (get_field(kOwnAddress) == 0) record_epochs(heap);
+  if (heap.is_young(key)) {
+    set_field(kFirstYoungEntry, std::min(get_field(kFirstYoungEntry), get_field(kEntryCount) - 1));
+  }
+}
+
+void HashTableRef::delete_key(Heap& heap, Value key) const {
+  uint64_t hash = 0;
+  const size_t entry = find_entry(heap, key, hash);
+  if (entry != kNoEntry) delete_entry(heap, entry);
+}
+
+void HashTableRef::delete_all(Heap& heap) const {
+  Heap::ensure_writable(value_);
+  allocate_storage(heap, kMinCapacity);
+}
+
+std::vector<size_t> HashTableRef::find_candidates(uint64_t hash) const {
+  std::vector<size_t> candidates;
+  search_bucket(hash, [&](size_t entry) {
+    if (has_entry(entry)) candidates.push_back(entry);
+    return false;
+  });
+  return candidates;
+}
+
+void HashTableRef::store_entry_value(Heap& heap, size_t entry, Value value) const {
+  Heap::ensure_writable(value_);
+  heap.store_slot(get_entries(), kWordsPerEntry * entry + kValueWord, value);
+}
+
+void HashTableRef::append_entry(Heap& heap, uint64_t hash, Value key, Value value) const {
+  ensure_writable();
+  if (get_field(kEntryCount) == get_capacity()) rebuild_storage(heap);
+  const size_t entry = get_field(kEntryCount);
+  heap.store_slot(get_entries(), kWordsPerEntry * entry + kKeyWord, key);
+  heap.store_slot(get_entries(), kWordsPerEntry * entry + kValueWord, value);
+  link_entry(entry, hash);
+  set_field(kEntryCount, entry + 1);
+  set_field(kSize, get_size() + 1);
+}
+
+void HashTableRef::delete_entry(Heap& heap, size_t entry) const {
+  ensure_writable();
+  heap.store_slot(get_entries(), kWordsPerEntry * entry + kKeyWord, kAbsent);
+  heap.store_slot(get_entries(), kWordsPerEntry * entry + kValueWord, kFalse);
+  unlink_entry(entry);
+  set_field(kSize, get_size() - 1);
+  // Shrinking keeps iteration proportional to the size.
+  if (get_size() < get_capacity() / 16) rebuild_storage(heap);
+}
+
+inline void HashTableRef::ensure_writable() const {
+  Heap::ensure_writable(value_);
+  Heap::ensure_writable(get_entries());
+  Heap::ensure_writable(get_buckets());
+}
+
+inline uint32_t& HashTableRef::get_writable_bucket(uint64_t hash) const {
+  return Heap::get_writable_elements(get_buckets())[hash & (get_capacity() - 1)];
+}
+
+/// `entry` must be newer than every entry that is linked.
+inline void HashTableRef::link_entry(size_t entry, uint64_t hash) const {
+  const uint32_t previous = std::exchange(get_writable_bucket(hash), entry + 1);
+  get_entry_words(entry)[kLinkWord] =
+      Link{static_cast<uint32_t>(hash & kHashMask), previous}.encode_word();
+}
+
+void HashTableRef::unlink_entry(size_t entry) const {
+  const Link removed = Link::decode_word(get_entry_words(entry)[kLinkWord]);
+  uint32_t& bucket = get_writable_bucket(removed.hash);
+  size_t bound = get_field(kEntryCount);
+  size_t newer = size_t{bucket} - 1;
+  if (newer == entry) bucket = removed.previous;
+  while (newer > entry && newer < bound) {
+    Value& word = get_entry_words(newer)[kLinkWord];
+    const Link link = Link::decode_word(word);
+    if (link.previous == entry + 1) word = Link{link.hash, removed.previous}.encode_word();
+    bound = std::exchange(newer, size_t{link.previous} - 1);
+  }
+}
+
+void HashTableRef::refresh_address_hashes(Heap& heap) const {
+  const bool have_young_moved = get_field(kYoungEpoch) != size_t(heap.get_young_epoch());
+  // After a collection, a young table at the recorded address is a copy that reuses the address.
+  const bool have_all_moved = get_field(kOldEpoch) != size_t(heap.get_old_epoch()) ||
+                              get_field(kOwnAddress) != value_.get_bits() ||
+                              (have_young_moved && heap.is_young(value_));
+  if (!have_young_moved && !have_all_moved) return;
+
+  ensure_writable();
+  const size_t end = get_field(kEntryCount);
+  const size_t start = have_all_moved ? 0 : std::min(get_field(kFirstYoungEntry), end);
+  record_epochs(heap);
+  // Going from newest to oldest, each entry is the first of its chain.
+  for (size_t entry = end; entry-- > start;) {
+    if (has_entry(entry)) unlink_entry(entry);
+  }
+  for (size_t entry = start; entry < end; ++entry) {
+    const Value key = get_entry_key(entry);
+    if (is_hashed_by_address(key)) {
+      link_entry(entry, hash_address(key));
+      if (heap.is_young(key) && entry < get_field(kFirstYoungEntry)) {
+        set_field(kFirstYoungEntry, entry);
+      }
+    } else if (key != kAbsent) {
+      link_entry(entry, Link::decode_word(get_entry_words(entry)[kLinkWord]).hash);
+    }
+  }
+  heap.charge_fuel(4 * (end - start));
+}
+
+void HashTableRef::record_epochs(Heap& heap) const {
+  set_field(kOwnAddress, value_.get_bits());
+  set_field(kOldEpoch, heap.get_old_epoch());
+  set_field(kYoungEpoch, heap.get_young_epoch());
+  set_field(kFirstYoungEntry, kMaxCapacity);
+}
+
+void HashTableRef::allocate_storage(Heap& heap, size_t min_capacity) const {
+  if (min_capacity > kMaxCapacity) {
+    throw SchemeError(ErrorKind::kLimit, "a hash table cannot grow past 2^30 entries");
+  }
+  const size_t capacity = std::bit_ceil(std::max(min_capacity, kMinCapacity));
+  const Value entries = heap.make_vector(kWordsPerEntry * capacity, Value{});
+  const auto buckets = heap.allocate_array<BucketsRef>(capacity);
+  std::ranges::fill(Heap::get_writable_elements(buckets), 0);
+  heap.store_slot(value_, kEntries, entries);
+  heap.store_slot(value_, kBuckets, buckets);
+  set_field(kEntryCount, 0);
+  set_field(kSize, 0);
+  set_field(kFirstYoungEntry, 0);
+}
+
+void HashTableRef::rebuild_storage(Heap& heap) const {
+  const Value* source = get_entry_words(0);
+  const size_t source_count = get_field(kEntryCount);
+  allocate_storage(heap, get_size() + get_size() / 2 + 1);
+  size_t count = 0;
+  for (size_t entry = 0; entry < source_count && count + 1 < get_capacity(); ++entry) {
+    const Value* words = source + kWordsPerEntry * entry;
+    if (words[kKeyWord] == kAbsent) continue;
+    std::copy_n(words, size_t{kLinkWord}, get_entry_words(count));
+    link_entry(count++, Link::decode_word(words[kLinkWord]).hash);
+  }
+  set_field(kEntryCount, count);
+  set_field(kSize, count);
+  heap.charge_fuel(2 * source_count);
+}
+
+}  // namespace alate

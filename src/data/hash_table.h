@@ -1,0 +1,123 @@
+#pragma once
+
+#include <vector>
+
+#include "heap/heap.h"
+
+namespace alate {
+
+/// How a table compares keys. For kCustom the caller hashes and compares them, and uses only
+/// find_candidates and the functions that take an entry.
+enum class KeyEquivalence : uint8_t { kEqv, kEqual, kCustom };
+
+/// A hash table that iterates in insertion order. It consists of ordinary heap objects, so the
+/// collector and the codec need no special case.
+///
+/// Entries are appended to a vector as (key, value, link), where the link is a fixnum with the
+/// key's hash and the previous entry in the same bucket. A deleted entry is unlinked and has the
+/// key kAbsent until the vector is rebuilt.
+///
+/// Most hashes are the same on every node. A key that has only an identity is hashed by address;
+/// before such a key is used, the table rehashes those that may have moved: after a minor
+/// collection only the ones that were young, and all of them after a major collection or a copy. A
+/// table in a segment cannot be written, so its segment keeps a side index of these keys.
+class HashTableRef : public ValueRef {
+ public:
+  using ValueRef::ValueRef;
+  static constexpr std::string_view kTypeName = "a hash table";
+  static constexpr size_t kNoEntry = SIZE_MAX;
+
+  /// Also checks the layout, which a peer is not trusted to preserve.
+  static bool matches(Value value) {
+    return has_type(value, ObjectType::kHashTable) &&
+           get_header(value).get_length() == kSlotCount && HashTableRef(value).has_valid_layout();
+  }
+
+  /// The procedures are only stored, for get_equivalence_procedure and get_hash_procedure.
+  static HashTableRef create(Heap& heap, KeyEquivalence equivalence,
+                             Value equivalence_procedure = kFalse, Value hash_procedure = kFalse);
+  /// Returns a mutable table with the same keys and values.
+  HashTableRef copy_table(Heap& heap) const;
+
+  KeyEquivalence get_equivalence() const {
+    return static_cast<KeyEquivalence>(get_field(kEquivalence));
+  }
+  Value get_equivalence_procedure() const { return load_slot(value_, kEquivalenceProcedure); }
+  Value get_hash_procedure() const { return load_slot(value_, kHashProcedure); }
+  size_t get_size() const { return get_field(kSize); }
+
+  /// Returns kAbsent for an unknown key.
+  Value find_value(Heap& heap, Value key) const;
+  void store_value(Heap& heap, Value key, Value value) const;
+  void delete_key(Heap& heap, Value key) const;
+  void delete_all(Heap& heap) const;
+
+  /// Calls `visit(key, value)` in insertion order. `visit` must not change the table.
+  void visit_entries(auto&& visit) const {
+    for (size_t entry = 0; entry < get_field(kEntryCount); ++entry) {
+      if (has_entry(entry)) visit(get_entry_key(entry), get_entry_value(entry));
+    }
+  }
+
+  // An entry number is valid until the next insertion or deletion.
+
+  std::vector<size_t> find_candidates(uint64_t hash) const;
+  bool has_entry(size_t entry) const {
+    return entry < get_field(kEntryCount) && get_entry_key(entry) != kAbsent;
+  }
+  Value get_entry_key(size_t entry) const { return get_entry_words(entry)[kKeyWord]; }
+  Value get_entry_value(size_t entry) const { return get_entry_words(entry)[kValueWord]; }
+  void store_entry_value(Heap& heap, size_t entry, Value value) const;
+  void append_entry(Heap& heap, uint64_t hash, Value key, Value value) const;
+  void delete_entry(Heap& heap, size_t entry) const;
+
+ private:
+  enum Slot : uint8_t {
+    kEquivalence,
+    kEntries,
+    kBuckets,     // The number of each bucket's newest entry plus one, or zero.
+    kEntryCount,  // Including deleted entries.
+    kSize,
+    kEquivalenceProcedure,
+    kHashProcedure,
+    // The rest describe when addresses were last hashed, and are zero until the first one is.
+    kOwnAddress,
+    kOldEpoch,
+    kYoungEpoch,
+    kFirstYoungEntry,  // No earlier entry has a young key that is hashed by address.
+    kSlotCount,
+  };
+  enum EntryWord : uint8_t { kKeyWord, kValueWord, kLinkWord, kWordsPerEntry };
+  using BucketsRef = ArrayRef<ObjectType::kU32Vector, uint32_t>;
+
+  size_t get_field(Slot slot) const { return load_slot(value_, slot).get_fixnum(); }
+  void set_field(Slot slot, size_t number) const {
+    initialize_slot(value_, slot, Value::from_fixnum(static_cast<int64_t>(number)));
+  }
+  VectorRef get_entries() const { return VectorRef(load_slot(value_, kEntries)); }
+  BucketsRef get_buckets() const { return BucketsRef(load_slot(value_, kBuckets)); }
+  size_t get_capacity() const { return get_buckets().get_length(); }
+  Value* get_entry_words(size_t entry) const {
+    return get_entries().get_value().get_address() + 1 + kWordsPerEntry * entry;
+  }
+  bool has_valid_layout() const {
+    return VectorRef::matches(get_entries()) && BucketsRef::matches(get_buckets()) &&
+           get_capacity() > 0 && get_entries().get_length() == kWordsPerEntry * get_capacity() &&
+           get_field(kEntryCount) <= get_capacity();
+  }
+
+  bool is_hashed_by_address(Value key) const;
+  size_t search_bucket(uint64_t hash, auto&& is_match) const;
+  size_t find_entry(Heap& heap, Value key, uint64_t& hash) const;
+  size_t find_in_side_index(Value key) const;
+  void ensure_writable() const;
+  uint32_t& get_writable_bucket(uint64_t hash) const;
+  void link_entry(size_t entry, uint64_t hash) const;
+  void unlink_entry(size_t entry) const;
+  void refresh_address_hashes(Heap& heap) const;
+  void record_epochs(Heap& heap) const;
+  void allocate_storage(Heap& heap, size_t min_capacity) const;
+  void rebuild_storage(Heap& heap) const;
+};
+
+}  // namespace alate

@@ -1,0 +1,78 @@
+#include "data/hashing.h"
+
+#include <xxhash.h>
+
+#include "bytecode/closure.h"
+#include "data/equality.h"
+#include "data/hash_table.h"
+#include "value/identity.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+/// An element costs 1 and a nested container kContainerCost, which also bounds the recursion depth.
+constexpr int kHashBudget = 1024;
+constexpr int kContainerCost = 8;
+
+uint64_t combine_hashes(uint64_t state, uint64_t hash) { return mix_bits(state + hash + 1); }
+
+uint64_t hash_immediate(Value value) {
+  if (!value.is_pid() && !value.is_ref()) return mix_bits(value.get_bits());
+  return mix_bits(hash_value(get_global_id(value)));
+}
+
+uint64_t hash_pointer(Value value, int& budget);
+
+uint64_t hash_element(Value value, int& budget) {
+  --budget;
+  return value.is_pointer() ? hash_pointer(value, budget) : hash_immediate(value);
+}
+
+uint64_t hash_list(Value list, int& budget) {
+  budget -= kContainerCost;
+  uint64_t state = Value::kPairTag;
+  for (; list.is_pair() && budget > 0; list = get_cdr(list)) {
+    state = combine_hashes(state, hash_element(get_car(list), budget));
+  }
+  return budget > 0 ? combine_hashes(state, hash_element(list, budget)) : state;
+}
+
+uint64_t hash_slots(Value object, size_t first_slot, int& budget) {
+  budget -= kContainerCost;
+  const size_t length = get_header(object).get_length();
+  uint64_t state = length;
+  for (size_t index = first_slot; index < length && budget > 0; ++index) {
+    state = combine_hashes(state, hash_element(load_slot(object, index), budget));
+  }
+  return state;
+}
+
+uint64_t hash_pointer(Value value, int& budget) {
+  if (value.is_pair()) return hash_list(value, budget);
+  if (value.is_closure()) {
+    return combine_hashes(ClosureRef(value).get_code().get_definition().instructions.size(),
+                          hash_slots(value, ClosureRef::kFirstFreeSlot, budget));
+  }
+  if (is_symbol(value)) return Symbol::from_value(value).get_hash();
+  const Header header = get_header(value);
+  // Not even the type of a cell is stable: it changes when the cell is first sent.
+  if (is_compared_by_identity(header)) return 0;
+  if (!header.has_slots()) return compute_bytes_hash(get_raw_bytes(value));
+  if (header.get_type() == ObjectType::kParameter) return hash_immediate(load_slot(value, 0));
+  if (HashTableRef::matches(value)) return mix_bits(HashTableRef(value).get_size());
+  return hash_slots(value, 0, budget);
+}
+
+}  // namespace
+
+uint64_t compute_bytes_hash(std::string_view bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+uint64_t compute_equal_hash(Value value) {
+  int budget = kHashBudget;
+  return hash_element(value, budget);
+}
+
+}  // namespace alate

@@ -1,0 +1,111 @@
+#include "data/powers.h"
+
+#include <cmath>
+#include <numbers>
+
+#include "data/bignum.h"
+#include "data/integers.h"
+#include "math/functions.h"
+#include "value/error.h"
+
+namespace alate {
+namespace {
+
+constexpr Value kOne = Value::from_fixnum(1);
+
+/// `exponent` must be positive.
+Value compute_integer_power(Heap& heap, Value base, Value exponent) {
+  if (base.is_fixnum() && std::abs(base.get_fixnum()) <= 1) {
+    return base.get_fixnum() < 0 && !is_odd(exponent) ? kOne : base;
+  }
+  const IntegerView view(base);
+  const double count = convert_to_double(exponent);
+  if (view.get_bit_count() * count <= 62) {
+    int64_t product = 1;
+    for (int64_t step = 0; step < exponent.get_fixnum(); ++step) product *= base.get_fixnum();
+    return Value::from_fixnum(product);
+  }
+  check_integer_size((view.get_bit_count() - 1) * count);
+  ScratchInteger result;
+  mpz_pow_ui(result, view, exponent.get_fixnum());
+  charge_for_integer(heap, result);
+  return import_integer(heap, result);
+}
+
+Value compute_exact_power(Heap& heap, Value base, Value exponent) {
+  if (is_zero(exponent)) return kOne;
+  if (is_negative(exponent)) {
+    base = divide_numbers(heap, kOne, base);
+    exponent = negate_number(heap, exponent);
+  }
+  const Value numerator = compute_integer_power(heap, get_numerator(base), exponent);
+  if (!is_ratio(base)) return numerator;
+  const Value denominator = compute_integer_power(heap, get_denominator(base), exponent);
+  return heap.make_object(ObjectType::kRatio, {numerator, denominator});
+}
+
+/// A positive number as `fraction` times 2 to the `exponent`, which cannot overflow.
+struct ScaledDouble {
+  double fraction;
+  long exponent;
+};
+
+ScaledDouble scale_exact_number(Value number) {
+  long numerator_exponent = 0;
+  long denominator_exponent = 0;
+  const double fraction =
+      mpz_get_d_2exp(&numerator_exponent, IntegerView(get_numerator(number))) /
+      mpz_get_d_2exp(&denominator_exponent, IntegerView(get_denominator(number)));
+  return {fraction, numerator_exponent - denominator_exponent};
+}
+
+bool is_perfect_square(Value integer) { return mpz_perfect_square_p(IntegerView(integer)) != 0; }
+
+}  // namespace
+
+Value compute_power(Heap& heap, Value base, Value exponent) {
+  if (is_exact_number(base) && is_exact_integer(exponent)) {
+    return compute_exact_power(heap, base, exponent);
+  }
+  return heap.make_float(math::pow(convert_to_double(base), convert_to_double(exponent)));
+}
+
+Value compute_square_root(Heap& heap, Value number) {
+  const double approximation = convert_to_double(number);
+  const double root = std::sqrt(approximation);
+  if (is_float(number)) return heap.make_float(root);
+  if (is_negative(number)) throw_type_error("a non-negative number", number);
+  if (number.is_fixnum()) {
+    const int64_t nearest = std::llround(root);
+    const bool is_square = nearest * nearest == number.get_fixnum();
+    return is_square ? Value::from_fixnum(nearest) : heap.make_float(root);
+  }
+  if (is_perfect_square(get_numerator(number)) && is_perfect_square(get_denominator(number))) {
+    return divide_numbers(heap, compute_integer_square_root(heap, get_numerator(number)).first,
+                          compute_integer_square_root(heap, get_denominator(number)).first);
+  }
+  if (std::isnormal(approximation)) return heap.make_float(root);
+  const auto [fraction, exponent] = scale_exact_number(number);
+  return heap.make_float(std::scalbln(std::sqrt(fraction * (1 + (exponent & 1))), exponent >> 1));
+}
+
+std::pair<Value, Value> compute_integer_square_root(Heap& heap, Value integer) {
+  const IntegerView view(integer);
+  if (is_negative(integer)) throw_type_error("a non-negative exact integer", integer);
+  ScratchInteger root;
+  ScratchInteger remainder;
+  mpz_sqrtrem(root, remainder, view);
+  charge_for_integer(heap, view);
+  return {import_integer(heap, root), import_integer(heap, remainder)};
+}
+
+double compute_logarithm(Value number) {
+  const double approximation = convert_to_double(number);
+  if (std::isnormal(approximation) || is_float(number) || !is_positive(number)) {
+    return math::log(approximation);
+  }
+  const auto [fraction, exponent] = scale_exact_number(number);
+  return math::log(fraction) + static_cast<double>(exponent) * std::numbers::ln2;
+}
+
+}  // namespace alate
