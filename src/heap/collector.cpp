@@ -47,10 +47,34 @@ void Collector::collect(CollectionKind kind, RootScanner& roots) {
     PrivateHeap::free_chunks(condemned_chunks);
     sweep_large_objects();
     old.live_size_ = old.size_;
+    if (old.segment_use_) update_held_segments(roots);
   }
 }
 
+void Collector::update_held_segments(RootScanner& roots) {
+  SegmentUse& use = *heap_.old_->segment_use_;
+  use.is_freshly_collected = true;
+  if (use.held_segments.empty()) return;
+  std::vector<Value> shared_roots;
+  shared_roots_ = &shared_roots;
+  condemned_begin_ = shared_space_base;
+  condemned_size_ = kSharedSpaceSize;
+  roots.scan_roots(*this);
+  shared_roots_ = nullptr;
+
+  const auto candidates = std::exchange(use.held_segments, {});
+  const auto retain_owner = [&](Value pointer) {
+    const NodeObject* owner = &find_owner(pointer);
+    if (candidates.contains(owner)) use.held_segments.insert(owner);
+  };
+  std::ranges::for_each(shared_roots, retain_owner);
+  heap_.old_->visit_shared_pointers(retain_owner);
+}
+
 Value Collector::evacuate(Value pointer) {
+  if (shared_roots_ != nullptr) [[unlikely]] {
+    return shared_roots_->emplace_back(pointer);
+  }
   if (relocation_copy_ != nullptr) [[unlikely]] {
     pointer = relocate_value(pointer, relocation_source_, relocation_copy_);
   }

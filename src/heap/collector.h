@@ -52,6 +52,7 @@ class Collector {
   bool is_reachable(Value value) const;
   void process_ephemerons();
   void sweep_large_objects();
+  void update_held_segments(RootScanner& roots);
 
   Heap& heap_;
   CollectionKind kind_ = CollectionKind::kMinor;
@@ -60,6 +61,8 @@ class Collector {
   uint64_t condemned_size_ = 0;
   std::span<const Value> relocation_source_;
   const Value* relocation_copy_ = nullptr;
+  /// While this is set, `visit` moves nothing and appends each shared pointer.
+  std::vector<Value>* shared_roots_ = nullptr;
 
   // Within the chunk that receives survivors.
   Value* scan_ = nullptr;

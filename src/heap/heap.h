@@ -22,6 +22,9 @@ class RootScanner {
   ~RootScanner() = default;
 };
 
+/// Thrown after Heap::forward_object. The VM collects and executes the built-in procedure again.
+struct CollectionRequest {};
+
 /// The heap of the process that a worker is running: the worker's nursery, plus the PrivateHeap
 /// that is attached to it. Not thread-safe. With nothing attached it is a scratch arena, and
 /// `discard` empties it.
@@ -172,6 +175,12 @@ class Heap {
   size_t get_allocation_limit() const { return allocation_limit_; }
   /// The bytes in use in both generations, including garbage.
   size_t get_size() const { return old_->get_size() + get_nursery_size(); }
+
+  /// Creates the record on first use.
+  SegmentUse& get_segment_use() {
+    if (!old_->segment_use_) old_->segment_use_ = std::make_unique<SegmentUse>();
+    return *old_->segment_use_;
+  }
 
   // For the VM.
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "heap/chunk.h"
+#include "heap/segment_use.h"
 #include "value/node_object.h"
 
 namespace alate {
@@ -19,6 +20,7 @@ class PrivateHeap {
     size_ = 0;
     live_size_ = 0;
     move_epoch_ = 0;
+    segment_use_.reset();
   }
 
   /// In bytes, including garbage and unused capacity.
@@ -56,6 +58,7 @@ class PrivateHeap {
   size_t size_ = 0;
   size_t live_size_ = 0;    ///< After the last major collection.
   int64_t move_epoch_ = 0;  ///< Zero until Heap::get_old_epoch assigns one.
+  std::unique_ptr<SegmentUse> segment_use_;
 };
 
 }  // namespace alate

@@ -23,6 +23,8 @@ Value CallContext::handle_current_exception() noexcept {
   } catch (const CopyOnWriteRequest& request) {
     written_segment_ = request.segment;
     return make_request(Request::kCopySegment);
+  } catch (const CollectionRequest&) {
+    return collect_and_retry();
   } catch (SchemeError& error) {
     error_ = std::move(error);
   } catch (const std::bad_alloc&) {

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <array>
+#include <boost/container/flat_set.hpp>
+#include <cstdint>
+
+namespace alate {
+
+class NodeObject;
+
+/// What one process records about copy-on-write segments. Most processes never have one.
+struct SegmentUse {
+  /// A superset of the copy-on-write segments that the process refers to. src/codec adds to it, and
+  /// a major collection makes it exact. An element may have been freed, so only compare it.
+  boost::container::flat_set<const NodeObject*> held_segments;
+  /// Whether nothing has been added or received since the last major collection.
+  bool is_freshly_collected = false;
+
+  // The history from which src/codec decides whether to move a large graph into a segment.
+  std::array<size_t, 8> recent_copy_sizes{};
+  size_t copied_bytes_since_move = 0;
+  size_t reference_count_since_move = 0;
+  size_t last_moved_bytes = 0;
+  size_t unprofitable_moved_bytes = 0;
+  uint32_t unprofitable_move_count = 0;
+  uint32_t consecutive_move_count = 0;  ///< Within the current send.
+};
+
+}  // namespace alate
