@@ -1,0 +1,59 @@
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+#include <memory>
+
+#include "base/bytes.h"
+
+namespace alate {
+
+/// A first-in, first-out byte buffer whose content is always contiguous.
+class ByteQueue {
+ public:
+  ByteView get_content() const { return {storage_.get() + begin_, get_size()}; }
+  size_t get_size() const { return end_ - begin_; }
+  bool is_empty() const { return begin_ == end_; }
+
+  /// Returns space for `size` more bytes, which commit() appends. Invalidates get_content().
+  char* reserve(size_t size) {
+    if (capacity_ - end_ < size) make_space(size);
+    return storage_.get() + end_;
+  }
+  void commit(size_t size) { end_ += size; }
+
+  void append(ByteView bytes) { commit(bytes.copy(reserve(bytes.size()), bytes.size())); }
+
+  void consume(size_t size) {
+    begin_ += size;
+    if (!is_empty()) return;
+    begin_ = end_ = 0;
+    if (capacity_ > kMaxIdleCapacity) *this = {};
+  }
+  void clear() { consume(get_size()); }
+
+ private:
+  static constexpr size_t kMaxIdleCapacity = size_t{2} << 20;
+
+  void make_space(size_t size) {
+    const ByteView content = get_content();
+    // Compacting only after half is consumed keeps the cost per byte constant.
+    if (begin_ >= content.size() && capacity_ >= content.size() + size) {
+      content.copy(storage_.get(), content.size());
+    } else {
+      capacity_ = std::max(capacity_, 2 * content.size() + size);
+      auto storage = std::make_unique_for_overwrite<char[]>(capacity_);
+      content.copy(storage.get(), content.size());
+      storage_ = std::move(storage);
+    }
+    begin_ = 0;
+    end_ = content.size();
+  }
+
+  std::unique_ptr<char[]> storage_;
+  size_t capacity_ = 0;
+  size_t begin_ = 0;
+  size_t end_ = 0;
+};
+
+}  // namespace alate

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <future>
+#include <list>
+#include <string>
+#include <unordered_map>
+
+#include "net/reactor.h"
+#include "net/socket.h"
+#include "net/tls_stream.h"
+
+namespace alate {
+
+/// What a router says about itself when a connection opens.
+struct RouterHello {
+  RouterId router = 0;
+  NodeId node = kNoNode;                        ///< From the acceptor: a server behind the port.
+  TransportLane lane = TransportLane::kNormal;  ///< From the dialer: the connection's use.
+  bool is_listening = false;
+};
+
+/// Opens TCP connections between routers: name lookup, TLS, the version check and their limits.
+///
+/// The acceptor's hello comes first, so a dialer that already has a connection to that router can
+/// close the new one before the acceptor adopts it.
+class Connector {
+ public:
+  /// Must either close the connection or replace both of its callbacks.
+  using HelloCallback = std::function<void(Connection&, const RouterHello&)>;
+  using ErrorCallback = std::function<void(const CloseReason&)>;
+
+  Connector(Reactor& reactor, Bytes secret, uint32_t wire_version);
+
+  /// Accepts connections on `address`, sends each `make_hello()`, and waits for the dialer's.
+  void listen(const std::string& address, std::function<RouterHello()> make_hello,
+              HelloCallback on_hello);
+
+  /// Calls exactly one of the callbacks, from the loop. To keep the connection, `on_hello` must
+  /// call send_hello().
+  void dial(const std::string& address, HelloCallback on_hello, ErrorCallback on_error);
+
+  void send_hello(Connection& connection, const RouterHello& hello) const;
+
+ private:
+  struct Handshake {
+    Connection* connection;
+    bool is_inbound;
+    Instant deadline;
+    HelloCallback on_hello;
+    ErrorCallback on_error;
+  };
+  using HandshakeIterator = std::list<Handshake>::iterator;
+
+  struct NameLookup {
+    std::shared_future<SocketAddress> result;
+    Instant expiry;
+  };
+
+  /// Returns nothing while another thread looks up the host name.
+  std::optional<SocketAddress> poll_socket_address(const std::string& address);
+  Connection& start_handshake(FileDescriptor socket, TlsRole role, HelloCallback on_hello,
+                              ErrorCallback on_error);
+  void finish_handshake(HandshakeIterator handshake, const RoutedFrame& frame);
+  RouterHello parse_hello(const RoutedFrame& frame) const;
+  void evict_oldest_inbound_handshake();
+  void expire_handshakes();
+
+  Reactor& reactor_;
+  TlsContext tls_context_;
+  uint32_t wire_version_;
+  size_t max_handshake_count_;
+  std::list<Handshake> handshakes_;  // Oldest first.
+  bool is_expiry_scheduled_ = false;
+  std::unordered_map<std::string, NameLookup> name_lookups_;
+};
+
+}  // namespace alate

@@ -1,0 +1,97 @@
+#include "net/reactor_transport.h"
+
+#include "base/check.h"
+
+namespace alate {
+namespace {
+
+constexpr Duration kDrainTimeout = std::chrono::milliseconds(200);
+
+void report_frame(const RoutedFrame& frame, TransportHandler& handler) {
+  switch (frame.kind) {
+    case RoutedKind::kData:
+      return handler.handle_frame(frame.source, frame.lane, frame.payload);
+    case RoutedKind::kNodeExit:
+      return handler.handle_node_exit(frame.source);
+    case RoutedKind::kRouteReset:
+      return handler.handle_route_reset(frame.source);
+    case RoutedKind::kAddressResolved:
+      return handler.handle_address_resolved(std::string(frame.payload), frame.source);
+    case RoutedKind::kAddressError: {
+      ByteReader reader(frame.payload);
+      const std::string address(reader.read_bytes());
+      const std::string reason(reader.read_bytes());
+      return handler.handle_address_error(address, reason, reader.read_byte() != 0);
+    }
+    default:
+      return;
+  }
+}
+
+}  // namespace
+
+void ReactorTransport::submit_frame(const RoutedFrame& frame) {
+  const std::lock_guard lock(mutex_);
+  send_to_router(frame);
+  has_unflushed_frames_.store(true, std::memory_order_release);
+}
+
+void ReactorTransport::set_node_address(NodeId node, const std::string& address) {
+  if (address.empty() || get_router_id(node) == get_router_id(node_id_)) return;
+  submit_frame({.kind = RoutedKind::kSetAddress, .destination = node, .payload = address});
+  flush_frames();
+}
+
+void ReactorTransport::resolve_address(const std::string& address) {
+  submit_frame({.kind = RoutedKind::kResolveAddress, .source = node_id_, .payload = address});
+  flush_frames();
+}
+
+void ReactorTransport::send_frame(NodeId destination, TransportLane lane, ByteView payload,
+                                  ByteView payload_suffix) {
+  ALATE_CHECK(payload.size() + payload_suffix.size() <= kMaxFramePayloadSize);
+  submit_frame({RoutedKind::kData, lane, node_id_, destination, payload, payload_suffix});
+}
+
+void ReactorTransport::flush_frames() {
+  if (!has_unflushed_frames_.load(std::memory_order_acquire)) return;
+  const std::lock_guard lock(mutex_);
+  has_unflushed_frames_.store(false, std::memory_order_relaxed);
+  reactor_.flush_connections();
+}
+
+void ReactorTransport::receive_from_router(const RoutedFrame& frame) {
+  if (frame.destination != node_id_ && frame.destination != kNoNode) return;
+  append_frame(received_frames_, frame);
+  if (is_waiting_) reactor_.interrupt_wait();
+}
+
+bool ReactorTransport::poll(Duration timeout, TransportHandler& handler) {
+  flush_frames();
+  if (timeout > Duration::zero()) {
+    const std::lock_guard lock(mutex_);
+    timeout = received_frames_.is_empty() ? reactor_.prepare_wait(timeout) : Duration::zero();
+    is_waiting_ = true;
+  }
+  reactor_.wait_for_events(timeout);
+  {
+    const std::lock_guard lock(mutex_);
+    is_waiting_ = false;
+    reactor_.dispatch_events();
+    if (received_frames_.is_empty()) return false;
+    std::swap(received_frames_, reported_frames_);
+  }
+  consume_frames(reported_frames_, [&](const RoutedFrame& frame) { report_frame(frame, handler); });
+  return true;
+}
+
+void ReactorTransport::drain_output() {
+  const Instant deadline = Clock::now() + kDrainTimeout;
+  reactor_.flush_connections();
+  while (reactor_.has_unsent_output() && Clock::now() < deadline) {
+    reactor_.wait_for_events(reactor_.prepare_wait(deadline - Clock::now()));
+    reactor_.dispatch_events();
+  }
+}
+
+}  // namespace alate

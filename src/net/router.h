@@ -1,0 +1,100 @@
+#pragma once
+
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "net/connector.h"
+
+namespace alate {
+
+/// The nodes behind one Router.
+class LocalNodes {
+ public:
+  virtual ~LocalNodes() = default;
+
+  /// Delivers `frame` to its destination, or to every node if that is kNoNode.
+  virtual void deliver_frame(const RoutedFrame& frame) = 0;
+
+  /// Returns the server that answers for the listener at `address_index`, or kNoNode.
+  virtual NodeId select_server(size_t address_index) const = 0;
+};
+
+struct RouterOptions {
+  RouterId id = 0;
+  Bytes secret;
+  std::vector<std::string> listen_addresses;      ///< Empty for a client.
+  std::vector<std::string> advertised_addresses;  ///< Resolved with no connection.
+  uint32_t wire_version = kWireVersion;
+};
+
+/// Moves frames between its LocalNodes and other routers. It holds only soft state, which its
+/// nodes can supply again, and it never waits for a receiver.
+///
+/// Two listening routers share one connection per lane, and a client has one per router. A frame
+/// with no route is held while the router dials the known address, or asks its peers which of them
+/// can relay. Only a client's traffic is relayed, over at most one intermediate router.
+class Router {
+ public:
+  /// Throws NetworkError if it cannot listen.
+  Router(Reactor& reactor, LocalNodes& local_nodes, RouterOptions options);
+
+  /// Accepts a frame from a local node.
+  void handle_local_frame(const RoutedFrame& frame);
+
+ private:
+  /// What is known about another router.
+  struct Peer {
+    std::string address;
+    Connection* connection = nullptr;
+    Connection* bulk_connection = nullptr;  // Only beside `connection`.
+    RouterId relay = 0;                     // Used while there is no connection.
+    bool is_listening = false;
+    bool is_dialed_by_us = false;
+    Instant route_time;  // When the connection or the relay was chosen.
+
+    ByteQueue held_frames;
+    Instant hold_time;
+    bool needs_reset = false;  // Frames were lost, or the next route could reorder them.
+    bool is_searching = false;
+    int remaining_attempts = 0;
+    Duration retry_delay{};
+  };
+
+  // Forwarding, in router.cpp.
+  void route_frame(const RoutedFrame& frame);
+  static void send_to_peer(Peer& peer, const RoutedFrame& frame);
+  Peer* find_connected_peer(RouterId id);
+  void handle_peer_frame(RouterId sender, Connection& connection, const RoutedFrame& frame);
+  void relay_frame(Connection& origin, const RoutedFrame& frame);
+  void handle_located(RouterId sender, const RoutedFrame& frame);
+  void activate_route(RouterId id, Peer& peer);
+  void remove_unused_peers();
+
+  // Finding routes and opening connections, in router_connections.cpp.
+  void set_peer_address(RouterId id, const std::string& address);
+  void start_search(RouterId id, Peer& peer);
+  void attempt_route(RouterId id);
+  void schedule_attempt(RouterId id);
+  void send_locate_requests(RouterId id);
+  void resolve_address(NodeId requester, const std::string& address);
+  void finish_resolution(const std::string& address, NodeId node, const CloseReason& reason);
+  RouterHello make_hello(TransportLane lane, NodeId node = kNoNode) const;
+  void handle_dialed(const std::string& address, Connection& connection, const RouterHello& hello);
+  void dial_bulk_connection(RouterId id, const std::string& address);
+  void handle_accepted(Connection& connection, const RouterHello& hello);
+  void adopt_connection(Connection& connection, const RouterHello& hello, TransportLane lane);
+  static void close_connections(Peer& peer);
+  void handle_closed(RouterId id, const Connection& connection, const CloseReason& reason);
+
+  bool is_listening() const { return !options_.listen_addresses.empty(); }
+
+  Reactor& reactor_;
+  LocalNodes& local_nodes_;
+  RouterOptions options_;
+  Connector connector_;
+  std::unordered_map<RouterId, Peer> peers_;
+  std::unordered_map<std::string, std::vector<NodeId>> requesters_by_address_;
+};
+
+}  // namespace alate

@@ -1,0 +1,126 @@
+#include "net/router_server.h"
+
+#include <thread>
+
+#include "base/log.h"
+#include "net/attached_transport.h"
+#include "net/node_id.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMaxEarlyBytes = size_t{1} << 20;
+/// A reply usually follows within this time, and waking a blocked router costs about as much.
+constexpr Duration kSpinTime = std::chrono::microseconds(50);
+
+std::unique_ptr<Stream> create_node_stream(FileDescriptor socket,
+                                           std::vector<FileDescriptor> descriptors) {
+  if (descriptors.empty()) return std::make_unique<Stream>(std::move(socket));
+  RingStream::Resources resources;
+  if (descriptors.size() != resources.size()) throw NetworkError("wrong number of descriptors");
+  std::ranges::move(descriptors, resources.begin());
+  return std::make_unique<RingStream>(std::move(socket), std::move(resources),
+                                      RingStream::kAcceptor);
+}
+
+}  // namespace
+
+RouterServer::RouterServer(const RouterServerOptions& options)
+    : router_(reactor_, *this, options.router),
+      id_(options.router.id),
+      batch_interval_(options.batch_interval),
+      slots_(options.slot_count) {
+  reactor_.add_listener(listen_unix(options.socket_path),
+                        std::bind_front(&RouterServer::accept_socket, this));
+}
+
+void RouterServer::run() {
+  Instant spin_deadline;
+  while (!is_stopped_) {
+    const Instant now = Clock::now();
+    Duration timeout = now < spin_deadline ? Duration::zero() : Duration::max();
+    if (batch_interval_ > Duration::zero() && batch_policy_.should_batch(now)) {
+      // No notification is requested, so the nodes' writes meanwhile cost no system call.
+      std::this_thread::sleep_for(batch_interval_);
+      timeout = Duration::zero();
+    }
+    reactor_.wait_for_events(reactor_.prepare_wait(timeout));
+    if (reactor_.dispatch_events()) spin_deadline = Clock::now() + kSpinTime;
+  }
+}
+
+void RouterServer::stop() {
+  is_stopped_ = true;
+  reactor_.interrupt_wait();
+}
+
+bool RouterServer::has_attached_nodes() const {
+  return std::ranges::any_of(slots_, [](const Slot& slot) { return slot.connection != nullptr; });
+}
+
+void RouterServer::deliver_frame(const RoutedFrame& frame) {
+  if (frame.destination == kNoNode) {
+    for (const Slot& slot : slots_) {
+      if (slot.connection != nullptr) slot.connection->send_frame(frame);
+    }
+    return;
+  }
+  const size_t slot_index = get_router_slot(frame.destination);
+  if (slot_index >= slots_.size()) return;
+  Slot& slot = slots_[slot_index];
+  if (frame.destination == slot.node && slot.connection != nullptr) {
+    batch_policy_.record_frame(frame.source, frame.destination);
+    slot.connection->send_frame(frame);
+  } else if (slot.node == kNoNode) {
+    if (slot.early_frames.get_size() < kMaxEarlyBytes) append_frame(slot.early_frames, frame);
+  } else if (frame.destination <= slot.node && frame.kind == RoutedKind::kData) {
+    router_.handle_local_frame(
+        {.kind = RoutedKind::kNodeExit, .source = frame.destination, .destination = frame.source});
+  }
+}
+
+NodeId RouterServer::select_server(size_t address_index) const {
+  for (size_t offset = 0; offset < slots_.size(); ++offset) {
+    const Slot& slot = slots_[(address_index + offset) % slots_.size()];
+    if (slot.connection != nullptr && !is_client_id(slot.node)) return slot.node;
+  }
+  return kNoNode;
+}
+
+void RouterServer::accept_socket(FileDescriptor socket) {
+  const int descriptor = socket.get();
+  attaching_sockets_.emplace(descriptor, std::move(socket));
+  reactor_.watch_descriptor(descriptor, EPOLLIN, [=, this] { read_attach_request(descriptor); });
+}
+
+void RouterServer::read_attach_request(int descriptor) {
+  FileDescriptor socket = std::move(attaching_sockets_.extract(descriptor).mapped());
+  reactor_.unwatch_descriptor(descriptor);
+  try {
+    AttachRequest request;
+    auto descriptors =
+        receive_descriptors(descriptor, {reinterpret_cast<char*>(&request), sizeof(request)});
+    if (!descriptors) return accept_socket(std::move(socket));
+    if (request.wire_version != kWireVersion) throw NetworkError("the wire version differs");
+    if (get_router_id(request.node) != id_ || get_router_slot(request.node) >= slots_.size()) {
+      throw NetworkError("the node belongs to another router");
+    }
+    attach_node(request.node, create_node_stream(std::move(socket), std::move(*descriptors)));
+  } catch (const NetworkError& error) {
+    log_warning("attach_rejected", {{"reason", error.what()}});
+  }
+}
+
+void RouterServer::attach_node(NodeId node, std::unique_ptr<Stream> stream) {
+  Slot& slot = slots_[get_router_slot(node)];
+  if (slot.connection != nullptr) slot.connection->close({"the node was restarted"});
+  Connection& connection = reactor_.add_connection(std::move(stream));
+  connection.on_frame = [this](const RoutedFrame& frame) { router_.handle_local_frame(frame); };
+  connection.on_close = [&slot, &connection](const CloseReason&) {
+    if (slot.connection == &connection) slot.connection = nullptr;
+  };
+  ByteQueue early_frames = std::exchange(slot, {node, &connection}).early_frames;
+  consume_frames(early_frames, [this](const RoutedFrame& frame) { deliver_frame(frame); });
+}
+
+}  // namespace alate

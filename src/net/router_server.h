@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "net/batch_policy.h"
+#include "net/router.h"
+
+namespace alate {
+
+struct RouterServerOptions {
+  RouterOptions router;  ///< The address at index i belongs to the node in slot i.
+  std::string socket_path;
+  size_t slot_count = 0;
+  /// How long frames collect while BatchPolicy selects batching. Zero never batches.
+  Duration batch_interval{};
+};
+
+/// The body of a machine's router process: a Router whose nodes attach through a Unix socket.
+class RouterServer final : private LocalNodes {
+ public:
+  /// Throws NetworkError if it cannot listen.
+  explicit RouterServer(const RouterServerOptions& options);
+
+  /// Forwards frames until stop().
+  void run();
+  /// Thread-safe.
+  void stop();
+
+  bool has_attached_nodes() const;
+  Reactor& get_reactor() { return reactor_; }
+
+ private:
+  struct Slot {
+    NodeId node = kNoNode;  // The latest incarnation that attached.
+    Connection* connection = nullptr;
+    ByteQueue early_frames;  // After a router restart, peers may reconnect before the node does.
+  };
+
+  void deliver_frame(const RoutedFrame& frame) override;
+  NodeId select_server(size_t address_index) const override;
+
+  void accept_socket(FileDescriptor socket);
+  void read_attach_request(int descriptor);
+  void attach_node(NodeId node, std::unique_ptr<Stream> stream);
+
+  Reactor reactor_;
+  Router router_;
+  const RouterId id_;
+  const Duration batch_interval_;
+  BatchPolicy batch_policy_;
+  std::vector<Slot> slots_;
+  std::unordered_map<int, FileDescriptor> attaching_sockets_;
+  std::atomic<bool> is_stopped_ = false;
+};
+
+}  // namespace alate
