@@ -25,6 +25,11 @@ CommandOption& CommandOption::set_required() {
   return *this;
 }
 
+CommandOption& CommandOption::set_hidden() {
+  option_->group("");
+  return *this;
+}
+
 CommandOption& CommandOption::set_range(int minimum, int maximum) {
   option_->check(CLI::Range(minimum, maximum).description(""));
   return *this;

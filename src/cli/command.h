@@ -18,6 +18,7 @@ class CommandOption {
   explicit CommandOption(CLI::Option* option) : option_(option) {}
 
   CommandOption& set_required();
+  CommandOption& set_hidden();
   CommandOption& set_range(int minimum, int maximum);
   CommandOption& set_choices(const std::vector<std::string>& choices);
   /// Sets the placeholder that the help shows, such as FILE.

@@ -4,6 +4,9 @@
 
 namespace alate {
 
+void add_node_command(Command root);
+void add_cluster_commands(Command root);
+
 /// Defines every subcommand of `alate`.
 void add_all_commands(Command root);
 

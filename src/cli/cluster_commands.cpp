@@ -1,0 +1,135 @@
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "cli/cluster_launcher.h"
+#include "cli/commands.h"
+#include "cli/private_files.h"
+#include "cli/router_process.h"
+#include "cli/shared_options.h"
+
+namespace alate {
+namespace {
+
+constexpr int kDefaultBasePort = 7400;
+
+struct ClusterCommandOptions {
+  std::string directory;
+  std::string secret_file;
+  std::string node_name;
+  bool prints_json = false;
+  ClusterConfiguration configuration{.base_port = kDefaultBasePort};
+};
+
+int run_cluster_start(const ClusterCommandOptions& options) {
+  // One new session detaches the nodes from the terminal and puts them in one scheduler autogroup,
+  // within which thread priorities apply. A process group leader must fork to create it.
+  if (::setsid() < 0) {
+    if (const pid_t child = ::fork(); child > 0) {
+      int status = 0;
+      ::waitpid(child, &status, 0);
+      return WIFEXITED(status) ? WEXITSTATUS(status) : 1;
+    }
+    ::setsid();
+  }
+  configure_logging("", LogLevel::kWarning);
+  const ClusterDirectory directory(options.directory);
+  start_cluster(directory, options.configuration, load_cluster_secret(options.secret_file));
+  const ClusterConfiguration started = directory.read_configuration();
+  fmt::print("Started {} node{}; logs are in {}\nConnect with: alate repl --connect {}\n",
+             started.node_count, started.node_count == 1 ? "" : "s", directory.get_path().string(),
+             started.get_node_address(0));
+  return 0;
+}
+
+/// An unknown pid is null, because a script that passed zero to kill() would signal itself.
+nlohmann::ordered_json convert_pid(pid_t pid) {
+  return pid != 0 ? nlohmann::ordered_json(pid) : nlohmann::ordered_json();
+}
+
+int run_cluster_status(const ClusterCommandOptions& options) {
+  constexpr auto kRowFormat = "{:<16} {:<24} {:>8}  {}\n";
+  const ClusterDirectory directory(options.directory);
+  const ClusterConfiguration configuration = directory.read_configuration();
+  nlohmann::ordered_json status;
+  std::string table = fmt::format(kRowFormat, "NAME", "ADDRESS", "OS PID", "STATE");
+  for (int index = 0; index < configuration.node_count; ++index) {
+    const std::string name = configuration.get_node_name(index);
+    const std::string address = configuration.get_node_address(index);
+    const pid_t running_pid = directory.find_running_process(name);
+    const bool is_up = running_pid != 0;
+    const pid_t pid = is_up ? running_pid : directory.read_start_record(name).pid;
+    status["nodes"].push_back(
+        {{"name", name}, {"address", address}, {"os_pid", convert_pid(pid)}, {"up", is_up}});
+    table += fmt::format(kRowFormat, name, address, pid, is_up ? "up" : "down");
+  }
+  const pid_t router_pid = directory.find_running_process(ClusterDirectory::kRouterName);
+  status["router"] = {{"os_pid", convert_pid(router_pid)}, {"up", router_pid != 0}};
+  table += fmt::format(kRowFormat, "(router)", "", router_pid, router_pid != 0 ? "up" : "down");
+  fmt::print("{}", options.prints_json ? status.dump() + "\n" : table);
+  return 0;
+}
+
+int run_cluster_restart(const ClusterCommandOptions& options) {
+  restart_cluster_node(ClusterDirectory(options.directory), options.node_name);
+  return 0;
+}
+
+int run_cluster_stop(const ClusterCommandOptions& options) {
+  stop_cluster(ClusterDirectory(options.directory));
+  return 0;
+}
+
+int run_cluster_router(const ClusterCommandOptions& options) {
+  return run_router_process(ClusterDirectory(options.directory));
+}
+
+void add_start_options(Command command, ClusterCommandOptions& options) {
+  ClusterConfiguration& configuration = options.configuration;
+  command.add_option("--nodes", configuration.node_count, "Number of server nodes")
+      .set_range(1, kMaxNodesPerMachine)
+      .set_required();
+  command.add_option("--base-port", configuration.base_port, "Port of the first node (7400)")
+      .set_range(1, UINT16_MAX);
+  command.add_option("--name-prefix", configuration.name_prefix,
+                     "Start of each node's name (n, or the host name with --join)");
+  command.add_option("--listen-host", configuration.listen_host, "Host to listen on (127.0.0.1)")
+      .set_value_name("HOST");
+  command.add_option("--advertise-host", configuration.advertised_host, "Host that peers dial")
+      .set_value_name("HOST");
+  add_server_options(command, configuration.server);
+  add_secret_option(command, options.secret_file);
+  command
+      .add_option("--batch-microseconds", configuration.batch_microseconds,
+                  "How long the router collects messages under diffuse load; 0 never does")
+      .set_range(0, 20'000);
+  command.add_flag("--router-sockets", configuration.uses_sockets_for_frames,
+                   "Reach the router through Unix sockets instead of shared memory (slower)");
+}
+
+}  // namespace
+
+void add_cluster_commands(Command root) {
+  const auto options = std::make_shared<ClusterCommandOptions>();
+  Command cluster = root.add_subcommand("cluster", "Manage the server nodes of this machine");
+  const auto add_command = [&](const char* name, const char* description, auto run_command) {
+    Command command = cluster.add_subcommand(name, description);
+    command.add_option("--dir", options->directory, "State and logs (~/.local/state/alate/cluster)")
+        .set_value_name("DIR");
+    command.set_action([=] { return run_command(*options); });
+    return command;
+  };
+
+  add_start_options(add_command("start", "Start server nodes", run_cluster_start), *options);
+  add_command("status", "List the nodes and their OS processes", run_cluster_status)
+      .add_flag("--json", options->prints_json, "Print JSON");
+  add_command("restart", "Start one node again, as a new incarnation", run_cluster_restart)
+      .add_option("NAME", options->node_name, "Name of the node")
+      .set_required();
+  add_command("stop", "Stop every node", run_cluster_stop);
+  add_command("router", "", run_cluster_router);
+}
+
+}  // namespace alate

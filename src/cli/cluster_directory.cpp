@@ -1,0 +1,102 @@
+#include "cli/cluster_directory.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "cli/private_files.h"
+#include "net/socket.h"
+
+namespace alate {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerOptions, join_addresses, thread_count,
+                                                max_memory_bytes, load_file, http_address, machine)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterConfiguration, router_id, node_count,
+                                                name_prefix, base_port, listen_host,
+                                                advertised_host, batch_microseconds,
+                                                uses_sockets_for_frames, client_pid,
+                                                working_directory, server)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kConfigurationFileName = "cluster.json";
+
+}  // namespace
+
+std::string ClusterConfiguration::get_node_address(int index) const {
+  return format_host_port(advertised_host, base_port + index);
+}
+
+int ClusterConfiguration::get_node_index(const std::string& name) const {
+  for (int index = 0; index < node_count; ++index) {
+    if (get_node_name(index) == name) return index;
+  }
+  throw std::runtime_error("no node is named " + name + "; the names are " + get_node_name(0) +
+                           " to " + get_node_name(node_count - 1));
+}
+
+ClusterDirectory::ClusterDirectory(const fs::path& path)
+    : path_(path.empty() ? get_user_directory("XDG_STATE_HOME", ".local/state") / "cluster"
+                         : (fs::absolute(path) / "").parent_path()) {}
+
+fs::path ClusterDirectory::get_log_path(const std::string& name) const {
+  return path_ / (name + ".log");
+}
+
+bool ClusterDirectory::has_configuration() const {
+  return fs::exists(path_ / kConfigurationFileName);
+}
+
+ClusterConfiguration ClusterDirectory::read_configuration() const {
+  if (!has_configuration()) {
+    throw std::runtime_error("no cluster was started in " + path_.string() +
+                             "; run `alate cluster start`, or pass --dir");
+  }
+  return nlohmann::json::parse(read_private_file(path_ / kConfigurationFileName));
+}
+
+void ClusterDirectory::write_configuration(const ClusterConfiguration& configuration) const {
+  write_private_file(path_ / kConfigurationFileName, nlohmann::json(configuration).dump(2) + "\n");
+}
+
+std::optional<FileDescriptor> ClusterDirectory::try_lock(const std::string& name) const {
+  FileDescriptor file = open_private_file(path_ / (name + ".lock"), O_RDWR | O_CREAT);
+  const struct flock lock = {.l_type = F_WRLCK};
+  if (::fcntl(file.get(), F_SETLK, &lock) != 0) return std::nullopt;
+  return file;
+}
+
+pid_t ClusterDirectory::find_running_process(const std::string& name) const {
+  const FileDescriptor file(::open((path_ / (name + ".lock")).c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = {.l_type = F_WRLCK};
+  const bool is_locked = ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return is_locked ? std::max(lock.l_pid, 0) : 0;
+}
+
+std::vector<int> ClusterDirectory::find_running_nodes(
+    const ClusterConfiguration& configuration) const {
+  std::vector<int> indexes;
+  for (int index = 0; index < configuration.node_count; ++index) {
+    if (find_running_process(configuration.get_node_name(index)) != 0) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+ClusterDirectory::StartRecord ClusterDirectory::read_start_record(const std::string& name) const {
+  StartRecord record;
+  std::ifstream(path_ / (name + ".start")) >> record.pid >> record.start_count;
+  return record;
+}
+
+void ClusterDirectory::write_start_record(const std::string& name,
+                                          const StartRecord& record) const {
+  const fs::path temporary_path = path_ / (name + ".start.new");
+  write_private_file(temporary_path,
+                     std::to_string(record.pid) + " " + std::to_string(record.start_count) + "\n");
+  fs::rename(temporary_path, path_ / (name + ".start"));
+}
+
+}  // namespace alate

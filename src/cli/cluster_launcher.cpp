@@ -1,0 +1,259 @@
+#include "cli/cluster_launcher.h"
+
+#include <sched.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <climits>
+#include <csignal>
+#include <thread>
+
+#include "cli/child_process.h"
+#include "cli/private_files.h"
+#include "cli/router_process.h"
+#include "net/node_id.h"
+#include "net/socket.h"
+
+namespace alate {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration kExitCheckInterval = 100ms;
+constexpr Duration kStopTimeout = 3s;
+/// Nodes are rarely all at their limit, so each may use this multiple of an equal share.
+constexpr uint64_t kMemoryOvercommitFactor = 2;
+constexpr uint64_t kMinDefaultMemoryBytes = uint64_t{2} << 30;
+
+void kill_children(const std::vector<pid_t>& pids) {
+  for (const pid_t pid : pids) ::kill(pid, SIGKILL);
+  for (const pid_t pid : pids) ::waitpid(pid, nullptr, 0);
+}
+
+/// Starts node processes and collects their reports.
+class NodeLauncher {
+ public:
+  NodeLauncher(const ClusterDirectory& directory, const ClusterConfiguration& configuration,
+               size_t expected_node_count)
+      : directory_(directory),
+        configuration_(configuration),
+        expected_node_count_(expected_node_count) {}
+
+  ~NodeLauncher() { kill_children(pids_); }
+
+  void spawn_node(int index, const std::vector<std::string>& join_addresses) {
+    const std::string name = configuration_.get_node_name(index);
+    std::vector<std::string> arguments = {"node", "--name", name};
+    arguments.insert(arguments.end(), {"--cluster-dir", directory_.get_path(), "--cluster-size",
+                                       std::to_string(expected_node_count_)});
+    for (const std::string& address : join_addresses) {
+      arguments.insert(arguments.end(), {"--join", address});
+    }
+    const bool is_temporary = configuration_.client_pid != 0;
+    pids_.push_back(
+        children_.spawn_child(arguments, is_temporary ? "" : directory_.get_log_path(name)));
+  }
+
+  /// Waits until a node has joined. Returns false instead if every node has finished starting.
+  bool await_join() {
+    std::optional<std::string> report;
+    while (!(report = children_.read_report(kExitCheckInterval))) check_for_exits();
+    if (!report->empty() && *report != kJoinedReport) throw std::runtime_error(*report);
+    return !report->empty();
+  }
+
+  /// Waits for every node, and leaves them running.
+  std::vector<pid_t> release_nodes() {
+    children_.finish_spawning();
+    while (await_join()) {
+    }
+    check_for_exits();
+    return std::exchange(pids_, {});
+  }
+
+ private:
+  void check_for_exits() const {
+    for (const pid_t pid : pids_) {
+      siginfo_t status{};
+      ::waitid(P_PID, pid, &status, WEXITED | WNOHANG | WNOWAIT);
+      if (status.si_pid == 0) continue;
+      throw std::runtime_error("a node exited while it was starting; see the logs in " +
+                               directory_.get_path().string());
+    }
+  }
+
+  const ClusterDirectory& directory_;
+  const ClusterConfiguration& configuration_;
+  size_t expected_node_count_;
+  ChildLauncher children_;
+  std::vector<pid_t> pids_;
+};
+
+uint64_t get_default_node_memory(int node_count) {
+  const uint64_t total_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  const uint64_t share_bytes = kMemoryOvercommitFactor * total_bytes / node_count;
+  return std::min(std::max(share_bytes, kMinDefaultMemoryBytes), total_bytes / 2);
+}
+
+void apply_defaults(ClusterConfiguration& configuration) {
+  ServerOptions& server = configuration.server;
+  const int node_count = configuration.node_count;
+  configuration.router_id = generate_router_id();
+  configuration.working_directory = fs::current_path();
+  if (configuration.name_prefix.empty()) {
+    configuration.name_prefix = server.join_addresses.empty() ? "n" : get_host_name();
+    // Otherwise node 10 of host1 and node 0 of host11 would have one name.
+    if (std::isdigit(configuration.name_prefix.back()) != 0) configuration.name_prefix += '-';
+  }
+  if (configuration.advertised_host.empty()) {
+    configuration.advertised_host = get_default_advertised_host(configuration.listen_host);
+  }
+  if (server.thread_count == 0) {
+    server.thread_count = (count_available_cores() + node_count - 1) / node_count;
+  }
+  if (server.max_memory_bytes == 0) server.max_memory_bytes = get_default_node_memory(node_count);
+}
+
+void validate_configuration(const ClusterConfiguration& configuration) {
+  for (const std::string& address : configuration.server.join_addresses) parse_host_port(address);
+  parse_host_port(configuration.get_node_address(configuration.node_count - 1));
+  if (configuration.name_prefix.find('/') != std::string::npos) {
+    throw std::runtime_error("--name-prefix may not contain a slash");
+  }
+}
+
+FileDescriptor acquire_launcher_lock(const ClusterDirectory& directory) {
+  std::optional<FileDescriptor> lock;
+  while (!(lock = directory.try_lock(ClusterDirectory::kLauncherName))) {
+    std::this_thread::sleep_for(10ms);
+  }
+  return std::move(*lock);
+}
+
+/// Sends `signal_number` to the processes that hold the locks `names`, and waits until they exit.
+void stop_processes(const ClusterDirectory& directory, std::vector<std::string> names,
+                    int signal_number) {
+  for (const std::string& name : names) {
+    const pid_t pid = directory.find_running_process(name);
+    if (pid != 0 && ::kill(pid, signal_number) == 0) ::kill(pid, SIGCONT);
+  }
+  const auto has_exited = [&](const auto& name) {
+    return directory.find_running_process(name) == 0;
+  };
+  for (const Instant deadline = Clock::now() + kStopTimeout; Clock::now() < deadline;) {
+    std::erase_if(names, has_exited);
+    if (names.empty()) return;
+    std::this_thread::sleep_for(2ms);
+  }
+  if (signal_number != SIGKILL) stop_processes(directory, std::move(names), SIGKILL);
+}
+
+fs::path create_temporary_directory() {
+  std::string path = fs::temp_directory_path() / "alate-XXXXXX";
+  if (::mkdtemp(path.data()) == nullptr) {
+    throw std::system_error(errno, std::generic_category(), "cannot create " + path);
+  }
+  return path;
+}
+
+}  // namespace
+
+std::string get_host_name() {
+  char name[HOST_NAME_MAX + 1] = {};
+  ::gethostname(name, HOST_NAME_MAX);
+  return name[0] != '\0' ? name : "localhost";
+}
+
+int count_available_cores() {
+  cpu_set_t cores;
+  if (::sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
+  return std::max(1U, std::thread::hardware_concurrency());
+}
+
+std::string get_default_advertised_host(const std::string& listen_host) {
+  return listen_host == "0.0.0.0" || listen_host == "::" ? get_host_name() : listen_host;
+}
+
+std::vector<pid_t> start_cluster(const ClusterDirectory& directory,
+                                 ClusterConfiguration configuration, ByteView secret) {
+  apply_defaults(configuration);
+  validate_configuration(configuration);
+  create_private_directory(directory.get_path());
+  const FileDescriptor lock = acquire_launcher_lock(directory);
+  if (directory.has_configuration()) {
+    if (!directory.find_running_nodes(directory.read_configuration()).empty()) {
+      throw std::runtime_error("a cluster is already running in " + directory.get_path().string() +
+                               "; run `alate cluster stop`, or pass another --dir");
+    }
+    stop_cluster(directory);
+  }
+  fs::remove(directory.get_machine_load_path());
+  write_private_file(directory.get_secret_path(), secret);
+  directory.write_configuration(configuration);
+  try {
+    start_router_process(directory);
+    NodeLauncher launcher(directory, configuration, configuration.node_count);
+    for (int index = 0; index < configuration.node_count; ++index) {
+      directory.write_start_record(configuration.get_node_name(index), {});
+      launcher.spawn_node(index, index == 0 ? configuration.server.join_addresses
+                                            : std::vector{configuration.get_node_address(0)});
+      if (index == 0) launcher.await_join();
+    }
+    return launcher.release_nodes();
+  } catch (...) {
+    stop_cluster(directory);
+    throw;
+  }
+}
+
+void restart_cluster_node(const ClusterDirectory& directory, const std::string& name) {
+  const ClusterConfiguration configuration = directory.read_configuration();
+  const int index = configuration.get_node_index(name);
+  const FileDescriptor lock = acquire_launcher_lock(directory);
+  stop_processes(directory, {name}, SIGINT);
+  std::vector<std::string> join_addresses = configuration.server.join_addresses;
+  constexpr size_t kMaxLocalSeedCount = 4;
+  std::vector<int> seed_indexes = directory.find_running_nodes(configuration);
+  seed_indexes.resize(std::min(seed_indexes.size(), kMaxLocalSeedCount));
+  for (const int seed : seed_indexes)
+    join_addresses.push_back(configuration.get_node_address(seed));
+  start_router_process(directory);
+  NodeLauncher launcher(directory, configuration, 1);
+  launcher.spawn_node(index, join_addresses);
+  launcher.release_nodes();
+}
+
+void stop_cluster(const ClusterDirectory& directory) {
+  const ClusterConfiguration configuration = directory.read_configuration();
+  std::vector<std::string> names;
+  for (const int index : directory.find_running_nodes(configuration)) {
+    names.push_back(configuration.get_node_name(index));
+  }
+  stop_processes(directory, names, SIGINT);
+  stop_processes(directory, {ClusterDirectory::kRouterName}, SIGKILL);
+}
+
+TemporaryCluster::TemporaryCluster(int node_count, const ServerOptions& options)
+    : directory_(create_temporary_directory()) {
+  const ClusterConfiguration configuration{.node_count = node_count,
+                                           .base_port = 1,
+                                           .advertised_host = "temporary",
+                                           .client_pid = ::getpid(),
+                                           .server = options};
+  try {
+    node_pids_ = start_cluster(directory_, configuration, {});
+  } catch (...) {
+    fs::remove_all(directory_.get_path());
+    throw;
+  }
+}
+
+TemporaryCluster::~TemporaryCluster() {
+  kill_children(node_pids_);
+  stop_processes(directory_, {ClusterDirectory::kRouterName}, SIGKILL);
+  std::error_code ignored;
+  fs::remove_all(directory_.get_path(), ignored);
+}
+
+}  // namespace alate

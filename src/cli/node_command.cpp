@@ -1,0 +1,184 @@
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "base/log.h"
+#include "cli/child_process.h"
+#include "cli/cluster_launcher.h"
+#include "cli/commands.h"
+#include "cli/private_files.h"
+#include "cli/router_process.h"
+#include "cli/shared_options.h"
+#include "cluster/membership.h"
+#include "net/socket.h"
+#include "net/standalone_transport.h"
+#include "node/node.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kJoinTimeout = 30s;
+constexpr Duration kJoinTimeoutPerNode = 200ms;
+constexpr timespec kRefusalCheckInterval = {.tv_sec = 5};
+
+struct NodeCommandOptions {
+  std::string name;
+  std::string listen_address;
+  std::string advertised_address;
+  std::string secret_file;
+  ServerOptions server;
+  // Set by `alate cluster`.
+  std::string cluster_directory;
+  int cluster_size = 1;
+};
+
+sigset_t get_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  return signals;
+}
+
+NodeOptions make_node_options(const std::string& name, const ServerOptions& server) {
+  for (const std::string& address : server.join_addresses) parse_host_port(address);
+  const int thread_count = server.thread_count > 0 ? server.thread_count : count_available_cores();
+  return {.name = name,
+          .machine = server.machine.empty() ? get_host_name() : server.machine,
+          .user = get_login_name(),
+          .thread_count = static_cast<size_t>(thread_count),
+          .max_memory_bytes = server.max_memory_bytes,
+          .join_addresses = server.join_addresses,
+          .http_address = server.http_address};
+}
+
+/// Starts the node's threads with the stop signals blocked. This thread still takes their default
+/// action, so that a node can be interrupted while it joins.
+std::unique_ptr<Node> start_node(NodeOptions options, std::unique_ptr<Transport> transport) {
+  const sigset_t signals = get_stop_signals();
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  auto node = std::make_unique<Node>(std::move(options), std::move(transport));
+  node->start();
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  return node;
+}
+
+int serve_until_stopped(Node& node, const std::string& address, const std::string& load_file) {
+  const sigset_t signals = get_stop_signals();
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  (void)load_file;
+  log_info("node_ready",
+           {{"address", address}, {"os_pid", ::getpid()}, {"version", ALATE_VERSION}});
+  int signal_number = 0;
+  while ((signal_number = ::sigtimedwait(&signals, nullptr, &kRefusalCheckInterval)) < 0) {
+    if (node.is_refused()) {
+      throw std::runtime_error("the name " + node.get_name() + " belongs to another live node");
+    }
+  }
+  log_info("node_stopping", {{"signal", signal_number}});
+  node.stop();
+  return 0;
+}
+
+int run_standalone_node(const NodeCommandOptions& options) {
+  if (options.listen_address.empty()) throw std::runtime_error("--listen is required");
+  configure_logging(options.name, LogLevel::kInfo);
+  const HostPort listener = parse_host_port(options.listen_address);
+  const std::string address =
+      options.advertised_address.empty()
+          ? format_host_port(get_default_advertised_host(listener.host), listener.port)
+          : options.advertised_address;
+  parse_host_port(address);
+  const auto node =
+      start_node(make_node_options(options.name, options.server),
+                 create_standalone_transport({.secret = load_cluster_secret(options.secret_file),
+                                              .listen_address = options.listen_address,
+                                              .advertised_address = address}));
+  node->wait_until_joined(1, kJoinTimeout);
+  return serve_until_stopped(*node, address, options.server.load_file);
+}
+
+int count_nodes_of_router(Node& node) {
+  const NodeLock lock;
+  return std::ranges::count_if(node.get_membership().get_servers(), [&](const Member* member) {
+    return get_router_id(member->id) == get_router_id(node.get_id());
+  });
+}
+
+void join_local_cluster(Node& node, int cluster_size) {
+  const Instant deadline = Clock::now() + kJoinTimeout + cluster_size * kJoinTimeoutPerNode;
+  node.wait_until_joined(1, deadline - Clock::now());
+  write_startup_report(kJoinedReport);
+  while (count_nodes_of_router(node) < cluster_size) {
+    if (Clock::now() > deadline) throw std::runtime_error("not every node joined in time");
+    std::this_thread::sleep_for(cluster_size * 300us);
+  }
+  finish_startup_reports();
+}
+
+int run_cluster_node(const NodeCommandOptions& options) {
+  const ClusterDirectory directory(options.cluster_directory);
+  const ClusterConfiguration configuration = directory.read_configuration();
+  const bool is_temporary = configuration.client_pid != 0;
+  if (is_temporary) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (::getppid() != configuration.client_pid) return 1;
+  }
+  configure_logging(options.name, is_temporary ? LogLevel::kError : LogLevel::kInfo);
+  raise_descriptor_limit();
+  std::error_code ignored;  // The directory may have been removed since the cluster started.
+  std::filesystem::current_path(configuration.working_directory, ignored);
+
+  const int index = configuration.get_node_index(options.name);
+  const std::optional<FileDescriptor> lock = directory.try_lock(options.name);
+  if (!lock) throw std::runtime_error("the node is already running");
+  const size_t start_count = directory.read_start_record(options.name).start_count + 1;
+  directory.write_start_record(options.name, {::getpid(), start_count});
+
+  NodeOptions node_options = make_node_options(options.name, configuration.server);
+  node_options.join_addresses = options.server.join_addresses;
+  node_options.machine_load_path = directory.get_machine_load_path();
+  if (!node_options.http_address.empty()) {
+    const HostPort first = parse_host_port(node_options.http_address);
+    node_options.http_address = format_host_port(first.host, first.port + index);
+  }
+  const auto node = start_node(
+      node_options, attach_to_router_process(directory, configuration, index, start_count));
+  join_local_cluster(*node, options.cluster_size);
+  return serve_until_stopped(*node, configuration.get_node_address(index),
+                             configuration.server.load_file);
+}
+
+int run_node(const NodeCommandOptions& options) {
+  if (options.name.empty()) throw std::runtime_error("--name may not be empty");
+  if (options.cluster_directory.empty()) return run_standalone_node(options);
+  try {
+    return run_cluster_node(options);
+  } catch (const std::exception& error) {
+    write_startup_report(options.name + ": " + error.what());
+    throw;
+  }
+}
+
+}  // namespace
+
+void add_node_command(Command root) {
+  const auto options = std::make_shared<NodeCommandOptions>();
+  Command command = root.add_subcommand("node", "Run one server node in the foreground");
+  command.add_option("--name", options->name, "Name of the node").set_required();
+  command.add_option("--listen", options->listen_address, "Address to listen on (required)")
+      .set_value_name("HOST:PORT");
+  command.add_option("--advertise", options->advertised_address, "Address that peers dial")
+      .set_value_name("HOST:PORT");
+  add_server_options(command, options->server);
+  add_secret_option(command, options->secret_file);
+  command.add_option("--cluster-dir", options->cluster_directory, "").set_hidden();
+  command.add_option("--cluster-size", options->cluster_size, "").set_hidden();
+  command.set_action([options] { return run_node(*options); });
+}
+
+}  // namespace alate

@@ -1,0 +1,139 @@
+#include "cli/router_process.h"
+
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/log.h"
+#include "cli/child_process.h"
+#include "cli/private_files.h"
+#include "net/attached_transport.h"
+#include "net/node_id.h"
+#include "net/router_server.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kReadyReport = "ready";
+constexpr Duration kStartTimeout = 30s;
+constexpr Duration kUseCheckInterval = 2s;
+/// A router that is not stopped by a signal may only be waiting for a core.
+constexpr Duration kMaxStallTime = 1500ms;
+constexpr int kRouterNiceness = -10;
+
+RouterServerOptions make_server_options(const ClusterDirectory& directory,
+                                        const ClusterConfiguration& configuration) {
+  RouterServerOptions options{
+      .router = {.id = configuration.router_id},
+      .socket_path = directory.get_router_socket_path(),
+      .slot_count = configuration.node_count + size_t{1},
+      .batch_interval = std::chrono::microseconds(configuration.batch_microseconds)};
+  const bool uses_tcp = configuration.client_pid == 0;
+  if (uses_tcp) options.router.secret = read_private_file(directory.get_secret_path());
+  for (int index = 0; index < configuration.node_count; ++index) {
+    options.router.advertised_addresses.push_back(configuration.get_node_address(index));
+    if (!uses_tcp) continue;
+    options.router.listen_addresses.push_back(
+        format_host_port(configuration.listen_host, configuration.base_port + index));
+  }
+  return options;
+}
+
+bool is_cluster_in_use(const ClusterDirectory& directory,
+                       const ClusterConfiguration& configuration) {
+  if (configuration.client_pid != 0) {
+    const char client_state = read_process_state(configuration.client_pid);
+    return client_state != '\0' && client_state != 'Z';
+  }
+  return directory.find_running_process(ClusterDirectory::kLauncherName) != 0 ||
+         !directory.find_running_nodes(configuration).empty();
+}
+
+void stop_when_unused(RouterServer& server, const std::function<bool()>& is_in_use) {
+  server.get_reactor().start_timer(kUseCheckInterval, [&server, is_in_use] {
+    if (!server.has_attached_nodes() && !is_in_use()) return server.stop();
+    stop_when_unused(server, is_in_use);
+  });
+}
+
+void serve_cluster(const ClusterDirectory& directory) {
+  const std::optional<FileDescriptor> lock = directory.try_lock(ClusterDirectory::kRouterName);
+  if (!lock) return write_startup_report(kReadyReport);
+  const ClusterConfiguration configuration = directory.read_configuration();
+  RouterServer server(make_server_options(directory, configuration));
+  write_startup_report(kReadyReport);
+  finish_startup_reports();
+  log_info("router_ready", {{"os_pid", ::getpid()}});
+  stop_when_unused(server, [&] { return is_cluster_in_use(directory, configuration); });
+  server.run();
+  if (configuration.client_pid != 0) std::filesystem::remove_all(directory.get_path());
+}
+
+void replace_missing_router(const ClusterDirectory& directory) {
+  try {
+    start_router_process(directory);
+  } catch (const std::exception& error) {
+    log_error("router_start_failed", {{"reason", error.what()}});
+  }
+}
+
+void kill_stalled_router(const ClusterDirectory& directory, Duration stall_time) {
+  const pid_t pid = directory.find_running_process(ClusterDirectory::kRouterName);
+  if (pid == 0) return;
+  const char state = read_process_state(pid);
+  if (state == 'R' || (state != 'T' && stall_time < kMaxStallTime)) return;
+  log_warning("router_stalled", {{"os_pid", pid}});
+  ::kill(pid, SIGKILL);  // This closes its sockets, which makes every peer reconnect.
+}
+
+}  // namespace
+
+int run_router_process(const ClusterDirectory& directory) {
+  if (::fork() > 0) ::_exit(0);
+  ::setsid();
+  // Every message of the machine waits for this process. Without the privilege, this fails.
+  ::setpriority(PRIO_PROCESS, 0, kRouterNiceness);
+  configure_logging(ClusterDirectory::kRouterName, LogLevel::kInfo);
+  try {
+    serve_cluster(directory);
+  } catch (const std::exception& error) {
+    write_startup_report(error.what());
+    throw;
+  }
+  return 0;
+}
+
+void start_router_process(const ClusterDirectory& directory) {
+  const std::optional<FileDescriptor> lock = directory.try_lock("router-start");
+  if (!lock || directory.find_running_process(ClusterDirectory::kRouterName) != 0) return;
+  ChildLauncher launcher;
+  const pid_t pid = launcher.spawn_child({"cluster", "router", "--dir", directory.get_path()},
+                                         directory.get_log_path(ClusterDirectory::kRouterName));
+  launcher.finish_spawning();
+  const std::string report = launcher.read_report(kStartTimeout).value_or("");
+  ::waitpid(pid, nullptr, 0);
+  if (report == kReadyReport) return;
+  throw std::runtime_error(report.empty() ? "the router did not start" : report);
+}
+
+std::unique_ptr<Transport> attach_to_router_process(const ClusterDirectory& directory,
+                                                    const ClusterConfiguration& configuration,
+                                                    int index, size_t start_count) {
+  if (start_count >= kMaxStartCount) {
+    throw std::runtime_error("a node can be started " + std::to_string(kMaxStartCount - 1) +
+                             " times; run `alate cluster stop` and `alate cluster start`");
+  }
+  const bool is_client = index == configuration.node_count;
+  return create_attached_transport(
+      {.node_id = make_slot_node_id(configuration.router_id, index, start_count, is_client),
+       .advertised_address = is_client ? "" : configuration.get_node_address(index),
+       .router_socket_path = directory.get_router_socket_path(),
+       .uses_socket_for_frames = configuration.uses_sockets_for_frames,
+       .on_router_missing = std::bind_front(replace_missing_router, directory),
+       .on_router_stalled = std::bind_front(kill_stalled_router, directory)});
+}
+
+}  // namespace alate

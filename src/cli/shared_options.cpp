@@ -1,0 +1,31 @@
+#include "cli/shared_options.h"
+
+namespace alate {
+
+void add_secret_option(Command command, std::string& secret_file) {
+  command
+      .add_option("--secret-file", secret_file,
+                  "Cluster secret ($ALATE_SECRET_FILE, or ~/.config/alate/secret)")
+      .set_value_name("FILE");
+}
+
+void add_resource_options(Command command, int& thread_count, uint64_t& max_memory_bytes) {
+  command.add_option("--threads", thread_count, "Worker threads per node").set_range(1, 1024);
+  command.add_size_option("--max-memory", max_memory_bytes, "Memory per node, such as 512M or 4G");
+}
+
+void add_server_options(Command command, ServerOptions& options) {
+  command.add_option("--join", options.join_addresses, "Nodes of the cluster to join")
+      .set_value_name("HOST:PORT,...");
+  add_resource_options(command, options.thread_count, options.max_memory_bytes);
+  command.add_option("--load", options.load_file, "Program that each node runs after it joins")
+      .set_value_name("FILE");
+  command
+      .add_option("--http", options.http_address,
+                  "Serve metrics, health and a status page; further nodes use the next ports")
+      .set_value_name("HOST:PORT");
+  command.add_option("--machine", options.machine, "Failure domain (the host name)")
+      .set_value_name("LABEL");
+}
+
+}  // namespace alate
