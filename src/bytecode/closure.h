@@ -51,6 +51,19 @@ class EnvironmentRef : public SlotsRef<ObjectType::kEnvironment> {
   }
 
   const Code& get_code() const { return Code::from_value(load_slot(kCodeSlot)); }
+
+  /// Records that the top-level variables of this environment have left the process, by setting
+  /// slot 0 of each of its bindings.
+  void mark_bindings_sent() const {
+    if (load_slot(kBindingsSlot).is_false()) return;
+    for (const Value binding : VectorRef(load_slot(kBindingsSlot)).get_slots()) {
+      initialize_slot(binding, 0, kTrue);  // An immediate needs no write barrier.
+    }
+  }
 };
+
+/// Incremented whenever `define` or a first `set!` changes an existing environment on this node,
+/// which invalidates the cached snapshots.
+inline std::atomic<int64_t> definition_epoch = 0;
 
 }  // namespace alate

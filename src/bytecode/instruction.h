@@ -102,6 +102,7 @@ inline constexpr int kDynamicRegisterCount = 4;
   X(VectorSet, kRead, kRead, kRead, "vector-set!")                                                 \
   X(F64VectorRef, kWrite, kRead, kRead, "f64vector-ref")                                           \
   X(F64VectorSet, kRead, kRead, kRead, "f64vector-set!")                                           \
+  X(IsUnsharedVariable, kWrite, kRead, kNone, "%unshared-variable?")                               \
   X(VariableRef, kWrite, kRead, kNone, "%variable-ref")                                            \
   X(VariableSet, kRead, kRead, kNone, "%variable-set!")
 // clang-format on

@@ -166,6 +166,8 @@ HandleSetFree:
   NEXT();
 HandleMakeVariable:
   COMPLETE(make_variable(heap_, R_B, K_C));
+HandleIsUnsharedVariable:
+  COMPLETE_TEST(Value::from_boolean(has_type(R_B, ObjectType::kVariable)));
 HandleVariableRef:
   REQUIRE(has_type(R_B, ObjectType::kVariable) && load_slot(R_B, 0) != kUnbound);
   COMPLETE(load_slot(R_B, 0));
