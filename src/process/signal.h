@@ -3,30 +3,11 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "base/signal_kind.h"
 #include "process/owner.h"
 #include "value/value.h"
 
 namespace alate {
-
-/// Everything that one process can do to another. The transport carries all kinds in one order per
-/// (sender, target). The values are part of the wire format.
-enum class SignalKind : uint8_t {
-  kMessage,              ///< Payload: the message.
-  kAcknowledgedMessage,  ///< A message that the target's node answers with kReply for `ref`.
-  kCall,                 ///< A message and a monitor. Answered with kReply or kDown for `ref`.
-  kReply,                ///< Ends the request `ref`. Its sender may differ from the call's target.
-  kLink,
-  kUnlink,
-  kExit,  ///< The linked process `sender` ended. Payload: the reason.
-  kKill,
-  kMonitor,    ///< Answered with kDown for `ref`.
-  kDemonitor,  ///< Withdraws the monitor or request `ref`. May repeat, or follow the answer.
-  kDown,       ///< Ends the monitor or request `ref`; ignored if that has ended. Payload: reason.
-  kInspect,    ///< `process-info`. Answered with kReply for `ref`.
-};
-
-/// Replaces the payload of kReply, kExit or kDown.
-enum class SignalFailure : uint8_t { kNone, kNoProcess, kNodeDownNotApplied, kNodeDownUnknown };
 
 struct Signal {
   SignalKind kind = SignalKind::kMessage;
@@ -39,11 +20,6 @@ struct Signal {
   /// Set by `try-send`: a loss leaves a loss mark, but never makes a `recv` raise.
   bool is_loss_silent = false;
 };
-
-constexpr bool has_ref(SignalKind kind) {
-  using enum SignalKind;
-  return kind != kMessage && kind != kLink && kind != kUnlink && kind != kExit && kind != kKill;
-}
 
 enum class SendStatus : uint8_t {
   kSent,

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+namespace alate {
+
+/// Everything that one process can do to another. The transport carries all kinds in one order per
+/// (sender, target). The values are part of the wire format.
+enum class SignalKind : uint8_t {
+  kMessage,              ///< Payload: the message.
+  kAcknowledgedMessage,  ///< A message that the target's node answers with kReply for `ref`.
+  kCall,                 ///< A message and a monitor. Answered with kReply or kDown for `ref`.
+  kReply,                ///< Ends the request `ref`. Its sender may differ from the call's target.
+  kLink,
+  kUnlink,
+  kExit,  ///< The linked process `sender` ended. Payload: the reason.
+  kKill,
+  kMonitor,    ///< Answered with kDown for `ref`.
+  kDemonitor,  ///< Withdraws the monitor or request `ref`. May repeat, or follow the answer.
+  kDown,       ///< Ends the monitor or request `ref`; ignored if that has ended. Payload: reason.
+  kInspect,    ///< `process-info`. Answered with kReply for `ref`.
+
+  // The cluster's protocols consume these. The scheduler never sees them.
+  kSpawn,    ///< Starts the leased pid `target`.
+  kLocate,   ///< `node-of`. Answered with kResult for `ref`.
+  kMigrate,  ///< `migrate!`. Answered with kResult for `ref`.
+  kResult,
+  kMoved,  ///< `sender`, which `target` watches, has migrated.
+};
+
+/// Replaces the payload of kReply, kExit or kDown.
+enum class SignalFailure : uint8_t { kNone, kNoProcess, kNodeDownNotApplied, kNodeDownUnknown };
+
+constexpr bool has_ref(SignalKind kind) {
+  using enum SignalKind;
+  return kind != kMessage && kind != kLink && kind != kUnlink && kind != kExit && kind != kKill &&
+         kind != kSpawn && kind != kMoved;
+}
+
+}  // namespace alate
