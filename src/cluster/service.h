@@ -14,6 +14,7 @@ namespace alate {
 /// Selects the receiver of a frame; the values are part of the wire format. Events reach services
 /// in this order, so a service is listed after those that it calls.
 enum class ServiceId : uint8_t {
+  kReferences,
   kTransfer,
   kProxy,
   kRequests,

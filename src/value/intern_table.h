@@ -27,6 +27,12 @@ class InternTable {
     return *object;
   }
 
+  /// Unlike find, this does not keep the object alive.
+  bool contains(const Key& key) {
+    const std::lock_guard lock(mutex_);
+    return objects_.contains(key);
+  }
+
   void remove(const Object& object) {
     const std::lock_guard lock(mutex_);
     const auto entry = objects_.find(object.get_key());

@@ -101,6 +101,7 @@ class BlockAllocator {
     return index < used_page_count_ ? index : 0;
   }
 
+  void count_external_allocation(size_t size) { allocated_bytes_ += size; }
   SharedSpaceUsage get_usage() const { return {live_bytes_, allocated_bytes_}; }
 
  private:
@@ -226,6 +227,8 @@ void* find_shared_block(const void* address) {
 size_t visit_shared_page(size_t page_index, const std::function<void(void*)>& visit) {
   return get_allocator().visit_page(page_index, visit);
 }
+
+void count_external_allocation(size_t size) { get_allocator().count_external_allocation(size); }
 
 SharedSpaceUsage get_shared_space_usage() { return get_allocator().get_usage(); }
 

@@ -43,6 +43,10 @@ void* find_shared_block(const void* address);
 /// zero. `visit` runs under the allocator's lock.
 size_t visit_shared_page(size_t page_index, const std::function<void(void*)>& visit);
 
+/// Counts memory that a NodeObject has allocated elsewhere towards
+/// SharedSpaceUsage::allocated_bytes, which paces the node collector.
+void count_external_allocation(size_t size);
+
 struct SharedSpaceUsage {
   size_t live_bytes;       ///< In allocated blocks.
   size_t allocated_bytes;  ///< Since the start; never decreases.

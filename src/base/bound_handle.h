@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "base/payload.h"
+
+namespace alate {
+
+/// Objects with a serial from this one up exist for the life of their node, and are not tracked.
+inline constexpr uint64_t kFirstPermanentSerial = UINT64_MAX - 15;
+
+/// The protocols' view of a node-bound object or its proxy. Every BoundReference points to one.
+class BoundHandle : public Retainable {
+ public:
+  /// Its `node` is the home.
+  virtual GlobalId get_id() const = 0;
+  /// What another node needs, besides the id, to make a proxy.
+  virtual ByteView get_descriptor() const = 0;
+  /// A phrase for messages, such as "the variable total".
+  virtual std::string get_subject() const = 0;
+
+ protected:
+  ~BoundHandle() = default;
+};
+
+inline const BoundHandle& get_handle(const BoundReference& reference) {
+  return static_cast<const BoundHandle&>(*reference);
+}
+
+/// One node's weak table of node-bound objects and proxies.
+class BoundStore {
+ public:
+  virtual ~BoundStore() = default;
+
+  /// Returns the object or proxy with `id`, making a proxy if there is neither. Throws DecodeError.
+  virtual BoundReference intern_reference(GlobalId id, ByteView descriptor) = 0;
+  /// Returns null if the object or proxy has been collected.
+  virtual BoundReference find_reference(GlobalId id) = 0;
+};
+
+}  // namespace alate

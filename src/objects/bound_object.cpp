@@ -1,0 +1,107 @@
+#include "objects/bound_object.h"
+
+#include "objects/proxy.h"
+#include "objects/standard_ports.h"
+#include "value/error.h"
+#include "value/identity.h"
+#include "value/intern_table.h"
+
+namespace alate {
+namespace {
+
+std::atomic<uint64_t> collected_count = 0;
+
+InternTable<GlobalId, BoundObject>& get_table() {
+  static auto* table = new InternTable<GlobalId, BoundObject>;
+  return *table;
+}
+
+class NodeBoundStore final : public BoundStore {
+ public:
+  BoundReference intern_reference(GlobalId id, ByteView descriptor) override {
+    if (BoundReference existing = find_reference(id)) return existing;
+    if (descriptor.size() < 2 ||
+        !BoundObject::is_bound_type(static_cast<ObjectType>(descriptor[0]))) {
+      throw DecodeError("invalid descriptor of a node-bound object");
+    }
+    return &get_table().intern(id, [&] { return new Proxy(id, descriptor); });
+  }
+
+  BoundReference find_reference(GlobalId id) override {
+    if (id.serial >= kFirstPermanentSerial && id.node == get_local_node_id()) {
+      const uint64_t index = id.serial - kFirstPermanentSerial;
+      if (index > static_cast<uint64_t>(StandardStream::kError)) return nullptr;
+      return &get_standard_port(static_cast<StandardStream>(index), id.node);
+    }
+    return get_table().find(id);
+  }
+};
+
+}  // namespace
+
+BoundObject::BoundObject(ObjectType type, uint8_t flags, std::string_view name,
+                         std::optional<uint64_t> permanent_serial)
+    : NodeObject(type),
+      id_(permanent_serial ? GlobalId{get_local_node_id(), *permanent_serial}
+                           : generate_global_id()),
+      descriptor_(make_descriptor(type, flags, name)),
+      is_proxy_(false),
+      is_registered_(false) {}
+
+BoundObject::BoundObject(GlobalId id, ByteView descriptor)
+    : NodeObject(static_cast<ObjectType>(descriptor[0])),
+      id_(id),
+      descriptor_(descriptor),
+      is_proxy_(true),
+      is_registered_(true) {}
+
+BoundObject::~BoundObject() {
+  if (!is_registered_) return;
+  get_table().remove(*this);
+  ++collected_count;
+}
+
+BoundReference BoundObject::get_reference() const {
+  if (!is_registered_) {
+    get_table().intern(id_, [&] { return const_cast<BoundObject*>(this); });
+    is_registered_ = true;
+  }
+  return this;
+}
+
+std::optional<Value> BoundObject::apply(const OperationContext&, const Operation&) {
+  throw_unsupported_operation();
+}
+
+void BoundObject::throw_unsupported_operation() const {
+  throw SchemeError("the operation does not apply to", {get_value()});
+}
+
+std::string BoundObject::get_subject() const {
+  return (get_name().empty() ? "a shared " : "the ") + describe();
+}
+
+std::string BoundObject::describe() const {
+  std::string text = get_type() == ObjectType::kSharedBox        ? "box"
+                     : get_type() == ObjectType::kSharedVariable ? "variable"
+                     : get_type() == ObjectType::kWeakTable      ? "weak-table"
+                     : has_flag(kInput)                          ? "input-port"
+                                                                 : "output-port";
+  if (!get_name().empty()) text.append(" ").append(get_name());
+  return text;
+}
+
+Bytes make_descriptor(ObjectType type, uint8_t flags, std::string_view name) {
+  return Bytes{static_cast<char>(type), static_cast<char>(flags)}.append(name);
+}
+
+BoundStore& get_bound_store() {
+  static auto* store = new NodeBoundStore;
+  return *store;
+}
+
+uint64_t count_collected_bound_objects() { return collected_count; }
+
+bool is_bound_object_registered(GlobalId id) { return get_table().contains(id); }
+
+}  // namespace alate

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/bound_handle.h"
+#include "heap/heap.h"
+#include "objects/operation.h"
+
+namespace alate {
+
+/// What BoundObject::apply needs from its caller.
+struct OperationContext {
+  Heap& heap;
+  /// Returns a read-only copy of a value that reaches no unshared cell.
+  Value (*freeze)(Heap& heap, Value value, std::string_view subject);
+};
+
+/// A mutable object with one identity in the cluster: a shared cell, a port or a weak table. At its
+/// home it is the object itself, and on any other node it is the one Proxy for it. Thread-safe.
+class BoundObject : public NodeObject, public BoundHandle {
+ public:
+  /// Properties of a port that its proxies know too.
+  enum Flag : uint8_t { kInput = 1, kOutput = 2, kBinary = 4, kConsole = 8 };
+
+  static bool is_bound_type(ObjectType type) {
+    return type >= ObjectType::kSharedBox && type <= ObjectType::kWeakTable;
+  }
+  static bool matches(Value value) {
+    return value.is_object() && is_bound_type(get_header(value).get_type());
+  }
+  static BoundObject& from_value(Value value) {
+    return static_cast<BoundObject&>(NodeObject::from_value(value));
+  }
+  static BoundObject& from_reference(const BoundReference& reference) {
+    return const_cast<BoundObject&>(static_cast<const BoundObject&>(get_handle(reference)));
+  }
+
+  ~BoundObject() override;
+
+  /// Pins the object, and makes get_bound_store() find it by its id.
+  BoundReference get_reference() const;
+
+  bool is_proxy() const { return is_proxy_; }
+  bool has_flag(Flag flag) const { return (descriptor_[1] & flag) != 0; }
+  /// The name of a variable or a file; otherwise empty.
+  std::string_view get_name() const { return descriptor_.c_str() + 2; }
+
+  /// At the home, applies `operation` atomically and returns its result, which may be allocated in
+  /// the context's heap. Returns nothing, with no effect, if the object is busy or lacks input.
+  /// Throws SchemeError, also for operands of the wrong type.
+  virtual std::optional<Value> apply(const OperationContext& context, const Operation& operation);
+  /// After apply has returned nothing: calls `callback` once, on any thread and with no lock of
+  /// this object held, when it is worth trying again.
+  virtual void call_when_ready(std::function<void()> callback) { callback(); }
+
+  GlobalId get_id() const final { return id_; }
+  GlobalId get_key() const { return id_; }
+  ByteView get_descriptor() const final { return descriptor_; }
+  std::string get_subject() const final;
+  std::string describe() const final;
+  void add_reference() const final { pin(); }
+  void remove_reference() const final { unpin(); }
+
+  /// Identifies the task attempt that made this object, for which a change is no outside effect.
+  /// Zero if there is none. Set before the object is used.
+  uint64_t creator = 0;
+
+ protected:
+  /// For an object whose home is this node. Any bytes of `name` after a zero byte travel in the
+  /// descriptor, but are not shown.
+  BoundObject(ObjectType type, uint8_t flags, std::string_view name,
+              std::optional<uint64_t> permanent_serial = std::nullopt);
+  /// For a proxy.
+  BoundObject(GlobalId id, ByteView descriptor);
+
+  [[noreturn]] void throw_unsupported_operation() const;
+
+ private:
+  GlobalId id_;
+  Bytes descriptor_;
+  bool is_proxy_;
+  mutable std::atomic<bool> is_registered_;
+};
+
+Bytes make_descriptor(ObjectType type, uint8_t flags, std::string_view name);
+
+BoundStore& get_bound_store();
+
+/// Whether get_bound_store() has `id`. Unlike a look-up, this does not keep the object alive.
+bool is_bound_object_registered(GlobalId id);
+/// The number of objects that have left get_bound_store().
+uint64_t count_collected_bound_objects();
+
+}  // namespace alate

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "objects/output_port.h"
+
+namespace alate {
+
+/// A text port for people to read: a terminal, a node's log or a job's log.
+///
+/// Writing to it is not an outside effect, so a task that has done so may be rerun. The output
+/// still appears once: OperationKind::kWriteOnce numbers each writer's writes, a rerun has the same
+/// numbers, and the port ignores those that it has seen.
+class ConsolePort final : public OutputPort {
+ public:
+  /// Called under the port's lock, and possibly under the NodeLock, which it must not take. Empty
+  /// text asks for a flush.
+  using Sink = std::function<void(std::string_view text)>;
+
+  explicit ConsolePort(Sink sink, std::string_view name = "console",
+                       std::optional<uint64_t> permanent_serial = std::nullopt)
+      : OutputPort(kOutput | kConsole, name, permanent_serial), sink_(std::move(sink)) {}
+
+ private:
+  std::optional<Value> transfer(const OperationContext& context,
+                                const Operation& operation) override;
+  void append(const Heap& /*heap*/, ByteView bytes) override { sink_(bytes); }
+  void flush() override { sink_({}); }
+  /// Returns whether the write is new.
+  bool record_write(int64_t writer, int64_t ordinal);
+
+  Sink sink_;
+  // The next ordinal of each writer. Two generations bound the memory.
+  boost::unordered_flat_map<int64_t, int64_t> recent_writers_;
+  boost::unordered_flat_map<int64_t, int64_t> older_writers_;
+};
+
+}  // namespace alate

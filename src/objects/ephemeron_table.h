@@ -1,0 +1,25 @@
+#pragma once
+
+#include "heap/heap.h"
+
+namespace alate {
+
+/// A map, in a process's heap, from pairs and objects (by address) to values. An entry disappears
+/// when nothing but entries reaches its key. Operations take amortized constant time.
+class EphemeronTable : public ValueRef {
+ public:
+  using ValueRef::ValueRef;
+  static EphemeronTable create(Heap& heap);
+
+  /// Returns the value for `key`, or kAbsent.
+  Value find_value(Heap& heap, Value key) const;
+  void set_value(Heap& heap, Value key, Value value) const;
+
+ private:
+  Value find_entry(Heap& heap, Value key) const;
+  void index_entry(Heap& heap, Value entry) const;
+  void rebuild_index(Heap& heap) const;
+  void push_entry(Heap& heap, size_t list_slot, Value entry) const;
+};
+
+}  // namespace alate

@@ -1,0 +1,184 @@
+#include "objects/input_port.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "value/error.h"
+#include "value/utf8.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kReadSize = size_t{64} << 10;
+
+DatumParser datum_parser = nullptr;
+
+bool wait_until_readable(int descriptor, int timeout_ms) {
+  pollfd request = {.fd = descriptor, .events = POLLIN};
+  return poll(&request, 1, timeout_ms) > 0;
+}
+
+/// The size of the first `count` characters of `utf8`, or nothing if it has fewer complete ones.
+std::optional<size_t> measure_characters(std::string_view utf8, size_t count, bool is_at_end) {
+  std::string_view rest = utf8;
+  for (; count != 0; --count) {
+    if (rest.empty()) return std::nullopt;
+    const size_t sequence_size = std::min(std::countl_one(static_cast<uint8_t>(rest[0])), 4);
+    if (!is_at_end && rest.size() < sequence_size) return std::nullopt;
+    take_utf8_character(rest);
+  }
+  return utf8.size() - rest.size();
+}
+
+}  // namespace
+
+void set_datum_parser(DatumParser parser) { datum_parser = parser; }
+
+InputPort::InputPort(Bytes content, bool is_binary)
+    : Port(kInput | (is_binary ? kBinary : 0), {}), buffer_(std::move(content)) {
+  count_external_allocation(buffer_.size());
+}
+
+InputPort::InputPort(int descriptor, std::string_view name, bool is_binary,
+                     std::optional<uint64_t> permanent_serial)
+    : Port(kInput | (is_binary ? kBinary : 0), name, permanent_serial),
+      descriptor_(descriptor),
+      may_have_byte_order_mark_(!is_binary) {}
+
+InputPort& InputPort::open(const std::string& path, bool is_binary) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (descriptor < 0) throw_file_error("open", path);
+  count_external_allocation(kFileDescriptorCost);
+  return *new InputPort(descriptor, path, is_binary);
+}
+
+InputPort::~InputPort() { InputPort::close(); }
+
+void InputPort::close() {
+  if (descriptor_ > STDIN_FILENO) ::close(descriptor_);
+  descriptor_ = -1;
+  Bytes().swap(buffer_);
+}
+
+std::optional<Value> InputPort::transfer(const OperationContext& context,
+                                         const Operation& operation) {
+  require_open();
+  for (bool is_at_end = descriptor_ < 0;; is_at_end = !fill_buffer(context.heap)) {
+    if (const auto result = read_buffered(context.heap, operation, is_at_end)) return result;
+    if (is_at_end) return kEof;
+    if (!wait_until_readable(descriptor_, 0)) {
+      return operation.kind == OperationKind::kIsReady ? std::optional(kFalse) : std::nullopt;
+    }
+  }
+}
+
+std::optional<Value> InputPort::read_buffered(Heap& heap, const Operation& operation,
+                                              bool is_at_end) {
+  switch (operation.kind) {
+    case OperationKind::kIsReady:
+      return is_at_end || !get_unread().empty() ? std::optional(kTrue) : std::nullopt;
+    case OperationKind::kPeekElement:
+    case OperationKind::kReadElement:
+    case OperationKind::kReadElements:
+      return read_elements(heap, operation, is_at_end);
+    case OperationKind::kReadLine:
+      return read_line(heap, is_at_end);
+    case OperationKind::kReadDatum:
+      return read_datum(heap, is_at_end);
+    default:
+      throw_unsupported_operation();
+  }
+}
+
+std::optional<Value> InputPort::read_elements(Heap& heap, const Operation& operation,
+                                              bool is_at_end) {
+  const bool is_sequence = operation.kind == OperationKind::kReadElements;
+  const size_t count = is_sequence ? operation.first.get_fixnum() : 1;
+  ByteView bytes = get_unread();
+  const std::optional<size_t> size = !has_flag(kBinary)
+                                         ? measure_characters(bytes, count, is_at_end)
+                                     : count <= bytes.size() ? std::optional(count)
+                                                             : std::nullopt;
+  if (!size && (!is_at_end || bytes.empty())) return std::nullopt;
+  bytes = bytes.substr(0, size.value_or(bytes.size()));
+  const size_t consumed_size = operation.kind == OperationKind::kPeekElement ? 0 : bytes.size();
+  Value result;
+  if (has_flag(kBinary)) {
+    result = is_sequence ? heap.make_bytevector(bytes)
+                         : Value::from_fixnum(static_cast<uint8_t>(bytes[0]));
+  } else {
+    result =
+        is_sequence ? heap.make_string(bytes) : Value::from_character(take_utf8_character(bytes));
+  }
+  offset_ += consumed_size;
+  return result;
+}
+
+std::optional<Value> InputPort::read_line(Heap& heap, bool is_at_end) {
+  const ByteView text = get_unread();
+  const size_t length =
+      std::ranges::find_if(text, [](char byte) { return byte == '\n' || byte == '\r'; }) -
+      text.begin();
+  const ByteView rest = text.substr(length);
+  if (text.empty() || (!is_at_end && (rest.empty() || rest == "\r"))) return std::nullopt;
+  const Value line = heap.make_string(text.substr(0, length));
+  offset_ += length + (rest.starts_with("\r\n") ? 2 : std::min<size_t>(rest.size(), 1));
+  return line;
+}
+
+std::optional<Value> InputPort::read_datum(Heap& heap, bool is_at_end) {
+  ByteView text = get_unread();
+  bool folds_case = folds_case_;
+  const auto consume_text = [&] {
+    offset_ = buffer_.size() - text.size();
+    folds_case_ = folds_case;
+  };
+  try {
+    const std::optional<Value> datum = datum_parser(heap, text, is_at_end, folds_case);
+    if (datum) consume_text();
+    return datum;
+  } catch (const SchemeError&) {
+    consume_text();
+    throw;
+  }
+}
+
+bool InputPort::fill_buffer(const Heap& heap) {
+  buffer_.erase(0, std::exchange(offset_, 0));
+  const size_t old_size = buffer_.size();
+  if (old_size > std::max(heap.get_allocation_limit() / 4, kReadSize)) {
+    throw SchemeError(
+        ErrorKind::kLimit,
+        fmt::format("reading over {} bytes at once exceeds the available memory", old_size));
+  }
+  // Doubling keeps the repeated scans of a long line or datum linear in total.
+  buffer_.resize(old_size + std::max(old_size, kReadSize));
+  const ssize_t read_size = read(descriptor_, buffer_.data() + old_size, buffer_.size() - old_size);
+  buffer_.resize(old_size + std::max<ssize_t>(read_size, 0));
+  if (read_size < 0 && errno != EINTR && errno != EAGAIN) throw_system_error("read from");
+  if (std::exchange(may_have_byte_order_mark_, false) && buffer_.starts_with("\xEF\xBB\xBF")) {
+    offset_ = 3;
+  }
+  return read_size != 0;
+}
+
+void InputPort::call_when_ready(std::function<void()> callback) {
+  const std::lock_guard lock(mutex_);
+  ready_callbacks_.push_back(std::move(callback));
+  if (ready_callbacks_.size() > 1) return;
+  std::thread([this, descriptor = descriptor_, pinned = Pinned(*this)] {
+    // The timeout lets waiting processes notice that the port was closed.
+    constexpr int kTimeoutMs = 1000;
+    wait_until_readable(descriptor, kTimeoutMs);
+    std::unique_lock lock(mutex_);
+    const auto callbacks = std::exchange(ready_callbacks_, {});
+    lock.unlock();
+    for (const auto& callback : callbacks) callback();
+  }).detach();
+}
+
+}  // namespace alate

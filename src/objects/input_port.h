@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "objects/port.h"
+
+namespace alate {
+
+/// Reads from memory or from a file descriptor, without ever blocking its caller: an operation that
+/// lacks input consumes nothing, and is tried again once the descriptor is readable.
+class InputPort final : public Port {
+ public:
+  InputPort(Bytes content, bool is_binary);
+  /// Takes ownership of `descriptor`.
+  InputPort(int descriptor, std::string_view name, bool is_binary,
+            std::optional<uint64_t> permanent_serial = std::nullopt);
+  /// Throws a file error. A text file's byte order mark is skipped.
+  static InputPort& open(const std::string& path, bool is_binary);
+  ~InputPort() override;
+
+  void call_when_ready(std::function<void()> callback) override;
+
+ private:
+  std::optional<Value> transfer(const OperationContext& context,
+                                const Operation& operation) override;
+  void close() override;
+
+  /// Performs `operation` on the buffered input, or returns nothing if that does not suffice.
+  std::optional<Value> read_buffered(Heap& heap, const Operation& operation, bool is_at_end);
+  std::optional<Value> read_elements(Heap& heap, const Operation& operation, bool is_at_end);
+  std::optional<Value> read_line(Heap& heap, bool is_at_end);
+  std::optional<Value> read_datum(Heap& heap, bool is_at_end);
+  /// Returns false at the end of the input.
+  bool fill_buffer(const Heap& heap);
+  ByteView get_unread() const { return ByteView(buffer_).substr(offset_); }
+
+  int descriptor_ = -1;
+  Bytes buffer_;
+  size_t offset_ = 0;
+  bool may_have_byte_order_mark_ = false;
+  bool folds_case_ = false;
+  std::vector<std::function<void()>> ready_callbacks_;
+};
+
+/// Parses the first datum of `text` and removes it from `text`. Returns kEof if there is none and
+/// `is_at_end`, or nothing if further text could change the result. Throws a read error, after
+/// removing the text up to the error. `folds_case` is the state of `#!fold-case`.
+using DatumParser = std::optional<Value> (*)(Heap& heap, std::string_view& text, bool is_at_end,
+                                             bool& folds_case);
+
+/// Installs the parser for OperationKind::kReadDatum, before any process runs.
+void set_datum_parser(DatumParser parser);
+
+}  // namespace alate

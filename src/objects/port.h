@@ -1,0 +1,43 @@
+#pragma once
+
+#include <mutex>
+
+#include "objects/bound_object.h"
+
+namespace alate {
+
+/// A port at its home. Text is UTF-8.
+class Port : public BoundObject {
+ public:
+  std::optional<Value> apply(const OperationContext& context, const Operation& operation) final;
+
+ protected:
+  /// How much an open file counts towards the next node collection, which closes unused ports.
+  static constexpr size_t kFileDescriptorCost = size_t{256} << 10;
+
+  Port(uint8_t flags, std::string_view name,
+       std::optional<uint64_t> permanent_serial = std::nullopt)
+      : BoundObject(ObjectType::kPort, flags, name, permanent_serial) {}
+
+  // The virtual functions of ports are called with `mutex_` held.
+
+  /// Handles every operation but kIsOpen and kClose.
+  virtual std::optional<Value> transfer(const OperationContext& context,
+                                        const Operation& operation) = 0;
+  /// Called at most once.
+  virtual void close() {}
+
+  void require_open() const;
+  /// Throws a file error for `errno`, such as "cannot write to NAME: No space left on device".
+  [[noreturn]] void throw_system_error(std::string_view action) const;
+
+  std::mutex mutex_;
+
+ private:
+  bool is_open_ = true;
+};
+
+/// Throws a file error for `errno`, such as "cannot open PATH: No such file or directory".
+[[noreturn]] void throw_file_error(std::string_view action, std::string_view path);
+
+}  // namespace alate

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "objects/bound_object.h"
+
+namespace alate {
+
+/// Stands for an object on another node, or for one of this node that has been collected. It holds
+/// nothing of the object's state: src/node sends each operation to the home.
+class Proxy final : public BoundObject {
+ public:
+  /// Use BoundStore::intern_reference.
+  Proxy(GlobalId id, ByteView descriptor) : BoundObject(id, descriptor) {}
+  ~Proxy() override;
+
+  /// Sets what is called, on the collector's thread, with the id of each collected proxy. It does
+  /// not return while the previous listener is running.
+  static void set_collection_listener(std::function<void(GlobalId)> listener);
+
+  /// State of a higher layer, created on first use. Every call must name the same type.
+  template <typename State>
+  State& get_state() {
+    std::call_once(state_flag_, [&] { state_ = std::make_shared<State>(); });
+    return *static_cast<State*>(state_.get());
+  }
+
+ private:
+  std::once_flag state_flag_;
+  std::shared_ptr<void> state_;
+};
+
+}  // namespace alate

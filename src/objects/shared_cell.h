@@ -1,0 +1,66 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "objects/bound_object.h"
+
+namespace alate {
+
+/// A box or an assigned variable that has never been sent: a heap object whose slot 0 is its
+/// content.
+inline bool is_private_cell(Value value) {
+  return has_type(value, ObjectType::kBox) || has_type(value, ObjectType::kVariable);
+}
+
+/// A SharedCell or its proxy.
+inline bool is_shared_cell(Value value) {
+  return has_type(value, ObjectType::kSharedBox) || has_type(value, ObjectType::kSharedVariable);
+}
+
+/// What a cell operation does.
+struct CellTransition {
+  Value content;
+  Value result;
+};
+/// Throws SchemeError.
+CellTransition compute_transition(Heap& heap, Value content, const Operation& operation);
+
+/// A cell that has been sent, at its home. Its content is read-only, and it outlives the process
+/// that made it.
+class SharedCell final : public BoundObject {
+ public:
+  /// Returns the replacement for `private_cell`. Its content is #f until initialize is called. A
+  /// box takes `box_name` for messages.
+  static SharedCell& create_from(Value private_cell, std::string_view box_name = {});
+
+  SharedCell(ObjectType type, std::string_view name) : BoundObject(type, 0, name) {}
+
+  /// `frozen` is a shared pointer or no pointer.
+  void initialize(Value frozen) { store_content(frozen); }
+  Value get_content() const {
+    const Value content = content_.load(std::memory_order_acquire);
+    mark_if_collecting(content);
+    return content;
+  }
+
+  /// Excludes other writers until end_update, or returns false if another update is in progress.
+  /// Reads continue, and take effect before the update.
+  bool try_begin_update();
+  /// Stores `frozen`, if there is one, and admits writers again.
+  void end_update(std::optional<Value> frozen);
+
+  std::optional<Value> apply(const OperationContext& context, const Operation& operation) override;
+  void call_when_ready(std::function<void()> callback) override;
+  void trace() const override { get_content(); }
+
+ private:
+  void store_content(Value frozen);
+
+  std::atomic<Value> content_ = kFalse;
+  std::mutex mutex_;  ///< Guards stores and the members below.
+  bool is_updating_ = false;
+  std::vector<std::function<void()>> ready_callbacks_;
+};
+
+}  // namespace alate

@@ -1,0 +1,115 @@
+#include "objects/weak_table.h"
+
+#include "objects/shared_cell.h"
+#include "value/error.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+/// Appends bytes that are equal for two keys exactly if the keys are `eqv?`.
+void write_key(ByteWriter& writer, Value key) {
+  if (!has_cluster_identity(key)) throw_type_error("a key with cluster-wide identity", key);
+  if (BoundObject::matches(key)) {
+    // By id, because another object may reuse the address of a collected key.
+    writer.write_fixed(kAbsent);
+    writer.write_fixed(BoundObject::from_value(key).get_id());
+  } else if (!key.is_pointer() || is_node_object(key)) {
+    writer.write_fixed(key);
+  } else {
+    const Header header = get_header(key);
+    writer.write_fixed(header.remove_flags(Header::kStorageFlags));
+    if (!header.has_slots()) return writer.write_raw(get_bytes(BytevectorRef(key)));
+    write_key(writer, load_slot(key, 0));
+    if (header.get_type() == ObjectType::kRatio) write_key(writer, load_slot(key, 1));
+  }
+}
+
+Bytes encode_key(Value key) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_key(writer, key);
+  return bytes;
+}
+
+Bytes encode_creator(Value pid) {
+  Bytes hidden_name(1, '\0');
+  ByteWriter(hidden_name).write_fixed(get_global_id(pid));
+  return hidden_name;
+}
+
+}  // namespace
+
+bool has_cluster_identity(Value key) {
+  if (!key.is_object()) return !key.is_pointer();
+  const ObjectType type = get_header(key).get_type();
+  return is_node_object(key) || type == ObjectType::kBox || type == ObjectType::kFloat ||
+         type == ObjectType::kBignum || type == ObjectType::kRatio ||
+         type == ObjectType::kParameter;
+}
+
+WeakTable::WeakTable(Value creator_pid)
+    : BoundObject(ObjectType::kWeakTable, 0, encode_creator(creator_pid)) {}
+
+GlobalId WeakTable::get_creator_pid(const BoundObject& table) {
+  ByteReader reader(table.get_descriptor());
+  reader.read_raw(3);
+  return reader.read_fixed<GlobalId>();
+}
+
+std::optional<Value> WeakTable::apply(const OperationContext& context, const Operation& operation) {
+  const std::lock_guard lock(mutex_);
+  switch (operation.kind) {
+    case OperationKind::kLookUp: {
+      const auto entry = entries_.find(encode_key(operation.first));
+      if (entry == entries_.end()) return kNull;
+      mark_if_collecting(entry->second.value);
+      return context.heap.make_pair(entry->second.value, kNull);
+    }
+    case OperationKind::kCount:
+      remove_dead_entries();
+      return Value::from_fixnum(entries_.size());
+    case OperationKind::kInsert:
+      insert_entry(operation.first, operation.second);
+      return kUnspecified;
+    case OperationKind::kRemove:
+      entries_.erase(encode_key(operation.first));
+      return kUnspecified;
+    case OperationKind::kAddToken: {
+      const Value token = (new SharedCell(ObjectType::kSharedBox, {}))->get_value();
+      insert_entry(token, kFalse);
+      return token;
+    }
+    default:
+      throw_unsupported_operation();
+  }
+}
+
+void WeakTable::insert_entry(Value key, Value value) {
+  Entry entry = {key, value};
+  if (BoundObject::matches(key) && !BoundObject::from_value(key).is_proxy()) {
+    entry = {kFalse, value, get_handle(BoundObject::from_value(key).get_reference()).get_id()};
+  }
+  mark_if_collecting(key);
+  mark_if_collecting(value);
+  entries_.insert_or_assign(encode_key(key), entry);
+}
+
+void WeakTable::remove_dead_entries() const {
+  const uint64_t count = count_collected_bound_objects();
+  if (std::exchange(checked_collection_count_, count) == count) return;
+  boost::unordered::erase_if(entries_, [](const auto& entry) {
+    return entry.second.weak_key && !is_bound_object_registered(*entry.second.weak_key);
+  });
+}
+
+void WeakTable::trace() const {
+  const std::lock_guard lock(mutex_);
+  remove_dead_entries();
+  for (const auto& [bytes, entry] : entries_) {
+    mark_if_collecting(entry.key);
+    mark_if_collecting(entry.value);
+  }
+}
+
+}  // namespace alate

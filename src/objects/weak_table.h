@@ -1,0 +1,45 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
+
+#include "objects/bound_object.h"
+
+namespace alate {
+
+/// Whether `key` is the same on every node after a send, so that any process may use it in a weak
+/// table.
+bool has_cluster_identity(Value key);
+
+/// A weak table at its home. It holds the entries whose keys have cluster-wide identity, with
+/// read-only values. An entry is dropped when its key, a node-bound object of this node, is
+/// collected. Other keys could come back from another node or be made again, so their entries stay.
+///
+/// An entry whose key is an object in the creator's heap is kept in that heap (see EphemeronTable).
+/// It is represented here by a token, a box that lives exactly as long as that entry.
+class WeakTable final : public BoundObject {
+ public:
+  explicit WeakTable(Value creator_pid);
+
+  /// The process that made `table`, which is a WeakTable or its proxy.
+  static GlobalId get_creator_pid(const BoundObject& table);
+
+  std::optional<Value> apply(const OperationContext& context, const Operation& operation) override;
+  void trace() const override;
+
+ private:
+  struct Entry {
+    Value key;  ///< #f if the entry is weak.
+    Value value;
+    std::optional<GlobalId> weak_key;
+  };
+
+  void insert_entry(Value key, Value value);
+  void remove_dead_entries() const;
+
+  mutable std::mutex mutex_;
+  mutable boost::unordered_flat_map<Bytes, Entry> entries_;
+  mutable uint64_t checked_collection_count_ = 0;
+};
+
+}  // namespace alate
