@@ -1,0 +1,122 @@
+#include <xxhash.h>
+
+#include "math/functions.h"
+#include "math/random_generator.h"
+#include "value/symbol.h"
+#include "vm/invoke_builtin.h"
+#include "vm/process_seed.h"
+
+namespace alate {
+namespace {
+
+using math::RandomGenerator;
+
+class GeneratorRef : public ArrayRef<ObjectType::kRng, RandomGenerator> {
+ public:
+  using ArrayRef::ArrayRef;
+  static bool matches(Value value) {
+    return ArrayRef::matches(value) && ArrayRef(value).get_length() == 1;
+  }
+  RandomGenerator& get_writable_state() const { return Heap::get_writable_elements(*this)[0]; }
+};
+
+uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
+uint64_t convert_key_atom(Value atom) {
+  if (atom.is_fixnum()) return atom.get_fixnum();
+  if (is_symbol(atom)) return hash_text(get_symbol_name(atom));
+  if (StringRef::matches(atom)) return hash_text(encode_utf8(StringRef(atom)));
+  throw_type_error("an exact integer of at most 62 bits, a symbol, a string or a list of them",
+                   atom);
+}
+
+/// Converts a seed or a stream to half of a Philox key. The mapping is fixed for all releases.
+uint64_t convert_key(Value key) {
+  constexpr int kMaxKeyLength = 256;
+  if (!key.is_pair()) return convert_key_atom(key);
+  uint64_t word = 0;
+  Value rest = key;
+  for (int index = 0; rest.is_pair() && index < kMaxKeyLength; ++index, rest = get_cdr(rest)) {
+    word = RandomGenerator(word, convert_key_atom(get_car(rest))).draw_word();
+  }
+  if (!rest.is_null()) throw_type_error("a list of at most 256 elements", key);
+  return word;
+}
+
+GeneratorRef make_generator(Heap& heap, Value seed, std::optional<Value> stream) {
+  const RandomGenerator state(convert_key(seed), stream ? convert_key(*stream) : 0);
+  const auto generator = heap.allocate_array<GeneratorRef>(1);
+  generator.get_writable_state() = state;
+  return generator;
+}
+
+double draw_uniform(GeneratorRef generator) {
+  return generator.get_writable_state().draw_uniform();
+}
+
+double draw_normal(GeneratorRef generator) { return generator.get_writable_state().draw_normal(); }
+
+Value draw_fixnum(GeneratorRef generator, Value bound) {
+  if (!bound.is_fixnum() || bound.get_fixnum() <= 0) return kFalse;
+  return Value::from_fixnum(generator.get_writable_state().draw_integer(bound.get_fixnum()));
+}
+
+Value get_default_generator(CallContext& call) {
+  static const Value key = intern_permanent_symbol("%default-rng");
+  if (call.get_process_local(key).is_false()) {
+    const Value seed = Value::from_fixnum(ensure_process_seed(call));
+    call.set_process_local(key, make_generator(call.get_heap(), seed, std::nullopt));
+  }
+  return call.get_process_local(key);
+}
+
+Value get_generator_state(Heap& heap, GeneratorRef generator) {
+  const auto* bytes = reinterpret_cast<const char*>(generator.get_elements().data());
+  return heap.make_bytevector({bytes, sizeof(RandomGenerator)});
+}
+
+void set_generator_state(GeneratorRef generator, Value state) {
+  if (!BytevectorRef::matches(state) ||
+      BytevectorRef(state).get_length() != sizeof(RandomGenerator)) {
+    throw_type_error("a state from random-source-state-ref", state);
+  }
+  generator.get_writable_state() = GeneratorRef(state).get_elements()[0];
+}
+
+double compute_normal_quantile(Heap& heap, double probability) {
+  if (!(probability >= 0 && probability <= 1)) {
+    throw_type_error("a probability in [0, 1]", heap.make_float(probability));
+  }
+  return math::normal_quantile(probability);
+}
+
+constexpr Builtin kRandomBuiltins[] = {
+    {"(make-rng seed [stream])",
+     "Returns a generator whose numbers depend only on `seed` and `stream` (default 0). Each is an "
+     "integer, a symbol, a string or a list of them.",
+     invoke_builtin<make_generator>},
+    {"(rng? value)", "Returns whether `value` is a generator from `make-rng`.",
+     invoke_builtin<GeneratorRef::matches>},
+    {"(rng-uniform! rng)", "Draws a float that is uniform in the open interval (0, 1).",
+     invoke_builtin<draw_uniform>},
+    {"(rng-normal! rng)", "Draws a normal variate with mean 0 and variance 1.",
+     invoke_builtin<draw_normal>},
+    {"(normal-cdf x)", "Returns the probability that a standard normal variate is at most `x`.",
+     invoke_builtin<math::normal_cdf>},
+    {"(normal-quantile probability)", "Returns the inverse of `normal-cdf` at `probability`.",
+     invoke_builtin<compute_normal_quantile>},
+    {"(%rng-fixnum! rng bound)",
+     "Draws an integer in [0, `bound`), or returns #f unless `bound` is a positive fixnum.",
+     invoke_builtin<draw_fixnum>},
+    {"(%default-rng)", "Returns the running process's default generator.",
+     invoke_builtin<get_default_generator>},
+    {"(%rng-state rng)", "Returns the state of `rng` as a bytevector.",
+     invoke_builtin<get_generator_state>},
+    {"(%set-rng-state! rng state)", "Restores a state from `%rng-state`.",
+     invoke_builtin<set_generator_state>},
+};
+
+const BuiltinTopic kTopic("Random numbers", kRandomBuiltins);
+
+}  // namespace
+}  // namespace alate
