@@ -1,0 +1,84 @@
+#include "cluster/directory/dataset_locator.h"
+
+#include <utility>
+
+namespace alate {
+namespace {
+
+constexpr std::chrono::seconds kRefreshAge{2};
+
+}  // namespace
+
+std::optional<Failure> check_dataset_state(const std::string& name, BindingState state) {
+  if (state == BindingState::kStored) return std::nullopt;
+  std::string reason = "does not exist";
+  if (state == BindingState::kDropped) reason = "was dropped";
+  if (state == BindingState::kConflicting) {
+    reason = "was bound to two different values during a failure; put it under a new name";
+  }
+  return Failure{FailureKind::kInvalidName, "dataset " + name + " " + reason};
+}
+
+Failure make_holders_lost_failure(const std::string& name, NodeId holder) {
+  return {FailureKind::kHoldersLost,
+          "every holder of dataset " + name +
+              " is lost or unreachable; put the same value again to restore it",
+          holder};
+}
+
+const DatasetLocation* DatasetLocator::find_location(const std::string& name) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return nullptr;
+  Entry& entry = found->second;
+  const auto is_valid = [&] { return entry.location && !entry.location->holders.empty(); };
+  if (is_valid() && entry.waiting_callbacks.empty() &&
+      endpoint_.get_now() - entry.refresh_time > kRefreshAge) {
+    refresh_location(name, [](const std::optional<Failure>&) {});
+  }
+  return is_valid() ? &*entry.location : nullptr;
+}
+
+void DatasetLocator::refresh_location(const std::string& name, CompletionCallback on_done) {
+  std::vector<CompletionCallback>& waiting_callbacks = entries_[name].waiting_callbacks;
+  waiting_callbacks.push_back(std::move(on_done));
+  if (waiting_callbacks.size() > 1) return;
+  directory_.look_up_key(kDatasetKeyPrefix + name, [this, name](const auto& record) {
+    const std::optional<Failure> failure = apply_record(name, record);
+    if (failure) invalidate_location(name);
+    const auto callbacks = std::exchange(entries_[name].waiting_callbacks, {});
+    if (!entries_[name].location) entries_.erase(name);
+    for (const CompletionCallback& callback : callbacks) callback(failure);
+  });
+}
+
+std::optional<Failure> DatasetLocator::apply_record(const std::string& name,
+                                                    const std::optional<DirectoryRecord>& record) {
+  const std::optional<DatasetLocation>& previous = entries_[name].location;
+  const NodeId old_holder = previous && !previous->holders.empty() ? previous->holders[0] : kNoNode;
+  if (!record || (previous && record->binding.state < BindingState::kStored)) {
+    return make_holders_lost_failure(name, old_holder);
+  }
+  if (auto failure = check_dataset_state(name, record->binding.state)) return failure;
+  if (record->entries.empty()) return make_holders_lost_failure(name, old_holder);
+  if (auto failure = check_hash(name, record->binding.hash)) return failure;
+  Entry& entry = entries_[name];
+  entry.refresh_time = endpoint_.get_now();
+  entry.location->holders.clear();
+  for (const auto& holder : record->entries) entry.location->holders.push_back(holder.first);
+  return std::nullopt;
+}
+
+std::optional<Failure> DatasetLocator::check_hash(const std::string& name,
+                                                  const ContentHash& hash) {
+  std::optional<DatasetLocation>& location = entries_[name].location;
+  if (!location) location = DatasetLocation{.hash = hash};
+  if (location->hash == hash) return std::nullopt;
+  return check_dataset_state(name, BindingState::kConflicting);
+}
+
+void DatasetLocator::invalidate_location(const std::string& name) {
+  const auto entry = entries_.find(name);
+  if (entry != entries_.end() && entry->second.location) entry->second.location->holders.clear();
+}
+
+}  // namespace alate

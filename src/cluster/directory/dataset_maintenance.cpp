@@ -1,0 +1,151 @@
+// The part of DatasetStore that adds and removes holders and evicts cached values.
+#include <algorithm>
+#include <utility>
+
+#include "cluster/directory/dataset_store.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaintenanceInterval = 500ms;
+constexpr Duration kUnusedCopyLifetime = 60s;
+constexpr uint64_t kCacheByteLimit = 1 << 30;
+
+// A dataset is hot on a holder if, in this many consecutive intervals, this many of its tasks
+// finish and on average over one and a half per thread are present.
+constexpr int kHotIntervalCount = 5;
+constexpr size_t kHotTaskCount = 4;
+constexpr size_t kMaxHolderCount = 16;
+
+uint64_t compute_payload_size(const Payload& payload) {
+  uint64_t size = payload.bytes.size();
+  for (const BlobPtr& blob : payload.dependencies.blobs) {
+    size += blob->get_manifest().head.size() + blob->get_manifest().body_size;
+  }
+  return size;
+}
+
+}  // namespace
+
+void DatasetStore::record_task(const std::string& name, Duration duration) {
+  const auto dataset = held_.find(name);
+  if (dataset == held_.end()) return;
+  ++dataset->second.recent_task_count;
+  dataset->second.recent_task_time += duration;
+  dataset->second.last_use_time = services_.endpoint.get_now();
+}
+
+void DatasetStore::handle_member_change(const Member& /*member*/) {
+  for (auto& entry : held_) entry.second.needs_review = true;
+}
+
+void DatasetStore::continue_drain(std::vector<std::string>& remaining) {
+  for (auto& [name, dataset] : held_) review_holders(dataset);
+  if (held_.empty()) return;
+  remaining.push_back(std::to_string(held_.size()) + " datasets, such as " + held_.begin()->first);
+}
+
+void DatasetStore::schedule_maintenance() {
+  if (std::exchange(is_maintenance_scheduled_, true)) return;
+  services_.endpoint.start_timer(kMaintenanceInterval, [this] { run_maintenance(); });
+}
+
+void DatasetStore::run_maintenance() {
+  const Duration hot_task_time =
+      kMaintenanceInterval * services_.membership.get_self().thread_count * 3 / 2;
+  for (auto& [name, dataset] : held_) {
+    const bool is_hot = !dataset.description.has_fixed_holders &&
+                        dataset.recent_task_count >= kHotTaskCount &&
+                        dataset.recent_task_time > hot_task_time;
+    dataset.hot_interval_count = is_hot ? dataset.hot_interval_count + 1 : 0;
+    dataset.recent_task_count = 0;
+    dataset.recent_task_time = {};
+    const bool has_expired =
+        dataset.description.is_temporary &&
+        services_.endpoint.get_now() - dataset.last_use_time > kUnusedCopyLifetime;
+    if (dataset.needs_review || has_expired || dataset.hot_interval_count >= kHotIntervalCount) {
+      review_holders(dataset);
+    }
+  }
+  evict_cached_datasets();
+  is_maintenance_scheduled_ = false;
+  if (!held_.empty() || !cached_.empty()) schedule_maintenance();
+}
+
+// The most recently used value stays even if it alone exceeds the limit.
+void DatasetStore::evict_cached_datasets() {
+  std::vector<std::pair<Instant, std::string>> uses;
+  for (const auto& [name, cached] : cached_) uses.emplace_back(cached.last_use_time, name);
+  std::ranges::sort(uses, std::greater());
+  uint64_t byte_count = 0;
+  for (const auto& [use_time, name] : uses) {
+    if (byte_count > kCacheByteLimit ||
+        services_.endpoint.get_now() - use_time > kUnusedCopyLifetime) {
+      cached_.erase(name);
+    } else {
+      byte_count += compute_payload_size(cached_[name].value);
+    }
+  }
+}
+
+void DatasetStore::review_holders(HeldDataset& dataset) {
+  if (std::exchange(dataset.is_review_in_flight, true)) return;
+  dataset.needs_review = false;
+  const std::string name = dataset.description.name;
+  services_.directory.look_up_key(kDatasetKeyPrefix + name, [this, name](const auto& record) {
+    const auto entry = held_.find(name);
+    if (entry == held_.end()) return;
+    entry->second.is_review_in_flight = false;
+    entry->second.needs_review |= !record;
+    if (record) adjust_holders(entry->second, *record);
+  });
+}
+
+void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& record) {
+  Description& description = dataset.description;
+  description.binding.merge(record.binding);
+  if (description.binding.state != BindingState::kStored) return release_dataset(description.name);
+
+  const NodeId self = services_.endpoint.get_node_id();
+  std::vector<NodeId> all_holders{self};
+  std::vector<NodeId> lasting_holders;
+  if (!description.is_temporary && servers_.is_available(self)) lasting_holders.push_back(self);
+  for (const auto& [node, entry] : record.entries) {
+    if (node == self) continue;
+    all_holders.push_back(node);
+    if (entry == kPermanentHolderEntry && servers_.is_available(node)) {
+      lasting_holders.push_back(node);
+    }
+  }
+  const uint64_t available_count =
+      std::ranges::count(servers_.list_reachable_servers(), false, &Member::is_draining);
+  const bool is_hot = dataset.hot_interval_count >= kHotIntervalCount;
+  if (is_hot) dataset.hot_interval_count = 0;
+
+  if (lasting_holders.size() < std::min(description.required_holder_count, available_count)) {
+    dataset.needs_review = true;
+    if (self == std::ranges::min(all_holders)) add_holder(dataset, lasting_holders, false);
+  } else if (servers_.is_draining(self) ||
+             (description.is_temporary &&
+              services_.endpoint.get_now() - dataset.last_use_time > kUnusedCopyLifetime)) {
+    if (!lasting_holders.empty()) release_dataset(description.name);
+  } else if (is_hot && all_holders.size() < kMaxHolderCount) {
+    add_holder(dataset, all_holders, true);
+  }
+}
+
+void DatasetStore::add_holder(HeldDataset& dataset, const std::vector<NodeId>& existing,
+                              bool is_temporary) {
+  Description description = dataset.description;
+  description.is_temporary = is_temporary;
+  dataset.is_review_in_flight = true;
+  store_on_holders(description, dataset.value, select_new_holders(1, existing),
+                   [this, name = description.name](const std::optional<Failure>&) {
+                     const auto entry = held_.find(name);
+                     if (entry != held_.end()) entry->second.is_review_in_flight = false;
+                   });
+}
+
+}  // namespace alate

@@ -1,0 +1,317 @@
+#include "cluster/directory/directory.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "cluster/directory/completion_barrier.h"
+#include "cluster/mix_bits.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kRegistrarCount = 3;
+constexpr int kBindRetryCount = 3;
+constexpr Duration kRepairDelay = 100ms;  // Merges the changes that one machine's failure causes.
+
+/// Whether one registrar's `record` answers a lookup without waiting for the other registrars.
+bool is_conclusive(const DirectoryRecord& record) {
+  return !record.entries.empty() || record.binding.state >= BindingState::kDropped;
+}
+
+template <typename Message>
+Bytes encode_message(const Message& message) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  message.write(writer);
+  return bytes;
+}
+
+}  // namespace
+
+Directory::Directory(Endpoint& endpoint, Membership& membership, RequestService& requests)
+    : endpoint_(endpoint),
+      membership_(membership),
+      requests_(requests),
+      servers_(endpoint, membership) {
+  endpoint.register_service(ServiceId::kDirectory, *this);
+  requests.register_method("directory.bind", std::bind_front(&Directory::handle_bind, this));
+  requests.register_method("directory.lookup", std::bind_front(&Directory::handle_lookup, this));
+  requests.register_method("directory.list", std::bind_front(&Directory::handle_list, this));
+  requests.register_method("directory.catch_up",
+                           [this](ReplyAddress address, ByteView) { handle_catch_up(address); });
+}
+
+std::vector<NodeId> Directory::select_registrars(const std::string& key) const {
+  uint64_t key_hash = 0;
+  for (const char byte : key) key_hash = mix_bits(key_hash + static_cast<uint8_t>(byte));
+  return servers_.select_on_distinct_machines(
+      kRegistrarCount, {}, [&](NodeId node) { return mix_bits(key_hash ^ node); });
+}
+
+void Directory::bind_key(const std::string& key, const NameBinding& binding,
+                         const BindCallback& on_done) {
+  bind_at_registrars(key, binding, select_registrars(key), kBindRetryCount, on_done);
+}
+
+// The registrars are asked one after another, in the same order by every node, so that the loser
+// of a race stops at the first one and leaves no second binding behind.
+void Directory::bind_at_registrars(const std::string& key, const NameBinding& binding,
+                                   std::vector<NodeId> registrars, int retry_count,
+                                   const BindCallback& on_done) {
+  if (!servers_.reaches_majority() || retry_count < 0) return on_done(std::nullopt);
+  if (registrars.empty()) return on_done(binding);
+  const NodeId registrar = registrars.front();
+  registrars.erase(registrars.begin());
+  requests_.send_request(registrar, "directory.bind", encode_message(binding) + key,
+                         [=, this](std::optional<ByteView> reply) {
+                           if (!reply) {
+                             return bind_at_registrars(key, binding, select_registrars(key),
+                                                       retry_count - 1, on_done);
+                           }
+                           ByteReader reader(*reply);
+                           const NameBinding actual = NameBinding::read(reader);
+                           if (actual.hash != binding.hash) return on_done(actual);
+                           bind_at_registrars(key, actual, registrars, retry_count, on_done);
+                         });
+}
+
+void Directory::handle_bind(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const NameBinding requested = NameBinding::read(reader);
+  run_after_catch_up([=, this, key = std::string(reader.get_remaining())] {
+    NameBinding& binding = keys_[key].record.binding;
+    if (binding.state == BindingState::kUnbound || binding.hash == requested.hash) {
+      binding.merge(requested);
+    }
+    if (membership_.get_self().is_draining) schedule_repair();
+    requests_.send_reply(address, encode_message(binding));
+  });
+}
+
+void Directory::announce_entry(const std::string& key, const NameBinding& binding, Bytes entry,
+                               std::function<void()> on_done) {
+  KeyState& state = keys_[key];
+  state.record.binding.merge(binding);
+  state.record.entries.erase(endpoint_.get_node_id());
+  if (!entry.empty()) state.record.entries.emplace(endpoint_.get_node_id(), std::move(entry));
+  state.has_unsent_change = true;
+  if (on_done) state.waiting_callbacks.push_back(std::move(on_done));
+  update_registrars(key);
+}
+
+void Directory::write_update(ByteWriter& writer, const std::string& key,
+                             bool includes_entry) const {
+  const DirectoryRecord& record = keys_.at(key).record;
+  const auto entry = record.entries.find(endpoint_.get_node_id());
+  writer.write_bytes(key);
+  record.binding.write(writer);
+  writer.write_bytes(includes_entry && entry != record.entries.end() ? entry->second : ByteView());
+}
+
+void Directory::handle_frame(NodeId source, ByteView payload) { apply_updates(source, payload); }
+
+void Directory::apply_updates(NodeId source, ByteView updates) {
+  // Clients are not gossiped, so only a watch detects the failure of one.
+  if (membership_.get_clients().contains(source) && watched_clients_.insert(source).second) {
+    endpoint_.watch_peer(source);
+  }
+  for (ByteReader reader(updates); !reader.is_at_end();) {
+    const std::string key(reader.read_bytes());
+    DirectoryRecord& record = keys_[key].record;
+    record.binding.merge(NameBinding::read(reader));
+    if (const ByteView entry = reader.read_bytes(); !entry.empty()) {
+      record.entries[source] = entry;
+    } else {
+      record.entries.erase(source);
+      if (record.binding.state == BindingState::kUnbound) update_registrars(key);
+    }
+  }
+}
+
+// One round of updates per key is in flight, and changes made meanwhile share the next one.
+void Directory::update_registrars(const std::string& key) {
+  KeyState& state = keys_[key];
+  if (state.is_update_in_flight) return;
+  if (!state.has_unsent_change && state.record.binding.state == BindingState::kUnbound &&
+      !state.record.entries.contains(endpoint_.get_node_id())) {
+    if (state.record.entries.empty()) keys_.erase(key);
+    return;
+  }
+
+  std::vector<NodeId> registrars = select_registrars(key);
+  std::erase(registrars, endpoint_.get_node_id());
+  std::map<NodeId, bool> destinations;  // False for a former registrar, whose entry is withdrawn.
+  for (const NodeId node : state.updated_registrars) {
+    if (!membership_.is_down(node)) destinations[node] = false;
+  }
+  for (const NodeId node : registrars) {
+    if (destinations.erase(node) == 0 || state.has_unsent_change) destinations[node] = true;
+  }
+  if (destinations.empty() && !state.has_unsent_change) return;
+
+  state.updated_registrars = std::move(registrars);
+  state.has_unsent_change = false;
+  state.is_update_in_flight = true;
+  ++updates_in_flight_;
+  const auto arrive = make_completion_barrier(
+      destinations.size(), [this, key, callbacks = std::exchange(state.waiting_callbacks, {})] {
+        --updates_in_flight_;
+        keys_[key].is_update_in_flight = false;
+        update_registrars(key);
+        for (const auto& callback : callbacks) callback();
+      });
+  for (const auto& [node, is_registrar] : destinations) {
+    Bytes frame;
+    ByteWriter writer(frame);
+    write_update(writer, key, is_registrar);
+    endpoint_.send_frame(node, ServiceId::kDirectory, frame);
+    endpoint_.call_when_acknowledged(node, [arrive](bool) { arrive(); });
+  }
+}
+
+void Directory::schedule_repair() {
+  if (keys_.empty() || std::exchange(is_repair_scheduled_, true)) return;
+  endpoint_.start_timer(kRepairDelay, [this] {
+    is_repair_scheduled_ = false;
+    std::vector<std::string> keys;
+    for (const auto& entry : keys_) keys.push_back(entry.first);
+    for (const std::string& key : keys) update_registrars(key);
+  });
+}
+
+void Directory::remove_down_entries(DirectoryRecord& record) const {
+  std::erase_if(record.entries,
+                [&](const auto& entry) { return membership_.is_down(entry.first); });
+}
+
+DirectoryRecord Directory::get_live_record(const std::string& key) const {
+  const auto state = keys_.find(key);
+  DirectoryRecord record = state == keys_.end() ? DirectoryRecord() : state->second.record;
+  remove_down_entries(record);
+  return record;
+}
+
+void Directory::look_up_key(const std::string& key, LookupCallback on_done) {
+  struct Lookup {
+    LookupCallback on_done;
+    size_t pending_count;
+    std::optional<DirectoryRecord> merged;
+  };
+  const std::vector<NodeId> registrars = select_registrars(key);
+  if (registrars.empty()) return on_done(std::nullopt);
+  const auto lookup = std::make_shared<Lookup>(Lookup{std::move(on_done), registrars.size()});
+  const auto handle_reply = [this, lookup](std::optional<ByteView> reply) {
+    if (!lookup->on_done) return;
+    if (reply) {
+      ByteReader reader(*reply);
+      DirectoryRecord record = DirectoryRecord::read(reader);
+      remove_down_entries(record);
+      if (lookup->merged) record.binding.merge(lookup->merged->binding);
+      lookup->merged = std::move(record);
+    }
+    if (--lookup->pending_count == 0 || (lookup->merged && is_conclusive(*lookup->merged))) {
+      std::exchange(lookup->on_done, nullptr)(lookup->merged);
+    }
+  };
+  for (const NodeId node : registrars) {
+    requests_.send_request(node, "directory.lookup", key, handle_reply);
+  }
+}
+
+void Directory::handle_lookup(ReplyAddress address, ByteView request) {
+  const std::string key(request);
+  const DirectoryRecord record = get_live_record(key);
+  if (is_conclusive(record)) return requests_.send_reply(address, encode_message(record));
+  run_after_catch_up(
+      [=, this] { requests_.send_reply(address, encode_message(get_live_record(key))); });
+}
+
+void Directory::list_keys(const std::string& prefix,
+                          std::function<void(std::set<std::string>)> on_done) {
+  const auto names = std::make_shared<std::set<std::string>>();
+  const std::vector<const Member*> servers = servers_.list_reachable_servers();
+  const auto arrive = make_completion_barrier(
+      servers.size(), [names, on_done = std::move(on_done)] { on_done(std::move(*names)); });
+  const auto handle_reply = [=](std::optional<ByteView> reply) {
+    for (ByteReader reader(reply.value_or("")); !reader.is_at_end();) {
+      names->emplace(reader.read_bytes());
+    }
+    arrive();
+  };
+  for (const Member* server : servers) {
+    requests_.send_request(server->id, "directory.list", prefix, handle_reply);
+  }
+}
+
+void Directory::handle_list(ReplyAddress address, ByteView prefix) {
+  Bytes reply;
+  for (const auto& [key, state] : keys_) {
+    if (key.starts_with(prefix) && state.record.entries.contains(endpoint_.get_node_id())) {
+      ByteWriter(reply).write_bytes(key.substr(prefix.size()));
+    }
+  }
+  requests_.send_reply(address, reply);
+}
+
+void Directory::run_after_catch_up(std::function<void()> action) {
+  if (is_caught_up_) return action();
+  actions_after_catch_up_.push_back(std::move(action));
+  if (actions_after_catch_up_.size() > 1) return;
+  const std::vector<const Member*> servers = servers_.list_reachable_servers();
+  const auto arrive = make_completion_barrier(servers.size(), [this] {
+    is_caught_up_ = true;
+    for (const auto& waiting_action : std::exchange(actions_after_catch_up_, {})) waiting_action();
+  });
+  for (const Member* server : servers) {
+    requests_.send_request(server->id, "directory.catch_up", {},
+                           [=, this, node = server->id](std::optional<ByteView> reply) {
+                             if (reply) apply_updates(node, *reply);
+                             arrive();
+                           });
+  }
+}
+
+void Directory::handle_catch_up(ReplyAddress address) {
+  Bytes reply;
+  ByteWriter writer(reply);
+  for (auto& [key, state] : keys_) {
+    if (address.node == endpoint_.get_node_id()) break;
+    if (std::ranges::count(select_registrars(key), address.node) > 0) {
+      write_update(writer, key, true);
+    }
+  }
+  requests_.send_reply(address, reply);
+}
+
+void Directory::handle_epoch_end(NodeId peer) {
+  if (membership_.get_clients().contains(peer)) return;
+  for (auto& entry : keys_) std::erase(entry.second.updated_registrars, peer);
+  schedule_repair();
+}
+
+void Directory::handle_peer_exit(NodeId peer) {
+  if (watched_clients_.erase(peer) > 0) endpoint_.unwatch_peer(peer);
+  for (auto& entry : keys_) entry.second.record.entries.erase(peer);
+}
+
+void Directory::handle_peer_reachable(NodeId /*peer*/) { schedule_repair(); }
+
+void Directory::handle_member_change(const Member& member) {
+  servers_.record_member_change(member);
+  // While this node was a minority or draining, the others used different registrars.
+  if (member.id == endpoint_.get_node_id() || (is_caught_up_ && !servers_.reaches_majority())) {
+    is_caught_up_ = false;
+  }
+  schedule_repair();
+}
+
+void Directory::continue_drain(std::vector<std::string>& remaining) {
+  if (is_repair_scheduled_ || updates_in_flight_ > 0) {
+    remaining.emplace_back("directory records are being handed over");
+  }
+}
+
+}  // namespace alate

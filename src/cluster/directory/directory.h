@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/directory/directory_record.h"
+#include "cluster/directory/server_view.h"
+#include "cluster/request_service.h"
+
+namespace alate {
+
+/// Maps keys to a write-once binding and to the entries that nodes announce. Each key has three
+/// registrars, chosen by rendezvous hashing on different machines.
+///
+/// Entries are soft state: a node announces its own again whenever the registrars change, and a
+/// registrar passes its bindings on. A registrar asks every server for its share of the records
+/// before it first binds a key or reports one as absent. This is not consensus, so two bindings of
+/// one key can meet, and the key then becomes kConflicting.
+class Directory final : public Service {
+ public:
+  /// Gets the key's binding, or nothing if this node reaches no majority of the servers.
+  using BindCallback = std::function<void(const std::optional<NameBinding>&)>;
+  /// Gets nothing if no registrar answered. Entries of nodes that are down are left out.
+  using LookupCallback = std::function<void(const std::optional<DirectoryRecord>&)>;
+
+  Directory(Endpoint& endpoint, Membership& membership, RequestService& requests);
+
+  ServerView& get_server_view() { return servers_; }
+
+  /// Merges `binding` into the key's binding at every registrar, unless that has another hash.
+  void bind_key(const std::string& key, const NameBinding& binding, const BindCallback& on_done);
+  /// Sets this node's entry, or withdraws it if `entry` is empty. `on_done` may be null; it runs
+  /// once every registrar has applied the change or failed.
+  void announce_entry(const std::string& key, const NameBinding& binding, Bytes entry,
+                      std::function<void()> on_done = nullptr);
+  void look_up_key(const std::string& key, LookupCallback on_done);
+  /// Asks every server for the keys with `prefix` that it announces. The prefix is removed.
+  void list_keys(const std::string& prefix, std::function<void(std::set<std::string>)> on_done);
+
+  void handle_frame(NodeId source, ByteView payload) override;
+  void handle_epoch_end(NodeId peer) override;
+  void handle_peer_exit(NodeId peer) override;
+  void handle_peer_reachable(NodeId peer) override;
+  void handle_member_change(const Member& member) override;
+  void continue_drain(std::vector<std::string>& remaining) override;
+
+ private:
+  struct KeyState {
+    DirectoryRecord record;  // Includes this node's own entry.
+    std::vector<NodeId> updated_registrars;
+    bool has_unsent_change = false;
+    bool is_update_in_flight = false;
+    std::vector<std::function<void()>> waiting_callbacks;
+  };
+
+  std::vector<NodeId> select_registrars(const std::string& key) const;
+  void bind_at_registrars(const std::string& key, const NameBinding& binding,
+                          std::vector<NodeId> registrars, int retry_count,
+                          const BindCallback& on_done);
+  void write_update(ByteWriter& writer, const std::string& key, bool includes_entry) const;
+  void apply_updates(NodeId source, ByteView updates);
+  void update_registrars(const std::string& key);
+  void schedule_repair();
+
+  void run_after_catch_up(std::function<void()> action);
+  void handle_bind(ReplyAddress address, ByteView request);
+  void handle_lookup(ReplyAddress address, ByteView request);
+  void handle_catch_up(ReplyAddress address);
+  void handle_list(ReplyAddress address, ByteView prefix);
+  DirectoryRecord get_live_record(const std::string& key) const;
+  void remove_down_entries(DirectoryRecord& record) const;
+
+  Endpoint& endpoint_;
+  Membership& membership_;
+  RequestService& requests_;
+  ServerView servers_;
+  std::map<std::string, KeyState> keys_;
+  std::set<NodeId> watched_clients_;
+  bool is_caught_up_ = false;
+  std::vector<std::function<void()>> actions_after_catch_up_;
+  bool is_repair_scheduled_ = false;
+  size_t updates_in_flight_ = 0;
+};
+
+}  // namespace alate

@@ -1,0 +1,60 @@
+#include "cluster/directory/process_groups.h"
+
+#include <utility>
+
+#include "cluster/directory/wire_fields.h"
+
+namespace alate {
+namespace {
+
+std::string make_key(const std::string& name) { return "group:" + name; }
+
+}  // namespace
+
+void ProcessGroups::set_membership(const std::string& name, GlobalId pid, bool is_member,
+                                   std::function<void()> on_done) {
+  Group& group = groups_[name];
+  group.members.erase(pid);
+  if (is_member) group.members.insert(pid);
+  group.waiting_callbacks.push_back(std::move(on_done));
+  if (std::exchange(group.is_announcing, true)) return;
+  // An entry lists all local members, so the delay grows with them to bound the cost per change.
+  endpoint_.start_timer(std::chrono::microseconds(group.members.size()),
+                        [this, name] { announce_changes(name); });
+}
+
+void ProcessGroups::announce_changes(const std::string& name) {
+  Group& group = groups_[name];
+  if (group.waiting_callbacks.empty()) {
+    group.is_announcing = false;
+    if (group.members.empty()) groups_.erase(name);
+    return;
+  }
+  Bytes entry;
+  ByteWriter writer(entry);
+  if (!group.members.empty()) write_elements(writer, group.members);
+  directory_.announce_entry(make_key(name), {}, std::move(entry),
+                            [this, name, callbacks = std::exchange(group.waiting_callbacks, {})] {
+                              for (const auto& callback : callbacks) callback();
+                              announce_changes(name);
+                            });
+}
+
+void ProcessGroups::list_members(const std::string& name,
+                                 std::function<void(std::set<GlobalId>)> on_done) {
+  directory_.look_up_key(make_key(name), [this, name, on_done = std::move(on_done)](
+                                             const std::optional<DirectoryRecord>& result) {
+    const auto group = groups_.find(name);
+    std::set<GlobalId> members;
+    if (group != groups_.end()) members = group->second.members;
+    const DirectoryRecord record = result.value_or(DirectoryRecord());
+    for (const auto& [node, entry] : record.entries) {
+      if (node == endpoint_.get_node_id()) continue;
+      ByteReader reader(entry);
+      for (const GlobalId pid : read_elements<GlobalId>(reader)) members.insert(pid);
+    }
+    on_done(std::move(members));
+  });
+}
+
+}  // namespace alate

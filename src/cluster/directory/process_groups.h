@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/directory/directory.h"
+
+namespace alate {
+
+/// Cluster-wide sets of pids. Each node announces its own members of a group as one directory
+/// entry.
+class ProcessGroups {
+ public:
+  ProcessGroups(Endpoint& endpoint, Directory& directory)
+      : endpoint_(endpoint), directory_(directory) {}
+
+  /// Adds or removes a process of this node. `on_done` runs once lookups reflect it.
+  void set_membership(const std::string& name, GlobalId pid, bool is_member,
+                      std::function<void()> on_done);
+  /// `on_done` gets the members on reachable nodes, in the same order on every node.
+  void list_members(const std::string& name, std::function<void(std::set<GlobalId>)> on_done);
+
+ private:
+  struct Group {
+    std::set<GlobalId> members;
+    std::vector<std::function<void()>> waiting_callbacks;  // One per change not yet announced.
+    bool is_announcing = false;
+  };
+
+  void announce_changes(const std::string& name);
+
+  Endpoint& endpoint_;
+  Directory& directory_;
+  std::map<std::string, Group> groups_;
+};
+
+}  // namespace alate

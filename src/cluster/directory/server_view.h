@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/membership.h"
+
+namespace alate {
+
+/// Says where tasks, datasets, jobs and directory records may be placed. A client that has never
+/// seen a server is the whole cluster.
+class ServerView {
+ public:
+  ServerView(Endpoint& endpoint, Membership& membership)
+      : endpoint_(endpoint), membership_(membership) {}
+
+  void record_member_change(const Member& member);
+
+  /// Whether `node` is neither down nor draining.
+  bool is_available(NodeId node) const;
+  bool is_draining(NodeId node) const;
+  /// The servers that are not down, draining ones included.
+  std::vector<const Member*> list_reachable_servers() const;
+  /// The available servers, or the draining ones if there is no other.
+  std::vector<const Member*> list_placement_candidates() const;
+
+  /// Returns up to `count` placement candidates outside `existing`, by ascending `get_rank`, except
+  /// that a machine is used again only if no other is left.
+  std::vector<NodeId> select_on_distinct_machines(
+      size_t count, const std::vector<NodeId>& existing,
+      const std::function<uint64_t(NodeId)>& get_rank) const;
+
+  /// Whether this node reaches more than half of the servers seen in the last 5 minutes. Servers
+  /// that are known to have exited cannot be across a partition, so they do not count.
+  bool reaches_majority() const;
+
+ private:
+  Endpoint& endpoint_;
+  Membership& membership_;
+  bool has_seen_server_ = false;
+  std::map<std::string, Instant> down_times_;  // By name, so that a restart replaces the entry.
+};
+
+}  // namespace alate

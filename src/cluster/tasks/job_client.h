@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "cluster/directory/cluster_services.h"
+#include "cluster/tasks/job_record.h"
+
+namespace alate {
+
+/// Submits jobs to their keepers and queries them. It keeps no state, so any node can use any job.
+class JobClient {
+ public:
+  using QueryResult = std::variant<JobRecord, Failure>;
+  using QueryCallback = std::function<void(const QueryResult&)>;
+
+  explicit JobClient(const ClusterServices& services) : services_(services) {}
+
+  /// `job` needs its name, binding.user, context, is_idempotent and value. A name is used once.
+  void submit_job(JobRecord job, const CompletionCallback& on_done);
+  /// The record has the log only for kLog, and the value only for kResult. A keeper answers kResult
+  /// with a running job after about a second, so that a waiting client follows new keepers.
+  void query_job(const std::string& name, JobQuery query, const QueryCallback& on_done,
+                 int retry_count = 2);
+
+ private:
+  void send_to_keepers(JobRecord job, int retry_count, const CompletionCallback& on_done);
+
+  ClusterServices services_;
+};
+
+}  // namespace alate

@@ -1,0 +1,325 @@
+#include "cluster/tasks/job_keeper.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "cluster/directory/wire_fields.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReviewInterval = 200ms;
+constexpr Duration kMaxResultWait = 1s;
+constexpr size_t kMaxLogSize = 16 << 20;
+
+std::string make_claim_key(const std::string& name) { return "job-claim:" + name; }
+
+auto get_rank(const JobRecord& record) { return std::tuple(record.state, record.run_number); }
+
+void assign_next_run(JobRecord& record, NodeId runner) {
+  record.runner = runner;
+  ++record.run_number;
+  record.progress = {};
+  record.log.clear();
+}
+
+}  // namespace
+
+JobKeeper::JobKeeper(const ClusterServices& services, TaskDispatcher& dispatcher)
+    : services_(services), dispatcher_(dispatcher) {
+  services.endpoint.register_service(ServiceId::kJobs, *this);
+  services.requests.register_method("job.update", std::bind_front(&JobKeeper::handle_update, this));
+  services.requests.register_method("job.query", std::bind_front(&JobKeeper::handle_query, this));
+}
+
+JobKeeper::Job* JobKeeper::find_job(const std::string& name) {
+  const auto job = jobs_.find(name);
+  return job == jobs_.end() ? nullptr : &job->second;
+}
+
+uint64_t JobKeeper::get_run_number(const std::string& name) const {
+  const auto job = jobs_.find(name);
+  return job != jobs_.end() && job->second.run ? job->second.record.run_number : 0;
+}
+
+std::shared_ptr<TaskCounts> JobKeeper::find_progress(const std::string& name) const {
+  const auto job = jobs_.find(name);
+  return job != jobs_.end() && job->second.run ? job->second.run->progress : nullptr;
+}
+
+void JobKeeper::append_log(const std::string& name, uint64_t run_number, ByteView text) {
+  Job* job = find_job(name);
+  if (job == nullptr || job->record.run_number != run_number) return;
+  Bytes& log = job->record.log;
+  if (log.size() >= kMaxLogSize) return;
+  log.append(text.substr(0, kMaxLogSize));
+  if (log.size() >= kMaxLogSize)
+    log.append("\n[the log is over 16 MiB; later output is dropped]\n");
+  job->has_unsent_change = true;
+  schedule_review();
+}
+
+void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  Payload value = services_.payload_requests.read_payload(reader, address.node);
+  JobRecord record = JobRecord::read(reader, std::move(value));
+  const auto partner = reader.read_fixed<NodeId>();
+  const size_t log_offset = reader.read_varint();
+
+  const auto [entry, is_new] = jobs_.try_emplace(record.name);
+  Job& job = entry->second;
+  if (is_new || get_rank(record) > get_rank(job.record) ||
+      (get_rank(record) == get_rank(job.record) && address.node == record.runner)) {
+    stop_run(job);
+    job.record.log.resize(std::min(log_offset, job.record.log.size()));
+    record.log = std::move(job.record.log.append(record.log));
+    job.record = std::move(record);
+    job.partner = partner;
+    job.replicated_log_size = 0;
+    job.has_unsent_change = address.node != partner;
+  } else if (get_rank(record) < get_rank(job.record) && address.node == partner) {
+    // The sender was cut off while this record moved on.
+    services_.payload_requests.send_request(
+        partner, "job.update", job.record.value,
+        encode_job_update(job.record, services_.endpoint.get_node_id(), 0), [](auto) {});
+  }
+  const auto reply = [=, this] { services_.requests.send_reply(address, {}); };
+  if (!announce_role(job, reply)) reply();
+  review_job(job);
+}
+
+bool JobKeeper::announce_role(Job& job, std::function<void()> on_done) {
+  const bool is_runner = job.record.runner == services_.endpoint.get_node_id();
+  const Bytes entry = is_runner ? kJobRunnerEntry : kJobBackupEntry;
+  if (std::exchange(job.announced_entry, entry) == entry) return false;
+  services_.directory.announce_entry(kJobKeyPrefix + job.record.name, job.record.binding, entry,
+                                     std::move(on_done));
+  return true;
+}
+
+void JobKeeper::handle_query(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const JobQuery query = read_enum(reader, JobQuery::kCancel);
+  Job* job = find_job(std::string(reader.get_remaining()));
+  if (job == nullptr) return services_.requests.send_reply(address, {});
+  if (query == JobQuery::kCancel && job->record.state == JobState::kRunning) {
+    stop_run(*job);
+    job->record.state = JobState::kCancelled;
+    job->record.value = {};
+    job->has_unsent_change = true;
+  }
+  const Duration wait = query >= JobQuery::kResult ? kMaxResultWait : Duration::zero();
+  job->waiters.push_back({address, query, services_.endpoint.get_now() + wait});
+  review_job(*job);
+}
+
+void JobKeeper::answer_query(const Job& job, ReplyAddress address, JobQuery query) {
+  const JobRecord& record = job.record;
+  const bool sends_value = query == JobQuery::kResult && record.state != JobState::kRunning;
+  services_.payload_requests.send_reply(
+      address, sends_value ? record.value : Payload(),
+      record.encode(query == JobQuery::kLog ? 0 : record.log.size()));
+}
+
+// The only frame tells a keeper that its partner has replaced it.
+void JobKeeper::handle_frame(NodeId source, ByteView payload) {
+  const std::string name(payload);
+  const Job* job = find_job(name);
+  if (job == nullptr || job->partner != source || job->run) return;
+  for (const Waiter& waiter : job->waiters) services_.requests.send_reply(waiter.address, {});
+  services_.directory.announce_entry(kJobKeyPrefix + name, job->record.binding, {});
+  jobs_.erase(name);
+}
+
+void JobKeeper::handle_member_change(const Member& /*member*/) { schedule_review(); }
+
+void JobKeeper::continue_drain(std::vector<std::string>& remaining) {
+  for (auto& [name, job] : jobs_) {
+    review_job(job);
+    remaining.push_back("job " + name + (job.run ? ", which is running" : ""));
+  }
+}
+
+void JobKeeper::schedule_review() {
+  if (jobs_.empty() || std::exchange(is_review_scheduled_, true)) return;
+  services_.endpoint.start_timer(kReviewInterval, [this] {
+    is_review_scheduled_ = false;
+    for (auto& entry : jobs_) review_job(entry.second);
+  });
+}
+
+void JobKeeper::review_job(Job& job) {
+  const ServerView& servers = services_.directory.get_server_view();
+  const NodeId self = services_.endpoint.get_node_id();
+  JobRecord& record = job.record;
+  if (job.run && !job.run->has_requested_claim && servers.is_draining(self) &&
+      job.partner != kNoNode && servers.is_available(job.partner)) {
+    stop_run(job);
+    assign_next_run(record, job.partner);
+    job.has_unsent_change = true;
+  }
+  if (record.state == JobState::kRunning && !job.run) {
+    if (record.runner == self) start_run(job);
+    if (services_.membership.is_down(record.runner)) take_over_job(job);
+  }
+  if (job.run) {
+    job.has_unsent_change |= record.progress != *job.run->progress;
+    record.progress = *job.run->progress;
+  }
+  announce_role(job, nullptr);
+  select_partner(job);
+  replicate_job(job);
+
+  // The end of a job is disclosed only once both keepers have it.
+  const bool is_running = record.state == JobState::kRunning;
+  const bool is_replicated = !job.is_request_in_flight;
+  std::erase_if(job.waiters, [&](const Waiter& waiter) {
+    if (is_running ? services_.endpoint.get_now() < waiter.deadline : !is_replicated) return false;
+    answer_query(job, waiter.address, waiter.query);
+    return true;
+  });
+  if (is_running) schedule_review();
+}
+
+// A draining keeper waits to be replaced by its partner. If both drain, the lower id replaces the
+// other first. A runner is not replaced before its run has ended or moved.
+void JobKeeper::select_partner(Job& job) {
+  const ServerView& servers = services_.directory.get_server_view();
+  const NodeId self = services_.endpoint.get_node_id();
+  if (job.partner == self || services_.membership.is_down(job.partner)) job.partner = kNoNode;
+  if (job.is_request_in_flight) return;
+  if (job.partner != kNoNode) {
+    const bool is_partner_running =
+        job.record.state == JobState::kRunning && job.record.runner == job.partner;
+    const bool is_second = servers.is_draining(self) && !job.run && self > job.partner;
+    if (!servers.is_draining(job.partner) || is_partner_running || is_second) return;
+  }
+  const std::vector<NodeId> selected = servers.select_on_distinct_machines(
+      1, {self}, [this](NodeId) { return services_.endpoint.generate_random(); });
+  if (selected.empty() || servers.is_draining(selected[0])) {
+    if (job.partner != kNoNode && !servers.is_draining(self)) {
+      services_.endpoint.send_frame(std::exchange(job.partner, kNoNode), ServiceId::kJobs,
+                                    job.record.name);
+    }
+    return;
+  }
+  job.former_partner = std::exchange(job.partner, selected[0]);
+  job.replicated_log_size = 0;
+  job.has_unsent_change = true;
+}
+
+void JobKeeper::replicate_job(Job& job) {
+  if (job.partner == kNoNode || job.is_request_in_flight || !job.has_unsent_change) return;
+  job.has_unsent_change = false;
+  job.is_request_in_flight = true;
+  const size_t log_size = job.record.log.size();
+  const size_t log_offset = std::min(std::exchange(job.replicated_log_size, log_size), log_size);
+  const auto handle_reply = [this, name = job.record.name](std::optional<ByteView> reply) {
+    Job* current = find_job(name);
+    if (current == nullptr) return;
+    current->is_request_in_flight = false;
+    if (!reply) {
+      current->replicated_log_size = 0;
+      current->has_unsent_change = true;
+    } else if (current->former_partner != kNoNode) {
+      services_.endpoint.send_frame(std::exchange(current->former_partner, kNoNode),
+                                    ServiceId::kJobs, name);
+    }
+    review_job(*current);
+  };
+  services_.payload_requests.send_request(
+      job.partner, "job.update", job.record.value,
+      encode_job_update(job.record, services_.endpoint.get_node_id(), log_offset), handle_reply);
+}
+
+void JobKeeper::take_over_job(Job& job) {
+  if (std::exchange(job.is_request_in_flight, true)) return;
+  const std::string name = job.record.name;
+  services_.directory.look_up_key(make_claim_key(name), [this, name](const auto& claim) {
+    Job* current = find_job(name);
+    if (current == nullptr) return;
+    current->is_request_in_flight = false;
+    JobRecord& record = current->record;
+    schedule_review();
+    if (!claim || record.state != JobState::kRunning ||
+        !services_.membership.is_down(record.runner)) {
+      return;
+    }
+    if (claim->binding.state == BindingState::kUnbound) {
+      assign_next_run(record, services_.endpoint.get_node_id());
+    } else {
+      record.state = JobState::kLost;
+    }
+    current->replicated_log_size = 0;
+    current->has_unsent_change = true;
+    review_job(*current);
+  });
+}
+
+void JobKeeper::start_run(Job& job) {
+  const NodeId self = services_.endpoint.get_node_id();
+  const std::string name = job.record.name;
+  const AttemptId run_id{{self, ++run_count_}, 0};  // No task has an attempt numbered zero.
+  const auto group = std::make_shared<TaskGroup>();
+  group->context = job.record.context;
+  group->procedure = job.record.value;
+  group->lineage = ContentHashHasher()(job.record.binding.hash);
+  group->pinned_node = self;
+  group->parent = run_id;
+  if (!job.record.is_idempotent) {
+    group->request_parent_claim = [=, this] { request_claim(name, run_id); };
+  }
+  group->on_done = [this, name] { finish_run(name); };
+  group->add_task({}, "");
+  job.run = Run{.id = run_id, .group = group};
+  dispatcher_.submit_group(group);
+}
+
+void JobKeeper::request_claim(const std::string& name, const AttemptId& run_id) {
+  Job* job = find_job(name);
+  if (job != nullptr && job->run && job->run->id == run_id &&
+      std::exchange(job->run->has_requested_claim, true)) {
+    return;
+  }
+  bind_claim(name, run_id);
+}
+
+void JobKeeper::bind_claim(const std::string& name, const AttemptId& run_id) {
+  NameBinding claim{.state = BindingState::kStored};
+  std::memcpy(claim.hash.data(), &run_id.task, sizeof(run_id.task));
+  services_.directory.bind_key(make_claim_key(name), claim, [=, this](const auto& binding) {
+    if (!binding) {
+      services_.endpoint.start_timer(1s, [=, this] { bind_claim(name, run_id); });
+      return;
+    }
+    const bool is_granted = binding->hash == claim.hash && binding->state == claim.state;
+    if (Job* job = find_job(name); !is_granted && job && job->run && job->run->id == run_id) {
+      stop_run(*job);
+      job->record.state = JobState::kLost;
+      job->has_unsent_change = true;
+    }
+    dispatcher_.apply_parent_decision(run_id, is_granted);
+  });
+}
+
+void JobKeeper::finish_run(const std::string& name) {
+  Job* job = find_job(name);
+  if (job == nullptr || !job->run) return;
+  const Run run = *std::exchange(job->run, std::nullopt);
+  JobRecord& record = job->record;
+  record.state = run.group->failed_index ? JobState::kRaised : JobState::kReturned;
+  if (run.group->failure) record.state = JobState::kCancelled;
+  record.value = std::move(run.group->tasks[0].result);
+  record.progress = *run.progress;
+  job->has_unsent_change = true;
+  review_job(*job);
+}
+
+void JobKeeper::stop_run(Job& job) {
+  if (job.run) dispatcher_.cancel_group(std::exchange(job.run, std::nullopt)->group);
+}
+
+}  // namespace alate

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/tasks/job_record.h"
+#include "cluster/tasks/task_dispatcher.h"
+
+namespace alate {
+
+/// The directory entries of a job's keepers.
+inline constexpr char kJobRunnerEntry[] = "r";
+inline constexpr char kJobBackupEntry[] = "b";
+
+/// The jobs that this node runs or backs up. The two keepers of a job are partners: each replaces
+/// the other when that fails or drains, and the backup reruns a job whose runner is down.
+///
+/// A job has no caller to grant its claim. A run obtains it by binding a write-once directory key
+/// to itself, so two runs on the sides of a partition cannot both cause outside effects.
+class JobKeeper final : public Service {
+ public:
+  JobKeeper(const ClusterServices& services, TaskDispatcher& dispatcher);
+
+  /// The number of the run of `name` on this node, or zero.
+  uint64_t get_run_number(const std::string& name) const;
+  /// Does nothing unless `run_number` is still the job's latest run.
+  void append_log(const std::string& name, uint64_t run_number, ByteView text);
+  /// The progress counts of a job that runs here, or null.
+  std::shared_ptr<TaskCounts> find_progress(const std::string& name) const;
+
+  void handle_frame(NodeId source, ByteView payload) override;
+  void handle_member_change(const Member& member) override;
+  void continue_drain(std::vector<std::string>& remaining) override;
+
+ private:
+  struct Run {
+    AttemptId id;  // The parent of `group`.
+    TaskGroupPtr group;
+    std::shared_ptr<TaskCounts> progress = std::make_shared<TaskCounts>();
+    bool has_requested_claim = false;
+  };
+  struct Waiter {
+    ReplyAddress address;
+    JobQuery query;
+    Instant deadline;
+  };
+  struct Job {
+    JobRecord record;
+    std::optional<Run> run;
+    NodeId partner = kNoNode;
+    NodeId former_partner = kNoNode;  // Released once `partner` has the record.
+    size_t replicated_log_size = 0;
+    bool has_unsent_change = false;
+    bool is_request_in_flight = false;
+    Bytes announced_entry;
+    std::vector<Waiter> waiters;
+  };
+
+  Job* find_job(const std::string& name);
+  void handle_update(ReplyAddress address, ByteView request);
+  void handle_query(ReplyAddress address, ByteView request);
+  void answer_query(const Job& job, ReplyAddress address, JobQuery query);
+
+  /// Returns false, without calling `on_done`, if the directory already has this role.
+  bool announce_role(Job& job, std::function<void()> on_done);
+  void schedule_review();
+  void review_job(Job& job);
+  void select_partner(Job& job);
+  void replicate_job(Job& job);
+  void take_over_job(Job& job);
+
+  void start_run(Job& job);
+  void finish_run(const std::string& name);
+  void stop_run(Job& job);
+  void request_claim(const std::string& name, const AttemptId& run_id);
+  void bind_claim(const std::string& name, const AttemptId& run_id);
+
+  ClusterServices services_;
+  TaskDispatcher& dispatcher_;
+  std::map<std::string, Job> jobs_;
+  uint64_t run_count_ = 0;
+  bool is_review_scheduled_ = false;
+};
+
+}  // namespace alate

@@ -1,0 +1,130 @@
+// The part of TaskDispatcher that permits and cancels attempts.
+#include <algorithm>
+#include <utility>
+
+#include "cluster/tasks/task_dispatcher.h"
+
+namespace alate {
+namespace {
+
+// A node that has joined an attempt is told of its cancellation, or kills it when the epoch ends.
+// The record only answers a join that was under way, so this is far longer than needed.
+constexpr std::chrono::hours kCancellationLifetime{1};
+
+}  // namespace
+
+void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_claim) {
+  Endpoint& endpoint = services_.endpoint;
+  const AttemptLocation location = find_attempt(id);
+  if (location.attempt == nullptr) {
+    const auto undecided = undecided_attempts_.find(id);
+    if (undecided == undecided_attempts_.end()) {
+      const bool is_cancelled = cancelled_attempts_.contains(id);
+      return send_attempt_frame(endpoint, source,
+                                is_cancelled ? ExecutorFrame::kCancel : ExecutorFrame::kPermit, id);
+    }
+    undecided->second.nodes.insert(source);
+    if (is_claim) std::function(undecided->second.request_parent_claim)();
+    return;
+  }
+
+  std::vector<NodeId>& joined_nodes = location.attempt->joined_nodes;
+  if (source != location.attempt->node && std::ranges::count(joined_nodes, source) == 0) {
+    joined_nodes.push_back(source);
+  }
+  TaskGroup& group = *location.group;
+  Task& task = group.tasks[location.index];
+  if (!task.is_claimed && is_claim) {
+    const TaskAttempt& claimant = cancel_other_attempts(location);
+    task.is_claimed = true;
+    if (group.request_parent_claim) return std::function(group.request_parent_claim)();
+    send_decision(id, claimant, ExecutorFrame::kPermit);
+  } else if (task.is_claimed && !group.request_parent_claim) {
+    send_attempt_frame(endpoint, source, ExecutorFrame::kPermit, id);
+  }
+}
+
+void TaskDispatcher::send_decision(const AttemptId& id, const TaskAttempt& attempt,
+                                   ExecutorFrame decision) {
+  const auto send = [&](NodeId node) {
+    if (!services_.endpoint.has_exited(node)) {
+      send_attempt_frame(services_.endpoint, node, decision, id);
+    }
+  };
+  send(attempt.node);
+  std::ranges::for_each(attempt.joined_nodes, send);
+}
+
+void TaskDispatcher::cancel_attempt(TaskGroup& group, size_t index, const TaskAttempt& attempt) {
+  executors_.remove_attempt(attempt.node);
+  if (!attempt.is_sent) return;
+  const AttemptId id = get_attempt_id(group, index, attempt);
+  const bool is_claimed = group.tasks[index].is_claimed;
+  send_decision(id, attempt, is_claimed ? ExecutorFrame::kCancelPermitted : ExecutorFrame::kCancel);
+  record_cancellation(id);
+}
+
+void TaskDispatcher::record_cancellation(const AttemptId& id) {
+  const Instant now = services_.endpoint.get_now();
+  cancelled_attempts_.insert(id);
+  cancellation_times_.emplace_back(now, id);
+  while (now - cancellation_times_.front().first > kCancellationLifetime) {
+    cancelled_attempts_.erase(cancellation_times_.front().second);
+    cancellation_times_.pop_front();
+  }
+}
+
+TaskAttempt& TaskDispatcher::cancel_other_attempts(const AttemptLocation& location) {
+  auto& attempts = location.group->tasks[location.index].live_attempts;
+  if (location.attempt != &attempts.front()) std::swap(*location.attempt, attempts.front());
+  for (; attempts.size() > 1; attempts.pop_back()) {
+    cancel_attempt(*location.group, location.index, attempts.back());
+  }
+  return attempts.front();
+}
+
+void TaskDispatcher::permit_survivors(const TaskGroup& group, const AttemptId& id,
+                                      std::set<NodeId> nodes) {
+  if (group.request_parent_claim && !nodes.empty()) {
+    dependents_[*group.parent].undecided_attempts.push_back(id);
+    undecided_attempts_.emplace(id, UndecidedAttempt{group.request_parent_claim, std::move(nodes)});
+    return;
+  }
+  for (const NodeId node : nodes) {
+    send_attempt_frame(services_.endpoint, node, ExecutorFrame::kPermit, id);
+  }
+}
+
+void TaskDispatcher::apply_parent_decision(const AttemptId& parent, bool is_permitted) {
+  const auto entry = dependents_.find(parent);
+  if (entry == dependents_.end()) return;
+  const Dependents dependents = entry->second;
+  entry->second.undecided_attempts.clear();
+  if (dependents.group_serials.empty()) dependents_.erase(entry);
+
+  const ExecutorFrame decision = is_permitted ? ExecutorFrame::kPermit : ExecutorFrame::kCancel;
+  for (const AttemptId& id : dependents.undecided_attempts) {
+    if (!is_permitted) record_cancellation(id);
+    const auto undecided = undecided_attempts_.extract(id);
+    for (const NodeId node : undecided.mapped().nodes) {
+      send_attempt_frame(services_.endpoint, node, decision, id);
+    }
+  }
+  for (const uint64_t serial : dependents.group_serials) {
+    const auto found = groups_.find(serial);
+    if (found == groups_.end()) continue;
+    const TaskGroupPtr group = found->second;
+    if (!is_permitted) {
+      cancel_group(group);
+    } else if (std::exchange(group->request_parent_claim, nullptr)) {
+      for (size_t index = 0; index < group->tasks.size(); ++index) {
+        const Task& task = group->tasks[index];
+        if (!task.is_claimed || task.live_attempts.empty()) continue;
+        const TaskAttempt& claimant = task.live_attempts.front();
+        send_decision(get_attempt_id(*group, index, claimant), claimant, decision);
+      }
+    }
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,270 @@
+// The life cycle of task groups, and the frames that carry attempts and their results.
+#include "cluster/tasks/task_dispatcher.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/directory/wire_fields.h"
+#include "cluster/mix_bits.h"
+#include "cluster/transfer.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A task that crashes its node must not take the whole cluster down.
+constexpr uint8_t kMaxLossCount = 8;
+constexpr Duration kMinStragglerAge = 30ms;
+
+const Failure kCancellation{FailureKind::kCancelled, "the task was cancelled"};
+
+}  // namespace
+
+TaskDispatcher::TaskDispatcher(const ClusterServices& services)
+    : services_(services), executors_(services.endpoint, services.membership) {
+  services.endpoint.register_service(ServiceId::kTaskDispatcher, *this);
+  services.transfer.add_ready_listener([this](NodeId node) {
+    if (!unsent_attempts_.contains(node)) return;
+    nodes_to_flush_.insert(node);
+    services_.endpoint.request_flush(ServiceId::kTaskDispatcher);
+  });
+}
+
+void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
+  const size_t task_count = group->tasks.size();
+  group->first_serial = std::exchange(next_serial_, next_serial_ + task_count + 1);
+  group->start_time = services_.endpoint.get_now();
+  groups_.emplace(group->first_serial, group);
+  counters_.submitted_count += task_count;
+  if (group->shared_counts) group->shared_counts->total += task_count;
+  if (group->parent) dependents_[*group->parent].group_serials.insert(group->first_serial);
+  if (task_count == 0) return finish_group(group);
+  for (size_t index = 0; index < task_count; ++index) {
+    group->tasks[index].target->second.unplaced_indexes.push_back(index);
+  }
+  place_tasks(group);
+  schedule_tick();
+}
+
+void TaskDispatcher::cancel_group(const TaskGroupPtr& group) {
+  fail_group(group, 0, kCancellation);
+}
+
+void TaskDispatcher::fail_group(const TaskGroupPtr& group, size_t index,
+                                std::optional<Failure> failure) {
+  if (group->is_done) return;
+  group->failed_index = index;
+  group->failure = std::move(failure);
+  for (size_t other_index = 0; other_index < group->tasks.size(); ++other_index) {
+    for (const TaskAttempt& attempt : std::exchange(group->tasks[other_index].live_attempts, {})) {
+      cancel_attempt(*group, other_index, attempt);
+    }
+    group->tasks[other_index].argument = {};
+  }
+  finish_group(group);
+}
+
+void TaskDispatcher::finish_group(const TaskGroupPtr& group) {
+  group->is_done = true;
+  group->procedure = {};
+  if (const auto entry = dependents_.find(group->parent.value_or(AttemptId()));
+      entry != dependents_.end()) {
+    Dependents& dependents = entry->second;
+    dependents.group_serials.erase(group->first_serial);
+    if (dependents.group_serials.empty() && dependents.undecided_attempts.empty()) {
+      dependents_.erase(entry);
+    }
+  }
+  const std::function<void()> on_done = std::exchange(group->on_done, nullptr);
+  groups_.erase(group->first_serial);
+  if (on_done) on_done();
+}
+
+std::vector<TaskGroupPtr> TaskDispatcher::list_groups() const {
+  std::vector<TaskGroupPtr> groups;
+  groups.reserve(groups_.size());
+  for (const auto& entry : groups_) groups.push_back(entry.second);
+  return groups;
+}
+
+TaskCounts TaskDispatcher::count_map_progress(Duration min_age) const {
+  TaskCounts counts;
+  for (const auto& [serial, group] : groups_) {
+    if (group->tasks.size() > 1 && services_.endpoint.get_now() - group->start_time >= min_age) {
+      counts.total += group->tasks.size();
+      counts.completed += group->completed_count;
+    }
+  }
+  return counts;
+}
+
+TaskDispatcher::AttemptLocation TaskDispatcher::find_attempt(const AttemptId& id) {
+  auto entry = groups_.upper_bound(id.task.serial);
+  if (entry == groups_.begin()) return {};
+  const TaskGroupPtr& group = (--entry)->second;
+  const size_t index = id.task.serial - group->first_serial;
+  if (index >= group->tasks.size()) return {};
+  auto& attempts = group->tasks[index].live_attempts;
+  const auto attempt = std::ranges::find(attempts, id.number, &TaskAttempt::number);
+  if (attempt == attempts.end()) return {};
+  return {group, index, &*attempt};
+}
+
+AttemptId TaskDispatcher::get_attempt_id(const TaskGroup& group, size_t index,
+                                         const TaskAttempt& attempt) const {
+  return {{services_.endpoint.get_node_id(), group.first_serial + index}, attempt.number};
+}
+
+void TaskDispatcher::handle_flush() {
+  for (const NodeId node : std::exchange(nodes_to_flush_, {})) {
+    std::vector<AttemptId>& queue = unsent_attempts_[node];
+    send_attempts(node, queue);
+    if (queue.empty()) unsent_attempts_.erase(node);
+  }
+}
+
+// Consecutive attempts of one group share a frame. Those that wait for a segment stay in `queue`.
+void TaskDispatcher::send_attempts(NodeId node, std::vector<AttemptId>& queue) {
+  Transfer& transfer = services_.transfer;
+  Bytes frame;
+  ByteWriter writer(frame);
+  const auto send_frame = [&] {
+    if (!frame.empty()) services_.endpoint.send_frame(node, ServiceId::kTaskExecutor, frame);
+    frame.clear();
+  };
+  const TaskGroup* current_group = nullptr;
+  bool is_procedure_ready = false;
+  std::erase_if(queue, [&](const AttemptId& id) {
+    const auto [group, index, attempt] = find_attempt(id);
+    if (attempt == nullptr) return true;
+    if (std::exchange(current_group, group.get()) != group.get()) {
+      send_frame();
+      is_procedure_ready = transfer.prepare_dependencies(node, group->procedure.dependencies);
+    }
+    Task& task = group->tasks[index];
+    if (!is_procedure_ready || !transfer.prepare_dependencies(node, task.argument.dependencies)) {
+      return false;
+    }
+    // A task that is never hedged needs no round trip for its claim.
+    const bool is_permitted = group->pinned_node != kNoNode && !group->request_parent_claim;
+    if (frame.empty()) {
+      writer.write_fixed(ExecutorFrame::kRun);
+      writer.write_byte(is_permitted);
+      writer.write_byte(group->pinned_node != kNoNode);
+      writer.write_bytes(group->context);
+      transfer.write_payload(writer, node, group->procedure);
+    }
+    write_attempt_id(writer, id);
+    writer.write_fixed(mix_bits(group->lineage + mix_bits(index + 1)));
+    writer.write_bytes(task.target->first);
+    if (!task.target->first.empty()) writer.write_fixed(task.target->second.dataset_hash);
+    transfer.write_payload(writer, node, task.argument);
+    task.is_claimed = is_permitted;
+    attempt->is_sent = true;
+    return true;
+  });
+  send_frame();
+}
+
+void TaskDispatcher::handle_frame(NodeId source, ByteView payload) {
+  ByteReader reader(payload);
+  const DispatcherFrame type = read_enum(reader, DispatcherFrame::kClaim);
+  if (type == DispatcherFrame::kResults) return handle_results(source, reader);
+  handle_join(source, read_attempt_id(reader, services_.endpoint.get_node_id()),
+              type == DispatcherFrame::kClaim);
+}
+
+void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
+  executors_.record_load(source, reader.read_byte());
+  while (!reader.is_at_end()) {
+    const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
+    const ResultKind kind = read_enum(reader, ResultKind::kAbandoned);
+    const bool has_survivors = reader.read_byte() != 0;
+    Payload result = services_.transfer.read_payload(reader, source);
+    const AttemptLocation location = find_attempt(id);
+    if (location.attempt == nullptr) continue;  // Its cancellation is on the way.
+    if (kind == ResultKind::kAbandoned) {
+      handle_lost_attempt(location);
+      place_tasks(location.group);
+    } else {
+      complete_task(location, kind, std::move(result), has_survivors);
+    }
+  }
+}
+
+void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind kind, Payload result,
+                                   bool has_survivors) {
+  const TaskGroupPtr& group = location.group;
+  if (kind == ResultKind::kKilled) {
+    return fail_group(group, location.index,
+                      Failure{FailureKind::kCancelled, "the task was killed"});
+  }
+  const TaskAttempt& winner = cancel_other_attempts(location);
+  std::set<NodeId> nodes(winner.joined_nodes.begin(), winner.joined_nodes.end());
+  if (has_survivors) nodes.insert(winner.node);
+  permit_survivors(*group, get_attempt_id(*group, location.index, winner), std::move(nodes));
+  executors_.remove_attempt(winner.node);
+
+  Task& task = group->tasks[location.index];
+  task.live_attempts.clear();
+  task.argument = {};
+  task.result = std::move(result);
+  if (kind == ResultKind::kRaised) return fail_group(group, location.index, std::nullopt);
+  if (group->shared_counts) ++group->shared_counts->completed;
+  if (++group->completed_count == group->tasks.size()) return finish_group(group);
+  if (group->completed_count == (group->tasks.size() + 1) / 2) {
+    const Duration median_age = services_.endpoint.get_now() - group->start_time;
+    group->next_straggler_check =
+        group->start_time + std::max(median_age * 3 / 2, kMinStragglerAge);
+  }
+}
+
+void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location) {
+  const TaskGroupPtr& group = location.group;
+  Task& task = group->tasks[location.index];
+  TaskAttempt lost = *location.attempt;
+  task.live_attempts.erase(
+      std::ranges::find(task.live_attempts, lost.number, &TaskAttempt::number));
+  cancel_attempt(*group, location.index, lost);
+  task.target->second.lost_node = lost.node;
+
+  const auto fail = [&](const std::string& reason) {
+    const FailureKind kind =
+        task.is_claimed ? FailureKind::kNodeDownUnknown : FailureKind::kNodeDownNotApplied;
+    const std::string name = services_.membership.get_name(lost.node);
+    fail_group(group, location.index,
+               Failure{kind, "node " + name + " is down, and the task " + reason, lost.node});
+  };
+  if (group->pinned_node != kNoNode) return fail("was pinned to it");
+  if (task.is_claimed && !group->is_idempotent) {
+    return fail("had begun an outside effect; (idempotent proc) allows a rerun");
+  }
+  if (!task.live_attempts.empty()) return;
+  if (++task.loss_count >= kMaxLossCount) return fail("was lost too often to be rerun");
+  task.is_claimed = false;
+  task.target->second.unplaced_indexes.push_back(location.index);
+  ++counters_.rerun_count;
+}
+
+void TaskDispatcher::handle_epoch_end(NodeId peer) {
+  unsent_attempts_.erase(peer);
+  for (const TaskGroupPtr& group : list_groups()) {
+    for (size_t index = 0; index < group->tasks.size(); ++index) {
+      Task& task = group->tasks[index];
+      // A joined node kills the processes of an unclaimed attempt, so that attempt is lost too.
+      const auto is_lost = [&](const TaskAttempt& attempt) {
+        return attempt.node == peer || (!task.is_claimed && group->pinned_node == kNoNode &&
+                                        std::ranges::count(attempt.joined_nodes, peer) > 0);
+      };
+      for (auto attempt = std::ranges::find_if(task.live_attempts, is_lost);
+           attempt != task.live_attempts.end();
+           attempt = std::ranges::find_if(task.live_attempts, is_lost)) {
+        handle_lost_attempt({group, index, &*attempt});
+      }
+    }
+    place_tasks(group);
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,189 @@
+#include "cluster/tasks/task_executor.h"
+
+#include <utility>
+
+#include "cluster/directory/wire_fields.h"
+#include "cluster/transfer.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The caller of a map needs all results, so one waits this long for the rest of its batch.
+constexpr Duration kResultBatchDelay = 5ms;
+// A draining node lets younger attempts finish.
+constexpr Duration kAbandonAge = 1s;
+
+}  // namespace
+
+TaskExecutor::TaskExecutor(const ClusterServices& services, TaskDispatcher& dispatcher,
+                           DatasetStore& datasets, TaskHost& host)
+    : services_(services), dispatcher_(dispatcher), datasets_(datasets), host_(host) {
+  services.endpoint.register_service(ServiceId::kTaskExecutor, *this);
+  services.transfer.add_ready_listener([this](NodeId node) {
+    if (unsent_results_.contains(node)) flush_results(node);
+  });
+}
+
+void TaskExecutor::handle_frame(NodeId source, ByteView payload) {
+  ByteReader reader(payload);
+  const ExecutorFrame type = read_enum(reader, ExecutorFrame::kCancelPermitted);
+  if (type == ExecutorFrame::kRun) return handle_run(source, reader);
+  const AttemptId id = read_attempt_id(reader, source);
+  if (type == ExecutorFrame::kPermit) return permit_attempt(id);
+  if (type == ExecutorFrame::kCancelPermitted && !attempts_.contains(id)) {
+    host_.kill_untracked_attempt(id);
+  }
+  cancel_attempt(id);
+}
+
+void TaskExecutor::handle_run(NodeId caller, ByteReader& reader) {
+  const bool is_permitted = reader.read_byte() != 0;
+  const bool is_pinned = reader.read_byte() != 0;
+  const auto batch = std::make_shared<AttemptBatch>(
+      AttemptBatch{Bytes(reader.read_bytes()), services_.transfer.read_payload(reader, caller)});
+  while (!reader.is_at_end()) {
+    AttemptRequest request{read_attempt_id(reader, caller), batch, reader.read_fixed<uint64_t>(),
+                           std::string(reader.read_bytes())};
+    if (!request.dataset_name.empty()) request.dataset_hash = reader.read_fixed<ContentHash>();
+    request.argument = services_.transfer.read_payload(reader, caller);
+
+    const auto [entry, is_new] = attempts_.try_emplace(request.id);
+    if (!is_new) throw DecodeError("task attempt is already running");
+    services_.endpoint.watch_peer(caller);
+    ++batch->running_count;
+    entry->second = {.batch = batch,
+                     .dataset_name = request.dataset_name,
+                     .start_time = services_.endpoint.get_now(),
+                     .is_pinned = is_pinned,
+                     .is_permitted = is_permitted};
+    entry->second.processes = host_.start_attempt(std::move(request), is_permitted);
+  }
+}
+
+void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payload result,
+                                    bool has_survivors) {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end() || !entry->second.batch) return;
+  Attempt& attempt = entry->second;
+  const bool is_batch_done = --std::exchange(attempt.batch, nullptr)->running_count == 0;
+  datasets_.record_task(attempt.dataset_name, services_.endpoint.get_now() - attempt.start_time);
+  const bool awaits_decision = !attempt.is_permitted && (has_survivors || attempt.has_dependents);
+  unsent_results_[id.task.node].push_back({id, kind, awaits_decision, std::move(result)});
+  if (is_batch_done || kind != ResultKind::kReturned) {
+    flush_results(id.task.node);
+  } else {
+    flush_results_later();
+  }
+  if (!awaits_decision) forget_attempt(id);
+}
+
+void TaskExecutor::join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
+  const auto [entry, is_new] = attempts_.try_emplace(id);
+  entry->second.has_dependents = true;
+  if (!is_new) return;
+  entry->second.processes = std::move(processes);
+  services_.endpoint.watch_peer(id.task.node);
+  send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kJoin, id);
+}
+
+void TaskExecutor::request_claim(const AttemptId& id) {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end() || std::exchange(entry->second.has_requested_claim, true)) return;
+  send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kClaim, id);
+}
+
+void TaskExecutor::permit_attempt(const AttemptId& id) {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end()) return;
+  entry->second.is_permitted = true;
+  entry->second.processes->permit_effects();
+  if (!entry->second.batch) forget_attempt(id);
+  dispatcher_.apply_parent_decision(id, true);
+}
+
+void TaskExecutor::cancel_attempt(const AttemptId& id) {
+  if (const auto entry = attempts_.find(id); entry != attempts_.end()) {
+    entry->second.processes->kill_processes();
+    if (entry->second.batch && --entry->second.batch->running_count == 0) {
+      flush_results(id.task.node);
+    }
+    forget_attempt(id);
+  }
+  dispatcher_.apply_parent_decision(id, false);
+}
+
+void TaskExecutor::forget_attempt(const AttemptId& id) {
+  services_.endpoint.unwatch_peer(id.task.node);
+  attempts_.erase(id);
+}
+
+// A permitted attempt runs on, so that its effects are not cut short. Its result is dropped.
+void TaskExecutor::handle_epoch_end(NodeId peer) {
+  unsent_results_.erase(peer);
+  std::map<AttemptId, bool> permissions;
+  for (const auto& [id, attempt] : attempts_) {
+    if (id.task.node == peer) permissions.emplace(id, attempt.is_permitted);
+  }
+  for (const auto& [id, is_permitted] : permissions) {
+    is_permitted ? forget_attempt(id) : cancel_attempt(id);
+  }
+}
+
+void TaskExecutor::flush_results(NodeId caller) {
+  callers_to_flush_.insert(caller);
+  services_.endpoint.request_flush(ServiceId::kTaskExecutor);
+}
+
+void TaskExecutor::flush_results_later() {
+  if (std::exchange(is_flush_timer_running_, true)) return;
+  services_.endpoint.start_timer(kResultBatchDelay, [this] {
+    is_flush_timer_running_ = false;
+    for (const auto& entry : unsent_results_) flush_results(entry.first);
+  });
+}
+
+void TaskExecutor::handle_flush() {
+  for (const NodeId caller : std::exchange(callers_to_flush_, {})) {
+    Bytes frame;
+    ByteWriter writer(frame);
+    writer.write_fixed(DispatcherFrame::kResults);
+    writer.write_byte(host_.get_load());
+    std::vector<Result>& results = unsent_results_[caller];
+    const size_t sent_count = std::erase_if(results, [&](const Result& result) {
+      if (!services_.transfer.prepare_dependencies(caller, result.value.dependencies)) return false;
+      write_attempt_id(writer, result.id);
+      writer.write_fixed(result.kind);
+      writer.write_byte(result.has_survivors);
+      services_.transfer.write_payload(writer, caller, result.value);
+      return true;
+    });
+    if (sent_count > 0) services_.endpoint.send_frame(caller, ServiceId::kTaskDispatcher, frame);
+    if (results.empty()) unsent_results_.erase(caller);
+  }
+}
+
+void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
+  const bool has_other_server = !std::ranges::all_of(
+      services_.directory.get_server_view().list_reachable_servers(), &Member::is_draining);
+  std::set<AttemptId> abandoned;
+  size_t running_count = 0;
+  for (const auto& [id, attempt] : attempts_) {
+    if (!attempt.batch) continue;
+    ++running_count;
+    if (has_other_server && !attempt.is_pinned && !attempt.has_requested_claim &&
+        !attempt.is_permitted && services_.endpoint.get_now() - attempt.start_time > kAbandonAge) {
+      abandoned.insert(id);
+    }
+  }
+  for (const AttemptId& id : abandoned) {
+    cancel_attempt(id);
+    unsent_results_[id.task.node].push_back({id, ResultKind::kAbandoned, false, {}});
+    flush_results(id.task.node);
+  }
+  for (const auto& entry : unsent_results_) running_count += entry.second.size();
+  if (running_count > 0) remaining.push_back(std::to_string(running_count) + " running tasks");
+}
+
+}  // namespace alate

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <boost/unordered_map.hpp>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/directory/dataset_store.h"
+#include "cluster/tasks/task_dispatcher.h"
+
+namespace alate {
+
+/// The processes of one attempt on this node.
+class AttemptProcesses {
+ public:
+  virtual ~AttemptProcesses() = default;
+  virtual void permit_effects() = 0;
+  /// Must not call the executor before it returns.
+  virtual void kill_processes() = 0;
+};
+
+/// What the attempts of one frame have in common.
+struct AttemptBatch {
+  Bytes context;
+  Payload procedure;
+  size_t running_count = 0;
+};
+
+struct AttemptRequest {
+  AttemptId id;
+  std::shared_ptr<AttemptBatch> batch;
+  uint64_t lineage = 0;  ///< The same for every attempt of the task.
+  std::string dataset_name;
+  ContentHash dataset_hash{};
+  Payload argument;
+};
+
+/// Runs attempts as processes.
+class TaskHost {
+ public:
+  virtual ~TaskHost() = default;
+  /// After this call returns, the host calls TaskExecutor::complete_attempt once.
+  virtual std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
+                                                          bool is_permitted) = 0;
+  /// Kills any processes of an attempt that the executor no longer tracks. May be slow.
+  virtual void kill_untracked_attempt(const AttemptId& id) = 0;
+  /// From zero to kFullLoad.
+  virtual uint8_t get_load() = 0;
+};
+
+/// Runs the attempts that callers send to this node and returns their results. It tracks each
+/// attempt that has processes here until its caller permits or cancels it. If the epoch with the
+/// caller ends first, it kills them, because the caller may then rerun the task.
+class TaskExecutor final : public Service {
+ public:
+  TaskExecutor(const ClusterServices& services, TaskDispatcher& dispatcher, DatasetStore& datasets,
+               TaskHost& host);
+
+  /// The attempt's first process has exited. `has_survivors` is whether it has others here.
+  void complete_attempt(const AttemptId& id, ResultKind kind, Payload result, bool has_survivors);
+  /// Call when an attempt that is not yet permitted starts a task or a remote process here, or
+  /// when one of its processes arrives here.
+  void join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes);
+  /// Asks the caller to permit a tracked attempt, which forbids other attempts of its task.
+  void request_claim(const AttemptId& id);
+
+  size_t get_attempt_count() const { return attempts_.size(); }
+
+  void handle_frame(NodeId source, ByteView payload) override;
+  void handle_epoch_end(NodeId peer) override;
+  void handle_flush() override;
+  void continue_drain(std::vector<std::string>& remaining) override;
+
+ private:
+  struct Attempt {
+    std::unique_ptr<AttemptProcesses> processes;
+    std::shared_ptr<AttemptBatch> batch;  // Set while its first process runs here.
+    std::string dataset_name;
+    Instant start_time;
+    bool is_pinned = false;
+    bool is_permitted = false;
+    bool has_requested_claim = false;
+    bool has_dependents = false;
+  };
+  struct Result {
+    AttemptId id;
+    ResultKind kind;
+    bool has_survivors;
+    Payload value;
+  };
+
+  void handle_run(NodeId caller, ByteReader& reader);
+  void permit_attempt(const AttemptId& id);
+  void cancel_attempt(const AttemptId& id);
+  void forget_attempt(const AttemptId& id);
+  void flush_results(NodeId caller);
+  void flush_results_later();
+
+  ClusterServices services_;
+  TaskDispatcher& dispatcher_;
+  DatasetStore& datasets_;
+  TaskHost& host_;
+  boost::unordered_map<AttemptId, Attempt> attempts_;
+  std::map<NodeId, std::vector<Result>> unsent_results_;
+  std::set<NodeId> callers_to_flush_;
+  bool is_flush_timer_running_ = false;
+};
+
+}  // namespace alate

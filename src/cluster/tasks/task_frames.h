@@ -1,0 +1,68 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "cluster/endpoint.h"
+
+namespace alate {
+
+/// One run of a task. `task.node` is the caller's node, which decides whether the run counts.
+struct AttemptId {
+  GlobalId task;
+  uint32_t number = 0;
+
+  friend auto operator<=>(const AttemptId&, const AttemptId&) = default;  // NOLINT(*-use-nullptr)
+  friend size_t hash_value(const AttemptId& id) { return hash_value(id.task) + id.number; }
+};
+
+/// Frames from the caller's TaskDispatcher to a TaskExecutor.
+enum class ExecutorFrame : uint8_t {
+  kRun,              ///< A procedure, and any number of attempts that apply it.
+  kPermit,           ///< The attempt may cause outside effects.
+  kCancel,           ///< Kill the attempt, unless it has ended.
+  kCancelPermitted,  ///< Kill its processes, also if the executor has forgotten the attempt.
+};
+
+/// Frames from a TaskExecutor to the caller's TaskDispatcher.
+enum class DispatcherFrame : uint8_t {
+  kResults,  ///< The node's load, and the results of any number of attempts.
+  kJoin,     ///< The sender has processes of the attempt, and needs kPermit or kCancel in the end.
+  kClaim,    ///< As kJoin, and one of those processes waits to cause an outside effect.
+};
+
+enum class ResultKind : uint8_t {
+  kReturned,
+  kRaised,
+  kKilled,
+  kAbandoned,  ///< A draining node gave the attempt up before any effect.
+};
+
+/// The load of a node whose every worker has a runnable process. An idle node reports zero.
+inline constexpr uint8_t kFullLoad = 16;
+
+/// The caller's node is one end of the channel, so it is not written.
+inline void write_attempt_id(ByteWriter& writer, const AttemptId& id) {
+  writer.write_varint(id.task.serial);
+  writer.write_varint(id.number);
+}
+
+inline AttemptId read_attempt_id(ByteReader& reader, NodeId caller) {
+  return {{caller, reader.read_varint()}, static_cast<uint32_t>(reader.read_varint())};
+}
+
+template <typename FrameType>
+void send_attempt_frame(Endpoint& endpoint, NodeId destination, FrameType type,
+                        const AttemptId& id) {
+  Bytes frame;
+  ByteWriter writer(frame);
+  writer.write_fixed(type);
+  write_attempt_id(writer, id);
+  constexpr bool kIsForExecutor = std::is_same_v<FrameType, ExecutorFrame>;
+  endpoint.send_frame(
+      destination, kIsForExecutor ? ServiceId::kTaskExecutor : ServiceId::kTaskDispatcher, frame);
+}
+
+}  // namespace alate

@@ -1,0 +1,171 @@
+// The part of TaskDispatcher that chooses nodes for first attempts, reruns and hedges.
+#include <algorithm>
+#include <utility>
+
+#include "cluster/tasks/task_dispatcher.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickInterval = 10ms;
+// After a pause of the caller, every node seems down for a moment. With the failure timeout, this
+// stays under the 5 s within which a failure must be reported.
+constexpr Duration kPlacementTimeout = 600ms;
+constexpr size_t kMaxLiveAttemptCount = 4;
+
+/// Keeps only the `nodes` that satisfy `is_preferred`, unless none does.
+template <typename Predicate>
+void prefer_nodes(std::vector<NodeId>& nodes, const Predicate& is_preferred) {
+  if (std::ranges::any_of(nodes, is_preferred)) std::erase_if(nodes, std::not_fn(is_preferred));
+}
+
+}  // namespace
+
+std::vector<NodeId> TaskDispatcher::list_candidates(TaskGroup& group,
+                                                    const std::string& dataset_name) {
+  ServerView& servers = services_.directory.get_server_view();
+  std::vector<NodeId> nodes;
+  if (group.pinned_node != kNoNode) {
+    nodes = {group.pinned_node};
+  } else if (dataset_name.empty()) {
+    for (const Member* server : servers.list_reachable_servers()) nodes.push_back(server->id);
+  } else if (const DatasetLocation* location = services_.locator.find_location(dataset_name)) {
+    group.targets[dataset_name].dataset_hash = location->hash;
+    nodes = location->holders;
+  }
+  std::erase_if(nodes, [&](NodeId node) { return services_.membership.is_down(node); });
+  prefer_nodes(nodes, [&](NodeId node) { return !executors_.is_suspect(node); });
+  prefer_nodes(nodes, [&](NodeId node) { return !servers.is_draining(node); });
+  for (size_t count = nodes.size(); count > 1; --count) {
+    std::swap(nodes[count - 1], nodes[services_.endpoint.generate_random() % count]);
+  }
+  return nodes;
+}
+
+void TaskDispatcher::start_attempt(TaskGroup& group, size_t index, NodeId node) {
+  Task& task = group.tasks[index];
+  task.live_attempts.push_back({.number = ++task.attempt_count, .node = node});
+  executors_.add_attempt(node);
+  unsent_attempts_[node].push_back(get_attempt_id(group, index, task.live_attempts.back()));
+  nodes_to_flush_.insert(node);
+  services_.endpoint.request_flush(ServiceId::kTaskDispatcher);
+}
+
+bool TaskDispatcher::place_target_tasks(TaskGroup& group, const std::string& dataset_name) {
+  const std::vector<NodeId> candidates = list_candidates(group, dataset_name);
+  if (candidates.empty()) return false;
+  TaskTarget& target = group.targets[dataset_name];
+  target.blocked_since.reset();
+  for (const size_t index : std::exchange(target.unplaced_indexes, {})) {
+    start_attempt(group, index, executors_.select_node(candidates));
+  }
+  return true;
+}
+
+void TaskDispatcher::place_tasks(const TaskGroupPtr& group) {
+  for (auto& [dataset_name, target] : group->targets) {
+    if (group->is_done) return;
+    if (target.unplaced_indexes.empty() || place_target_tasks(*group, dataset_name)) continue;
+    if (const NodeId node = group->pinned_node; node != kNoNode) {
+      fail_group(group, 0,
+                 Failure{FailureKind::kNodeDownNotApplied,
+                         "node " + services_.membership.get_name(node) + " is down", node});
+    } else if (dataset_name.empty()) {
+      handle_blocked_target(group, target,
+                            {FailureKind::kNodeDownNotApplied, "no server is reachable"});
+    } else {
+      // A silent registrar can delay the lookup, so a loss starts the timeout by itself.
+      if (target.lost_node != kNoNode) {
+        handle_blocked_target(group, target, make_holders_lost_failure(dataset_name, kNoNode));
+      }
+      look_up_holders(group, dataset_name);
+    }
+  }
+}
+
+void TaskDispatcher::look_up_holders(const TaskGroupPtr& group, const std::string& dataset_name) {
+  if (std::exchange(group->targets[dataset_name].is_lookup_in_flight, true)) return;
+  services_.locator.refresh_location(dataset_name, [=, this](std::optional<Failure> failure) {
+    TaskTarget& target = group->targets[dataset_name];
+    target.is_lookup_in_flight = false;
+    if (group->is_done || target.unplaced_indexes.empty()) return;
+    if (!failure) {
+      place_target_tasks(*group, dataset_name);
+    } else if (failure->kind == FailureKind::kHoldersLost) {
+      handle_blocked_target(group, target, std::move(*failure));
+    } else {
+      fail_group(group, target.unplaced_indexes.front(), std::move(failure));
+    }
+  });
+}
+
+void TaskDispatcher::handle_blocked_target(const TaskGroupPtr& group, TaskTarget& target,
+                                           Failure failure) {
+  const Instant now = services_.endpoint.get_now();
+  if (!target.blocked_since) target.blocked_since = now;
+  if (now - *target.blocked_since < kPlacementTimeout) return;
+  if (target.lost_node != kNoNode) failure.node = target.lost_node;
+  fail_group(group, target.unplaced_indexes.front(), std::move(failure));
+}
+
+// A tick visits every group, so its interval grows with their number.
+void TaskDispatcher::schedule_tick() {
+  if (groups_.empty()) return;
+  const Instant now = services_.endpoint.get_now();
+  const Duration newest_age = now - groups_.rbegin()->second->start_time;
+  const Duration delay =
+      std::clamp<Duration>(newest_age / 16, kTickInterval, 100ms) + groups_.size() * 2us;
+  if (tick_timer_ && tick_timer_->first <= now + delay) return;
+  if (tick_timer_) services_.endpoint.cancel_timer(*tick_timer_);
+  tick_timer_ = services_.endpoint.start_timer(delay, [this] { handle_tick(); });
+}
+
+void TaskDispatcher::handle_tick() {
+  tick_timer_.reset();
+  const Instant now = services_.endpoint.get_now();
+  const bool has_suspect = executors_.probe_silent_nodes();
+  for (const TaskGroupPtr& group : list_groups()) {
+    place_tasks(group);
+    if (group->is_done || group->pinned_node != kNoNode) continue;
+    const bool checks_stragglers = now >= group->next_straggler_check;
+    if (checks_stragglers) group->next_straggler_check = now + (now - group->start_time) / 8;
+    if (checks_stragglers || has_suspect) hedge_tasks(*group, checks_stragglers);
+  }
+  schedule_tick();
+}
+
+// Tasks are visited backwards: a node runs its queue forwards, so both copies of a backlog meet in
+// the middle, and the first result of each task cancels its other attempt.
+void TaskDispatcher::hedge_tasks(TaskGroup& group, bool checks_stragglers) {
+  // The longer a task has run, the longer a silence it takes to start it again.
+  const Duration min_overdue = std::max<Duration>(
+      (services_.endpoint.get_now() - group.start_time - 500ms) / 8, Duration(1));
+  const auto is_silent = [&](const TaskAttempt& attempt) {
+    return executors_.get_overdue_duration(attempt.node) >= min_overdue;
+  };
+  std::map<const void*, std::vector<NodeId>> candidates_by_target;
+  std::vector<NodeId> candidates;
+  for (size_t index = group.tasks.size(); index-- > 0;) {
+    const Task& task = group.tasks[index];
+    const auto& attempts = task.live_attempts;
+    if (attempts.empty() || attempts.size() >= kMaxLiveAttemptCount || task.is_claimed) continue;
+    const bool is_stalled = std::ranges::all_of(attempts, is_silent);
+    if (!is_stalled && !(checks_stragglers && attempts.size() == 1)) continue;
+
+    const auto [entry, is_new] = candidates_by_target.try_emplace(task.target);
+    if (is_new) entry->second = list_candidates(group, task.target->first);
+    candidates = entry->second;
+    for (const TaskAttempt& attempt : attempts) std::erase(candidates, attempt.node);
+    if (candidates.empty()) continue;
+    const NodeId node = executors_.select_node(candidates);
+    const bool has_less_work =
+        2 * executors_.get_attempt_count(node) < executors_.get_attempt_count(attempts[0].node);
+    if (executors_.is_suspect(node) || !(is_stalled || has_less_work)) continue;
+    start_attempt(group, index, node);
+    ++counters_.hedged_count;
+  }
+}
+
+}  // namespace alate
