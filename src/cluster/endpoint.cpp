@@ -138,6 +138,11 @@ void Endpoint::for_each_retained_frame(NodeId peer, ServiceId service,
   }
 }
 
+size_t Endpoint::get_retained_size(NodeId peer) const {
+  const Channel* channel = find_channel(peer);
+  return channel == nullptr ? 0 : channel->lanes[0].output.get_retained_size();
+}
+
 std::vector<NodeId> Endpoint::list_peers_with_retained_frames() const {
   std::vector<NodeId> peers;
   for (const auto& [peer, channel] : channels_) {

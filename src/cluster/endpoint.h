@@ -139,6 +139,7 @@ class Endpoint {
   /// for `peer`, those of the ended epoch. `visit` must not send.
   void for_each_retained_frame(NodeId peer, ServiceId service,
                                const std::function<void(ByteView)>& visit) const;
+  size_t get_retained_size(NodeId peer) const;
   std::vector<NodeId> list_peers_with_retained_frames() const;
 
   // For the event loop. None of these may be called from a service's callback.

@@ -31,6 +31,7 @@ enum class Safeguard : uint8_t {
   kDecisionRetention,     ///< The decision is resent until it is acknowledged.
   kDecisionRelay,         ///< The decision is also sent through other nodes.
   kMovedNotice,           ///< Watchers of a migrated process are told its destination.
+  kPin,                   ///< A sender whose signals keep bouncing delays the next migration.
   kLocationDirectory,     ///< Registrars are asked for a pid whose last known node is gone.
 };
 

@@ -22,6 +22,8 @@ enum class ServiceId : uint8_t {
   kSignals,
   kRoutes,
   kLocations,
+  kDecisions,
+  kPins,
   kMigration,
   kPayloadRequests,
   kDirectory,
