@@ -48,7 +48,7 @@ embed_scheme_library(alate_compiler)
 
 add_executable(alate src/main.cpp)
 link_layer(alate cli)
-install(TARGETS alate)
+include(cmake/packaging.cmake)
 
 if(ALATE_BUILD_TESTS)
   enable_testing()

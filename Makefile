@@ -2,7 +2,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
 
-.PHONY: all configure test demo lint clean
+.PHONY: all configure test demo package lint clean
 
 all: configure
 	cmake --build $(BUILD) -j $(JOBS) --target alate
@@ -20,6 +20,9 @@ test: configure
 
 demo: all
 	$(BUILD)/alate run --nodes 4 examples/risk/main.scm
+
+package: all
+	cd $(BUILD) && cpack
 
 lint: configure
 	@scripts/install_packages.sh test lint

@@ -12,13 +12,9 @@ using namespace std::chrono_literals;
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kHandshakeExpiryInterval = 500ms;
 constexpr size_t kMaxHandshakeCount = 512;
+constexpr Duration kRejectionLogInterval = 1s;
 constexpr Duration kNameLookupPollInterval = 1ms;
 constexpr Duration kNameLookupLifetime = 5s;
-
-void log_rejection(const CloseReason& reason) {
-  write_log_record(reason.is_permanent ? LogLevel::kWarning : LogLevel::kDebug,
-                   "connection_rejected", {{"reason", reason.message}});
-}
 
 }  // namespace
 
@@ -34,7 +30,8 @@ void Connector::listen(const std::string& address, std::function<RouterHello()> 
                     on_hello = std::move(on_hello)](FileDescriptor socket) {
     if (handshakes_.size() >= max_handshake_count_) evict_oldest_inbound_handshake();
     configure_tcp(socket.get());
-    send_hello(start_handshake(std::move(socket), TlsRole::kServer, on_hello, log_rejection),
+    send_hello(start_handshake(std::move(socket), TlsRole::kServer, on_hello,
+                               std::bind_front(&Connector::log_rejection, this)),
                make_hello());
   };
   reactor_.add_listener(listen_tcp(address), std::move(on_accept));
@@ -119,6 +116,12 @@ RouterHello Connector::parse_hello(const RoutedFrame& frame) const {
           .node = reader.read_fixed<NodeId>(),
           .lane = reader.read_byte() != 0 ? TransportLane::kBulk : TransportLane::kNormal,
           .is_listening = reader.read_byte() != 0};
+}
+
+void Connector::log_rejection(const CloseReason& reason) {
+  if (!reason.is_permanent || Clock::now() < next_rejection_log_time_) return;
+  next_rejection_log_time_ = Clock::now() + kRejectionLogInterval;
+  log_warning("connection_rejected", {{"reason", reason.message}});
 }
 
 // Refusing the newest instead would let idle connections lock out every real peer.

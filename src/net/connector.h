@@ -62,6 +62,7 @@ class Connector {
                               ErrorCallback on_error);
   void finish_handshake(HandshakeIterator handshake, const RoutedFrame& frame);
   RouterHello parse_hello(const RoutedFrame& frame) const;
+  void log_rejection(const CloseReason& reason);
   void evict_oldest_inbound_handshake();
   void expire_handshakes();
 
@@ -70,6 +71,7 @@ class Connector {
   uint32_t wire_version_;
   size_t max_handshake_count_;
   std::list<Handshake> handshakes_;  // Oldest first.
+  Instant next_rejection_log_time_;
   bool is_expiry_scheduled_ = false;
   std::unordered_map<std::string, NameLookup> name_lookups_;
 };
