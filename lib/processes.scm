@@ -1,4 +1,4 @@
-;;; Selective receive and waiting. The primitives are in src/builtins/message_builtins.cpp.
+;;; Selective receive and waiting. The primitives are in src/builtins/receive_builtins.cpp.
 
 ;; (recv (pattern [(where test)] body ...) ... [(after seconds body ...)])
 ;; Removes the oldest message that matches a clause and evaluates that clause's body. Waits for one,
@@ -41,3 +41,16 @@
 ;; Suspends the calling process for `seconds`.
 (define (sleep seconds)
   (%sleep-until (%make-deadline seconds)))
+
+;; (spawn-daemon [node] thunk)
+;; As `spawn`, on a server. The process and its descendants outlive the client and write to the
+;; node's log. Raises if `thunk` reaches a cell or port whose home is a client.
+(define spawn-daemon
+  (case-lambda
+    ((thunk)
+     (let ((servers (nodes)))
+       (spawn-daemon (if (or (null? servers) (memq (current-node) servers))
+                         (current-node)
+                         (list-ref servers (hash (make-ref) (length servers))))
+                     thunk)))
+    ((node thunk) (%spawn-daemon node thunk))))

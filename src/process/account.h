@@ -1,44 +1,68 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
-#include <string>
+#include <memory>
 
-#include "base/ids.h"
 #include "base/time.h"
 
 namespace alate {
 
+/// The memory of all accounts of a node.
+struct MemoryBudget {
+  int64_t max_bytes = 0;
+  std::atomic<int64_t> used_bytes = 0;
+};
+
 /// The CPU and memory that one client, one job, or one user's daemons use on this node.
 /// Thread-safe. Workers add to the counters in batches, so they lag slightly.
-class Account {
+class Account : public std::enable_shared_from_this<Account> {
  public:
-  Account(NodeId client_id, std::string user_name, std::string job_name)
-      : client(client_id), user(std::move(user_name)), job(std::move(job_name)) {}
+  explicit Account(std::shared_ptr<MemoryBudget> budget) : budget_(std::move(budget)) {}
 
   /// Exponentially decayed CPU time. The account with the least runs first.
-  Duration get_recent_usage() const {
-    return Duration(recent_usage_.load(std::memory_order_relaxed));
+  Duration get_recent_usage() const { return Duration(recent_usage_.load(kOrder)); }
+  Duration get_cpu_time() const { return Duration(cpu_time_.load(kOrder)); }
+  uint64_t get_messages_sent() const { return messages_sent_.load(kOrder); }
+  size_t get_memory_bytes() const { return std::max<int64_t>(memory_bytes_.load(kOrder), 0); }
+
+  /// The account's share of the budget. It is at most half, because a major collection copies a
+  /// heap, and it never reaches zero, so that a new client can always run.
+  size_t get_memory_limit() const {
+    const int64_t other_bytes = budget_->used_bytes.load(kOrder) - memory_bytes_.load(kOrder);
+    const int64_t max_bytes = budget_->max_bytes;
+    return std::clamp(max_bytes / 4 * 3 - other_bytes, max_bytes / 64, max_bytes / 2);
   }
-  Duration get_cpu_time() const { return Duration(cpu_time_.load(std::memory_order_relaxed)); }
+  /// The fraction of get_memory_limit that is in use.
+  double get_memory_pressure() const {
+    return static_cast<double>(get_memory_bytes()) / static_cast<double>(get_memory_limit() + 1);
+  }
 
   void charge_cpu(Duration elapsed) {
-    recent_usage_.fetch_add(elapsed.count(), std::memory_order_relaxed);
-    cpu_time_.fetch_add(elapsed.count(), std::memory_order_relaxed);
+    recent_usage_.fetch_add(elapsed.count(), kOrder);
+    cpu_time_.fetch_add(elapsed.count(), kOrder);
   }
+  void charge_memory(int64_t byte_count) {
+    memory_bytes_.fetch_add(byte_count, kOrder);
+    budget_->used_bytes.fetch_add(byte_count, kOrder);
+  }
+  void count_messages(uint64_t count) { messages_sent_.fetch_add(count, kOrder); }
   void decay_usage(double retained_fraction) {
     const auto removed = static_cast<int64_t>(get_recent_usage().count() * (1 - retained_fraction));
-    recent_usage_.fetch_sub(removed, std::memory_order_relaxed);
+    recent_usage_.fetch_sub(removed, kOrder);
   }
 
-  const NodeId client;
-  const std::string user;
-  const std::string job;
-  std::atomic<int64_t> memory_bytes = 0;
-  std::atomic<uint64_t> messages_sent = 0;
+  /// When a worker may next search for the account's largest processes.
+  std::atomic<Instant> next_memory_scan = Instant();
 
  private:
+  static constexpr std::memory_order kOrder = std::memory_order_relaxed;
+
+  const std::shared_ptr<MemoryBudget> budget_;
   std::atomic<int64_t> recent_usage_ = 0;
   std::atomic<int64_t> cpu_time_ = 0;
+  std::atomic<int64_t> memory_bytes_ = 0;
+  std::atomic<uint64_t> messages_sent_ = 0;
 };
 
 }  // namespace alate

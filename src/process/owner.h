@@ -3,10 +3,12 @@
 #include <atomic>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "process/spin_lock.h"
+#include "value/value.h"
 
 namespace alate {
 
@@ -49,6 +51,13 @@ class Owner : public std::enable_shared_from_this<Owner> {
   bool is_killed() const { return is_killed_.load(std::memory_order_relaxed); }
   /// False for a task attempt until Scheduler::permit_effects.
   bool may_cause_effects() const { return may_cause_effects_.load(std::memory_order_acquire); }
+
+  std::vector<Value> list_pids();
+  // For the scheduler. Removing the last process may destroy this object.
+  /// Returns true the first time.
+  bool record_claim_request() { return !has_requested_claim_.exchange(true); }
+  void add_process(Process& process);
+  void remove_process(Process& process);
 
  private:
   friend class OwnerTable;

@@ -21,7 +21,7 @@ struct Answer {
   std::exception_ptr error;
   bool has_timed_out = false;
   SignalFailure failure = SignalFailure::kNone;
-  Value failed_node;
+  Value failed_node = kFalse;
 };
 
 /// Names one request of one process. Plain data that stays safe to use after the process exits.
@@ -34,6 +34,9 @@ struct RequestToken {
   bool complete(Answer answer = {}) const;
   bool is_pending() const;
 };
+
+/// Longer timeouts are reduced to this, so that a deadline in nanoseconds fits a fixnum.
+inline constexpr Duration kMaxTimeout = std::chrono::years(50);
 
 struct RequestOptions {
   std::optional<Duration> timeout;

@@ -88,6 +88,11 @@ RunQueueNode* RunQueue::pop_node(const Policy& policy) {
   return remove_prefix(*queue, class_index, 1).head;
 }
 
+bool RunQueue::has_eligible_node(const Policy& policy) {
+  const std::lock_guard guard(lock_);
+  return find_least_served(policy.usage_limit) != nullptr;
+}
+
 bool RunQueue::steal_from(RunQueue& victim, Duration usage_limit) {
   AccountQueue stolen;
   {
@@ -105,6 +110,11 @@ bool RunQueue::steal_from(RunQueue& victim, Duration usage_limit) {
     if (stolen.lists[index].length != 0) append_list(stolen.lists[index], *stolen.account, index);
   }
   return true;
+}
+
+size_t RunQueue::get_size_synchronized() {
+  const std::lock_guard guard(lock_);
+  return get_size();
 }
 
 Duration RunQueue::get_least_usage() {

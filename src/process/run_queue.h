@@ -14,7 +14,8 @@ struct RunQueueNode {
   RunQueueNode* next_runnable = nullptr;
 };
 
-/// Why a process is runnable, in default order of precedence within an account.
+/// Why a process is runnable, in default order of precedence within an account. kUnstarted is for
+/// tasks, which should finish in order; a spawned process starts as kPreempted.
 enum class RunClass : uint8_t { kWoken, kPreempted, kUnstarted };
 inline constexpr size_t kRunClassCount = 3;
 
@@ -33,11 +34,14 @@ class RunQueue {
   size_t push_node(RunQueueNode& node, Account& account, RunClass run_class);
   /// Removes a process of the eligible account with the least recent usage, or returns null.
   RunQueueNode* pop_node(const Policy& policy);
+  bool has_eligible_node(const Policy& policy);
   /// Moves up to half of the processes of `victim`'s least served account to this queue, if that
   /// account's recent usage is below `usage_limit`. Returns whether it moved any.
   bool steal_from(RunQueue& victim, Duration usage_limit);
 
   size_t get_size() const { return size_.load(std::memory_order_relaxed); }
+  /// As get_size, but ordered with every push.
+  size_t get_size_synchronized();
   /// The least recent usage of a queued account, or Duration::max() if the queue is empty.
   Duration get_least_usage();
 

@@ -15,6 +15,7 @@
 namespace alate {
 
 class Fiber;
+class Machine;
 struct Runtime;
 
 struct SchedulerOptions {
@@ -29,10 +30,14 @@ struct SchedulerOptions {
 
 enum class ExitKind : uint8_t { kReturned, kRaised, kExited, kKilled, kMemoryLimit };
 
-/// Called once on the worker as the process exits. `value` is the result for kReturned and
-/// otherwise the exit reason. It is in the running heap and ready to be copied or encoded without a
-/// collection.
+/// Called on the worker as the process exits. `value`, in the running heap, is the result for
+/// kReturned and otherwise the exit reason. Copy or encode it before any effect: if the codec
+/// throws, the callback is called again, after a collection or with kRaised and the codec's error.
 using ExitCallback = std::function<void(ExitKind kind, Value value)>;
+
+/// Runs on a worker whose `machine` has the process attached and stopped, so the functions for the
+/// running process apply. If the process has exited, `machine` is null and the thread is any.
+using ProcessAction = std::function<void(Machine* machine)>;
 
 struct SpawnOptions {
   OwnerPtr owner;
@@ -101,6 +106,8 @@ class Scheduler {
   void kill_owner(Owner& owner);
   /// Applies kill_owner to each matching owner, and returns the number of their processes.
   size_t kill_owners(const std::function<bool(const OwnerId&)>& matches);
+  /// Kills a client's processes on this node, or those of one scope, and any that arrive later.
+  void kill_client(NodeId client, std::optional<uint64_t> scope);
   void permit_effects(Owner& owner);
 
   /// Starts a process and returns its pid. The root of `start` is a thunk, or the list
@@ -109,15 +116,14 @@ class Scheduler {
   Value spawn_process(MessagePtr start, SpawnOptions options);
   /// Reserves `count` consecutive pid serials of this node and returns the first.
   uint64_t lease_serials(uint32_t count);
-  /// Creates the mailbox of a leased pid whose spawn has not arrived. Does nothing if it exists.
-  void reserve_process(Value pid);
-  /// Makes a reserved pid that has not been spawned exit with `node-down`.
-  void abandon_reserved_process(Value pid);
 
   void kill_process(Value pid);
   /// Re-executes the builtin in which the process is suspended, or is about to suspend.
   void wake_process(Value pid);
   bool has_process(Value pid) const;
+  /// Stops the process at its next safepoint and calls `action` once. An action that replaces the
+  /// current frame, as for Ctrl-C, must call cancel_request.
+  void run_on_process(Value pid, ProcessAction action);
 
   /// Applies a signal to a process of this node. `payload` is null if the signal has none, and is
   /// consumed only with kDelivered. Sends the kReply of a kAcknowledgedMessage or kInspect.
@@ -135,7 +141,6 @@ class Scheduler {
 
   /// For the node collector. Calls the visitors for every fiber, message and other Value that the
   /// scheduler holds, stopping one process at a time. Blocks until done; not for a worker thread.
-  /// The visitors run one at a time, on this thread or on a worker.
   struct RootVisitor {
     std::function<void(Fiber&)> visit_fiber;
     std::function<void(const Message&)> visit_message;
@@ -171,6 +176,11 @@ uint64_t get_current_lineage();
 uint64_t take_child_lineage();
 /// Calls `handler` on a worker when the running process exits or leaves this node.
 void add_exit_handler(std::function<void()> handler);
+
+/// While `guard` is not null, anything that would block raises, and migration waits. The guard is
+/// dropped, with no scheduler lock held, if the process exits.
+void set_critical_section(std::shared_ptr<void> guard);
+bool is_in_critical_section();
 
 /// Call before writing a shared cell, table or file. If it returns false, the process belongs to a
 /// task attempt without the claim, and the builtin must return `call.suspend()`. Sends check it

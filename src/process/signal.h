@@ -16,7 +16,7 @@ struct Signal {
   Value ref;     ///< A ref if has_ref(kind).
   SignalFailure failure = SignalFailure::kNone;
   /// With a node-down `failure`: the name of the node, a symbol. Any other value if unknown.
-  Value failed_node;
+  Value failed_node = kFalse;
   /// Set by `try-send`: a loss leaves a loss mark, but never makes a `recv` raise.
   bool is_loss_silent = false;
 };
@@ -67,6 +67,9 @@ class RemoteTransport {
   /// Delivers to `requester` a kReply for `ref` with the result of Scheduler::find_name(`name`) on
   /// the node `node_name`, or with a node-down failure.
   virtual void find_remote_name(Value requester, Value ref, Value node_name, Value name) = 0;
+
+  /// The name of the node that is believed to run `pid`, for an error.
+  virtual std::string find_node_name(Value pid) = 0;
 
   /// A `recv` of `sender` has raised the loss from Scheduler::report_loss: clear the mark.
   virtual void clear_loss_mark(Value sender, Value target) = 0;

@@ -50,6 +50,9 @@ void unregister_names(Value pid);
 /// Throws DecodeError if `state` is malformed.
 void restore_process(Value pid, const OwnerId& owner, MessagePtr state);
 
+/// For the worker that first attaches a restored process.
+void import_snapshot(Value state);
+
 /// The links and monitors of a process, as the signals that would create them: kLink, kMonitor or
 /// kCall with `sender` = `pid` for its own, and kMonitor with `target` = `pid` for its watchers.
 /// The `target` of a node monitor is the node's name.

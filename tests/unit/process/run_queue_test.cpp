@@ -11,8 +11,8 @@ class RunQueueTest : public testing::Test {
  protected:
   RunQueueTest() { batch_.charge_cpu(1s); }
 
-  Account batch_{1, "batch", ""};
-  Account interactive_{2, "interactive", ""};
+  Account batch_{nullptr};
+  Account interactive_{nullptr};
   RunQueue queue_;
   std::array<RunQueueNode, 4> nodes_;
 };

@@ -1,0 +1,157 @@
+#include <fmt/format.h>
+
+#include "builtins/process_support.h"
+#include "process/memory_quota.h"
+#include "process/signal_delivery.h"
+#include "process/symbols.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kFuelPerSpawn = 64;
+
+/// The arguments `[node] thunk`.
+struct SpawnArguments {
+  SpawnArguments(Value first, std::optional<Value> second)
+      : node(second ? std::optional(convert_argument<NodeNameRef>(first)) : std::nullopt),
+        thunk(convert_argument<ProcedureRef>(second.value_or(first))) {}
+
+  std::optional<NodeNameRef> node;
+  Value thunk;
+};
+
+void check_spawn_quota(Worker& worker) {
+  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) [[likely]]
+    return;
+  worker.get_meter().flush_memory();
+  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return;
+  const Account& account = worker.get_process().get_account();
+  throw SchemeError(
+      ErrorKind::kLimit,
+      fmt::format("this client's processes use {} of the {} bytes in its share of --max-memory",
+                  account.get_memory_bytes(), account.get_memory_limit()));
+}
+
+Value make_start(CallContext& call, Value thunk) {
+  const Value parameters = call.get_dynamic(DynamicRegister::kParameters);
+  return parameters.is_null() ? thunk : call.get_heap().make_list({thunk, parameters});
+}
+
+/// Adds the parent's end of `watch`. It must precede any signal from `child`.
+void add_parent_watch(Process& parent, const Signal* watch, Value child) {
+  if (watch == nullptr) return;
+  const std::lock_guard guard(parent.lock);
+  if (watch->kind == SignalKind::kLink) return parent.add_watch(child, {Watch::Kind::kLink, child});
+  parent.add_watch(watch->ref, {Watch::Kind::kMonitor, child});
+}
+
+Value spawn_locally(CallContext& call, Value start, Owner& owner, const Signal* watch) {
+  Worker& worker = get_worker(call);
+  Runtime& runtime = worker.get_runtime();
+  MessagePtr message = copy_to_message(call.get_heap(), start);
+  const Value pid = runtime.processes.generate_pid(worker.get_table_cache());
+  Process& child = runtime.create_process(std::move(message), owner, watch);
+  child.lineage = take_child_lineage();
+  add_parent_watch(worker.get_process(), watch, pid);
+  return runtime.publish_process(child, pid, RunClass::kPreempted);
+}
+
+Value spawn_remotely(CallContext& call, NodeNameRef node, Value start, const OwnerId& owner,
+                     const Signal* watch) {
+  Process& parent = get_process(call);
+  parent.flags.has_used_transport = true;
+  // The child may exit before spawn_remote has returned its pid.
+  const EarlySignalBuffer buffer(parent, watch != nullptr);
+  const auto [status, pid] =
+      get_transport_to(node).spawn_remote(node, parent.get_pid(), owner, start, watch);
+  if (status == SendStatus::kNeedsCollection) throw CollectionRequest();
+  if (status == SendStatus::kNodeDown)
+    throw_node_down_error(std::string(get_symbol_name(node)), ErrorOutcome::kNotApplied);
+  if (status == SendStatus::kBufferFull) return call.suspend();
+  add_parent_watch(parent, watch, pid);
+  return pid;
+}
+
+Value spawn_child(CallContext& call, const SpawnArguments& arguments, const Signal* watch) {
+  check_spawn_quota(get_worker(call));
+  call.get_heap().charge_fuel(kFuelPerSpawn);
+  Owner& owner = *get_process(call).owner;
+  const Value start = make_start(call, arguments.thunk);
+  if (!arguments.node || arguments.node->is_local())
+    return spawn_locally(call, start, owner, watch);
+  if (!acquire_effect_permission()) return call.suspend();
+  return spawn_remotely(call, *arguments.node, start, owner.get_id(), watch);
+}
+
+Value spawn_unwatched(CallContext& call, Value first, std::optional<Value> second) {
+  return spawn_child(call, {first, second}, nullptr);
+}
+
+Value spawn_linked(CallContext& call, Value first, std::optional<Value> second) {
+  const Signal watch{.kind = SignalKind::kLink, .sender = get_current_pid()};
+  return spawn_child(call, {first, second}, &watch);
+}
+
+Value spawn_monitored(CallContext& call, Value first, std::optional<Value> second) {
+  const Signal watch{.kind = SignalKind::kMonitor,
+                     .sender = get_current_pid(),
+                     .ref = make_ref(generate_global_id())};
+  const Value pid = spawn_child(call, {first, second}, &watch);
+  return pid == kSignal
+             ? kSignal
+             : call.get_heap().make_object(ObjectType::kMultipleValues, {pid, watch.ref});
+}
+
+Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
+  if (!acquire_effect_permission()) return call.suspend();
+  const OwnerId owner{.user = get_current_owner().get_id().user};
+  if (!node.is_local()) return spawn_remotely(call, node, thunk, owner, nullptr);
+  return get_scheduler().spawn_process(copy_to_message(call.get_heap(), thunk),
+                                       {.owner = get_scheduler().intern_owner(owner)});
+}
+
+Value get_own_pid(CallContext& call) { return get_process(call).get_pid(); }
+bool is_pid(Value value) { return value.is_pid(); }
+bool is_ref(Value value) { return value.is_ref(); }
+Value generate_ref() { return make_ref(generate_global_id()); }
+
+Value kill_process(CallContext& call, PidRef target) {
+  if (!acquire_signal_permission(call, target)) return call.suspend();
+  send_control_signal(call, SignalKind::kKill, target);
+  return return_unless_exiting(call);
+}
+
+Value exit_with_reason(CallContext& call, Value reason) {
+  MessagePtr message = copy_to_message(call.get_heap(), reason, {.moves_large_graphs = false});
+  const std::lock_guard guard(get_process(call).lock);
+  get_runtime().request_exit(get_process(call), ExitKind::kExited, std::move(message));
+  return call.suspend();
+}
+
+constexpr Builtin kSpawnBuiltins[] = {
+    {"(spawn [node] thunk)",
+     "Calls a copy of `thunk` in a new process on `node`, by default this one, and returns its "
+     "pid.",
+     invoke_builtin<spawn_unwatched>},
+    {"(spawn-link [node] thunk)", "As `spawn`, and links the process before it runs.",
+     invoke_builtin<spawn_linked>},
+    {"(spawn-monitor [node] thunk)",
+     "As `spawn`, and monitors the process before it runs. Returns its pid and the ref.",
+     invoke_builtin<spawn_monitored>},
+    {"(%spawn-daemon node thunk)", "As `spawn`, with no client and no parameter bindings.",
+     invoke_builtin<spawn_daemon>},
+    {"(self)", "Returns the pid of the calling process.", invoke_builtin<get_own_pid>},
+    {"(pid? value)", "Returns whether `value` is a pid.", invoke_builtin<is_pid>},
+    {"(make-ref)", "Returns a ref that differs from every other in the cluster.",
+     invoke_builtin<generate_ref>},
+    {"(ref? value)", "Returns whether `value` is a ref.", invoke_builtin<is_ref>},
+    {"(kill pid)", "Makes the process exit with the reason `killed`, even if it traps exits.",
+     invoke_builtin<kill_process>},
+    {"(process-exit reason)", "Ends the calling process with `reason`, without unwinding.",
+     invoke_builtin<exit_with_reason>},
+};
+const BuiltinTopic kTopic("Processes", kSpawnBuiltins);
+
+}  // namespace
+}  // namespace alate

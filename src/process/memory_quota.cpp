@@ -1,0 +1,140 @@
+#include "process/memory_quota.h"
+
+#include <fmt/format.h>
+
+#include "heap/condition.h"
+#include "process/symbols.h"
+
+namespace alate {
+namespace {
+
+/// A collection must bring the account below this, or else the next would follow at once.
+constexpr double kTargetPressure = 0.9;
+/// Above this, any process that grows is a victim.
+constexpr double kHardPressure = 1.25;
+constexpr std::chrono::milliseconds kScanInterval{50};
+
+constexpr size_t kFloodSampleBytes = 64 << 10;
+constexpr uint32_t kFloodSampleCount = 4;
+
+bool has_exit_callback(const Process& process) {
+  return process.find_extension() != nullptr && process.find_extension()->on_exit;
+}
+
+void request_memory_exit(Runtime& runtime, Process& process) {
+  runtime.request_exit(process, ExitKind::kMemoryLimit,
+                       make_message(get_process_symbols().memory_limit));
+}
+
+void raise_limit_error(Machine& machine, const std::string& message) {
+  cancel_request();
+  const SchemeError error(ErrorKind::kLimit, message);
+  machine.inject_raise(make_condition(machine.get_heap(), error, machine.capture_backtrace()));
+}
+
+void reclaim_memory(Machine* machine) {
+  if (machine == nullptr) return;
+  Worker& worker = Worker::get_current();
+  Process& process = worker.get_process();
+  const auto is_over_target = [&] {
+    worker.update_memory_charge();
+    worker.get_meter().flush_memory();
+    return worker.get_meter().get_memory_pressure() > kTargetPressure;
+  };
+  if (!is_over_target()) return;
+  machine->collect(CollectionKind::kMajor);
+  if (!is_over_target()) return;
+
+  if (has_exit_callback(process) && !process.flags.has_memory_warning) {
+    process.flags.has_memory_warning = true;
+    raise_limit_error(
+        *machine,
+        fmt::format("{} bytes are in use, but this client's share of --max-memory is {} bytes",
+                    process.get_account().get_memory_bytes(),
+                    process.get_account().get_memory_limit()));
+  } else {
+    const std::lock_guard guard(process.lock);
+    request_memory_exit(worker.get_runtime(), process);
+  }
+}
+
+/// The largest processes of `account`, which together cover its excess.
+std::vector<Value> select_victims(Runtime& runtime, const Account& account) {
+  std::vector<std::pair<size_t, Value>> candidates;
+  for (const OwnerPtr& owner : runtime.owners.list_owners()) {
+    if (&owner->get_account() != &account) continue;
+    for (const Value pid : owner->list_pids()) {
+      if (const LockedProcess process = runtime.processes.find_process(pid)) {
+        candidates.emplace_back(
+            process->get_charged_bytes() + process->mailbox.get_incoming_bytes(), pid);
+      }
+    }
+  }
+  std::ranges::sort(candidates, std::greater(), &std::pair<size_t, Value>::first);
+  std::vector<Value> victims;
+  double excess = account.get_memory_bytes() - kTargetPressure * account.get_memory_limit();
+  for (const auto& [size, pid] : candidates) {
+    if (excess <= 0) break;
+    victims.push_back(pid);
+    excess -= size;
+  }
+  return victims;
+}
+
+}  // namespace
+
+void enforce_memory_quota(Worker& worker) {
+  Process& process = worker.get_process();
+  Account& account = process.get_account();
+  const bool is_dominant = process.get_charged_bytes() > account.get_memory_bytes() / 2;
+  const bool is_far_over = account.get_memory_pressure() > kHardPressure;
+  if (is_dominant ||
+      (is_far_over && (process.owner->get_id().is_task() || !has_exit_callback(process)))) {
+    // The handler of a limit error may use the memory up to kHardPressure.
+    if (is_far_over || !process.flags.has_memory_warning) {
+      get_scheduler().run_on_process(process.get_pid(), reclaim_memory);
+    }
+    return;
+  }
+  const Instant start = Clock::now();
+  Instant due = account.next_memory_scan;
+  if (start < due || !account.next_memory_scan.compare_exchange_strong(due, Instant::max())) return;
+  for (const Value pid : select_victims(worker.get_runtime(), account)) {
+    get_scheduler().run_on_process(pid, reclaim_memory);
+  }
+  account.next_memory_scan = start + kScanInterval + 10 * (Clock::now() - start);
+}
+
+bool detect_flood(Process& receiver, Value sender, size_t previous_bytes) {
+  const size_t byte_count = receiver.mailbox.get_incoming_bytes();
+  if (byte_count / kFloodSampleBytes == previous_bytes / kFloodSampleBytes) [[likely]]
+    return false;
+  const Account& account = receiver.get_account();
+  const double pressure = account.get_memory_pressure();
+  if (pressure <= kMaxSpawnPressure ||
+      (pressure <= 1 && byte_count < account.get_memory_limit() / 4))
+    return false;
+  // One sample is enough only when many senders share the flood.
+  ProcessExtension& extension = receiver.get_extension();
+  if (std::exchange(extension.flood_sender, sender) != sender) extension.flood_count = 0;
+  return ++extension.flood_count % kFloodSampleCount == 0 ||
+         (pressure > 1 && previous_bytes >= account.get_memory_limit() / 4);
+}
+
+void stop_flood(Runtime& runtime, Process& sender) {
+  if (!has_exit_callback(sender)) return request_memory_exit(runtime, sender);
+  // Messages that were already in transit report the same flood again.
+  ProcessExtension& extension = sender.get_extension();
+  const Instant now = Clock::now();
+  if (now - extension.last_flood_error < std::chrono::milliseconds(200)) return;
+  extension.last_flood_error = now;
+  extension.actions.emplace_back([](Machine* machine) {
+    if (machine == nullptr) return;
+    raise_limit_error(
+        *machine,
+        "unreceived messages from this process fill the receiver's share of --max-memory");
+  });
+  runtime.interrupt_process(sender);
+}
+
+}  // namespace alate

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "process/worker.h"
+
+namespace alate {
+
+/// `spawn` raises a limit error above this Account::get_memory_pressure, before any process is
+/// killed for the account's size.
+inline constexpr double kMaxSpawnPressure = 0.8;
+
+/// Called when the worker's process has grown and its account is over its limit. Makes the
+/// account's largest processes collect their heaps, and exit with `memory-limit` if that is not
+/// enough. A task's root process or a client's main process first gets a limit error instead.
+void enforce_memory_quota(Worker& worker);
+
+/// Called under the lock of `receiver`, after a message from `sender` has grown its incoming
+/// messages from `previous_bytes`. Returns whether `sender` is filling the receiver's share.
+bool detect_flood(Process& receiver, Value sender, size_t previous_bytes);
+/// Ends the flood of the locked process `sender`, so that its receiver is not killed for it.
+void stop_flood(Runtime& runtime, Process& sender);
+
+}  // namespace alate

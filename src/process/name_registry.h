@@ -1,0 +1,32 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <shared_mutex>
+#include <vector>
+
+#include "process/process_table.h"
+
+namespace alate {
+
+/// The registered names of a node. A process may have several. Thread-safe.
+class NameRegistry {
+ public:
+  /// Throws SchemeError if the symbol `name` names another process, or `pid` is not in `table`.
+  void register_name(Value name, Value pid, ProcessTable& table);
+  void unregister_name(Value name);
+  void unregister_process(Value pid);
+  /// Returns a pid or #f.
+  Value find_name(Value name) const;
+
+ private:
+  struct Entry {
+    Pinned name;
+    Value pid;
+  };
+
+  mutable std::shared_mutex mutex_;
+  boost::unordered_flat_map<Value, Entry> entries_by_name_;
+  boost::unordered_flat_map<Value, std::vector<Value>> names_by_pid_;
+};
+
+}  // namespace alate

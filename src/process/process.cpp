@@ -1,0 +1,52 @@
+#include "process/process.h"
+
+#include "value/error.h"
+
+namespace alate {
+
+ProcessExtension& Process::get_extension() {
+  if (find_extension() == nullptr)
+    extension_.store(new ProcessExtension, std::memory_order_release);
+  return *find_extension();
+}
+
+void Process::add_watch(Value key, Watch watch) {
+  if (!watches) watches = std::make_unique<WatchMap>();
+  mark_if_collecting(watch.peer);
+  watches->emplace(key, watch);
+}
+
+void Process::accept_watch(const Signal& signal) {
+  if (signal.kind == SignalKind::kLink)
+    return add_watch(signal.sender, {Watch::Kind::kLink, signal.sender});
+  add_watch(signal.ref, {Watch::Kind::kWatcher, signal.sender});
+}
+
+std::optional<Watch> Process::remove_watch(Value key) {
+  if (!watches) return std::nullopt;
+  const auto entry = watches->extract(key);
+  return entry ? std::optional(entry.mapped()) : std::nullopt;
+}
+
+void check_blocking_allowed(const Process& process) {
+  if (process.is_in_critical_section()) {
+    throw SchemeError("the procedure given to box-update! may not block or use another proxy");
+  }
+}
+
+void Process::reset_state() {
+  mailbox.append_taken(mailbox.detach_incoming());
+  mailbox.clear();
+  request.reset();
+  watches.reset();
+  delete find_extension();
+  extension_.store(nullptr, std::memory_order_relaxed);
+  std::destroy_at(&fiber);
+  std::construct_at(&fiber);
+  has_interrupt.store(false, std::memory_order_relaxed);
+  flags = {};
+  child_count = 0;
+  exchange_charged_bytes(0);
+}
+
+}  // namespace alate

@@ -1,0 +1,201 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "process/mailbox.h"
+#include "process/run_queue.h"
+#include "process/snapshot.h"
+#include "process/timer_wheel.h"
+#include "vm/fiber.h"
+
+namespace alate {
+
+/// One end of a link or monitor.
+struct Watch {
+  enum class Kind : uint8_t {
+    kLink,
+    kMonitor,      ///< This process monitors `peer`.
+    kWatcher,      ///< `peer` monitors this process, or has called it.
+    kNodeMonitor,  ///< This process monitors the node whose name is `peer`.
+  };
+  Kind kind;
+  Value peer;
+};
+
+struct ValueOrder {
+  bool operator()(Value left, Value right) const { return left.get_bits() < right.get_bits(); }
+};
+/// The key is the peer's pid for a link, and otherwise the ref. A tree is smaller than a hash table
+/// for the usual one or two entries.
+using WatchMap = std::map<Value, Watch, ValueOrder>;
+
+/// What a suspended builtin waits for.
+struct Request {
+  enum class Mobility : uint8_t { kFixed, kRestartable, kPortable };
+
+  Value ref;
+  /// The pid whose kReply or kDown ends the request, or #f.
+  Value target = kFalse;
+  /// Whether `target` or the transport may still track `ref`, so that kDemonitor is due at the end.
+  bool is_tracked = false;
+  Mobility mobility = Mobility::kFixed;
+  std::optional<Instant> deadline;
+  std::optional<Answer> answer;
+  std::shared_ptr<void> state;
+};
+
+/// A possible message loss that the process has not been told of.
+struct Loss {
+  Value target;
+  Pinned node_name;
+};
+
+enum class MigrationPhase : uint8_t { kNone, kPauseRequested, kPaused, kSnapshotted, kCommitted };
+
+/// The state that few processes have. Guarded by the process lock.
+struct ProcessExtension {
+  std::vector<ProcessAction> actions;
+  ExitKind exit_kind = ExitKind::kKilled;
+  MessagePtr exit_reason;  ///< Set with ProcessFlags::must_exit.
+  std::function<void(PauseStatus)> on_paused;
+  std::vector<Loss> losses;
+  std::vector<std::pair<Signal, MessagePtr>> early_signals;
+  Value flood_sender = kFalse;
+  uint32_t flood_count = 0;
+  Instant last_flood_error;
+
+  // These need the claim instead.
+  ExitCallback on_exit;
+  std::vector<std::function<void()>> exit_handlers;
+  std::shared_ptr<void> attachment;
+  std::shared_ptr<void> critical_section;
+  /// The process's clock minus the node's. Deadlines in its frames stay valid after migration.
+  Duration clock_offset{};
+};
+
+struct ProcessFlags {
+  // Guarded by the process lock. A ready process is queued as soon as it is not claimed.
+  bool is_claimed = false;
+  bool is_claim_requested = false;  ///< The next release passes the claim to the node collector.
+  bool is_claim_granted = false;
+  bool is_queued = false;
+  bool is_ready = false;
+  bool wakes_on_message = false;
+  bool traps_exits = false;
+  bool has_name = false;
+  bool keeps_early_signals = false;  ///< See EarlySignalBuffer.
+  bool must_exit = false;
+  bool is_exiting = false;  ///< Lookups no longer find it.
+  bool accepts_direct_delivery = true;
+  MigrationPhase migration_phase = MigrationPhase::kNone;
+
+  // These need the claim instead.
+  bool is_started = false;          ///< Until then, its oldest message is the procedure to call.
+  bool is_restored = false;         ///< That message is a ProcessSnapshot::state instead.
+  bool has_memory_warning = false;  ///< It got a limit error, and has not shrunk since.
+  bool has_used_transport = false;
+  bool has_used_timer = false;
+};
+
+/// The scheduler's record of one process, internal to src/process and its builtins.
+///
+/// One thread at a time has the *claim* (ProcessFlags::is_claimed): the worker that runs it, or the
+/// node collector. A thread holds at most one process lock, and never while it calls the transport.
+/// The memory is reused only for another Process, so a lookup may lock a stale pointer and then
+/// compare `pid`.
+class alignas(64) Process : public RunQueueNode, public TimerNode {
+ public:
+  Value get_pid() const { return pid.load(std::memory_order_relaxed); }
+  Account& get_account() const { return owner->get_account(); }
+
+  /// The get_memory_size that the account was last charged for.
+  size_t get_charged_bytes() const { return charged_bytes_.load(std::memory_order_relaxed); }
+  /// Null until get_extension. Needs the lock or the claim.
+  ProcessExtension* find_extension() const { return extension_.load(std::memory_order_acquire); }
+
+  // These need the lock.
+  ProcessExtension& get_extension();
+  void add_watch(Value key, Watch watch);
+  /// Adds the target's end of a kLink, kMonitor or kCall.
+  void accept_watch(const Signal& signal);
+  std::optional<Watch> remove_watch(Value key);
+  /// Returns whether the charge has changed.
+  bool charge_incoming_bytes(size_t previous_bytes) {
+    const int64_t unit_count = static_cast<int64_t>(mailbox.get_incoming_bytes() / kChargeUnit) -
+                               static_cast<int64_t>(previous_bytes / kChargeUnit);
+    if (unit_count != 0) get_account().charge_memory(unit_count * kChargeUnit);
+    return unit_count != 0;
+  }
+  Message* detach_incoming_messages() {
+    const size_t previous_bytes = mailbox.get_incoming_bytes();
+    Message* newest = mailbox.detach_incoming();
+    charge_incoming_bytes(previous_bytes);
+    return newest;
+  }
+
+  // These need the claim, and not the lock.
+  void take_incoming_messages() { take_incoming_messages(std::unique_lock(lock)); }
+  void take_incoming_messages(std::unique_lock<SpinLock> guard) {
+    Message* newest = detach_incoming_messages();
+    guard.unlock();
+    mailbox.append_taken(newest);
+  }
+  size_t exchange_charged_bytes(size_t byte_count) {
+    const size_t previous = get_charged_bytes();
+    charged_bytes_.store(byte_count, std::memory_order_relaxed);
+    return previous;
+  }
+  /// The bytes that the claim's holder controls: all but the incoming messages and the nursery.
+  size_t get_memory_size() const {
+    return sizeof(Process) + fiber.get_memory_size() + mailbox.get_taken_bytes();
+  }
+  Duration get_clock_offset() const {
+    return find_extension() != nullptr ? find_extension()->clock_offset : Duration::zero();
+  }
+  bool is_in_critical_section() const {
+    return find_extension() != nullptr && find_extension()->critical_section;
+  }
+  /// Frees all state, once no lookup can find the process.
+  void reset_state();
+
+  std::atomic<Value> pid = kAbsent;  ///< kAbsent while the record is free.
+  std::atomic<uint32_t> next_in_bucket = 0;
+  SpinLock lock;
+  /// Asks the worker to look for actions, an exit or a pause. Written under the lock.
+  std::atomic<bool> has_interrupt = false;
+  ProcessFlags flags;
+  uint32_t child_count = 0;  ///< Needs the claim.
+
+  Mailbox mailbox;
+  Owner* owner = nullptr;            ///< Written with the claim and the lock.
+  std::unique_ptr<Request> request;  ///< Likewise. Its `answer` and `is_tracked` need the lock.
+
+  // These need the claim.
+  Fiber fiber;
+  uint64_t lineage = 0;
+
+  std::unique_ptr<WatchMap> watches;  ///< Guarded by the lock.
+  std::atomic<uint64_t> armed_tick = TimerWheel::kNever;
+  // Guarded by the owner's lock.
+  Process* next_of_owner = nullptr;
+  Process** previous_link_of_owner = nullptr;
+
+ private:
+  /// Incoming messages are charged in whole units, so that most sends write no shared counter.
+  static constexpr int64_t kChargeUnit = 1024;
+
+  std::atomic<ProcessExtension*> extension_ = nullptr;
+  std::atomic<size_t> charged_bytes_ = 0;
+};
+
+/// Throws SchemeError if the claimed `process` is in a critical section.
+void check_blocking_allowed(const Process& process);
+
+/// As begin_portable_request, for a signal to `target` that the caller is about to send.
+RequestToken begin_signal_request(Value target, std::optional<Duration> timeout);
+/// Ends that request if the signal was not sent after all.
+void cancel_unsent_request();
+
+}  // namespace alate

@@ -1,0 +1,129 @@
+#include "process/process_exit.h"
+
+#include "heap/condition.h"
+#include "process/process_info.h"
+#include "process/signal_delivery.h"
+#include "process/symbols.h"
+
+namespace alate {
+namespace {
+
+/// Reports the exit of the worker's process, whose value is Worker::rooted_value.
+class ExitNotifier {
+ public:
+  ExitNotifier(Worker& worker, ExitKind kind)
+      : worker_(worker),
+        runtime_(worker.get_runtime()),
+        process_(worker.get_process()),
+        kind_(kind) {}
+
+  void notify_all() {
+    const ProcessExtension* extension = process_.find_extension();
+    const bool has_callback = extension != nullptr && extension->on_exit;
+    if (process_.watches) {
+      for (const auto& [key, watch] : *process_.watches) notify_peer(key, watch);
+    }
+    if (kind_ == ExitKind::kRaised && !is_observed_ && !has_callback) {
+      runtime_.log_error(process_.owner->get_id(),
+                         format_process_error(process_.get_pid(), worker_.rooted_value));
+    }
+    if (has_callback) use_exit_value([&] { extension->on_exit(kind_, worker_.rooted_value); });
+  }
+
+ private:
+  void notify_peer(Value key, const Watch& watch) {
+    Signal signal{.sender = process_.get_pid(), .target = watch.peer, .ref = key};
+    if (watch.kind == Watch::Kind::kNodeMonitor) {
+      if (runtime_.transport != nullptr) runtime_.transport->demonitor_node(key);
+    } else if (watch.kind == Watch::Kind::kMonitor) {
+      signal.kind = SignalKind::kDemonitor;
+      route_signal(runtime_, signal, kFalse, &worker_.get_heap());
+    } else {
+      signal.kind = watch.kind == Watch::Kind::kLink ? SignalKind::kExit : SignalKind::kDown;
+      is_observed_ = true;
+      use_exit_value([&] { route_signal(runtime_, signal, get_reason(), &worker_.get_heap()); });
+    }
+  }
+
+  Value get_reason() const {
+    return kind_ == ExitKind::kReturned ? get_process_symbols().normal : worker_.rooted_value;
+  }
+
+  /// If the value cannot be sent, the error that says so replaces it.
+  template <typename Function>
+  void use_exit_value(const Function& send) {
+    try {
+      worker_.retry_after_collection(send);
+    } catch (const SchemeError& error) {
+      kind_ = ExitKind::kRaised;
+      worker_.get_machine().collect(CollectionKind::kMinor);  // Resets the allocation limit.
+      worker_.rooted_value =
+          make_condition(worker_.get_heap(), SchemeError(error.kind, error.message));
+      worker_.retry_after_collection(send);
+    }
+  }
+
+  Worker& worker_;
+  Runtime& runtime_;
+  Process& process_;
+  ExitKind kind_;
+  bool is_observed_ = false;
+};
+
+void run_exit_handlers(Process& process) {
+  ProcessExtension* extension = process.find_extension();
+  if (extension == nullptr) return;
+  for (const auto& handler : extension->exit_handlers) handler();
+  for (const ProcessAction& action : extension->actions) action(nullptr);
+  if (extension->on_paused) extension->on_paused(PauseStatus::kNoProcess);
+}
+
+void free_process(Worker& worker) {
+  Runtime& runtime = worker.get_runtime();
+  Process& process = worker.get_process();
+  runtime.timers.cancel_timer(process);
+  if (process.mailbox.has_incoming()) process.take_incoming_messages();
+  worker.get_machine().discard();
+  worker.get_meter().charge_memory(process.get_account(),
+                                   -static_cast<int64_t>(process.get_charged_bytes()));
+  process.owner->remove_process(process);
+  runtime.processes.remove_process(process);
+  process.reset_state();
+  runtime.processes.free_record(process, worker.get_table_cache());
+}
+
+}  // namespace
+
+void exit_process(Worker& worker, ExitKind kind, Value value) {
+  Runtime& runtime = worker.get_runtime();
+  Process& process = worker.get_process();
+  {
+    const std::lock_guard guard(process.lock);
+    process.flags.is_exiting = true;
+  }
+  // No other thread can reach the process now.
+  if (ProcessExtension* extension = process.find_extension();
+      extension != nullptr && extension->exit_reason) {
+    kind = extension->exit_kind;
+    value = unpack_message(worker.get_heap(), *extension->exit_reason);
+  }
+  worker.get_meter().count_exit();
+  if (process.flags.has_name) runtime.names.unregister_process(process.get_pid());
+  if (process.request) cancel_request();
+  run_exit_handlers(process);
+  worker.rooted_value = value;
+  ExitNotifier(worker, kind).notify_all();
+  worker.rooted_value = kFalse;
+  if (process.flags.has_used_transport && runtime.transport != nullptr) {
+    runtime.transport->handle_process_exit(process.get_pid());
+  }
+  free_process(worker);
+}
+
+void discard_migrated_process(Worker& worker) {
+  worker.get_meter().count_exit();
+  run_exit_handlers(worker.get_process());
+  free_process(worker);
+}
+
+}  // namespace alate

@@ -1,0 +1,99 @@
+#include "process/process_info.h"
+
+#include <fmt/format.h>
+
+#include "data/printer.h"
+#include "heap/condition.h"
+#include "process/signal_delivery.h"
+#include "process/worker.h"
+#include "value/identity.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+/// Returns a list with (name file line) for each frame.
+Value list_frames(Heap& heap, Value backtrace) {
+  std::vector<Value> frames;
+  for (auto fields = VectorRef(backtrace).get_slots(); fields.size() >= 3;
+       fields = fields.subspan(3)) {
+    frames.push_back(heap.make_list(fields.first(3)));
+  }
+  return heap.make_list(frames);
+}
+
+Value list_peers(Heap& heap, Process& process, Watch::Kind kind) {
+  std::vector<Value> peers;
+  const std::lock_guard guard(process.lock);
+  if (!process.watches) return kNull;
+  for (const auto& entry : *process.watches) {
+    if (entry.second.kind == kind) peers.push_back(entry.second.peer);
+  }
+  return heap.make_list(peers);
+}
+
+Value make_process_info(Machine& machine, std::string_view status) {
+  Process& process = Worker::get_current().get_process();
+  Heap& heap = machine.get_heap();
+  process.take_incoming_messages();
+  const OwnerId& owner = process.owner->get_id();
+  const auto make_entry = [&](std::string_view key, Value value) {
+    return heap.make_pair(intern_symbol(key), value);
+  };
+  return heap.make_list({
+      make_entry("node", get_local_node_name()),
+      make_entry("status", intern_symbol(status)),
+      make_entry("mailbox-length", Value::from_fixnum(process.mailbox.count_messages())),
+      make_entry("memory", Value::from_fixnum(process.get_memory_size())),
+      make_entry("backtrace", list_frames(heap, machine.capture_backtrace())),
+      make_entry("user", heap.make_string(owner.user)),
+      make_entry("job", owner.job.empty() ? kFalse : heap.make_string(owner.job).get_value()),
+      make_entry("links", list_peers(heap, process, Watch::Kind::kLink)),
+      make_entry("monitors", list_peers(heap, process, Watch::Kind::kMonitor)),
+      make_entry("monitored-by", list_peers(heap, process, Watch::Kind::kWatcher)),
+  });
+}
+
+std::string_view get_status(const ProcessFlags& flags) {
+  if (flags.migration_phase != MigrationPhase::kNone) return "migrating";
+  if (flags.is_claimed) return "running";
+  return flags.is_queued ? "runnable" : "waiting";
+}
+
+}  // namespace
+
+void request_process_info(Runtime& runtime, Process& process, const Signal& request) {
+  process.get_extension().actions.emplace_back(
+      [&runtime, request, status = get_status(process.flags),
+       is_killed = process.flags.must_exit](Machine* machine) {
+        if (machine == nullptr || is_killed) return get_scheduler().answer_no_process(request);
+        const Signal reply{.kind = SignalKind::kReply,
+                           .sender = request.target,
+                           .target = request.sender,
+                           .ref = request.ref};
+        Worker::get_current().retry_after_collection([&] {
+          route_signal(runtime, reply, make_process_info(*machine, status), &machine->get_heap());
+        });
+      });
+  runtime.interrupt_process(process);
+}
+
+std::string format_process_error(Value pid, Value raised) {
+  std::string report =
+      fmt::format("uncaught error in {} on {}: {}", format_value(pid),
+                  get_symbol_name(get_local_node_name()), format_value(raised, kBriefPrintOptions));
+  const Value backtrace =
+      ConditionRef::matches(raised) ? load_slot(raised, ConditionRef::kBacktrace) : kFalse;
+  if (!VectorRef::matches(backtrace)) return report;
+  for (auto fields = VectorRef(backtrace).get_slots(); fields.size() >= 3;
+       fields = fields.subspan(3)) {
+    const auto format_field = [&](size_t index) {
+      return format_value(fields[index], {.is_display = true});
+    };
+    report += fmt::format("\n  in {} at {}:{}", fields[0].is_false() ? "lambda" : format_field(0),
+                          format_field(1), format_field(2));
+  }
+  return report;
+}
+
+}  // namespace alate

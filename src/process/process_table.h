@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <mutex>
+#include <span>
+
+#include "process/process.h"
+
+namespace alate {
+
+struct ProcessUnlocker {
+  void operator()(Process* process) const { process->lock.unlock(); }
+};
+/// Holds the lock of a process.
+using LockedProcess = std::unique_ptr<Process, ProcessUnlocker>;
+
+/// Allocates process records and finds them by pid. Thread-safe. A successful lookup writes only
+/// the lock of the process that it finds, so lookups on different workers share no cache line.
+class ProcessTable {
+ public:
+  /// One thread's supply of free records and unused pid serials.
+  struct Cache {
+    std::vector<Process*> free_records;
+    uint64_t next_serial = 0;
+    uint64_t serial_limit = 0;
+  };
+
+  ProcessTable();
+  ProcessTable(const ProcessTable&) = delete;
+  ProcessTable& operator=(const ProcessTable&) = delete;
+  ~ProcessTable();
+
+  uint64_t lease_serials(uint32_t count) { return next_serial_.fetch_add(count); }
+  Value generate_pid(Cache& cache);
+  Process& allocate_record(Cache& cache);
+  void free_record(Process& process, Cache& cache);
+
+  void insert_process(Process& process, Value pid);
+  void remove_process(Process& process);
+
+  /// Returns null if there is no such process, or it is exiting.
+  LockedProcess find_process(Value pid) {
+    LockedProcess process = lock_if_named(get_first_record(pid), pid);
+    return process ? std::move(process) : search_bucket(pid);
+  }
+
+  /// A cheaper test than find_process, which may also be true for an exiting process.
+  bool may_contain(Value pid) {
+    return get_first_record(pid).get_pid() == pid || search_bucket(pid) != nullptr;
+  }
+
+  /// Every record that has ever been allocated, free ones included.
+  std::span<Process> get_records() { return {records_, record_count_.load()}; }
+
+ private:
+  static constexpr size_t kMaxRecordCount = size_t{1} << 28;
+  static constexpr size_t kBucketCount = size_t{1} << 20;
+  static constexpr size_t kSerialBlockSize = 256;
+
+  struct alignas(64) BucketLock : SpinLock {};
+
+  /// Consecutive serials use consecutive buckets, so a worker's spawns stay in a few cache lines.
+  static size_t get_bucket_index(Value pid) {
+    return ((pid.get_bits() >> 32) + (static_cast<uint32_t>(pid.get_bits()) >> 8) * 0x9E3779B1U) %
+           kBucketCount;
+  }
+  Process& get_first_record(Value pid) {
+    return records_[buckets_[get_bucket_index(pid)].load(std::memory_order_acquire)];
+  }
+  static LockedProcess lock_if_named(Process& process, Value pid) {
+    if (process.get_pid() != pid) return nullptr;
+    process.lock.lock();
+    LockedProcess locked(&process);
+    return process.get_pid() == pid && !process.flags.is_exiting ? std::move(locked) : nullptr;
+  }
+  SpinLock& get_bucket_lock(size_t bucket_index) {
+    return bucket_locks_[bucket_index / kSerialBlockSize % bucket_locks_.size()];
+  }
+  LockedProcess search_bucket(Value pid);
+
+  Process* const records_;  // Record 0 is always free, and ends each chain.
+  std::atomic<uint32_t>* const buckets_;
+  std::array<BucketLock, 256> bucket_locks_;
+
+  std::atomic<uint64_t> next_serial_ = 1;
+  std::atomic<size_t> record_count_ = 1;
+  std::mutex free_mutex_;
+  std::vector<Process*> free_records_;
+};
+
+}  // namespace alate

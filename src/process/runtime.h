@@ -1,0 +1,63 @@
+#pragma once
+
+#include <thread>
+
+#include "process/core_tokens.h"
+#include "process/name_registry.h"
+#include "process/owner_table.h"
+#include "process/process_table.h"
+#include "process/timer_service.h"
+#include "process/worker_pool.h"
+
+namespace alate {
+
+class Watchdog;
+class Worker;
+
+/// The state behind a Scheduler, shared by the files of src/process.
+struct Runtime {
+  explicit Runtime(const SchedulerOptions& options);
+  ~Runtime();
+
+  /// Returns a process that is in no table yet, and that the caller has claimed.
+  /// `watch` is as in SpawnOptions.
+  Process& create_process(MessagePtr start, Owner& owner, const Signal* watch = nullptr);
+  /// Inserts it under `pid`, or a new pid, and releases the claim. Returns the pid.
+  Value publish_process(Process& process, std::optional<Value> pid, RunClass run_class);
+
+  // These need the process lock.
+
+  void make_ready(Process& process, RunClass run_class = RunClass::kWoken);
+  void release_claim(Process& process, RunClass run_class = RunClass::kWoken);
+  void interrupt_process(Process& process);
+  /// Does nothing if an exit has been requested already.
+  void request_exit(Process& process, ExitKind kind, MessagePtr reason);
+
+  void wake_process(Value pid);
+  void expire_timers(Instant now);
+
+  ProcessTable processes;
+  WorkerPool pool;
+  TimerService timers;
+  OwnerTable owners;
+  NameRegistry names;
+  CoreTokenTable core_tokens;
+
+  RemoteTransport* transport = nullptr;
+  std::function<void(const OwnerPtr&)> request_claim;
+  std::function<void(const OwnerId&, const std::string&)> log_error;
+
+  std::vector<std::unique_ptr<Worker>> workers;
+  std::vector<std::thread> threads;
+  std::unique_ptr<Watchdog> watchdog;
+
+  // For threads that are not workers.
+  std::mutex external_mutex;
+  ProcessTable::Cache external_cache;
+  std::atomic<uint64_t> external_spawn_count = 0;
+};
+
+/// The runtime of get_scheduler().
+Runtime& get_runtime();
+
+}  // namespace alate

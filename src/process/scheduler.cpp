@@ -1,0 +1,182 @@
+#include "process/scheduler.h"
+
+#include <cstdio>
+
+#include "base/check.h"
+#include "process/signal_delivery.h"
+#include "process/symbols.h"
+#include "process/watchdog.h"
+#include "process/worker.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+Scheduler* current_scheduler = nullptr;
+Runtime* current_runtime = nullptr;
+
+}  // namespace
+
+Scheduler& get_scheduler() { return *current_scheduler; }
+Runtime& get_runtime() { return *current_runtime; }
+
+Scheduler::Scheduler(const SchedulerOptions& options)
+    : runtime_(std::make_unique<Runtime>(options)) {
+  ALATE_CHECK(current_scheduler == nullptr);
+  current_scheduler = this;
+  current_runtime = runtime_.get();
+  set_local_node_name(options.node_name);
+  set_claim_handler([this](const OwnerPtr& owner) { permit_effects(*owner); });
+  set_error_logger([](const OwnerId&, const std::string& report) {
+    std::fprintf(stderr, "%s\n", report.c_str());
+  });
+}
+
+Scheduler::~Scheduler() {
+  stop_workers();
+  runtime_.reset();
+  current_scheduler = nullptr;
+  current_runtime = nullptr;
+}
+
+void Scheduler::set_transport(RemoteTransport* transport) { runtime_->transport = transport; }
+
+void Scheduler::set_poller(EventPoller* poller) { runtime_->pool.set_poller(poller); }
+
+void Scheduler::set_claim_handler(std::function<void(const OwnerPtr&)> request_claim) {
+  runtime_->request_claim = std::move(request_claim);
+}
+
+void Scheduler::set_error_logger(
+    std::function<void(const OwnerId&, const std::string&)> log_error) {
+  runtime_->log_error = std::move(log_error);
+}
+
+void Scheduler::start_workers() {
+  for (WorkerSlot& slot : runtime_->pool.get_slots()) {
+    runtime_->workers.push_back(std::make_unique<Worker>(*runtime_, slot));
+  }
+  for (const auto& worker : runtime_->workers) {
+    std::thread& thread = runtime_->threads.emplace_back(&Worker::run_until_stopped, worker.get());
+    pthread_setname_np(thread.native_handle(), "alate-worker");
+  }
+  runtime_->watchdog = std::make_unique<Watchdog>(*runtime_);
+}
+
+void Scheduler::stop_workers() {
+  runtime_->pool.request_stop();
+  for (std::thread& thread : std::exchange(runtime_->threads, {})) thread.join();
+  if (runtime_->watchdog) runtime_->watchdog->join_thread();
+}
+
+OwnerPtr Scheduler::intern_owner(const OwnerId& id) { return runtime_->owners.intern_owner(id); }
+
+void Scheduler::kill_owner(Owner& owner) {
+  owner.is_killed_ = true;
+  for (const Value pid : owner.list_pids()) kill_process(pid);
+}
+
+size_t Scheduler::kill_owners(const std::function<bool(const OwnerId&)>& matches) {
+  size_t process_count = 0;
+  for (const OwnerPtr& owner : runtime_->owners.list_owners()) {
+    if (!matches(owner->get_id())) continue;
+    process_count += owner->get_process_count();
+    kill_owner(*owner);
+  }
+  return process_count;
+}
+
+void Scheduler::kill_client(NodeId client, std::optional<uint64_t> scope) {
+  runtime_->owners.record_killed_scope(client, scope);
+  kill_owners(
+      [&](const OwnerId& id) { return id.client == client && (!scope || id.scope == *scope); });
+}
+
+void Scheduler::permit_effects(Owner& owner) {
+  owner.may_cause_effects_ = true;
+  for (const Value pid : owner.list_pids()) wake_process(pid);
+}
+
+Value Scheduler::spawn_process(MessagePtr start, SpawnOptions options) {
+  const bool is_over_quota = options.owner->get_account().get_memory_pressure() > 1;
+  Process& process = runtime_->create_process(std::move(start), *options.owner, options.watch);
+  process.lineage = options.lineage;
+  process.flags.has_used_transport = options.pid.has_value();
+  if (options.on_exit || options.attachment || is_over_quota) {
+    const std::lock_guard guard(process.lock);
+    process.get_extension().on_exit = std::move(options.on_exit);
+    process.get_extension().attachment = std::move(options.attachment);
+    if (is_over_quota) {
+      runtime_->request_exit(process, ExitKind::kMemoryLimit,
+                             make_message(get_process_symbols().memory_limit));
+    }
+  }
+  const bool is_task = options.owner->get_id().is_task();
+  return runtime_->publish_process(process, options.pid,
+                                   is_task ? RunClass::kUnstarted : RunClass::kPreempted);
+}
+
+uint64_t Scheduler::lease_serials(uint32_t count) {
+  return runtime_->processes.lease_serials(count);
+}
+
+void Scheduler::kill_process(Value pid) {
+  if (const LockedProcess process = runtime_->processes.find_process(pid)) {
+    runtime_->request_exit(*process, ExitKind::kKilled, make_message(get_process_symbols().killed));
+  }
+}
+
+void Scheduler::wake_process(Value pid) { runtime_->wake_process(pid); }
+
+bool Scheduler::has_process(Value pid) const {
+  return runtime_->processes.find_process(pid) != nullptr;
+}
+
+void Scheduler::run_on_process(Value pid, ProcessAction action) {
+  const LockedProcess process = runtime_->processes.find_process(pid);
+  if (!process) return action(nullptr);
+  process->get_extension().actions.push_back(std::move(action));
+  runtime_->interrupt_process(*process);
+}
+
+DeliveryStatus Scheduler::deliver_signal(const Signal& signal, MessagePtr&& payload) {
+  return alate::deliver_signal(*runtime_, signal, std::move(payload));
+}
+
+void Scheduler::answer_no_process(const Signal& signal) {
+  if (const auto answer = make_failure_answer(signal, SignalFailure::kNoProcess))
+    route_signal(*runtime_, *answer);
+}
+
+void Scheduler::report_loss(Value sender, Value target, Value node_name) {
+  const LockedProcess process = runtime_->processes.find_process(sender);
+  if (!process) return;
+  process->get_extension().losses.push_back({target, Pinned(node_name)});
+  runtime_->make_ready(*process);
+}
+
+Value Scheduler::find_name(Value name) const { return runtime_->names.find_name(name); }
+
+size_t Scheduler::get_runnable_count() const { return runtime_->pool.get_runnable_count(); }
+
+SchedulerStats Scheduler::get_stats() const {
+  SchedulerStats stats{.worker_count = runtime_->pool.get_slots().size(),
+                       .runnable_count = get_runnable_count(),
+                       .memory_bytes = runtime_->owners.get_memory_bytes()};
+  // Exits are read first, so that each has its spawn counted.
+  uint64_t exit_count = 0;
+  for (const auto& worker : runtime_->workers) exit_count += worker->get_meter().get_exit_count();
+  for (const auto& worker : runtime_->workers) {
+    stats.spawn_count += worker->get_meter().get_spawn_count();
+    stats.messages_sent += worker->get_meter().get_message_count();
+  }
+  stats.spawn_count += runtime_->external_spawn_count;
+  stats.process_count = stats.spawn_count - exit_count;
+  return stats;
+}
+
+std::vector<AccountStats> Scheduler::get_account_stats() const {
+  return runtime_->owners.get_account_stats();
+}
+
+}  // namespace alate

@@ -1,0 +1,74 @@
+// The scheduler's services for the node collector.
+
+#include "process/watchdog.h"
+#include "process/worker.h"
+
+namespace alate {
+namespace {
+
+constexpr std::chrono::microseconds kRetryInterval{100};
+
+void visit_locked_state(const Process& process, const Scheduler::RootVisitor& visitor) {
+  if (process.request && process.request->answer) {
+    const Answer& answer = *process.request->answer;
+    if (answer.message) visitor.visit_message(*answer.message);
+    visitor.visit_value(answer.failed_node);
+  }
+  const ProcessExtension* extension = process.find_extension();
+  if (extension != nullptr && extension->exit_reason)
+    visitor.visit_message(*extension->exit_reason);
+  if (process.watches) {
+    for (const auto& entry : *process.watches) visitor.visit_value(entry.second.peer);
+  }
+}
+
+/// Takes the claim on a process, from its worker if it is running. Returns false if it has exited.
+bool claim_process(Process& process, std::unique_lock<SpinLock>& guard) {
+  const Value pid = process.get_pid();
+  if (!pid.is_pid()) return false;
+  if (!std::exchange(process.flags.is_claimed, true)) return true;
+  process.flags.is_claim_requested = true;
+  process.has_interrupt.store(true, std::memory_order_relaxed);
+  while (process.get_pid() == pid && process.flags.is_claim_requested) {
+    guard.unlock();
+    std::this_thread::sleep_for(kRetryInterval);
+    guard.lock();
+  }
+  // The record may hold the same pid again after two migrations.
+  return process.get_pid() == pid && std::exchange(process.flags.is_claim_granted, false);
+}
+
+}  // namespace
+
+void Scheduler::visit_roots(const RootVisitor& visitor) {
+  for (Process& process : runtime_->processes.get_records()) {
+    std::unique_lock guard(process.lock);
+    if (!claim_process(process, guard)) continue;
+    visit_locked_state(process, visitor);
+    const Message* newest = process.mailbox.get_newest_incoming();
+    guard.unlock();
+    Mailbox::visit_messages(newest, visitor.visit_message);
+    process.mailbox.visit_taken(visitor.visit_message);
+    visitor.visit_fiber(process.fiber);
+    guard.lock();
+    runtime_->release_claim(process);
+  }
+}
+
+void Scheduler::await_safepoints() {
+  WorkerPool& pool = runtime_->pool;
+  if (!runtime_->watchdog) return;
+  for (WorkerSlot& slot : pool.get_slots()) {
+    if (slot.state == WorkerSlot::State::kParked) continue;
+    slot.is_safepoint_requested = true;
+    pool.wake_worker(slot);
+  }
+  for (const WorkerSlot& slot : pool.get_slots()) {
+    while (slot.is_safepoint_requested && slot.state != WorkerSlot::State::kStopped) {
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+  runtime_->watchdog->await_safepoint();
+}
+
+}  // namespace alate

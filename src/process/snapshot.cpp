@@ -1,0 +1,296 @@
+#include "process/snapshot.h"
+
+#include "heap/condition.h"
+#include "process/worker.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+/// The slots of the vector in ProcessSnapshot::state.
+enum StateSlot : uint8_t {
+  kScalars,  ///< A bytevector that holds a Scalars.
+  kMachineState,
+  kEntries,  ///< The examined messages.
+  kWatches,  ///< A vector with the key, the kind and the peer of each.
+  kLosses,   ///< A vector with the target and the node name of each.
+  kRequestRef,
+  kRequestTarget,
+  kAnswer,
+  kFailedNode,
+  kExitReason,
+  kStateSlotCount,
+};
+
+struct Scalars {
+  int64_t clock_ns;
+  int64_t request_timeout_ns;  ///< Negative if there is none.
+  uint64_t lineage;
+  uint64_t child_count;
+  uint8_t traps_exits;
+  uint8_t is_request_tracked;
+  uint8_t is_answered;
+  uint8_t has_answer_message;
+  SignalFailure answer_failure;
+  uint8_t must_exit;
+  ExitKind exit_kind;
+  uint8_t unused;
+};
+
+/// The snapshot leaves the process intact, because the migration may abort.
+Value export_process(Machine& machine, Process& process) {
+  Heap& heap = machine.get_heap();
+  const Instant now = Clock::now();
+  std::array<Value, kStateSlotCount> slots;
+  slots.fill(kFalse);
+  slots[kMachineState] = machine.export_state();
+  slots[kEntries] = process.mailbox.get_next_entry(kFalse);
+
+  const std::lock_guard guard(process.lock);
+  const ProcessExtension& extension = process.get_extension();
+  Scalars scalars{.clock_ns = (now + process.get_clock_offset()).time_since_epoch().count(),
+                  .request_timeout_ns = -1,
+                  .lineage = process.lineage,
+                  .child_count = process.child_count,
+                  .traps_exits = process.flags.traps_exits,
+                  .must_exit = process.flags.must_exit,
+                  .exit_kind = extension.exit_kind};
+  if (process.flags.must_exit) slots[kExitReason] = unpack_message(heap, *extension.exit_reason);
+
+  std::vector<Value> fields;
+  if (process.watches) {
+    for (const auto& [key, watch] : *process.watches) {
+      fields.insert(fields.end(),
+                    {key, Value::from_fixnum(static_cast<int>(watch.kind)), watch.peer});
+    }
+  }
+  slots[kWatches] = heap.make_object(ObjectType::kVector, fields);
+  fields.clear();
+  for (const Loss& loss : extension.losses)
+    fields.insert(fields.end(), {loss.target, loss.node_name.get_value()});
+  slots[kLosses] = heap.make_object(ObjectType::kVector, fields);
+
+  const Request* request = process.request.get();
+  // A request that has failed with a C++ exception had no effect, so it can start again.
+  if (request != nullptr && request->mobility == Request::Mobility::kPortable &&
+      !(request->answer && request->answer->error)) {
+    slots[kRequestRef] = request->ref;
+    slots[kRequestTarget] = request->target;
+    scalars.is_request_tracked = request->is_tracked;
+    if (request->deadline)
+      scalars.request_timeout_ns = std::max<int64_t>((*request->deadline - now).count(), 0);
+    if (request->answer) {
+      scalars.is_answered = true;
+      scalars.answer_failure = request->answer->failure;
+      scalars.has_answer_message = request->answer->message != nullptr;
+      if (request->answer->message)
+        slots[kAnswer] = unpack_message(heap, *request->answer->message);
+      slots[kFailedNode] = request->answer->failed_node;
+    }
+  }
+  slots[kScalars] =
+      heap.make_bytevector({reinterpret_cast<const char*>(&scalars), sizeof(scalars)});
+  return heap.make_object(ObjectType::kVector, slots);
+}
+
+void check_state(bool is_valid) {
+  if (!is_valid) throw DecodeError("the state of a migrated process is malformed");
+}
+
+Scalars read_scalars(Value state) {
+  check_state(VectorRef::matches(state) && VectorRef(state).get_length() == kStateSlotCount);
+  check_state(BytevectorRef::matches(load_slot(state, kScalars)));
+  const auto bytes = BytevectorRef(load_slot(state, kScalars)).get_elements();
+  return ByteReader({reinterpret_cast<const char*>(bytes.data()), bytes.size()})
+      .read_fixed<Scalars>();
+}
+
+std::span<const Value> get_fields(Value state, StateSlot slot, size_t fields_per_entry) {
+  const Value vector = load_slot(state, slot);
+  check_state(VectorRef::matches(vector) && VectorRef(vector).get_length() % fields_per_entry == 0);
+  return VectorRef(vector).get_slots();
+}
+
+std::unique_ptr<WatchMap> read_watches(Value state) {
+  auto fields = get_fields(state, kWatches, 3);
+  auto watches = fields.empty() ? nullptr : std::make_unique<WatchMap>();
+  for (; !fields.empty(); fields = fields.subspan(3)) {
+    const Watch watch{static_cast<Watch::Kind>(fields[1].get_fixnum()), fields[2]};
+    check_state(watch.kind == Watch::Kind::kLink ? fields[0].is_pid() : fields[0].is_ref());
+    check_state(watch.kind == Watch::Kind::kNodeMonitor ? is_symbol(watch.peer)
+                                                        : watch.peer.is_pid());
+    watches->emplace(fields[0], watch);
+  }
+  return watches;
+}
+
+std::vector<Loss> read_losses(Value state) {
+  std::vector<Loss> losses;
+  for (auto fields = get_fields(state, kLosses, 2); !fields.empty(); fields = fields.subspan(2)) {
+    check_state(fields[0].is_pid() && is_symbol(fields[1]));
+    losses.push_back({fields[0], Pinned(fields[1])});
+  }
+  return losses;
+}
+
+std::unique_ptr<Request> read_request(Value state, const Scalars& scalars) {
+  if (!load_slot(state, kRequestRef).is_ref()) return nullptr;
+  auto request = std::make_unique<Request>();
+  request->ref = load_slot(state, kRequestRef);
+  request->mobility = Request::Mobility::kPortable;
+  if (load_slot(state, kRequestTarget).is_pid()) {
+    request->target = load_slot(state, kRequestTarget);
+    request->is_tracked = scalars.is_request_tracked;
+  }
+  if (scalars.request_timeout_ns >= 0)
+    request->deadline = Clock::now() + Duration(scalars.request_timeout_ns);
+  if (scalars.is_answered) {
+    const Value node_name = load_slot(state, kFailedNode);
+    request->answer = Answer{.failure = scalars.answer_failure,
+                             .failed_node = is_symbol(node_name) ? node_name : kFalse};
+  }
+  return request;
+}
+
+}  // namespace
+
+void pause_process(Value pid, std::function<void(PauseStatus)> on_done) {
+  PauseStatus status = PauseStatus::kNoProcess;
+  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
+    if (process->get_extension().on_exit) {
+      status = PauseStatus::kNotMigratable;
+    } else if (process->flags.migration_phase != MigrationPhase::kNone) {
+      status = PauseStatus::kAlreadyPaused;
+    } else {
+      process->flags.migration_phase = MigrationPhase::kPauseRequested;
+      process->get_extension().on_paused = std::move(on_done);
+      return get_runtime().interrupt_process(*process);
+    }
+  }
+  on_done(status);
+}
+
+void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_snapshot) {
+  get_scheduler().run_on_process(pid, [on_snapshot = std::move(on_snapshot)](Machine* machine) {
+    if (machine == nullptr) return;
+    Worker& worker = Worker::get_current();
+    Process& process = worker.get_process();
+    std::unique_lock guard(process.lock);
+    if (process.flags.migration_phase != MigrationPhase::kPaused) return;
+    process.flags.migration_phase = MigrationPhase::kSnapshotted;
+    process.take_incoming_messages(std::move(guard));
+
+    Heap& heap = machine->get_heap();
+    heap.set_allocation_limit(SIZE_MAX);  // The messages are charged already.
+    while (process.mailbox.has_taken())
+      process.mailbox.append_entry(heap, process.mailbox.unpack_taken(heap));
+    worker.retry_after_collection([&] {
+      on_snapshot({process.owner->get_id(), export_process(*machine, process)});
+    });
+    worker.switch_account();
+  });
+}
+
+void resume_process(Value pid) {
+  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
+    process->flags.migration_phase = MigrationPhase::kNone;
+    process->get_extension().on_paused = nullptr;
+    get_runtime().interrupt_process(*process);
+  }
+}
+
+void remove_migrated_process(Value pid) {
+  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
+    process->flags.migration_phase = MigrationPhase::kCommitted;
+    process->flags.is_exiting = true;
+    get_runtime().interrupt_process(*process);
+  }
+}
+
+void unregister_names(Value pid) { get_runtime().names.unregister_process(pid); }
+
+void restore_process(Value pid, const OwnerId& owner, MessagePtr state) {
+  // Signals need these at once. A worker unpacks the rest in import_snapshot.
+  thread_local Heap scratch_heap;
+  const std::unique_ptr<Heap, decltype([](Heap* heap) { heap->discard(); })> scratch(&scratch_heap);
+  const Value root = unpack_message(*scratch, *state);
+  const Scalars scalars = read_scalars(root);
+  auto watches = read_watches(root);
+  auto losses = read_losses(root);
+  auto request = read_request(root, scalars);
+
+  Runtime& runtime = get_runtime();
+  const OwnerPtr interned_owner = runtime.owners.intern_owner(owner);
+  Process& process = runtime.create_process(std::move(state), *interned_owner);
+  process.watches = std::move(watches);
+  process.request = std::move(request);
+  process.lineage = scalars.lineage;
+  process.child_count = scalars.child_count;
+  process.get_extension().losses = std::move(losses);
+  process.get_extension().clock_offset = Instant(Duration(scalars.clock_ns)) - Clock::now();
+  process.has_interrupt = true;
+  process.flags.traps_exits = scalars.traps_exits;
+  process.flags.has_name = true;  // From an earlier stay on this node, possibly.
+  process.flags.accepts_direct_delivery = false;
+  process.flags.migration_phase = MigrationPhase::kPaused;
+  process.flags.is_restored = true;
+  process.flags.has_used_transport = true;
+  runtime.publish_process(process, pid, RunClass::kWoken);
+}
+
+void import_snapshot(Value state) {
+  Worker& worker = Worker::get_current();
+  Process& process = worker.get_process();
+  Heap& heap = worker.get_heap();
+  const Scalars scalars = read_scalars(state);
+  MessagePtr answer;
+  MessagePtr exit_reason;
+  try {
+    worker.get_machine().start(kFalse);  // Leaves a valid stack if the import fails.
+    worker.get_machine().import_state(load_slot(state, kMachineState));
+    process.mailbox.set_entries(load_slot(state, kEntries));
+    worker.rooted_value = state;
+    worker.retry_after_collection([&] {
+      if (scalars.has_answer_message)
+        answer = copy_to_message(heap, load_slot(worker.rooted_value, kAnswer));
+      if (scalars.must_exit)
+        exit_reason = copy_to_message(heap, load_slot(worker.rooted_value, kExitReason));
+    });
+  } catch (const SchemeError& error) {
+    exit_reason = copy_to_message(heap, make_condition(heap, SchemeError(error.message)));
+  }
+  worker.rooted_value = kFalse;
+  const std::lock_guard guard(process.lock);
+  if (answer && process.request && process.request->answer)
+    process.request->answer->message = std::move(answer);
+  if (exit_reason)
+    worker.get_runtime().request_exit(process, scalars.exit_kind, std::move(exit_reason));
+}
+
+std::vector<Signal> list_watches(Value pid) {
+  std::vector<Signal> signals;
+  const LockedProcess process = get_runtime().processes.find_process(pid);
+  if (!process) return signals;
+  if (const Request* request = process->request.get();
+      request != nullptr && request->is_tracked && !request->answer) {
+    signals.push_back(
+        {.kind = SignalKind::kCall, .sender = pid, .target = request->target, .ref = request->ref});
+  }
+  if (!process->watches) return signals;
+  for (const auto& [key, watch] : *process->watches) {
+    const SignalKind kind =
+        watch.kind == Watch::Kind::kLink ? SignalKind::kLink : SignalKind::kMonitor;
+    Signal& signal =
+        signals.emplace_back(Signal{.kind = kind, .sender = pid, .target = watch.peer, .ref = key});
+    if (watch.kind == Watch::Kind::kWatcher) std::swap(signal.sender, signal.target);
+  }
+  return signals;
+}
+
+void set_direct_delivery(Value pid, bool is_enabled) {
+  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
+    process->flags.accepts_direct_delivery = is_enabled;
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,47 @@
+#include "process/watchdog.h"
+
+#include "process/worker.h"
+
+namespace alate {
+namespace {
+
+constexpr std::chrono::milliseconds kBusyInterval{10};
+constexpr std::chrono::milliseconds kIdleInterval{250};
+
+}  // namespace
+
+Watchdog::Watchdog(Runtime& runtime) : runtime_(runtime), thread_([this] { run_until_stopped(); }) {
+  pthread_setname_np(thread_.native_handle(), "alate-watchdog");
+}
+
+void Watchdog::join_thread() {
+  parker_.interrupt_poll();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Watchdog::run_until_stopped() {
+  std::chrono::milliseconds interval = kBusyInterval;
+  while (parker_.poll_events(interval), !runtime_.pool.is_stopping()) {
+    check_workers(Clock::now());
+    interval = runtime_.pool.is_idle() ? std::min(2 * interval, kIdleInterval) : kBusyInterval;
+  }
+}
+
+void Watchdog::check_workers(Instant now) {
+  const std::lock_guard guard(check_mutex_);
+  WorkerPool& pool = runtime_.pool;
+  for (const auto& worker : runtime_.workers) {
+    WorkerSlot& slot = worker->get_slot();
+    if (slot.state != WorkerSlot::State::kRunning || now - slot.last_service.load() < kBusyInterval)
+      continue;
+    worker->get_machine().interrupt();
+    pool.get_poller().flush_output();
+    if (slot.queue.get_size() > 0) pool.offer_surplus(slot);
+  }
+  if (pool.is_poll_overdue(now, kBusyInterval)) {
+    pool.poll_once(now);
+    pool.wake_any_worker();  // A parked worker takes over the polling and the timers.
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,97 @@
+#pragma once
+
+#include "process/runtime.h"
+#include "process/usage_meter.h"
+#include "vm/machine.h"
+
+namespace alate {
+
+/// One thread that runs processes. Only that thread uses it, except where noted.
+class Worker final : public MachineHost {
+ public:
+  Worker(Runtime& runtime, WorkerSlot& slot);
+
+  /// Null on other threads.
+  static Worker* find_current() { return current_worker_; }
+  static Worker& get_current() { return *current_worker_; }
+
+  /// The body of the thread.
+  void run_until_stopped();
+
+  Runtime& get_runtime() { return runtime_; }
+  WorkerSlot& get_slot() { return slot_; }
+  Machine& get_machine() { return machine_; }
+  Heap& get_heap() { return machine_.get_heap(); }
+  UsageMeter& get_meter() { return meter_; }
+  ProcessTable::Cache& get_table_cache() { return table_cache_; }
+
+  // The rest concerns the attached process, which this worker has claimed.
+
+  Process& get_process() { return *process_; }
+  /// Makes a message end the suspension that the running builtin is about to request.
+  void wake_on_message() { wakes_on_message_ = true; }
+  /// Likewise for `deadline`.
+  void wake_at(Instant deadline);
+  /// Brings the account up to date with the size of the process. Returns whether it has grown.
+  bool update_memory_charge();
+  /// Starts to charge the account of the process, which may have changed.
+  void switch_account();
+
+  /// Calls `function` again, after a collection, while it throws CollectionRequest.
+  template <typename Function>
+  void retry_after_collection(Function&& function) {
+    for (;;) {
+      try {
+        return function();
+      } catch (const CollectionRequest&) {
+        machine_.collect(CollectionKind::kMajor);
+      }
+    }
+  }
+
+  /// A collector root for the value that retry_after_collection copies.
+  Value rooted_value = kFalse;
+
+ private:
+  bool should_yield() override;
+  void scan_roots(Collector& collector) override;
+
+  void run_process(Process& process);
+  void start_process(Process& process);
+  /// Returns whether the process is still attached and may run.
+  bool handle_interrupts(Process& process);
+  void detach_process(Process& process, bool is_preempted);
+  void update_allocation_limit();
+
+  bool is_preemption_due(Instant now);
+  /// The periodic work of a busy worker: accounting, timers, the network and load balancing.
+  void serve_node(Instant now);
+  void renew_core_lease(Duration recent_usage, Instant now);
+  void wait_for_work();
+  bool find_work(Instant now);
+  /// Advances `now`.
+  bool spin_for_work(Instant& now);
+
+  static inline thread_local constinit Worker* current_worker_ = nullptr;
+
+  Runtime& runtime_;
+  WorkerSlot& slot_;
+  Machine machine_;
+  Process* process_ = nullptr;
+  bool wakes_on_message_ = false;
+  UsageMeter meter_;
+  ProcessTable::Cache table_cache_;
+  CoreLease core_lease_;
+  RunQueue::Policy policy_;
+
+  uint64_t activation_count_ = 0;
+  uint64_t served_activation_ = 0;  // `activation_count_` at the last serve_node.
+  Instant next_service_;
+  Instant slice_end_;
+  uint64_t slice_count_ = 0;
+  size_t waiting_count_ = 0;  // Queued processes that wait for a core token.
+  int spin_failure_count_ = 0;
+  int skipped_spin_count_ = 0;
+};
+
+}  // namespace alate

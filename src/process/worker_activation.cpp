@@ -1,0 +1,135 @@
+// One activation: from claiming a process until it suspends, yields or exits.
+
+#include "process/memory_quota.h"
+#include "process/process_exit.h"
+#include "process/worker.h"
+
+namespace alate {
+namespace {
+
+bool is_paused(const Process& process) {
+  return process.flags.migration_phase >= MigrationPhase::kPaused;
+}
+
+bool can_pause(const Process& process) {
+  return process.flags.migration_phase == MigrationPhase::kPauseRequested &&
+         !process.flags.must_exit && !process.is_in_critical_section() &&
+         (!process.request || process.request->mobility != Request::Mobility::kFixed);
+}
+
+}  // namespace
+
+void Worker::run_process(Process& process) {
+  {
+    std::unique_lock guard(process.lock);
+    process.flags.is_queued = false;
+    if (process.flags.is_claimed) return;  // The node collector queues it again.
+    process.flags.is_claimed = true;
+    process.flags.is_ready = false;
+    process.flags.wakes_on_message = false;
+    if (!process.mailbox.has_taken()) process.take_incoming_messages(std::move(guard));
+  }
+  process_ = &process;
+  wakes_on_message_ = false;
+  if (&process.get_account() != meter_.get_account()) switch_account();
+  machine_.attach(process.fiber);
+  if (!process.flags.is_started) start_process(process);
+  if (process.has_interrupt.load(std::memory_order_relaxed) && !handle_interrupts(process)) return;
+
+  const RunStatus status = machine_.run();
+  if (status == RunStatus::kFinished || status == RunStatus::kFailed) {
+    exit_process(*this, status == RunStatus::kFinished ? ExitKind::kReturned : ExitKind::kRaised,
+                 machine_.get_result());
+  } else {
+    detach_process(process, status == RunStatus::kYielded);
+  }
+}
+
+void Worker::start_process(Process& process) {
+  process.flags.is_started = true;
+  const Value start = process.mailbox.unpack_taken(get_heap());
+  if (process.flags.is_restored) {
+    import_snapshot(start);
+  } else if (start.is_pair() && get_cdr(start).is_pair()) {
+    machine_.set_dynamic(DynamicRegister::kParameters, get_car(get_cdr(start)));
+    machine_.start(get_car(start), get_cdr(get_cdr(start)));
+  } else {
+    machine_.start(start);
+  }
+}
+
+bool Worker::handle_interrupts(Process& process) {
+  std::unique_lock guard(process.lock);
+  ProcessExtension& extension = process.get_extension();
+  while (!extension.actions.empty() || can_pause(process)) {
+    const std::vector<ProcessAction> actions = std::exchange(extension.actions, {});
+    std::function<void(PauseStatus)> on_paused;
+    if (can_pause(process)) {
+      process.flags.migration_phase = MigrationPhase::kPaused;
+      on_paused = std::exchange(extension.on_paused, nullptr);
+    }
+    guard.unlock();
+    for (const ProcessAction& action : actions) action(&machine_);
+    if (on_paused) on_paused(PauseStatus::kPaused);
+    guard.lock();
+  }
+
+  const MigrationPhase phase = process.flags.migration_phase;
+  const bool is_stopped = is_paused(process);
+  MessagePtr exit_reason = is_stopped ? nullptr : std::move(extension.exit_reason);
+  process.has_interrupt.store(phase != MigrationPhase::kNone, std::memory_order_relaxed);
+  guard.unlock();
+  if (phase == MigrationPhase::kCommitted) {
+    discard_migrated_process(*this);
+  } else if (is_stopped) {
+    detach_process(process, false);
+  } else if (exit_reason) {
+    exit_process(*this, extension.exit_kind, unpack_message(get_heap(), *exit_reason));
+  } else {
+    return true;
+  }
+  return false;
+}
+
+void Worker::detach_process(Process& process, bool is_preempted) {
+  machine_.detach();
+  if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
+  const std::lock_guard guard(process.lock);
+  process.flags.wakes_on_message = wakes_on_message_;
+  process.flags.is_ready |= is_preempted || (wakes_on_message_ && process.mailbox.has_incoming());
+  runtime_.release_claim(process, is_preempted ? RunClass::kPreempted : RunClass::kWoken);
+}
+
+bool Worker::should_yield() {
+  if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
+  return is_preemption_due(Clock::now()) || process_->has_interrupt.load(std::memory_order_relaxed);
+}
+
+void Worker::scan_roots(Collector& collector) {
+  process_->mailbox.scan_roots(collector);
+  collector.visit(rooted_value);
+}
+
+void Worker::wake_at(Instant deadline) {
+  if (runtime_.timers.arm_timer(*process_, deadline)) runtime_.pool.advance_poll_deadline(deadline);
+}
+
+bool Worker::update_memory_charge() {
+  const size_t size = process_->get_memory_size();
+  const auto growth = static_cast<int64_t>(size - process_->exchange_charged_bytes(size));
+  if (growth == 0) return false;
+  meter_.charge_memory(process_->get_account(), growth);
+  if (growth < 0 && meter_.get_memory_pressure() < 1) process_->flags.has_memory_warning = false;
+  return growth > 0;
+}
+
+void Worker::switch_account() {
+  meter_.switch_account(&process_->get_account(), Clock::now());
+  update_allocation_limit();
+}
+
+void Worker::update_allocation_limit() {
+  get_heap().set_allocation_limit(meter_.get_account()->get_memory_limit());
+}
+
+}  // namespace alate
