@@ -1,3 +1,4 @@
+#include "node/admin_component.h"
 #include "node/node.h"
 
 namespace alate {
@@ -10,6 +11,7 @@ void add_node_components([[maybe_unused]] Node& node) {
   // Tasks and data.
 
   // Operations.
+  node.add_component<AdminComponent>();
 }
 
 }  // namespace alate

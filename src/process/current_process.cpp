@@ -23,15 +23,7 @@ Owner& get_current_owner() { return *get_process().owner; }
 
 void set_current_owner(const OwnerPtr& owner) {
   Process& process = get_process();
-  const OwnerPtr previous = process.owner->shared_from_this();
-  previous->remove_process(process);
-  owner->add_process(process);
-  std::unique_lock guard(process.lock);
-  Message* newest = process.detach_incoming_messages();
-  process.owner = owner.get();
-  guard.unlock();
-  process.mailbox.append_taken(newest);
-  previous->get_account().charge_memory(-static_cast<int64_t>(process.exchange_charged_bytes(0)));
+  process.change_owner(*owner);
   Worker::get_current().switch_account();
   if (owner->is_killed()) get_scheduler().kill_process(process.get_pid());
 }

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "heap/condition.h"
 #include "process/symbols.h"
 
 namespace alate {
@@ -17,21 +16,6 @@ constexpr std::chrono::milliseconds kScanInterval{50};
 constexpr size_t kFloodSampleBytes = 64 << 10;
 constexpr uint32_t kFloodSampleCount = 4;
 
-bool has_exit_callback(const Process& process) {
-  return process.find_extension() != nullptr && process.find_extension()->on_exit;
-}
-
-void request_memory_exit(Runtime& runtime, Process& process) {
-  runtime.request_exit(process, ExitKind::kMemoryLimit,
-                       make_message(get_process_symbols().memory_limit));
-}
-
-void raise_limit_error(Machine& machine, const std::string& message) {
-  cancel_request();
-  const SchemeError error(ErrorKind::kLimit, message);
-  machine.inject_raise(make_condition(machine.get_heap(), error, machine.capture_backtrace()));
-}
-
 void reclaim_memory(Machine* machine) {
   if (machine == nullptr) return;
   Worker& worker = Worker::get_current();
@@ -45,10 +29,10 @@ void reclaim_memory(Machine* machine) {
   machine->collect(CollectionKind::kMajor);
   if (!is_over_target()) return;
 
-  if (has_exit_callback(process) && !process.flags.has_memory_warning) {
+  if (process.has_exit_callback() && !process.flags.has_memory_warning) {
     process.flags.has_memory_warning = true;
-    raise_limit_error(
-        *machine,
+    Worker::get_current().inject_error(
+        ErrorKind::kLimit,
         fmt::format("{} bytes are in use, but this client's share of --max-memory is {} bytes",
                     process.get_account().get_memory_bytes(),
                     process.get_account().get_memory_limit()));
@@ -83,13 +67,18 @@ std::vector<Value> select_victims(Runtime& runtime, const Account& account) {
 
 }  // namespace
 
+void request_memory_exit(Runtime& runtime, Process& process) {
+  runtime.request_exit(process, ExitKind::kMemoryLimit,
+                       make_message(get_process_symbols().memory_limit));
+}
+
 void enforce_memory_quota(Worker& worker) {
   Process& process = worker.get_process();
   Account& account = process.get_account();
   const bool is_dominant = process.get_charged_bytes() > account.get_memory_bytes() / 2;
   const bool is_far_over = account.get_memory_pressure() > kHardPressure;
   if (is_dominant ||
-      (is_far_over && (process.owner->get_id().is_task() || !has_exit_callback(process)))) {
+      (is_far_over && (process.owner->get_id().is_task() || !process.has_exit_callback()))) {
     // The handler of a limit error may use the memory up to kHardPressure.
     if (is_far_over || !process.flags.has_memory_warning) {
       get_scheduler().run_on_process(process.get_pid(), reclaim_memory);
@@ -122,7 +111,7 @@ bool detect_flood(Process& receiver, Value sender, size_t previous_bytes) {
 }
 
 void stop_flood(Runtime& runtime, Process& sender) {
-  if (!has_exit_callback(sender)) return request_memory_exit(runtime, sender);
+  if (!sender.has_exit_callback()) return request_memory_exit(runtime, sender);
   // Messages that were already in transit report the same flood again.
   ProcessExtension& extension = sender.get_extension();
   const Instant now = Clock::now();
@@ -130,8 +119,8 @@ void stop_flood(Runtime& runtime, Process& sender) {
   extension.last_flood_error = now;
   extension.actions.emplace_back([](Machine* machine) {
     if (machine == nullptr) return;
-    raise_limit_error(
-        *machine,
+    Worker::get_current().inject_error(
+        ErrorKind::kLimit,
         "unreceived messages from this process fill the receiver's share of --max-memory");
   });
   runtime.interrupt_process(sender);

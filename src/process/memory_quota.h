@@ -7,6 +7,11 @@ namespace alate {
 /// `spawn` raises a limit error above this Account::get_memory_pressure, before any process is
 /// killed for the account's size.
 inline constexpr double kMaxSpawnPressure = 0.8;
+/// A process whose parent cannot be told exits with `memory-limit` above this, instead of running.
+inline constexpr double kMaxRemoteSpawnPressure = 0.95;
+
+/// Makes the locked `process` exit with `memory-limit`.
+void request_memory_exit(Runtime& runtime, Process& process);
 
 /// Called when the worker's process has grown and its account is over its limit. Makes the
 /// account's largest processes collect their heaps, and exit with `memory-limit` if that is not

@@ -34,6 +34,18 @@ void check_blocking_allowed(const Process& process) {
   }
 }
 
+void Process::change_owner(Owner& new_owner) {
+  const OwnerPtr previous = owner->shared_from_this();
+  previous->remove_process(*this);
+  new_owner.add_process(*this);
+  const std::lock_guard guard(lock);
+  const int64_t byte_count =
+      get_charged_bytes() + mailbox.get_incoming_bytes() / kChargeUnit * kChargeUnit;
+  get_account().charge_memory(-byte_count);
+  owner = &new_owner;
+  get_account().charge_memory(byte_count);
+}
+
 void Process::reset_state() {
   mailbox.append_taken(mailbox.detach_incoming());
   mailbox.clear();

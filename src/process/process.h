@@ -60,6 +60,8 @@ struct ProcessExtension {
   ExitKind exit_kind = ExitKind::kKilled;
   MessagePtr exit_reason;  ///< Set with ProcessFlags::must_exit.
   std::function<void(PauseStatus)> on_paused;
+  MessagePtr reserved_start;  ///< Replaces the first message of a process that was reserved.
+  MessagePtr link_failure;    ///< The reason to raise, with ProcessFlags::raises_exit_signals.
   std::vector<Loss> losses;
   std::vector<std::pair<Signal, MessagePtr>> early_signals;
   Value flood_sender = kFalse;
@@ -84,6 +86,8 @@ struct ProcessFlags {
   bool is_ready = false;
   bool wakes_on_message = false;
   bool traps_exits = false;
+  bool raises_exit_signals = false;
+  bool is_reserved = false;  ///< It is not queued until its spawn arrives.
   bool has_name = false;
   bool keeps_early_signals = false;  ///< See EarlySignalBuffer.
   bool must_exit = false;
@@ -114,6 +118,10 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   size_t get_charged_bytes() const { return charged_bytes_.load(std::memory_order_relaxed); }
   /// Null until get_extension. Needs the lock or the claim.
   ProcessExtension* find_extension() const { return extension_.load(std::memory_order_acquire); }
+
+  bool has_exit_callback() const {
+    return find_extension() != nullptr && find_extension()->on_exit;
+  }
 
   // These need the lock.
   ProcessExtension& get_extension();
@@ -157,6 +165,8 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   bool is_in_critical_section() const {
     return find_extension() != nullptr && find_extension()->critical_section;
   }
+  /// Also for a reserved process, without the claim.
+  void change_owner(Owner& new_owner);
   /// Frees all state, once no lookup can find the process.
   void reset_state();
 

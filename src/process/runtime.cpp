@@ -52,7 +52,7 @@ Value Runtime::publish_process(Process& process, std::optional<Value> pid, RunCl
   process.owner->add_process(process);
   const std::lock_guard guard(process.lock);
   if (process.owner->is_killed()) {
-    request_exit(process, ExitKind::kKilled, make_message(get_process_symbols().killed));
+    request_kill(process);
   }
   process.flags.is_ready = true;
   release_claim(process, process.flags.must_exit ? RunClass::kWoken : run_class);
@@ -61,7 +61,7 @@ Value Runtime::publish_process(Process& process, std::optional<Value> pid, RunCl
 
 void Runtime::make_ready(Process& process, RunClass run_class) {
   process.flags.is_ready = true;
-  if (process.flags.is_claimed || process.flags.is_queued) return;
+  if (process.flags.is_claimed || process.flags.is_queued || process.flags.is_reserved) return;
   process.flags.is_queued = true;
   Worker* worker = Worker::find_current();
   if (worker == nullptr) return pool.push_external(process, process.get_account(), run_class);
@@ -91,6 +91,10 @@ void Runtime::request_exit(Process& process, ExitKind kind, MessagePtr reason) {
   process.get_extension().exit_kind = kind;
   process.get_extension().exit_reason = std::move(reason);
   interrupt_process(process);
+}
+
+void Runtime::request_kill(Process& process) {
+  request_exit(process, ExitKind::kKilled, make_message(get_process_symbols().killed));
 }
 
 void Runtime::wake_process(Value pid) {

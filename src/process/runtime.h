@@ -32,6 +32,7 @@ struct Runtime {
   void interrupt_process(Process& process);
   /// Does nothing if an exit has been requested already.
   void request_exit(Process& process, ExitKind kind, MessagePtr reason);
+  void request_kill(Process& process);
 
   void wake_process(Value pid);
   void expire_timers(Instant now);
@@ -40,6 +41,7 @@ struct Runtime {
   WorkerPool pool;
   TimerService timers;
   OwnerTable owners;
+  const OwnerPtr reserved_owner = owners.intern_owner({});  ///< Until a spawn arrives.
   NameRegistry names;
   CoreTokenTable core_tokens;
 

@@ -97,32 +97,9 @@ void Scheduler::permit_effects(Owner& owner) {
   for (const Value pid : owner.list_pids()) wake_process(pid);
 }
 
-Value Scheduler::spawn_process(MessagePtr start, SpawnOptions options) {
-  const bool is_over_quota = options.owner->get_account().get_memory_pressure() > 1;
-  Process& process = runtime_->create_process(std::move(start), *options.owner, options.watch);
-  process.lineage = options.lineage;
-  process.flags.has_used_transport = options.pid.has_value();
-  if (options.on_exit || options.attachment || is_over_quota) {
-    const std::lock_guard guard(process.lock);
-    process.get_extension().on_exit = std::move(options.on_exit);
-    process.get_extension().attachment = std::move(options.attachment);
-    if (is_over_quota) {
-      runtime_->request_exit(process, ExitKind::kMemoryLimit,
-                             make_message(get_process_symbols().memory_limit));
-    }
-  }
-  const bool is_task = options.owner->get_id().is_task();
-  return runtime_->publish_process(process, options.pid,
-                                   is_task ? RunClass::kUnstarted : RunClass::kPreempted);
-}
-
-uint64_t Scheduler::lease_serials(uint32_t count) {
-  return runtime_->processes.lease_serials(count);
-}
-
 void Scheduler::kill_process(Value pid) {
   if (const LockedProcess process = runtime_->processes.find_process(pid)) {
-    runtime_->request_exit(*process, ExitKind::kKilled, make_message(get_process_symbols().killed));
+    runtime_->request_kill(*process);
   }
 }
 
@@ -130,6 +107,17 @@ void Scheduler::wake_process(Value pid) { runtime_->wake_process(pid); }
 
 bool Scheduler::has_process(Value pid) const {
   return runtime_->processes.find_process(pid) != nullptr;
+}
+
+std::vector<Scheduler::ListedProcess> Scheduler::list_processes() const {
+  std::vector<ListedProcess> listed;
+  for (Process& process : runtime_->processes.get_records()) {
+    const std::lock_guard guard(process.lock);
+    if (process.get_pid().is_pid() && !process.flags.is_exiting) {
+      listed.push_back({process.get_pid(), !process.has_exit_callback()});
+    }
+  }
+  return listed;
 }
 
 void Scheduler::run_on_process(Value pid, ProcessAction action) {

@@ -51,6 +51,8 @@ struct SpawnOptions {
   std::shared_ptr<void> attachment;
   /// See get_current_lineage. Zero derives it from the pid.
   uint64_t lineage = 0;
+  /// For the REPL: the failure of a linked process raises an error instead of ending this one.
+  bool raises_exit_signals = false;
 };
 
 enum class DeliveryStatus : uint8_t {
@@ -116,11 +118,21 @@ class Scheduler {
   Value spawn_process(MessagePtr start, SpawnOptions options);
   /// Reserves `count` consecutive pid serials of this node and returns the first.
   uint64_t lease_serials(uint32_t count);
+  /// Creates the mailbox of a leased pid whose spawn has not arrived. Does nothing if it exists. It
+  /// accepts signals, but nothing runs until spawn_process. Calls for one pid must not overlap.
+  void reserve_process(Value pid);
+  /// Makes a reserved pid that has not been spawned exit with `node-down`.
+  void abandon_reserved_process(Value pid);
 
   void kill_process(Value pid);
   /// Re-executes the builtin in which the process is suspended, or is about to suspend.
   void wake_process(Value pid);
   bool has_process(Value pid) const;
+  struct ListedProcess {
+    Value pid;
+    bool is_migratable;
+  };
+  std::vector<ListedProcess> list_processes() const;
   /// Stops the process at its next safepoint and calls `action` once. An action that replaces the
   /// current frame, as for Ctrl-C, must call cancel_request.
   void run_on_process(Value pid, ProcessAction action);

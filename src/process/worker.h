@@ -37,6 +37,9 @@ class Worker final : public MachineHost {
   /// Starts to charge the account of the process, which may have changed.
   void switch_account();
 
+  /// For a ProcessAction: abandons any request, and raises where the process has stopped.
+  void inject_error(ErrorKind kind, std::string message, std::vector<Value> irritants = {});
+
   /// Calls `function` again, after a collection, while it throws CollectionRequest.
   template <typename Function>
   void retry_after_collection(Function&& function) {

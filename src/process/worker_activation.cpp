@@ -1,5 +1,6 @@
 // One activation: from claiming a process until it suspends, yields or exits.
 
+#include "heap/condition.h"
 #include "process/memory_quota.h"
 #include "process/process_exit.h"
 #include "process/worker.h"
@@ -47,7 +48,18 @@ void Worker::run_process(Process& process) {
 
 void Worker::start_process(Process& process) {
   process.flags.is_started = true;
-  const Value start = process.mailbox.unpack_taken(get_heap());
+  Value start = kFalse;
+  try {
+    start = process.mailbox.unpack_taken(get_heap());
+    if (ProcessExtension* extension = process.find_extension();
+        extension != nullptr && extension->reserved_start) {
+      start = unpack_message(get_heap(), *std::exchange(extension->reserved_start, nullptr));
+    }
+  } catch (const SchemeError&) {
+    machine_.start(kFalse);
+    const std::lock_guard guard(process.lock);
+    return request_memory_exit(runtime_, process);
+  }
   if (process.flags.is_restored) {
     import_snapshot(start);
   } else if (start.is_pair() && get_cdr(start).is_pair()) {
@@ -66,6 +78,7 @@ bool Worker::handle_interrupts(Process& process) {
     std::function<void(PauseStatus)> on_paused;
     if (can_pause(process)) {
       process.flags.migration_phase = MigrationPhase::kPaused;
+      process.flags.has_used_transport = true;
       on_paused = std::exchange(extension.on_paused, nullptr);
     }
     guard.unlock();
@@ -108,6 +121,12 @@ bool Worker::should_yield() {
 void Worker::scan_roots(Collector& collector) {
   process_->mailbox.scan_roots(collector);
   collector.visit(rooted_value);
+}
+
+void Worker::inject_error(ErrorKind kind, std::string message, std::vector<Value> irritants) {
+  cancel_request();
+  const SchemeError error(kind, std::move(message), std::move(irritants));
+  machine_.inject_raise(make_condition(get_heap(), error, machine_.capture_backtrace()));
 }
 
 void Worker::wake_at(Instant deadline) {

@@ -1,0 +1,48 @@
+#include "node/admin_component.h"
+
+#include "cluster/request_service.h"
+#include "process/scheduler.h"
+
+namespace alate {
+namespace {
+
+void register_kill_method(RequestService& requests, std::string_view method,
+                          std::string OwnerId::*field) {
+  requests.register_method(
+      std::string(method), [&requests, field](ReplyAddress address, ByteView name) {
+        const size_t process_count = get_scheduler().kill_owners(
+            [&](const OwnerId& owner) { return !name.empty() && owner.*field == name; });
+        requests.send_reply(address, std::to_string(process_count));
+      });
+}
+
+}  // namespace
+
+AdminComponent::AdminComponent(Node& node)
+    : tracker_(node.get_endpoint(), node.get_membership(), *this) {
+  register_kill_method(node.get_requests(), kKillUserMethod, &OwnerId::user);
+  register_kill_method(node.get_requests(), kKillJobMethod, &OwnerId::job);
+}
+
+void AdminComponent::kill_scope(std::optional<uint64_t> scope) {
+  const NodeLock lock;
+  tracker_.end_own_scope(scope);
+}
+
+std::set<NodeId> AdminComponent::list_hosted_clients() {
+  std::set<NodeId> clients;
+  for (const AccountStats& account : get_scheduler().get_account_stats()) {
+    if (account.client != kNoNode && account.process_count > 0) clients.insert(account.client);
+  }
+  return clients;
+}
+
+void AdminComponent::kill_scope(NodeId client, std::optional<uint64_t> scope) {
+  get_scheduler().kill_client(client, scope);
+}
+
+void AdminComponent::kill_abandoned_processes(NodeId client) {
+  get_scheduler().kill_owners([&](const OwnerId& owner) { return owner.client == client; });
+}
+
+}  // namespace alate
