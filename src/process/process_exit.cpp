@@ -19,7 +19,7 @@ class ExitNotifier {
 
   void notify_all() {
     const ProcessExtension* extension = process_.find_extension();
-    const bool has_callback = process.has_exit_callback();
+    const bool has_callback = process_.has_exit_callback();
     if (process_.watches) {
       for (const auto& [key, watch] : *process_.watches) notify_peer(key, watch);
     }
