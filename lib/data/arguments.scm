@@ -5,7 +5,7 @@
     (error (format "~a: range [~s, ~s) is not within [0, ~s]" caller start end limit))))
 
 (define (%raise-argument-error caller expected value)
-  (error (format "~a: expected ~a, got" caller expected) value))
+  (error (format "~a: expected ~a, but got" caller expected) value))
 
 (define (%check-count caller count)
   (unless (and (exact-integer? count) (>= count 0))

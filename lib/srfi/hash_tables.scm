@@ -7,10 +7,8 @@
 (define (%custom-table-marker) #t)
 
 (define (%get-equivalence-name same?)
-  (cond ((eq? same? equal?) 'equal?)
-        ((eq? same? eqv?) 'eqv?)
-        ((eq? same? eq?) 'eq?)
-        ((eq? same? string=?) 'string=?)
+  (cond ((or (eq? same? equal?) (eq? same? string=?)) 'equal?)
+        ((or (eq? same? eqv?) (eq? same? eq?) (eq? same? char=?)) 'eqv?)
         (else #f)))
 
 ;; Hashes numbers so that those that are `=` collide, whatever their exactness.

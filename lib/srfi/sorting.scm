@@ -34,11 +34,19 @@
         (%merge-sort! less? scratch target middle end)
         (%merge-ranges! less? target start scratch start middle scratch middle end))))
 
+;; Sorts a range of all fixnums or all floats in ascending order. Returns #f for any other range.
+(define (%sort-numbers! vector start end)
+  (let ((boundary (%sort-or-split-numbers! vector start end)))
+    (and boundary
+         (or (= boundary end)
+             (and (%sort-numbers! vector start boundary) (%sort-numbers! vector boundary end))))))
+
 ;; Sorts all of `vector` in place, and returns it.
 (define (%sort-vector! less? vector)
   (unless (procedure? less?) (%raise-argument-error 'sort "a comparison procedure" less?))
-  (unless (and (or (eq? less? <) (eq? less? >)) (%sort-numbers! vector (eq? less? >)))
-    (%merge-sort! less? vector (vector-copy vector) 0 (vector-length vector)))
+  (if (and (or (eq? less? <) (eq? less? >)) (%sort-numbers! vector 0 (vector-length vector)))
+      (when (eq? less? >) (vector-reverse! vector))
+      (%merge-sort! less? vector (vector-copy vector) 0 (vector-length vector)))
   vector)
 
 ;; Returns a sorted copy of `sequence`, which is a list, a vector or an f64vector. Stable.

@@ -204,6 +204,19 @@ class GraphComparison {
   boost::unordered_flat_map<Value, Value> parents_;
 };
 
+inline bool compare_structure(Value left, Value right, size_t& work) {
+  if (left == right) return true;
+  if (left.get_tag() != right.get_tag() || !left.is_pointer()) return false;
+  if (StringRef::matches(left)) {
+    work = get_raw_bytes(left).size() / 32;
+    return StringRef::matches(right) && get_raw_bytes(left) == get_raw_bytes(right);
+  }
+  GraphComparison comparison;
+  const bool result = comparison.compare_graphs(left, right);
+  work = comparison.get_work();
+  return result;
+}
+
 }  // namespace
 
 bool are_objects_eqv(Value left, Value right) {
@@ -223,19 +236,14 @@ bool are_objects_eqv(Value left, Value right) {
 }
 
 bool is_equal(Value left, Value right) {
-  if (left == right) return true;
-  if (left.get_tag() != right.get_tag() || !left.is_pointer()) return false;
-  if (StringRef::matches(left)) {
-    return StringRef::matches(right) && get_raw_bytes(left) == get_raw_bytes(right);
-  }
-  return GraphComparison().compare_graphs(left, right);
+  size_t work = 0;
+  return compare_structure(left, right, work);
 }
 
 bool is_equal(Heap& heap, Value left, Value right) {
-  if (!left.is_pointer()) return left == right;
-  GraphComparison comparison;
-  const bool result = comparison.compare_graphs(left, right);
-  heap.charge_fuel(comparison.get_work());
+  size_t work = 0;
+  const bool result = compare_structure(left, right, work);
+  heap.charge_fuel(work);
   return result;
 }
 

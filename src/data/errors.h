@@ -13,4 +13,14 @@ template <typename... Arguments>
   throw SchemeError(fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
+/// Returns `function()`. The message of a SchemeError that it throws gets `prefix` and a colon.
+auto prefix_errors(std::string_view prefix, auto&& function) {
+  try {
+    return function();
+  } catch (SchemeError& error) {
+    error.message = fmt::format("{}: {}", prefix, error.message);
+    throw;
+  }
+}
+
 }  // namespace alate

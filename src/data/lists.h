@@ -29,6 +29,10 @@ class CycleDetector {
   size_t next_checkpoint_step_ = 256;
 };
 
+[[noreturn]] inline void throw_circular_list_error(Value list) {
+  throw_type_error("a list that is not circular", list);
+}
+
 /// The elements of a list, for a range-based `for`. Iteration throws a type error on reaching an
 /// improper tail or a cycle.
 class ListElements {
@@ -40,7 +44,7 @@ class ListElements {
 
   Value operator*() const { return get_car(tail_); }
   void operator++() {
-    if (detector_.detect_cycle(tail_)) throw_type_error("a list that is not circular", list_);
+    if (detector_.detect_cycle(tail_)) throw_circular_list_error(list_);
     tail_ = get_cdr(tail_);
   }
   bool operator==(std::default_sentinel_t) const {
@@ -66,6 +70,26 @@ inline std::vector<Value> get_list_elements(Value list) {
   std::vector<Value> elements;
   for (const Value element : ListElements(list)) elements.push_back(element);
   return elements;
+}
+
+/// As get_list_length, and charges fuel for the walk.
+inline size_t measure_list(Heap& heap, Value list) {
+  const size_t length = get_list_length(list);
+  heap.charge_fuel(length);
+  return length;
+}
+
+/// Returns the list of `make_element(0)` to `make_element(length - 1)`, called in that order.
+Value tabulate_list(Heap& heap, size_t length, auto&& make_element) {
+  if (length == 0) return kNull;
+  Value* words = heap.allocate_words(2 * std::min(length, Header::kMaxLength));
+  for (size_t index = 0; index < length; ++index) {
+    words[2 * index] = make_element(index);
+    words[2 * index + 1] = Value::from_address(words + 2 * index + 2, Value::kPairTag);
+  }
+  words[2 * length - 1] = kNull;
+  heap.charge_fuel(length);
+  return Value::from_address(words, Value::kPairTag);
 }
 
 /// Builds a list from its first element to its last, within one built-in call.

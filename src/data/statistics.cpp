@@ -41,13 +41,14 @@ double compute_variance(std::span<const double> sample) {
   return sum.get_total() / static_cast<double>(sample.size() - 1);
 }
 
-double compute_quantile(std::span<double> sample, double probability) {
+double compute_quantile(std::span<const double> sample, double probability) {
+  std::vector<double> values(sample.begin(), sample.end());
   const double position = static_cast<double>(sample.size() - 1) * probability;
   const double weight = position - std::floor(position);
-  const auto lower = sample.begin() + static_cast<ptrdiff_t>(position);
-  std::nth_element(sample.begin(), lower, sample.end());
+  const auto lower = values.begin() + static_cast<ptrdiff_t>(position);
+  std::nth_element(values.begin(), lower, values.end());
   if (weight == 0 || std::isinf(*lower)) return *lower;
-  const double upper = *std::min_element(lower + 1, sample.end());
+  const double upper = *std::min_element(lower + 1, values.end());
   if (std::isinf(upper)) return upper;
   // Interpolating from the nearer end keeps the result between the two values.
   const double difference = upper - *lower;
@@ -55,10 +56,8 @@ double compute_quantile(std::span<double> sample, double probability) {
 }
 
 double compute_tail_mean(std::span<const double> sample, double probability) {
-  std::vector<double> values(sample.begin(), sample.end());
-  const double threshold = compute_quantile(values, probability);
-  // The order that nth_element leaves depends on the standard library, so sum in input order.
-  values.clear();
+  const double threshold = compute_quantile(sample, probability);
+  std::vector<double> values;
   std::ranges::copy_if(sample, std::back_inserter(values),
                        [&](double value) { return value <= threshold; });
   return compute_mean(values);

@@ -12,8 +12,8 @@ double compute_mean(std::span<const double> sample);
 /// The unbiased sample variance. Requires two or more values.
 double compute_variance(std::span<const double> sample);
 
-/// Interpolates linearly as numpy.quantile does. Reorders `sample`, in linear expected time.
-double compute_quantile(std::span<double> sample, double probability);
+/// Interpolates linearly as numpy.quantile does. Takes linear expected time.
+double compute_quantile(std::span<const double> sample, double probability);
 
 /// The mean of the values at or below the quantile.
 double compute_tail_mean(std::span<const double> sample, double probability);

@@ -204,6 +204,19 @@ bool is_total_label(std::string_view text) {
   return matches_ignoring_case(text, kTotalLabels);
 }
 
+std::optional<bool> parse_boolean_cell(std::string_view text) {
+  constexpr std::string_view kTrueNames[] = {"true", "t", "yes", "y", "1"};
+  constexpr std::string_view kFalseNames[] = {"false", "f", "no", "n", "0", ""};
+  if (matches_ignoring_case(text, kTrueNames)) return true;
+  if (matches_ignoring_case(text, kFalseNames)) return false;
+  return std::nullopt;
+}
+
+bool needs_formula_guard(std::string_view text) {
+  while (text.starts_with('\'') || text.starts_with(' ')) text.remove_prefix(1);
+  return !text.empty() && std::ranges::count(std::string_view("=+-@\t\r"), text[0]) > 0;
+}
+
 bool normalize_number(std::string_view text, char decimal_separator, std::string& output) {
   return normalize_parts(split_number(text), decimal_separator, output);
 }

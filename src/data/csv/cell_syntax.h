@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -31,17 +32,31 @@ bool is_unit_label(std::string_view text);
 /// True for labels such as `Total` and `Sum:`.
 bool is_total_label(std::string_view text);
 
+/// Accepts `true`, `yes`, `1`, their opposites and the like, in any case. Empty text is false.
+std::optional<bool> parse_boolean_cell(std::string_view text);
+
+/// True if a spreadsheet would evaluate `text`, less any leading apostrophes, as a formula. Such
+/// text is written with one more apostrophe.
+bool needs_formula_guard(std::string_view text);
+
+inline std::string_view remove_formula_guard(std::string_view text) {
+  return text.substr(text.starts_with('\'') && needs_formula_guard(text));
+}
+
 /// Rewrites a cell as `[-]digits[.digits][e[-]digits]`, `[-]inf` or `nan` into `output`.
 /// Returns false if it is not a number with that `decimal_separator`.
 bool normalize_number(std::string_view text, char decimal_separator, std::string& output);
 
-/// A cell of the form `[-]digits[{.,}digits]` with at most 18 digits, which most numeric cells are.
+/// A cell of the form `[-]digits[{.,}digits]`, which most numeric cells are.
 struct PlainDecimal {
   uint64_t significand = 0;
-  int integer_digit_count = 0;
-  int fraction_digit_count = 0;
+  size_t integer_digit_count = 0;
+  size_t fraction_digit_count = 0;
   char separator = '\0';
   bool is_negative = false;
+
+  /// Otherwise `significand` may have overflowed.
+  bool is_short() const { return integer_digit_count + fraction_digit_count <= 18; }
 };
 
 inline bool parse_plain_decimal(std::string_view text, PlainDecimal& result) {
@@ -53,7 +68,7 @@ inline bool parse_plain_decimal(std::string_view text, PlainDecimal& result) {
     for (; position != end && static_cast<uint8_t>(*position - '0') < 10; ++position) {
       significand = significand * 10 + (*position - '0');
     }
-    return static_cast<int>(position - start);
+    return static_cast<size_t>(position - start);
   };
   result.is_negative = text.starts_with('-');
   position += result.is_negative;
@@ -64,8 +79,7 @@ inline bool parse_plain_decimal(std::string_view text, PlainDecimal& result) {
     if (result.fraction_digit_count == 0) return false;
   }
   result.significand = significand;
-  return position == end && result.integer_digit_count > 0 &&
-         result.integer_digit_count + result.fraction_digit_count <= 18;
+  return position == end && result.integer_digit_count > 0;
 }
 
 }  // namespace alate

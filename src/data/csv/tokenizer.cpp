@@ -10,6 +10,7 @@
 namespace alate {
 namespace {
 
+constexpr size_t kMaxFieldCount = 1'000'000;
 constexpr uint64_t kLowBitOfEachByte = 0x0101010101010101;
 
 /// The lowest set bit of the result is in the first byte of `word` that equals `byte`.
@@ -75,6 +76,10 @@ bool CsvTokenizer::read_row(std::vector<CsvField>& fields) {
   size_t offset = cursor_.offset;
   if (offset >= text_.size()) return false;
   while (true) {
+    if (fields.size() == kMaxFieldCount) {
+      throw SchemeError(ErrorKind::kLimit, fmt::format("row {} has more than {} columns",
+                                                       cursor_.row_number, kMaxFieldCount));
+    }
     CsvField& field = fields.emplace_back();
     const size_t start = skip_spaces(offset);
     if (start < text_.size() && text_[start] == '"') {

@@ -1,0 +1,64 @@
+;;; CSV files and histograms.
+
+(define %io-block-size 1048576)
+
+(define (%read-remaining-bytes port)
+  (let loop ((blocks '()))
+    (let ((block (if (textual-port? port)
+                     (read-string %io-block-size port)
+                     (read-bytevector %io-block-size port))))
+      (if (eof-object? block)
+          (bytevector-concatenate (reverse blocks))
+          (loop (cons (if (string? block) (string->utf8 block) block) blocks))))))
+
+;; Reads a table from `source`, a path or an input port. The delimiter, the decimal separator, title
+;; rows and each column's type are detected; an ambiguous file raises with the row and column.
+;; `column-types` is an alist such as '((ticker . string)), with the types number, integer, float,
+;; exact, string, symbol, boolean and skip. `options` is an alist with any of delimiter, decimal,
+;; header, skip-rows, footer-rows and encoding. A missing number is #f.
+(define (read-csv source #!optional (column-types '()) (options '()))
+  (let* ((label (if (string? source) (string-append "read-csv: " source) "read-csv"))
+         (bytes (cond ((string? source)
+                       (call-with-port (open-binary-input-file source) %read-remaining-bytes))
+                      ((input-port? source) (%read-remaining-bytes source))
+                      (else (%raise-argument-error 'read-csv "a path or an input port" source))))
+         (reader (%open-csv-reader label bytes (or column-types '()) options)))
+    (let loop ()
+      (cond ((%advance-csv-reader! label reader) => make-table)
+            (else (loop))))))
+
+(define (%call-with-destination caller destination procedure)
+  (cond ((string? destination) (call-with-output-file destination procedure))
+        ((output-port? destination) (procedure destination))
+        (else (%raise-argument-error caller "a path or an output port" destination))))
+
+(define (%write-text text port)
+  (if (textual-port? port) (write-string text port) (write-bytevector (string->utf8 text) port)))
+
+;; Writes `table` as CSV to `destination`, a path or an output port. #f becomes an empty field. Text
+;; that a spreadsheet would evaluate as a formula gets a leading apostrophe, which `read-csv` removes.
+(define (write-csv table destination)
+  (%check-table 'write-csv table)
+  (let* ((columns (%table-columns table))
+         (row-count (table-row-count table))
+         (rows-per-block (+ 1 (quotient 4096 (+ 1 (length columns))))))
+    (%call-with-destination
+     'write-csv
+     destination
+     (lambda (port)
+       (%write-text (%format-csv-header (%table-names table) columns) port)
+       (do ((start 0 (+ start rows-per-block))) ((>= start row-count))
+         (%write-text (%format-csv-rows columns start (min row-count (+ start rows-per-block)))
+                      port))))))
+
+;; Writes a text histogram of `numbers`, a list, vector or f64vector. Without `bin-count`, the edges
+;; of the bins are round numbers.
+(define (display-histogram numbers #!optional bin-count (port (current-output-port)))
+  (write-string (%histogram->text numbers bin-count) port))
+
+;; Writes a histogram of `numbers` as an SVG image to `destination`, a path or an output port.
+(define (write-histogram-svg numbers destination #!optional (title "") bin-count)
+  (let ((svg (histogram->svg numbers title bin-count)))
+    (%call-with-destination 'write-histogram-svg
+                            destination
+                            (lambda (port) (%write-text svg port)))))

@@ -1,0 +1,101 @@
+#include "data/csv/encoding.h"
+#include "data/csv/reader.h"
+#include "data/csv/writer.h"
+#include "data/equality.h"
+#include "data/errors.h"
+#include "data/lists.h"
+#include "value/symbol.h"
+#include "vm/invoke_builtin.h"
+
+namespace alate {
+namespace {
+
+char convert_separator(Value value, std::string_view allowed, std::string_view description) {
+  const auto character = convert_argument<char32_t>(value);
+  if (character >= 0x80 || allowed.find(static_cast<char>(character)) == std::string_view::npos) {
+    throw_type_error(description, value);
+  }
+  return static_cast<char>(character);
+}
+
+void apply_option(CsvOptions& options, Symbol& name, Value value) {
+  if (name.get_name() == "delimiter") {
+    options.delimiter = convert_separator(value, ",;\t|:^~", "a tab or one of , ; | : ^ ~");
+  } else if (name.get_name() == "decimal") {
+    options.decimal_separator = convert_separator(value, ".,", "#\\. or #\\,");
+  } else if (name.get_name() == "header") {
+    if (!value.is_boolean()) throw_type_error("a boolean", value);
+    options.has_header = !value.is_false();
+  } else if (name.get_name() == "skip-rows") {
+    options.skipped_row_count = convert_argument<size_t>(value);
+  } else if (name.get_name() == "footer-rows") {
+    options.footer_row_count = convert_argument<size_t>(value);
+  } else {
+    throw_type_error(
+        "one of the options delimiter, decimal, header, skip-rows, footer-rows and encoding",
+        name.get_value());
+  }
+}
+
+Value open_reader(Heap& heap, StringRef label, BytevectorRef bytes, Value column_types,
+                  Value option_alist) {
+  return prefix_errors(encode_utf8(label), [&] {
+    CsvOptions options;
+    std::string encoding = has_utf16_byte_order_mark(get_raw_bytes(bytes)) ? "UTF-16" : "";
+    for (const Value entry : ListElements(option_alist)) {
+      auto& name = convert_argument<Symbol&>(convert_argument<PairRef>(entry).get_car());
+      if (name.get_name() == "encoding") {
+        encoding = convert_argument<std::string>(get_cdr(entry));
+      } else {
+        apply_option(options, name, get_cdr(entry));
+      }
+    }
+    if (!encoding.empty()) {
+      bytes = heap.make_bytevector(convert_to_utf8(get_raw_bytes(bytes), encoding));
+    }
+    return start_csv_read(heap, bytes, column_types, options);
+  });
+}
+
+Value advance_reader(Heap& heap, StringRef label, VectorRef reader) {
+  return prefix_errors(encode_utf8(label), [&] { return continue_csv_read(heap, reader); });
+}
+
+std::vector<VectorRef> convert_columns(Value columns, size_t row_count) {
+  std::vector<VectorRef> vectors;
+  for (const Value column : ListElements(columns)) {
+    const size_t length = vectors.emplace_back(convert_argument<VectorRef>(column)).get_length();
+    if (length < row_count) throw_index_error(static_cast<int64_t>(row_count - 1), length);
+  }
+  return vectors;
+}
+
+std::string format_header(Value names, Value columns) {
+  return format_csv_header(get_list_elements(names), convert_columns(columns, 0));
+}
+
+std::string format_rows(Heap& heap, Value columns, size_t start, size_t end) {
+  std::string text = format_csv_rows(convert_columns(columns, end), start, end);
+  heap.charge_fuel(4 * text.size());
+  return text;
+}
+
+constexpr Builtin kCsvBuiltins[] = {
+    {.signature = "(%open-csv-reader label bytes column-types options)",
+     .summary = "Returns the state for reading `bytes`. `label` starts each error message.",
+     .entry = invoke_builtin<open_reader>},
+    {.signature = "(%advance-csv-reader! label reader)",
+     .summary = "Does one step of reading. Returns the alist of columns after the last, else #f.",
+     .entry = invoke_builtin<advance_reader>},
+    {.signature = "(%format-csv-header names columns)",
+     .summary = "Returns the header line for the lists `names` and `columns`.",
+     .entry = invoke_builtin<format_header>},
+    {.signature = "(%format-csv-rows columns start end)",
+     .summary = "Returns the lines for the rows [`start`, `end`).",
+     .entry = invoke_builtin<format_rows>},
+};
+
+const BuiltinTopic kTopic("Tables", kCsvBuiltins);
+
+}  // namespace
+}  // namespace alate

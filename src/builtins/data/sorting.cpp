@@ -1,0 +1,57 @@
+#include <boost/sort/pdqsort/pdqsort.hpp>
+#include <cmath>
+
+#include "builtins/data/array_operations.h"
+
+namespace alate {
+namespace {
+
+/// Sorting this many numbers takes about a millisecond.
+constexpr size_t kMaxStepLength = size_t{1} << 16;
+
+/// Excludes NaN, which has no order, and -0.0, which an unstable sort could exchange with 0.0.
+bool is_sortable_float(Value value) {
+  return value.is_immediate_float() && !std::isnan(value.get_immediate_float()) &&
+         value != Value::encode_float(-0.0);
+}
+
+/// Sorts a short range and returns its length. Splits a long one into two parts that can be sorted
+/// separately, and returns the length of the first.
+size_t sort_or_split(std::span<Value> range, auto is_less) {
+  if (range.size() <= kMaxStepLength) {
+    boost::sort::pdqsort_branchless(range.begin(), range.end(), is_less);
+    return range.size();
+  }
+  std::ranges::nth_element(range, range.begin() + std::ssize(range) / 2, is_less);
+  return range.size() / 2;
+}
+
+Value sort_numbers(Heap& heap, VectorRef vector, size_t start, size_t end) {
+  const std::span<const Value> elements = select_range(vector, start, end);
+  Heap::ensure_writable(vector);
+  // Permuting immediates needs no write barrier.
+  const std::span range(const_cast<Value*>(elements.data()), elements.size());
+  heap.charge_fuel(8 * range.size());
+  if (std::ranges::all_of(range, &Value::is_fixnum)) {
+    const auto is_less = [](Value x, Value y) { return x.get_fixnum() < y.get_fixnum(); };
+    return convert_result(heap, start + sort_or_split(range, is_less));
+  }
+  if (!std::ranges::all_of(range, is_sortable_float)) return kFalse;
+  const auto is_less = [](Value x, Value y) {
+    return x.get_immediate_float() < y.get_immediate_float();
+  };
+  return convert_result(heap, start + sort_or_split(range, is_less));
+}
+
+constexpr Builtin kSortingBuiltins[] = {
+    {.signature = "(%sort-or-split-numbers! vector start end)",
+     .summary =
+         "Sorts the range in ascending order and returns `end`, or partitions it and returns the "
+         "boundary. Returns #f unless the range is all fixnums or all ordinary floats.",
+     .entry = invoke_builtin<sort_numbers>},
+};
+
+const BuiltinTopic kTopic("Vectors and bytevectors", kSortingBuiltins);
+
+}  // namespace
+}  // namespace alate

@@ -1,0 +1,229 @@
+#include "data/statistics.h"
+
+#include <cmath>
+
+#include "builtins/data/array_operations.h"
+#include "data/histogram.h"
+#include "data/printer.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMaxBinCount = 10'000;
+
+[[noreturn]] void throw_element_error(size_t index, Value element) {
+  if (element.is_false()) throw_error("the value at index {} is missing (#f)", index);
+  const std::string_view hint =
+      StringRef::matches(element)
+          ? "; if this is a CSV column, give read-csv the type `number` for it to find the cell"
+          : "";
+  throw_error("the value at index {} is not a number: {}{}", index,
+              format_value(element, kBriefPrintOptions), hint);
+}
+
+/// The elements of a list, vector or f64vector as doubles. An f64vector is not copied.
+class NumberSequence {
+ public:
+  NumberSequence(Heap& heap, Value sequence) {
+    if (F64VectorRef::matches(sequence)) {
+      values_ = F64VectorRef(sequence).get_elements();
+    } else if (VectorRef::matches(sequence)) {
+      storage_.reserve(VectorRef(sequence).get_length());
+      convert_elements(VectorRef(sequence).get_slots());
+    } else if (sequence.is_pair() || sequence.is_null()) {
+      convert_elements(ListElements(sequence));
+    } else {
+      throw_type_error("a list, vector or f64vector", sequence);
+    }
+    heap.charge_fuel(values_.size());
+  }
+  NumberSequence(const NumberSequence&) = delete;
+  NumberSequence& operator=(const NumberSequence&) = delete;
+
+  std::span<const double> get_values() const { return values_; }
+
+  /// Throws if there is a NaN, or fewer than `min_size` values.
+  std::span<const double> check_sample(size_t min_size) const {
+    const auto nan = std::ranges::find_if(values_, [](double value) { return std::isnan(value); });
+    if (nan != values_.end()) throw_error("the value at index {} is NaN", nan - values_.begin());
+    if (values_.size() < min_size) {
+      throw_error("expected {} or more values, but got {}", min_size, values_.size());
+    }
+    return values_;
+  }
+
+ private:
+  void convert_elements(const auto& elements) {
+    for (const Value element : elements) {
+      if (!is_number(element)) throw_element_error(storage_.size(), element);
+      storage_.push_back(convert_to_double(element));
+    }
+    values_ = storage_;
+  }
+
+  std::vector<double> storage_;
+  std::span<const double> values_;
+};
+
+double check_probability(Value number) {
+  const double probability = convert_to_double(number);
+  if (probability >= 0 && probability <= 1) return probability;
+  throw_type_error("a probability in [0, 1]", number);
+}
+
+double find_mean(Heap& heap, Value sequence) {
+  return compute_mean(NumberSequence(heap, sequence).check_sample(1));
+}
+
+double find_variance(Heap& heap, Value sequence) {
+  return compute_variance(NumberSequence(heap, sequence).check_sample(2));
+}
+
+double find_standard_deviation(Heap& heap, Value sequence) {
+  return std::sqrt(find_variance(heap, sequence));
+}
+
+double find_quantile(Heap& heap, Value sequence, Value probability) {
+  return compute_quantile(NumberSequence(heap, sequence).check_sample(1),
+                          check_probability(probability));
+}
+
+double find_median(Heap& heap, Value sequence) {
+  return find_quantile(heap, sequence, Value::encode_float(0.5));
+}
+
+double find_tail_mean(Heap& heap, Value sequence, Value probability) {
+  return compute_tail_mean(NumberSequence(heap, sequence).check_sample(1),
+                           check_probability(probability));
+}
+
+/// Returns the elements of a sequence of numbers if they are all exact; otherwise none.
+std::vector<Value> get_exact_elements(Value sequence) {
+  std::vector<Value> elements;
+  const auto collect_elements = [&](const auto& range) {
+    for (const Value element : range) {
+      if (is_float(element)) return elements.clear();
+      elements.push_back(element);
+    }
+  };
+  if (VectorRef::matches(sequence)) collect_elements(VectorRef(sequence).get_slots());
+  if (sequence.is_pair()) collect_elements(ListElements(sequence));
+  return elements;
+}
+
+std::optional<Value> find_exact_dot_product(Heap& heap, Value left, Value right) {
+  const std::vector<Value> left_elements = get_exact_elements(left);
+  if (left_elements.empty()) return std::nullopt;
+  const std::vector<Value> right_elements = get_exact_elements(right);
+  if (right_elements.empty()) return std::nullopt;
+  Value sum = Value::from_fixnum(0);
+  for (size_t index = 0; index < left_elements.size(); ++index) {
+    const Value product = multiply_numbers(heap, left_elements[index], right_elements[index]);
+    sum = add_numbers(heap, sum, product);
+  }
+  return sum;
+}
+
+Value find_dot_product(Heap& heap, Value left, Value right) {
+  const NumberSequence left_numbers(heap, left);
+  const NumberSequence right_numbers(heap, right);
+  if (left_numbers.get_values().size() != right_numbers.get_values().size()) {
+    throw_error("the lengths {} and {} differ", left_numbers.get_values().size(),
+                right_numbers.get_values().size());
+  }
+  if (const auto exact_product = find_exact_dot_product(heap, left, right)) return *exact_product;
+  const double product = compute_dot_product(left_numbers.get_values(), right_numbers.get_values());
+  if (std::isnan(product)) {
+    left_numbers.check_sample(0);
+    right_numbers.check_sample(0);
+  }
+  return heap.make_float(product);
+}
+
+double find_prefix_dot_product(Heap& heap, F64VectorRef left, F64VectorRef right, size_t length) {
+  heap.charge_fuel(length / 4);
+  return compute_dot_product(select_range(left, 0, length), select_range(right, 0, length));
+}
+
+F64VectorRef subtract_mean(Heap& heap, Symbol& caller, Value sequence) {
+  return prefix_errors(caller.get_name(), [&] {
+    const NumberSequence numbers(heap, sequence);
+    const double mean = compute_mean(numbers.check_sample(2));
+    return build_array<F64VectorRef>(heap, numbers.get_values().size(), [&](double* deviations) {
+      for (const double value : numbers.get_values()) *deviations++ = value - mean;
+    });
+  });
+}
+
+Histogram count_bins(Heap& heap, Value sequence, Value requested_bin_count) {
+  std::optional<size_t> bin_count;
+  if (!requested_bin_count.is_false()) {
+    bin_count = convert_argument<size_t>(requested_bin_count);
+    if (*bin_count == 0 || *bin_count > kMaxBinCount) {
+      throw_error("bin count {} is outside [1, {}]", *bin_count, kMaxBinCount);
+    }
+  }
+  const NumberSequence numbers(heap, sequence);
+  const auto [low, high] = std::ranges::minmax(numbers.check_sample(1));
+  if (low < -1e300 || high > 1e300) {
+    throw_error("the range from {} to {} is too wide to divide into bins", low, high);
+  }
+  return build_histogram(numbers.get_values(), bin_count);
+}
+
+std::string draw_text_histogram(Heap& heap, Value sequence, Value bin_count) {
+  return prefix_errors("display-histogram", [&] {
+    return format_histogram_text(count_bins(heap, sequence, bin_count));
+  });
+}
+
+std::string draw_svg_histogram(Heap& heap, Value sequence, const std::optional<std::string>& title,
+                               std::optional<Value> bin_count) {
+  return format_histogram_svg(count_bins(heap, sequence, bin_count.value_or(kFalse)),
+                              title.value_or(""));
+}
+
+constexpr Builtin kStatisticsBuiltins[] = {
+    {.signature = "(mean numbers)",
+     .summary = "Returns the arithmetic mean of a list, vector or f64vector, as a float. A missing "
+                "value or NaN raises.",
+     .entry = invoke_builtin<find_mean>},
+    {.signature = "(variance numbers)",
+     .summary = "Returns the sample variance, whose divisor is n - 1.",
+     .entry = invoke_builtin<find_variance>},
+    {.signature = "(standard-deviation numbers)",
+     .summary = "Returns the sample standard deviation, whose divisor is n - 1.",
+     .entry = invoke_builtin<find_standard_deviation>},
+    {.signature = "(quantile numbers probability)",
+     .summary =
+         "Returns the quantile at `probability` in [0, 1], interpolated linearly as NumPy does.",
+     .entry = invoke_builtin<find_quantile>},
+    {.signature = "(median numbers)",
+     .summary = "Returns the quantile at 0.5.",
+     .entry = invoke_builtin<find_median>},
+    {.signature = "(tail-mean numbers probability)",
+     .summary = "Returns the mean of the values at or below the quantile at `probability`.",
+     .entry = invoke_builtin<find_tail_mean>},
+    {.signature = "(dot-product left right)",
+     .summary = "Returns the sum of the products of two lists, vectors or f64vectors of equal "
+                "length. It is exact if every element is.",
+     .entry = invoke_builtin<find_dot_product>},
+    {.signature = "(histogram->svg numbers [title [bin-count]])",
+     .summary = "Returns a histogram of `numbers` as the text of an SVG document.",
+     .entry = invoke_builtin<draw_svg_histogram>},
+    {.signature = "(%histogram->text numbers bin-count)",
+     .summary = "Returns the text of `display-histogram`. `bin-count` may be #f.",
+     .entry = invoke_builtin<draw_text_histogram>},
+    {.signature = "(%dot-product-prefix left right length)",
+     .summary = "Returns the dot product of the first `length` elements of two f64vectors.",
+     .entry = invoke_builtin<find_prefix_dot_product>},
+    {.signature = "(%subtract-mean caller numbers)",
+     .summary = "Returns the deviations of `numbers` from their mean, as an f64vector.",
+     .entry = invoke_builtin<subtract_mean>},
+};
+
+const BuiltinTopic kTopic("Statistics", kStatisticsBuiltins);
+
+}  // namespace
+}  // namespace alate

@@ -1,0 +1,119 @@
+#include "data/csv/column.h"
+
+#include <array>
+
+#include "data/arithmetic.h"
+#include "data/errors.h"
+#include "data/number_text.h"
+#include "data/unicode.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+/// In the order of CsvColumnType.
+constexpr std::string_view kTypeNames[] = {"auto",   "number", "integer", "float", "exact",
+                                           "string", "symbol", "boolean", "skip"};
+
+constexpr auto kPowersOfTen = [] {
+  std::array<double, 19> powers{1};
+  for (size_t index = 1; index < powers.size(); ++index) powers[index] = powers[index - 1] * 10;
+  return powers;
+}();
+
+Value convert_decorated_number(Heap& heap, std::string_view text, const CsvColumn& column) {
+  std::string normalized;
+  if (!normalize_number(text, column.decimal_separator, normalized)) {
+    return classify_cell(text) == 0 ? kFalse : kAbsent;
+  }
+  if (column.type == CsvColumnType::kFloat) return heap.make_float(parse_double(normalized));
+  const Value number = parse_number(heap, "#e" + normalized).value_or(kAbsent);
+  return column.type == CsvColumnType::kInteger && is_ratio(number) ? kAbsent : number;
+}
+
+Value convert_number(Heap& heap, std::string_view text, const CsvColumn& column) {
+  PlainDecimal decimal;
+  if (!parse_plain_decimal(text, decimal) ||
+      (decimal.separator != '\0' && decimal.separator != column.decimal_separator)) {
+    return convert_decorated_number(heap, text, column);
+  }
+  if (column.type == CsvColumnType::kInteger && decimal.separator == '\0' && decimal.is_short()) {
+    const auto magnitude = static_cast<int64_t>(decimal.significand);
+    return Value::from_fixnum(decimal.is_negative ? -magnitude : magnitude);
+  }
+  if (column.type != CsvColumnType::kFloat) return convert_decorated_number(heap, text, column);
+  if (decimal.is_short() && decimal.significand <= uint64_t{1} << 53) {
+    // Both operands are exact, so the division is the only rounding.
+    const double magnitude =
+        static_cast<double>(decimal.significand) / kPowersOfTen[decimal.fraction_digit_count];
+    return heap.make_float(decimal.is_negative ? -magnitude : magnitude);
+  }
+  return decimal.separator == ',' ? convert_decorated_number(heap, text, column)
+                                  : heap.make_float(parse_double(text));
+}
+
+Value convert_text(Heap& heap, const CsvField& field, CsvColumnType type) {
+  std::string buffer;
+  const std::string_view text = remove_formula_guard(field.unescape_text(buffer));
+  if (find_invalid_utf8(text)) return kAbsent;
+  if (type == CsvColumnType::kString) return heap.make_string(text);
+  if (type == CsvColumnType::kSymbol) return text.empty() ? kFalse : intern_symbol(text);
+  const std::optional<bool> truth = parse_boolean_cell(text);
+  return truth ? Value::from_boolean(*truth) : kAbsent;
+}
+
+}  // namespace
+
+CsvColumnType parse_column_type(Value name) {
+  const std::string_view text = is_symbol(name) ? get_symbol_name(name) : "";
+  const auto* found = std::ranges::find(kTypeNames, text);
+  if (found == std::end(kTypeNames)) {
+    throw_type_error(fmt::format("a column type ({})", fmt::join(kTypeNames, ", ")), name);
+  }
+  return static_cast<CsvColumnType>(found - kTypeNames);
+}
+
+void CsvColumn::record_traits(uint32_t new_traits, CsvCursor row) {
+  traits |= new_traits;
+  for (size_t bit = 0; bit < std::size(first_rows); ++bit) {
+    if ((new_traits >> bit & 1) != 0) first_rows[bit] = row;
+  }
+}
+
+bool CsvColumn::looks_numeric(char delimiter) const {
+  const bool mixes_currencies = std::popcount(traits / kCellFirstCurrency) > 1;
+  // In a comma-separated file, 192.168.100.200 is an address and not a number with digit groups.
+  const bool is_dotted_identifier =
+      delimiter == ',' && has_trait(kCellNeedsDecimalComma) && !has_trait(kCellHasComma);
+  return has_trait(kCellNumber) && !has_trait(kCellText | kCellZeroPadded) && !mixes_currencies &&
+         !is_dotted_identifier;
+}
+
+Value CsvColumn::convert_cell(Heap& heap, const CsvField& field) {
+  if (!is_numeric()) return convert_text(heap, field, type);
+  const Value number = convert_number(heap, field.text, *this);
+  if (is_number(number)) sum += convert_to_double(number);
+  return number;
+}
+
+std::string CsvColumn::describe_conversion_failure(const CsvField& field) const {
+  if (const auto offset = find_invalid_utf8(field.text)) {
+    return fmt::format(
+        "byte 0x{:02x} is not valid UTF-8; save the file as UTF-8, or pass an option such as "
+        "(encoding . \"windows-1252\")",
+        static_cast<uint8_t>(field.text[*offset]));
+  }
+  const bool has_other_separator =
+      is_numeric() &&
+      (classify_cell(field.text) &
+       (decimal_separator == '.' ? kCellNeedsDecimalComma : kCellNeedsDecimalPoint));
+  return fmt::format("\"{:.60}\" is not {}{}", field.text,
+                     type == CsvColumnType::kBoolean                            ? "a boolean"
+                     : type == CsvColumnType::kInteger && !has_trait(kCellText) ? "an integer"
+                                                                                : "a number",
+                     has_other_separator
+                         ? fmt::format(" with the decimal separator '{}'", decimal_separator)
+                         : "");
+}
+
+}  // namespace alate

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <span>
+
+#include "data/csv/cell_syntax.h"
+#include "data/csv/tokenizer.h"
+#include "heap/heap.h"
+
+namespace alate {
+
+enum class CsvColumnType : uint8_t {
+  kInferred,
+  kNumber,  ///< Becomes kInteger or kFloat.
+  kInteger,
+  kFloat,
+  kExact,
+  kString,
+  kSymbol,
+  kBoolean,
+  kSkip,
+};
+
+/// Throws a type error unless `name` is the symbol of a type.
+CsvColumnType parse_column_type(Value name);
+
+/// What the first pass learns about one column. It is trivially copyable, so it can be stored in a
+/// bytevector between steps.
+struct CsvColumn {
+  CsvColumnType type = CsvColumnType::kInferred;
+  char decimal_separator = '.';
+  bool has_values = false;
+  bool has_unquoted_value = false;
+  uint32_t traits = 0;
+  /// For each CellTrait up to kCellAmbiguousComma, the first row that has it.
+  CsvCursor first_rows[std::bit_width(uint32_t{kCellAmbiguousComma})];
+  /// Of the numbers converted so far, to recognize a row of totals.
+  double sum = 0;
+
+  bool has_trait(uint32_t mask) const { return (traits & mask) != 0; }
+  bool is_numeric() const {
+    return type >= CsvColumnType::kNumber && type <= CsvColumnType::kExact;
+  }
+  CsvCursor get_first_row(CellTrait trait) const {
+    return first_rows[std::countr_zero(uint32_t{trait})];
+  }
+
+  void observe_cell(const CsvField& field, CsvCursor row) {
+    if (field.text.empty()) return;
+    has_values = true;
+    has_unquoted_value |= !field.is_quoted;
+    if (type == CsvColumnType::kInferred ? has_trait(kCellText) : !is_numeric()) return;
+    const uint32_t new_traits = classify_cell(field.text) & ~traits;
+    if (new_traits != 0) record_traits(new_traits, row);
+  }
+  void record_traits(uint32_t new_traits, CsvCursor row);
+
+  /// Whether the cells are all numbers or missing, and lose nothing as numbers.
+  bool looks_numeric(char delimiter) const;
+
+  /// Converts a cell to the resolved `type`. A missing value becomes #f, or "" in a string column.
+  /// Returns kAbsent if the cell does not have that type, or is not UTF-8.
+  Value convert_cell(Heap& heap, const CsvField& field);
+
+  /// Explains why convert_cell returned kAbsent.
+  std::string describe_conversion_failure(const CsvField& field) const;
+};
+
+}  // namespace alate

@@ -1,0 +1,87 @@
+#include "data/csv/writer.h"
+
+#include <cmath>
+
+#include "data/arithmetic.h"
+#include "data/csv/cell_syntax.h"
+#include "data/number_text.h"
+#include "data/printer.h"
+
+namespace alate {
+namespace {
+
+std::string get_cell_text(Value cell) { return format_value(cell, {.is_display = true}); }
+
+bool is_evidently_text(std::string_view text) {
+  return (classify_cell(text) & (kCellText | kCellZeroPadded)) != 0;
+}
+
+bool needs_quotes(std::string_view text) {
+  const auto is_special = [](char byte) {
+    return byte == '"' || byte == ',' || byte == ';' || byte == '|' || (byte >= 0 && byte < ' ');
+  };
+  return std::ranges::any_of(text, is_special) || text.starts_with(' ') || text.ends_with(' ') ||
+         text.starts_with('#') || (!text.empty() && !is_evidently_text(text));
+}
+
+void append_text(std::string& output, std::string_view text, bool forces_quotes) {
+  const bool is_quoted = forces_quotes || needs_quotes(text);
+  if (is_quoted) output += '"';
+  if (needs_formula_guard(text)) output += '\'';
+  for (const char byte : text) output.append(byte == '"' ? 2 : 1, byte);
+  if (is_quoted) output += '"';
+}
+
+void append_cell(std::string& output, Value cell, bool is_first_row) {
+  if (cell.is_boolean()) {
+    if (!cell.is_false()) output += "true";
+  } else if (is_exact_integer(cell)) {
+    append_number(output, cell);
+  } else if (!is_number(cell)) {
+    const std::string text = get_cell_text(cell);
+    append_text(output, text, is_first_row && is_unit_label(text));
+  } else if (const double number = convert_to_double(cell); std::isfinite(number)) {
+    append_float(output, number);  // A spreadsheet would take the ratio 1/2 for a date.
+  } else {
+    output += std::isnan(number) ? "NaN" : number > 0 ? "inf" : "-inf";
+  }
+}
+
+/// True for a column of text that only quotes distinguish from numbers.
+bool is_numeric_text(VectorRef column) {
+  bool has_text = false;
+  for (const Value cell : column.get_slots()) {
+    if (cell.is_false()) continue;
+    if (is_number(cell) || is_evidently_text(get_cell_text(cell))) return false;
+    has_text = true;
+  }
+  return has_text;
+}
+
+}  // namespace
+
+std::string format_csv_header(std::span<const Value> names, std::span<const VectorRef> columns) {
+  std::string output;
+  for (size_t index = 0; index < std::min(names.size(), columns.size()); ++index) {
+    if (index > 0) output += ',';
+    append_text(output, get_cell_text(names[index]), is_numeric_text(columns[index]));
+  }
+  return output + '\n';
+}
+
+std::string format_csv_rows(std::span<const VectorRef> columns, size_t start, size_t end) {
+  std::string output;
+  for (size_t row = start; row < end; ++row) {
+    const size_t row_offset = output.size();
+    for (size_t index = 0; index < columns.size(); ++index) {
+      if (index > 0) output += ',';
+      append_cell(output, columns[index].load_slot(row), row == 0);
+    }
+    const bool looks_blank = output.size() - row_offset < columns.size();
+    if (looks_blank) output.insert(row_offset, 2, '"');
+    output += '\n';
+  }
+  return output;
+}
+
+}  // namespace alate
