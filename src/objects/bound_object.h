@@ -9,11 +9,13 @@
 
 namespace alate {
 
+class BoundObject;
+
 /// What BoundObject::apply needs from its caller.
 struct OperationContext {
   Heap& heap;
-  /// Returns a read-only copy of a value that reaches no unshared cell.
-  Value (*freeze)(Heap& heap, Value value, std::string_view subject);
+  /// Returns a read-only copy of `value`, to be stored in `container`.
+  Value (*freeze)(Heap& heap, Value value, const BoundObject& container);
 };
 
 /// A mutable object with one identity in the cluster: a shared cell, a port or a weak table. At its

@@ -21,6 +21,12 @@ class ConsolePort final : public OutputPort {
                        std::optional<uint64_t> permanent_serial = std::nullopt)
       : OutputPort(kOutput | kConsole, name, permanent_serial), sink_(std::move(sink)) {}
 
+  /// The operation for write number `ordinal` of `writer`.
+  static Operation make_write(Heap& heap, ByteView text, int64_t writer, int64_t ordinal) {
+    return {OperationKind::kWriteOnce, heap.make_bytevector(text),
+            heap.make_pair(Value::from_fixnum(writer), Value::from_fixnum(ordinal))};
+  }
+
  private:
   std::optional<Value> transfer(const OperationContext& context,
                                 const Operation& operation) override;

@@ -23,7 +23,8 @@ struct CellTransition {
   Value content;
   Value result;
 };
-/// Throws SchemeError.
+/// The result is kUnbound if the operation reads a variable before its definition. Throws
+/// SchemeError.
 CellTransition compute_transition(Heap& heap, Value content, const Operation& operation);
 
 /// A cell that has been sent, at its home. Its content is read-only, and it outlives the process
@@ -47,16 +48,15 @@ class SharedCell final : public BoundObject {
   /// Excludes other writers until end_update, or returns false if another update is in progress.
   /// Reads continue, and take effect before the update.
   bool try_begin_update();
-  /// Stores `frozen`, if there is one, and admits writers again.
-  void end_update(std::optional<Value> frozen);
+  /// Only during an update.
+  void store_content(Value frozen);
+  void end_update();
 
   std::optional<Value> apply(const OperationContext& context, const Operation& operation) override;
   void call_when_ready(std::function<void()> callback) override;
   void trace() const override { get_content(); }
 
  private:
-  void store_content(Value frozen);
-
   std::atomic<Value> content_ = kFalse;
   std::mutex mutex_;  ///< Guards stores and the members below.
   bool is_updating_ = false;
