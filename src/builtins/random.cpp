@@ -2,9 +2,9 @@
 
 #include "math/functions.h"
 #include "math/random_generator.h"
+#include "process/scheduler.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
-#include "vm/process_seed.h"
 
 namespace alate {
 namespace {
@@ -64,7 +64,7 @@ Value draw_fixnum(GeneratorRef generator, Value bound) {
 Value get_default_generator(CallContext& call) {
   static const Value key = intern_permanent_symbol("%default-rng");
   if (call.get_process_local(key).is_false()) {
-    const Value seed = Value::from_fixnum(ensure_process_seed(call));
+    const Value seed = Value::from_fixnum(get_current_lineage() & Value::kMaxFixnum);
     call.set_process_local(key, make_generator(call.get_heap(), seed, std::nullopt));
   }
   return call.get_process_local(key);

@@ -61,7 +61,6 @@ struct ProcessExtension {
   MessagePtr exit_reason;  ///< Set with ProcessFlags::must_exit.
   std::function<void(PauseStatus)> on_paused;
   MessagePtr reserved_start;  ///< Replaces the first message of a process that was reserved.
-  MessagePtr link_failure;    ///< The reason to raise, with ProcessFlags::raises_exit_signals.
   std::vector<Loss> losses;
   std::vector<std::pair<Signal, MessagePtr>> early_signals;
   Value flood_sender = kFalse;
@@ -70,6 +69,7 @@ struct ProcessExtension {
 
   // These need the claim instead.
   ExitCallback on_exit;
+  Pinned recovery_procedure;
   std::vector<std::function<void()>> exit_handlers;
   std::shared_ptr<void> attachment;
   std::shared_ptr<void> critical_section;
@@ -86,7 +86,6 @@ struct ProcessFlags {
   bool is_ready = false;
   bool wakes_on_message = false;
   bool traps_exits = false;
-  bool raises_exit_signals = false;
   bool is_reserved = false;  ///< It is not queued until its spawn arrives.
   bool has_name = false;
   bool keeps_early_signals = false;  ///< See EarlySignalBuffer.

@@ -78,6 +78,32 @@ void run_exit_handlers(Process& process) {
   if (extension->on_paused) extension->on_paused(PauseStatus::kNoProcess);
 }
 
+bool try_recover_process(Worker& worker, Value reason) {
+  Process& process = worker.get_process();
+  ProcessExtension* extension = process.find_extension();
+  if (extension == nullptr || extension->recovery_procedure.get_value().is_false()) return false;
+  cancel_request();
+  set_critical_section(nullptr);
+  OwnerId owner = process.owner->get_id();
+  owner.scope = 0;
+  process.change_owner(*worker.get_runtime().owners.intern_owner(owner));
+
+  Machine& machine = worker.get_machine();
+  using enum DynamicRegister;
+  for (const DynamicRegister name : {kHandlers, kParameters, kWinders})
+    machine.set_dynamic(name, kNull);
+  machine.start(extension->recovery_procedure.get_value(),
+                machine.get_heap().make_pair(reason, kNull));
+  {
+    const std::lock_guard guard(process.lock);
+    process.flags.must_exit = false;
+    extension->exit_reason.reset();
+  }
+  if (reason == get_process_symbols().memory_limit) machine.collect(CollectionKind::kMajor);
+  worker.detach_process(process, true);
+  return true;
+}
+
 void free_process(Worker& worker) {
   Runtime& runtime = worker.get_runtime();
   Process& process = worker.get_process();
@@ -95,6 +121,7 @@ void free_process(Worker& worker) {
 }  // namespace
 
 void exit_process(Worker& worker, ExitKind kind, Value value) {
+  if (kind != ExitKind::kReturned && try_recover_process(worker, value)) return;
   Runtime& runtime = worker.get_runtime();
   Process& process = worker.get_process();
   {

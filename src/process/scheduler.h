@@ -51,8 +51,9 @@ struct SpawnOptions {
   std::shared_ptr<void> attachment;
   /// See get_current_lineage. Zero derives it from the pid.
   uint64_t lineage = 0;
-  /// For the REPL: the failure of a linked process raises an error instead of ending this one.
-  bool raises_exit_signals = false;
+  /// For the REPL: a closure in the shared space, or #f. Unless the process returns, it does not
+  /// exit: it moves to scope 0 and calls this with the reason. Its heap, mailbox and links stay.
+  Value recovery_procedure = kFalse;
 };
 
 enum class DeliveryStatus : uint8_t {

@@ -15,8 +15,7 @@ void visit_locked_state(const Process& process, const Scheduler::RootVisitor& vi
     visitor.visit_value(answer.failed_node);
   }
   if (const ProcessExtension* extension = process.find_extension()) {
-    for (const Message* message : {extension->exit_reason.get(), extension->reserved_start.get(),
-                                   extension->link_failure.get()}) {
+    for (const Message* message : {extension->exit_reason.get(), extension->reserved_start.get()}) {
       if (message != nullptr) visitor.visit_message(*message);
     }
   }

@@ -10,7 +10,9 @@ namespace {
 void apply_options(Runtime& runtime, Process& process, SpawnOptions& options) {
   process.lineage = options.lineage;
   process.flags.has_used_transport = options.pid.has_value();
-  process.flags.raises_exit_signals = options.raises_exit_signals;
+  if (!options.recovery_procedure.is_false()) {
+    process.get_extension().recovery_procedure = Pinned(options.recovery_procedure);
+  }
   if (options.watch != nullptr) process.accept_watch(*options.watch);
   if (options.on_exit) process.get_extension().on_exit = std::move(options.on_exit);
   if (options.attachment) process.get_extension().attachment = std::move(options.attachment);

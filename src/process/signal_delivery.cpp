@@ -50,16 +50,6 @@ void apply_down(Runtime& runtime, Process& process, const Signal& signal, Messag
   process.mailbox.push_list(prefix, get_reason(signal, std::move(payload)));
 }
 
-void raise_link_failure(Value peer, Machine* machine) {
-  if (machine == nullptr) return;
-  Worker& worker = Worker::get_current();
-  std::unique_lock guard(worker.get_process().lock);
-  const MessagePtr reason = std::move(worker.get_process().get_extension().link_failure);
-  guard.unlock();
-  worker.inject_error(ErrorKind::kNoProcess, "a linked process exited",
-                      {peer, unpack_message(machine->get_heap(), *reason)});
-}
-
 void apply_exit(Runtime& runtime, Process& process, const Signal& signal, MessagePtr payload) {
   if (!process.remove_watch(signal.sender)) return;
   remove_reported_losses(process, signal, signal.sender);
@@ -67,15 +57,7 @@ void apply_exit(Runtime& runtime, Process& process, const Signal& signal, Messag
   if (process.flags.traps_exits) {
     const Value prefix[] = {get_process_symbols().exit, signal.sender};
     process.mailbox.push_list(prefix, std::move(reason));
-  } else if (reason->is_atom(get_process_symbols().normal)) {
-    return;
-  } else if (process.flags.raises_exit_signals) {
-    if (process.get_extension().link_failure) return;
-    process.get_extension().link_failure = std::move(reason);
-    process.get_extension().actions.emplace_back(
-        std::bind_front(raise_link_failure, signal.sender));
-    runtime.interrupt_process(process);
-  } else {
+  } else if (!reason->is_atom(get_process_symbols().normal)) {
     runtime.request_exit(process, ExitKind::kExited, std::move(reason));
   }
 }

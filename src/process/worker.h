@@ -36,6 +36,8 @@ class Worker final : public MachineHost {
   bool update_memory_charge();
   /// Starts to charge the account of the process, which may have changed.
   void switch_account();
+  /// Ends the activation and releases the claim.
+  void detach_process(Process& process, bool is_preempted);
 
   /// For a ProcessAction: abandons any request, and raises where the process has stopped.
   void inject_error(ErrorKind kind, std::string message, std::vector<Value> irritants = {});
@@ -63,7 +65,6 @@ class Worker final : public MachineHost {
   void start_process(Process& process);
   /// Returns whether the process is still attached and may run.
   bool handle_interrupts(Process& process);
-  void detach_process(Process& process, bool is_preempted);
   void update_allocation_limit();
 
   bool is_preemption_due(Instant now);
