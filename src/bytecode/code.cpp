@@ -53,6 +53,7 @@ size_t Code::get_size() const {
 void Code::trace() const {
   for (const Value constant : definition_.constants) mark_if_collecting(constant);
   for (const Value global_name : definition_.global_names) mark_if_collecting(global_name);
+  for (const Value free_name : definition_.free_names) mark_if_collecting(free_name);
   for (const Code* child : definition_.children) child->mark();
   mark_if_collecting(definition_.name);
   mark_if_collecting(definition_.file);

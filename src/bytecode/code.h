@@ -35,6 +35,8 @@ struct CodeDefinition {
   // Debugging information, which procedure-hash ignores.
   Value name = kFalse;  ///< A symbol, or #f for an anonymous lambda.
   Value file = kFalse;  ///< A symbol, or #f to omit this code from backtraces.
+  /// The symbol (or #f) of each free variable, or empty.
+  std::vector<Value> free_names;
   /// The source line of each instruction, or empty.
   std::vector<uint32_t> lines;
 };

@@ -1,0 +1,302 @@
+#include "codec/graph_copy.h"
+
+#include <sys/mman.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "codec/code_blob.h"
+#include "codec/snapshot.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kBufferReservation = Heap::kNurseryReservation;
+
+// The cost of copying part of a segment, in bytes plus a charge per object for the hash table.
+constexpr size_t kCostPerObject = 256;
+constexpr size_t kMinLargePartCost = size_t{64} << 10;
+constexpr size_t kMinReferencedSize = size_t{32} << 10;
+
+/// Address space whose start stays resident, and whose remainder uses huge pages.
+class ScratchRegion {
+ public:
+  static constexpr size_t kSmallPagesSize = size_t{2} << 20;
+
+  ScratchRegion() : begin_(static_cast<char*>(reserve_address_space(kBufferReservation))) {
+    madvise(begin_ + kSmallPagesSize, kBufferReservation - kSmallPagesSize, MADV_HUGEPAGE);
+  }
+  ScratchRegion(const ScratchRegion&) = delete;
+  ScratchRegion& operator=(const ScratchRegion&) = delete;
+  ~ScratchRegion() { munmap(begin_, kBufferReservation); }
+
+  void* get_begin() const { return begin_; }
+  void release_after(size_t size) {
+    madvise(begin_ + size, kBufferReservation - size, MADV_DONTNEED);
+  }
+
+ private:
+  char* begin_;
+};
+
+/// Zeroes the unused bytes of a raw object's last word, so that they do not affect a hash.
+void clear_partial_word(Value* object) {
+  const size_t size = Header(*object).get_length();
+  if (size % sizeof(Value) == 0) return;
+  Value& word = object[1 + size / sizeof(Value)];
+  word = Value::from_bits(word.get_bits() & ((uint64_t{1} << size % sizeof(Value) * 8) - 1));
+}
+
+template <typename Table>
+void clear_table(Table& table) {
+  if (table.bucket_count() > 1024) {
+    table = Table();
+  } else if (!table.empty()) {
+    table.clear();
+  }
+}
+
+}  // namespace
+
+struct GraphCopy::Buffers {
+  struct SegmentVisit {
+    Value first_pointer;
+    size_t cost = 0;
+    bool is_referenced = false;
+  };
+
+  ScratchRegion words;
+  ScratchRegion log;
+  Findings findings;
+  boost::unordered_flat_map<Value, Value> segment_object_copies;
+  boost::unordered_flat_map<const SegmentInstance*, SegmentVisit> segment_visits;
+};
+
+GraphCopy::Buffers& GraphCopy::get_buffers() {
+  thread_local Buffers buffers;
+  return buffers;
+}
+
+GraphCopy::GraphCopy(CopyPolicy policy)
+    : policy_(policy),
+      epoch_(get_snapshot_epoch()),
+      buffers_(get_buffers()),
+      begin_(static_cast<Value*>(buffers_.words.get_begin())),
+      top_(begin_),
+      limit_(begin_ + kBufferReservation / sizeof(Value)),
+      log_begin_(static_cast<CopiedObject*>(buffers_.log.get_begin())),
+      log_top_(log_begin_) {}
+
+void GraphCopy::set_size_limit(size_t size) {
+  limit_ = begin_ + std::min(size, kBufferReservation) / sizeof(Value);
+}
+
+const GraphCopy::Findings& GraphCopy::get_findings() const { return buffers_.findings; }
+
+GraphCopy::Findings& GraphCopy::add_finding() {
+  has_findings_ = true;
+  return buffers_.findings;
+}
+
+[[gnu::noinline]] void GraphCopy::discard_copy() {
+  restore_source();
+  if (get_size() > kRetainedSize) {
+    buffers_.words.release_after(kRetainedSize);
+    buffers_.log.release_after(kRetainedSize);
+  }
+  top_ = begin_;
+  has_exceeded_limit_ = false;
+  buffers_.findings.unshared_cells.clear();
+  buffers_.findings.stale_environments.clear();
+  buffers_.findings.kept_objects.clear();
+  clear_table(buffers_.segment_object_copies);
+}
+
+void GraphCopy::release_buffers() {
+  discard_copy();
+  buffers_.findings.large_segments.clear();
+  clear_table(buffers_.segment_visits);
+}
+
+void GraphCopy::clear() {
+  release_buffers();
+  has_findings_ = has_used_tables_ = has_copied_bound_environment_ = false;
+  referenced_kinds_ = {};
+}
+
+inline Value GraphCopy::append_object(Value object, Value first_word) {
+  const Value* source = object.get_address();
+  const size_t word_count = object.is_pair() ? 2 : Header(first_word).get_word_count();
+  if (word_count > static_cast<size_t>(limit_ - top_)) [[unlikely]] {
+    has_exceeded_limit_ = true;
+    return kFalse;
+  }
+  Value* destination = std::exchange(top_, top_ + word_count);
+  destination[0] =
+      object.is_pair() ? first_word : Header(first_word).remove_flags(Header::kStorageFlags);
+  destination[1] = source[1];
+  if (word_count > 16) {
+    std::memcpy(destination + 2, source + 2, (word_count - 2) * sizeof(Value));
+  } else {
+    for (size_t index = 2; index < word_count; index += 2) {
+      std::memcpy(destination + index, source + index, 2 * sizeof(Value));
+    }
+  }
+  if (!object.is_pair() && !Header(first_word).has_slots()) clear_partial_word(destination);
+  return Value::from_bits((destination - begin_) * sizeof(Value) + object.get_tag());
+}
+
+inline Value GraphCopy::copy_private_object(Value object) {
+  Value* source = object.get_address();
+  const Value copy = append_object(object, *source);
+  if (copy.is_false()) [[unlikely]] {
+    return copy;
+  }
+  *log_top_++ = {source, *source};
+  *source = Marker::create(copy.get_bits());
+  return copy;
+}
+
+inline Value GraphCopy::translate(Value value) {
+  if (!value.is_pointer()) return value;
+  const Value first_word = *value.get_address();
+  if (is_in_shared_space(value)) {
+    if (!value.is_object() || !Header(first_word).is_node_object()) {
+      return translate_shared_pointer(value);
+    }
+    mark_if_collecting(value);
+    return value;
+  }
+  if (Marker::matches(first_word)) return Value::from_bits(Marker::get_number(first_word));
+  const ObjectType type = Header(first_word).get_type();
+  if (!value.is_pair() && type >= ObjectType::kClosure && type <= ObjectType::kVariable) {
+    return copy_special_object(value);
+  }
+  return copy_private_object(value);
+}
+
+/// Returns the current snapshot of a private `environment`, or #f.
+Value GraphCopy::find_snapshot(Value environment) const {
+  const Value entry = load_slot(environment, EnvironmentRef::kSnapshotSlot);
+  return entry.is_pair() && get_car(entry) == epoch_ ? get_cdr(entry) : kFalse;
+}
+
+Value GraphCopy::keep_object(Value object) {
+  std::vector<Value>& kept_objects = add_finding().kept_objects;
+  kept_objects.push_back(object);
+  return Marker::create(kept_objects.size() - 1);
+}
+
+/// Copies a closure, an environment or an unshared cell.
+[[gnu::noinline]] Value GraphCopy::copy_special_object(Value object) {
+  if (object.is_closure()) return copy_closure(object);
+  if (EnvironmentRef::matches(object)) return copy_environment(object);
+  if (shared_cells_ != nullptr) return shared_cells_->at(object);
+  if (policy_.keeps_private_state) return keep_object(object);
+  if (!policy_.copies_process_state) add_finding().unshared_cells.push_back(object);
+  return copy_private_object(object);
+}
+
+Value GraphCopy::copy_closure(Value object) {
+  const ClosureRef closure(object);
+  if (!policy_.uses_snapshots || closure.get_free_count() != 0) return copy_private_object(object);
+  const Value environment = closure.get_environment();
+  const Value snapshot =
+      environment.is_false() ? get_shared_closure(closure.get_code()) : find_snapshot(environment);
+  mark_if_collecting(snapshot);
+  return snapshot.is_false() ? copy_private_object(object) : snapshot;
+}
+
+Value GraphCopy::copy_environment(Value object) {
+  const bool is_bound = !load_slot(object, EnvironmentRef::kBindingsSlot).is_false();
+  if (policy_.keeps_private_state && is_bound) return keep_object(object);
+  if (policy_.omits_environments) return kFalse;
+  if (policy_.uses_snapshots && load_slot(object, EnvironmentRef::kSnapshotSlot) != epoch_) {
+    const Value snapshot = find_snapshot(object);
+    mark_if_collecting(snapshot);
+    if (snapshot.is_closure()) return ClosureRef(snapshot).get_environment();
+    if (!snapshot.is_false()) return snapshot;
+    add_finding().stale_environments.push_back(object);
+  }
+  const Value copy = copy_private_object(object);
+  if (copy.is_false()) return copy;
+  initialize_slot(resolve_offset(copy, begin_), EnvironmentRef::kSnapshotSlot, kFalse);
+  if (!policy_.copies_process_state) {
+    has_copied_bound_environment_ |= is_bound;
+    if (!policy_.uses_snapshots) EnvironmentRef(object).mark_bindings_sent();
+    initialize_slot(resolve_offset(copy, begin_), EnvironmentRef::kBindingsSlot, kFalse);
+  }
+  return copy;
+}
+
+[[gnu::noinline]] Value GraphCopy::translate_shared_pointer(Value pointer) {
+  const SegmentInstance* segment = SegmentInstance::find_containing(pointer);
+  if (segment == nullptr) return pointer;  // A built-in procedure, which is immortal.
+  if (!policy_.referenced_kinds.contains(segment->get_kind())) {
+    has_used_tables_ = true;
+    auto& copies = buffers_.segment_object_copies;
+    if (const auto entry = copies.find(pointer); entry != copies.end()) return entry->second;
+    if (!should_reference_part(*segment, pointer)) {
+      return copies[pointer] = append_object(pointer, *pointer.get_address());
+    }
+  } else if (segment->get_kind() == SegmentKind::kCopyOnWrite &&
+             buffers_.segment_visits.try_emplace(segment).second) {
+    add_finding().large_segments.push_back(segment);
+  }
+  referenced_kinds_.insert(segment->get_kind());
+  mark_if_collecting(pointer);
+  return pointer;
+}
+
+/// Charges the copy of one more object to `segment`, and returns whether the copy of that segment
+/// has been abandoned. Either all pointers into a segment are followed or none is, or else the
+/// result would not preserve sharing.
+bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value pointer) {
+  const size_t size = segment.get_size();
+  if (!policy_.references_large_parts || size < kMinReferencedSize) return false;
+  // The first object of a task's capture refers to further segments, which must not stay read-only.
+  if (segment.get_kind() == SegmentKind::kTaskCapture && segment.get_first_object().is_closure()) {
+    return false;
+  }
+  auto& visit =
+      buffers_.segment_visits.try_emplace(&segment, Buffers::SegmentVisit{pointer}).first->second;
+  if (visit.is_referenced) return true;
+
+  const bool has_copied_objects = visit.cost != 0;
+  const size_t budget =
+      std::max(kMinLargePartCost, segment.wasted_copy_cost > 2 * size ? 0 : size / 2);
+  visit.cost += kCostPerObject + get_object_word_count(*pointer.get_address()) * sizeof(Value);
+  if (pointer != segment.large_part_root.load(std::memory_order_relaxed)) {
+    if (visit.cost <= budget) return false;
+    segment.wasted_copy_cost += budget;
+    segment.large_part_root.store(visit.first_pointer, std::memory_order_relaxed);
+  }
+  visit.is_referenced = true;
+  needs_restart_ |= has_copied_objects;
+  add_finding().large_segments.push_back(&segment);
+  return true;
+}
+
+[[gnu::flatten]] Value GraphCopy::add_root(Value root) {
+  constexpr ptrdiff_t kPrefetchDistance = 48;
+  for (;;) {
+    Value* scan = top_;
+    const Value result = translate(root);
+    while (scan < top_) {
+      const Value word = *scan;
+      if (top_ - scan > kPrefetchDistance)
+        __builtin_prefetch(scan[kPrefetchDistance].get_address());
+      if (word.is_header()) {
+        scan += Header(word).has_slots() ? 1 : Header(word).get_word_count();
+      } else {
+        *scan++ = translate(word);
+      }
+    }
+    // Only a policy that copies from segments restarts, and its callers have a single root.
+    if (!std::exchange(needs_restart_, false)) [[likely]] {
+      return result;
+    }
+    discard_copy();
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,147 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map_fwd.hpp>
+#include <initializer_list>
+#include <span>
+#include <vector>
+
+#include "codec/flat_graph.h"
+#include "codec/segment_instance.h"
+
+namespace alate {
+
+class SegmentKindSet {
+ public:
+  constexpr SegmentKindSet(std::initializer_list<SegmentKind> kinds = {}) {
+    for (const SegmentKind kind : kinds) insert(kind);
+  }
+  static constexpr SegmentKindSet all_except(SegmentKindSet kinds) {
+    kinds.bits_ = ~kinds.bits_;
+    return kinds;
+  }
+  constexpr void insert(SegmentKind kind) { bits_ |= 1 << static_cast<int>(kind); }
+  constexpr bool contains(SegmentKind kind) const { return intersects({kind}); }
+  constexpr bool intersects(SegmentKindSet other) const { return (bits_ & other.bits_) != 0; }
+
+ private:
+  uint8_t bits_ = 0;
+};
+
+struct CopyPolicy {
+  /// Objects in segments of these kinds are never copied.
+  SegmentKindSet referenced_kinds = SegmentKindSet::all_except({});
+  /// Whether any other segment is referenced, not copied, when a large part of it is reachable.
+  bool references_large_parts = true;
+  /// Whether an environment, or a closure without free variables, is replaced by its snapshot.
+  bool uses_snapshots = false;
+  /// Whether the bindings and unshared cells are copied, as for migration.
+  bool copies_process_state = false;
+  /// Whether each private environment is replaced by #f.
+  bool omits_environments = false;
+  /// Whether each unshared cell and bound environment is replaced by a Marker with its index in
+  /// Findings::kept_objects, for a copy that stays in the same heap.
+  bool keeps_private_state = false;
+};
+
+/// The one traversal of value graphs: Cheney's algorithm into a FlatGraph, without recursion. It
+/// serves local sends, wire encoding, freezing and migration.
+///
+/// A private object that has been copied has a Marker in its first word, until restore_source,
+/// `clear` or the destructor; nothing else may read the source heap meanwhile. Objects in segments
+/// are tracked in a hash table instead. All instances on a thread use the same buffers, so after
+/// another one has been constructed, only `clear` and the destructor may be called.
+class GraphCopy {
+ public:
+  struct CopiedObject {
+    Value* source;
+    Value first_word;
+  };
+  /// What the caller may have to deal with before it can use the copy.
+  struct Findings {
+    std::vector<Value> unshared_cells;
+    std::vector<Value> stale_environments;  ///< Those whose snapshot entry is out of date.
+    /// Copy-on-write segments that the copy refers to, and those of which it reaches a large part.
+    std::vector<const SegmentInstance*> large_segments;
+    std::vector<Value> kept_objects;
+  };
+  using CellMap = boost::unordered_flat_map<Value, Value>;
+
+  explicit GraphCopy(CopyPolicy policy);
+  GraphCopy(const GraphCopy&) = delete;
+  GraphCopy& operator=(const GraphCopy&) = delete;
+  ~GraphCopy() {
+    restore_source();
+    if (has_findings_ || has_used_tables_ || get_size() > kRetainedSize) release_buffers();
+  }
+
+  /// Copying stops, with an unusable result, once the copy would exceed `size` bytes.
+  void set_size_limit(size_t size);
+  /// Each unshared cell is replaced by its value in `shared_cells`.
+  void set_cell_map(const CellMap& shared_cells) { shared_cells_ = &shared_cells; }
+
+  /// Copies what `root` reaches and earlier roots did not. Returns its value in the flat graph.
+  Value add_root(Value root);
+  void restore_source() {
+    for (const CopiedObject& object : get_copied_objects()) *object.source = object.first_word;
+    log_top_ = log_begin_;
+  }
+  /// Restores the source and starts again.
+  void clear();
+
+  std::span<const Value> get_words() const { return {begin_, top_}; }
+  size_t get_size() const { return get_words().size_bytes(); }
+  bool has_exceeded_limit() const { return has_exceeded_limit_; }
+  bool has_findings() const { return has_findings_; }
+  const Findings& get_findings() const;
+  SegmentKindSet get_referenced_kinds() const { return referenced_kinds_; }
+  /// Whether an environment that `define` may patch was copied.
+  bool has_copied_bound_environment() const { return has_copied_bound_environment_; }
+  Value get_epoch() const { return epoch_; }
+
+  // Until restore_source.
+  std::span<const CopiedObject> get_copied_objects() const { return {log_begin_, log_top_}; }
+  /// The caller must overwrite the first word of each, which is no longer restored.
+  std::span<const CopiedObject> release_copied_objects() {
+    return {log_begin_, std::exchange(log_top_, log_begin_)};
+  }
+  static uint64_t get_copy_offset(const Value* source) { return Marker::get_number(*source); }
+
+ private:
+  struct Buffers;
+  /// A copy up to this size causes no system call.
+  static constexpr size_t kRetainedSize = size_t{1} << 20;
+
+  static Buffers& get_buffers();
+  void discard_copy();
+  void release_buffers();
+  Findings& add_finding();
+
+  Value translate(Value value);
+  Value append_object(Value object, Value first_word);
+  Value copy_private_object(Value object);
+  Value copy_special_object(Value object);
+  Value copy_closure(Value object);
+  Value copy_environment(Value object);
+  Value keep_object(Value object);
+  Value find_snapshot(Value environment) const;
+  Value translate_shared_pointer(Value pointer);
+  bool should_reference_part(const SegmentInstance& segment, Value pointer);
+
+  const CopyPolicy policy_;
+  bool has_exceeded_limit_ = false;
+  bool has_findings_ = false;
+  bool has_used_tables_ = false;
+  bool has_copied_bound_environment_ = false;
+  bool needs_restart_ = false;
+  SegmentKindSet referenced_kinds_;
+  const Value epoch_;
+  const CellMap* shared_cells_ = nullptr;
+  Buffers& buffers_;
+  Value* const begin_;
+  Value* top_;
+  Value* limit_;
+  CopiedObject* const log_begin_;
+  CopiedObject* log_top_;
+};
+
+}  // namespace alate

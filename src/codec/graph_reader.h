@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <span>
+#include <vector>
+
+#include "base/payload.h"
+#include "codec/flat_graph.h"
+#include "codec/segment_instance.h"
+#include "codec/wire_format.h"
+
+namespace alate {
+
+class Code;
+
+/// Reads and validates what GraphWriter wrote. Each method throws DecodeError, and uses memory
+/// proportional to the size of the input. Re-entrant, since reading a name may compile lib/.
+class GraphReader {
+ public:
+  /// The arguments must outlive the reader. A reference to a mutable segment gets an instance of
+  /// `mutable_kind`, which may be kCopyOnWrite only if the result is not to be put in a segment.
+  GraphReader(ByteReader& reader, const Dependencies& dependencies,
+              SegmentKind mutable_kind = SegmentKind::kFrozen)
+      : reader_(reader), dependencies_(dependencies), mutable_kind_(mutable_kind) {}
+
+  // At most one call of either; the words belong to the reader.
+  FlatGraph read_graph();
+  std::span<const Value> read_objects();
+
+  Value read_external_value() { return read_external_value(read_token()); }
+  std::vector<Value> read_external_values();
+
+  /// The copy-on-write segments that the values read so far refer to.
+  std::span<const SegmentInstance* const> get_mutable_segments() const { return mutable_segments_; }
+
+ private:
+  Token read_token() { return static_cast<Token>(reader_.read_byte()); }
+  Value read_value();
+  Value introduce_object(size_t word_count, uint8_t tag);
+  Value read_new_object();
+  void read_raw_contents(Value* object);
+  Value read_external_value(Token token);
+  Value read_identity(Token token);
+  const NodeObject& read_blob_owner(ObjectType type);
+  const Code& read_code();
+  Value read_segment_object();
+
+  ByteReader& reader_;
+  const Dependencies& dependencies_;
+  const SegmentKind mutable_kind_;
+  bool needs_content_check_ = false;
+  size_t introduced_word_count_ = 0;
+  boost::container::small_vector<Value, 128> words_;
+  /// Per unit of two words, the tag of the object that starts there, or zero.
+  boost::container::small_vector<uint8_t, 64> tags_;
+  boost::container::small_vector<Value, 16> identities_;
+  std::vector<const SegmentInstance*> segments_;
+  std::vector<const SegmentInstance*> mutable_segments_;
+};
+
+}  // namespace alate

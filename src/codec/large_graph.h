@@ -1,0 +1,24 @@
+#pragma once
+
+#include "codec/graph_copy.h"
+#include "heap/heap.h"
+
+// A large graph that is sent is moved out of the sender's heap into a copy-on-write segment, so
+// that each later send is a pointer. A move costs a major collection, and so does the sender's next
+// write to the graph, so a process whose moves do not pay off makes them less often.
+
+namespace alate {
+
+/// The size from which a private graph is moved at its first send.
+size_t get_immediate_move_size(Heap& heap);
+/// Whether to move a smaller graph of `size` bytes, because it seems to have been sent before.
+bool is_worth_moving(Heap& heap, size_t size);
+/// Adds a completed send to the history that those decisions use.
+void record_send(Heap& heap, const GraphCopy& copy);
+
+/// Moves the large structures that `value` reaches and throws CollectionRequest, or returns if none
+/// can be moved. The closures and small containers above them stay private, with their other
+/// contents, so that a write to those does not copy a segment.
+void move_large_parts(Heap& heap, Value value);
+
+}  // namespace alate

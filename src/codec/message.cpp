@@ -1,0 +1,98 @@
+#include "codec/message.h"
+
+#include "codec/cell_sharing.h"
+#include "codec/flatten.h"
+#include "codec/segment_rebinding.h"
+
+namespace alate {
+namespace {
+
+/// Gives the process an instance of each of `segments` that it does not already refer to, since two
+/// receipts of a mutable value must be distinct objects.
+Value bind_segments(Heap& heap, std::span<const SegmentInstance* const> segments, Value root,
+                    std::span<Value> words) {
+  SegmentUse& use = heap.get_segment_use();
+  use.is_freshly_collected = false;
+  SegmentRebinding rebinding;
+  for (const SegmentInstance* segment : segments) {
+    const SegmentInstance& instance = segment->obtain_instance(
+        SegmentKind::kCopyOnWrite,
+        [&](const SegmentInstance& candidate) { return use.held_segments.contains(&candidate); });
+    use.held_segments.insert(&instance);
+    rebinding.add_replacement(*segment, instance);
+  }
+  return rebinding.rebind_graph(root, words);
+}
+
+}  // namespace
+
+void Message::Deleter::operator()(Message* message) const { std::free(message); }
+
+MessagePtr Message::create(const FlatGraph& graph,
+                           std::span<const SegmentInstance* const> mutable_segments) {
+  void* memory =
+      std::malloc(sizeof(Message) + graph.words.size_bytes() + mutable_segments.size_bytes());
+  if (memory == nullptr) throw std::bad_alloc();
+  MessagePtr message(new (memory) Message);
+  message->root_ = graph.root;
+  message->word_count_ = graph.words.size();
+  message->segment_count_ = mutable_segments.size();
+  Value* end = std::ranges::copy(graph.words, reinterpret_cast<Value*>(message.get() + 1)).out;
+  std::ranges::copy(mutable_segments, reinterpret_cast<const SegmentInstance**>(end));
+  return message;
+}
+
+void Message::trace() const {
+  mark_if_collecting(root_);
+  scan_slots(get_words().data(), get_words().data() + word_count_, mark_if_collecting);
+}
+
+MessagePtr copy_to_message(Heap& heap, Value value, SendOptions options) {
+  if (!value.is_pointer()) return make_message(value);
+  GraphCopy copy(make_send_policy(options));
+  const Value root = flatten_value(heap, copy, value, options.moves_large_graphs);
+  heap.charge_fuel(copy.get_words().size());
+  if (!copy.has_findings()) return Message::create({root, copy.get_words()}, {});
+  return Message::create({root, copy.get_words()}, copy.get_findings().large_segments);
+}
+
+MessagePtr make_message(Value value) {
+  mark_if_collecting(value);
+  return Message::create({.root = value}, {});
+}
+
+Value unpack_message(Heap& heap, const Message& message) {
+  if (NodeObject::is_collecting()) [[unlikely]] {
+    message.trace();
+  }
+  Value* words = heap.allocate_words(message.word_count_);
+  place_words(message.get_words(), words);
+  const Value root = resolve_offset(message.root_, words);
+  if (message.segment_count_ == 0) [[likely]] {
+    return root;
+  }
+  return bind_segments(heap, message.get_mutable_segments(), root, {words, message.word_count_});
+}
+
+bool Message::would_collection_save_instance(Heap& heap) const {
+  const SegmentUse& use = heap.get_segment_use();
+  return !use.is_freshly_collected &&
+         std::ranges::any_of(get_mutable_segments(), [&](const SegmentInstance* segment) {
+           const bool may_be_held = segment->get_kind() == SegmentKind::kCopyOnWrite
+                                        ? use.held_segments.contains(segment)
+                                        : !use.held_segments.empty();
+           return may_be_held && heap.get_size() < 4 * segment->get_size();
+         });
+}
+
+void share_reachable_cells(Heap& heap, Value value) {
+  if (!value.is_pointer() || is_in_shared_space(value)) return;
+  GraphCopy copy({.uses_snapshots = true});
+  copy.add_root(value);
+  if (const std::vector<Value> cells = copy.get_findings().unshared_cells; !cells.empty()) {
+    copy.clear();
+    share_cells(heap, cells, value);
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <vector>
+
+#include "base/payload.h"
+#include "value/node_object.h"
+
+namespace alate {
+
+/// The blob of a Code or a segment, which owns it. A BlobPtr pins that owner.
+class NodeBlob : public Blob {
+ public:
+  /// What every blob is constructed from. `hash` is that of `manifest`.
+  struct Content {
+    BlobManifest manifest;
+    ContentHash hash;
+    Dependencies dependencies;
+
+    /// For content made on this node: fills in the dependency hashes and `hash`.
+    void compute_hashes();
+  };
+
+  NodeBlob(const NodeObject& owner, Content content);
+  NodeBlob(const NodeBlob&) = delete;
+  NodeBlob& operator=(const NodeBlob&) = delete;
+  virtual ~NodeBlob();
+
+  static const NodeBlob& from_pointer(const BlobPtr& blob) {
+    return static_cast<const NodeBlob&>(*blob);
+  }
+  /// The oldest live published blob with `hash`, or null.
+  static BlobPtr find_published(const ContentHash& hash);
+  static bool is_published(const ContentHash& hash);
+
+  /// Call once the owner holds this blob.
+  void publish();
+  /// Marks the dependencies.
+  virtual void trace() const;
+  const NodeObject& get_owner() const { return owner_; }
+
+  void add_reference() const final { owner_.pin(); }
+  void remove_reference() const final { owner_.unpin(); }
+  const ContentHash& get_hash() const final { return hash_; }
+  const BlobManifest& get_manifest() const final { return manifest_; }
+  Dependencies get_dependencies() const final;
+  void read_chunk(size_t /*chunk_index*/, Bytes& /*output*/) const override {}
+
+ private:
+  const NodeObject& owner_;
+  BlobManifest manifest_;
+  ContentHash hash_;
+  uint64_t serial_ = 0;
+  std::vector<const NodeBlob*> blobs_;
+  std::vector<Value> bound_objects_;
+};
+
+/// Returns the blob of a Code or a segment. On first use it encodes and hashes the owner and,
+/// without recursion, its dependencies. Throws SchemeError if one cannot leave this node.
+const NodeBlob& obtain_blob(const NodeObject& owner);
+
+}  // namespace alate

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+// The compact encoding of a graph. Numbers are LEB128 varints.
+//
+//   graph  = word count, object..., root value
+//   object = [a new-object token, if no earlier slot has introduced it], contents
+//
+// Objects appear in the order of a FlatGraph, so the first reference to one needs no offset. The
+// contents are a value per slot, a varint per character of a string, or raw bytes. A value is a
+// Token and its operands.
+
+namespace alate {
+
+enum class Token : uint8_t {
+  kLastConstant = 6,  ///< Tokens up to this are #f, #t, (), unspecified, eof, unbound and absent.
+  kFixnum,            ///< Zigzag varint.
+  kFloat,             ///< The 8 bytes of the Value.
+  kCharacter,
+  kNewPair,
+  kNewObject,       ///< ObjectType, then 2 * length + sign.
+  kBackReference,   ///< The offset of an introduced object, in units of two words.
+  kRepeat,          ///< The index of an earlier value among those with the following tokens.
+  kSymbol,          ///< Key.
+  kPid,             ///< NodeId, serial.
+  kRef,             ///< NodeId, serial.
+  kRecordType,      ///< Key.
+  kNamedProcedure,  ///< Name.
+  kCode,            ///< Index in Dependencies::blobs.
+  kSharedClosure,   ///< Index in Dependencies::blobs; see get_shared_closure.
+  kBoundObject,     ///< Index in Dependencies::references.
+  /// The number of a segment instance; at its first use, an index in Dependencies::blobs and a
+  /// SegmentKind; then an offset in units of two words.
+  kSegmentObject,
+  kFirstSmallFixnum = 32,  ///< This and higher tokens are the fixnums from zero.
+};
+
+inline constexpr int64_t kSmallFixnumCount = 256 - static_cast<int>(Token::kFirstSmallFixnum);
+
+/// The first byte of a blob's head.
+enum class BlobFormat : uint8_t {
+  kCode,
+  kCompactSegment,  ///< The head continues with a graph that has no root.
+  kSegmentImage,    ///< The head continues with a word count; see segment_image.h.
+};
+
+}  // namespace alate
