@@ -1,0 +1,16 @@
+;; Atomically replaces the content of `box` with (procedure content), and returns the new content.
+;; On a shared box, `procedure` runs once, at the home node, and may not block or use another proxy.
+(define (box-update! box procedure)
+  (cond ((%begin-update! box)
+         (dynamic-wind
+          (lambda () #f)
+          (lambda ()
+            ;; The caller's handlers may block, so they run after the update has been abandoned.
+            (with-exception-handler
+             (lambda (raised) (%end-update!) (raise raised))
+             (lambda () (%commit-update! box (procedure (unbox box))))))
+          %end-update!))
+        ((%shared-cell? box) (%update-proxy-box! box procedure))
+        (else (let ((content (procedure (unbox box))))
+                (set-box! box content)
+                content))))

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+
+#include "node/proxy/operations.h"
+
+namespace alate {
+
+enum class PortMode : uint8_t { kTextual, kBinary, kAny };
+
+inline bool is_port(Value value) { return has_type(value, ObjectType::kPort); }
+
+/// The value of `current-input-port`, `current-output-port` or `current-error-port`.
+Value get_current_port(CallContext& call, StandardStream stream);
+
+/// Each checks an optional port argument, which defaults to the current port.
+BoundObject& get_input_port(CallContext& call, std::optional<Value> port, PortMode mode);
+BoundObject& get_output_port(CallContext& call, std::optional<Value> port, PortMode mode);
+
+}  // namespace alate

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/proxy_service.h"
+#include "objects/proxy.h"
+#include "process/request.h"
+#include "value/error.h"
+
+namespace alate {
+
+class CallContext;
+
+/// Operations that travel to a home in one request, with the processes that wait for them.
+class OperationBatch {
+ public:
+  /// The operands must be shared pointers or no pointers. All reads share one operation.
+  void add_operation(const Operation& operation, RequestToken token);
+  /// For a request whose payload the caller encodes, and that has one result.
+  void add_waiter(RequestToken token) { waiters_.push_back(token); }
+  size_t get_waiter_count() const { return waiters_.size() + readers_.size(); }
+
+  // These need the NodeLock.
+  Bytes encode_details() const;
+  Payload encode_request();
+  /// Wakes every waiting process with its own result, or with a node-down error.
+  void complete(const BoundObject& proxy, const ProxyReply& reply) const;
+
+ private:
+  void fail(const BoundObject& proxy, ErrorOutcome outcome) const;
+
+  std::vector<Operation> operations_;
+  std::vector<RequestToken> waiters_;  ///< One per operation.
+  std::vector<RequestToken> readers_;
+  std::vector<Pinned> operands_;
+};
+
+/// Returns or raises, in a built-in procedure, what OperationBatch::complete answered.
+Value convert_answer(CallContext& call, const Answer& answer);
+
+}  // namespace alate

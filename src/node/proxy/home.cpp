@@ -1,0 +1,140 @@
+#include "node/proxy/home.h"
+
+#include "codec/wire.h"
+#include "heap/condition.h"
+#include "node/node.h"
+#include "objects/shared_cell.h"
+#include "process/scheduler.h"
+#include "process/worker.h"
+
+namespace alate {
+namespace {
+
+using Results = std::vector<OperationResult>;
+
+/// Applies a batch as one step, so only its final content is frozen.
+std::optional<Results> apply_to_cell(Heap& heap, SharedCell& cell,
+                                     std::span<const Operation> operations) {
+  if (operations.size() == 1 && operations[0].kind == OperationKind::kRead) {
+    return Results{{cell.get_content()}};
+  }
+  Results results;
+  results.reserve(operations.size());
+  if (!cell.try_begin_update()) return std::nullopt;
+  const Value old_content = cell.get_content();
+  Value content = old_content;
+  for (const Operation& operation : operations) {
+    try {
+      const CellTransition transition = compute_transition(heap, content, operation);
+      content = transition.content;
+      results.push_back({transition.result});
+    } catch (const SchemeError& error) {
+      results.push_back({make_condition(heap, error), true});
+    }
+  }
+  try {
+    if (content != old_content) cell.store_content(freeze_content(heap, content, cell));
+  } catch (const SchemeError& error) {
+    std::ranges::fill(results, OperationResult{make_condition(heap, error), true});
+  }
+  cell.end_update();
+  return results;
+}
+
+std::optional<Results> apply_to_object(Heap& heap, BoundObject& object, Operation operation) {
+  try {
+    if (object.get_type() == ObjectType::kWeakTable) {
+      operation.first = freeze_content(heap, operation.first, object);
+      operation.second = freeze_content(heap, operation.second, object);
+    }
+    const std::optional<Value> result = object.apply({heap, freeze_content}, operation);
+    return result ? std::optional(Results{{*result}}) : std::nullopt;
+  } catch (const SchemeError& error) {
+    return Results{{make_condition(heap, error), true}};
+  }
+}
+
+}  // namespace
+
+void ProxyHome::handle_request(ProxyRequest&& request) {
+  if (try_apply_request(request)) return;
+  BoundObject& object = BoundObject::from_reference(request.object);
+  object.call_when_ready([this, request = std::move(request)]() mutable {
+    const NodeLock lock;
+    if (service_.is_awaited(request)) handle_request(std::move(request));
+  });
+}
+
+bool ProxyHome::try_apply_request(const ProxyRequest& request) {
+  BoundObject& object = BoundObject::from_reference(request.object);
+  ByteReader details(request.details);
+  const ScratchHeap scratch;
+  Heap& heap = scratch.get_heap();
+  if (object.is_proxy()) {
+    service_.refuse_request(request);
+  } else if (details.read_fixed<RequestKind>() == RequestKind::kUpdate) {
+    start_update(request, details);
+  } else {
+    const size_t combined_read_count = details.read_varint();
+    const std::vector<Operation> operations = decode_operations(heap, request.payload);
+    const bool is_cell = is_shared_cell(object.get_value());
+    if (!is_cell && operations.size() != 1) throw DecodeError("only cell operations are batched");
+    const std::optional<Results> results =
+        is_cell ? apply_to_cell(heap, static_cast<SharedCell&>(object), operations)
+                : apply_to_object(heap, object, operations[0]);
+    if (!results) return false;
+    send_results(request, heap, *results, operations.size() + combined_read_count);
+  }
+  return true;
+}
+
+void ProxyHome::start_update(const ProxyRequest& request, ByteReader& details) {
+  const auto reply = [this, request](ExitKind kind, Value value) {
+    const NodeLock lock;
+    const OperationResult result = {value, kind != ExitKind::kReturned};
+    send_results(request, Worker::get_current().get_heap(), {&result, 1}, 1);
+  };
+  Scheduler& scheduler = get_scheduler();
+  scheduler.spawn_process(
+      decode_to_message(request.payload),
+      {.owner = scheduler.intern_owner(read_owner_id(details)), .on_exit = reply});
+}
+
+void ProxyHome::send_results(const ProxyRequest& request, Heap& heap,
+                             std::span<const OperationResult> results, size_t operation_count) {
+  Payload payload;
+  try {
+    payload = encode_results(heap, results);
+  } catch (const SchemeError& error) {
+    payload = encode_results(
+        heap, Results(results.size(),
+                      {make_condition(heap, SchemeError(error.kind, error.message)), true}));
+  }
+  service_.send_reply(request, payload, results.size(), operation_count > 1);
+
+  const BoundObject& object = BoundObject::from_reference(request.object);
+  if (!is_shared_cell(object.get_value())) return;
+  advance_usage_window();
+  HotCell& usage = window_counts_[object.get_id()];
+  if (usage.name.empty()) usage.name = object.describe();
+  usage.operations_per_second += operation_count;
+  usage.requests_per_second += 1;
+}
+
+void ProxyHome::advance_usage_window() {
+  const double seconds = std::chrono::duration<double>(endpoint_.get_now() - window_start_).count();
+  if (seconds < 1) return;
+  window_start_ = endpoint_.get_now();
+  hot_cells_.clear();
+  for (auto& [id, usage] : std::exchange(window_counts_, {})) {
+    hot_cells_.push_back({id, std::move(usage.name), usage.operations_per_second / seconds,
+                          usage.requests_per_second / seconds});
+  }
+}
+
+std::vector<HotCell> ProxyHome::list_hot_cells() {
+  advance_usage_window();
+  return hot_cells_;
+}
+
+}  // namespace alate

@@ -1,0 +1,86 @@
+#include "node/proxy/messages.h"
+
+#include "codec/freeze.h"
+#include "codec/wire.h"
+
+namespace alate {
+namespace {
+
+/// A request is a vector with four slots per run of equal operations: length, kind and operands.
+constexpr size_t kRunSlotCount = 4;
+constexpr size_t kMaxOperationCount = size_t{1} << 25;
+
+bool is_same_operation(const Operation& left, const Operation& right) {
+  return left.kind == right.kind && left.first == right.first && left.second == right.second;
+}
+
+std::span<const Value> decode_vector(Heap& heap, const Payload& payload) {
+  const Value vector = decode_value(heap, payload);
+  if (!VectorRef::matches(vector)) throw DecodeError("proxy payload is not a vector");
+  return VectorRef(vector).get_slots();
+}
+
+}  // namespace
+
+Heap& ScratchHeap::get_heap() const {
+  static auto* heap = new Heap;
+  return *heap;
+}
+
+Value freeze_content(Heap& heap, Value value, const BoundObject& container) {
+  if (!value.is_pointer() || is_node_object(value)) return value;
+  return freeze_value(heap, value, SegmentKind::kCellContent, container.get_subject());
+}
+
+Payload encode_operations(Heap& heap, std::span<const Operation> operations) {
+  std::vector<Value> slots;
+  for (size_t begin = 0, end = 0; begin < operations.size(); begin = end) {
+    const Operation& operation = operations[begin];
+    while (end < operations.size() && is_same_operation(operation, operations[end])) ++end;
+    slots.insert(slots.end(), {Value::from_fixnum(end - begin),
+                               Value::from_fixnum(static_cast<int>(operation.kind)),
+                               operation.first, operation.second});
+  }
+  return encode_value(heap, heap.make_object(ObjectType::kVector, slots), kProxySendOptions);
+}
+
+std::vector<Operation> decode_operations(Heap& heap, const Payload& payload) {
+  std::vector<Operation> operations;
+  for (auto run = decode_vector(heap, payload); run.size() >= kRunSlotCount;
+       run = run.subspan(kRunSlotCount)) {
+    const size_t length = run[0].get_fixnum();
+    if (length > kMaxOperationCount - operations.size())
+      throw DecodeError("too many proxy operations");
+    operations.insert(operations.end(), length,
+                      {static_cast<OperationKind>(run[1].get_fixnum()), run[2], run[3]});
+  }
+  return operations;
+}
+
+// A reply is a vector of the results, followed by the indexes of those that were raised.
+
+Payload encode_results(Heap& heap, std::span<const OperationResult> results) {
+  const size_t raised_count = std::ranges::count_if(results, &OperationResult::is_raised);
+  const Value vector = heap.allocate_object(ObjectType::kVector, results.size() + raised_count);
+  for (size_t index = 0, next_slot = results.size(); index < results.size(); ++index) {
+    initialize_slot(vector, index, results[index].value);
+    if (results[index].is_raised) initialize_slot(vector, next_slot++, Value::from_fixnum(index));
+  }
+  return encode_value(heap, vector, kProxySendOptions);
+}
+
+std::vector<OperationResult> decode_results(Heap& heap, const Payload& payload,
+                                            size_t expected_count) {
+  const std::span<const Value> slots = decode_vector(heap, payload);
+  if (slots.size() < expected_count) throw DecodeError("proxy reply has too few results");
+  std::vector<OperationResult> results(expected_count);
+  for (size_t index = 0; index < expected_count; ++index) results[index].value = slots[index];
+  for (const Value index : slots.subspan(expected_count)) {
+    if (static_cast<size_t>(index.get_fixnum()) >= expected_count)
+      throw DecodeError("invalid result index");
+    results[index.get_fixnum()].is_raised = true;
+  }
+  return results;
+}
+
+}  // namespace alate

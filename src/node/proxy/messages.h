@@ -1,0 +1,50 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/payload.h"
+#include "codec/send_options.h"
+#include "objects/bound_object.h"
+
+// The payloads of proxy requests and replies.
+
+namespace alate {
+
+inline constexpr SendOptions kProxySendOptions = {.keeps_read_only = true,
+                                                  .moves_large_graphs = false};
+
+/// A heap for code that runs under the NodeLock with no process. It is emptied when the outermost
+/// instance ends.
+class ScratchHeap {
+ public:
+  ScratchHeap() { ++depth_; }
+  ScratchHeap(const ScratchHeap&) = delete;
+  ScratchHeap& operator=(const ScratchHeap&) = delete;
+  ~ScratchHeap() {
+    if (--depth_ == 0) get_heap().discard();
+  }
+
+  Heap& get_heap() const;
+
+ private:
+  static inline int depth_ = 0;
+};
+
+struct OperationResult {
+  Value value;
+  bool is_raised = false;
+};
+
+/// Implements OperationContext::freeze. May throw CollectionRequest if `value` reaches an unshared
+/// cell.
+Value freeze_content(Heap& heap, Value value, const BoundObject& container);
+
+/// The values must reach no unshared cell. The decoders throw DecodeError.
+Payload encode_operations(Heap& heap, std::span<const Operation> operations);
+std::vector<Operation> decode_operations(Heap& heap, const Payload& payload);
+Payload encode_results(Heap& heap, std::span<const OperationResult> results);
+std::vector<OperationResult> decode_results(Heap& heap, const Payload& payload,
+                                            size_t expected_count);
+
+}  // namespace alate

@@ -1,0 +1,165 @@
+#include "node/proxy/operations.h"
+
+#include <fmt/format.h>
+
+#include "bytecode/named_procedure.h"
+#include "codec/wire.h"
+#include "node/proxy/cell_combiner.h"
+#include "node/proxy/proxy_component.h"
+#include "objects/console_port.h"
+#include "objects/shared_cell.h"
+#include "process/scheduler.h"
+#include "value/identity.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+uint64_t get_current_creator() {
+  const OwnerId& owner = get_current_owner().get_id();
+  return owner.is_task() ? hash_value(owner) | 1 : 0;
+}
+
+bool may_change(const BoundObject& object) {
+  return get_current_owner().may_cause_effects() || object.creator == get_current_creator() ||
+         object.has_flag(BoundObject::kConsole) || acquire_effect_permission();
+}
+
+/// Tells the client, once per variable, that a loop pays a round trip for each read.
+void report_read_loop(Heap& heap, const Proxy& variable) {
+  const std::string text = fmt::format(
+      "alate: the variable {0} is assigned with set!, so each read from another node is a round "
+      "trip "
+      "to its home. If it does not change, use define in place of set!, or read it once outside "
+      "the "
+      "loop: (let (({0} {0})) ...)\n",
+      variable.get_name());
+  const auto writer = static_cast<int64_t>(std::hash<std::string>()(text));
+  BoundObject& port = get_console_port(StandardStream::kError);
+  if (!port.is_proxy()) {
+    port.apply({heap, freeze_content}, ConsolePort::make_write(heap, text, writer, 0));
+    return;
+  }
+  const NodeLock lock;
+  get_node().get_component<ProxyComponent>().get_console_relay().write_text(
+      {port.get_reference(), text, writer}, [] {});
+}
+
+void send_single_request(BoundObject& proxy, ByteView details, const Payload& payload,
+                         RequestToken token) {
+  OperationBatch batch;
+  batch.add_waiter(token);
+  const NodeLock lock;
+  get_proxy_service().send_request(proxy.get_id(), details, payload,
+                                   [pinned = Pinned(proxy), batch](const ProxyReply& reply) {
+                                     batch.complete(pinned.get_object<BoundObject>(), reply);
+                                   });
+}
+
+void send_operation(Heap& heap, Proxy& proxy, const Operation& operation, RequestToken token) {
+  if (!is_shared_cell(proxy.get_value())) {
+    return send_single_request(proxy, OperationBatch().encode_details(),
+                               encode_operations(heap, {&operation, 1}), token);
+  }
+  auto& combiner = proxy.get_state<CellCombiner>();
+  if (combiner.take_read_loop_notice() && proxy.get_type() == ObjectType::kSharedVariable) {
+    report_read_loop(heap, proxy);
+  }
+  combiner.submit_operation(proxy, operation, token);
+}
+
+Value perform_at_home(CallContext& call, BoundObject& object, const Operation& operation) {
+  if (!has_started_request()) {
+    if (const auto result = object.apply({call.get_heap(), freeze_content}, operation))
+      return *result;
+  }
+  return wait_until_ready(call, object);
+}
+
+}  // namespace
+
+Value wait_until_ready(CallContext& call, BoundObject& object) {
+  const auto start = [&](RequestToken token) {
+    object.call_when_ready([token] { token.complete(); });
+  };
+  return await_request(start, {.is_restartable = true}) ? call.yield_and_retry() : call.suspend();
+}
+
+Value perform_operation(CallContext& call, BoundObject& object, Operation operation) {
+  Heap& heap = call.get_heap();
+  if (operation.has_effect() && !may_change(object)) return call.suspend();
+  if (object.get_type() != ObjectType::kPort && !has_started_request()) {
+    operation.first = freeze_content(heap, operation.first, object);
+    operation.second = freeze_content(heap, operation.second, object);
+  }
+  if (!object.is_proxy()) return perform_at_home(call, object, operation);
+  const auto answer = await_request(
+      [&](RequestToken token) {
+        send_operation(heap, static_cast<Proxy&>(object), operation, token);
+      },
+      {.is_restartable = !operation.has_effect()});
+  return answer ? convert_answer(call, *answer) : call.suspend();
+}
+
+Value write_to_port(CallContext& call, BoundObject& port, ByteView bytes) {
+  Heap& heap = call.get_heap();
+  heap.charge_fuel(16 + bytes.size());
+  if (!may_change(port)) return call.suspend();
+  const bool is_console = port.has_flag(BoundObject::kConsole);
+  if (!port.is_proxy() && !(is_console && get_current_owner().get_id().is_task())) {
+    static_cast<OutputPort&>(port).write_bytes(heap, bytes);
+    return kUnspecified;
+  }
+  if (!is_console) {
+    return perform_operation(call, port, {OperationKind::kWriteBytes, heap.make_bytevector(bytes)});
+  }
+
+  static const Value ordinal_key = intern_permanent_symbol("%console-write-count");
+  const Value count = call.get_process_local(ordinal_key);
+  const int64_t ordinal = count.is_fixnum() ? count.get_fixnum() : 0;
+  const auto writer = static_cast<int64_t>(get_current_lineage());
+  const auto start = [&](RequestToken token) {
+    const NodeLock lock;
+    get_node().get_component<ProxyComponent>().get_console_relay().write_text(
+        {port.get_reference(), Bytes(bytes), writer, ordinal}, [token] { token.complete(); });
+  };
+  if (!port.is_proxy()) {
+    port.apply({heap, freeze_content}, ConsolePort::make_write(heap, bytes, writer, ordinal));
+  } else if (!await_request(start)) {
+    return call.suspend();
+  }
+  call.set_process_local(ordinal_key, Value::from_fixnum(ordinal + 1));
+  return kUnspecified;
+}
+
+Value update_remote_box(CallContext& call, BoundObject& box, Value procedure) {
+  if (!may_change(box)) return call.suspend();
+  const auto answer = await_request([&](RequestToken token) {
+    static const Value update = find_named_procedure("box-update!").value_or(kFalse);
+    Heap& heap = call.get_heap();
+    const Value parameters = call.get_dynamic(DynamicRegister::kParameters);
+    const Payload start =
+        encode_value(heap, heap.make_list({update, parameters, box.get_value(), procedure}));
+    OwnerId owner = get_current_owner().get_id();
+    owner.task = {};  // The caller has claimed the effect.
+    owner.attempt = 0;
+    Bytes details;
+    ByteWriter writer(details);
+    writer.write_fixed(ProxyHome::RequestKind::kUpdate);
+    write_owner_id(writer, owner);
+    send_single_request(box, details, start, token);
+  });
+  return answer ? convert_answer(call, *answer) : call.suspend();
+}
+
+BoundObject& get_console_port(StandardStream stream) {
+  const NodeId client = get_current_owner().get_id().client;
+  return get_standard_port(stream, client == kNoNode ? get_local_node_id() : client);
+}
+
+Value adopt_object(BoundObject& object) {
+  object.creator = get_current_creator();
+  return object.get_value();
+}
+
+}  // namespace alate

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "objects/bound_object.h"
+#include "objects/standard_ports.h"
+#include "vm/call_context.h"
+
+// Operations on node-bound objects for built-in procedures, the same at the home and on a proxy.
+// Each may return kSignal or throw a request to retry, so it must be the procedure's only effect.
+
+namespace alate {
+
+/// Returns the result of `operation`, whose operands may be any values.
+Value perform_operation(CallContext& call, BoundObject& object, Operation operation);
+
+/// Executes the built-in procedure again when `object`, at its home, may be ready. Call it also
+/// while has_started_request().
+Value wait_until_ready(CallContext& call, BoundObject& object);
+
+/// Writes to an output port, as one operation.
+Value write_to_port(CallContext& call, BoundObject& port, ByteView bytes);
+
+/// Runs `(box-update! box procedure)` in a process at the home of `box`.
+Value update_remote_box(CallContext& call, BoundObject& box, Value procedure);
+
+/// The port for `stream` of the running process's client, or of this node if it has no client.
+BoundObject& get_console_port(StandardStream stream);
+
+/// Records that the running process made `object`, and returns its Value.
+Value adopt_object(BoundObject& object);
+
+}  // namespace alate

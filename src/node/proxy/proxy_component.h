@@ -1,0 +1,29 @@
+#pragma once
+
+#include "node/node.h"
+#include "node/proxy/console_relay.h"
+#include "node/proxy/home.h"
+
+namespace alate {
+
+/// Connects this node's cells, ports, weak tables and proxies to the cluster. Guarded by the
+/// NodeLock.
+class ProxyComponent {
+ public:
+  explicit ProxyComponent(Node& node);
+
+  ProxyService& get_service() { return service_; }
+  ProxyHome& get_home() { return home_; }
+  ConsoleRelay& get_console_relay() { return console_relay_; }
+
+ private:
+  ProxyService service_;
+  ProxyHome home_;
+  ConsoleRelay console_relay_;
+};
+
+inline ProxyService& get_proxy_service() {
+  return get_node().get_component<ProxyComponent>().get_service();
+}
+
+}  // namespace alate
