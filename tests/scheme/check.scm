@@ -17,3 +17,12 @@
     ((_ predicate expression)
      (unless (guard (raised ((predicate raised) #t)) expression #f)
        (error "check-raises failed: nothing was raised" 'expression)))))
+
+;; Checks that `expression` raises an error object whose message contains the string `text`.
+(define-syntax check-error-message
+  (syntax-rules ()
+    ((_ expression text)
+     (check-raises (lambda (raised)
+                     (and (error-object? raised)
+                          (string-contains (error-object-message raised) text)))
+                   expression))))
