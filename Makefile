@@ -2,7 +2,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
 
-.PHONY: all configure test demo package lint clean
+.PHONY: all configure test test-address test-thread demo package lint clean
 
 all: configure
 	cmake --build $(BUILD) -j $(JOBS) --target alate
@@ -17,6 +17,14 @@ test: configure
 	cmake --build $(BUILD) -j $(JOBS)
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
 	ALATE=$(abspath $(BUILD))/alate /usr/bin/python3 -m pytest -q -n $$(( ($(JOBS) + 3) / 4 ))
+
+test-address:
+	$(MAKE) test BUILD=build-address CMAKE_FLAGS=-DALATE_SANITIZE=address,undefined
+
+# ThreadSanitizer's address map does not allow the randomization of recent kernels.
+test-thread:
+	TSAN_OPTIONS=halt_on_error=1 setarch -R \
+	  $(MAKE) test BUILD=build-thread CMAKE_FLAGS=-DALATE_SANITIZE=thread
 
 demo: all
 	$(BUILD)/alate run --nodes 4 examples/risk/main.scm

@@ -1,0 +1,111 @@
+#include "heap/heap.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "value/error.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+class HeapTest : public testing::Test, public RootScanner {
+ protected:
+  HeapTest() { heap_.attach(private_heap_); }
+  void scan_roots(Collector& collector) override {
+    for (Value& root : roots_) collector.visit(root);
+  }
+  void collect(CollectionKind kind) { heap_.collect(kind, *this); }
+
+  PrivateHeap private_heap_;
+  Heap heap_;
+  std::vector<Value> roots_;
+};
+
+/// Each vertex is a vector of its number, two edges and padding. `edges` is the model.
+TEST_F(HeapTest, RandomMutationsPreserveTheGraph) {
+  std::mt19937_64 random(1);
+  std::vector<std::array<int64_t, 2>> edges;
+  const auto add_vertex = [&] {
+    const size_t length = random() % 500 == 0 ? Heap::kLargeObjectWords : 3 + random() % 4;
+    const Value vertex = heap_.make_vector(length, kFalse);
+    initialize_slot(vertex, 0, Value::from_fixnum(edges.size()));
+    edges.push_back({-1, -1});
+    return vertex;
+  };
+  const auto get_number = [](Value vertex) { return load_slot(vertex, 0).get_fixnum(); };
+  roots_.resize(64);
+  std::ranges::generate(roots_, add_vertex);
+
+  for (int step = 1; step <= 100'000; ++step) {
+    roots_[random() % roots_.size()] = add_vertex();
+    const Value source = roots_[random() % roots_.size()];
+    const Value target = roots_[random() % roots_.size()];
+    const size_t edge = random() % 2;
+    heap_.store_slot(source, 1 + edge, heap_.make_pair(target, heap_.make_float(1e200)));
+    edges[get_number(source)][edge] = get_number(target);
+    if (random() % 50 != 0) continue;
+
+    collect(random() % 10 == 0 ? CollectionKind::kMajor : CollectionKind::kMinor);
+    std::map<int64_t, Value> visited;
+    for (std::vector<Value> pending = roots_; !pending.empty();) {
+      const Value vertex = pending.back();
+      pending.pop_back();
+      const auto [entry, is_new] = visited.emplace(get_number(vertex), vertex);
+      ASSERT_EQ(entry->second, vertex);
+      ASSERT_FALSE(heap_.is_young(vertex));
+      for (size_t index = 0; is_new && index < 2; ++index) {
+        const Value link = load_slot(vertex, 1 + index);
+        ASSERT_EQ(link.is_pair() ? get_number(get_car(link)) : -1, edges[entry->first][index]);
+        if (!link.is_pair()) continue;
+        ASSERT_EQ(get_float(get_cdr(link)), 1e200);
+        pending.push_back(get_car(link));
+      }
+    }
+  }
+}
+
+TEST_F(HeapTest, MajorCollectionFreesGarbage) {
+  roots_ = {heap_.make_vector(1'000'000, kFalse), heap_.make_pair(kTrue, kNull)};
+  collect(CollectionKind::kMinor);
+  EXPECT_GT(private_heap_.get_size(), 8'000'000);
+  roots_[0] = kFalse;
+  collect(CollectionKind::kMajor);
+  EXPECT_LT(private_heap_.get_size(), 200'000);
+}
+
+TEST_F(HeapTest, EphemeronKeepsItsValueOnlyWhileItsKeyIsReachable) {
+  const Value key = heap_.make_pair(kTrue, kNull);
+  const Value inner_key = heap_.make_pair(key, kNull);
+  roots_ = {heap_.make_object(ObjectType::kEphemeron, {inner_key, kTrue}),
+            heap_.make_object(ObjectType::kEphemeron, {key, inner_key}), key};
+  collect(CollectionKind::kMinor);
+  EXPECT_EQ(load_slot(roots_[0], 1), kTrue);
+  EXPECT_EQ(load_slot(roots_[1], 0), roots_[2]);
+  roots_.pop_back();
+  collect(CollectionKind::kMajor);
+  EXPECT_EQ(load_slot(roots_[0], 1), kAbsent);
+  EXPECT_EQ(load_slot(roots_[1], 1), kAbsent);
+}
+
+TEST_F(HeapTest, ForwardingRedirectsReferencesFromOldObjects) {
+  const Value object = heap_.make_pair(kTrue, kNull);
+  roots_ = {heap_.make_pair(object, object)};
+  collect(CollectionKind::kMinor);
+  const Value replacement = intern_permanent_symbol("replacement");
+  heap_.forward_object(get_car(roots_[0]), replacement);
+  collect(CollectionKind::kMinor);
+  EXPECT_EQ(get_car(roots_[0]), replacement);
+  EXPECT_EQ(get_cdr(roots_[0]), replacement);
+}
+
+TEST_F(HeapTest, AllocationPastTheLimitThrows) {
+  heap_.set_allocation_limit(16 << 20);
+  EXPECT_THROW(heap_.make_vector(4 << 20, kFalse), SchemeError);
+  EXPECT_THROW(heap_.allocate_array<F64VectorRef>(SIZE_MAX), SchemeError);
+}
+
+}  // namespace
+}  // namespace alate
