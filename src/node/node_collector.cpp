@@ -1,0 +1,147 @@
+#include "node/node_collector.h"
+
+#include <malloc.h>
+#include <pthread.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "codec/segment_instance.h"
+#include "node/node.h"
+#include "objects/bound_object.h"
+#include "process/scheduler.h"
+#include "value/collection_cycle.h"
+#include "vm/fiber.h"
+
+namespace alate {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr size_t kMinGrowthSize = size_t{8} << 20;
+constexpr Duration kBusyPollInterval = milliseconds(25);
+constexpr Duration kIdlePollInterval = milliseconds(500);
+/// The period of cycles without growth is this multiple of a cycle's CPU time, within the bounds.
+constexpr int kPeriodPerCycleTime = 200;
+constexpr Duration kMinPeriod = milliseconds(1500);
+constexpr Duration kMaxPeriodWithReferences = milliseconds(3000);
+constexpr Duration kMaxPeriod = std::chrono::seconds(60);
+constexpr size_t kCostlyGarbageSize = size_t{1} << 20;
+constexpr size_t kStepSize = 64;
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+/// Whether it matters if garbage in a heap keeps `owner` alive.
+bool is_costly_to_retain(const NodeObject& owner) {
+  if (owner.get_type() == ObjectType::kSegment) {
+    return static_cast<const SegmentInstance&>(owner).get_size() >= kCostlyGarbageSize;
+  }
+  return BoundObject::is_bound_type(owner.get_type()) &&
+         !static_cast<const BoundObject&>(owner).has_flag(BoundObject::kConsole);
+}
+
+/// Returns whether the fiber's heap is worth collecting before the next cycle.
+bool mark_fiber(const Fiber& fiber) {
+  bool has_costly_reference = false;
+  fiber.visit_shared_pointers([&](Value pointer) {
+    const NodeObject& owner = find_owner(pointer);
+    owner.mark();
+    has_costly_reference |= is_costly_to_retain(owner);
+  });
+  return has_costly_reference;
+}
+
+}  // namespace
+
+NodeCollector::NodeCollector(Node& node) : scheduler_(node.get_scheduler()) {}
+
+void NodeCollector::start_thread() {
+  thread_ = std::thread([this] { run_thread(); });
+}
+
+void NodeCollector::stop_thread() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  wakeup_.notify_one();
+  if (thread_.joinable()) thread_.join();
+}
+
+void NodeCollector::request_cycle(std::function<void()> on_complete) {
+  const std::lock_guard lock(mutex_);
+  callbacks_.push_back(std::move(on_complete));
+  wakeup_.notify_one();
+}
+
+void NodeCollector::run_thread() {
+  pthread_setname_np(pthread_self(), "alate-collector");
+  SharedSpaceUsage usage_after_cycle = get_shared_space_usage();
+  size_t last_allocated_bytes = usage_after_cycle.allocated_bytes;
+  Duration poll_interval = kIdlePollInterval;
+  Instant deadline = Clock::now() + kMinPeriod;
+  for (std::unique_lock lock(mutex_);;) {
+    wakeup_.wait_for(lock, poll_interval, [this] { return is_stopping_ || !callbacks_.empty(); });
+    if (is_stopping_) return;
+    const size_t allocated_bytes = get_shared_space_usage().allocated_bytes;
+    const size_t recent_bytes =
+        allocated_bytes - std::exchange(last_allocated_bytes, allocated_bytes);
+    poll_interval = recent_bytes > kMinGrowthSize / 16
+                        ? kBusyPollInterval
+                        : std::min(2 * poll_interval, kIdlePollInterval);
+    const bool has_grown =
+        allocated_bytes - usage_after_cycle.allocated_bytes >=
+        std::max(kMinGrowthSize, (usage_after_cycle.live_bytes + heap_bytes_) / 2);
+    if (callbacks_.empty() && !has_grown && Clock::now() < deadline) continue;
+
+    const auto callbacks = std::exchange(callbacks_, {});
+    lock.unlock();
+    const Duration start_cpu_time = get_thread_cpu_time();
+    run_cycle();
+    const Duration period = (get_thread_cpu_time() - start_cpu_time) * kPeriodPerCycleTime;
+    deadline =
+        Clock::now() + std::clamp(period, kMinPeriod,
+                                  has_costly_references_ ? kMaxPeriodWithReferences : kMaxPeriod);
+    usage_after_cycle = {get_shared_space_usage().live_bytes, allocated_bytes};
+    for (const auto& callback : callbacks) {
+      const NodeLock node_lock;
+      callback();
+    }
+    lock.lock();
+  }
+}
+
+void NodeCollector::await_safepoints() {
+  scheduler_.await_safepoints();
+  const NodeLock lock;  // Other threads use Values only while they hold it.
+}
+
+void NodeCollector::run_cycle() {
+  CollectionCycle cycle;
+  await_safepoints();
+  while (!cycle.mark_pinned_objects(kStepSize)) continue;
+  ++cycle_count_;
+  heap_bytes_ = 0;
+  has_costly_references_ = false;
+  const auto visit_fiber = [this](const Fiber& fiber) {
+    heap_bytes_ += fiber.get_memory_size();
+    if (!mark_fiber(fiber)) return false;
+    has_costly_references_ = true;
+    // A larger heap is collected in proportionally fewer cycles.
+    return cycle_count_ % (1 + fiber.get_memory_size() / kMinGrowthSize) == 0;
+  };
+  scheduler_.visit_roots({.visit_fiber = visit_fiber,
+                          .visit_message = &Message::trace,
+                          .visit_value = mark_if_collecting});
+  while (!cycle.trace_objects(kStepSize)) continue;
+  await_safepoints();
+  while (!cycle.trace_objects(kStepSize) || !cycle.try_finish_marking()) continue;
+  while (!cycle.sweep_pages(kStepSize)) continue;
+  malloc_trim(0);  // Returns the chunks of collected heaps to the operating system.
+}
+
+}  // namespace alate

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/time.h"
+
+namespace alate {
+
+class Node;
+class Scheduler;
+
+/// Frees the symbols, code, segments, cells and proxies that nothing on this node refers to.
+///
+/// It runs CollectionCycle on a thread of its own, and stops only one process at a time. A cycle
+/// starts when the shared space has grown enough, and every few seconds, since a dropped proxy must
+/// be released whether or not anything is allocated. Thread-safe.
+class NodeCollector {
+ public:
+  explicit NodeCollector(Node& node);
+  ~NodeCollector() { stop_thread(); }
+
+  // The thread must run only while the workers do. Neither may be called under the NodeLock.
+  void start_thread();
+  void stop_thread();
+
+  /// Calls `on_complete`, under the NodeLock, after a whole cycle that starts after this call.
+  void request_cycle(std::function<void()> on_complete);
+
+ private:
+  void run_thread();
+  void run_cycle();
+  void await_safepoints();
+
+  Scheduler& scheduler_;
+  std::thread thread_;
+  // Of the cycles so far; only the thread uses them.
+  uint64_t cycle_count_ = 0;
+  size_t heap_bytes_ = 0;
+  bool has_costly_references_ = false;
+
+  std::mutex mutex_;  ///< Guards the members below.
+  std::condition_variable wakeup_;
+  std::vector<std::function<void()>> callbacks_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace alate
