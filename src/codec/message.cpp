@@ -42,6 +42,8 @@ MessagePtr Message::create(const FlatGraph& graph,
   return message;
 }
 
+FlatGraph Message::get_graph() const { return {root_, get_words()}; }
+
 void Message::trace() const {
   mark_if_collecting(root_);
   scan_slots(get_words().data(), get_words().data() + word_count_, mark_if_collecting);

@@ -34,6 +34,7 @@ class alignas(16) Message {
   }
   /// Calls mark_if_collecting on every Value in the message.
   void trace() const;
+  FlatGraph get_graph() const;
   /// Whether the message is exactly `atom`, a node object or no pointer.
   bool is_atom(Value atom) const { return word_count_ == 0 && root_ == atom; }
 

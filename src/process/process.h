@@ -100,6 +100,8 @@ struct ProcessFlags {
   bool has_memory_warning = false;  ///< It got a limit error, and has not shrunk since.
   bool has_used_transport = false;
   bool has_used_timer = false;
+  bool needs_collection = false;  ///< Its next activation ends with a major collection.
+  bool is_collected = false;      ///< Its last activation did.
 };
 
 /// The scheduler's record of one process, internal to src/process and its builtins.
@@ -156,7 +158,8 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   }
   /// The bytes that the claim's holder controls: all but the incoming messages and the nursery.
   size_t get_memory_size() const {
-    return sizeof(Process) + fiber.get_memory_size() + mailbox.get_taken_bytes();
+    return sizeof(Process) + fiber.get_memory_size() + mailbox.get_taken_bytes() +
+           own_watch_count_.load(std::memory_order_relaxed) * kWatchBytes;
   }
   Duration get_clock_offset() const {
     return find_extension() != nullptr ? find_extension()->clock_offset : Duration::zero();
@@ -194,9 +197,12 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
  private:
   /// Incoming messages are charged in whole units, so that most sends write no shared counter.
   static constexpr int64_t kChargeUnit = 1024;
+  /// Both ends of a monitor are charged to the process that made it.
+  static constexpr size_t kWatchBytes = 128;
 
   std::atomic<ProcessExtension*> extension_ = nullptr;
   std::atomic<size_t> charged_bytes_ = 0;
+  std::atomic<uint32_t> own_watch_count_ = 0;
 };
 
 /// Throws SchemeError if the claimed `process` is in a critical section.

@@ -155,7 +155,8 @@ class Scheduler {
   /// For the node collector. Calls the visitors for every fiber, message and other Value that the
   /// scheduler holds, stopping one process at a time. Blocks until done; not for a worker thread.
   struct RootVisitor {
-    std::function<void(Fiber&)> visit_fiber;
+    /// Returning true asks for a major collection of the process, if it has run since the last.
+    std::function<bool(Fiber&)> visit_fiber;
     std::function<void(const Message&)> visit_message;
     std::function<void(Value)> visit_value;
   };

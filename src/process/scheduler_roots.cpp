@@ -51,8 +51,10 @@ void Scheduler::visit_roots(const RootVisitor& visitor) {
     guard.unlock();
     Mailbox::visit_messages(newest, visitor.visit_message);
     process.mailbox.visit_taken(visitor.visit_message);
-    visitor.visit_fiber(process.fiber);
+    const bool needs_collection = visitor.visit_fiber(process.fiber) && !process.flags.is_collected;
+    process.flags.needs_collection |= needs_collection;
     guard.lock();
+    process.flags.is_ready |= needs_collection;
     runtime_->release_claim(process);
   }
 }

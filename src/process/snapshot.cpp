@@ -1,5 +1,6 @@
 #include "process/snapshot.h"
 
+#include "codec/flat_graph.h"
 #include "heap/condition.h"
 #include "process/worker.h"
 #include "value/symbol.h"
@@ -22,6 +23,8 @@ enum StateSlot : uint8_t {
   kStateSlotCount,
 };
 
+using StateSlots = std::array<Value, kStateSlotCount>;
+
 struct Scalars {
   int64_t clock_ns;
   int64_t request_timeout_ns;  ///< Negative if there is none.
@@ -41,7 +44,7 @@ struct Scalars {
 Value export_process(Machine& machine, Process& process) {
   Heap& heap = machine.get_heap();
   const Instant now = Clock::now();
-  std::array<Value, kStateSlotCount> slots;
+  StateSlots slots;
   slots.fill(kFalse);
   slots[kMachineState] = machine.export_state();
   slots[kEntries] = process.mailbox.get_next_entry(kFalse);
@@ -97,21 +100,30 @@ void check_state(bool is_valid) {
   if (!is_valid) throw DecodeError("the state of a migrated process is malformed");
 }
 
-Scalars read_scalars(Value state) {
+StateSlots read_slots(const FlatGraph& graph) {
+  const Value state = resolve_offset(graph.root, graph.words.data());
   check_state(VectorRef::matches(state) && VectorRef(state).get_length() == kStateSlotCount);
-  check_state(BytevectorRef::matches(load_slot(state, kScalars)));
-  const auto bytes = BytevectorRef(load_slot(state, kScalars)).get_elements();
+  StateSlots slots;
+  std::ranges::transform(VectorRef(state).get_slots(), slots.begin(),
+                         [&](Value slot) { return resolve_offset(slot, graph.words.data()); });
+  return slots;
+}
+
+Scalars read_scalars(Value bytevector) {
+  check_state(BytevectorRef::matches(bytevector));
+  const auto bytes = BytevectorRef(bytevector).get_elements();
   return ByteReader({reinterpret_cast<const char*>(bytes.data()), bytes.size()})
       .read_fixed<Scalars>();
 }
 
-std::span<const Value> get_fields(Value state, StateSlot slot, size_t fields_per_entry) {
-  const Value vector = load_slot(state, slot);
+std::span<const Value> get_fields(const StateSlots& state, StateSlot slot,
+                                  size_t fields_per_entry) {
+  const Value vector = state[slot];
   check_state(VectorRef::matches(vector) && VectorRef(vector).get_length() % fields_per_entry == 0);
   return VectorRef(vector).get_slots();
 }
 
-std::unique_ptr<WatchMap> read_watches(Value state) {
+std::unique_ptr<WatchMap> read_watches(const StateSlots& state) {
   auto fields = get_fields(state, kWatches, 3);
   auto watches = fields.empty() ? nullptr : std::make_unique<WatchMap>();
   for (; !fields.empty(); fields = fields.subspan(3)) {
@@ -124,7 +136,7 @@ std::unique_ptr<WatchMap> read_watches(Value state) {
   return watches;
 }
 
-std::vector<Loss> read_losses(Value state) {
+std::vector<Loss> read_losses(const StateSlots& state) {
   std::vector<Loss> losses;
   for (auto fields = get_fields(state, kLosses, 2); !fields.empty(); fields = fields.subspan(2)) {
     check_state(fields[0].is_pid() && is_symbol(fields[1]));
@@ -133,19 +145,19 @@ std::vector<Loss> read_losses(Value state) {
   return losses;
 }
 
-std::unique_ptr<Request> read_request(Value state, const Scalars& scalars) {
-  if (!load_slot(state, kRequestRef).is_ref()) return nullptr;
+std::unique_ptr<Request> read_request(const StateSlots& state, const Scalars& scalars) {
+  if (!state[kRequestRef].is_ref()) return nullptr;
   auto request = std::make_unique<Request>();
-  request->ref = load_slot(state, kRequestRef);
+  request->ref = state[kRequestRef];
   request->mobility = Request::Mobility::kPortable;
-  if (load_slot(state, kRequestTarget).is_pid()) {
-    request->target = load_slot(state, kRequestTarget);
+  if (state[kRequestTarget].is_pid()) {
+    request->target = state[kRequestTarget];
     request->is_tracked = scalars.is_request_tracked;
   }
   if (scalars.request_timeout_ns >= 0)
     request->deadline = Clock::now() + Duration(scalars.request_timeout_ns);
   if (scalars.is_answered) {
-    const Value node_name = load_slot(state, kFailedNode);
+    const Value node_name = state[kFailedNode];
     request->answer = Answer{.failure = scalars.answer_failure,
                              .failed_node = is_symbol(node_name) ? node_name : kFalse};
   }
@@ -211,10 +223,8 @@ void unregister_names(Value pid) { get_runtime().names.unregister_process(pid); 
 
 void restore_process(Value pid, const OwnerId& owner, MessagePtr state) {
   // Signals need these at once. A worker unpacks the rest in import_snapshot.
-  thread_local Heap scratch_heap;
-  const std::unique_ptr<Heap, decltype([](Heap* heap) { heap->discard(); })> scratch(&scratch_heap);
-  const Value root = unpack_message(*scratch, *state);
-  const Scalars scalars = read_scalars(root);
+  const StateSlots root = read_slots(state->get_graph());
+  const Scalars scalars = read_scalars(root[kScalars]);
   auto watches = read_watches(root);
   auto losses = read_losses(root);
   auto request = read_request(root, scalars);
@@ -242,7 +252,7 @@ void import_snapshot(Value state) {
   Worker& worker = Worker::get_current();
   Process& process = worker.get_process();
   Heap& heap = worker.get_heap();
-  const Scalars scalars = read_scalars(state);
+  const Scalars scalars = read_scalars(load_slot(state, kScalars));
   MessagePtr answer;
   MessagePtr exit_reason;
   try {

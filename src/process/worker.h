@@ -50,6 +50,8 @@ class Worker final : public MachineHost {
         return function();
       } catch (const CollectionRequest&) {
         machine_.collect(CollectionKind::kMajor);
+      } catch (const CopyOnWriteRequest& request) {
+        machine_.copy_segment(*request.segment);
       }
     }
   }

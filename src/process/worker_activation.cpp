@@ -105,6 +105,8 @@ bool Worker::handle_interrupts(Process& process) {
 }
 
 void Worker::detach_process(Process& process, bool is_preempted) {
+  process.flags.is_collected = std::exchange(process.flags.needs_collection, false);
+  if (process.flags.is_collected) machine_.collect(CollectionKind::kMajor);
   machine_.detach();
   if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
   const std::lock_guard guard(process.lock);

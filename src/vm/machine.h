@@ -46,6 +46,7 @@ class Machine final : public CallContext, private RootScanner {
 
   /// Only between runs.
   void collect(CollectionKind kind) { heap_.collect(kind, *this); }
+  void copy_segment(const Segment& segment) { heap_.copy_segment(segment, *this); }
 
   /// Returns the frames and dynamic registers as one Value, for migration.
   Value export_state();
