@@ -22,7 +22,9 @@ enum class SignalKind : uint8_t {
   kStopFlood,  ///< The messages of `target` are filling the memory share of `sender`.
 
   // The cluster's protocols consume these. The scheduler never sees them.
-  kSpawn,    ///< Starts the leased pid `target`.
+  kSpawn,  ///< Starts the leased pid `target`.
+  kSpawnLink,
+  kSpawnMonitor,
   kLocate,   ///< `node-of`. Answered with kResult for `ref`.
   kMigrate,  ///< `migrate!`. Answered with kResult for `ref`.
   kResult,
@@ -35,7 +37,7 @@ enum class SignalFailure : uint8_t { kNone, kNoProcess, kNodeDownNotApplied, kNo
 constexpr bool has_ref(SignalKind kind) {
   using enum SignalKind;
   return kind != kMessage && kind != kLink && kind != kUnlink && kind != kExit && kind != kKill &&
-         kind != kStopFlood && kind != kSpawn && kind != kMoved;
+         kind != kStopFlood && kind != kSpawn && kind != kSpawnLink && kind != kMoved;
 }
 
 }  // namespace alate

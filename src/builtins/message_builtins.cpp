@@ -45,28 +45,6 @@ Value try_send_message(CallContext& call, PidRef target, Value message) {
                                            : Value::from_boolean(status == SendStatus::kSent);
 }
 
-/// Suspends until the running request about `subject` is answered, then returns or raises.
-Value await_reply(CallContext& call, Value subject) {
-  const std::optional<Answer> answer = take_answer();
-  if (!answer) return call.suspend();
-  const Value value =
-      answer->message ? unpack_message(call.get_heap(), *answer->message) : kUnspecified;
-  if (answer->has_timed_out)
-    throw SchemeError(ErrorKind::kTimeout, "no reply arrived within the timeout from", {subject});
-  if (answer->failure == SignalFailure::kNone) return value;
-  if (answer->failure == SignalFailure::kNoProcess) {
-    if (!answer->message)
-      throw SchemeError(ErrorKind::kNoProcess, "the process has exited", {subject});
-    throw SchemeError(ErrorKind::kNoProcess, "the process exited without a reply",
-                      {subject, value});
-  }
-  const Value node = is_symbol(answer->failed_node) ? answer->failed_node : subject;
-  throw_node_down_error(
-      node.is_pid() ? find_process_node_name(node) : std::string(get_symbol_name(node)),
-      answer->failure == SignalFailure::kNodeDownUnknown ? ErrorOutcome::kUnknown
-                                                         : ErrorOutcome::kNotApplied);
-}
-
 /// Sends a signal that has an answer, once, and waits for that.
 Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value payload,
                        std::optional<Duration> timeout = std::nullopt) {

@@ -41,6 +41,27 @@ Value return_unless_exiting(CallContext& call, Value result) {
   return get_process(call).flags.must_exit ? call.suspend() : result;
 }
 
+Value await_reply(CallContext& call, Value subject) {
+  const std::optional<Answer> answer = take_answer();
+  if (!answer) return call.suspend();
+  const Value value =
+      answer->message ? unpack_message(call.get_heap(), *answer->message) : kUnspecified;
+  if (answer->has_timed_out)
+    throw SchemeError(ErrorKind::kTimeout, "no reply arrived within the timeout from", {subject});
+  if (answer->failure == SignalFailure::kNone) return value;
+  if (answer->failure == SignalFailure::kNoProcess) {
+    if (!answer->message)
+      throw SchemeError(ErrorKind::kNoProcess, "the process has exited", {subject});
+    throw SchemeError(ErrorKind::kNoProcess, "the process exited without a reply",
+                      {subject, value});
+  }
+  const Value node = is_symbol(answer->failed_node) ? answer->failed_node : subject;
+  throw_node_down_error(
+      node.is_pid() ? find_process_node_name(node) : std::string(get_symbol_name(node)),
+      answer->failure == SignalFailure::kNodeDownUnknown ? ErrorOutcome::kUnknown
+                                                         : ErrorOutcome::kNotApplied);
+}
+
 RemoteTransport& get_transport_to(NodeNameRef node) {
   RemoteTransport* transport = get_runtime().transport;
   if (transport == nullptr)

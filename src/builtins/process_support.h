@@ -40,6 +40,9 @@ void send_control_signal(CallContext& call, SignalKind kind, Value target, Value
 /// Returns `result`, or stops the process at once if the builtin has caused its exit.
 Value return_unless_exiting(CallContext& call, Value result = kUnspecified);
 
+/// Suspends until the running request about `subject` is answered, then returns or raises.
+Value await_reply(CallContext& call, Value subject);
+
 /// Throws a node-down error for `node` if this node has no transport.
 RemoteTransport& get_transport_to(NodeNameRef node);
 

@@ -42,4 +42,11 @@ std::string format_client_name(NodeId node) {
   return "client-" + std::string(digits, std::to_chars(digits, std::end(digits), node, 16).ptr);
 }
 
+NodeId parse_client_name(std::string_view name) {
+  const std::string_view digits = name.substr(name.find('-') + 1);
+  NodeId node = kNoNode;
+  std::from_chars(digits.begin(), digits.end(), node, 16);
+  return node > UINT32_MAX && format_client_name(node) == name ? node : kNoNode;
+}
+
 }  // namespace alate

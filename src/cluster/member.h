@@ -33,5 +33,7 @@ Member read_member(ByteReader& reader);
 
 /// The default name of a client. Any node can derive it, although clients are not gossiped.
 std::string format_client_name(NodeId node);
+/// The inverse of format_client_name(). Returns kNoNode for any other name.
+NodeId parse_client_name(std::string_view name);
 
 }  // namespace alate

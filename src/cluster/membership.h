@@ -46,9 +46,9 @@ class Membership final : public Service {
   const Member* find_member(std::string_view name) const;
   /// The name of any node. An unknown one is taken for a client with the default name.
   std::string get_name(NodeId node) const;
-  /// Whether gossip or this node's own channel reports that `node` is down.
+  /// Whether gossip or this node's own channel reports that `node` is down. kNoNode is down.
   bool is_down(NodeId node) const {
-    return servers_.is_down(node) || endpoint_.is_unreachable(node);
+    return node == kNoNode || servers_.is_down(node) || endpoint_.is_unreachable(node);
   }
   /// The clients that have sent a frame here and are not known to have exited.
   const std::map<NodeId, Member>& get_clients() const { return clients_; }

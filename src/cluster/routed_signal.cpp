@@ -18,7 +18,7 @@ RoutedSignal make_failure_answer(const RoutedSignal& request, SignalFailure fail
                                  NodeId failed_node) {
   using enum SignalKind;
   SignalKind kind = kDown;
-  if (request.kind == kLink) kind = kExit;
+  if (starts_link(request.kind)) kind = kExit;
   if (request.kind == kLocate || request.kind == kMigrate) kind = kResult;
   return {kind, request.target, request.sender, request.ref, failure, failed_node};
 }

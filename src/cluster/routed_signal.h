@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/payload.h"
 #include "base/signal_kind.h"
 #include "cluster/header_buffer.h"
 
@@ -20,17 +21,31 @@ struct RoutedSignal {
   bool is_loss_silent = false;   ///< A loss leaves a loss mark, but is not reported to the sender.
 };
 
+/// A signal that waits at a node.
+struct HeldSignal {
+  RoutedSignal signal;
+  Payload payload;
+};
+
+constexpr bool is_spawn(SignalKind kind) {
+  return kind >= SignalKind::kSpawn && kind <= SignalKind::kSpawnMonitor;
+}
+
+constexpr bool starts_link(SignalKind kind) {
+  return kind == SignalKind::kLink || kind == SignalKind::kSpawnLink;
+}
+
 /// Whether the sender can be made to wait, and is told if the signal is lost.
 constexpr bool is_message(SignalKind kind) {
   using enum SignalKind;
-  return kind == kMessage || kind == kAcknowledgedMessage || kind == kCall || kind == kSpawn;
+  return kind == kMessage || kind == kAcknowledgedMessage || kind == kCall || is_spawn(kind);
 }
 
 /// Whether the sender then depends on a signal from the target, and so on the target's node.
 constexpr bool starts_watch(SignalKind kind) {
   using enum SignalKind;
-  return kind == kAcknowledgedMessage || kind == kCall || kind == kLink || kind == kMonitor ||
-         kind == kInspect || kind == kLocate || kind == kMigrate;
+  return kind == kAcknowledgedMessage || kind == kCall || starts_link(kind) || kind == kMonitor ||
+         kind == kSpawnMonitor || kind == kInspect || kind == kLocate || kind == kMigrate;
 }
 
 /// Whether the signal ends a watch that its target holds.

@@ -16,8 +16,9 @@ constexpr auto kAbandonedLeaseRetention = std::chrono::minutes(1);
 
 }  // namespace
 
-SerialLeases::SerialLeases(Endpoint& endpoint, SignalHost& host)
-    : endpoint_(endpoint), host_(host) {
+SerialLeases::SerialLeases(Endpoint& endpoint, SignalHost& host,
+                           std::function<void(const RoutedSignal&)> abandon_signal)
+    : endpoint_(endpoint), host_(host), abandon_signal_(std::move(abandon_signal)) {
   endpoint.register_service(ServiceId::kLeases, *this);
 }
 
@@ -49,41 +50,47 @@ void SerialLeases::handle_frame(NodeId source, ByteView payload) {
   }
   const uint32_t count = std::clamp(reader.read_fixed<uint32_t>(), kMinLeaseSize, kMaxLeaseSize);
   const SerialRange range{host_.lease_serials(count), count};
-  granted_leases_[range.first] = {source, std::vector<SerialState>(count)};
+  granted_leases_[range.first] = {source, std::vector<bool>(count)};
   endpoint_.send_frame(source, ServiceId::kLeases, encode_fields(FrameType::kGrant, range));
 }
 
-SerialLeases::GrantedLeases::iterator SerialLeases::find_granted_lease(GlobalId pid) {
+SerialLeases::GrantedLeases::iterator SerialLeases::find_unspawned_lease(GlobalId pid) {
   auto lease = granted_leases_.upper_bound(pid.serial);
   if (pid.node != endpoint_.get_node_id() || lease == granted_leases_.begin()) {
     return granted_leases_.end();
   }
   --lease;
-  return pid.serial - lease->first < lease->second.serials.size() ? lease : granted_leases_.end();
+  const std::vector<bool>& is_spawned = lease->second.is_spawned;
+  const uint64_t index = pid.serial - lease->first;
+  return index < is_spawned.size() && !is_spawned[index] ? lease : granted_leases_.end();
 }
 
-bool SerialLeases::accept_spawn(GlobalId pid, NodeId holder) {
-  const auto entry = find_granted_lease(pid);
-  if (entry == granted_leases_.end() || entry->second.holder != holder) return false;
+std::optional<std::vector<HeldSignal>> SerialLeases::accept_spawn(GlobalId pid, NodeId holder) {
+  const auto entry = find_unspawned_lease(pid);
+  if (entry == granted_leases_.end() || entry->second.holder != holder) return std::nullopt;
   GrantedLease& lease = entry->second;
-  const SerialState state =
-      std::exchange(lease.serials[pid.serial - entry->first], SerialState::kSpawned);
-  if (state == SerialState::kSpawned) return false;
-  if (state == SerialState::kReserved) endpoint_.unwatch_peer(holder);
-  if (++lease.spawned_count == lease.serials.size()) granted_leases_.erase(entry);
-  return true;
+  lease.is_spawned[pid.serial - entry->first] = true;
+  auto early_signals = lease.early_signals.extract(pid.serial);
+  if (++lease.spawned_count == lease.is_spawned.size()) granted_leases_.erase(entry);
+  if (early_signals.empty()) return std::vector<HeldSignal>();
+  endpoint_.unwatch_peer(holder);
+  return std::move(early_signals.mapped());
 }
 
-SerialLeases::Reservation SerialLeases::reserve_pid(GlobalId pid) {
-  const auto entry = find_granted_lease(pid);
-  if (entry == granted_leases_.end()) return Reservation::kNotLeased;
-  SerialState& state = entry->second.serials[pid.serial - entry->first];
-  if (state != SerialState::kUnused) return Reservation::kNotLeased;
-  if (entry->second.holder == kNoNode) return Reservation::kAbandoned;
-  state = SerialState::kReserved;
-  endpoint_.watch_peer(entry->second.holder);
-  host_.reserve_process(pid);
-  return Reservation::kReserved;
+bool SerialLeases::buffer_early_signal(const RoutedSignal& signal, ByteView bytes,
+                                       const Dependencies& dependencies) {
+  const auto entry = find_unspawned_lease(signal.target);
+  if (entry == granted_leases_.end() || !endpoint_.is_enabled(Safeguard::kLeaseBuffer))
+    return false;
+  GrantedLease& lease = entry->second;
+  if (lease.holder == kNoNode) {
+    abandon_signal_(signal);
+    return true;
+  }
+  std::vector<HeldSignal>& signals = lease.early_signals[signal.target.serial];
+  if (signals.empty()) endpoint_.watch_peer(lease.holder);
+  signals.push_back({signal, {Bytes(bytes), dependencies}});
+  return true;
 }
 
 void SerialLeases::handle_epoch_end(NodeId peer) {
@@ -98,11 +105,9 @@ void SerialLeases::handle_epoch_end(NodeId peer) {
 
 void SerialLeases::abandon_lease(uint64_t first_serial, GrantedLease& lease) {
   const NodeId holder = std::exchange(lease.holder, kNoNode);
-  for (size_t index = 0; index < lease.serials.size(); ++index) {
-    if (lease.serials[index] != SerialState::kReserved) continue;
-    lease.serials[index] = SerialState::kUnused;
+  for (const auto& [serial, signals] : std::exchange(lease.early_signals, {})) {
     endpoint_.unwatch_peer(holder);
-    host_.abandon_process({endpoint_.get_node_id(), first_serial + index});
+    for (const HeldSignal& held : signals) abandon_signal_(held.signal);
   }
   endpoint_.start_timer(kAbandonedLeaseRetention,
                         [this, first_serial] { granted_leases_.erase(first_serial); });

@@ -15,22 +15,21 @@ namespace alate {
 /// knows its pid without a round trip.
 class SerialLeases final : public Service {
  public:
-  SerialLeases(Endpoint& endpoint, SignalHost& host);
+  /// `abandon_signal` gets each signal for a pid whose lease ended before its spawn arrived.
+  SerialLeases(Endpoint& endpoint, SignalHost& host,
+               std::function<void(const RoutedSignal&)> abandon_signal);
 
   /// Returns an unused pid on `node`. If none is leased yet, returns nothing and wakes `waiter`
   /// when a lease arrives or the epoch ends.
   std::optional<GlobalId> take_pid(NodeId node, GlobalId waiter);
 
-  /// Records the spawn of a local `pid`. Returns false unless `holder` holds its unused serial.
-  bool accept_spawn(GlobalId pid, NodeId holder);
+  /// Records the spawn of a local `pid`. Returns the signals that overtook it, or nothing unless
+  /// `holder` holds its unused serial.
+  std::optional<std::vector<HeldSignal>> accept_spawn(GlobalId pid, NodeId holder);
 
-  enum class Reservation : uint8_t {
-    kNotLeased,  ///< Including a serial that was spawned.
-    kReserved,   ///< Its mailbox now exists.
-    kAbandoned,  ///< The lease's epoch ended before the spawn arrived.
-  };
-  /// Handles a signal for a local `pid` that has no process.
-  Reservation reserve_pid(GlobalId pid);
+  /// Takes over a signal whose local target is leased and not spawned. Otherwise returns false.
+  bool buffer_early_signal(const RoutedSignal& signal, ByteView bytes,
+                           const Dependencies& dependencies);
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
@@ -47,19 +46,20 @@ class SerialLeases final : public Service {
     bool is_request_pending = false;
     std::vector<GlobalId> waiters;
   };
-  enum class SerialState : uint8_t { kUnused, kReserved, kSpawned };
   struct GrantedLease {
     NodeId holder;  ///< kNoNode after the epoch has ended.
-    std::vector<SerialState> serials;
+    std::vector<bool> is_spawned;
     size_t spawned_count = 0;
+    std::map<uint64_t, std::vector<HeldSignal>> early_signals;  ///< Each entry watches `holder`.
   };
   using GrantedLeases = std::map<uint64_t, GrantedLease>;  // By first serial.
 
-  GrantedLeases::iterator find_granted_lease(GlobalId pid);
+  GrantedLeases::iterator find_unspawned_lease(GlobalId pid);
   void abandon_lease(uint64_t first_serial, GrantedLease& lease);
 
   Endpoint& endpoint_;
   SignalHost& host_;
+  std::function<void(const RoutedSignal&)> abandon_signal_;
   boost::unordered_flat_map<NodeId, HeldLease> held_leases_;
   GrantedLeases granted_leases_;
 };

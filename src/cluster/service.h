@@ -15,6 +15,7 @@ namespace alate {
 /// in this order, so a service is listed after those that it calls.
 enum class ServiceId : uint8_t {
   kReferences,
+  kAddresses,
   kTransfer,
   kProxy,
   kRequests,
@@ -80,6 +81,8 @@ class Service {
   /// Polled while this node drains. Starts moving whatever is still here, and appends one line for
   /// the operator per kind of thing that has not left yet. The drain is complete when none does.
   virtual void continue_drain(std::vector<std::string>& /*remaining*/) {}
+  /// False if continue_drain() only lists things, so that a drain does not wait long for them.
+  virtual bool can_move_state() const { return true; }
 };
 
 }  // namespace alate

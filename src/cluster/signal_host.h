@@ -15,10 +15,13 @@ class SignalHost {
  public:
   virtual ~SignalHost() = default;
 
-  /// Applies a signal to a local process, or starts one for kSpawn. Returns false if the target
+  /// Applies a signal to a local process. Returns false if the target
   /// does not exist. Throws DecodeError.
   virtual bool deliver_signal(const RoutedSignal& signal, ByteView bytes,
                               const Dependencies& dependencies) = 0;
+  /// Starts `signal.target`, with the link or monitor of an is_spawn() kind. Throws DecodeError.
+  virtual void spawn_process(const RoutedSignal& signal, ByteView bytes,
+                             const Dependencies& dependencies, bool accepts_direct_delivery) = 0;
   virtual bool has_process(GlobalId pid) = 0;
   /// `sender` got SendResult::kBlocked, and should try again.
   virtual void wake_sender(GlobalId sender) = 0;
@@ -29,10 +32,6 @@ class SignalHost {
 
   /// Returns the first of `count` consecutive unused pid serials.
   virtual uint64_t lease_serials(uint32_t count) = 0;
-  /// Creates the mailbox of a leased pid whose spawn has not arrived.
-  virtual void reserve_process(GlobalId pid) = 0;
-  /// Makes a reserved pid exit with node-down.
-  virtual void abandon_process(GlobalId pid) = 0;
 
   /// Starts putting `dependencies` at `node`. Returns whether a frame sent now will find them;
   /// otherwise SignalRouter::handle_dependencies_ready() or the end of the epoch follows.

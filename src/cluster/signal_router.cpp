@@ -18,7 +18,12 @@ SignalRouter::SignalRouter(Endpoint& endpoint, Membership& membership, RequestSe
       host_(host),
       self_(endpoint.get_node_id()),
       watches_(endpoint),
-      leases_(endpoint, host),
+      leases_(
+          endpoint, host,
+          [this](const RoutedSignal& signal) {
+            if (!starts_watch(signal.kind)) return;
+            route_signal(make_failure_answer(signal, SignalFailure::kNodeDownNotApplied, self_));
+          }),
       directory_(endpoint, membership, requests, [this] {
         handle_writable(kNoNode);
         handle_dependencies_ready();
@@ -66,16 +71,14 @@ SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
   return {};
 }
 
-SendResult SignalRouter::spawn_process(NodeId node, GlobalId parent, const RoutedSignal* watch,
-                                       ByteView bytes, const Dependencies& dependencies,
-                                       GlobalId& pid) {
+SendResult SignalRouter::send_spawn(NodeId node, RoutedSignal& signal, ByteView bytes,
+                                    const Dependencies& dependencies) {
   if (membership_.is_down(node)) return {SendResult::kNodeDown, node};
-  if (endpoint_.is_congested(node)) return block_sender(parent, node);
-  const std::optional<GlobalId> leased_pid = leases_.take_pid(node, parent);
-  if (!leased_pid) return {SendResult::kBlocked};
-  pid = *leased_pid;
-  if (watch != nullptr) route_signal({watch->kind, parent, pid, watch->ref});
-  route_signal({SignalKind::kSpawn, parent, pid}, bytes, dependencies);
+  if (endpoint_.is_congested(node)) return block_sender(signal.sender, node);
+  const std::optional<GlobalId> pid = leases_.take_pid(node, signal.sender);
+  if (!pid) return {SendResult::kBlocked};
+  signal.target = *pid;
+  route_signal(signal, bytes, dependencies);
   return {};
 }
 
@@ -93,7 +96,7 @@ void SignalRouter::handle_writable(NodeId peer) {
 
 void SignalRouter::monitor_node(GlobalId watcher, GlobalId ref, NodeId node) {
   const RoutedSignal watch{SignalKind::kMonitor, watcher, {node, 0}, ref};
-  if (node == kNoNode || membership_.is_down(node)) {
+  if (membership_.is_down(node)) {
     route_signal(make_failure_answer(watch, SignalFailure::kNodeDownNotApplied, node));
   } else {
     watches_.add_watch(watch, node);
@@ -221,16 +224,26 @@ void SignalRouter::handle_control_frame(NodeId source, ByteView payload) {
 /// Handles a signal whose target is at this node, or has exited here.
 void SignalRouter::accept_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
                                  const Dependencies& dependencies) {
-  if (apply_signal(signal, source, bytes, dependencies)) return;
-  const SerialLeases::Reservation reservation = leases_.reserve_pid(signal.target);
-  if (reservation == SerialLeases::Reservation::kReserved &&
-      apply_signal(signal, source, bytes, dependencies)) {
+  if (apply_signal(signal, source, bytes, dependencies) ||
+      leases_.buffer_early_signal(signal, bytes, dependencies)) {
     return;
   }
-  if (!starts_watch(signal.kind)) return;
-  route_signal(reservation == SerialLeases::Reservation::kAbandoned
-                   ? make_failure_answer(signal, SignalFailure::kNodeDownNotApplied, self_)
-                   : make_failure_answer(signal, SignalFailure::kNoProcess));
+  if (starts_watch(signal.kind))
+    route_signal(make_failure_answer(signal, SignalFailure::kNoProcess));
+}
+
+void SignalRouter::apply_spawn(const RoutedSignal& signal, NodeId source, ByteView bytes,
+                               const Dependencies& dependencies) {
+  const auto early_signals = leases_.accept_spawn(signal.target, source);
+  if (!early_signals) return;
+  if (starts_link(signal.kind))
+    watches_.add_watch({SignalKind::kLink, signal.target, signal.sender}, source);
+  host_.spawn_process(signal, bytes, dependencies, early_signals->empty());
+  if (early_signals->empty()) return;
+  for (const auto& [early, payload] : *early_signals) {
+    accept_signal(early, get_route(early.sender).node, payload.bytes, payload.dependencies);
+  }
+  update_direct_delivery(signal.target);
 }
 
 /// Returns false if the target does not exist.
@@ -240,8 +253,10 @@ bool SignalRouter::apply_signal(const RoutedSignal& signal, NodeId source, ByteV
     case SignalKind::kMessage:
       break;
     case SignalKind::kSpawn:
-      if (!leases_.accept_spawn(signal.target, source)) return true;
-      break;
+    case SignalKind::kSpawnLink:
+    case SignalKind::kSpawnMonitor:
+      apply_spawn(signal, source, bytes, dependencies);
+      return true;
     case SignalKind::kMoved:
       update_route(signal.sender, ByteReader(bytes).read_fixed<Route>());
       return true;

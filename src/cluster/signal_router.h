@@ -59,10 +59,10 @@ class SignalRouter final : public Service {
   SendResult send_signal(const RoutedSignal& signal, ByteView bytes = {},
                          const Dependencies& dependencies = {});
 
-  /// Sends a kSpawn from `parent` to a fresh pid on `node`, and stores that in `pid`. `watch` is
-  /// null, or a kLink or kMonitor that is applied to the child before it runs.
-  SendResult spawn_process(NodeId node, GlobalId parent, const RoutedSignal* watch, ByteView bytes,
-                           const Dependencies& dependencies, GlobalId& pid);
+  /// Sets the target of `signal`, which has an is_spawn() kind, to a fresh pid on `node`, and sends
+  /// it.
+  SendResult send_spawn(NodeId node, RoutedSignal& signal, ByteView bytes,
+                        const Dependencies& dependencies);
 
   /// Delivers a kDown for `ref` to `watcher` when `node` is or goes down. Its sender is serial 0 of
   /// `node`.
@@ -127,10 +127,6 @@ class SignalRouter final : public Service {
   };
   enum class ControlType : uint8_t { kBounce, kRoute, kFence };
 
-  struct HeldSignal {
-    RoutedSignal signal;
-    Payload payload;
-  };
   /// The signals that wait at this node for one target.
   struct Hold {
     std::vector<HeldSignal> bounced;  ///< These precede `queued`.
@@ -163,6 +159,8 @@ class SignalRouter final : public Service {
   void send_fences(NodeId peer);
   void accept_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
                      const Dependencies& dependencies);
+  void apply_spawn(const RoutedSignal& signal, NodeId source, ByteView bytes,
+                   const Dependencies& dependencies);
   bool apply_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
                     const Dependencies& dependencies);
   void handle_control_frame(NodeId source, ByteView payload);

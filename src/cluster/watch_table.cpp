@@ -21,7 +21,7 @@ struct WatchKey {
 };
 
 WatchKey make_key(const RoutedSignal& watch) {
-  const bool is_link = watch.kind == SignalKind::kLink;
+  const bool is_link = starts_link(watch.kind);
   return {watch.sender, is_link ? watch.target : watch.ref, is_link};
 }
 

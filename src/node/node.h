@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -120,5 +121,9 @@ class NodeLock {
   NodeLock& operator=(const NodeLock&) = delete;
   ~NodeLock();
 };
+
+/// Blocks until `condition`, which is polled under the NodeLock, holds. Returns false after
+/// `timeout`. Not for a worker thread.
+bool wait_until(const std::function<bool()>& condition, Duration timeout);
 
 }  // namespace alate

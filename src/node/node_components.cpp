@@ -1,13 +1,19 @@
 #include "node/admin_component.h"
+#include "node/drain_component.h"
+#include "node/migration_component.h"
 #include "node/node.h"
 #include "node/node_collector.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
+#include "node/signal_component.h"
+#include "node/statistics_component.h"
 #include "node/transfer_component.h"
 
 namespace alate {
 
-void add_node_components([[maybe_unused]] Node& node) {
+void add_node_components(Node& node) {
+  node.add_component<StatisticsComponent>();
+
   // Values: code, segments and node-bound objects.
   node.add_component<NodeCollector>();
   node.add_component<ReferenceComponent>();
@@ -15,6 +21,9 @@ void add_node_components([[maybe_unused]] Node& node) {
   node.add_component<ProxyComponent>();
 
   // Processes.
+  node.add_component<SignalComponent>();
+  node.add_component<MigrationComponent>();
+  node.add_component<DrainComponent>();
 
   // Tasks and data.
 

@@ -54,6 +54,8 @@ struct SpawnOptions {
   /// For the REPL: a closure in the shared space, or #f. Unless the process returns, it does not
   /// exit: it moves to scope 0 and calls this with the reason. Its heap, mailbox and links stay.
   Value recovery_procedure = kFalse;
+  /// See set_direct_delivery.
+  bool accepts_direct_delivery = true;
 };
 
 enum class DeliveryStatus : uint8_t {

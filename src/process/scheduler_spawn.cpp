@@ -9,6 +9,7 @@ namespace {
 /// Needs the lock of `process`, which has not run.
 void apply_options(Runtime& runtime, Process& process, SpawnOptions& options) {
   process.lineage = options.lineage;
+  process.flags.accepts_direct_delivery = options.accepts_direct_delivery;
   process.flags.has_used_transport = options.pid.has_value();
   if (!options.recovery_procedure.is_false()) {
     process.get_extension().recovery_procedure = Pinned(options.recovery_procedure);

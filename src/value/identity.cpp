@@ -69,6 +69,13 @@ std::atomic<Value>& get_name_variable() {
 
 NodeId get_local_node_id() { return get_origin_table().origins[0].node; }
 
+void set_local_node_id(NodeId node) {
+  OriginTable& table = get_origin_table();
+  table.indexes.erase(table.origins[0]);
+  table.origins[0].node = node;
+  table.indexes.emplace(table.origins[0], 0);
+}
+
 Value get_local_node_name() { return get_name_variable(); }
 
 void set_local_node_name(std::string_view name) {

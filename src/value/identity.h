@@ -13,6 +13,8 @@ namespace alate {
 
 /// The incarnation of this OS process, chosen at random on first use.
 NodeId get_local_node_id();
+/// Only before any other thread uses a pid or ref.
+void set_local_node_id(NodeId node);
 
 /// The symbol that `error-node` gives for errors raised here; `local` until it is set.
 Value get_local_node_name();

@@ -1,0 +1,98 @@
+#include <algorithm>
+#include <iostream>
+#include <memory>
+#include <stdexcept>
+
+#include "cli/client_session.h"
+#include "cli/commands.h"
+#include "cluster/membership.h"
+#include "node/drain_component.h"
+
+namespace alate {
+namespace {
+
+struct DrainOptions {
+  ClientOptions client;
+  std::vector<std::string> names;
+  double timeout_seconds = 60;
+};
+
+/// One server's progress. Guarded by the NodeLock.
+struct DrainTarget {
+  std::string name;
+  NodeId node;
+  DrainStatus status{.remaining = {"no answer from the node"}};
+  bool is_request_pending = false;
+};
+using DrainTargets = std::vector<std::shared_ptr<DrainTarget>>;
+
+DrainTargets find_targets(Node& node, const std::vector<std::string>& names) {
+  const NodeLock lock;
+  DrainTargets targets;
+  for (const std::string& name : names) {
+    const Member* server = node.get_membership().find_member(name);
+    if (server == nullptr || server->is_client || !server->is_live()) {
+      throw std::runtime_error("no live server is named " + name);
+    }
+    targets.push_back(std::make_shared<DrainTarget>(DrainTarget{name, server->id}));
+  }
+  return targets;
+}
+
+/// Asks again for each status that is not final. Returns whether all are.
+bool poll_targets(Node& node, const DrainTargets& targets, bool is_draining) {
+  bool are_all_final = true;
+  for (const auto& target : targets) {
+    if (target->status.is_final()) continue;
+    are_all_final = false;
+    if (std::exchange(target->is_request_pending, true)) continue;
+    node.get_component<DrainComponent>().request_drain(
+        target->node, is_draining, [target](const std::optional<DrainStatus>& status) {
+          target->is_request_pending = false;
+          target->status = status.value_or(DrainStatus{{"the node is down"}, true});
+        });
+  }
+  return are_all_final;
+}
+
+int run_drain(const DrainOptions& options, bool is_draining) {
+  if (options.client.connect_addresses.empty()) throw std::runtime_error("--connect is required");
+  ClientSession session(options.client);
+  const DrainTargets targets = find_targets(session.get_node(), options.names);
+  const std::chrono::duration<double> timeout(std::clamp(options.timeout_seconds, 0.0, 1e6));
+  wait_until([&] { return poll_targets(session.get_node(), targets, is_draining); },
+             std::chrono::ceil<Duration>(timeout));
+
+  const NodeLock lock;
+  const char* state = is_draining ? "drained" : "undrained";
+  int exit_status = 0;
+  for (const auto& target : targets) {
+    if (target->status.remaining.empty()) {
+      std::cout << target->name << " is " << state << '\n';
+      continue;
+    }
+    exit_status = 1;
+    std::cerr << "alate: " << target->name << " is not " << state << ":\n";
+    for (const std::string& line : target->status.remaining) std::cerr << "  " << line << '\n';
+  }
+  return exit_status;
+}
+
+void add_drain_command(Command command, bool is_draining) {
+  const auto options = std::make_shared<DrainOptions>();
+  command.add_option("NAME", options->names, "Server nodes").set_required();
+  add_client_options(command, options->client);
+  command.add_option("--timeout", options->timeout_seconds, "Seconds to wait (60)");
+  command.set_action([options, is_draining] { return run_drain(*options, is_draining); });
+}
+
+}  // namespace
+
+void add_drain_commands(Command root) {
+  add_drain_command(
+      root.add_subcommand("drain", "Stop placement on servers and move their work and data away"),
+      true);
+  add_drain_command(root.add_subcommand("undrain", "Resume placement on drained servers"), false);
+}
+
+}  // namespace alate

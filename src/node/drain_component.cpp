@@ -1,0 +1,119 @@
+#include "node/drain_component.h"
+
+#include "cluster/wire_format.h"
+#include "node/migration_component.h"
+#include "process/scheduler.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kDrainMethod = "drain";
+constexpr Duration kActiveInterval = 10ms;
+constexpr Duration kFinalInterval = 250ms;
+/// Bounds the memory of snapshots, and how long each process stays paused.
+constexpr size_t kMaxDepartureCount = 4096;
+/// Exports that only the departed processes used are released within this time.
+constexpr Duration kExportReleaseTimeout = 3s;
+
+Bytes encode_status(const DrainStatus& status) {
+  Bytes bytes = encode_fields(status.is_blocked);
+  for (const std::string& line : status.remaining) ByteWriter(bytes).write_bytes(line);
+  return bytes;
+}
+
+DrainStatus decode_status(ByteView bytes) {
+  ByteReader reader(bytes);
+  DrainStatus status{.is_blocked = reader.read_byte() != 0};
+  while (!reader.is_at_end()) status.remaining.emplace_back(reader.read_bytes());
+  return status;
+}
+
+}  // namespace
+
+DrainComponent::DrainComponent(Node& node) : node_(node) {
+  node.get_requests().register_method(
+      std::string(kDrainMethod), [this](ReplyAddress address, ByteView request) {
+        set_draining(ByteReader(request).read_byte() != 0);
+        node_.get_requests().send_reply(address, encode_status(status_));
+      });
+}
+
+void DrainComponent::request_drain(NodeId server, bool is_draining,
+                                   std::function<void(std::optional<DrainStatus>)> callback) {
+  node_.get_requests().send_request(
+      server, kDrainMethod, encode_fields(is_draining),
+      [callback = std::move(callback)](std::optional<ByteView> reply) {
+        callback(reply ? std::optional(decode_status(*reply)) : std::nullopt);
+      });
+}
+
+void DrainComponent::set_draining(bool is_draining) {
+  if (node_.get_membership().get_self().is_draining == is_draining) return;
+  node_.get_membership().set_draining(is_draining);
+  node_.get_endpoint().cancel_timer(timer_);
+  status_ = {};
+  unvisited_pids_.clear();
+  last_progress_time_ = node_.get_endpoint().get_now();
+  if (is_draining) continue_drain();
+}
+
+void DrainComponent::continue_drain() {
+  Endpoint& endpoint = node_.get_endpoint();
+  const std::vector<NodeId> destinations = list_destinations();
+  if (!destinations.empty()) evict_processes(destinations);
+
+  status_ = {};
+  if (const size_t count = node_.get_scheduler().get_stats().process_count; count > 0) {
+    status_.remaining.push_back(std::to_string(count) + (count == 1 ? " process" : " processes"));
+  }
+  std::vector<std::string> immovable;
+  endpoint.for_each_service([&](Service& service) {
+    service.continue_drain(service.can_move_state() ? status_.remaining : immovable);
+  });
+  if (!status_.remaining.empty()) last_progress_time_ = endpoint.get_now();
+  status_.remaining.insert(status_.remaining.end(), immovable.begin(), immovable.end());
+  status_.is_blocked =
+      destinations.empty() || endpoint.get_now() - last_progress_time_ > kExportReleaseTimeout;
+  timer_ = endpoint.start_timer(status_.is_final() ? kFinalInterval : kActiveInterval,
+                                [this] { continue_drain(); });
+}
+
+std::vector<NodeId> DrainComponent::list_destinations() {
+  std::vector<NodeId> destinations;
+  const Membership& membership = node_.get_membership();
+  for (const Member* server : membership.get_servers()) {
+    if (!server->is_draining && !membership.is_down(server->id)) destinations.push_back(server->id);
+  }
+  return destinations;
+}
+
+void DrainComponent::evict_processes(const std::vector<NodeId>& destinations) {
+  Migration& migration = node_.get_component<MigrationComponent>().get_migration();
+  if (unvisited_pids_.empty()) {
+    for (const auto& [pid, is_migratable] : node_.get_scheduler().list_processes()) {
+      if (is_migratable) unvisited_pids_.push_back(get_global_id(pid));
+    }
+  }
+  while (!unvisited_pids_.empty() && migration.get_departure_count() < kMaxDepartureCount) {
+    const size_t index = node_.get_endpoint().generate_random() % destinations.size();
+    migration.evict_process(unvisited_pids_.back(), destinations[index]);
+    unvisited_pids_.pop_back();
+  }
+}
+
+DrainStatus drain_node(Node& node, Duration timeout) {
+  auto& drain = node.get_component<DrainComponent>();
+  DrainStatus status;
+  const auto is_final = [&] {
+    drain.set_draining(true);
+    status = drain.get_status();
+    return status.is_final();
+  };
+  wait_until(is_final, timeout);
+  return status;
+}
+
+}  // namespace alate

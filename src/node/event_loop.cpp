@@ -1,0 +1,94 @@
+#include "node/event_loop.h"
+
+#include <algorithm>
+#include <random>
+
+#include "node/joiner.h"
+#include "node/node.h"
+#include "process/worker.h"
+
+namespace alate {
+
+EventLoop::EventLoop(std::unique_ptr<Transport> transport)
+    : transport_(std::move(transport)),
+      endpoint_({.node_id = transport_->get_node_id(),
+                 .random_seed = transport_->get_node_id() ^ std::random_device()(),
+                 .start_time = Clock::now()},
+                *this) {}
+
+void EventLoop::publish_and_unlock() {
+  const bool needs_flush = endpoint_.needs_flush();
+  needs_flush_.store(needs_flush, std::memory_order_relaxed);
+  bool must_interrupt = needs_flush && Worker::find_current() == nullptr;
+  if (const Instant deadline = endpoint_.get_deadline();
+      deadline != deadline_.load(std::memory_order_relaxed)) {
+    deadline_ = deadline;
+    must_interrupt |= deadline < wake_time_.load();
+  }
+  mutex_.unlock();
+  if (must_interrupt && !is_polling_) interrupt_poll();
+}
+
+void EventLoop::poll_events(Duration timeout) {
+  flush_output();
+  if (timeout > Duration::zero()) {
+    // Either this thread sees an earlier deadline, or the thread that sets it sees `wake_time_`.
+    wake_time_ = Instant::max();
+    const Instant now = Clock::now();
+    timeout = std::clamp(deadline_.load() - now, Duration::zero(), timeout);
+    wake_time_ = now + timeout;
+  }
+  is_polling_ = true;
+  transport_->poll(timeout, *this);
+  wake_time_.store(Instant(), std::memory_order_relaxed);
+  // Timers run after the poll, so that an echo that is already here prevents a timeout.
+  if (Clock::now() >= deadline_.load(std::memory_order_relaxed)) {
+    const NodeLock lock;
+    endpoint_.handle_timeout();
+  }
+  flush_output();
+  is_polling_ = false;
+}
+
+void EventLoop::flush_output() {
+  if (needs_flush_.load(std::memory_order_relaxed)) {
+    const NodeLock lock;
+    endpoint_.flush();
+  }
+  transport_->flush_frames();
+}
+
+void EventLoop::send_packet(NodeId destination, Lane lane, ByteView header, ByteView body) {
+  transport_->send_frame(destination,
+                         lane == Lane::kBulk ? TransportLane::kBulk : TransportLane::kNormal,
+                         header, body);
+}
+
+void EventLoop::handle_frame(NodeId source, TransportLane /*lane*/, ByteView payload) {
+  const NodeLock lock;
+  endpoint_.handle_packet(source, payload);
+}
+
+void EventLoop::handle_route_reset(RouterId router) {
+  const NodeLock lock;
+  endpoint_.handle_route_reset(
+      [router](NodeId peer) { return router == kAllRouters || get_router_id(peer) == router; });
+}
+
+void EventLoop::handle_node_exit(NodeId node) {
+  const NodeLock lock;
+  endpoint_.report_peer_exit(node);
+}
+
+void EventLoop::handle_address_resolved(const std::string& address, NodeId node) {
+  const NodeLock lock;
+  joiner_->handle_address_resolved(address, node);
+}
+
+void EventLoop::handle_address_error(const std::string& address, const std::string& reason,
+                                     bool is_permanent) {
+  const NodeLock lock;
+  joiner_->handle_address_error(address, reason, is_permanent);
+}
+
+}  // namespace alate

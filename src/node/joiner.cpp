@@ -1,0 +1,88 @@
+#include "node/joiner.h"
+
+#include <algorithm>
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstRetryDelay = 100ms;
+constexpr Duration kMaxJoinRetryDelay = 1s;
+constexpr Duration kMergeRetryDelay = 3s;
+/// A node that is one of its own seeds founds the cluster if no other admits it within this time.
+constexpr Duration kFoundingDelay = 1s;
+
+}  // namespace
+
+Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
+               const std::vector<std::string>& addresses)
+    : endpoint_(endpoint),
+      membership_(membership),
+      transport_(transport),
+      retry_delay_(kFirstRetryDelay) {
+  for (const std::string& address : addresses) seeds_.try_emplace(address);
+  endpoint.register_service(ServiceId::kAddresses, *this);
+}
+
+void Joiner::start_join() {
+  if (seeds_.empty()) return membership_.found_cluster();
+  resolve_seeds();
+}
+
+void Joiner::resolve_seeds() {
+  const bool is_joining = membership_.get_join_state() == JoinState::kJoining;
+  const bool is_client = membership_.get_self().is_client;
+  if (is_joining || !is_client || membership_.select_random_server() == kNoNode) {
+    for (const auto& [address, seed] : seeds_) {
+      if (is_joining || membership_.find_member(seed.node) == nullptr ||
+          membership_.is_down(seed.node)) {
+        transport_.resolve_address(address);
+      }
+    }
+  }
+  endpoint_.start_timer(retry_delay_, [this] { resolve_seeds(); });
+  retry_delay_ = is_joining ? std::min(2 * retry_delay_, kMaxJoinRetryDelay) : kMergeRetryDelay;
+}
+
+void Joiner::handle_address_resolved(const std::string& address, NodeId node) {
+  const auto seed = seeds_.find(address);
+  if (seed == seeds_.end()) return;
+  seed->second = {node, "the node there has not admitted this one"};
+  if (node != endpoint_.get_node_id()) return membership_.join_cluster(node);
+  endpoint_.start_timer(seeds_.size() == 1 ? Duration::zero() : kFoundingDelay,
+                        [this] { membership_.found_cluster(); });
+}
+
+void Joiner::handle_address_error(const std::string& address, const std::string& reason,
+                                  bool is_permanent) {
+  const auto seed = seeds_.find(address);
+  if (seed != seeds_.end()) seed->second = {kNoNode, reason, is_permanent};
+}
+
+void Joiner::handle_member_change(const Member& member) {
+  if (member.is_live()) transport_.set_node_address(member.id, member.address);
+}
+
+std::optional<std::string> Joiner::find_permanent_error() const {
+  const JoinState state = membership_.get_join_state();
+  if (state == JoinState::kRefused) {
+    return "the name " + membership_.get_self().name + " is already used by a live node";
+  }
+  const auto has_failed = [](const auto& entry) { return entry.second.is_error_permanent; };
+  if (state == JoinState::kJoining && std::ranges::all_of(seeds_, has_failed)) {
+    return describe_attempts();
+  }
+  return std::nullopt;
+}
+
+std::string Joiner::describe_attempts() const {
+  std::string description;
+  for (const auto& [address, seed] : seeds_) {
+    description += description.empty() ? "cannot join the cluster at " : "; ";
+    description.append(address).append(": ").append(seed.error);
+  }
+  return description;
+}
+
+}  // namespace alate

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/membership.h"
+#include "net/transport.h"
+
+namespace alate {
+
+/// Connects membership, which knows only node ids, to the transport's addresses. It joins through
+/// the configured addresses, and keeps trying any at which no live member listens, so that a seed
+/// that restarts alone merges with the cluster again. Needs the NodeLock.
+class Joiner final : public Service {
+ public:
+  Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
+         const std::vector<std::string>& addresses);
+
+  void start_join();
+  /// Why the join cannot succeed, if it cannot.
+  std::optional<std::string> find_permanent_error() const;
+  /// The latest result for each address, for the user.
+  std::string describe_attempts() const;
+
+  void handle_address_resolved(const std::string& address, NodeId node);
+  void handle_address_error(const std::string& address, const std::string& reason,
+                            bool is_permanent);
+
+  void handle_frame(NodeId /*source*/, ByteView /*payload*/) override {}
+  void handle_member_change(const Member& member) override;
+
+ private:
+  struct Seed {
+    NodeId node = kNoNode;
+    std::string error = "no answer";
+    bool is_error_permanent = false;
+  };
+
+  void resolve_seeds();
+
+  Endpoint& endpoint_;
+  Membership& membership_;
+  Transport& transport_;
+  std::map<std::string, Seed> seeds_;
+  Duration retry_delay_;
+};
+
+}  // namespace alate

@@ -1,0 +1,142 @@
+#include "node/node.h"
+
+#include <stdexcept>
+#include <thread>
+
+#include "base/check.h"
+#include "cluster/membership.h"
+#include "cluster/request_service.h"
+#include "node/event_loop.h"
+#include "node/joiner.h"
+#include "process/scheduler.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFinalAcknowledgementTimeout = 1s;
+
+Node* current_node = nullptr;
+
+}  // namespace
+
+Node& get_node() { return *current_node; }
+
+NodeLock::NodeLock() {
+  EventLoop& event_loop = get_node().get_event_loop();
+  event_loop.lock();
+  event_loop.get_endpoint().advance_time(Clock::now());
+}
+
+NodeLock::~NodeLock() { get_node().get_event_loop().unlock(); }
+
+bool wait_until(const std::function<bool()>& condition, Duration timeout) {
+  const Instant start_time = Clock::now();
+  for (;;) {
+    if (const NodeLock lock; condition()) return true;
+    const Duration elapsed = Clock::now() - start_time;
+    if (elapsed >= timeout) return false;
+    std::this_thread::sleep_for(std::clamp<Duration>(elapsed / 8, 100us, 50ms));
+  }
+}
+
+Node::Node(NodeOptions options, std::unique_ptr<Transport> transport)
+    : options_(std::move(options)), id_(transport->get_node_id()) {
+  ALATE_CHECK(current_node == nullptr);
+  current_node = this;
+  set_local_node_id(id_);
+  if (options_.name.empty()) options_.name = format_client_name(id_);
+  Member self{.name = options_.name,
+              .address = transport->get_address(),
+              .machine = options_.machine,
+              .user = options_.user,
+              .thread_count = static_cast<uint32_t>(options_.thread_count),
+              .is_client = options_.is_client};
+
+  event_loop_ = std::make_unique<EventLoop>(std::move(transport));
+  const NodeLock lock;
+  membership_ = std::make_unique<Membership>(get_endpoint(), std::move(self));
+  requests_ = std::make_unique<RequestService>(get_endpoint());
+  joiner_ = std::make_unique<Joiner>(get_endpoint(), *membership_, event_loop_->get_transport(),
+                                     options_.join_addresses);
+  event_loop_->set_joiner(*joiner_);
+  scheduler_ = std::make_unique<Scheduler>(
+      SchedulerOptions{.node_name = options_.name,
+                       .worker_count = options_.thread_count,
+                       .max_memory_bytes = options_.max_memory_bytes,
+                       .machine_load_path = options_.machine_load_path});
+  scheduler_->set_poller(event_loop_.get());
+  add_node_components(*this);
+}
+
+Node::~Node() {
+  stop();
+  while (!components_.empty()) components_.pop_back();
+  scheduler_.reset();
+  current_node = nullptr;
+}
+
+Endpoint& Node::get_endpoint() { return event_loop_->get_endpoint(); }
+
+void Node::start() {
+  if (const NodeLock lock; !is_running_) joiner_->start_join();
+  is_running_ = true;
+  scheduler_->start_workers();
+}
+
+void Node::wait_until_joined(size_t min_server_count, Duration timeout) {
+  const auto has_joined = [&] {
+    if (const auto error = joiner_->find_permanent_error()) throw std::runtime_error(*error);
+    return membership_->get_join_state() == JoinState::kJoined &&
+           membership_->get_servers().size() >= min_server_count;
+  };
+  if (wait_until(has_joined, timeout)) return;
+  const NodeLock lock;
+  if (membership_->get_join_state() != JoinState::kJoined) {
+    throw std::runtime_error(joiner_->describe_attempts());
+  }
+  throw std::runtime_error("only " + std::to_string(membership_->get_servers().size()) + " of " +
+                           std::to_string(min_server_count) + " nodes joined in time");
+}
+
+bool Node::is_refused() const {
+  const NodeLock lock;
+  return membership_->get_join_state() == JoinState::kRefused;
+}
+
+void Node::stop() {
+  if (!std::exchange(is_running_, false)) return;
+  wait_for_acknowledgements();
+  scheduler_->stop_workers();
+  const NodeLock lock;
+  get_endpoint().announce_exit();
+  event_loop_->get_transport().flush_frames();
+}
+
+void Node::wait_for_acknowledgements() {
+  const auto pending_count = std::make_shared<size_t>(0);
+  {
+    const NodeLock lock;
+    for (const NodeId peer : get_endpoint().list_peers_with_retained_frames()) {
+      if (membership_->is_down(peer)) continue;
+      ++*pending_count;
+      get_endpoint().call_when_acknowledged(peer, [pending_count](bool) { --*pending_count; });
+    }
+  }
+  wait_until([&] { return *pending_count == 0; }, kFinalAcknowledgementTimeout);
+}
+
+NodeId Node::find_node(std::string_view name) {
+  const std::lock_guard lock(*event_loop_);
+  const Member* member = membership_->find_member(name);
+  return member == nullptr ? parse_client_name(name) : member->id;
+}
+
+std::string Node::get_node_name(NodeId node) {
+  const std::lock_guard lock(*event_loop_);
+  return membership_->get_name(node);
+}
+
+}  // namespace alate

@@ -1,0 +1,204 @@
+#include "node/signal_component.h"
+
+#include "cluster/transfer.h"
+#include "cluster/wire_format.h"
+#include "codec/wire.h"
+#include "node/event_loop.h"
+#include "node/signal_conversion.h"
+#include "node/transfer_component.h"
+#include "process/snapshot.h"
+#include "process/worker.h"
+#include "value/identity.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+constexpr std::string_view kWhereisMethod = "whereis";
+
+/// An empty buffer that this thread reuses, so that encoding a message allocates nothing.
+Bytes& get_encoding_buffer() {
+  constexpr size_t kMaxRetainedCapacity = 256 << 10;
+  thread_local Bytes buffer;
+  buffer.clear();
+  if (buffer.capacity() > kMaxRetainedCapacity) buffer.shrink_to_fit();
+  return buffer;
+}
+
+SendStatus convert_to_send_status(SendResult result) {
+  if (result.status == SendResult::kSent) return SendStatus::kSent;
+  return result.status == SendResult::kBlocked ? SendStatus::kBufferFull : SendStatus::kNodeDown;
+}
+
+Answer make_whereis_answer(std::optional<ByteView> reply) {
+  if (!reply) return {.failure = SignalFailure::kNodeDownNotApplied};
+  const auto pid = ByteReader(*reply).read_fixed<GlobalId>();
+  return {.message = make_message(pid.node == kNoNode ? kFalse : make_pid(pid))};
+}
+
+}  // namespace
+
+SignalComponent::SignalComponent(Node& node)
+    : node_(node),
+      event_loop_(node.get_event_loop()),
+      scheduler_(node.get_scheduler()),
+      transfer_(node.get_component<TransferComponent>().get_transfer()),
+      router_(node.get_endpoint(), node.get_membership(), node.get_requests(), *this) {
+  scheduler_.set_transport(this);
+  transfer_.add_ready_listener([this](NodeId) { router_.handle_dependencies_ready(); });
+  node.get_requests().register_method(
+      Bytes(kWhereisMethod), [this](ReplyAddress address, ByteView name) {
+        const Value pid = scheduler_.find_name(intern_symbol(name));
+        node_.get_requests().send_reply(
+            address, encode_fields(pid.is_pid() ? get_global_id(pid) : GlobalId()));
+      });
+}
+
+SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
+  // No bytes stand for #f. The signals that a delivery sends have no other payload, so they leave
+  // the buffer of the signal being delivered alone, and need no heap.
+  ByteView bytes;
+  Dependencies dependencies;
+  if (!payload.is_false()) {
+    Bytes& buffer = get_encoding_buffer();
+    dependencies = encode_value(Worker::get_current().get_heap(), payload, buffer);
+    bytes = buffer;
+  }
+  const RoutedSignal routed = convert_to_routed_signal(signal);
+  const std::lock_guard lock(event_loop_);
+  return convert_to_send_status(router_.send_signal(routed, bytes, dependencies));
+}
+
+RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Value parent,
+                                                           const OwnerId& owner, Value start,
+                                                           const Signal* watch) {
+  thread_local Bytes encoded_owner;
+  encoded_owner.clear();
+  ByteWriter owner_writer(encoded_owner);
+  write_owner_id(owner_writer, owner);
+  Bytes& buffer = get_encoding_buffer();
+  ByteWriter writer(buffer);
+  writer.write_bytes(encoded_owner);
+  const Dependencies dependencies = encode_value(Worker::get_current().get_heap(), start, buffer);
+
+  RoutedSignal signal{.kind = SignalKind::kSpawn, .sender = get_global_id(parent)};
+  if (watch != nullptr && watch->kind == SignalKind::kLink) {
+    signal.kind = SignalKind::kSpawnLink;
+  } else if (watch != nullptr) {
+    signal.kind = SignalKind::kSpawnMonitor;
+    signal.ref = get_global_id(watch->ref);
+  }
+  const std::lock_guard lock(event_loop_);
+  const SendResult result =
+      router_.send_spawn(node_.find_node(get_symbol_name(node_name)), signal, buffer, dependencies);
+  if (result.status != SendResult::kSent) return {convert_to_send_status(result), kFalse};
+  return {SendStatus::kSent, make_pid(signal.target)};
+}
+
+void SignalComponent::monitor_node(Value watcher, Value ref, Value node_name) {
+  const NodeLock lock;
+  router_.monitor_node(get_global_id(watcher), get_global_id(ref),
+                       node_.find_node(get_symbol_name(node_name)));
+}
+
+void SignalComponent::demonitor_node(Value ref) {
+  const NodeLock lock;
+  router_.demonitor_node(get_global_id(get_current_pid()), get_global_id(ref));
+}
+
+void SignalComponent::find_remote_name(Value requester, Value ref, Value node_name, Value name) {
+  const NodeLock lock;
+  const RequestToken token{requester, ref};
+  const auto complete = [token](std::optional<ByteView> reply) {
+    token.complete(make_whereis_answer(reply));
+  };
+  const NodeId peer = node_.find_node(get_symbol_name(node_name));
+  if (node_.get_membership().is_down(peer)) return complete(std::nullopt);
+  node_.get_requests().send_request(peer, kWhereisMethod, Symbol::from_value(name).get_key(),
+                                    complete);
+}
+
+std::string SignalComponent::find_node_name(Value pid) {
+  const std::lock_guard lock(event_loop_);
+  return node_.get_node_name(router_.get_route(get_global_id(pid)).node);
+}
+
+void SignalComponent::clear_loss_mark(Value sender, Value target) {
+  const NodeLock lock;
+  router_.clear_loss_mark(get_global_id(sender), get_global_id(target));
+}
+
+void SignalComponent::handle_process_exit(Value pid) {
+  const GlobalId id = get_global_id(pid);
+  const std::lock_guard lock(event_loop_);
+  router_.remove_sender(id);
+  exit_listener_(id);
+}
+
+bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
+                                     const Dependencies& dependencies) {
+  MessagePtr message;
+  if (!bytes.empty()) {
+    message = signal.kind == SignalKind::kResult
+                  ? make_message(intern_node_name(ByteReader(bytes).read_fixed<NodeId>()))
+                  : decode_to_message(bytes, dependencies);
+  }
+  // The router freezes a process before the scheduler does, so kRetry does not occur.
+  return scheduler_.deliver_signal(convert_to_local_signal(signal), std::move(message)) ==
+         DeliveryStatus::kDelivered;
+}
+
+void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,
+                                    const Dependencies& dependencies,
+                                    bool accepts_direct_delivery) {
+  ByteReader reader(bytes);
+  Signal watch = convert_to_local_signal(signal);
+  watch.kind = starts_link(signal.kind) ? SignalKind::kLink : SignalKind::kMonitor;
+  SpawnOptions options{.owner = intern_owner(reader.read_bytes()),
+                       .pid = watch.target,
+                       .watch = starts_watch(signal.kind) ? &watch : nullptr,
+                       .accepts_direct_delivery = accepts_direct_delivery};
+  scheduler_.spawn_process(decode_to_message(reader.get_remaining(), dependencies),
+                           std::move(options));
+}
+
+OwnerPtr SignalComponent::intern_owner(ByteView encoded_owner) {
+  OwnerPtr owner = encoded_owner == last_encoded_owner_ ? last_owner_.lock() : nullptr;
+  if (owner != nullptr) return owner;
+  ByteReader reader(encoded_owner);
+  last_owner_ = owner = scheduler_.intern_owner(read_owner_id(reader));
+  last_encoded_owner_ = encoded_owner;
+  return owner;
+}
+
+bool SignalComponent::has_process(GlobalId pid) { return scheduler_.has_process(make_pid(pid)); }
+
+void SignalComponent::wake_sender(GlobalId sender) { scheduler_.wake_process(make_pid(sender)); }
+
+void SignalComponent::report_loss(GlobalId sender, GlobalId target, NodeId node) {
+  scheduler_.report_loss(make_pid(sender), make_pid(target), intern_node_name(node));
+}
+
+void SignalComponent::set_direct_delivery(GlobalId pid, bool is_enabled) {
+  alate::set_direct_delivery(make_pid(pid), is_enabled);
+}
+
+uint64_t SignalComponent::lease_serials(uint32_t count) { return scheduler_.lease_serials(count); }
+
+bool SignalComponent::prepare_dependencies(NodeId node, const Dependencies& dependencies) {
+  return transfer_.prepare_dependencies(node, dependencies);
+}
+
+Bytes SignalComponent::encode_dependencies(NodeId node, const Dependencies& dependencies) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  transfer_.write_dependencies(writer, node, dependencies);
+  return bytes;
+}
+
+Dependencies SignalComponent::decode_dependencies(NodeId source, ByteView bytes) {
+  ByteReader reader(bytes);
+  return transfer_.read_dependencies(reader, source);
+}
+
+}  // namespace alate
