@@ -20,6 +20,8 @@ struct BuiltinEntry {
   Value (*function)(CallContext& call, const Value* arguments, size_t count) noexcept;
   uint32_t min_argument_count;
   uint32_t max_argument_count;
+  /// If false, `function` cannot inspect the stack, so native code need not store its frames.
+  bool uses_context = true;
 };
 
 /// A procedure that is written in C++, with its text for `help` and the reference manual. A name

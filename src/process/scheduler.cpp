@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "base/check.h"
+#include "jit/tier.h"
 #include "process/signal_delivery.h"
 #include "process/symbols.h"
 #include "process/watchdog.h"
@@ -23,6 +24,7 @@ Runtime& get_runtime() { return *current_runtime; }
 Scheduler::Scheduler(const SchedulerOptions& options)
     : runtime_(std::make_unique<Runtime>(options)) {
   ALATE_CHECK(current_scheduler == nullptr);
+  jit::install_native_tier();
   current_scheduler = this;
   current_runtime = runtime_.get();
   set_local_node_name(options.node_name);

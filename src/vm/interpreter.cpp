@@ -6,6 +6,7 @@
 #include "value/record_type.h"
 #include "vm/fast_arithmetic.h"
 #include "vm/machine.h"
+#include "vm/procedure_call.h"
 
 namespace alate {
 namespace {
@@ -13,13 +14,6 @@ namespace {
 [[gnu::always_inline]] inline Value allocate_slots(Heap& heap, ObjectType type, size_t slot_count) {
   const Header header(type, slot_count);
   return Heap::initialize_object(heap.allocate_unchecked(header.get_word_count()), header);
-}
-
-void copy_registers(const Value* source, size_t count, Value* destination) {
-  for (size_t index = 0; index < count; ++index) {
-    destination[index] = source[index];
-    asm("");  // A call to memmove would cost more than these few words.
-  }
 }
 
 Value make_closure(Heap& heap, ClosureRef parent, size_t child_index, const Value* free_variables) {
@@ -51,13 +45,6 @@ Value make_variable(Heap& heap, Value content, Value name) {
   initialize_slot(variable, 0, content);
   initialize_slot(variable, 1, name);
   return variable;
-}
-
-Value make_pair(Heap& heap, Value car, Value cdr) {
-  Value* words = heap.allocate_unchecked(2);
-  words[0] = car;
-  words[1] = cdr;
-  return Value::from_address(words, Value::kPairTag);
 }
 
 Value load_global_slot(const Value* frame, size_t index) {
@@ -287,7 +274,7 @@ HandleNot:
   COMPLETE_TEST(Value::from_boolean(R_B.is_false()));
 
 HandleCons:
-  COMPLETE(make_pair(heap_, R_B, R_C));
+  COMPLETE(make_pair_unchecked(heap_, R_B, R_C));
 HandleCar:
   REQUIRE(R_B.is_pair());
   COMPLETE(get_car(R_B));

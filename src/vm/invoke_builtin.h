@@ -145,7 +145,8 @@ struct Adapter {
 
   static constexpr BuiltinEntry kEntry = {
       invoke, (Parameter<Parameters>::kMinCount + ... + 0),
-      std::min<uint64_t>((Parameter<Parameters>::kMaxCount + ... + 0), BuiltinEntry::kUnlimited)};
+      std::min<uint64_t>((Parameter<Parameters>::kMaxCount + ... + 0), BuiltinEntry::kUnlimited),
+      std::same_as<Context, CallContext>};
 };
 
 template <auto kFunction, typename Result, typename... Parameters>

@@ -61,10 +61,13 @@ class Machine final : public CallContext, private RootScanner {
 
   // For the native tier.
   Stack& get_stack() { return stack_; }
-  Value* get_dynamic_registers() { return dynamic_; }
+  /// The work of a safepoint: collects if due, and refills the fuel. Returns whether to yield.
+  bool poll();
   const std::atomic<bool>& get_interrupt_flag() const { return is_interrupted_; }
 
  private:
+  friend struct MachineLayout;
+
   /// What to do next with the current frame.
   enum class Step : uint8_t {
     kResume,     ///< Continue at pc, in native code if there is any.
@@ -91,7 +94,6 @@ class Machine final : public CallContext, private RootScanner {
   Step complete_instruction(Value result);
   Step handle_request();
   void raise_error();
-  bool poll();
 
   // interpreter.cpp
   Step interpret();

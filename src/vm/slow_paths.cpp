@@ -6,40 +6,14 @@
 
 #include "base/check.h"
 #include "value/symbol.h"
-#include "vm/association.h"
 #include "vm/machine.h"
+#include "vm/procedure_call.h"
 
 namespace alate {
 namespace {
 
 /// Also ends the traversal of a circular argument list.
 constexpr size_t kMaxSpreadCount = size_t{1} << 25;
-
-const Builtin& get_primitive_builtin(Opcode opcode) {
-  static const auto builtins = [] {
-    std::array<const Builtin*, kOpcodeCount> table{};
-    for (size_t index = 0; index < kOpcodeCount; ++index) {
-      table[index] = find_builtin(kOpcodeInfos[index].procedure);
-    }
-    return table;
-  }();
-  const Builtin* builtin = builtins[static_cast<size_t>(opcode)];
-  ALATE_CHECK(builtin != nullptr);
-  return *builtin;
-}
-
-/// The clause of `callee` for `argument_count` if it is a `case-lambda` that has one, else
-/// `callee`.
-ClosureRef select_clause(ClosureRef callee, size_t argument_count) {
-  if (!callee.get_code().get_definition().is_dispatcher) return callee;
-  for (size_t index = 0; index < callee.get_free_count(); ++index) {
-    const Value clause = callee.get_free_variable(index);
-    if (clause.is_closure() && ClosureRef(clause).get_code().accepts(argument_count)) {
-      return ClosureRef(clause);
-    }
-  }
-  return callee;
-}
 
 std::string describe_arity(const Code& code) {
   const CodeDefinition& definition = code.get_definition();
@@ -80,6 +54,20 @@ void set_free_variable(Heap& heap, Value closure, size_t index, Value content) {
 }
 
 }  // namespace
+
+const Builtin& get_primitive_builtin(Opcode opcode) {
+  static const auto builtins = [] {
+    std::array<const Builtin*, kOpcodeCount> table{};
+    for (size_t index = 0; index < kOpcodeCount; ++index) {
+      table[index] = find_builtin(kOpcodeInfos[index].procedure);
+    }
+    table[static_cast<size_t>(Opcode::kAddInteger)] = find_builtin("+");
+    return table;
+  }();
+  const Builtin* builtin = builtins[static_cast<size_t>(opcode)];
+  ALATE_CHECK(builtin != nullptr);
+  return *builtin;
+}
 
 Machine::Step Machine::execute_slow_path() {
   const Instruction instruction = *stack_.pc;
@@ -130,9 +118,7 @@ Value Machine::execute_primitive(Instruction instruction) {
     if (kind == Operand::kRead) arguments[count++] = stack_.frame[operand];
     if (kind == Operand::kInteger) arguments[count++] = Value::from_fixnum(operand);
   }
-  const Builtin& builtin =
-      get_primitive_builtin(opcode == Opcode::kAddInteger ? Opcode::kAdd : opcode);
-  return builtin.entry.function(*this, arguments, count);
+  return get_primitive_builtin(opcode).entry.function(*this, arguments, count);
 }
 
 Value Machine::load_global(Instruction instruction) {
@@ -153,9 +139,7 @@ Value Machine::load_global(Instruction instruction) {
 Machine::Step Machine::call_procedure(Value callee, std::span<const Value> arguments) {
   if (ParameterRef::matches(callee)) {
     if (!arguments.empty()) throw SchemeError("a parameter takes no arguments; use parameterize");
-    const Value binding =
-        find_association(get_dynamic(DynamicRegister::kParameters), load_slot(callee, 0));
-    return complete_instruction(binding.is_pair() ? get_cdr(binding) : load_slot(callee, 1));
+    return complete_instruction(get_parameter_value(*this, ParameterRef(callee)));
   }
   if (!callee.is_closure())
     throw SchemeError("attempt to call a value that is not a procedure", {callee});

@@ -1,0 +1,364 @@
+// Operations that apply to both fixnums and floats.
+#include <cmath>
+
+#include "jit/operations.h"
+#include "math/functions.h"
+#include "value/object.h"
+
+namespace alate::jit {
+
+using namespace x86::regs;
+namespace Inst = x86::Inst;
+
+namespace {
+
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
+
+bool is_number_type(Type type) { return type == Type::kFixnum || type == Type::kFloat; }
+
+/// Returns kFixnum if all arguments are fixnums, kFloat if they are floats or a mixture of both,
+/// and otherwise kUnknown.
+Type specialize_numbers(Compiler& compiler, const Operation& operation) {
+  if (operation.arguments.size() == 2 && compiler.get_attempt() == 0) {
+    // The result of a call has no sample. It probably has the type of the other operand.
+    for (const size_t index : {0, 1}) {
+      const Type other_type = compiler.state[operation[1 - index]].type;
+      Value& sample = compiler.samples[operation[index]];
+      if (sample != kAbsent || !is_number_type(other_type)) continue;
+      sample = other_type == Type::kFixnum ? Value{} : Value::encode_float(0);
+      specialize_type(compiler, operation[index]);
+      sample = kAbsent;
+    }
+  }
+  Type result = Type::kFixnum;
+  for (const int slot : operation.arguments) {
+    const Type type = specialize_type(compiler, slot);
+    if (!is_number_type(type)) return Type::kUnknown;
+    if (type == Type::kFloat) result = Type::kFloat;
+  }
+  return result;
+}
+
+std::optional<double> get_number_sample(Compiler& compiler, int slot) {
+  const Value sample = compiler.samples[slot];
+  if (sample.is_fixnum()) return static_cast<double>(sample.get_fixnum());
+  return is_float(sample) ? std::optional(get_float(sample)) : std::nullopt;
+}
+
+/// Applies `function` to the samples of the first and last arguments, as doubles.
+template <typename Function>
+auto evaluate_samples(Compiler& compiler, const Operation& operation, Function function) {
+  const std::optional<double> left = get_number_sample(compiler, operation.arguments.front());
+  const std::optional<double> right = get_number_sample(compiler, operation.arguments.back());
+  if constexpr (std::is_invocable_v<Function, double>) {
+    return left ? std::optional(function(*left)) : std::nullopt;
+  } else {
+    return left && right ? std::optional(function(*left, *right)) : std::nullopt;
+  }
+}
+
+Value make_fixnum_sample(std::optional<double> number) {
+  if (!number || !(std::fabs(*number) < 0x1p62)) return kAbsent;
+  return Value::from_fixnum(static_cast<int64_t>(*number));
+}
+
+/// A register or memory operand with the fixnum or float in `slot`, as a double.
+asmjit::Operand load_double(Compiler& compiler, int slot) {
+  const Slot known = compiler.state[slot];
+  if (known.type == Type::kFloat) return compiler.state.load_double_operand(slot);
+  if (known.is_constant()) {
+    const auto number = static_cast<double>(known.constant.get_fixnum());
+    return compiler.cache.intern_constant(std::bit_cast<uint64_t>(number));
+  }
+  const x86::Xmm number = compiler.state.allocate_xmm();
+  compiler.code.mov(rax, compiler.state.load_gpr(slot));
+  compiler.code.sar(rax, 1);
+  compiler.code.xorps(number, number);  // Breaks the dependency on the register's old value.
+  compiler.code.cvtsi2sd(number, rax);
+  return number;
+}
+
+void emit_double_move(Assembler& code, const x86::Xmm& destination, const asmjit::Operand& source) {
+  code.emit(source.isMem() ? Inst::kIdMovsd : Inst::kIdMovaps, destination, source);
+}
+
+/// Returns a new register that holds the double of `slot`.
+x86::Xmm copy_double(Compiler& compiler, int slot) {
+  const asmjit::Operand source = load_double(compiler, slot);
+  if (source.isReg() && compiler.state[slot].type == Type::kFixnum) return source.as<x86::Xmm>();
+  const x86::Xmm copy = compiler.state.allocate_xmm();
+  emit_double_move(compiler.code, copy, source);
+  return copy;
+}
+
+template <Inst::Id kInstruction, typename Function>
+void emit_float_arithmetic(Compiler& compiler, const Operation& operation) {
+  const x86::Xmm result = copy_double(compiler, operation[0]);
+  compiler.code.emit(kInstruction, result, load_double(compiler, operation[1]));
+  compiler.define_xmm(operation.result, result, evaluate_samples(compiler, operation, Function()));
+}
+
+x86::Gp emit_fixnum_arithmetic(Compiler& compiler, const Operation& operation, Inst::Id id) {
+  const bool is_swapped = id != Inst::kIdSub && compiler.state[operation[0]].is_constant();
+  const x86::Gp left = compiler.state.load_gpr(operation[is_swapped]);
+  const asmjit::Operand right = compiler.state.load_operand(operation[!is_swapped]);
+  const x86::Gp result = compiler.state.allocate_gpr();
+  if (id == Inst::kIdImul && right.isImm()) {
+    compiler.code.imul(result, left, right.as<asmjit::Imm>().value() / 2);
+  } else {
+    compiler.code.mov(result, left);
+    if (id == Inst::kIdImul) compiler.code.sar(result, 1);
+    compiler.code.emit(id, result, right);
+  }
+  compiler.generalize_if(Condition::kO);
+  return result;
+}
+
+template <Inst::Id kFixnumInstruction, Inst::Id kFloatInstruction, typename Function>
+bool compile_arithmetic(Compiler& compiler, const Operation& operation) {
+  const Type type = specialize_numbers(compiler, operation);
+  if (type == Type::kFloat) emit_float_arithmetic<kFloatInstruction, Function>(compiler, operation);
+  if (type == Type::kFixnum) {
+    const x86::Gp result = emit_fixnum_arithmetic(compiler, operation, kFixnumInstruction);
+    compiler.define_gpr(operation.result, result, Type::kFixnum,
+                        make_fixnum_sample(evaluate_samples(compiler, operation, Function())));
+  }
+  return type != Type::kUnknown;
+}
+
+bool compile_division(Compiler& compiler, const Operation& operation) {
+  if (specialize_numbers(compiler, operation) != Type::kFloat) return false;
+  const Slot divisor = compiler.state[operation[1]];
+  if (divisor.constant == Value{}) return false;
+  if (divisor.type == Type::kFixnum && !divisor.is_constant()) {
+    compiler.code.cmp(compiler.state.load_gpr(operation[1]), 0);
+    compiler.generalize_if(Condition::kE);
+  }
+  emit_float_arithmetic<Inst::kIdDivsd, std::divides<>>(compiler, operation);
+  return true;
+}
+
+constexpr auto compile_product =
+    compile_arithmetic<Inst::kIdImul, Inst::kIdMulsd, std::multiplies<>>;
+
+bool compile_square(Compiler& compiler, const Operation& operation) {
+  return compile_product(compiler, {{{operation[0], operation[0]}}, operation.result});
+}
+
+/// Guards that a double represents `slot` exactly.
+void guard_exact_conversion(Compiler& compiler, int slot) {
+  constexpr int kSignificantBits = 53;
+  const Slot known = compiler.state[slot];
+  if (known.type != Type::kFixnum ||
+      (known.is_constant() && fits_immediate(known.constant.get_bits()))) {
+    return;
+  }
+  compiler.code.mov(rax, compiler.state.load_gpr(slot));
+  compiler.code.sar(rax, kSignificantBits + 1);
+  compiler.code.inc(rax);
+  compiler.code.cmp(rax, 1);
+  compiler.generalize_if(Condition::kA);
+}
+
+/// Compares two numbers as doubles, and returns the condition that corresponds to the signed
+/// `condition`. It is false if either is NaN.
+Condition emit_float_comparison(Compiler& compiler, const Operation& operation,
+                                Condition condition) {
+  guard_exact_conversion(compiler, operation[0]);
+  guard_exact_conversion(compiler, operation[1]);
+  const bool is_swapped = condition == Condition::kL || condition == Condition::kLE;
+  const asmjit::Operand left = load_double(compiler, operation[is_swapped]);
+  const asmjit::Operand right = load_double(compiler, operation[!is_swapped]);
+  Assembler& code = compiler.code;
+  if (condition == Condition::kE) {
+    emit_double_move(code, xmm0, left);
+    code.emit(Inst::kIdCmpsd, xmm0, right, asmjit::Imm(x86::CmpImm::kEQ));
+    code.movd(eax, xmm0);
+    code.test(eax, eax);
+    return Condition::kNZ;
+  }
+  if (left.isMem()) emit_double_move(code, xmm0, left);
+  code.emit(Inst::kIdUcomisd, left.isMem() ? asmjit::Operand(xmm0) : left, right);
+  return condition == Condition::kL || condition == Condition::kG ? Condition::kA : Condition::kAE;
+}
+
+template <Condition kCondition, typename Function>
+bool compile_comparison(Compiler& compiler, const Operation& operation) {
+  const Type type = specialize_numbers(compiler, operation);
+  if (type == Type::kUnknown) return false;
+  Condition condition = kCondition;
+  if (type == Type::kFloat) {
+    condition = emit_float_comparison(compiler, operation, kCondition);
+  } else {
+    const x86::Gp left = compiler.state.load_gpr(operation[0]);
+    compiler.code.emit(Inst::kIdCmp, left, compiler.state.load_operand(operation[1]));
+  }
+  compiler.define_boolean(operation.result, condition,
+                          evaluate_samples(compiler, operation, Function()));
+  return true;
+}
+
+template <Condition kCondition, typename Function>
+bool compile_sign_test(Compiler& compiler, const Operation& operation) {
+  compiler.define_constant(compiler.get_temporary(), Value{});
+  return compile_comparison<kCondition, Function>(
+      compiler, {{{operation[0], compiler.get_temporary()}}, operation.result});
+}
+
+template <bool kIsMinimum>
+bool compile_extremum(Compiler& compiler, const Operation& operation) {
+  const Type type = specialize_numbers(compiler, operation);
+  const auto sample = evaluate_samples(compiler, operation, [](double left, double right) {
+    return kIsMinimum ? std::min(left, right) : std::max(left, right);
+  });
+  Assembler& code = compiler.code;
+  if (type == Type::kFloat) {
+    // The instructions return their second operand for a tie, and the procedures their first.
+    const x86::Xmm result = copy_double(compiler, operation[1]);
+    const asmjit::Operand first = load_double(compiler, operation[0]);
+    code.ucomisd(result, result);
+    compiler.generalize_if(Condition::kP);
+    code.emit(kIsMinimum ? Inst::kIdMinsd : Inst::kIdMaxsd, result, first);
+    compiler.define_xmm(operation.result, result, sample);
+  } else if (type == Type::kFixnum) {
+    const x86::Gp second = compiler.state.load_gpr(operation[1]);
+    code.mov(rax, compiler.state.load_gpr(operation[0]));
+    code.cmp(second, rax);
+    code.cmov(kIsMinimum ? Condition::kL : Condition::kG, rax, second);
+    compiler.define_gpr(operation.result, rax, Type::kFixnum, make_fixnum_sample(sample));
+  }
+  return type != Type::kUnknown;
+}
+
+/// Negation, or `abs`.
+template <bool kIsAbsolute>
+bool compile_sign_change(Compiler& compiler, const Operation& operation) {
+  const Type type = specialize_numbers(compiler, operation);
+  const auto sample = evaluate_samples(compiler, operation,
+                                       [](double x) { return kIsAbsolute ? std::fabs(x) : -x; });
+  Assembler& code = compiler.code;
+  if (type == Type::kFloat) {
+    const x86::Xmm result = copy_double(compiler, operation[0]);
+    code.emit(kIsAbsolute ? Inst::kIdAndps : Inst::kIdXorps, result,
+              compiler.cache.intern_constant(kIsAbsolute ? ~kSignBit : kSignBit));
+    compiler.define_xmm(operation.result, result, sample);
+  } else if (type == Type::kFixnum) {
+    const x86::Gp number = compiler.state.load_gpr(operation[0]);
+    code.mov(rax, number);
+    code.neg(rax);
+    compiler.generalize_if(Condition::kO);
+    if (kIsAbsolute) code.cmovs(rax, number);
+    compiler.define_gpr(operation.result, rax, Type::kFixnum, make_fixnum_sample(sample));
+  }
+  return type != Type::kUnknown;
+}
+
+bool compile_inexact(Compiler& compiler, const Operation& operation) {
+  if (specialize_numbers(compiler, operation) == Type::kUnknown) return false;
+  const x86::Xmm result = copy_double(compiler, operation[0]);
+  compiler.define_xmm(operation.result, result, get_number_sample(compiler, operation[0]));
+  return true;
+}
+
+bool compile_exact(Compiler& compiler, const Operation& operation) {
+  const Type type = specialize_numbers(compiler, operation);
+  if (type == Type::kFixnum) compiler.define_copy(operation.result, operation[0]);
+  if (type != Type::kFloat) return type == Type::kFixnum;
+  Assembler& code = compiler.code;
+  const x86::Xmm number = compiler.state.load_xmm(operation[0]);
+  code.cvttsd2si(rax, number);
+  code.xorps(xmm0, xmm0);
+  code.cvtsi2sd(xmm0, rax);
+  code.ucomisd(xmm0, number);
+  compiler.generalize_if(Condition::kNE);
+  code.add(rax, rax);  // Also overflows for the integer that NaN converts to.
+  compiler.generalize_if(Condition::kO);
+  compiler.define_gpr(operation.result, rax, Type::kFixnum,
+                      make_fixnum_sample(get_number_sample(compiler, operation[0])));
+  return true;
+}
+
+template <x86::RoundImm kMode, double (*kFunction)(double)>
+bool compile_rounding(Compiler& compiler, const Operation& operation) {
+  const Type type = specialize_numbers(compiler, operation);
+  if (type == Type::kFixnum) compiler.define_copy(operation.result, operation[0]);
+  if (type != Type::kFloat) return type == Type::kFixnum;
+  if (!asmjit::CpuInfo::host().features().x86().hasSSE4_1()) return false;
+  const x86::Xmm result = copy_double(compiler, operation[0]);
+  compiler.code.roundsd(result, result, kMode);
+  compiler.define_xmm(operation.result, result, evaluate_samples(compiler, operation, kFunction));
+  return true;
+}
+
+bool compile_square_root(Compiler& compiler, const Operation& operation) {
+  if (specialize_numbers(compiler, operation) != Type::kFloat) return false;
+  const x86::Xmm result = copy_double(compiler, operation[0]);
+  compiler.code.sqrtsd(result, result);
+  compiler.define_xmm(operation.result, result,
+                      evaluate_samples(compiler, operation, [](double x) { return std::sqrt(x); }));
+  return true;
+}
+
+/// Calls a function of one or two doubles. It cannot see the stack, so floats are spilled raw.
+template <auto kFunction>
+bool compile_math_call(Compiler& compiler, const Operation& operation) {
+  if (specialize_numbers(compiler, operation) != Type::kFloat) return false;
+  for (uint32_t index = 0; index < operation.arguments.size(); ++index) {
+    emit_double_move(compiler.code, x86::xmm(index), load_double(compiler, operation[index]));
+  }
+  compiler.release_operands();
+  compiler.state[operation.result] = {};
+  compiler.state.spill_caller_saved();
+  compiler.code.load_address(rax, kFunction);
+  compiler.code.call(rax);
+  const x86::Xmm result = compiler.state.allocate_xmm();
+  compiler.code.movaps(result, xmm0);
+  compiler.define_xmm(operation.result, result, evaluate_samples(compiler, operation, kFunction));
+  return true;
+}
+
+constexpr Intrinsic kIntrinsics[] = {
+    {"+", Intrinsic::kFolded, compile_arithmetic<Inst::kIdAdd, Inst::kIdAddsd, std::plus<>>},
+    {"-", Intrinsic::kFolded, compile_arithmetic<Inst::kIdSub, Inst::kIdSubsd, std::minus<>>},
+    {"*", Intrinsic::kFolded, compile_product},
+    {"/", Intrinsic::kFolded, compile_division},
+    {"min", Intrinsic::kFolded, compile_extremum<true>},
+    {"max", Intrinsic::kFolded, compile_extremum<false>},
+    {"=", 2, compile_comparison<Condition::kE, std::equal_to<>>},
+    {"<", 2, compile_comparison<Condition::kL, std::less<>>},
+    {"<=", 2, compile_comparison<Condition::kLE, std::less_equal<>>},
+    {">", 2, compile_comparison<Condition::kG, std::greater<>>},
+    {">=", 2, compile_comparison<Condition::kGE, std::greater_equal<>>},
+    {"zero?", 1, compile_sign_test<Condition::kE, std::equal_to<>>},
+    {"negative?", 1, compile_sign_test<Condition::kL, std::less<>>},
+    {"positive?", 1, compile_sign_test<Condition::kG, std::greater<>>},
+    {"-", 1, compile_sign_change<false>},
+    {"abs", 1, compile_sign_change<true>},
+    {"square", 1, compile_square},
+    {"inexact", 1, compile_inexact},
+    {"exact->inexact", 1, compile_inexact},
+    {"exact", 1, compile_exact},
+    {"inexact->exact", 1, compile_exact},
+    {"floor", 1, compile_rounding<x86::RoundImm::kDown, ::floor>},
+    {"ceiling", 1, compile_rounding<x86::RoundImm::kUp, ::ceil>},
+    {"truncate", 1, compile_rounding<x86::RoundImm::kTrunc, ::trunc>},
+    {"round", 1, compile_rounding<x86::RoundImm::kNearest, ::nearbyint>},
+    {"sqrt", 1, compile_square_root},
+    {"exp", 1, compile_math_call<math::exp>},
+    {"log", 1, compile_math_call<math::log>},
+    {"sin", 1, compile_math_call<math::sin>},
+    {"cos", 1, compile_math_call<math::cos>},
+    {"tan", 1, compile_math_call<math::tan>},
+    {"asin", 1, compile_math_call<math::asin>},
+    {"acos", 1, compile_math_call<math::acos>},
+    {"atan", 1, compile_math_call<math::atan>},
+    {"atan", 2, compile_math_call<math::atan2>},
+    {"expt", 2, compile_math_call<math::pow>},
+    {"normal-cdf", 1, compile_math_call<math::normal_cdf>},
+};
+
+}  // namespace
+
+std::span<const Intrinsic> get_arithmetic_intrinsics() { return kIntrinsics; }
+
+}  // namespace alate::jit

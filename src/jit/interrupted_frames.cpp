@@ -1,0 +1,45 @@
+#include "jit/interrupted_frames.h"
+
+#include "jit/scope.h"
+#include "vm/machine.h"
+
+namespace alate::jit {
+
+template <typename FloatAllocator>
+Value InterruptedFrames::read_value(size_t index, FloatAllocator& allocator) const {
+  const Slot& slot = context_.slots[index];
+  if (slot.is_constant()) return slot.constant;
+  if (slot.has_gpr()) return registers_.gprs[slot.gpr];
+  if (slot.storage == Storage::kTagged) return slots_[index];
+  return allocator.make_float(slot.has_xmm() ? registers_.xmms[slot.xmm]
+                                             : std::bit_cast<double>(slots_[index]));
+}
+
+Samples InterruptedFrames::read_samples() const {
+  Samples samples;
+  samples.resize(context_.slots.size());
+  for (int index = 0; index < std::ssize(context_.slots); ++index) {
+    if (context_.slots[index].is_live()) samples[index] = read_value(index, samples);
+  }
+  return samples;
+}
+
+void InterruptedFrames::publish(Machine& machine) {
+  for (size_t index = 0; index < context_.slots.size(); ++index) {
+    if (context_.slots[index].is_live()) slots_[index] = read_value(index, machine.get_heap());
+  }
+  machine.get_stack().frame = slots_ + context_.scope->base;
+  machine.get_stack().pc = context_.scope->get_code().instructions + context_.index;
+}
+
+void InterruptedFrames::reload() {
+  for (size_t index = 0; index < context_.slots.size(); ++index) {
+    const Slot& slot = context_.slots[index];
+    Value& word = slots_[index];
+    if (slot.has_gpr()) registers_.gprs[slot.gpr] = word;
+    if (slot.has_xmm()) registers_.xmms[slot.xmm] = get_float(word);
+    if (slot.storage == Storage::kRawDouble) word = std::bit_cast<Value>(get_float(word));
+  }
+}
+
+}  // namespace alate::jit

@@ -1,0 +1,349 @@
+// Allocation, loads and stores.
+#include "jit/operations.h"
+#include "value/object.h"
+#include "value/shared_space.h"
+
+namespace alate::jit {
+
+using namespace x86::regs;
+
+namespace {
+
+/// `header` is absent for a pair.
+void emit_allocation(Compiler& compiler, int result, uint64_t tag, std::optional<Header> header,
+                     std::span<const int> fields) {
+  Assembler& code = compiler.code;
+  const x86::Gp object = compiler.state.allocate_gpr();
+  const size_t word_count = header ? header->get_word_count() : 2;
+  // Storing a field may allocate a boxed float, so the space is claimed first.
+  code.lea(object, x86::ptr(kHeapTop, static_cast<int32_t>(tag)));
+  code.add(kHeapTop, word_count * kWordSize);
+  std::vector<Value> words;
+  if (header) {
+    words.push_back(header->get_word());
+    code.load_bits(rax, words[0].get_bits());
+    code.mov(address_word(object, tag, 0), rax);
+  }
+  for (const int field : fields) {
+    compiler.state.store_tagged(address_word(object, tag, words.size()), field);
+    words.push_back(compiler.samples[field]);
+  }
+  if (words.size() < word_count) code.mov(address_word(object, tag, words.size()), 0);
+  const Value sample = compiler.samples.make_object(tag, std::move(words));
+  compiler.define_gpr(result, object, classify_value(sample), sample);
+  compiler.state[result].is_private = true;
+}
+
+void guard_private(Compiler& compiler, int object) {
+  if (compiler.state[object].is_private) return;
+  compiler.code.mov(rax, compiler.state.load_gpr(object));
+  compiler.code.sub(rax, compiler.cache.intern_constant(shared_space_base));
+  compiler.code.shr(rax, std::countr_zero(kSharedSpaceSize));
+  compiler.generalize_if(Condition::kZ);
+  compiler.state.update_aliases(object, [](Slot& alias) { alias.is_private = true; });
+}
+
+bool may_be_young(const Slot& slot) {
+  return !slot.is_constant() && slot.type != Type::kFixnum && slot.type != Type::kNull &&
+         slot.type != Type::kBoolean && slot.type != Type::kCharacter && slot.type != Type::kSymbol;
+}
+
+/// Stores `content` at `address`, whose base register holds the private object.
+void emit_barrier_store(Compiler& compiler, const x86::Mem& address, int content) {
+  if (!may_be_young(compiler.state[content])) return compiler.state.store_tagged(address, content);
+  Assembler& code = compiler.code;
+  Assembler& cold = compiler.cache.get_cold_code();
+  const x86::Gp value = compiler.state.load_gpr(content);
+  if (compiler.state[content].type == Type::kFloat) {
+    code.test(value.r8(), 2);  // Clear in the tag of a boxed float.
+  } else {
+    code.mov(rax, value);
+    emit_nursery_test(code, rax);
+  }
+  code.jz(cold.get_address());
+  cold.mov(rax, x86::gpq(address.baseId()));
+  emit_nursery_test(cold, rax);
+  cold.jz(code.get_address());
+  cold.lea(rax, address);
+  cold.call(compiler.cache.get_routines().remember_slot);
+  cold.jmp(code.get_address());
+  code.mov(address, value);
+}
+
+bool compile_cons(Compiler& compiler, const Operation& operation) {
+  emit_allocation(compiler, operation.result, Value::kPairTag, std::nullopt, operation.arguments);
+  return true;
+}
+
+bool compile_list(Compiler& compiler, const Operation& operation) {
+  const int list = compiler.get_temporary();
+  compiler.define_constant(list, kNull);
+  for (size_t index = operation.arguments.size(); index-- > 0;) {
+    compiler.state.unpin_registers();
+    compile_cons(compiler, {{{operation[index], list}}, list});
+  }
+  compiler.define_copy(operation.result, list);
+  return true;
+}
+
+template <ObjectType kType>
+bool compile_constructor(Compiler& compiler, const Operation& operation) {
+  compile_allocation(compiler, operation.result, kType, operation.arguments);
+  return true;
+}
+
+bool compile_values(Compiler& compiler, const Operation& operation) {
+  if (operation.arguments.size() != 1) {
+    return compile_constructor<ObjectType::kMultipleValues>(compiler, operation);
+  }
+  compiler.define_copy(operation.result, operation[0]);
+  return true;
+}
+
+constexpr uint64_t get_tag(Type type) {
+  return type == Type::kPair ? Value::kPairTag : Value::kObjectTag;
+}
+
+template <Type kType, size_t kWord>
+bool compile_getter(Compiler& compiler, const Operation& operation) {
+  if (!expect_type(compiler, operation[0], kType)) return false;
+  compile_word_load(compiler, operation.result, operation[0], get_tag(kType), kWord);
+  return true;
+}
+
+template <Type kType, size_t kWord>
+bool compile_setter(Compiler& compiler, const Operation& operation) {
+  if (!expect_type(compiler, operation[0], kType)) return false;
+  compile_word_store(compiler, operation[0], get_tag(kType), kWord, operation[1]);
+  compiler.define_constant(operation.result, kUnspecified);
+  return true;
+}
+
+bool compile_variable_load(Compiler& compiler, const Operation& operation) {
+  const int content = compiler.get_temporary();
+  if (!compile_getter<Type::kVariable, 1>(compiler, {operation.arguments, content})) return false;
+  guard_bound(compiler, content);
+  compiler.define_copy(operation.result, content);
+  return true;
+}
+
+/// The layout of a vector, string or numeric vector.
+struct ArrayLayout {
+  Type type;
+  Type element_type;
+  int element_shift;  ///< The base-2 logarithm of the element size.
+
+  /// The shift that turns the header into the element count.
+  constexpr int get_length_shift() const {
+    return Header::kLengthShift + (element_type == Type::kUnknown ? 0 : element_shift);
+  }
+};
+
+constexpr ArrayLayout kVector = {Type::kVector, Type::kUnknown, 3};
+constexpr ArrayLayout kMultipleValues = {Type::kMultipleValues, Type::kUnknown, 3};
+constexpr ArrayLayout kF64Vector = {Type::kF64Vector, Type::kFloat, 3};
+constexpr ArrayLayout kString = {Type::kString, Type::kCharacter, 2};
+constexpr ArrayLayout kBytevector = {Type::kBytevector, Type::kFixnum, 0};
+
+void emit_length_load(Compiler& compiler, int array, ArrayLayout layout) {
+  compiler.code.mov(rax, address_word(compiler.state.load_gpr(array), Value::kObjectTag, 0));
+  compiler.code.shr(rax, layout.get_length_shift());
+}
+
+size_t get_sample_length(Value array, ArrayLayout layout) {
+  if (classify_value(array) != layout.type) return 0;
+  return get_header(array).get_word().get_bits() >> layout.get_length_shift();
+}
+
+Value get_sample_element(Samples& samples, const Operation& operation, ArrayLayout layout) {
+  const Value array = samples[operation[0]];
+  const size_t index = samples[operation[1]].get_fixnum();
+  if (!samples[operation[1]].is_fixnum() || index >= get_sample_length(array, layout)) {
+    return kAbsent;
+  }
+  switch (layout.element_type) {
+    case Type::kFloat:
+      return samples.make_float(F64VectorRef(array).get_elements()[index]);
+    case Type::kCharacter:
+      return Value::from_character(StringRef(array).get_elements()[index]);
+    case Type::kFixnum:
+      return Value::from_fixnum(BytevectorRef(array).get_elements()[index]);
+    default:
+      return load_slot(array, index);
+  }
+}
+
+/// Guards that the first two arguments are an array and an index into it, and returns the element's
+/// address, which may use rdx.
+std::optional<x86::Mem> address_element(Compiler& compiler, const Operation& operation,
+                                        ArrayLayout layout, bool is_store) {
+  if (!expect_type(compiler, operation[0], layout.type) ||
+      !expect_type(compiler, operation[1], Type::kFixnum)) {
+    return std::nullopt;
+  }
+  if (is_store) guard_private(compiler, operation[0]);
+  const x86::Gp array = compiler.state.load_gpr(operation[0]);
+  const x86::Gp index = compiler.state.load_gpr(operation[1]);
+  emit_length_load(compiler, operation[0], layout);
+  compiler.code.add(rax, rax);
+  compiler.code.cmp(index, rax);
+  compiler.generalize_if(Condition::kAE);
+  constexpr int kOffset = kWordSize - Value::kObjectTag;
+  if (layout.element_shift != 0) {
+    return x86::ptr(array, index, layout.element_shift - 1, kOffset, 1 << layout.element_shift);
+  }
+  compiler.code.mov(rdx, index);
+  compiler.code.shr(rdx, 1);
+  return x86::byte_ptr(array, rdx, 0, kOffset);
+}
+
+template <ArrayLayout kLayout>
+bool compile_length(Compiler& compiler, const Operation& operation) {
+  if (!expect_type(compiler, operation[0], kLayout.type)) return false;
+  emit_length_load(compiler, operation[0], kLayout);
+  compiler.code.add(rax, rax);
+  const Value array = compiler.samples[operation[0]];
+  compiler.define_gpr(
+      operation.result, rax, Type::kFixnum,
+      array == kAbsent ? kAbsent : Value::from_fixnum(get_sample_length(array, kLayout)));
+  return true;
+}
+
+template <ArrayLayout kLayout>
+bool compile_element_load(Compiler& compiler, const Operation& operation) {
+  const std::optional<x86::Mem> address = address_element(compiler, operation, kLayout, false);
+  if (!address) return false;
+  const Value sample = get_sample_element(compiler.samples, operation, kLayout);
+  Assembler& code = compiler.code;
+  if (kLayout.element_type == Type::kFloat) {
+    const x86::Xmm number = compiler.state.allocate_xmm();
+    code.movsd(number, *address);
+    compiler.define_xmm(operation.result, number, std::nullopt);
+    compiler.samples[operation.result] = sample;
+    return true;
+  }
+  const x86::Gp element = compiler.state.allocate_gpr();
+  if (kLayout.element_type == Type::kCharacter) {
+    code.mov(element.r32(), *address);
+    emit_character_tagging(code, element);
+  } else if (kLayout.element_type == Type::kFixnum) {
+    code.movzx(element.r32(), *address);
+    code.add(element, element);
+  } else {
+    code.mov(element, *address);
+  }
+  compiler.define_gpr(operation.result, element, kLayout.element_type, sample);
+  return true;
+}
+
+/// Guards that `content` can be an element of an array with `layout`.
+bool expect_element(Compiler& compiler, int content, ArrayLayout layout) {
+  const Type type = layout.element_type;
+  if (type == Type::kUnknown) return true;
+  if (specialize_type(compiler, content) != type) return false;
+  if (type == Type::kFixnum) {
+    compiler.code.cmp(compiler.state.load_gpr(content), Value::from_fixnum(UINT8_MAX).get_bits());
+    compiler.generalize_if(Condition::kA);
+  }
+  return true;
+}
+
+template <ArrayLayout kLayout>
+bool compile_element_store(Compiler& compiler, const Operation& operation) {
+  const int content = operation[2];
+  if (!expect_element(compiler, content, kLayout)) return false;
+  const std::optional<x86::Mem> address = address_element(compiler, operation, kLayout, true);
+  if (!address) return false;
+  if (kLayout.element_type == Type::kUnknown) {
+    emit_barrier_store(compiler, *address, content);
+  } else if (kLayout.element_type == Type::kFloat) {
+    compiler.code.movsd(*address, compiler.state.load_xmm(content));
+  } else {
+    const bool is_character = kLayout.element_type == Type::kCharacter;
+    compiler.code.mov(rax, compiler.state.load_gpr(content));
+    compiler.code.shr(eax, is_character ? kCharacterShift : 1);
+    compiler.code.mov(*address, is_character ? x86::Gp(eax) : x86::Gp(al));
+  }
+  compiler.define_constant(operation.result, kUnspecified);
+  return true;
+}
+
+/// `(%values-ref values count index)`
+bool compile_values_load(Compiler& compiler, const Operation& operation) {
+  const Value count = compiler.state[operation[1]].constant;
+  if (!count.is_fixnum() || count.get_fixnum() < 2 || !fits_immediate(count.get_bits()) ||
+      !expect_type(compiler, operation[0], Type::kMultipleValues)) {
+    return false;
+  }
+  emit_length_load(compiler, operation[0], kMultipleValues);
+  compiler.code.cmp(rax, count.get_fixnum());
+  compiler.generalize_if(Condition::kNE);
+  return compile_element_load<kMultipleValues>(compiler,
+                                               {{{operation[0], operation[2]}}, operation.result});
+}
+
+constexpr Intrinsic kIntrinsics[] = {
+    {"cons", 2, compile_cons},
+    {"list", Intrinsic::kAnyCount, compile_list},
+    {"vector", Intrinsic::kAnyCount, compile_constructor<ObjectType::kVector>},
+    {"values", Intrinsic::kAnyCount, compile_values},
+    {"%values-ref", 3, compile_values_load},
+    {"box", 1, compile_constructor<ObjectType::kBox>},
+    {"car", 1, compile_getter<Type::kPair, 0>},
+    {"cdr", 1, compile_getter<Type::kPair, 1>},
+    {"unbox", 1, compile_getter<Type::kBox, 1>},
+    {"%variable-ref", 1, compile_variable_load},
+    {"set-car!", 2, compile_setter<Type::kPair, 0>},
+    {"set-cdr!", 2, compile_setter<Type::kPair, 1>},
+    {"set-box!", 2, compile_setter<Type::kBox, 1>},
+    {"%variable-set!", 2, compile_setter<Type::kVariable, 1>},
+    {"vector-length", 1, compile_length<kVector>},
+    {"vector-ref", 2, compile_element_load<kVector>},
+    {"vector-set!", 3, compile_element_store<kVector>},
+    {"f64vector-length", 1, compile_length<kF64Vector>},
+    {"f64vector-ref", 2, compile_element_load<kF64Vector>},
+    {"f64vector-set!", 3, compile_element_store<kF64Vector>},
+    {"string-length", 1, compile_length<kString>},
+    {"string-ref", 2, compile_element_load<kString>},
+    {"string-set!", 3, compile_element_store<kString>},
+    {"bytevector-length", 1, compile_length<kBytevector>},
+    {"bytevector-u8-ref", 2, compile_element_load<kBytevector>},
+    {"bytevector-u8-set!", 3, compile_element_store<kBytevector>},
+};
+
+}  // namespace
+
+std::span<const Intrinsic> get_object_intrinsics() { return kIntrinsics; }
+
+void compile_allocation(Compiler& compiler, int result, ObjectType type,
+                        std::span<const int> fields) {
+  const uint64_t tag = type == ObjectType::kClosure ? Value::kClosureTag : Value::kObjectTag;
+  emit_allocation(compiler, result, tag, Header(type, fields.size()), fields);
+}
+
+void compile_list_allocation(Compiler& compiler, int result, std::span<const int> elements) {
+  compile_list(compiler, {elements, result});
+}
+
+void compile_word_load(Compiler& compiler, int result, int object, uint64_t tag, size_t index) {
+  const x86::Gp pointer = compiler.state.load_gpr(object);
+  const Value sample = get_sample_word(compiler.samples[object], tag, index);
+  // The destination may be the pointer's register, because allocation leaves registers intact.
+  compiler.state[result] = {};
+  compiler.state.unpin_registers();
+  const x86::Gp content = compiler.state.allocate_gpr();
+  compiler.code.mov(content, address_word(pointer, tag, index));
+  compiler.define_gpr(result, content, Type::kUnknown, sample);
+}
+
+void compile_word_store(Compiler& compiler, int object, uint64_t tag, size_t index, int content) {
+  guard_private(compiler, object);
+  emit_barrier_store(compiler, address_word(compiler.state.load_gpr(object), tag, index), content);
+}
+
+void guard_bound(Compiler& compiler, int slot) {
+  compiler.code.cmp(compiler.state.load_gpr(slot), kUnbound.get_bits());
+  compiler.generalize_if(Condition::kE);
+}
+
+}  // namespace alate::jit

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "bytecode/builtin.h"
+#include "jit/compiler.h"
+
+// The functions that compile instructions.
+namespace alate::jit {
+
+// instructions.cpp
+
+/// Compiles the current instruction, and either advances to another or ends the fragment.
+void compile_instruction(Compiler& compiler);
+
+// type_tests.cpp
+
+/// Whether the value in `slot` counts as true, if that is known.
+std::optional<bool> get_truth(const Slot& slot);
+bool is_named_procedure(Value value);
+
+/// Sets the zero flag if `value` has `type`. For kFloat, it must also be immediate.
+void emit_type_test(Assembler& code, const x86::Gp& value, Type type);
+void emit_object_test(Assembler& code, const x86::Gp& value, ObjectType type);
+
+/// Returns the type of `slot`. If it is unknown, this guards that it is the type of the sample.
+/// Returns kUnknown if that is not possible, in which case the fragment may have ended.
+Type specialize_type(Compiler& compiler, int slot);
+
+/// Guards that `slot` has `type`, for an instruction whose general case handles every other type.
+/// Returns false if the caller must compile that general case.
+[[nodiscard]] bool expect_type(Compiler& compiler, int slot, Type type);
+
+/// Guards that the closure in `slot` has the code of its sample, unless its code is known. Returns
+/// the code, or nullptr if the sample is not a closure.
+CodeInfo* specialize_code(Compiler& compiler, int slot);
+
+void compile_record_test(Compiler& compiler, int result, int slot, Value record_type);
+
+// objects.cpp
+
+/// Sets `result` to a new object or closure whose slots have the values of `fields`.
+void compile_allocation(Compiler& compiler, int result, ObjectType type,
+                        std::span<const int> fields);
+/// Uses the first temporary.
+void compile_list_allocation(Compiler& compiler, int result, std::span<const int> elements);
+/// Sets `result` to word `index`, counting any header, of the `tag`ged pointer in `object`.
+void compile_word_load(Compiler& compiler, int result, int object, uint64_t tag, size_t index);
+/// Stores `content` in such a word, with the write barrier.
+void compile_word_store(Compiler& compiler, int object, uint64_t tag, size_t index, int content);
+/// Executes the general case if `slot` holds kUnbound.
+void guard_bound(Compiler& compiler, int slot);
+
+inline constexpr int kCharacterShift = 8;
+/// Turns the code point in `gpr` into a character.
+inline void emit_character_tagging(Assembler& code, const x86::Gp& gpr) {
+  code.shl(gpr.r32(), kCharacterShift);
+  code.or_(gpr.r32(), Value::kCharacterTag);
+}
+
+// builtin_calls.cpp
+
+/// The slots of one application of a built-in procedure. `result` may be one of the `arguments`.
+struct Operation {
+  std::span<const int> arguments;
+  int result;
+
+  int operator[](size_t index) const { return arguments[index]; }
+};
+
+/// Inline code for the common cases of a built-in procedure.
+struct Intrinsic {
+  /// As `argument_count`: two or more arguments, which `compile` combines in pairs from the left.
+  static constexpr int kFolded = -1;
+  static constexpr int kAnyCount = -2;
+
+  std::string_view name;
+  int argument_count;
+  /// Returns false, having changed no value, if the procedure must be called.
+  bool (*compile)(Compiler& compiler, const Operation& operation);
+};
+
+std::span<const Intrinsic> get_arithmetic_intrinsics();
+std::span<const Intrinsic> get_integer_intrinsics();
+std::span<const Intrinsic> get_object_intrinsics();
+std::span<const Intrinsic> get_predicate_intrinsics();
+
+/// Compiles `operation`, by an intrinsic if possible. `builtin` must accept its argument count.
+void compile_builtin(Compiler& compiler, const Builtin& builtin, const Operation& operation);
+
+/// Returns `count` consecutive slots.
+std::vector<int> list_slots(int first, size_t count);
+
+// calls.cpp
+
+/// For kCall, kTailCall and kTailApply.
+void compile_call(Compiler& compiler);
+void compile_return(Compiler& compiler, int slot);
+
+}  // namespace alate::jit

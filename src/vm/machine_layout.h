@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+
+#include "vm/machine.h"
+
+namespace alate {
+
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Winvalid-offsetof"  // Machine has no virtual base class.
+
+/// The byte offsets, within a Machine, of the members that native code uses.
+struct MachineLayout {
+  static constexpr size_t kHeapTop = offsetof(Machine, heap_.registers.top);
+  static constexpr size_t kFuel = offsetof(Machine, heap_.registers.fuel);
+  static constexpr size_t kNurseryBegin = offsetof(Machine, heap_.registers.nursery_begin);
+  static constexpr size_t kDynamicRegisters = offsetof(Machine, dynamic_);
+  static constexpr size_t kFrame = offsetof(Machine, stack_.frame);
+  static constexpr size_t kPc = offsetof(Machine, stack_.pc);
+  static constexpr size_t kStackLimit = offsetof(Machine, stack_.limit);
+  static constexpr size_t kIsInterrupted = offsetof(Machine, is_interrupted_);
+};
+
+/// The byte offsets of members of a Code from its tagged Value.
+struct CodeLayout {
+  static constexpr int kValueOffset = NodeObject::kHeaderOffset + Value::kObjectTag;
+  static constexpr int kFixedArity = offsetof(Code, fixed_arity) - kValueOffset;
+  static constexpr int kNativeCallEntry = offsetof(Code, native_call_entry) - kValueOffset;
+};
+
+#pragma GCC diagnostic pop
+
+}  // namespace alate
