@@ -60,7 +60,6 @@ struct ProcessExtension {
   ExitKind exit_kind = ExitKind::kKilled;
   MessagePtr exit_reason;  ///< Set with ProcessFlags::must_exit.
   std::function<void(PauseStatus)> on_paused;
-  MessagePtr reserved_start;  ///< Replaces the first message of a process that was reserved.
   std::vector<Loss> losses;
   std::vector<std::pair<Signal, MessagePtr>> early_signals;
   Value flood_sender = kFalse;
@@ -86,7 +85,6 @@ struct ProcessFlags {
   bool is_ready = false;
   bool wakes_on_message = false;
   bool traps_exits = false;
-  bool is_reserved = false;  ///< It is not queued until its spawn arrives.
   bool has_name = false;
   bool keeps_early_signals = false;  ///< See EarlySignalBuffer.
   bool must_exit = false;
@@ -167,7 +165,6 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   bool is_in_critical_section() const {
     return find_extension() != nullptr && find_extension()->critical_section;
   }
-  /// Also for a reserved process, without the claim.
   void change_owner(Owner& new_owner);
   /// Frees all state, once no lookup can find the process.
   void reset_state();

@@ -61,7 +61,7 @@ Value Runtime::publish_process(Process& process, std::optional<Value> pid, RunCl
 
 void Runtime::make_ready(Process& process, RunClass run_class) {
   process.flags.is_ready = true;
-  if (process.flags.is_claimed || process.flags.is_queued || process.flags.is_reserved) return;
+  if (process.flags.is_claimed || process.flags.is_queued) return;
   process.flags.is_queued = true;
   Worker* worker = Worker::find_current();
   if (worker == nullptr) return pool.push_external(process, process.get_account(), run_class);

@@ -41,7 +41,6 @@ struct Runtime {
   WorkerPool pool;
   TimerService timers;
   OwnerTable owners;
-  const OwnerPtr reserved_owner = owners.intern_owner({});  ///< Until a spawn arrives.
   NameRegistry names;
   CoreTokenTable core_tokens;
 

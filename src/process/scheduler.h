@@ -121,11 +121,6 @@ class Scheduler {
   Value spawn_process(MessagePtr start, SpawnOptions options);
   /// Reserves `count` consecutive pid serials of this node and returns the first.
   uint64_t lease_serials(uint32_t count);
-  /// Creates the mailbox of a leased pid whose spawn has not arrived. Does nothing if it exists. It
-  /// accepts signals, but nothing runs until spawn_process. Calls for one pid must not overlap.
-  void reserve_process(Value pid);
-  /// Makes a reserved pid that has not been spawned exit with `node-down`.
-  void abandon_reserved_process(Value pid);
 
   void kill_process(Value pid);
   /// Re-executes the builtin in which the process is suspended, or is about to suspend.

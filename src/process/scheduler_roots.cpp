@@ -14,11 +14,9 @@ void visit_locked_state(const Process& process, const Scheduler::RootVisitor& vi
     if (answer.message) visitor.visit_message(*answer.message);
     visitor.visit_value(answer.failed_node);
   }
-  if (const ProcessExtension* extension = process.find_extension()) {
-    for (const Message* message : {extension->exit_reason.get(), extension->reserved_start.get()}) {
-      if (message != nullptr) visitor.visit_message(*message);
-    }
-  }
+  const ProcessExtension* extension = process.find_extension();
+  if (extension != nullptr && extension->exit_reason)
+    visitor.visit_message(*extension->exit_reason);
   if (process.watches) {
     for (const auto& entry : *process.watches) visitor.visit_value(entry.second.peer);
   }

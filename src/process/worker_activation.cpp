@@ -51,10 +51,6 @@ void Worker::start_process(Process& process) {
   Value start = kFalse;
   try {
     start = process.mailbox.unpack_taken(get_heap());
-    if (ProcessExtension* extension = process.find_extension();
-        extension != nullptr && extension->reserved_start) {
-      start = unpack_message(get_heap(), *std::exchange(extension->reserved_start, nullptr));
-    }
   } catch (const SchemeError&) {
     machine_.start(kFalse);
     const std::lock_guard guard(process.lock);
