@@ -1,6 +1,10 @@
 #include <fmt/format.h>
 
 #include "builtins/process_support.h"
+#include "cluster/membership.h"
+#include "codec/wire.h"
+#include "node/node.h"
+#include "objects/bound_object.h"
 #include "process/memory_quota.h"
 #include "process/signal_delivery.h"
 #include "process/symbols.h"
@@ -103,8 +107,28 @@ Value spawn_monitored(CallContext& call, Value first, std::optional<Value> secon
              : call.get_heap().make_object(ObjectType::kMultipleValues, {pid, watch.ref});
 }
 
+void check_daemon_placement(Heap& heap, NodeNameRef node, Value thunk) {
+  const Payload payload = encode_value(heap, thunk);
+  const NodeLock lock;
+  const Membership& membership = get_node().get_membership();
+  if (membership.get_servers().empty()) return;  // A client that is alone is the whole cluster.
+  if (const Member* target = membership.find_member(get_symbol_name(node));
+      target != nullptr && target->is_client) {
+    throw SchemeError("spawn-daemon: node must be a server, but is the client", {node});
+  }
+  for (const Value object : list_bound_objects(payload.dependencies)) {
+    const Member* home = membership.find_member(BoundObject::from_value(object).get_id().node);
+    if (home != nullptr && !home->is_client) continue;
+    throw SchemeError(
+        "spawn-daemon: thunk reaches an object whose home is a client; create it inside the thunk "
+        "instead:",
+        {object});
+  }
+}
+
 Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
   if (!acquire_effect_permission()) return call.suspend();
+  check_daemon_placement(call.get_heap(), node, thunk);
   const OwnerId owner{.user = get_current_owner().get_id().user};
   if (!node.is_local()) return spawn_remotely(call, node, thunk, owner, nullptr);
   return get_scheduler().spawn_process(copy_to_message(call.get_heap(), thunk),

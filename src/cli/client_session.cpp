@@ -7,6 +7,7 @@
 #include "cli/shared_options.h"
 #include "net/socket.h"
 #include "net/standalone_transport.h"
+#include "node/admin_component.h"
 #include "node/node.h"
 
 namespace alate {
@@ -71,6 +72,9 @@ ClientSession::ClientSession(const ClientOptions& options) {
   if (node_count > 0) node_->wait_until_joined(node_count, kTemporaryJoinTimeout);
 }
 
-ClientSession::~ClientSession() { node_->stop(); }
+ClientSession::~ClientSession() {
+  node_->get_component<AdminComponent>().kill_scope(std::nullopt);
+  node_->stop();
+}
 
 }  // namespace alate

@@ -6,6 +6,7 @@ namespace alate {
 
 void add_node_command(Command root);
 void add_cluster_commands(Command root);
+void add_monitoring_commands(Command root);
 void add_drain_commands(Command root);
 
 /// Defines every subcommand of `alate`.

@@ -1,10 +1,19 @@
 #include "node/admin_component.h"
 
+#include <cstdio>
+
+#include "base/log.h"
 #include "cluster/request_service.h"
 #include "process/scheduler.h"
 
 namespace alate {
 namespace {
+
+constexpr std::string_view kErrorReportMethod = "error-report";
+
+void print_error_report(std::string_view report) {
+  std::fputs((std::string(report) + "\n").c_str(), stderr);
+}
 
 void register_kill_method(RequestService& requests, std::string_view method,
                           std::string OwnerId::*field) {
@@ -16,12 +25,32 @@ void register_kill_method(RequestService& requests, std::string_view method,
       });
 }
 
+void send_error_report(const OwnerId& owner, const std::string& report) {
+  Node& node = get_node();
+  if (owner.client == kNoNode)
+    return log_error("uncaught_error",
+                     {{"user", owner.user}, {"job", owner.job}, {"report", report}});
+  if (owner.client == node.get_id()) return print_error_report(report);
+  const NodeLock lock;
+  if (node.get_endpoint().is_unreachable(owner.client) ||
+      node.get_endpoint().is_congested(owner.client))
+    return;
+  node.get_requests().send_request(owner.client, kErrorReportMethod, report,
+                                   [](std::optional<ByteView>) {});
+}
+
 }  // namespace
 
 AdminComponent::AdminComponent(Node& node)
     : tracker_(node.get_endpoint(), node.get_membership(), *this) {
   register_kill_method(node.get_requests(), kKillUserMethod, &OwnerId::user);
   register_kill_method(node.get_requests(), kKillJobMethod, &OwnerId::job);
+  node.get_scheduler().set_error_logger(send_error_report);
+  node.get_requests().register_method(std::string(kErrorReportMethod),
+                                      [&node](ReplyAddress address, ByteView report) {
+                                        print_error_report(report);
+                                        node.get_requests().send_reply(address, {});
+                                      });
 }
 
 void AdminComponent::kill_scope(std::optional<uint64_t> scope) {

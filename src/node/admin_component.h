@@ -5,7 +5,8 @@
 
 namespace alate {
 
-/// Stops processes by owner: at a client's exit, for Ctrl-C, and for `alate kill`.
+/// Stops processes by owner: at a client's exit, for Ctrl-C, and for `alate kill`. Also shows
+/// an uncaught error to its owner.
 class AdminComponent final : private ClientTracker::Host {
  public:
   /// RequestService methods. The request is a name, and the reply the process count in decimal.

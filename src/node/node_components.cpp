@@ -1,6 +1,7 @@
 #include "node/admin_component.h"
 #include "node/drain_component.h"
 #include "node/migration_component.h"
+#include "node/monitoring/monitoring_component.h"
 #include "node/node.h"
 #include "node/node_collector.h"
 #include "node/proxy/proxy_component.h"
@@ -29,6 +30,7 @@ void add_node_components(Node& node) {
 
   // Operations.
   node.add_component<AdminComponent>();
+  node.add_component<MonitoringComponent>();
 }
 
 }  // namespace alate

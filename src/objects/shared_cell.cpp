@@ -2,6 +2,7 @@
 
 #include "data/arithmetic.h"
 #include "data/equality.h"
+#include "objects/cell_activity.h"
 #include "objects/combination.h"
 #include "value/error.h"
 #include "value/symbol.h"
@@ -63,6 +64,7 @@ void SharedCell::end_update() {
 
 std::optional<Value> SharedCell::apply(const OperationContext& context,
                                        const Operation& operation) {
+  count_cell_operations(*this, 1);
   if (operation.kind == OperationKind::kRead) return get_content();
   const std::lock_guard lock(mutex_);
   if (is_updating_) return std::nullopt;

@@ -3,6 +3,7 @@
 #include "codec/wire.h"
 #include "heap/condition.h"
 #include "node/node.h"
+#include "objects/cell_activity.h"
 #include "objects/shared_cell.h"
 #include "process/scheduler.h"
 #include "process/worker.h"
@@ -113,28 +114,7 @@ void ProxyHome::send_results(const ProxyRequest& request, Heap& heap,
   service_.send_reply(request, payload, results.size(), operation_count > 1);
 
   const BoundObject& object = BoundObject::from_reference(request.object);
-  if (!is_shared_cell(object.get_value())) return;
-  advance_usage_window();
-  HotCell& usage = window_counts_[object.get_id()];
-  if (usage.name.empty()) usage.name = object.describe();
-  usage.operations_per_second += operation_count;
-  usage.requests_per_second += 1;
-}
-
-void ProxyHome::advance_usage_window() {
-  const double seconds = std::chrono::duration<double>(endpoint_.get_now() - window_start_).count();
-  if (seconds < 1) return;
-  window_start_ = endpoint_.get_now();
-  hot_cells_.clear();
-  for (auto& [id, usage] : std::exchange(window_counts_, {})) {
-    hot_cells_.push_back({id, std::move(usage.name), usage.operations_per_second / seconds,
-                          usage.requests_per_second / seconds});
-  }
-}
-
-std::vector<HotCell> ProxyHome::list_hot_cells() {
-  advance_usage_window();
-  return hot_cells_;
+  if (is_shared_cell(object.get_value())) count_cell_operations(object, operation_count);
 }
 
 }  // namespace alate

@@ -1,21 +1,11 @@
 #pragma once
 
-#include <map>
-#include <string>
-#include <vector>
+#include <span>
 
 #include "cluster/proxy_service.h"
 #include "node/proxy/messages.h"
 
 namespace alate {
-
-/// The use of one cell of this node by other nodes, over the last second or two.
-struct HotCell {
-  GlobalId id;
-  std::string name;  ///< Such as "variable total".
-  double operations_per_second = 0;
-  double requests_per_second = 0;
-};
 
 /// Applies other nodes' requests to the objects of this node. Guarded by the NodeLock.
 class ProxyHome {
@@ -29,7 +19,6 @@ class ProxyHome {
   ProxyHome(Endpoint& endpoint, ProxyService& service) : endpoint_(endpoint), service_(service) {}
 
   void handle_request(ProxyRequest&& request);
-  std::vector<HotCell> list_hot_cells();
 
  private:
   /// Returns false, with no effect, if the object is not ready.
@@ -37,13 +26,9 @@ class ProxyHome {
   void start_update(const ProxyRequest& request, ByteReader& details);
   void send_results(const ProxyRequest& request, Heap& heap,
                     std::span<const OperationResult> results, size_t operation_count);
-  void advance_usage_window();
 
   Endpoint& endpoint_;
   ProxyService& service_;
-  Instant window_start_;
-  std::map<GlobalId, HotCell> window_counts_;  ///< Totals, until the window ends.
-  std::vector<HotCell> hot_cells_;
 };
 
 }  // namespace alate

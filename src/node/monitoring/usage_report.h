@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/member.h"
+#include "objects/cell_activity.h"
+#include "process/scheduler.h"
+
+namespace alate {
+
+class Node;
+
+/// One node's gauges and cumulative counters at one instant.
+struct UsageReport {
+  double time_seconds = 0;                   ///< On the node's own clock.
+  std::map<std::string, double> statistics;  ///< Those of `node-stats`.
+  std::vector<AccountStats> accounts;
+  std::vector<CellActivity> cells;
+};
+
+struct ServerUsage {
+  Member server;
+  std::optional<UsageReport> report;  ///< Empty if the server did not answer.
+};
+using ClusterUsage = std::vector<ServerUsage>;
+
+/// Takes the NodeLock.
+UsageReport read_local_usage();
+/// Makes `node` answer fetch_cluster_usage.
+void register_usage_method(Node& node);
+/// Blocks for at most `timeout`. Not for a worker thread.
+ClusterUsage fetch_cluster_usage(Duration timeout);
+
+}  // namespace alate
