@@ -1,0 +1,46 @@
+;; The latency of short requests while another account keeps every server busy.
+;; Usage: alate run --nodes N bench/local/fairness.scm -- BUSY-COUNT FAN-OUT ITERATIONS
+;; Each server runs BUSY-COUNT endless loops as daemons, which have an account of their own. A
+;; request runs a loop of ITERATIONS on each of FAN-OUT servers. Use temporary servers only.
+
+(define request-count 1000)
+
+(define (sum-integers count)
+  (do ((index 0 (+ index 1)) (total 0 (+ total index))) ((= index count) total)))
+
+(define (start-busy-processes count)
+  (let ((parent (self)))
+    (define (spawn-loops)
+      (let ((pids (list-tabulate count (lambda (_) (spawn (lambda () (recv) (sum-integers -1)))))))
+        (for-each (lambda (pid) (send pid 'start)) pids)
+        (send parent 'started)))
+    (for-each (lambda (node) (spawn-daemon node spawn-loops)) (nodes))
+    (for-each (lambda (_) (recv)) (nodes))))
+
+(define (measure-request servers iteration-count)
+  (let ((parent (self)) (start (current-jiffy)))
+    (for-each (lambda (node) (spawn node (lambda () (send parent (sum-integers iteration-count)))))
+              servers)
+    (for-each (lambda (_)
+                (unless (= (recv) (/ (* iteration-count (- iteration-count 1)) 2))
+                  (error "wrong answer")))
+              servers)
+    (quotient (* 1000000 (- (current-jiffy) start)) (jiffies-per-second))))
+
+(define (measure-requests fan-out iteration-count)
+  (let ((servers (apply circular-list (nodes))))
+    (list-tabulate request-count
+                   (lambda (index)
+                     (sleep 0.01)
+                     (measure-request (take (drop servers (* index fan-out)) fan-out)
+                                      iteration-count)))))
+
+(match (map string->number (cdr (command-line)))
+  ((busy-count fan-out iteration-count)
+   (start-busy-processes busy-count)
+   (sleep 3)
+   (let ((latencies (measure-requests fan-out iteration-count)))
+     (for-each (lambda (percent)
+                 (display (format "request_p~a ~a us~%" percent
+                                  (exact (round (quantile latencies (/ percent 100)))))))
+               '(50 99)))))
