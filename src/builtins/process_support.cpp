@@ -17,14 +17,14 @@ Duration convert_seconds(Value seconds) {
 }
 
 bool acquire_signal_permission(CallContext& call, Value target) {
-  const Owner* owner = get_process(call).owner;
+  Owner* owner = get_process(call).owner;
   if (owner->may_cause_effects()) [[likely]]
     return true;
   if (const LockedProcess peer = get_runtime().processes.find_process(target);
       peer && peer->owner == owner) {
     return true;
   }
-  return acquire_effect_permission();
+  return owner->has_remote_process(get_global_id(target)) || acquire_effect_permission();
 }
 
 void send_control_signal(CallContext& call, SignalKind kind, Value target, Value ref) {

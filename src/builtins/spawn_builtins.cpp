@@ -84,7 +84,6 @@ Value spawn_child(CallContext& call, const SpawnArguments& arguments, const Sign
   const Value start = make_start(call, arguments.thunk);
   if (!arguments.node || arguments.node->is_local())
     return spawn_locally(call, start, owner, watch);
-  if (!acquire_effect_permission()) return call.suspend();
   return spawn_remotely(call, *arguments.node, start, owner.get_id(), watch);
 }
 

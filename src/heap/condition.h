@@ -21,7 +21,9 @@ class ConditionRef : public SlotsRef<ObjectType::kCondition> {
   };
 
   bool has_kind(ErrorKind kind) const {
-    return load_slot(kKind) == Value::from_fixnum(static_cast<int64_t>(kind));
+    const auto actual = static_cast<ErrorKind>(load_slot(kKind).get_fixnum());
+    return actual == kind || (actual == ErrorKind::kDatasetLost &&
+                              (kind == ErrorKind::kDataset || kind == ErrorKind::kNodeDown));
   }
 };
 

@@ -8,6 +8,7 @@
 #include "node/proxy/reference_component.h"
 #include "node/signal_component.h"
 #include "node/statistics_component.h"
+#include "node/task_component.h"
 #include "node/transfer_component.h"
 
 namespace alate {
@@ -27,6 +28,7 @@ void add_node_components(Node& node) {
   node.add_component<DrainComponent>();
 
   // Tasks and data.
+  node.add_component<TaskComponent>();
 
   // Operations.
   node.add_component<AdminComponent>();

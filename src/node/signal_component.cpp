@@ -5,6 +5,7 @@
 #include "codec/wire.h"
 #include "node/event_loop.h"
 #include "node/signal_conversion.h"
+#include "node/task_component.h"
 #include "node/transfer_component.h"
 #include "process/snapshot.h"
 #include "process/worker.h"
@@ -79,6 +80,7 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
   Bytes& buffer = get_encoding_buffer();
   ByteWriter writer(buffer);
   writer.write_bytes(encoded_owner);
+  if (owner.is_task()) writer.write_fixed(peek_child_lineage());
   const Dependencies dependencies = encode_value(Worker::get_current().get_heap(), start, buffer);
 
   RoutedSignal signal{.kind = SignalKind::kSpawn, .sender = get_global_id(parent)};
@@ -92,6 +94,10 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
   const SendResult result =
       router_.send_spawn(node_.find_node(get_symbol_name(node_name)), signal, buffer, dependencies);
   if (result.status != SendResult::kSent) return {convert_to_send_status(result), kFalse};
+  if (owner.is_task()) {
+    take_child_lineage();
+    get_task_component().add_remote_process(get_current_owner().shared_from_this(), signal.target);
+  }
   return {SendStatus::kSent, make_pid(signal.target)};
 }
 
@@ -158,6 +164,10 @@ void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,
                        .pid = watch.target,
                        .watch = starts_watch(signal.kind) ? &watch : nullptr,
                        .accepts_direct_delivery = accepts_direct_delivery};
+  if (options.owner->get_id().is_task()) {
+    options.lineage = reader.read_fixed<uint64_t>();
+    get_task_component().add_remote_process(options.owner, signal.sender);
+  }
   scheduler_.spawn_process(decode_to_message(reader.get_remaining(), dependencies),
                            std::move(options));
 }

@@ -40,8 +40,14 @@ uint64_t get_current_lineage() {
   return process.lineage;
 }
 
+uint64_t peek_child_lineage() {
+  return mix_bits(get_current_lineage() + (get_process().child_count + 1) * 0x9E3779B97F4A7C15);
+}
+
 uint64_t take_child_lineage() {
-  return mix_bits(get_current_lineage() + ++get_process().child_count * 0x9E3779B97F4A7C15);
+  const uint64_t lineage = peek_child_lineage();
+  ++get_process().child_count;
+  return lineage;
 }
 
 void add_exit_handler(std::function<void()> handler) {

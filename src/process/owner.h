@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -59,6 +61,17 @@ class Owner : public std::enable_shared_from_this<Owner> {
   void add_process(Process& process);
   void remove_process(Process& process);
 
+  /// Records a process on another node that belongs to the same task attempt: a child or the parent
+  /// of a process here. A signal to it is not an outside effect.
+  void add_remote_process(GlobalId pid) {
+    const std::lock_guard guard(lock_);
+    remote_processes_.insert(pid);
+  }
+  bool has_remote_process(GlobalId pid) {
+    const std::lock_guard guard(lock_);
+    return remote_processes_.contains(pid);
+  }
+
  private:
   friend class OwnerTable;
   friend class Scheduler;
@@ -73,6 +86,7 @@ class Owner : public std::enable_shared_from_this<Owner> {
   alignas(64) SpinLock lock_;
   Process* first_process_ = nullptr;
   std::atomic<size_t> process_count_ = 0;
+  std::set<GlobalId> remote_processes_;
   std::shared_ptr<Owner> self_reference_;  // Set while `first_process_` is not null.
 };
 

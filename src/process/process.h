@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "process/mailbox.h"
@@ -70,6 +71,8 @@ struct ProcessExtension {
   ExitCallback on_exit;
   Pinned recovery_procedure;
   std::vector<std::function<void()>> exit_handlers;
+  /// The process groups that it has joined. They migrate with it: see Runtime::rejoin_group.
+  std::unique_ptr<std::set<std::string>> group_names;
   std::shared_ptr<void> attachment;
   std::shared_ptr<void> critical_section;
   /// The process's clock minus the node's. Deadlines in its frames stay valid after migration.

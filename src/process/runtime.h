@@ -46,6 +46,8 @@ struct Runtime {
 
   RemoteTransport* transport = nullptr;
   std::function<void(const OwnerPtr&)> request_claim;
+  /// Called with a migrated process running, for each group that it had joined.
+  std::function<void(const std::string& name)> rejoin_group;
   std::function<void(const OwnerId&, const std::string&)> log_error;
 
   std::vector<std::unique_ptr<Worker>> workers;

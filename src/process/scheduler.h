@@ -185,6 +185,7 @@ void* get_current_attachment();
 uint64_t get_current_lineage();
 /// The lineage for the running process's next child or task.
 uint64_t take_child_lineage();
+uint64_t peek_child_lineage();
 /// Calls `handler` on a worker when the running process exits or leaves this node.
 void add_exit_handler(std::function<void()> handler);
 

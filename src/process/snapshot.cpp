@@ -4,6 +4,7 @@
 #include "heap/condition.h"
 #include "process/worker.h"
 #include "value/symbol.h"
+#include "value/utf8.h"
 
 namespace alate {
 namespace {
@@ -12,9 +13,10 @@ namespace {
 enum StateSlot : uint8_t {
   kScalars,  ///< A bytevector that holds a Scalars.
   kMachineState,
-  kEntries,  ///< The examined messages.
-  kWatches,  ///< A vector with the key, the kind and the peer of each.
-  kLosses,   ///< A vector with the target and the node name of each.
+  kEntries,     ///< The examined messages.
+  kWatches,     ///< A vector with the key, the kind and the peer of each.
+  kLosses,      ///< A vector with the target and the node name of each.
+  kGroupNames,  ///< A vector of strings.
   kRequestRef,
   kRequestTarget,
   kAnswer,
@@ -72,6 +74,11 @@ Value export_process(Machine& machine, Process& process) {
   for (const Loss& loss : extension.losses)
     fields.insert(fields.end(), {loss.target, loss.node_name.get_value()});
   slots[kLosses] = heap.make_object(ObjectType::kVector, fields);
+  fields.clear();
+  if (extension.group_names) {
+    for (const std::string& name : *extension.group_names) fields.push_back(heap.make_string(name));
+  }
+  slots[kGroupNames] = heap.make_object(ObjectType::kVector, fields);
 
   const Request* request = process.request.get();
   // A request that has failed with a C++ exception had no effect, so it can start again.
@@ -106,6 +113,7 @@ StateSlots read_slots(const FlatGraph& graph) {
   StateSlots slots;
   std::ranges::transform(VectorRef(state).get_slots(), slots.begin(),
                          [&](Value slot) { return resolve_offset(slot, graph.words.data()); });
+  check_state(VectorRef::matches(slots[kGroupNames]));
   return slots;
 }
 
@@ -259,6 +267,9 @@ void import_snapshot(Value state) {
     worker.get_machine().start(kFalse);  // Leaves a valid stack if the import fails.
     worker.get_machine().import_state(load_slot(state, kMachineState));
     process.mailbox.set_entries(load_slot(state, kEntries));
+    for (const Value name : VectorRef(load_slot(state, kGroupNames)).get_slots()) {
+      if (StringRef::matches(name)) worker.get_runtime().rejoin_group(encode_utf8(StringRef(name)));
+    }
     worker.rooted_value = state;
     worker.retry_after_collection([&] {
       if (scalars.has_answer_message)

@@ -20,6 +20,7 @@ enum class ErrorKind : uint8_t {
   kReadOnly,
   kLimit,
   kDataset,
+  kDatasetLost,  ///< Both a dataset error and a node-down error.
 };
 
 /// What is known about an operation that raised a node-down error.

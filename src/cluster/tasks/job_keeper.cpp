@@ -40,26 +40,24 @@ JobKeeper::Job* JobKeeper::find_job(const std::string& name) {
   return job == jobs_.end() ? nullptr : &job->second;
 }
 
-uint64_t JobKeeper::get_run_number(const std::string& name) const {
-  const auto job = jobs_.find(name);
-  return job != jobs_.end() && job->second.run ? job->second.record.run_number : 0;
-}
-
 std::shared_ptr<TaskCounts> JobKeeper::find_progress(const std::string& name) const {
   const auto job = jobs_.find(name);
   return job != jobs_.end() && job->second.run ? job->second.run->progress : nullptr;
 }
 
-void JobKeeper::append_log(const std::string& name, uint64_t run_number, ByteView text) {
+void JobKeeper::set_log_source(const std::string& name, std::function<Bytes()> take_text) {
   Job* job = find_job(name);
-  if (job == nullptr || job->record.run_number != run_number) return;
-  Bytes& log = job->record.log;
-  if (log.size() >= kMaxLogSize) return;
-  log.append(text.substr(0, kMaxLogSize));
-  if (log.size() >= kMaxLogSize)
-    log.append("\n[the log is over 16 MiB; later output is dropped]\n");
-  job->has_unsent_change = true;
-  schedule_review();
+  if (job != nullptr && job->run) job->run->take_log_text = std::move(take_text);
+}
+
+void JobKeeper::collect_run_output(Job& job) {
+  JobRecord& record = job.record;
+  job.has_unsent_change |= std::exchange(record.progress, *job.run->progress) != *job.run->progress;
+  const Bytes text = job.run->take_log_text ? job.run->take_log_text() : Bytes();
+  if (text.empty() || record.log.size() >= kMaxLogSize) return;
+  record.log.append(text, 0, kMaxLogSize - record.log.size());
+  if (record.log.size() == kMaxLogSize) record.log += "\n[output after 16 MiB is dropped]\n";
+  job.has_unsent_change = true;
 }
 
 void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
@@ -165,10 +163,7 @@ void JobKeeper::review_job(Job& job) {
     if (record.runner == self) start_run(job);
     if (services_.membership.is_down(record.runner)) take_over_job(job);
   }
-  if (job.run) {
-    job.has_unsent_change |= record.progress != *job.run->progress;
-    record.progress = *job.run->progress;
-  }
+  if (job.run) collect_run_output(job);
   announce_role(job, nullptr);
   select_partner(job);
   replicate_job(job);
@@ -308,18 +303,20 @@ void JobKeeper::bind_claim(const std::string& name, const AttemptId& run_id) {
 void JobKeeper::finish_run(const std::string& name) {
   Job* job = find_job(name);
   if (job == nullptr || !job->run) return;
+  collect_run_output(*job);
   const Run run = *std::exchange(job->run, std::nullopt);
   JobRecord& record = job->record;
   record.state = run.group->failed_index ? JobState::kRaised : JobState::kReturned;
   if (run.group->failure) record.state = JobState::kCancelled;
   record.value = std::move(run.group->tasks[0].result);
-  record.progress = *run.progress;
   job->has_unsent_change = true;
   review_job(*job);
 }
 
 void JobKeeper::stop_run(Job& job) {
-  if (job.run) dispatcher_.cancel_group(std::exchange(job.run, std::nullopt)->group);
+  if (!job.run) return;
+  collect_run_output(job);
+  dispatcher_.cancel_group(std::exchange(job.run, std::nullopt)->group);
 }
 
 }  // namespace alate

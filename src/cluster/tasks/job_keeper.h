@@ -24,10 +24,8 @@ class JobKeeper final : public Service {
  public:
   JobKeeper(const ClusterServices& services, TaskDispatcher& dispatcher);
 
-  /// The number of the run of `name` on this node, or zero.
-  uint64_t get_run_number(const std::string& name) const;
-  /// Does nothing unless `run_number` is still the job's latest run.
-  void append_log(const std::string& name, uint64_t run_number, ByteView text);
+  /// Until the current run of the job `name` ends, `take_text` is polled for its new output.
+  void set_log_source(const std::string& name, std::function<Bytes()> take_text);
   /// The progress counts of a job that runs here, or null.
   std::shared_ptr<TaskCounts> find_progress(const std::string& name) const;
 
@@ -40,6 +38,7 @@ class JobKeeper final : public Service {
     AttemptId id;  // The parent of `group`.
     TaskGroupPtr group;
     std::shared_ptr<TaskCounts> progress = std::make_shared<TaskCounts>();
+    std::function<Bytes()> take_log_text;
     bool has_requested_claim = false;
   };
   struct Waiter {
@@ -73,6 +72,7 @@ class JobKeeper final : public Service {
   void take_over_job(Job& job);
 
   void start_run(Job& job);
+  static void collect_run_output(Job& job);
   void finish_run(const std::string& name);
   void stop_run(Job& job);
   void request_claim(const std::string& name, const AttemptId& run_id);

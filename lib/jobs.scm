@@ -1,0 +1,34 @@
+;;; Jobs: tasks that outlive their client.
+
+;; Starts `thunk` as the job `name` on a server and returns `name`, which can be used only once.
+;; The job outlives this client, and its output goes to its log.
+(define (job-submit name thunk)
+  (unless (procedure? thunk) (error "job-submit: expected a procedure, but got" thunk))
+  (%submit-job name
+               (lambda ()
+                 (let ((log-port (%open-job-log)))
+                   (parameterize ((current-output-port log-port) (current-error-port log-port))
+                     (thunk))))
+               (%idempotent? thunk)))
+
+;; Returns the names of all jobs, finished ones included.
+(define (jobs)
+  (%read-names (%list-job-names)))
+
+;; Waits for the job `name` and returns its result, or raises what it raised. After `timeout`
+;; seconds it raises a timeout error and leaves the job running.
+(define (job-result name #!optional timeout)
+  (when timeout (%wait-for-job name timeout))
+  (let poll ()
+    (cond ((%poll-job-result name) => car)
+          (else (poll)))))
+
+;; The timeout does not cover the transfer of the result, so a finished job never times out.
+(define (%wait-for-job name timeout)
+  (let ((deadline (+ (current-jiffy) (* timeout (jiffies-per-second)))))
+    (let poll ((interval 0.002))
+      (when (eq? (cdr (assq 'state (job-status name))) 'running)
+        (let ((remaining (/ (- deadline (current-jiffy)) (jiffies-per-second))))
+          (unless (positive? remaining) (%raise-job-timeout name))
+          (sleep (min interval remaining))
+          (poll (min (* 2 interval) 0.1)))))))

@@ -1,0 +1,72 @@
+;;; Tasks and datasets. Placement, reruns and claims are in src/cluster/tasks.
+
+(define (%run-task)
+  (let* ((proc (%get-task-procedure))
+         (arguments (%get-task-arguments)))
+    (apply proc arguments)))
+
+;; Returns a procedure that behaves as `proc`. A task or job that is given this procedure is rerun
+;; when its node fails, even if it has begun an outside effect.
+(define (idempotent proc)
+  (unless (procedure? proc) (error "idempotent: expected a procedure, but got" proc))
+  ;; Equal code is shared, so the literal keeps this lambda distinct from any of a user.
+  (lambda arguments
+    (if proc (apply proc arguments) '%idempotent)))
+
+(define (%idempotent? proc)
+  (%same-code? proc (idempotent list)))
+
+(define (%make-checked-task-group caller proc node)
+  (unless (procedure? proc) (error (format "~a: expected a procedure, but got" caller) proc))
+  (%make-task-group proc node (%idempotent? proc)))
+
+;; (async [node] thunk)
+;; Starts `thunk` as a task on `node`, by default a lightly loaded server, and returns the task.
+;; What `thunk` captures is read-only.
+(define async
+  (case-lambda
+    ((thunk) (async #f thunk))
+    ((node thunk)
+     (let ((task (%make-checked-task-group 'async thunk node)))
+       (%add-task! task '())
+       (%start-task-group! task)
+       task))))
+
+;; Runs one task per position of `lists`, up to the end of the shortest. (add-task! group elements)
+;; adds the task for the elements at one position.
+(define (%map-tasks caller proc lists add-task!)
+  (for-each (lambda (elements)
+              (unless (list? elements)
+                (error (format "~a: expected a list, but got" caller) elements)))
+            lists)
+  (let ((group (%make-checked-task-group caller proc #f))
+        (task-count (apply min (map length lists))))
+    (apply for-each (lambda elements (add-task! group elements)) lists)
+    (%run-task-group! group)
+    (do ((count task-count (- count 1))
+         (results '() (cons (%take-last-task-result! group) results)))
+        ((zero? count) results))))
+
+;; As `map`, with one task per position, spread over the servers by load. What `proc` captures is
+;; read-only. The first error cancels the other tasks and is raised; see `error-task-index`.
+(define (parallel-map proc elements . other-lists)
+  (%map-tasks 'parallel-map proc (cons elements other-lists) %add-task!))
+
+;; As `parallel-map`, but each task runs on a holder of the dataset at its position in `names`, and
+;; the dataset's value is the first argument of `proc`.
+(define (dataset-map proc names . other-lists)
+  (%map-tasks 'dataset-map proc (cons names other-lists) %add-dataset-task!))
+
+(define (%add-dataset-task! group elements)
+  (%add-task! group (cdr elements) (car elements)))
+
+;; Applies `proc` to the value of the dataset `name` on one of its holders, and returns the result.
+(define (with-dataset name proc)
+  (car (%map-tasks 'with-dataset proc (list (list name)) %add-dataset-task!)))
+
+(define (%read-names texts)
+  (map (lambda (text) (read (open-input-string text))) texts))
+
+;; Returns the names of the datasets that have a live holder.
+(define (datasets)
+  (%read-names (%list-dataset-names)))

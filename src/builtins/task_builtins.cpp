@@ -1,0 +1,196 @@
+// The primitives under lib/tasks.scm.
+#include <memory>
+#include <vector>
+
+#include "builtins/task_support.h"
+#include "bytecode/closure.h"
+#include "codec/wire.h"
+#include "heap/condition.h"
+
+namespace alate {
+namespace {
+
+struct AwaitedGroup : TaskGroup {
+  std::vector<RequestToken> waiters;  // Guarded by the NodeLock.
+};
+
+class TaskHandle final : public NodeObject {
+ public:
+  static constexpr std::string_view kTypeName = "a task";
+  static bool matches(Value value) {
+    return has_type(value, ObjectType::kHandle) &&
+           dynamic_cast<TaskHandle*>(&from_value(value)) != nullptr;
+  }
+
+  explicit TaskHandle(std::shared_ptr<AwaitedGroup> tasks)
+      : NodeObject(ObjectType::kHandle), group(std::move(tasks)) {}
+  std::string describe() const override { return "task"; }
+
+  std::shared_ptr<AwaitedGroup> group;
+};
+
+Value create_group(CallContext& call, Value procedure, Value node, bool is_idempotent) {
+  const auto group = std::make_shared<AwaitedGroup>();
+  if (!node.is_false()) group->pinned_node = resolve_node_name(convert_argument<NodeNameRef>(node));
+  group->procedure = encode_task_procedure(call.get_heap(), procedure,
+                                           call.get_dynamic(DynamicRegister::kParameters));
+  group->lineage = take_child_lineage();
+  group->is_idempotent = is_idempotent;
+  group->on_done = [&done = *group] {
+    // Only the node collector frees the result of an `async`.
+    if (done.tasks.size() == 1)
+      count_external_allocation(sizeof(done) + done.tasks[0].result.bytes.size());
+    for (const RequestToken& waiter : std::exchange(done.waiters, {})) waiter.complete();
+  };
+  return (new TaskHandle(group))->get_value();
+}
+
+void add_task(Heap& heap, TaskHandle& handle, Value arguments, std::optional<Value> dataset_name) {
+  handle.group->add_task(arguments.is_null() ? Payload() : encode_value(heap, arguments),
+                         dataset_name ? format_datum_name(*dataset_name) : "");
+}
+
+void submit_group(TaskHandle& handle) {
+  const NodeLock lock;
+  get_task_component().submit_group(handle.group, get_current_owner().shared_from_this());
+}
+
+void cancel_group(const TaskGroupPtr& group) {
+  const NodeLock lock;
+  get_task_component().get_dispatcher().cancel_group(group);
+}
+
+void cancel_task(TaskHandle& handle) { cancel_group(handle.group); }
+
+void add_waiter(AwaitedGroup& group, RequestToken token) {
+  const NodeLock lock;
+  std::erase_if(group.waiters, std::not_fn(&RequestToken::is_pending));
+  if (group.is_done) {
+    token.complete();
+  } else {
+    group.waiters.push_back(token);
+  }
+}
+
+/// What the failed task of `group` raised, or an error object for its failure.
+Value get_raised_object(CallContext& call, const TaskGroup& group) {
+  Heap& heap = call.get_heap();
+  if (!group.failure) return decode_value(heap, group.tasks[*group.failed_index].result);
+  return make_condition(heap, make_failure_error(*group.failure), call.capture_backtrace());
+}
+
+Value await_task(CallContext& call, TaskHandle& handle, std::optional<Value> timeout) {
+  RequestOptions options;
+  if (timeout && !timeout->is_false()) options.timeout = convert_seconds(*timeout);
+  AwaitedGroup& group = *handle.group;
+  const auto answer = await_request([&](RequestToken token) { add_waiter(group, token); }, options);
+  if (!answer) return call.suspend();
+  if (answer->has_timed_out) {
+    throw SchemeError(ErrorKind::kTimeout, "the task is still running after the timeout",
+                      {*timeout});
+  }
+  if (group.failed_index) return call.raise(get_raised_object(call, group));
+  return decode_value(call.get_heap(), group.tasks[0].result);
+}
+
+Value run_group(CallContext& call, TaskHandle& handle) {
+  const auto answer = await_request([&](RequestToken token) {
+    // The tasks of a map end with their caller.
+    set_request_state({nullptr, [group = handle.group](void*) { cancel_group(group); }});
+    add_waiter(*handle.group, token);
+    submit_group(handle);
+  });
+  if (!answer) return call.suspend();
+  const std::optional<size_t> failed_index = handle.group->failed_index;
+  if (!failed_index) return kUnspecified;
+  const Value raised = get_raised_object(call, *handle.group);
+  handle.group.reset();
+  if (ConditionRef::matches(raised) && !is_shared_pointer(raised)) {
+    call.get_heap().store_slot(raised, ConditionRef::kTaskIndex, Value::from_fixnum(*failed_index));
+  }
+  return call.raise(raised);
+}
+
+// A map frees each result as it goes, because a handle lives until the next node collection.
+Value take_last_result(Heap& heap, TaskHandle& handle) {
+  std::vector<Task>& tasks = handle.group->tasks;
+  const Value result = decode_value(heap, tasks.back().result);
+  const NodeLock lock;
+  tasks.pop_back();
+  if (tasks.empty()) handle.group.reset();
+  return result;
+}
+
+AttemptRequest& get_current_attempt() {
+  return *static_cast<AttemptRequest*>(get_current_attachment());
+}
+
+Value get_task_procedure(CallContext& call) {
+  const Value start = decode_value(call.get_heap(), get_current_attempt().batch->procedure);
+  if (!start.is_pair()) throw_type_error("a task's procedure and parameters", start);
+  call.set_dynamic(DynamicRegister::kParameters, get_cdr(start));
+  return get_car(start);
+}
+
+// The caller's list of holders is only a hint, so this node may have to fetch the value.
+void fetch_task_dataset(const AttemptRequest& attempt, const DatasetStore::FetchCallback& on_done) {
+  TaskComponent& tasks = get_task_component();
+  if (auto failure = tasks.get_locator().check_hash(attempt.dataset_name, attempt.dataset_hash)) {
+    return on_done(*failure);
+  }
+  tasks.get_datasets().fetch_dataset(attempt.dataset_name, on_done);
+}
+
+Value get_task_arguments(CallContext& call) {
+  Heap& heap = call.get_heap();
+  AttemptRequest& attempt = get_current_attempt();
+  const auto take_arguments = [&] {
+    const Payload argument = std::exchange(attempt.argument, {});
+    return argument.bytes.empty() ? kNull : decode_value(heap, argument);
+  };
+  if (attempt.dataset_name.empty()) return take_arguments();
+  const auto dataset = await_result<DatasetStore::FetchResult>(
+      [&](auto on_done) { fetch_task_dataset(attempt, on_done); });
+  if (!dataset) return call.suspend();
+  if (const auto* failure = std::get_if<Failure>(&*dataset)) throw make_failure_error(*failure);
+  return heap.make_pair(decode_frozen(std::get<Payload>(*dataset), SegmentKind::kDataset),
+                        take_arguments());
+}
+
+bool have_same_code(Value first, Value second) {
+  return first.is_closure() && second.is_closure() &&
+         &ClosureRef(first).get_code() == &ClosureRef(second).get_code();
+}
+
+bool is_task(Value value) { return TaskHandle::matches(value); }
+
+constexpr Builtin kTaskBuiltins[] = {
+    {"(await task [timeout])",
+     "Returns the result of `task`, or raises what it raised. After `timeout` seconds it raises a "
+     "timeout error and leaves the task running.",
+     invoke_builtin<await_task>},
+    {"(task-cancel! task)",
+     "Kills `task` and the processes and tasks that it started, unless it has finished. `await` "
+     "then raises an error.",
+     invoke_builtin<cancel_task>},
+    {"(task? value)", "Returns whether `value` is a result of `async`.", invoke_builtin<is_task>},
+    {"(%make-task-group proc node idempotent?)", "Returns an empty group. `node` may be #f.",
+     invoke_builtin<create_group>},
+    {"(%add-task! group arguments [dataset-name])", "Adds a task to a group before it is started.",
+     invoke_builtin<add_task>},
+    {"(%start-task-group! group)", "Starts the tasks.", invoke_builtin<submit_group>},
+    {"(%run-task-group! group)", "Starts the tasks, waits for them and raises the first error.",
+     invoke_builtin<run_group>},
+    {"(%take-last-task-result! group)", "Removes the last task of a group and returns its result.",
+     invoke_builtin<take_last_result>},
+    {"(%get-task-procedure)", "Installs the task's parameter bindings and returns its procedure.",
+     invoke_builtin<get_task_procedure>},
+    {"(%get-task-arguments)", "Returns the task's arguments, preceded by its dataset if any.",
+     invoke_builtin<get_task_arguments>},
+    {"(%same-code? first second)", "Returns whether two values are closures of one lambda.",
+     invoke_builtin<have_same_code>},
+};
+const BuiltinTopic kTopic("Tasks", kTaskBuiltins);
+
+}  // namespace
+}  // namespace alate

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/directory/process_groups.h"
+#include "cluster/tasks/job_client.h"
+#include "cluster/tasks/job_keeper.h"
+#include "cluster/tasks/task_executor.h"
+#include "node/node.h"
+#include "process/scheduler.h"
+
+namespace alate {
+
+/// Owns the protocols for datasets, tasks, jobs and process groups, and runs task attempts as
+/// processes. The processes of one attempt are those of one Owner. Every method needs a NodeLock.
+class TaskComponent final : private TaskHost {
+ public:
+  explicit TaskComponent(Node& node);
+
+  Directory& get_directory() { return directory_; }
+  DatasetLocator& get_locator() { return locator_; }
+  DatasetStore& get_datasets() { return datasets_; }
+  ProcessGroups& get_groups() { return groups_; }
+  TaskDispatcher& get_dispatcher() { return dispatcher_; }
+  JobClient& get_job_client() { return job_client_; }
+
+  /// Submits `group` for a process of `caller`, whose client, job and attempt the tasks inherit.
+  void submit_group(const TaskGroupPtr& group, const OwnerPtr& caller);
+  /// Call on both nodes of a remote spawn inside a task, with the process on the other node.
+  void add_remote_process(const OwnerPtr& owner, GlobalId pid);
+  /// Adds the running process to a group or removes it. Its groups follow it when it migrates.
+  void set_group_membership(const std::string& name, bool is_member, std::function<void()> on_done);
+  /// Returns a console port that appends to the log of the job `name`, which runs on this node.
+  Value create_job_log_port(const std::string& name);
+
+ private:
+  std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
+                                                  bool is_permitted) override;
+  void kill_untracked_attempt(const AttemptId& id) override;
+  uint8_t get_load() override;
+  void join_attempt(const OwnerPtr& owner);
+  void handle_attempt_exit(const Owner& owner, ExitKind kind, Value value);
+
+  Scheduler& scheduler_;
+  PayloadRequests payload_requests_;
+  Directory directory_;
+  DatasetLocator locator_;
+  ClusterServices services_;
+  DatasetStore datasets_;
+  ProcessGroups groups_;
+  TaskDispatcher dispatcher_;
+  TaskExecutor executor_;
+  JobKeeper job_keeper_;
+  JobClient job_client_;
+};
+
+inline TaskComponent& get_task_component() { return get_node().get_component<TaskComponent>(); }
+
+/// The TaskGroup::context of tasks that run on behalf of `owner`.
+Bytes encode_task_context(const OwnerId& owner);
+
+}  // namespace alate
