@@ -9,6 +9,7 @@
 #include "net/standalone_transport.h"
 #include "node/admin_component.h"
 #include "node/node.h"
+#include "process/core_tokens.h"
 
 namespace alate {
 namespace {

@@ -20,6 +20,7 @@ struct ServerOptions {
   std::string load_file;
   std::string http_address;
   std::string machine;
+  int drain_timeout_seconds = 20;
 };
 
 /// The nodes of one `alate cluster start`. A node's index is its slot in the router.

@@ -1,6 +1,5 @@
 #include "cli/cluster_launcher.h"
 
-#include <sched.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -13,6 +12,7 @@
 #include "cli/router_process.h"
 #include "net/node_id.h"
 #include "net/socket.h"
+#include "process/core_tokens.h"
 
 namespace alate {
 namespace {
@@ -163,12 +163,6 @@ std::string get_host_name() {
   char name[HOST_NAME_MAX + 1] = {};
   ::gethostname(name, HOST_NAME_MAX);
   return name[0] != '\0' ? name : "localhost";
-}
-
-int count_available_cores() {
-  cpu_set_t cores;
-  if (::sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
-  return std::max(1U, std::thread::hardware_concurrency());
 }
 
 std::string get_default_advertised_host(const std::string& listen_host) {

@@ -15,9 +15,6 @@ inline constexpr const char* kJoinedReport = "joined";
 
 std::string get_host_name();
 
-/// The cores on which this process may run.
-int count_available_cores();
-
 /// The host for peers to dial: `listen_host`, or the host name if that is a wildcard.
 std::string get_default_advertised_host(const std::string& listen_host);
 

@@ -2,6 +2,10 @@
 
 namespace alate {
 
-void add_all_commands([[maybe_unused]] Command root) {}
+void add_all_commands(Command root) {
+  add_node_command(root);
+  add_cluster_commands(root);
+  add_drain_commands(root);
+}
 
 }  // namespace alate

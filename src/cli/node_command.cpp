@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
 
 #include "base/log.h"
 #include "cli/child_process.h"
@@ -14,7 +13,9 @@
 #include "cluster/membership.h"
 #include "net/socket.h"
 #include "net/standalone_transport.h"
+#include "node/drain_component.h"
 #include "node/node.h"
+#include "process/core_tokens.h"
 
 namespace alate {
 namespace {
@@ -67,10 +68,9 @@ std::unique_ptr<Node> start_node(NodeOptions options, std::unique_ptr<Transport>
   return node;
 }
 
-int serve_until_stopped(Node& node, const std::string& address, const std::string& load_file) {
+int serve_until_stopped(Node& node, const std::string& address, const ServerOptions& server) {
   const sigset_t signals = get_stop_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  (void)load_file;
   log_info("node_ready",
            {{"address", address}, {"os_pid", ::getpid()}, {"version", ALATE_VERSION}});
   int signal_number = 0;
@@ -80,6 +80,11 @@ int serve_until_stopped(Node& node, const std::string& address, const std::strin
     }
   }
   log_info("node_stopping", {{"signal", signal_number}});
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the drain.
+  if (signal_number == SIGTERM) {
+    const DrainStatus status = drain_node(node, server.drain_timeout_seconds * 1s);
+    for (const std::string& item : status.remaining) log_warning("not_drained", {{"item", item}});
+  }
   node.stop();
   return 0;
 }
@@ -99,23 +104,21 @@ int run_standalone_node(const NodeCommandOptions& options) {
                                               .listen_address = options.listen_address,
                                               .advertised_address = address}));
   node->wait_until_joined(1, kJoinTimeout);
-  return serve_until_stopped(*node, address, options.server.load_file);
+  return serve_until_stopped(*node, address, options.server);
 }
 
 int count_nodes_of_router(Node& node) {
-  const NodeLock lock;
   return std::ranges::count_if(node.get_membership().get_servers(), [&](const Member* member) {
     return get_router_id(member->id) == get_router_id(node.get_id());
   });
 }
 
 void join_local_cluster(Node& node, int cluster_size) {
-  const Instant deadline = Clock::now() + kJoinTimeout + cluster_size * kJoinTimeoutPerNode;
-  node.wait_until_joined(1, deadline - Clock::now());
+  const Duration timeout = kJoinTimeout + cluster_size * kJoinTimeoutPerNode;
+  node.wait_until_joined(1, timeout);
   write_startup_report(kJoinedReport);
-  while (count_nodes_of_router(node) < cluster_size) {
-    if (Clock::now() > deadline) throw std::runtime_error("not every node joined in time");
-    std::this_thread::sleep_for(cluster_size * 300us);
+  if (!wait_until([&] { return count_nodes_of_router(node) >= cluster_size; }, timeout)) {
+    throw std::runtime_error("not every node joined in time");
   }
   finish_startup_reports();
 }
@@ -149,8 +152,7 @@ int run_cluster_node(const NodeCommandOptions& options) {
   const auto node = start_node(
       node_options, attach_to_router_process(directory, configuration, index, start_count));
   join_local_cluster(*node, options.cluster_size);
-  return serve_until_stopped(*node, configuration.get_node_address(index),
-                             configuration.server.load_file);
+  return serve_until_stopped(*node, configuration.get_node_address(index), configuration.server);
 }
 
 int run_node(const NodeCommandOptions& options) {

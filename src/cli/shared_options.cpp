@@ -26,6 +26,11 @@ void add_server_options(Command command, ServerOptions& options) {
       .set_value_name("HOST:PORT");
   command.add_option("--machine", options.machine, "Failure domain (the host name)")
       .set_value_name("LABEL");
+  command
+      .add_option("--drain-timeout", options.drain_timeout_seconds,
+                  "How long SIGTERM may drain a node (20)")
+      .set_range(0, 86'400)
+      .set_value_name("SECONDS");
 }
 
 }  // namespace alate
