@@ -105,6 +105,7 @@ struct Channel {
   uint64_t confirmed_timestamp_ms = 0;
   uint32_t watch_count = 0;
   bool is_monitored = false;
+  bool is_reported_down = false;
   bool is_dirty = false;   ///< In Endpoint's list for the next flush.
   bool is_active = false;  ///< In Endpoint's list for the next tick.
   bool was_used = true;    ///< Since the last sweep for idle channels.

@@ -128,6 +128,8 @@ class Endpoint {
   void for_each_service(const std::function<void(Service&)>& visit);
   /// Sets a membership frame that precedes the first frame of every epoch with every peer.
   void set_greeting(Bytes greeting) { greeting_ = std::move(greeting); }
+  /// While gossip reports `peer` as down, its channel times out after a shorter silence.
+  void set_reported_down(NodeId peer, bool is_reported_down);
   /// Ends every epoch with `peer` up to `epoch`, at once. Only for Service::handle_frame().
   void fence_epoch(NodeId peer, uint64_t epoch);
   /// The stream offset of the frame that is being handled, for the sender's find_retained_frame().

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 /// acknowledgements together and its router carries them in few packets.
 constexpr auto kTickInterval = 250ms;
 constexpr auto kHeartbeatInterval = 700ms;
+constexpr auto kReportedDownTimeout = 1250ms;
 /// An acknowledgement waits for a packet to join until its second tick.
 constexpr int kAcknowledgementTickCount = 2;
 /// Retained bytes with no release for this many ticks may have been lost.
@@ -32,6 +33,10 @@ Duration Endpoint::get_unconfirmed_duration(NodeId peer) const {
   const Channel* channel = find_channel(peer);
   if (channel == nullptr || !channel->is_monitored) return {};
   return 1ms * static_cast<int64_t>(get_timestamp_ms() - channel->confirmed_timestamp_ms);
+}
+
+void Endpoint::set_reported_down(NodeId peer, bool is_reported_down) {
+  if (Channel* channel = find_channel(peer)) channel->is_reported_down = is_reported_down;
 }
 
 TimerId Endpoint::start_timer(Duration delay, std::function<void()> callback) {
@@ -88,7 +93,7 @@ bool Endpoint::check_channel(Channel& channel) {
     if (channel.is_monitored) end_epoch(channel, channel.epoch + 1);
     return false;
   }
-  if (unconfirmed_duration >= kFailureTimeout) {
+  if (unconfirmed_duration >= (channel.is_reported_down ? kReportedDownTimeout : kFailureTimeout)) {
     ++counters_.timeout_count;
     silent_peers_.emplace(channel.peer, now_);
     end_epoch(channel, channel.epoch + 1);

@@ -223,6 +223,7 @@ void Membership::store_server(const Member& member, Duration age) {
     log_info(member.state == MemberState::kExited ? "node_exited" : "node_down",
              {{"peer", member.name}});
   }
+  endpoint_.set_reported_down(member.id, !member.is_live());
   schedule_neighbor_update();
   endpoint_.for_each_service([&](Service& service) { service.handle_member_change(member); });
   if (member.is_live()) check_name_conflict(member);

@@ -8,6 +8,7 @@
 #include "cluster/request_service.h"
 #include "node/event_loop.h"
 #include "node/joiner.h"
+#include "node/node_collector.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
 
@@ -84,6 +85,7 @@ void Node::start() {
   if (const NodeLock lock; !is_running_) joiner_->start_join();
   is_running_ = true;
   scheduler_->start_workers();
+  get_component<NodeCollector>().start_thread();
 }
 
 void Node::wait_until_joined(size_t min_server_count, Duration timeout) {
@@ -109,6 +111,7 @@ bool Node::is_refused() const {
 void Node::stop() {
   if (!std::exchange(is_running_, false)) return;
   wait_for_acknowledgements();
+  get_component<NodeCollector>().stop_thread();
   scheduler_->stop_workers();
   const NodeLock lock;
   get_endpoint().announce_exit();
