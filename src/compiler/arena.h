@@ -1,0 +1,66 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <memory_resource>
+#include <span>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+namespace alate {
+
+/// Owns the syntax, scopes and expression trees of one compilation. A top-level macro keeps the
+/// arena that defined it alive. Not thread-safe.
+class Arena : public std::enable_shared_from_this<Arena> {
+ public:
+  Arena() = default;
+  Arena(const Arena&) = delete;
+  Arena& operator=(const Arena&) = delete;
+  ~Arena() {
+    for (auto [object, destroy] : destructors_) destroy(object);
+  }
+
+  template <typename T>
+  T* create(T initial_value) {
+    T* object = new (allocate(sizeof(T))) T(std::move(initial_value));
+    if constexpr (!std::is_trivially_destructible_v<T>) {
+      destructors_.emplace_back(object, [](void* address) { static_cast<T*>(address)->~T(); });
+    }
+    return object;
+  }
+
+  template <typename T>
+  std::span<const T> copy_array(std::span<const T> elements) {
+    T* copy = static_cast<T*>(allocate(elements.size_bytes()));
+    std::ranges::copy(elements, copy);
+    return {copy, elements.size()};
+  }
+
+  std::string_view copy_text(std::string_view text) {
+    return {copy_array<char>(text).data(), text.size()};
+  }
+
+  /// Keeps the older arena `other` alive, because this one points into it.
+  void retain(Arena& other) {
+    auto is_other = [&](const auto& retained) { return retained.get() == &other; };
+    if (&other == this || std::ranges::any_of(retained_arenas_, is_other)) return;
+    retained_arenas_.push_back(other.shared_from_this());
+  }
+
+  size_t get_allocated_bytes() const { return allocated_bytes_; }
+
+ private:
+  void* allocate(size_t byte_count) {
+    allocated_bytes_ += byte_count;
+    return memory_.allocate(byte_count, alignof(void*));
+  }
+
+  std::pmr::monotonic_buffer_resource memory_;
+  std::vector<std::pair<void*, void (*)(void*)>> destructors_;
+  std::vector<std::shared_ptr<Arena>> retained_arenas_;
+  size_t allocated_bytes_ = 0;
+};
+
+}  // namespace alate

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "bytecode/code.h"
+#include "compiler/syntax.h"
+
+namespace alate {
+
+/// Builds the instructions and constants of one CodeDefinition. It drops unreachable instructions
+/// and jumps to the next instruction, and redirects jumps to jumps.
+class Assembler {
+ public:
+  using Label = size_t;
+
+  explicit Assembler(CodeDefinition& code) : code_(code) {}
+
+  /// Sets the source line of the following instructions.
+  void set_line(uint32_t line) { line_ = line; }
+  uint32_t get_line() const { return line_; }
+
+  void emit_instruction(Opcode opcode, size_t a = 0, size_t b = 0, int64_t c = 0);
+  void emit_jump(Label target, Opcode opcode = Opcode::kJump, size_t tested_register = 0);
+  Label make_label();
+  void bind_label(Label label);
+  /// Binds `label` to a new kLoop, which later instructions may jump back to.
+  void bind_loop_label(Label label);
+
+  /// Both return an index into the constants. `value` must be a shared pointer or no pointer.
+  size_t add_constant(Value value);
+  size_t add_literal(const Syntax& datum);
+
+  /// Resolves the labels and freezes the literals.
+  void finish_code();
+
+ private:
+  struct LabelState {
+    size_t index = SIZE_MAX;
+    bool is_used = false;
+  };
+
+  size_t find_final_target(Label label) const;
+
+  CodeDefinition& code_;
+  uint32_t line_ = 0;
+  bool is_reachable_ = true;
+  std::vector<LabelState> labels_;   // Until finish_code, a jump's operand c is its Label.
+  std::vector<Label> bound_labels_;  // In order of index.
+  std::unordered_map<uint64_t, size_t> constant_indexes_;
+  std::vector<const Syntax*> literals_;
+  std::vector<size_t> literal_indexes_;
+};
+
+}  // namespace alate

@@ -1,0 +1,64 @@
+#include "compiler/binding_table.h"
+
+#include "codec/snapshot.h"
+#include "data/lists.h"
+
+namespace alate {
+namespace {
+
+constexpr int64_t kMinPruneInterval = 16;
+
+}  // namespace
+
+bool BindingRef::is_cell() const {
+  return has_type(get_content(), ObjectType::kVariable) ||
+         has_type(get_content(), ObjectType::kSharedVariable);
+}
+
+void BindingRef::set_content(Heap& heap, Value content) const {
+  heap.store_slot(*this, kContent, content);
+  heap.store_slot(*this, kIsSent, kFalse);
+  for (const Value dependent : ListElements(load_slot(kDependents))) {
+    const Value environment = alate::load_slot(dependent, 0);
+    if (environment == kAbsent) continue;
+    invalidate_snapshots(EnvironmentRef(environment));
+    heap.store_slot(environment, alate::load_slot(dependent, 1).get_fixnum(), content);
+  }
+}
+
+void BindingRef::add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const {
+  const int64_t countdown = load_slot(kPruneCountdown).get_fixnum() - 1;
+  heap.store_slot(*this, kPruneCountdown, Value::from_fixnum(countdown));
+  if (countdown <= 0) prune_dependents(heap);
+  const Value dependent = heap.make_object(
+      ObjectType::kEphemeron, {environment, Value::from_fixnum(static_cast<int64_t>(slot_index))});
+  heap.store_slot(*this, kDependents, heap.make_pair(dependent, load_slot(kDependents)));
+}
+
+void BindingRef::prune_dependents(Heap& heap) const {
+  std::vector<Value> dependents = get_list_elements(load_slot(kDependents));
+  std::erase_if(dependents,
+                [](Value dependent) { return alate::load_slot(dependent, 0) == kAbsent; });
+  heap.store_slot(*this, kDependents, heap.make_list(dependents));
+  heap.store_slot(*this, kPruneCountdown,
+                  Value::from_fixnum(std::ssize(dependents) + kMinPruneInterval));
+}
+
+BindingRef BindingTable::get_binding(Heap& heap, size_t index) const {
+  VectorRef bindings(get_car(value_));
+  if (index >= bindings.get_length()) {
+    const VectorRef grown = heap.make_vector(2 * index + 8, kFalse);
+    for (size_t slot = 0; slot < bindings.get_length(); ++slot) {
+      initialize_slot(grown, slot, bindings.load_slot(slot));
+    }
+    heap.store_car(value_, bindings = grown);
+  }
+  if (bindings.load_slot(index).is_false()) {
+    const Value binding = heap.make_object(
+        ObjectType::kVector, {kFalse, kUnbound, kNull, Value::from_fixnum(kMinPruneInterval)});
+    heap.store_slot(bindings, index, binding);
+  }
+  return BindingRef(bindings.load_slot(index));
+}
+
+}  // namespace alate

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "bytecode/closure.h"
+#include "heap/heap.h"
+
+namespace alate {
+
+/// The run-time state of a top-level variable, in the heap of the process that defines it. Code
+/// never reads a binding: each environment has a copy of the content, which set_content updates.
+class BindingRef : public VectorRef {
+ public:
+  using VectorRef::VectorRef;
+
+  /// The value, the cell if the variable is assigned, or kUnbound.
+  Value get_content() const { return load_slot(kContent); }
+  bool is_cell() const;
+  /// Whether another process may hold a copy of the current content.
+  bool is_sent() const { return !load_slot(kIsSent).is_false(); }
+
+  /// Makes a new binding, which existing environments use from now on.
+  void set_content(Heap& heap, Value content) const;
+  /// Makes slot `slot_index` of `environment` follow the content. Does not keep it alive.
+  void add_dependent(Heap& heap, EnvironmentRef environment, size_t slot_index) const;
+
+ private:
+  friend class BindingTable;
+
+  enum Slot : uint8_t {
+    kIsSent,  ///< Set by EnvironmentRef::mark_bindings_sent.
+    kContent,
+    kDependents,      ///< A list of ephemerons from an environment to a slot index.
+    kPruneCountdown,  ///< The additions until collected dependents are next removed.
+  };
+
+  void prune_dependents(Heap& heap) const;
+};
+
+/// The bindings of one process, by GlobalVariable::binding_index.
+class BindingTable : public ValueRef {
+ public:
+  using ValueRef::ValueRef;
+
+  static BindingTable create(Heap& heap) {
+    return BindingTable(heap.make_pair(heap.make_vector(0, kFalse), kFalse));
+  }
+
+  /// A new binding is unbound.
+  BindingRef get_binding(Heap& heap, size_t index) const;
+};
+
+}  // namespace alate

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "bytecode/code.h"
+#include "compiler/expression.h"
+
+namespace alate {
+
+/// The code of one lambda, and what its closures and environments must hold.
+struct CompiledLambda {
+  const Code* code = nullptr;
+  std::vector<const Variable*> free_variables;
+  std::vector<GlobalVariable*> globals;  ///< In the order of CodeDefinition::global_names.
+  std::vector<CompiledLambda> children;
+};
+
+enum class CodeOrigin : uint8_t {
+  kProgram,
+  kLibrary,  ///< Backtraces omit it.
+};
+
+/// Compiles an optimized kLambda that has no kGlobalDefinition. The Code is not pinned.
+CompiledLambda generate_code(const Expression& lambda, CodeOrigin origin);
+
+/// Returns the code of a case-lambda, whose free variables are its clauses.
+const Code& make_dispatcher_code(std::string_view name, size_t clause_count);
+
+}  // namespace alate

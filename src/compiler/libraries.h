@@ -1,0 +1,35 @@
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "compiler/scope.h"
+
+// R7RS libraries, and the other forms that select source text: include and cond-expand.
+
+namespace alate {
+
+class TopLevelContext;
+
+/// The libraries that one process has defined.
+struct LibraryRegistry {
+  std::map<std::string, ExportMap> exports;  ///< By the written form of the library's name.
+  /// Importers refer to a scope's variables even after its library has been redefined.
+  std::list<TopLevelScope> scopes;
+  std::set<std::string> loading_names;
+};
+
+/// Binds the names of `import_set` in `context`. An unknown library (a b) is loaded from a/b.sld.
+void import_library(TopLevelContext& context, const Syntax& import_set);
+
+/// Returns the name of a standard library that exports the built-in `name`.
+std::string find_exporting_library(std::string_view name);
+
+/// The feature identifiers of `cond-expand`.
+std::span<const std::string_view> get_features();
+
+bool is_source_file(const std::string& path);
+/// Returns `path` relative to the file of `position` if that exists, and otherwise unchanged.
+std::string resolve_source_path(std::string_view path, SourcePosition position);
+
+}  // namespace alate

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "compiler/binding_table.h"
+#include "compiler/libraries.h"
+
+namespace alate {
+
+/// The compile-time state of one process's top level: its names, macros and libraries. The values
+/// are in the process's BindingTable. Not thread-safe.
+class Namespace {
+ public:
+  /// `id` is a ref. Compiled definitions pass it to %define!, so that they affect only this
+  /// namespace even if a continuation carries them to another process.
+  explicit Namespace(Value id) : id_(id) {}
+
+  /// The scope of the program or REPL, and of (interaction-environment).
+  TopLevelScope& get_main_scope() { return main_scope_; }
+
+  /// Expands all of `forms`, which are in `arena`, and then compiles each. Returns a vector of
+  /// thunks to call in order. `import_sets` is the list of an `environment`, or null for the main
+  /// scope.
+  VectorRef compile_forms(Heap& heap, BindingTable bindings, Arena& arena, SyntaxSpan forms,
+                          const Syntax* import_sets = nullptr);
+
+  /// Executes a compiled definition. The binding is a cell if `is_assigned` or a procedure assigns
+  /// the variable.
+  void define_variable(Heap& heap, BindingTable bindings, size_t binding_index, Value value,
+                       bool is_assigned) const;
+
+ private:
+  class Linker;
+
+  Value id_;
+  LibraryRegistry libraries_;
+  TopLevelScope main_scope_{libraries_, "", true};
+  std::map<std::string, TopLevelScope*> environment_scopes_;
+  std::vector<const GlobalVariable*> variables_;  // By binding index.
+};
+
+}  // namespace alate

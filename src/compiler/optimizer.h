@@ -1,0 +1,35 @@
+#pragma once
+
+#include "compiler/expression.h"
+
+// The passes between the expander and the code generator. Each may modify its input.
+
+namespace alate {
+
+/// Recomputes Variable::reference_count for the variables that `expression` binds.
+void count_references(Expression& expression);
+
+/// Marks each (set! x (op ... x ...)) as atomic, and replaces the same form on a box with a call
+/// of %cell-combine!. It runs first, so that no optimization changes which forms are atomic.
+void find_atomic_updates(Arena& arena, Expression& expression);
+
+/// Propagates constants and copies, removes unused bindings, inlines local procedures that are
+/// called once, and specializes the higher-order procedures of lib/ for each call site.
+Expression* simplify_expression(Arena& arena, Expression* expression);
+
+/// Turns local procedures that are only called in tail position into labels, and the self tail
+/// calls of the others into loops.
+void convert_tail_calls_to_jumps(Arena& arena, Expression& expression);
+
+/// Puts assigned variables in cells. One stays in a register, and keeps its kLocalAssignment, if
+/// neither a closure nor a continuation can capture it.
+Expression* introduce_cells(Arena& arena, Expression* expression);
+
+inline Expression* optimize_expression(Arena& arena, Expression* expression) {
+  find_atomic_updates(arena, *expression);
+  expression = simplify_expression(arena, expression);
+  convert_tail_calls_to_jumps(arena, *expression);
+  return introduce_cells(arena, expression);
+}
+
+}  // namespace alate

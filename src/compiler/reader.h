@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "compiler/syntax.h"
+#include "heap/heap.h"
+
+namespace alate {
+
+/// Parses the external representations of R7RS and SRFI 4 from UTF-8 text. Accepts a byte order
+/// mark, a `#!/` line, brackets as parentheses, and LF, CRLF or CR line endings.
+/// Malformed text throws a read error with the line and column.
+class Reader {
+ public:
+  /// The results do not point into `text`, whose first character is at `start`.
+  Reader(Arena& arena, std::string_view text, SourcePosition start, bool fold_case = false)
+      : arena_(arena), text_(text), position_(start), fold_case_(fold_case) {}
+
+  /// Returns nullptr if only whitespace and comments remain.
+  const Syntax* read_datum();
+  std::vector<const Syntax*> read_all_data();
+
+  /// Returns the number of bytes consumed.
+  size_t get_offset() const { return offset_; }
+  /// Returns whether the last error was caused by the text ending inside a datum or comment.
+  bool is_truncated() const { return is_truncated_; }
+  bool is_folding_case() const { return fold_case_; }
+
+ private:
+  bool is_at_end() const { return offset_ >= text_.size(); }
+  char peek_byte() const { return is_at_end() ? '\0' : text_[offset_]; }
+  std::string_view get_remaining_text() const { return text_.substr(offset_); }
+  void skip_bytes(size_t count);
+  bool skip_prefix(std::string_view prefix);
+  bool skip_line_ending();
+  void skip_whitespace_and_comments();
+  void skip_block_comment(SourcePosition start);
+  std::string_view read_token();
+  std::string read_delimited_text(char delimiter, SourcePosition start);
+  void read_escape_sequence(std::string& output);
+  [[noreturn]] void throw_truncation_error(SourcePosition start, std::string_view message);
+
+  const Syntax* read_required_datum(SourcePosition prefix_start, std::string_view prefix);
+  const Syntax* read_sequence(SyntaxKind kind, char closer, SourcePosition start,
+                              std::string_view tag = {});
+  const Syntax* read_numeric_vector(std::string_view tag, SourcePosition start);
+  const Syntax* read_hash_syntax(SourcePosition start);
+  const Syntax* read_label(SourcePosition start);
+  const Syntax* read_character(SourcePosition start);
+  const Syntax* read_number_or_identifier(SourcePosition start);
+  const Syntax* parse_number_token(std::string_view token, SourcePosition start);
+  const Syntax* make_text_node(SyntaxKind kind, std::string_view text, SourcePosition start);
+  const Syntax* make_value_node(Value value, SourcePosition start);
+
+  Arena& arena_;
+  std::string_view text_;
+  size_t offset_ = 0;
+  SourcePosition position_;
+  bool fold_case_;
+  bool is_truncated_ = false;
+  std::map<std::string_view, const Syntax*> labels_;  // A kBackReference while it is being read.
+};
+
+/// Both throw a file error if `path` cannot be read.
+std::string read_source_text(const std::string& path);
+std::vector<const Syntax*> read_source_file(Arena& arena, const std::string& path,
+                                            bool fold_case = false);
+
+/// The DatumParser of objects/input_port.h.
+std::optional<Value> parse_port_datum(Heap& heap, std::string_view& text, bool is_at_end,
+                                      bool& folds_case);
+
+}  // namespace alate

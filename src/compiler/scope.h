@@ -1,0 +1,146 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "compiler/syntax.h"
+
+namespace alate {
+
+struct BuiltinDefinition;
+struct LibraryRegistry;
+struct SpecialForm;
+struct Variable;
+class SyntaxRules;
+
+/// The compile-time view of a top-level variable. Its value is in the heap of the process.
+struct GlobalVariable {
+  std::string name;
+  /// Its index in the BindingTable, from the first time that compiled code names it.
+  std::optional<size_t> binding_index;
+  /// Set once a procedure assigns it, after which each of its definitions is a cell.
+  bool is_assigned_by_procedure = false;
+  /// The built-in that the name meant before it was defined. It is the variable's initial value.
+  BuiltinDefinition* shadowed_builtin = nullptr;
+};
+
+/// What an identifier means; std::monostate if it is unbound.
+using Denotation = std::variant<std::monostate, Variable*, GlobalVariable*, BuiltinDefinition*,
+                                const SyntaxRules*, const SpecialForm*>;
+
+inline bool is_bound(const Denotation& denotation) { return denotation.index() != 0; }
+
+/// Returns the alternative of type `T*`, or nullptr.
+template <typename T>
+T* get_denoted(const Denotation& denotation) {
+  T* const* pointer = std::get_if<T*>(&denotation);
+  return pointer ? *pointer : nullptr;
+}
+
+inline bool is_keyword_denotation(const Denotation& denotation) {
+  return get_denoted<const SyntaxRules>(denotation) || get_denoted<const SpecialForm>(denotation);
+}
+
+/// A compile-time environment: one set of bindings and a link to the enclosing scope.
+class Scope {
+ public:
+  explicit Scope(Scope* parent) : parent_(parent) {}
+  virtual ~Scope() = default;
+
+  /// Searches this scope only, and does not unwrap aliases.
+  virtual Denotation find_denotation(const Syntax& identifier) = 0;
+  /// Returns the variable that an unbound `identifier` refers to. By default it is an error.
+  virtual Denotation resolve_unbound_identifier(const Syntax& identifier) {
+    throw_syntax_error(identifier, "unbound variable");
+  }
+  /// Returns the libraries that a top-level scope may import, or nullptr.
+  virtual LibraryRegistry* get_libraries() const { return nullptr; }
+  Scope* get_parent() const { return parent_; }
+
+ private:
+  Scope* parent_;
+};
+
+struct Resolution {
+  Denotation denotation;
+  Scope* scope;              ///< Where the search ended.
+  const Syntax* identifier;  ///< The identifier under which `scope` was searched.
+};
+
+/// Finds the meaning of `identifier`, continuing in the macro's own scope for an unbound alias.
+Resolution resolve_identifier(const Syntax& identifier, Scope& scope);
+
+/// Returns whether `input` matches the literal `keyword` of a macro. Top-level identifiers match
+/// by name too, so defining a variable named `after` or `else` breaks no macro.
+bool matches_literal(const Syntax& input, Scope& input_scope, const Syntax& keyword,
+                     Scope& keyword_scope);
+
+/// Returns whether `syntax` is the auxiliary keyword `name` and has no local binding.
+bool is_keyword(const Syntax& syntax, Scope& scope, std::string_view name);
+
+/// The bindings of one lambda, let or body. It lives in an arena.
+class LocalScope final : public Scope {
+ public:
+  using Scope::Scope;
+
+  Denotation find_denotation(const Syntax& identifier) override;
+  void bind_identifier(const Syntax& identifier, Denotation denotation) {
+    bindings_[{identifier.get_mark(), identifier.text}] = denotation;
+  }
+
+ private:
+  std::map<std::pair<uint64_t, std::string_view>, Denotation> bindings_;
+};
+
+/// A top-level denotation, which keeps the arena of a macro alive.
+struct TopLevelEntry {
+  TopLevelEntry() = default;
+  explicit TopLevelEntry(Denotation denotation);
+
+  Denotation denotation;
+  std::shared_ptr<Arena> macro_arena;
+};
+
+using ExportMap = std::map<std::string, TopLevelEntry, std::less<>>;
+
+/// The outermost scope of a program, a library or an `environment`.
+class TopLevelScope final : public Scope {
+ public:
+  /// `library_name` is empty for a program.
+  TopLevelScope(LibraryRegistry& libraries, std::string library_name, bool has_all_builtins)
+      : Scope(nullptr),
+        libraries_(libraries),
+        library_name_(std::move(library_name)),
+        has_all_builtins_(has_all_builtins) {}
+
+  Denotation find_denotation(const Syntax& identifier) override;
+  Denotation resolve_unbound_identifier(const Syntax& identifier) override {
+    return &get_variable(identifier);
+  }
+  /// Binding to std::monostate removes the binding.
+  void bind_identifier(const Syntax& identifier, Denotation denotation);
+
+  /// Returns this scope's own variable for `identifier`, creating it if necessary. Does not bind.
+  GlobalVariable& get_variable(const Syntax& identifier);
+
+  LibraryRegistry* get_libraries() const override { return &libraries_; }
+  const std::string& get_library_name() const { return library_name_; }
+  void hide_builtins() { has_all_builtins_ = false; }
+  std::vector<std::string> list_bound_names() const;
+
+ private:
+  using Key = std::pair<uint64_t, std::string>;
+
+  LibraryRegistry& libraries_;
+  std::string library_name_;
+  bool has_all_builtins_;
+  std::map<Key, TopLevelEntry> entries_;
+  std::map<Key, GlobalVariable> variables_;
+};
+
+}  // namespace alate

@@ -1,0 +1,83 @@
+#include "compiler/top_level_context.h"
+
+#include <ranges>
+
+#include "compiler/builtin_library.h"
+#include "compiler/libraries.h"
+#include "compiler/reader.h"
+
+namespace alate {
+
+TopLevelContext::~TopLevelContext() {
+  for (const Rebinding& rebinding : std::views::reverse(rebindings_)) {
+    scope_.bind_identifier(*rebinding.identifier, rebinding.previous.denotation);
+  }
+}
+
+void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpression value) {
+  GlobalVariable* variable = &scope_.get_variable(identifier);
+  if (auto* builtin = get_denoted<BuiltinDefinition>(scope_.find_denotation(identifier))) {
+    variable->shadowed_builtin = builtin;
+  }
+  add_keyword(identifier, variable);
+  steps_.emplace_back([builder = get_expander().get_builder(identifier), variable, value] {
+    Expression* definition = builder.make_expression(ExpressionKind::kGlobalDefinition, {value()});
+    definition->global = variable;
+    return definition;
+  });
+}
+
+void TopLevelContext::add_keyword(const Syntax& identifier, Denotation denotation) {
+  const Denotation previous = scope_.find_denotation(identifier);
+  if (previous == denotation) return;
+  const bool shadows_builtin = get_denoted<GlobalVariable>(denotation) &&
+                               previous == find_builtin_denotation(identifier.text);
+  const bool is_sequential = is_bound(previous) && !shadows_builtin;
+  rebindings_.push_back({&identifier, TopLevelEntry(previous), is_sequential});
+  scope_.bind_identifier(identifier, denotation);
+  steps_.emplace_back([this, &identifier, denotation] {
+    scope_.bind_identifier(identifier, denotation);
+    return nullptr;
+  });
+}
+
+void TopLevelContext::add_expression(const Syntax& form) {
+  if (const std::optional<std::string> path = find_loaded_file(form)) {
+    open_files_.push_back(*path);
+    scan_forms(read_source_file(get_expander().get_arena(), *path));
+    open_files_.pop_back();
+    return add_expanded_forms({get_expander().get_builder(form).make_constant(kUnspecified)});
+  }
+  steps_.emplace_back([this, &form] { return get_expander().expand_expression(form); });
+}
+
+std::optional<std::string> TopLevelContext::find_loaded_file(const Syntax& form) const {
+  if (!form.has_head("load") || form.items.size() != 2 ||
+      form.items[1]->kind != SyntaxKind::kString ||
+      resolve_identifier(*form.items[0], scope_).denotation != find_builtin_denotation("load")) {
+    return std::nullopt;
+  }
+  std::string path(form.items[1]->text);
+  if (!is_source_file(path)) path = resolve_source_path(path, form.position);
+  if (!is_source_file(path) || std::ranges::count(open_files_, path) > 0) return std::nullopt;
+  return path;
+}
+
+void TopLevelContext::add_expanded_forms(const std::vector<Expression*>& forms) {
+  for (Expression* form : forms) steps_.emplace_back([form] { return form; });
+}
+
+std::vector<Expression*> TopLevelContext::expand_deferred_forms() {
+  for (const Rebinding& rebinding : std::views::reverse(rebindings_)) {
+    if (!rebinding.is_sequential) continue;
+    scope_.bind_identifier(*rebinding.identifier, rebinding.previous.denotation);
+  }
+  std::vector<Expression*> forms;
+  for (const DeferredExpression& run_step : steps_) {
+    if (Expression* form = run_step()) forms.push_back(form);
+  }
+  rebindings_.clear();
+  return forms;
+}
+
+}  // namespace alate

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "compiler/definition_context.h"
+
+namespace alate {
+
+/// The top level of a program or library.
+class TopLevelContext final : public DefinitionContext {
+ public:
+  TopLevelContext(Arena& arena, TopLevelScope& scope)
+      : DefinitionContext({arena, scope}), scope_(scope) {}
+  /// Restores the bindings of the scope, unless expand_deferred_forms has succeeded.
+  ~TopLevelContext() override;
+
+  void add_definition(const Syntax& identifier, DeferredExpression value) override;
+  /// Also binds imported variables.
+  void add_keyword(const Syntax& identifier, Denotation denotation) override;
+  void add_expression(const Syntax& form) override;
+  /// Adds the body of a library, which runs at this point.
+  void add_expanded_forms(const std::vector<Expression*>& forms);
+
+  /// Runs the second pass, and returns the forms in the order of evaluation.
+  std::vector<Expression*> expand_deferred_forms();
+
+  TopLevelContext* get_top_level() override { return this; }
+  const std::string* get_library_name() const override { return &scope_.get_library_name(); }
+  LibraryRegistry& get_libraries() const { return *scope_.get_libraries(); }
+
+ private:
+  struct Rebinding {
+    const Syntax* identifier;
+    TopLevelEntry previous;
+    /// Whether the forms before it keep the previous meaning. Otherwise they may refer forward.
+    bool is_sequential;
+  };
+
+  /// Returns the file of `(load "path")`, if `form` is that and the file can be included.
+  std::optional<std::string> find_loaded_file(const Syntax& form) const;
+
+  TopLevelScope& scope_;
+  std::vector<DeferredExpression> steps_;  // One that only rebinds an identifier returns null.
+  std::vector<Rebinding> rebindings_;
+  std::vector<std::string> open_files_;
+};
+
+}  // namespace alate
