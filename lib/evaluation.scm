@@ -1,0 +1,94 @@
+;;; eval, load and the main process of a client.
+
+;;; `import-sets` is #f for the process's own top level.
+(define-record-type %environment
+  (%make-environment import-sets)
+  %environment?
+  (import-sets %environment-import-sets))
+
+;; Returns an environment for `eval` that has only the names of `import-sets`.
+(define (environment . import-sets) (%make-environment import-sets))
+
+;; Returns the top level of the process that calls `eval`: the built-ins and its own definitions.
+(define (interaction-environment) (%make-environment #f))
+
+;; (scheme-report-environment [version]) returns an environment with the names of (scheme r5rs).
+(define (scheme-report-environment #!optional version) (environment '(scheme r5rs)))
+
+;; (null-environment [version]) returns an environment with only the syntax of (scheme r5rs).
+(define (null-environment #!optional version)
+  (environment '(only (scheme r5rs) ... => _ and begin case cond define define-syntax delay do else
+                      if lambda let let* let-syntax letrec letrec-syntax or quasiquote quote set!
+                      syntax-rules unquote unquote-splicing)))
+
+;; (eval datum [environment]) evaluates `datum`, by default in (interaction-environment).
+(define (eval datum #!optional environment)
+  (%run-program (%compile-datum datum (%get-import-sets environment))))
+
+;; (load path [environment]) expands the whole file `path`, then evaluates its forms.
+(define (load path #!optional environment)
+  (%run-program (%compile-file path (%get-import-sets environment)))
+  (if #f #f))
+
+(define (%get-import-sets environment)
+  (cond ((%environment? environment) (%environment-import-sets environment))
+        (environment (error "expected an environment, but got" environment))
+        (else #f)))
+
+;;; `program` is a thunk, or a handle whose car is its number of forms. The handle does not point
+;;; to the forms, so sending a top-level continuation does not send the rest of the program.
+(define (%run-program program)
+  (if (procedure? program)
+      (program)
+      (let loop ((index 0))
+        (let ((thunk (%get-program-form program index)))
+          (cond ((not thunk) (if #f #f))
+                ((= (+ index 1) (car program)) (thunk))
+                (else (thunk) (loop (+ index 1))))))))
+
+;;; Evaluates what the command line or the REPL submits; see src/builtins/language.
+(define (%serve-evaluations)
+  (%set-handlers! '())
+  (%set-parameters! '())
+  (%set-winder! '())
+  (%await-evaluation)
+  ((call/cc
+    (lambda (abandon)
+      (with-exception-handler
+       (lambda (object)
+         (let ((backtrace (%capture-backtrace)))
+           (abandon (lambda () (%report-evaluation-error object backtrace)))))
+       (lambda ()
+         (let ((results (%run-program (%compile-evaluation))))
+           (%report-evaluation-results results)
+           values))))))
+  (%serve-evaluations))
+
+(define (%recover-evaluations reason)
+  (%report-evaluation-error reason #f)
+  (%serve-evaluations))
+
+;; (time expression) returns the values of `expression`, and writes the elapsed time and this
+;; node's CPU time to the current error port.
+(define-syntax time
+  (syntax-rules ()
+    ((_ expression) (%call-with-timing (lambda () expression)))))
+
+(define (%call-with-timing thunk)
+  (define (convert-to-milliseconds jiffies) (/ (* 1000.0 jiffies) (jiffies-per-second)))
+  (let* ((start (current-jiffy))
+         (cpu-start (%get-cpu-jiffies))
+         (results (thunk))
+         (elapsed (convert-to-milliseconds (- (current-jiffy) start)))
+         (cpu-time (convert-to-milliseconds (- (%get-cpu-jiffies) cpu-start))))
+    (flush-output-port)
+    (write-string (format "; ~a ms elapsed, ~a ms of CPU on this node~%" elapsed cpu-time)
+                  (current-error-port))
+    results))
+
+;; (exit [status]) calls the pending `after` thunks of `dynamic-wind`, then ends the client with
+;; `status`: an integer, #t for 0 or #f for 1. On a server it ends only the calling process.
+(define (exit #!optional (status #t))
+  (%wind-to! '())
+  (%set-handlers! '())
+  (emergency-exit status))

@@ -1,0 +1,155 @@
+// Multiple values, parameters, promises, records, and the procedures that compiled code calls.
+
+#include <fmt/format.h>
+
+#include "data/errors.h"
+#include "data/lists.h"
+#include "value/identity.h"
+#include "value/record_type.h"
+#include "value/symbol.h"
+#include "vm/invoke_builtin.h"
+
+namespace alate {
+namespace {
+
+using PromiseRef = SlotsRef<ObjectType::kPromise>;
+
+Value make_values(Heap& heap, RestArguments values) {
+  return values.size() == 1 ? values[0] : heap.make_object(ObjectType::kMultipleValues, values);
+}
+
+std::span<const Value> spread_values(const Value& values) {
+  return MultipleValuesRef::matches(values) ? MultipleValuesRef(values).get_slots()
+                                            : std::span(&values, 1);
+}
+
+Value convert_values_to_list(Heap& heap, Value values) {
+  return heap.make_list(spread_values(values));
+}
+
+Value select_value(Value values, size_t expected_count, size_t index) {
+  const std::span<const Value> elements = spread_values(values);
+  if (elements.size() != expected_count || index >= expected_count) {
+    throw_error("expected {} value{}, but got {}", expected_count, expected_count == 1 ? "" : "s",
+                elements.size());
+  }
+  return elements[index];
+}
+
+Value make_parameter(Heap& heap, Value value, Value converter) {
+  return heap.make_object(ObjectType::kParameter,
+                          {make_ref(generate_global_id()), value, converter});
+}
+
+template <typename View, size_t kIndex>
+Value get_slot(View object) {
+  return object.load_slot(kIndex);
+}
+
+template <ObjectType kType>
+bool has_object_type(Value value) {
+  return has_type(value, kType);
+}
+
+Value make_promise(Heap& heap, PairRef state) {
+  return heap.make_object(ObjectType::kPromise, {state});
+}
+
+void set_promise_state(Heap& heap, PromiseRef promise, PairRef state) {
+  heap.store_slot(promise, 0, state);
+}
+
+Value make_holder(Heap& heap) { return heap.make_pair(kFalse, kFalse); }
+
+Value read_holder(PairRef holder, Value name) {
+  if (!holder.get_car().is_pair())
+    throw SchemeError("a variable is used before its definition:", {name});
+  return get_car(holder.get_car());
+}
+
+void require_cell(Value content, Symbol& name) {
+  if (has_type(content, ObjectType::kVariable) || has_type(content, ObjectType::kSharedVariable))
+    return;
+  throw_error(
+      "set!: {0} was already sent as a constant, so a running process would keep a stale copy; "
+      "define it again, as in (define {0} ...), or use a box",
+      name.get_name());
+}
+
+void raise_match_error(Value subject) { throw SchemeError("match: no pattern matches", {subject}); }
+
+void raise_surplus_argument_error(Value arguments) {
+  throw SchemeError("too many arguments; the surplus ones are", {arguments});
+}
+
+Value make_record_type(Symbol& name, Value fields) {
+  std::vector<std::string> field_names;
+  for (const Value field : ListElements(fields)) {
+    field_names.emplace_back(convert_argument<Symbol&>(field).get_name());
+  }
+  const GlobalId id = generate_global_id();
+  const std::string scope = fmt::format("{:x}.{:x}", id.node, id.serial);
+  return RecordType::intern(scope, name.get_name(), field_names).get_value();
+}
+
+Value make_record(Heap& heap, RecordType& type, RestArguments fields) {
+  if (fields.size() != type.get_field_names().size()) throw_error("wrong number of record fields");
+  const Value record = heap.allocate_object(ObjectType::kRecord, 1 + fields.size());
+  initialize_slot(record, 0, type.get_value());
+  for (size_t index = 0; index < fields.size(); ++index)
+    initialize_slot(record, 1 + index, fields[index]);
+  return record;
+}
+
+bool is_record_of_type(Value value, RecordType& type) {
+  return RecordRef::matches(value) && load_slot(value, 0) == type.get_value();
+}
+
+std::string describe_record_type(const RecordType& type) {
+  return fmt::format("{} with the fields ({})", type.get_name(),
+                     fmt::join(type.get_field_names(), " "));
+}
+
+void raise_record_type_error(Symbol& procedure, RecordType& expected, Value actual) {
+  const RecordType* actual_type =
+      RecordRef::matches(actual) ? &RecordType::from_value(load_slot(actual, 0)) : nullptr;
+  if (actual_type && actual_type->get_name() == expected.get_name()) {
+    throw_error("{}: expected a record of type {}, but got one of another version, {}",
+                procedure.get_name(), describe_record_type(expected),
+                describe_record_type(*actual_type));
+  }
+  throw SchemeError(fmt::format("{}: expected a record of type {}, but got", procedure.get_name(),
+                                expected.get_name()),
+                    {actual});
+}
+
+constexpr Builtin kControlBuiltins[] = {
+    {"(values value ...)", "Returns its arguments as multiple values.",
+     invoke_builtin<make_values>},
+    {"(promise? value)", "Returns whether `value` is a promise.",
+     invoke_builtin<has_object_type<ObjectType::kPromise>>},
+    {"(%values->list values)", "", invoke_builtin<convert_values_to_list>},
+    {"(%values-ref values count index)", "", invoke_builtin<select_value>},
+    {"(%make-parameter value converter)", "", invoke_builtin<make_parameter>},
+    {"(%parameter-key parameter)", "", invoke_builtin<get_slot<ParameterRef, 0>>},
+    {"(%parameter-converter parameter)", "", invoke_builtin<get_slot<ParameterRef, 2>>},
+    {"(%make-promise state)", "", invoke_builtin<make_promise>},
+    {"(%promise-state promise)", "", invoke_builtin<get_slot<PromiseRef, 0>>},
+    {"(%set-promise-state! promise state)", "", invoke_builtin<set_promise_state>},
+    {"(%make-holder)", "", invoke_builtin<make_holder>},
+    {"(%holder-ref holder name)", "", invoke_builtin<read_holder>},
+    {"(%unshared-variable? cell)", "", invoke_builtin<has_object_type<ObjectType::kVariable>>},
+    {"(%require-cell content name)", "", invoke_builtin<require_cell>},
+    {"(%raise-match-error subject)", "", invoke_builtin<raise_match_error>},
+    {"(%raise-surplus-argument-error arguments)", "", invoke_builtin<raise_surplus_argument_error>},
+    {"(%make-record-type name fields)", "", invoke_builtin<make_record_type>},
+    {"(%make-record type field ...)", "", invoke_builtin<make_record>},
+    {"(%record? value type)", "", invoke_builtin<is_record_of_type>},
+    {"(%raise-record-type-error procedure type value)", "",
+     invoke_builtin<raise_record_type_error>},
+};
+
+const BuiltinTopic kTopic("Control", kControlBuiltins);
+
+}  // namespace
+}  // namespace alate

@@ -1,0 +1,157 @@
+#include "builtins/language/evaluation_channel.h"
+
+#include <fmt/format.h>
+
+#include "builtins/language/top_level.h"
+#include "compiler/name_suggestions.h"
+#include "data/lists.h"
+#include "heap/condition.h"
+#include "process/scheduler.h"
+#include "value/identity.h"
+#include "value/symbol.h"
+#include "vm/invoke_builtin.h"
+
+namespace alate {
+namespace {
+
+using Status = EvaluationResult::Status;
+
+std::atomic<EvaluationChannel*> installed_channel = nullptr;
+
+/// Returns nullptr in any other process, which gets here by calling a top-level continuation.
+EvaluationChannel* get_main_channel() {
+  EvaluationChannel* channel = installed_channel;
+  return channel && channel->is_main_process(get_current_pid()) ? channel : nullptr;
+}
+
+std::shared_ptr<const EvaluationRequest> get_main_request() {
+  EvaluationChannel* channel = get_main_channel();
+  return channel ? channel->get_request() : nullptr;
+}
+
+void enter_owner_scope(uint64_t scope) {
+  OwnerId owner = get_current_owner().get_id();
+  owner.scope = scope;
+  set_current_owner(get_scheduler().intern_owner(owner));
+}
+
+void finish_evaluation(EvaluationResult result) {
+  if (EvaluationChannel* channel = get_main_channel()) {
+    enter_owner_scope(0);
+    channel->deliver_result(std::move(result));
+  }
+}
+
+Value await_evaluation(CallContext& call) {
+  if (!get_main_channel()) return call.finish(kUnspecified);
+  const auto request = get_main_request();
+  if (!request) return call.suspend();
+  enter_owner_scope(request->scope);
+  return kUnspecified;
+}
+
+Value compile_evaluation(CallContext& call) {
+  const auto request = get_main_request();
+  if (!request) return call.finish(kUnspecified);
+  const ProcessTopLevel top_level(call);
+  TopLevelScope& scope = top_level.get_namespace().get_main_scope();
+  if (request->is_program && !request->forms.empty() && request->forms[0]->has_head("import")) {
+    scope.hide_builtins();
+  }
+  const size_t name_count = scope.get_binding_count();
+  const Value program = top_level.compile_program(*request->arena, request->forms);
+  if (scope.get_binding_count() != name_count) {
+    get_main_channel()->set_defined_names(scope.list_bound_names());
+  }
+  return program;
+}
+
+void report_results(Value results) {
+  const auto request = get_main_request();
+  EvaluationResult result{Status::kReturned};
+  if (request && request->print_options) {
+    const bool is_multiple = MultipleValuesRef::matches(results);
+    for (const Value value :
+         is_multiple ? MultipleValuesRef(results).get_slots() : std::span(&results, 1)) {
+      if (value == kUnspecified) continue;
+      result.written_values.push_back(format_value(value, *request->print_options));
+    }
+  }
+  finish_evaluation(std::move(result));
+}
+
+std::vector<std::string> make_error_notes(CallContext& call, ConditionRef error) {
+  std::vector<std::string> notes;
+  const Value irritants = error.load_slot(ConditionRef::kIrritants);
+  if (irritants.is_pair() && is_symbol(get_car(irritants)) &&
+      format_raised_object(error).starts_with("unbound variable ")) {
+    TopLevelScope& scope = ProcessTopLevel(call).get_namespace().get_main_scope();
+    if (auto hint = suggest_for_unbound_name(get_symbol_name(get_car(irritants)), scope))
+      notes.push_back(*hint);
+  }
+  const Value node = error.load_slot(ConditionRef::kNode);
+  if (node != get_local_node_name() && !error.has_kind(ErrorKind::kNodeDown)) {
+    notes.push_back("raised on node " + format_value(node));
+  }
+  if (const Value index = error.load_slot(ConditionRef::kTaskIndex); !index.is_false()) {
+    notes.push_back("in the task for the element at index " + format_value(index));
+  }
+  return notes;
+}
+
+/// `backtrace` is #f if `raised` is the reason that the main process was to exit with.
+void report_error(CallContext& call, Value raised, Value backtrace) {
+  if (backtrace.is_false() && raised == intern_symbol("normal"))
+    return report_results(kUnspecified);
+  EvaluationResult result{.status = Status::kFailed, .message = format_raised_object(raised)};
+  if (ConditionRef::matches(raised)) {
+    result.notes = make_error_notes(call, ConditionRef(raised));
+    if (backtrace.is_false()) result.notes.emplace_back("in a linked process");
+    result.backtrace = list_backtrace_frames(load_slot(raised, ConditionRef::kBacktrace));
+  } else {
+    result.message.insert(0, backtrace.is_false() ? "the evaluation ended with the exit reason "
+                                                  : "uncaught exception: ");
+  }
+  if (result.backtrace.empty()) result.backtrace = list_backtrace_frames(backtrace);
+  finish_evaluation(std::move(result));
+}
+
+Value exit_program(CallContext& call, std::optional<Value> status) {
+  const Value code = status.value_or(kTrue);
+  const int exit_code =
+      code.is_fixnum() ? static_cast<int>(code.get_fixnum() & 0xFF) : code.is_false();
+  if (EvaluationChannel* channel = installed_channel) {
+    channel->deliver_result({.status = Status::kExited, .exit_code = exit_code});
+  } else if (exit_code != 0) {
+    throw SchemeError("the process exited with the status", {code});
+  }
+  return call.finish(kUnspecified);
+}
+
+Value get_command_line(Heap& heap) {
+  const EvaluationChannel* channel = installed_channel;
+  if (!channel) return heap.make_list({heap.make_string("alate")});
+  ListBuilder list(heap);
+  for (const std::string& argument : channel->get_command_line())
+    list.append_element(heap.make_string(argument));
+  return list.finish_list();
+}
+
+constexpr Builtin kProgramBuiltins[] = {
+    {"(command-line)", "Returns the list of the program's file name and its arguments.",
+     invoke_builtin<get_command_line>},
+    {"(emergency-exit [status])", "As `exit`, but calls no `after` thunk of `dynamic-wind`.",
+     invoke_builtin<exit_program>},
+    {"(%await-evaluation)", "", invoke_builtin<await_evaluation>},
+    {"(%compile-evaluation)", "", invoke_builtin<compile_evaluation>},
+    {"(%report-evaluation-results values)", "", invoke_builtin<report_results>},
+    {"(%report-evaluation-error object backtrace)", "", invoke_builtin<report_error>},
+};
+
+const BuiltinTopic kTopic("System", kProgramBuiltins);
+
+}  // namespace
+
+void EvaluationChannel::install(EvaluationChannel* channel) { installed_channel = channel; }
+
+}  // namespace alate

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "compiler/syntax.h"
+#include "data/error_report.h"
+#include "data/printer.h"
+
+namespace alate {
+
+/// Top-level forms for the main process, which are expanded together.
+struct EvaluationRequest {
+  std::shared_ptr<Arena> arena;
+  std::vector<const Syntax*> forms;
+  /// A program that starts with `import` sees only the imported names.
+  bool is_program = false;
+  /// How to write the results, if they are needed.
+  std::optional<PrintOptions> print_options;
+  /// The OwnerId::scope of the processes that the evaluation starts.
+  uint64_t scope = 0;
+};
+
+struct EvaluationResult {
+  enum class Status : uint8_t { kReturned, kFailed, kExited };
+
+  Status status;
+  std::vector<std::string> written_values;  ///< Without unspecified values.
+  int exit_code = 0;
+  // For kFailed.
+  std::string message;
+  std::vector<std::string> notes;
+  std::vector<BacktraceFrame> backtrace;
+};
+
+/// Connects the command line's thread to the client's main process, which runs %serve-evaluations
+/// from lib/evaluation.scm. The process calls these methods on a worker, so they must not block.
+class EvaluationChannel {
+ public:
+  /// Makes `channel` the only one of this node. Call it before the main process starts.
+  static void install(EvaluationChannel* channel);
+
+  virtual bool is_main_process(Value pid) = 0;
+  /// Returns the request that has no result yet, if there is one.
+  virtual std::shared_ptr<const EvaluationRequest> get_request() = 0;
+  /// Also called with no request, if a process calls `exit` or kills the main process.
+  virtual void deliver_result(EvaluationResult result) = 0;
+  /// Receives the names that the user has bound, if an evaluation may have changed them.
+  virtual void set_defined_names(std::vector<std::string> names) = 0;
+  virtual const std::vector<std::string>& get_command_line() const = 0;
+
+ protected:
+  ~EvaluationChannel() = default;
+};
+
+}  // namespace alate

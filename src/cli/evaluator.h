@@ -1,0 +1,49 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "builtins/language/evaluation_channel.h"
+#include "cli/client_session.h"
+
+namespace alate {
+
+/// A client node and its main process, which evaluates forms for `run`, `eval` and `repl`. At most
+/// one exists, and one thread calls its public methods.
+class Evaluator final : private EvaluationChannel {
+ public:
+  /// `command_line` becomes the value of (command-line).
+  Evaluator(const ClientOptions& options, std::vector<std::string> command_line);
+
+  /// Blocks until the evaluation ends. Meanwhile SIGINT kills every process that it has started,
+  /// on every node, and makes it fail.
+  EvaluationResult evaluate_forms(EvaluationRequest request);
+  bool was_interrupted() const { return was_interrupted_; }
+
+  /// Returns a failure or exit that happened between two evaluations.
+  std::optional<EvaluationResult> take_pending_result();
+  std::vector<std::string> get_defined_names();
+
+ private:
+  bool is_main_process(Value pid) override;
+  std::shared_ptr<const EvaluationRequest> get_request() override;
+  void deliver_result(EvaluationResult result) override;
+  void set_defined_names(std::vector<std::string> names) override;
+  const std::vector<std::string>& get_command_line() const override { return command_line_; }
+
+  const std::vector<std::string> command_line_;
+  uint64_t last_scope_ = 0;
+  bool was_interrupted_ = false;
+  Value main_pid_ = kFalse;
+
+  std::mutex mutex_;  // Guards the following four members.
+  std::condition_variable has_result_;
+  std::shared_ptr<const EvaluationRequest> request_;
+  std::deque<EvaluationResult> results_;
+  std::vector<std::string> defined_names_;
+
+  ClientSession session_;  // Last, so that its workers stop first.
+};
+
+}  // namespace alate
