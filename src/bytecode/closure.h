@@ -62,8 +62,4 @@ class EnvironmentRef : public SlotsRef<ObjectType::kEnvironment> {
   }
 };
 
-/// Incremented whenever `define` or a first `set!` changes an existing environment on this node,
-/// which invalidates the cached snapshots.
-inline std::atomic<int64_t> definition_epoch = 0;
-
 }  // namespace alate

@@ -4,6 +4,7 @@
 
 namespace alate {
 
+void add_evaluation_commands(Command root);
 void add_node_command(Command root);
 void add_cluster_commands(Command root);
 void add_monitoring_commands(Command root);

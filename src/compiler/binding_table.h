@@ -17,6 +17,10 @@ class BindingRef : public VectorRef {
   /// Whether another process may hold a copy of the current content.
   bool is_sent() const { return !load_slot(kIsSent).is_false(); }
 
+  /// The symbol that names the variable in the main scope, or #f.
+  Value get_name() const { return load_slot(kName); }
+  void set_name(Heap& heap, Value name) const { heap.store_slot(*this, kName, name); }
+
   /// Makes a new binding, which existing environments use from now on.
   void set_content(Heap& heap, Value content) const;
   /// Makes slot `slot_index` of `environment` follow the content. Does not keep it alive.
@@ -28,6 +32,7 @@ class BindingRef : public VectorRef {
   enum Slot : uint8_t {
     kIsSent,  ///< Set by EnvironmentRef::mark_bindings_sent.
     kContent,
+    kName,
     kDependents,      ///< A list of ephemerons from an environment to a slot index.
     kPruneCountdown,  ///< The additions until collected dependents are next removed.
   };
@@ -44,6 +49,8 @@ class BindingTable : public ValueRef {
     return BindingTable(heap.make_pair(heap.make_vector(0, kFalse), kFalse));
   }
 
+  /// Each element is a binding, or #f for an unused index.
+  std::span<const Value> get_elements() const { return VectorRef(get_car(value_)).get_slots(); }
   /// A new binding is unbound.
   BindingRef get_binding(Heap& heap, size_t index) const;
 };

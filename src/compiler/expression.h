@@ -19,8 +19,8 @@ struct Variable {
   /// Set while the initializers of its letrec* are expanded.
   RecursiveGroup* group = nullptr;
   size_t group_index = 0;
-  /// A letrec* variable that is captured before it is initialized is read from the car of the
-  /// pair in this variable. Unlike a cell, the pair is copied when it is sent.
+  /// A letrec* variable that is captured before it is initialized is read from the pair in this
+  /// variable, whose car becomes (value). Unlike a cell, the pair is copied when it is sent.
   Variable* holder = nullptr;
 
   /// During simplification: the constant or variable that replaces each reference, or the lambda

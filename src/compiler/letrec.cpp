@@ -88,8 +88,8 @@ class LetrecLowering {
       store->variable = variable;
     } else {
       variable->holder = builder_.make_variable(variable->name);
-      store = builder_.make_builtin_call("set-car!",
-                                         {builder_.make_reference(variable->holder), value});
+      store = builder_.make_builtin_call("set-car!", {builder_.make_reference(variable->holder),
+                                                      builder_.make_builtin_call("list", {value})});
     }
     return builder_.make_sequence({store, body});
   }

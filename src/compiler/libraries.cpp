@@ -271,8 +271,7 @@ void import_library(TopLevelContext& context, const Syntax& import_set) {
   const Expander& expander = context.get_expander();
   for (const auto& [name, entry] : resolve_import_set(context, import_set)) {
     Arena& arena = expander.get_arena();
-    const Syntax* identifier =
-        arena.create(Syntax{.kind = SyntaxKind::kIdentifier, .text = arena.copy_text(name)});
+    const Syntax* identifier = arena.create(make_identifier(arena.copy_text(name)));
     // A built-in never replaces the user's own name, so the order of the imports does not matter.
     const bool is_builtin = entry.denotation == find_builtin_denotation(name);
     if (is_builtin && is_bound(expander.get_scope().find_denotation(*identifier))) continue;

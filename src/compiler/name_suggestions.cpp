@@ -50,8 +50,7 @@ std::vector<std::string> find_similar_names(std::string_view name,
 }
 
 std::optional<std::string> suggest_for_unbound_name(std::string_view name, TopLevelScope& scope) {
-  const Denotation denotation =
-      scope.find_denotation({.kind = SyntaxKind::kIdentifier, .text = name});
+  const Denotation denotation = scope.find_denotation(make_identifier(name));
   if (is_keyword_denotation(denotation))
     return fmt::format("the macro {} was defined after the code that uses it", name);
   if (is_bound(denotation)) return fmt::format("the definition of {} had not been evaluated", name);

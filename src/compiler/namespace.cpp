@@ -51,6 +51,9 @@ class Namespace::Linker {
     if (!variable.binding_index) {
       variable.binding_index = names_.variables_.size();
       names_.variables_.push_back(&variable);
+      if (&names_.main_scope_.get_variable(make_identifier(variable.name)) == &variable) {
+        get_binding(variable).set_name(heap_, intern_symbol(variable.name));
+      }
     }
     return *variable.binding_index;
   }
@@ -167,6 +170,21 @@ class Namespace::Linker {
   /// Literals from `eval` that become free variables of the thunk, to keep their identity.
   std::unordered_map<const Variable*, Value> embedded_objects_;
 };
+
+Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
+  for (const Value binding : bindings.get_elements()) {
+    const Value name = binding.is_false() ? kFalse : BindingRef(binding).get_name();
+    const Syntax identifier =
+        make_identifier(name.is_false() ? "" : Symbol::from_value(name).get_key());
+    GlobalVariable& variable = main_scope_.get_variable(identifier);
+    if (!name.is_false()) {
+      variable.binding_index = variables_.size();
+      variable.is_assigned_by_procedure = BindingRef(binding).is_cell();
+      main_scope_.bind_identifier(identifier, &variable);
+    }
+    variables_.push_back(&variable);
+  }
+}
 
 VectorRef Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& arena,
                                    SyntaxSpan forms, const Syntax* import_sets) {

@@ -10,8 +10,9 @@ namespace alate {
 class Namespace {
  public:
   /// `id` is a ref. Compiled definitions pass it to %define!, so that they affect only this
-  /// namespace even if a continuation carries them to another process.
-  explicit Namespace(Value id) : id_(id) {}
+  /// namespace even if a continuation carries them to another process. The named variables of
+  /// `bindings`, which a migrated process has brought along, are in the main scope.
+  Namespace(Value id, BindingTable bindings);
 
   /// The scope of the program or REPL, and of (interaction-environment).
   TopLevelScope& get_main_scope() { return main_scope_; }

@@ -24,6 +24,9 @@ class Reader {
   const Syntax* read_datum();
   std::vector<const Syntax*> read_all_data();
 
+  void skip_remaining_text() { skip_bytes(text_.size() - offset_); }
+
+  SourcePosition get_position() const { return position_; }
   /// Returns the number of bytes consumed.
   size_t get_offset() const { return offset_; }
   /// Returns whether the last error was caused by the text ending inside a datum or comment.

@@ -54,7 +54,9 @@ TopLevelEntry::TopLevelEntry(Denotation denotation) : denotation(denotation) {
 Denotation TopLevelScope::find_denotation(const Syntax& identifier) {
   auto found = entries_.find(Key(identifier.get_mark(), identifier.text));
   if (found != entries_.end()) return found->second.denotation;
-  if (!has_all_builtins_ || identifier.alias || is_private_name(identifier.text)) return {};
+  if (identifier.alias || is_private_name(identifier.text)) return {};
+  const bool is_declaration = identifier.text == "import" || identifier.text == "define-library";
+  if (!has_all_builtins_ && !is_declaration) return {};
   return find_builtin_denotation(identifier.text);
 }
 

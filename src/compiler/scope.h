@@ -131,6 +131,7 @@ class TopLevelScope final : public Scope {
   LibraryRegistry* get_libraries() const override { return &libraries_; }
   const std::string& get_library_name() const { return library_name_; }
   void hide_builtins() { has_all_builtins_ = false; }
+  size_t get_binding_count() const { return entries_.size(); }
   std::vector<std::string> list_bound_names() const;
 
  private:

@@ -66,6 +66,10 @@ struct Syntax {
   uint64_t get_mark() const { return alias ? alias->mark : 0; }
 };
 
+inline Syntax make_identifier(std::string_view name) {
+  return {.kind = SyntaxKind::kIdentifier, .text = name};
+}
+
 /// Returns whether binding one identifier would capture the other (bound-identifier=?).
 inline bool is_same_identifier(const Syntax& left, const Syntax& right) {
   return left.get_mark() == right.get_mark() && left.text == right.text;
