@@ -1,5 +1,6 @@
 #include <xxhash.h>
 
+#include "data/arithmetic.h"
 #include "math/functions.h"
 #include "math/random_generator.h"
 #include "process/scheduler.h"
@@ -83,9 +84,12 @@ void set_generator_state(GeneratorRef generator, Value state) {
   generator.get_writable_state() = GeneratorRef(state).get_elements()[0];
 }
 
-double compute_normal_quantile(Heap& heap, double probability) {
+double compute_normal_cdf(Value number) { return math::normal_cdf(convert_to_double(number)); }
+
+double compute_normal_quantile(Value number) {
+  const double probability = convert_to_double(number);
   if (!(probability >= 0 && probability <= 1)) {
-    throw_type_error("a probability in [0, 1]", heap.make_float(probability));
+    throw_type_error("a probability in [0, 1]", number);
   }
   return math::normal_quantile(probability);
 }
@@ -102,7 +106,7 @@ constexpr Builtin kRandomBuiltins[] = {
     {"(rng-normal! rng)", "Draws a normal variate with mean 0 and variance 1.",
      invoke_builtin<draw_normal>},
     {"(normal-cdf x)", "Returns the probability that a standard normal variate is at most `x`.",
-     invoke_builtin<math::normal_cdf>},
+     invoke_builtin<compute_normal_cdf>},
     {"(normal-quantile probability)", "Returns the inverse of `normal-cdf` at `probability`.",
      invoke_builtin<compute_normal_quantile>},
     {"(%rng-fixnum! rng bound)",
