@@ -156,7 +156,7 @@ inline Value GraphCopy::copy_private_object(Value object) {
   return copy;
 }
 
-inline Value GraphCopy::translate(Value value) {
+[[gnu::flatten, gnu::noinline]] Value GraphCopy::translate(Value value) {
   if (!value.is_pointer()) return value;
   const Value first_word = *value.get_address();
   if (is_in_shared_space(value)) {
@@ -276,22 +276,52 @@ bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value poin
   return true;
 }
 
-[[gnu::flatten]] Value GraphCopy::add_root(Value root) {
+/// Translates the slots from `scan` on. Pairs and node objects, which make up most of a small
+/// message, are handled with the state in registers.
+void GraphCopy::scan_objects(Value* scan) {
   constexpr ptrdiff_t kPrefetchDistance = 48;
-  for (;;) {
-    Value* scan = top_;
-    const Value result = translate(root);
-    while (scan < top_) {
-      const Value word = *scan;
-      if (top_ - scan > kPrefetchDistance)
-        __builtin_prefetch(scan[kPrefetchDistance].get_address());
-      if (word.is_header()) {
-        scan += Header(word).has_slots() ? 1 : Header(word).get_word_count();
-      } else {
-        *scan++ = translate(word);
-      }
+  const bool is_collecting = NodeObject::is_collecting();
+  const uint64_t pair_offset = Value::kPairTag - reinterpret_cast<uint64_t>(begin_);
+  Value* top = top_;
+  CopiedObject* log_top = log_top_;
+  for (; scan < top; ++scan) {
+    const Value word = *scan;
+    if (top - scan > kPrefetchDistance) __builtin_prefetch(scan[kPrefetchDistance].get_address());
+    if (!word.is_pointer()) {
+      if (word.is_header() && !Header(word).has_slots()) scan += Header(word).get_word_count() - 1;
+      continue;
     }
-    // Only a policy that copies from segments restarts, and its callers have a single root.
+    Value* const source = word.get_address();
+    const Value first_word = *source;
+    if (is_in_shared_space(word)) {
+      if (word.is_object() && Header(first_word).is_node_object() && !is_collecting) continue;
+    } else if (Marker::matches(first_word)) {
+      *scan = Value::from_bits(Marker::get_number(first_word));
+      continue;
+    } else if (word.is_pair() && top < limit_) {
+      *scan = Value::from_address(top, pair_offset);
+      *top++ = first_word;
+      *top++ = source[1];
+      *log_top++ = {source, first_word};
+      *source = Marker::create(Value::from_address(top - 2, pair_offset).get_bits());
+      continue;
+    }
+    top_ = top;
+    log_top_ = log_top;
+    *scan = translate(word);
+    top = top_;
+    log_top = log_top_;
+  }
+  top_ = top;
+  log_top_ = log_top;
+}
+
+Value GraphCopy::add_root(Value root) {
+  for (;;) {
+    Value* const scan = top_;
+    const Value result = translate(root);
+    scan_objects(scan);
+    // Only a policy that references large parts restarts, and its callers have a single root.
     if (!std::exchange(needs_restart_, false)) [[likely]] {
       return result;
     }

@@ -27,7 +27,7 @@ class SegmentKindSet {
   uint8_t bits_ = 0;
 };
 
-struct CopyPolicy {
+struct alignas(8) CopyPolicy {
   /// Objects in segments of these kinds are never copied.
   SegmentKindSet referenced_kinds = SegmentKindSet::all_except({});
   /// Whether any other segment is referenced, not copied, when a large part of it is reachable.
@@ -116,6 +116,7 @@ class GraphCopy {
   void release_buffers();
   Findings& add_finding();
 
+  void scan_objects(Value* scan);
   Value translate(Value value);
   Value append_object(Value object, Value first_word);
   Value copy_private_object(Value object);

@@ -10,6 +10,7 @@
 #include "value/identity.h"
 #include "value/record_type.h"
 #include "value/symbol.h"
+#include "value/utf8.h"
 
 namespace alate {
 namespace {
@@ -19,6 +20,21 @@ const auto& read_element(ByteReader& reader, const Table& table) {
   const uint64_t index = reader.read_varint();
   if (index >= table.size()) throw DecodeError("an index in a value is out of range");
   return table[index];
+}
+
+/// As intern_symbol, but without a lock for a name that this thread has read recently.
+Value intern_recent_symbol(ByteView key) {
+  struct Entry {
+    const Symbol* symbol;
+    uint32_t mark;
+  };
+  thread_local std::array<Entry, 256> cache{};
+  if (key.empty()) return intern_symbol(key);
+  const uint8_t index = key.front() * 31 + key[key.size() / 2] * 7 + key.back() * 3 + key.size();
+  Entry& entry = cache[index];
+  const uint32_t mark = NodeObject::get_current_mark();
+  if (entry.mark != mark || entry.symbol->get_key() != key) entry = {&Symbol::intern(key), mark};
+  return entry.symbol->get_value();
 }
 
 }  // namespace
@@ -46,11 +62,23 @@ FlatGraph GraphReader::read_graph() {
   return {read_value(), words};
 }
 
-std::span<const Value> GraphReader::read_objects() {
+void GraphReader::allocate_words(size_t word_count) {
+  if (word_count <= kInlineWordCount) {
+    words_ = {inline_words_, word_count};
+    tags_ = {inline_tags_, word_count / 2};
+    return;
+  }
+  static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16);
+  allocated_words_ = std::make_unique_for_overwrite<Value[]>(word_count + word_count / 16 + 1);
+  words_ = {allocated_words_.get(), word_count};
+  tags_ = {reinterpret_cast<uint8_t*>(&allocated_words_[word_count]), word_count / 2};
+  std::ranges::fill(tags_, 0);
+}
+
+[[gnu::flatten]] std::span<const Value> GraphReader::read_objects() {
   const size_t word_count = reader_.read_count();  // Each word takes at least one byte.
   if (word_count % 2 != 0) throw DecodeError("the word count of a graph is odd");
-  words_.resize(word_count, boost::container::default_init);
-  tags_.resize(word_count / 2);
+  allocate_words(word_count);
   for (size_t index = 0; index < word_count;) {
     if (index == introduced_word_count_) read_value();
     if (index == introduced_word_count_) throw DecodeError("a graph ends before its word count");
@@ -92,10 +120,12 @@ void GraphReader::read_raw_contents(Value* object) {
     reader_.read_raw(size).copy(reinterpret_cast<char*>(object + 1), size);
     return;
   }
-  for (auto& character : std::span(reinterpret_cast<char32_t*>(object + 1), size / 4)) {
-    const uint64_t code_point = reader_.read_varint();
-    character = code_point < 0x80 ? code_point : check_code_point(code_point);
+  const std::span characters(reinterpret_cast<char32_t*>(object + 1), size / sizeof(char32_t));
+  if (is_ascii(reader_.get_remaining().substr(0, characters.size()))) {
+    std::ranges::copy(reader_.read_raw(characters.size()), characters.begin());
+    return;
   }
+  for (char32_t& character : characters) character = check_code_point(reader_.read_varint());
 }
 
 Value GraphReader::read_external_value(Token token) {
@@ -118,7 +148,7 @@ Value GraphReader::read_external_value(Token token) {
     case Token::kRepeat:
       return read_element(reader_, identities_);
     case Token::kSymbol:
-      return identities_.emplace_back(intern_symbol(reader_.read_bytes()));
+      return identities_.emplace_back(intern_recent_symbol(reader_.read_bytes()));
     default:
       return identities_.emplace_back(read_identity(token));
   }
@@ -130,7 +160,7 @@ std::vector<Value> GraphReader::read_external_values() {
   return values;
 }
 
-Value GraphReader::read_identity(Token token) {
+[[gnu::noinline]] Value GraphReader::read_identity(Token token) {
   switch (token) {
     case Token::kPid:
       return make_pid({reader_.read_fixed<NodeId>(), reader_.read_varint()});

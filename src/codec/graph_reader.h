@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -34,6 +35,9 @@ class GraphReader {
   std::span<const SegmentInstance* const> get_mutable_segments() const { return mutable_segments_; }
 
  private:
+  static constexpr size_t kInlineWordCount = 128;
+
+  void allocate_words(size_t word_count);
   Token read_token() { return static_cast<Token>(reader_.read_byte()); }
   Value read_value();
   Value introduce_object(size_t word_count, uint8_t tag);
@@ -50,9 +54,12 @@ class GraphReader {
   const SegmentKind mutable_kind_;
   bool needs_content_check_ = false;
   size_t introduced_word_count_ = 0;
-  boost::container::small_vector<Value, 128> words_;
+  std::span<Value> words_;
+  alignas(16) Value inline_words_[kInlineWordCount];
+  std::unique_ptr<Value[]> allocated_words_;  ///< For a larger graph, followed by its tags.
   /// Per unit of two words, the tag of the object that starts there, or zero.
-  boost::container::small_vector<uint8_t, 64> tags_;
+  std::span<uint8_t> tags_;
+  uint8_t inline_tags_[kInlineWordCount / 2] = {};
   boost::container::small_vector<Value, 16> identities_;
   std::vector<const SegmentInstance*> segments_;
   std::vector<const SegmentInstance*> mutable_segments_;

@@ -26,7 +26,7 @@ inline void GraphWriter::introduce_next_object() {
 
 inline void GraphWriter::write_value(Value value) {
   const size_t index = (value.get_bits() - base_) / (2 * sizeof(Value)) * 2;
-  if (!value.is_pointer() || index >= words_.size()) return write_external_value(value);
+  if (!value.is_pointer() || index >= words_.size()) return write_leaf(value);
   if (index == introduced_word_count_) return introduce_next_object();
   ALATE_CHECK(index < introduced_word_count_);
   write_token(Token::kBackReference);
@@ -37,15 +37,17 @@ void GraphWriter::write_graph(const FlatGraph& graph) {
   words_ = graph.words;
   write_objects();
   write_value(graph.root);
+  writer_.flush_bytes();
 }
 
 void GraphWriter::write_segment(std::span<const Value> words) {
   words_ = words;
   base_ = reinterpret_cast<uint64_t>(words.data());
   write_objects();
+  writer_.flush_bytes();
 }
 
-void GraphWriter::write_objects() {
+[[gnu::flatten]] void GraphWriter::write_objects() {
   writer_.write_varint(words_.size());
   for (size_t index = 0; index < words_.size(); index += get_object_word_count(words_[index])) {
     if (index == introduced_word_count_) introduce_next_object();
@@ -71,7 +73,7 @@ void GraphWriter::write_raw_contents(const Value* object) {
   }
 }
 
-void GraphWriter::write_external_value(Value value) {
+void GraphWriter::write_leaf(Value value) {
   if (value.is_fixnum()) {
     const int64_t number = value.get_fixnum();
     if (number >= 0 && number < kSmallFixnumCount) {
@@ -94,10 +96,16 @@ void GraphWriter::write_external_value(Value value) {
 
 void GraphWriter::write_external_values(std::span<const Value> values) {
   writer_.write_varint(values.size());
-  for (const Value value : values) write_external_value(value);
+  for (const Value value : values) write_leaf(value);
+  writer_.flush_bytes();
 }
 
-void GraphWriter::write_identity(Value value) {
+void GraphWriter::write_external_value(Value value) {
+  write_leaf(value);
+  writer_.flush_bytes();
+}
+
+[[gnu::noinline]] void GraphWriter::write_identity(Value value) {
   if (const auto [number, is_new] = identities_.assign_number(value); !is_new) {
     write_token(Token::kRepeat);
     writer_.write_varint(number);
@@ -114,7 +122,7 @@ void GraphWriter::write_identity(Value value) {
   }
 }
 
-void GraphWriter::write_shared_pointer(Value pointer) {
+[[gnu::noinline]] void GraphWriter::write_shared_pointer(Value pointer) {
   const NodeObject& owner = find_owner(pointer);
   if (is_shared_closure(pointer)) {
     write_token(Token::kSharedClosure);

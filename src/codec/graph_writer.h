@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/payload.h"
+#include "codec/buffered_writer.h"
 #include "codec/flat_graph.h"
 #include "codec/segment_instance.h"
 #include "codec/value_numbering.h"
@@ -32,6 +33,7 @@ class GraphWriter {
   void write_token(Token token) { writer_.write_byte(static_cast<uint8_t>(token)); }
   void write_objects();
   void write_value(Value value);
+  void write_leaf(Value value);
   void introduce_next_object();
   void write_raw_contents(const Value* object);
   void write_identity(Value value);
@@ -39,7 +41,7 @@ class GraphWriter {
   void write_segment_object(const SegmentInstance& segment, Value pointer);
   void write_blob_index(const NodeObject& owner);
 
-  ByteWriter writer_;
+  BufferedWriter writer_;
   Dependencies& dependencies_;
   std::span<const SegmentInstance* const> mutable_segments_;
   std::span<const Value> words_;

@@ -9,8 +9,8 @@ namespace {
 
 /// Gives the process an instance of each of `segments` that it does not already refer to, since two
 /// receipts of a mutable value must be distinct objects.
-Value bind_segments(Heap& heap, std::span<const SegmentInstance* const> segments, Value root,
-                    std::span<Value> words) {
+[[gnu::noinline]] Value bind_segments(Heap& heap, std::span<const SegmentInstance* const> segments,
+                                      Value root, std::span<Value> words) {
   SegmentUse& use = heap.get_segment_use();
   use.is_freshly_collected = false;
   SegmentRebinding rebinding;
@@ -22,6 +22,17 @@ Value bind_segments(Heap& heap, std::span<const SegmentInstance* const> segments
     rebinding.add_replacement(*segment, instance);
   }
   return rebinding.rebind_graph(root, words);
+}
+
+/// Copies words that have just been written singly. The wide loads of memcpy would have to wait for
+/// those stores to retire, which takes longer than copying a small message.
+Value* copy_fresh_words(std::span<const Value> words, Value* destination) {
+  if (words.size() > 32) return std::ranges::copy(words, destination).out;
+  for (const Value word : words) {
+    *destination++ = word;
+    asm("" ::: "memory");  // Keeps the compiler from turning the loop into memcpy.
+  }
+  return destination;
 }
 
 }  // namespace
@@ -37,7 +48,7 @@ MessagePtr Message::create(const FlatGraph& graph,
   message->root_ = graph.root;
   message->word_count_ = graph.words.size();
   message->segment_count_ = mutable_segments.size();
-  Value* end = std::ranges::copy(graph.words, reinterpret_cast<Value*>(message.get() + 1)).out;
+  Value* end = copy_fresh_words(graph.words, reinterpret_cast<Value*>(message.get() + 1));
   std::ranges::copy(mutable_segments, reinterpret_cast<const SegmentInstance**>(end));
   return message;
 }
@@ -49,7 +60,7 @@ void Message::trace() const {
   scan_slots(get_words().data(), get_words().data() + word_count_, mark_if_collecting);
 }
 
-MessagePtr copy_to_message(Heap& heap, Value value, SendOptions options) {
+[[gnu::flatten]] MessagePtr copy_to_message(Heap& heap, Value value, SendOptions options) {
   if (!value.is_pointer()) return make_message(value);
   GraphCopy copy(make_send_policy(options));
   const Value root = flatten_value(heap, copy, value, options.moves_large_graphs);

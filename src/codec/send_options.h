@@ -9,7 +9,7 @@ namespace alate {
 /// the heap must be collected before it is used again. The VM does that and executes the built-in
 /// procedure again, so call them before any other effect. Any other caller catches the request,
 /// calls Machine::collect and tries again.
-struct SendOptions {
+struct alignas(4) SendOptions {
   /// Every read-only part stays read-only and is shared, not copied. By default only the results
   /// of `freeze` do. For a task's procedure and dataset, and for migration.
   bool keeps_read_only = false;

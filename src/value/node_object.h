@@ -70,6 +70,9 @@ class NodeObject {
   /// True from the start of marking until its end.
   static bool is_collecting() { return is_marking_.load(std::memory_order_relaxed); }
 
+  /// Changes when a cycle starts. Until then, no object that is marked now is deleted.
+  static uint32_t get_current_mark() { return current_mark_.load(std::memory_order_relaxed); }
+
   static constexpr size_t kHeaderOffset = 16;
 
  protected:

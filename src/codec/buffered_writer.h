@@ -1,0 +1,60 @@
+#pragma once
+
+#include "base/bytes.h"
+
+namespace alate {
+
+/// Writes what ByteWriter does, several times faster for short fields, by collecting them in a
+/// fixed buffer. The bytes reach `output` only at flush_bytes.
+class BufferedWriter {
+ public:
+  explicit BufferedWriter(Bytes& output) : output_(output) {}
+  BufferedWriter(const BufferedWriter&) = delete;
+  BufferedWriter& operator=(const BufferedWriter&) = delete;
+
+  void write_byte(uint8_t byte) { write_fixed(byte); }
+  void write_varint(uint64_t number) {
+    char* cursor = reserve_bytes(10);
+    for (; number >= 0x80; number >>= 7) *cursor++ = static_cast<char>(number | 0x80);
+    *cursor = static_cast<char>(number);
+    cursor_ = cursor + 1;
+  }
+  template <typename T>
+  void write_fixed(T field) {
+    char* cursor = reserve_bytes(sizeof(T));
+    std::memcpy(cursor, &field, sizeof(T));
+    cursor_ = cursor + sizeof(T);
+  }
+  void write_raw(ByteView bytes) {
+    if (bytes.size() > sizeof(buffer_) / 2) {
+      flush_bytes();
+      output_.append(bytes);
+    } else {
+      char* cursor = reserve_bytes(bytes.size());
+      cursor_ = cursor + bytes.copy(cursor, bytes.size());
+    }
+  }
+  void write_bytes(ByteView bytes) {
+    write_varint(bytes.size());
+    write_raw(bytes);
+  }
+
+  [[gnu::noinline]] void flush_bytes() {
+    output_.append(buffer_, cursor_ - buffer_);
+    cursor_ = buffer_;
+  }
+
+ private:
+  char* reserve_bytes(size_t size) {
+    if (cursor_ > std::end(buffer_) - size) [[unlikely]] {
+      flush_bytes();
+    }
+    return cursor_;
+  }
+
+  Bytes& output_;
+  char* cursor_ = buffer_;
+  char buffer_[2048];
+};
+
+}  // namespace alate

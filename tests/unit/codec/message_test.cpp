@@ -1,0 +1,171 @@
+#include "codec/message.h"
+
+#include <gtest/gtest.h>
+
+#include "codec/freeze.h"
+#include "codec/segment_instance.h"
+#include "codec/snapshot.h"
+#include "objects/shared_cell.h"
+#include "unit/codec/random_graph.h"
+#include "unit/codec/test_process.h"
+#include "value/error.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kLargeLength = 200000;
+
+class MessageTest : public testing::Test {
+ protected:
+  Value& add_large_vector() { return sender_.add_root(heap_.make_vector(kLargeLength, kFalse)); }
+  Value& transfer_value(const Value& root) {
+    return receiver_.receive_message(*sender_.send_value(root));
+  }
+  static void store_first_slot(TestProcess& process, const Value& vector, Value content) {
+    process.run_operation([&] { process.heap.store_slot(vector, 0, content); });
+  }
+
+  TestProcess sender_;
+  TestProcess receiver_;
+  Heap& heap_ = sender_.heap;
+};
+
+TEST_F(MessageTest, PreservesRandomGraphsAndTheirSource) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    const Value expected = generate_graph(heap_, seed, 100);
+    const Value graph = generate_graph(heap_, seed, 100);
+    ASSERT_TRUE(are_isomorphic(expected, transfer_value(graph))) << "seed " << seed;
+    ASSERT_TRUE(are_isomorphic(expected, graph)) << "seed " << seed;
+  }
+}
+
+TEST_F(MessageTest, ALargeGraphIsSharedUntilSomeoneWrites) {
+  const Value& original = add_large_vector();
+  const Value& received = transfer_value(original);
+  EXPECT_EQ(received, original);
+  EXPECT_LT(sender_.send_value(original)->get_size(), 100);
+  store_first_slot(receiver_, received, kTrue);
+  EXPECT_EQ(load_slot(received, 0), kTrue);
+  EXPECT_EQ(load_slot(original, 0), kFalse);
+}
+
+TEST_F(MessageTest, EachRetainedReceiptIsADistinctObject) {
+  const Value& original = add_large_vector();
+  Value& first = transfer_value(original);
+  const Value& second = transfer_value(original);
+  EXPECT_NE(first, second);
+  const Value dropped = std::exchange(first, kFalse);
+  EXPECT_EQ(transfer_value(original), dropped);
+}
+
+TEST_F(MessageTest, SmallObjectsBesideALargeGraphStayPrivate) {
+  const Value& pair =
+      sender_.add_root(heap_.make_pair(heap_.make_vector(1, kFalse), add_large_vector()));
+  const Value& received = transfer_value(pair);
+  EXPECT_FALSE(is_in_shared_space(get_car(pair)));
+  EXPECT_FALSE(is_in_shared_space(get_car(received)));
+  EXPECT_TRUE(is_in_shared_space(get_cdr(received)));
+}
+
+TEST_F(MessageTest, ASmallPartOfASegmentIsCopiedUnlessTheSegmentIsSentToo) {
+  const Value& whole = add_large_vector();
+  heap_.store_slot(whole, 0, heap_.make_list({kTrue}));
+  sender_.send_value(whole);
+  const Value part = load_slot(whole, 0);
+  ASSERT_TRUE(is_in_shared_space(part));
+  EXPECT_FALSE(is_in_shared_space(transfer_value(part)));
+  const Value both = transfer_value(heap_.make_pair(part, whole));
+  EXPECT_EQ(get_car(both), load_slot(get_cdr(both), 0));
+}
+
+TEST_F(MessageTest, AWriteIsSeenThroughAGraphThatWasMovedLater) {
+  const Value& inner = add_large_vector();
+  sender_.send_value(inner);
+  const Value& outer = add_large_vector();
+  heap_.store_slot(outer, 0, inner);
+  sender_.send_value(outer);
+  ASSERT_TRUE(is_in_shared_space(outer));
+  store_first_slot(sender_, inner, kTrue);
+  EXPECT_EQ(load_slot(outer, 0), inner);
+}
+
+TEST_F(MessageTest, AStreamOfDistinctLargeValuesIsSeldomMoved) {
+  Value& vector = sender_.add_root(kFalse);
+  int move_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    vector = heap_.make_vector(kLargeLength, Value::from_fixnum(index));
+    sender_.send_value(vector);
+    move_count += is_in_shared_space(vector);
+    sender_.collect_heap();
+  }
+  EXPECT_LT(move_count, 15);
+}
+
+TEST_F(MessageTest, OnlyFrozenValuesStayReadOnly) {
+  for (const SegmentKind kind : {SegmentKind::kFrozen, SegmentKind::kLiteral,
+                                 SegmentKind::kTaskCapture, SegmentKind::kDataset}) {
+    for (const size_t length : {size_t{3}, kLargeLength}) {
+      const Value& vector = sender_.add_root(heap_.make_vector(length, kTrue));
+      const Value frozen = sender_.run_operation([&] { return freeze_value(heap_, vector, kind); });
+      EXPECT_THROW(Heap::ensure_writable(frozen), SchemeError);
+      EXPECT_EQ(is_frozen(transfer_value(frozen)), kind == SegmentKind::kFrozen);
+      EXPECT_FALSE(is_frozen(thaw_value(heap_, frozen)));
+    }
+  }
+}
+
+TEST_F(MessageTest, SharingACyclicCellRedirectsTheOwnersAliases) {
+  const Value& content = sender_.add_root(heap_.make_vector(1, kFalse));
+  const Value& box = sender_.add_root(heap_.make_object(ObjectType::kBox, {content}));
+  heap_.store_slot(content, 0, box);
+  EXPECT_EQ(transfer_value(box), box);
+  EXPECT_EQ(static_cast<SharedCell&>(BoundObject::from_value(box)).get_content(), content);
+  EXPECT_EQ(load_slot(content, 0), box);
+  EXPECT_TRUE(is_frozen(content));
+}
+
+TEST_F(MessageTest, MigrationCopiesAnUnsharedCell) {
+  const Value& box = sender_.add_root(heap_.make_object(ObjectType::kBox, {kTrue}));
+  const Value copy = receiver_.receive_message(*sender_.send_value(box, kMigrationOptions));
+  EXPECT_TRUE(is_private_cell(box) && is_private_cell(copy) && copy != box);
+}
+
+TEST_F(MessageTest, ASnapshotIsReusedUntilADefinitionChanges) {
+  const Code& code = create_global_reader(0);
+  const auto make_closure = [&](Value global) {
+    return heap_.make_object(ObjectType::kClosure,
+                             {code.get_value(), make_environment(heap_, code, global)});
+  };
+  const auto get_global = [](Value closure) {
+    return load_slot(ClosureRef(closure).get_environment(), EnvironmentRef::kFirstGlobalSlot);
+  };
+  const Value helper = make_closure(kFalse);
+  const Value caller = make_closure(helper);
+  const Value first = transfer_value(caller);
+  EXPECT_EQ(transfer_value(caller), first);
+  EXPECT_EQ(transfer_value(helper), get_global(first));
+
+  const EnvironmentRef environment(ClosureRef(helper).get_environment());
+  heap_.store_slot(environment, EnvironmentRef::kFirstGlobalSlot, heap_.make_list({kTrue}));
+  invalidate_snapshots(environment);
+  const Value data = get_global(get_global(transfer_value(caller)));
+  EXPECT_TRUE(data.is_pair() && !is_frozen(data));
+  EXPECT_EQ(get_global(get_global(first)), kFalse);
+}
+
+TEST_F(MessageTest, TheNodeCollectorFreesExactlyTheUnreachableSegments) {
+  TestProcess::collect_node({});
+  const size_t initial_size = get_shared_space_usage().live_bytes;
+  const Value& graph = sender_.add_root(generate_graph(heap_, 5, 100000));
+  transfer_value(graph) = kFalse;
+  const Value& received = transfer_value(graph);
+  sender_.drop_roots();
+  TestProcess::collect_node({&sender_, &receiver_});
+  EXPECT_TRUE(are_isomorphic(generate_graph(heap_, 5, 100000), received));
+  receiver_.drop_roots();
+  TestProcess::collect_node({&sender_, &receiver_});
+  EXPECT_EQ(get_shared_space_usage().live_bytes, initial_size);
+}
+
+}  // namespace
+}  // namespace alate

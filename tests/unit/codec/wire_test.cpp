@@ -1,0 +1,111 @@
+#include "codec/wire.h"
+
+#include <gtest/gtest.h>
+
+#include "codec/freeze.h"
+#include "codec/segment_instance.h"
+#include "unit/codec/payload_archive.h"
+#include "unit/codec/random_graph.h"
+#include "unit/codec/test_process.h"
+#include "value/error.h"
+
+namespace alate {
+namespace {
+
+class WireTest : public testing::TestWithParam<size_t> {
+ protected:
+  Payload encode_root(const Value& root, SendOptions options = {}) {
+    return sender_.run_operation([&] { return encode_value(sender_.heap, root, options); });
+  }
+  Value decode_elsewhere(const Payload& payload) {
+    return decode_value(receiver_.heap, read_archive(write_archive(payload)));
+  }
+
+  TestProcess sender_;
+  TestProcess receiver_;
+};
+
+TEST_P(WireTest, PreservesRandomGraphs) {
+  for (uint64_t seed = 0; seed < 2 + 4000 / GetParam(); ++seed) {
+    const Value& graph = sender_.add_root(generate_graph(sender_.heap, seed, GetParam()));
+    const Value expected = generate_graph(receiver_.heap, seed, GetParam());
+    const Value copy = decode_elsewhere(encode_root(graph, {.moves_large_graphs = seed % 2 == 0}));
+    ASSERT_TRUE(are_isomorphic(expected, copy)) << "seed " << seed;
+    ASSERT_TRUE(are_isomorphic(expected, graph)) << "seed " << seed;
+    EXPECT_FALSE(is_frozen(copy));
+  }
+}
+
+TEST_P(WireTest, AReceivedSegmentIsServedWithTheSameBytes) {
+  const Value graph = generate_graph(sender_.heap, 7, GetParam());
+  const Value frozen = freeze_value(sender_.heap, graph, SegmentKind::kFrozen);
+  const Bytes archive = write_archive(encode_frozen(frozen));
+  const Value received = decode_frozen(read_archive(archive));
+  EXPECT_NE(received, frozen);
+  EXPECT_TRUE(is_frozen(received));
+  EXPECT_TRUE(are_isomorphic(graph, received));
+  EXPECT_TRUE(write_archive(encode_frozen(received)) == archive);
+}
+
+TEST_P(WireTest, ADatasetHashDependsOnlyOnStructure) {
+  const auto hash_dataset = [](Heap& heap, Value value) {
+    return compute_frozen_hash(freeze_value(heap, value, SegmentKind::kDataset));
+  };
+  const Value frozen = freeze_value(receiver_.heap, generate_graph(receiver_.heap, 1, GetParam()),
+                                    SegmentKind::kDataset);
+  const ContentHash hash = hash_dataset(receiver_.heap, frozen);
+  EXPECT_EQ(hash_dataset(sender_.heap, generate_graph(sender_.heap, 1, GetParam())), hash);
+  EXPECT_NE(hash_dataset(sender_.heap, generate_graph(sender_.heap, 2, GetParam())), hash);
+}
+
+INSTANTIATE_TEST_SUITE_P(ValueCounts, WireTest, testing::Values(20, 400, 120000));
+
+TEST_F(WireTest, RejectsEveryTruncation) {
+  const Payload payload = encode_root(generate_graph(sender_.heap, 3, 60));
+  for (size_t size = 0; size < payload.bytes.size(); ++size) {
+    EXPECT_THROW(decode_to_message(payload.bytes.substr(0, size), payload.dependencies),
+                 DecodeError);
+  }
+}
+
+TEST_F(WireTest, RejectsAClosureWhoseEnvironmentBelongsToOtherCode) {
+  const Value environment = make_environment(sender_.heap, create_global_reader(2), kTrue);
+  const Value closure = sender_.heap.make_object(
+      ObjectType::kClosure, {create_global_reader(1).get_value(), environment, kNull});
+  EXPECT_THROW(decode_to_message(encode_root(closure)), DecodeError);
+}
+
+TEST_F(WireTest, EncodesALongChainOfSegmentsWithoutRecursion) {
+  Value list = kNull;
+  for (int index = 0; index < 100000; ++index) {
+    list = freeze_value(sender_.heap, sender_.heap.make_pair(Value::from_fixnum(index), list),
+                        SegmentKind::kCellContent);
+  }
+  const Payload copied = encode_root(list);
+  EXPECT_TRUE(copied.dependencies.is_empty());
+  EXPECT_TRUE(are_isomorphic(list, decode_value(receiver_.heap, copied)));
+  EXPECT_EQ(decode_frozen(encode_frozen(list)), list);
+}
+
+TEST_F(WireTest, SegmentsThatHoldDifferentCellsHaveDifferentHashes) {
+  const auto hash_new_box = [&] {
+    const Value box = sender_.heap.make_object(ObjectType::kBox, {kTrue});
+    const Value& list = sender_.add_root(sender_.heap.make_list({box}));
+    return compute_frozen_hash(sender_.run_operation(
+        [&] { return freeze_value(sender_.heap, list, SegmentKind::kFrozen); }));
+  };
+  EXPECT_NE(hash_new_box(), hash_new_box());
+}
+
+TEST_F(WireTest, AHandleRaisesInTheSenderAndLeavesTheOutputUnchanged) {
+  struct Handle final : TypedNodeObject<Handle, ObjectType::kHandle> {};
+  const Value handle = (new Handle)->get_value();
+  const Value list = sender_.heap.make_list({kTrue, handle});
+  Bytes output = "header";
+  EXPECT_THROW(encode_value(sender_.heap, list, output), SchemeError);
+  EXPECT_EQ(output, "header");
+  EXPECT_EQ(get_car(list), kTrue);
+}
+
+}  // namespace
+}  // namespace alate
