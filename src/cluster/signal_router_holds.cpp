@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <iterator>
 
 #include "cluster/signal_router.h"
 
@@ -51,9 +50,9 @@ void SignalRouter::handle_flush() {
 void SignalRouter::advance_hold(GlobalId pid) {
   Hold* hold = find_hold(pid);
   if (hold == nullptr || hold->is_settling) return;
-  hold->queued.insert(hold->queued.begin(), std::make_move_iterator(hold->bounced.begin()),
-                      std::make_move_iterator(hold->bounced.end()));
-  hold->bounced.clear();
+  for (; !hold->bounced.empty(); hold->bounced.pop_back()) {
+    hold->queued.push_front(std::move(hold->bounced.back()));
+  }
 
   const NodeId awaited_node = transmit_held_signals(pid, *hold);
   if (awaited_node != kNoNode) endpoint_.watch_peer(awaited_node);

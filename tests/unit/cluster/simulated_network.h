@@ -83,6 +83,9 @@ class SimulatedNetwork {
   void block_link(NodeId source, NodeId destination) {
     blocked_links_.emplace(source, destination);
   }
+  void unblock_link(NodeId source, NodeId destination) {
+    blocked_links_.erase({source, destination});
+  }
   /// Delivers the packets from `source` to `destination` only after `duration`, in order.
   void stall_link(NodeId source, NodeId destination, Duration duration);
   void partition_pair(NodeId first, NodeId second);

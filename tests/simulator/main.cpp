@@ -1,0 +1,43 @@
+// Runs a range of simulation seeds, and prints each one that breaks a promise.
+#include <charconv>
+#include <cstring>
+#include <iostream>
+
+#include "unit/cluster/simulation/random_scenario.h"
+
+namespace {
+
+bool parse_number(const char* text, uint64_t& number) {
+  const char* end = text + std::strlen(text);
+  const auto result = std::from_chars(text, end, number);
+  return result.ec == std::errc() && result.ptr == end;
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  uint64_t first_seed = 0;
+  uint64_t seed_count = 0;
+  uint64_t node_count = 0;
+  if (argument_count < 3 || argument_count > 4 || !parse_number(arguments[1], first_seed) ||
+      !parse_number(arguments[2], seed_count) ||
+      (argument_count == 4 && (!parse_number(arguments[3], node_count) || node_count < 3))) {
+    std::cerr << "usage: simulator FIRST_SEED SEED_COUNT [NODE_COUNT, at least 3]\n";
+    return 2;
+  }
+  alate::ScenarioResult total;
+  uint64_t failure_count = 0;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const alate::ScenarioResult result = alate::run_random_scenario({seed, node_count});
+    total.delivery_count += result.delivery_count;
+    total.migration_count += result.migration_count;
+    total.node_down_count += result.node_down_count;
+    if (result.violation.empty()) continue;
+    ++failure_count;
+    std::cout << "seed " << seed << ": " << result.violation << std::endl;
+  }
+  std::cout << failure_count << " of " << seed_count << " seeds failed; " << total.delivery_count
+            << " messages, " << total.migration_count << " migrations, " << total.node_down_count
+            << " node-down reports\n";
+  return failure_count == 0 ? 0 : 1;
+}

@@ -1,0 +1,290 @@
+#include "unit/cluster/simulation/model_node.h"
+
+#include <algorithm>
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+using enum SignalKind;
+
+/// Refs have a node of their own, so that they never equal a pid.
+constexpr NodeId kRefNode = 1;
+
+Dependencies make_dependencies(bool is_large) { return {std::vector<BlobPtr>(is_large ? 1 : 0)}; }
+
+}  // namespace
+
+bool ModelWorld::is_running(GlobalId pid) const {
+  const auto entry = last_nodes.find(pid);
+  if (entry == last_nodes.end()) return false;
+  ModelNode& node = *nodes.at(entry->second);
+  return !node.get_node().is_crashed && node.find_process(pid) != nullptr;
+}
+
+ModelNode::ModelNode(ModelWorld& world, SimulatedNode& node)
+    : world_(world),
+      node_(node),
+      router_(node.endpoint, node.membership, node.requests, *this),
+      migration_(node.endpoint, node.membership, router_, *this, *this) {}
+
+ModelProcess* ModelNode::find_process(GlobalId pid) {
+  const auto process = processes_.find(pid);
+  return process == processes_.end() ? nullptr : &process->second;
+}
+
+ModelProcess& ModelNode::add_process(GlobalId pid) {
+  world_.history.check(!world_.reported_exits.contains(pid),
+                       "P5: a process started after it was reported as exited");
+  world_.last_nodes[pid] = node_.get_id();
+  return processes_[pid] = {pid};
+}
+
+ModelProcess& ModelNode::create_process() {
+  return add_process(world_.pids.emplace_back(GlobalId{node_.get_id(), lease_serials(1)}));
+}
+
+RoutedSignal ModelNode::make_signal(const ModelProcess& process, SignalKind kind, GlobalId target) {
+  return {kind, process.pid, target,
+          has_ref(kind) ? GlobalId{kRefNode, ++world_.ref_count} : GlobalId()};
+}
+
+ModelWatch& ModelNode::add_watch(ModelProcess& process, const RoutedSignal& signal) {
+  ModelWatch watch{.signal = signal, .start_time = world_.network.get_now()};
+  if (starts_link(signal.kind)) {
+    watch.signal.kind = kLink;
+    return process.watches.try_emplace(signal.target, watch).first->second;
+  }
+  if (signal.kind == kSpawnMonitor) watch.signal.kind = kMonitor;
+  if (watch.signal.kind != kMonitor) process.awaited_ref = signal.ref;
+  return process.watches[signal.ref] = watch;
+}
+
+SendResult ModelNode::send_signal(const RoutedSignal& signal, ByteView bytes, bool is_large) {
+  const ModelProcess* target = find_process(signal.target);
+  if (target != nullptr && target->accepts_direct_delivery && signal.kind < kSpawn) {
+    deliver_signal(signal, bytes, {});
+    return {};
+  }
+  return router_.send_signal(signal, bytes, make_dependencies(is_large));
+}
+
+SendResult ModelNode::send_message(ModelProcess& process, SignalKind kind, GlobalId target,
+                                   bool is_large) {
+  const RoutedSignal signal = make_signal(process, kind, target);
+  world_.history.record_step(process.pid, process.step_count);
+  const size_t index = world_.history.record_send({process.pid, target});
+  if (kind != kMessage) add_watch(process, signal).message_index = index;
+  const SendResult result = send_signal(signal, encode_fields(index), is_large);
+  if (result.status == SendResult::kSent) return result;
+
+  world_.history.cancel_send({process.pid, target});
+  process.watches.erase(signal.ref);
+  process.awaited_ref.reset();
+  process.is_blocked = result.status == SendResult::kBlocked;
+  if (result.status == SendResult::kNodeDown) {
+    ++world_.node_down_count;
+    process.unraised_losses.erase(target);
+    world_.history.record_reported_loss({process.pid, target});
+  }
+  return result;
+}
+
+void ModelNode::start_watch(ModelProcess& process, SignalKind kind, GlobalId target,
+                            NodeId destination) {
+  const RoutedSignal signal = make_signal(process, kind, target);
+  add_watch(process, signal).destination = destination;
+  send_signal(signal, encode_fields(destination));
+}
+
+void ModelNode::withdraw_monitor(ModelProcess& process) {
+  const auto watch = std::ranges::find_if(
+      process.watches, [](const auto& entry) { return entry.second.signal.kind == kMonitor; });
+  if (watch == process.watches.end()) return;
+  RoutedSignal signal = watch->second.signal;
+  signal.kind = kDemonitor;
+  process.watches.erase(watch);
+  send_signal(signal);
+}
+
+void ModelNode::spawn_child(ModelProcess& process, SignalKind kind, NodeId node, bool is_large) {
+  RoutedSignal signal = make_signal(process, kind, {});
+  const SendResult result = router_.send_spawn(node, signal, {}, make_dependencies(is_large));
+  process.is_blocked = result.status == SendResult::kBlocked;
+  if (result.status != SendResult::kSent) return;
+  world_.pids.push_back(signal.target);
+  if (starts_watch(kind)) add_watch(process, signal);
+}
+
+void ModelNode::receive_messages(ModelProcess& process) {
+  for (const GlobalId target : std::exchange(process.unraised_losses, {})) {
+    world_.history.record_reported_loss({process.pid, target});
+    router_.clear_loss_mark(process.pid, target);
+  }
+  for (const auto& [ref, watcher] : std::map(process.watchers)) {
+    if (watcher.kind != kCall) continue;
+    process.watchers.erase(ref);
+    send_signal({kReply, process.pid, watcher.sender, ref});
+  }
+}
+
+void ModelNode::exit_process(ModelProcess& process) {
+  const ModelProcess exited = std::move(process);
+  processes_.erase(exited.pid);
+  world_.last_nodes.erase(exited.pid);
+  for (const auto& [key, watch] : exited.watches) {
+    send_signal({watch.signal.kind == kLink ? kExit : kDemonitor, exited.pid, watch.signal.target,
+                 watch.signal.ref});
+  }
+  for (const auto& [ref, watcher] : exited.watchers) {
+    send_signal({kDown, exited.pid, watcher.sender, ref});
+  }
+  router_.remove_sender(exited.pid);
+  migration_.handle_process_exit(exited.pid);
+}
+
+bool ModelNode::deliver_signal(const RoutedSignal& signal, ByteView bytes,
+                               const Dependencies& /*dependencies*/) {
+  ModelProcess* process = find_process(signal.target);
+  if (process == nullptr) return false;
+  world_.history.record_step(process->pid, process->step_count);
+  if (is_message(signal.kind)) {
+    ++world_.delivery_count;
+    world_.history.record_delivery({signal.sender, signal.target},
+                                   ByteReader(bytes).read_fixed<size_t>());
+  }
+  if (signal.kind == kAcknowledgedMessage) {
+    send_signal({kReply, signal.target, signal.sender, signal.ref});
+  } else if (starts_watch(signal.kind)) {
+    accept_watch(*process, signal);
+  } else if (signal.kind == kDemonitor) {
+    process->watchers.erase(signal.ref);
+  } else if (is_answer(signal.kind)) {
+    apply_answer(*process, signal, bytes);
+  }
+  return true;
+}
+
+void ModelNode::accept_watch(ModelProcess& process, const RoutedSignal& signal) {
+  if (starts_link(signal.kind)) {
+    add_watch(process, {kLink, process.pid, signal.sender});
+  } else {
+    process.watchers[signal.ref] = signal;
+  }
+}
+
+void ModelNode::apply_answer(ModelProcess& process, const RoutedSignal& answer, ByteView bytes) {
+  const auto entry = process.watches.extract(answer.kind == kExit ? answer.sender : answer.ref);
+  if (entry.empty()) return;
+  const ModelWatch& watch = entry.mapped();
+  const History::ProcessPair pair{process.pid, watch.signal.target};
+  if (process.awaited_ref == entry.key()) process.awaited_ref.reset();
+
+  History& history = world_.history;
+  if (answer.failure > SignalFailure::kNoProcess) {
+    ++world_.node_down_count;
+    if (is_message(watch.signal.kind)) history.record_failed_request(pair, watch.message_index);
+  } else if (answer.kind == kReply) {
+    history.record_acknowledgement(pair, watch.message_index);
+  } else if (answer.kind != kResult || answer.failure == SignalFailure::kNoProcess) {
+    world_.reported_exits.insert(watch.signal.target);
+    history.check(!world_.is_running(watch.signal.target),
+                  "P5: a live process was reported as exited");
+  } else if (watch.signal.kind == kMigrate) {
+    history.check(ByteReader(bytes).read_fixed<NodeId>() == watch.destination,
+                  "P4: migrate! returned without reaching the destination");
+  }
+}
+
+void ModelNode::spawn_process(const RoutedSignal& signal, ByteView /*bytes*/,
+                              const Dependencies& /*dependencies*/, bool accepts_direct_delivery) {
+  ModelProcess& process = add_process(signal.target);
+  process.accepts_direct_delivery = accepts_direct_delivery;
+  if (starts_watch(signal.kind)) accept_watch(process, signal);
+}
+
+void ModelNode::wake_sender(GlobalId sender) {
+  if (ModelProcess* process = find_process(sender)) process->is_blocked = false;
+}
+
+void ModelNode::report_loss(GlobalId sender, GlobalId target, NodeId /*node*/) {
+  ++world_.node_down_count;
+  ModelProcess& process = processes_.at(sender);
+  world_.history.record_step(sender, process.step_count);
+  process.unraised_losses.insert(target);
+}
+
+void ModelNode::set_direct_delivery(GlobalId pid, bool is_enabled) {
+  if (ModelProcess* process = find_process(pid)) process->accepts_direct_delivery = is_enabled;
+}
+
+uint64_t ModelNode::lease_serials(uint32_t count) {
+  return std::exchange(next_serial_, next_serial_ + count);
+}
+
+/// A transfer takes a round trip, and fails silently with the epoch.
+bool ModelNode::prepare_dependencies(NodeId node, const Dependencies& dependencies) {
+  if (dependencies.is_empty()) return true;
+  const std::pair key(node, node_.endpoint.get_epoch(node));
+  const auto [transfer, is_new] = transfers_.try_emplace(key, false);
+  if (!is_new) return transfer->second;
+  node_.endpoint.call_when_acknowledged(
+      node,
+      [this, key](bool is_acknowledged) {
+        if (!is_acknowledged) return;
+        transfers_[key] = true;
+        router_.handle_dependencies_ready();
+        migration_.handle_dependencies_ready();
+        node_.endpoint.start_timer(500ms, [this, key] { transfers_.erase(key); });
+      },
+      Lane::kBulk);
+  return false;
+}
+
+void ModelNode::defer_action(std::function<void()> action) {
+  node_.endpoint.start_timer(world_.network.draw_duration(1us, 100us), std::move(action));
+}
+
+void ModelNode::pause_process(GlobalId pid) {
+  defer_action([this, pid] {
+    ModelProcess* process = find_process(pid);
+    if (process != nullptr) process->is_paused = true;
+    migration_.handle_pause(pid,
+                            process != nullptr ? PauseOutcome::kPaused : PauseOutcome::kNoProcess);
+  });
+}
+
+void ModelNode::snapshot_process(GlobalId pid) {
+  defer_action([this, pid] {
+    const ModelProcess& process = world_.snapshots.emplace_back(processes_[pid]);
+    std::vector<RoutedSignal> watches;
+    watches.reserve(process.watches.size() + process.watchers.size());
+    for (const auto& [key, watch] : process.watches) watches.push_back(watch.signal);
+    for (const auto& [ref, watcher] : process.watchers)
+      watches.push_back({kMonitor, watcher.sender, pid, ref});
+    migration_.handle_snapshot(
+        pid,
+        Payload{encode_fields(world_.snapshots.size() - 1),
+                make_dependencies(world_.network.draw_boolean(world_.large_probability))},
+        std::move(watches));
+  });
+}
+
+void ModelNode::resume_process(GlobalId pid) {
+  ModelProcess& process = processes_[pid];
+  world_.history.record_step(pid, process.step_count);
+  process.is_paused = process.is_blocked = false;
+  process.resume_time = world_.network.get_now();
+}
+
+void ModelNode::remove_process(GlobalId pid) {
+  if (processes_[pid].is_paused) processes_.erase(pid);
+}
+
+void ModelNode::restore_process(GlobalId pid, const Payload& snapshot) {
+  add_process(pid) = world_.snapshots.at(ByteReader(snapshot.bytes).read_fixed<size_t>());
+}
+
+}  // namespace alate
