@@ -3,7 +3,6 @@
 #include <utf8proc.h>
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 namespace alate {
@@ -28,9 +27,10 @@ void append_folded(std::u32string& output, char32_t character) {
   for (int index = 0; index < count; ++index) output += static_cast<char32_t>(folded[index]);
 }
 
-/// True if the first character of `characters` that is not a mark or apostrophe has a case.
-bool starts_with_cased_letter(const auto& characters) {
-  for (const char32_t character : characters) {
+/// True if the first character in [position, end) that is not a mark or apostrophe has a case.
+bool starts_with_cased_letter(auto position, auto end) {
+  for (; position != end; ++position) {
+    const char32_t character = *position;
     if (is_upper_case(character) || is_lower_case(character)) return true;
     if (character != '\'' && !has_category(character, UTF8PROC_CATEGORY_MN, UTF8PROC_CATEGORY_ME)) {
       break;
@@ -139,10 +139,9 @@ std::u32string downcase_text(std::u32string_view text) {
   std::u32string output;
   output.reserve(text.size());
   for (size_t index = 0; index < text.size(); ++index) {
-    const bool is_final_sigma =
-        text[index] == U'Σ' &&
-        starts_with_cased_letter(text.substr(0, index) | std::views::reverse) &&
-        !starts_with_cased_letter(text.substr(index + 1));
+    const bool is_final_sigma = text[index] == U'Σ' &&
+                                starts_with_cased_letter(text.rend() - index, text.rend()) &&
+                                !starts_with_cased_letter(text.begin() + index + 1, text.end());
     output += is_final_sigma ? U'ς' : downcase_character(text[index]);
     if (text[index] == U'İ') output += U'\u0307';
   }
