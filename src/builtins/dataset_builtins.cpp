@@ -73,21 +73,20 @@ Value drop_dataset(CallContext& call, Value name) {
 }
 
 Value list_holders(CallContext& call, Value name) {
-  using Result = std::variant<std::vector<NodeId>, Failure>;
   const std::string written_name = format_datum_name(name);
-  const auto result = await_result<Result>([&](auto on_done) {
-    DatasetLocator& locator = get_task_component().get_locator();
-    locator.refresh_location(written_name, [=, &locator](const Completion& failure) {
-      on_done(failure ? Result(*failure) : Result(locator.find_location(written_name)->holders));
-    });
-  });
+  const auto result = await_result<std::optional<DirectoryRecord>>(
+      [&](auto on_done) {
+        get_task_component().get_directory().look_up_key(kDatasetKeyPrefix + written_name, on_done);
+      },
+      {.is_restartable = true});
   if (!result) return call.suspend();
-  if (const auto* failure = std::get_if<Failure>(&*result)) {
-    if (failure->kind == FailureKind::kHoldersLost) return kNull;
-    throw make_failure_error(*failure);
-  }
+  const std::optional<DirectoryRecord>& record = *result;
+  const Completion failure = record ? check_dataset_state(written_name, record->binding.state)
+                                    : make_holders_lost_failure(written_name, kNoNode);
+  if (failure) throw make_failure_error(*failure);
   std::set<std::string> node_names;
-  for (const NodeId node : std::get<0>(*result)) node_names.insert(get_node().get_node_name(node));
+  for (const auto& entry : record->entries)
+    node_names.insert(get_node().get_node_name(entry.first));
   ListBuilder list(call.get_heap());
   for (const std::string& node_name : node_names) list.append_element(intern_symbol(node_name));
   return list.finish_list();

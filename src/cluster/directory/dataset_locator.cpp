@@ -42,13 +42,14 @@ void DatasetLocator::refresh_location(const std::string& name, CompletionCallbac
   std::vector<CompletionCallback>& waiting_callbacks = entries_[name].waiting_callbacks;
   waiting_callbacks.push_back(std::move(on_done));
   if (waiting_callbacks.size() > 1) return;
-  directory_.look_up_key(kDatasetKeyPrefix + name, [this, name](const auto& record) {
+  const auto handle_record = [this, name](const std::optional<DirectoryRecord>& record) {
     const std::optional<Failure> failure = apply_record(name, record);
     if (failure) invalidate_location(name);
     const auto callbacks = std::exchange(entries_[name].waiting_callbacks, {});
     if (!entries_[name].location) entries_.erase(name);
     for (const CompletionCallback& callback : callbacks) callback(failure);
-  });
+  };
+  directory_.look_up_key(kDatasetKeyPrefix + name, handle_record, Duration::zero());
 }
 
 std::optional<Failure> DatasetLocator::apply_record(const std::string& name,

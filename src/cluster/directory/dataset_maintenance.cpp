@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaintenanceInterval = 500ms;
+constexpr Duration kSettlingDelay = 300ms;  // New registrars get their entries meanwhile.
 constexpr Duration kUnusedCopyLifetime = 60s;
 constexpr uint64_t kCacheByteLimit = 1 << 30;
 
@@ -38,7 +39,8 @@ void DatasetStore::record_task(const std::string& name, Duration duration) {
 }
 
 void DatasetStore::handle_member_change(const Member& /*member*/) {
-  for (auto& entry : held_) entry.second.needs_review = true;
+  for (auto& entry : held_)
+    entry.second.review_time = services_.endpoint.get_now() + kSettlingDelay;
 }
 
 void DatasetStore::continue_drain(std::vector<std::string>& remaining) {
@@ -65,7 +67,8 @@ void DatasetStore::run_maintenance() {
     const bool has_expired =
         dataset.description.is_temporary &&
         services_.endpoint.get_now() - dataset.last_use_time > kUnusedCopyLifetime;
-    if (dataset.needs_review || has_expired || dataset.hot_interval_count >= kHotIntervalCount) {
+    if (services_.endpoint.get_now() >= dataset.review_time || has_expired ||
+        dataset.hot_interval_count >= kHotIntervalCount) {
       review_holders(dataset);
     }
   }
@@ -92,13 +95,13 @@ void DatasetStore::evict_cached_datasets() {
 
 void DatasetStore::review_holders(HeldDataset& dataset) {
   if (std::exchange(dataset.is_review_in_flight, true)) return;
-  dataset.needs_review = false;
+  dataset.review_time = Instant::max();
   const std::string name = dataset.description.name;
   services_.directory.look_up_key(kDatasetKeyPrefix + name, [this, name](const auto& record) {
     const auto entry = held_.find(name);
     if (entry == held_.end()) return;
     entry->second.is_review_in_flight = false;
-    entry->second.needs_review |= !record;
+    if (!record) entry->second.review_time = {};
     if (record) adjust_holders(entry->second, *record);
   });
 }
@@ -125,7 +128,7 @@ void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& r
   if (is_hot) dataset.hot_interval_count = 0;
 
   if (lasting_holders.size() < std::min(description.required_holder_count, available_count)) {
-    dataset.needs_review = true;
+    dataset.review_time = {};
     if (self == std::ranges::min(all_holders)) add_holder(dataset, lasting_holders, false);
   } else if (servers_.is_draining(self) ||
              (description.is_temporary &&

@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kDefaultHolderCount = 2;
 constexpr int kStoreRetryCount = 2;
+// A put may fail before its other holders have the value. An earlier review would race with it.
+constexpr std::chrono::seconds kFirstReviewDelay{30};
 
 std::optional<Failure> check_put_binding(const std::string& name, const ContentHash& hash,
                                          const std::optional<NameBinding>& binding) {
@@ -148,7 +150,7 @@ void DatasetStore::handle_store(ReplyAddress address, ByteView request) {
   if (is_new || !description.is_temporary) dataset.description = description;
   if (is_new) dataset.value = std::move(value);
   dataset.last_use_time = services_.endpoint.get_now();
-  dataset.needs_review = true;  // Another holder may have failed before this one existed.
+  dataset.review_time = services_.endpoint.get_now() + kFirstReviewDelay;
   cached_.erase(name);
   schedule_maintenance();
   services_.directory.announce_entry(

@@ -61,7 +61,7 @@ class DatasetStore final : public Service {
     size_t recent_task_count = 0;
     Duration recent_task_time{};
     int hot_interval_count = 0;
-    bool needs_review = false;
+    Instant review_time = Instant::max();
     bool is_review_in_flight = false;
   };
   struct CachedDataset {

@@ -194,26 +194,35 @@ DirectoryRecord Directory::get_live_record(const std::string& key) const {
   return record;
 }
 
-void Directory::look_up_key(const std::string& key, LookupCallback on_done) {
+void Directory::look_up_key(const std::string& key, LookupCallback on_done, Duration grace_period) {
   struct Lookup {
     LookupCallback on_done;
     size_t pending_count;
     std::optional<DirectoryRecord> merged;
+    std::optional<TimerId> timer;
   };
   const std::vector<NodeId> registrars = select_registrars(key);
   if (registrars.empty()) return on_done(std::nullopt);
   const auto lookup = std::make_shared<Lookup>(Lookup{std::move(on_done), registrars.size()});
-  const auto handle_reply = [this, lookup](std::optional<ByteView> reply) {
+  const auto finish = [this, lookup] {
+    if (lookup->timer) endpoint_.cancel_timer(*lookup->timer);
+    std::exchange(lookup->on_done, nullptr)(lookup->merged);
+  };
+  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
     if (!lookup->on_done) return;
     if (reply) {
       ByteReader reader(*reply);
       DirectoryRecord record = DirectoryRecord::read(reader);
       remove_down_entries(record);
-      if (lookup->merged) record.binding.merge(lookup->merged->binding);
-      lookup->merged = std::move(record);
+      if (!lookup->merged) lookup->merged.emplace();
+      lookup->merged->binding.merge(record.binding);
+      lookup->merged->entries.merge(record.entries);
     }
-    if (--lookup->pending_count == 0 || (lookup->merged && is_conclusive(*lookup->merged))) {
-      std::exchange(lookup->on_done, nullptr)(lookup->merged);
+    const bool has_answer = lookup->merged && is_conclusive(*lookup->merged);
+    if (--lookup->pending_count == 0 || (has_answer && grace_period == Duration::zero())) {
+      finish();
+    } else if (has_answer && !lookup->timer) {
+      lookup->timer = endpoint_.start_timer(grace_period, finish);
     }
   };
   for (const NodeId node : registrars) {

@@ -14,6 +14,8 @@
 
 namespace alate {
 
+inline constexpr std::chrono::milliseconds kLookupGracePeriod{200};
+
 /// Maps keys to a write-once binding and to the entries that nodes announce. Each key has three
 /// registrars, chosen by rendezvous hashing on different machines.
 ///
@@ -38,7 +40,10 @@ class Directory final : public Service {
   /// once every registrar has applied the change or failed.
   void announce_entry(const std::string& key, const NameBinding& binding, Bytes entry,
                       std::function<void()> on_done = nullptr);
-  void look_up_key(const std::string& key, LookupCallback on_done);
+  /// Merges the answers of the registrars. A new one may have only some of the entries, so after
+  /// the first answer with an entry, the others get `grace_period` to arrive.
+  void look_up_key(const std::string& key, LookupCallback on_done,
+                   Duration grace_period = kLookupGracePeriod);
   /// Asks every server for the keys with `prefix` that it announces. The prefix is removed.
   void list_keys(const std::string& prefix, std::function<void(std::set<std::string>)> on_done);
 

@@ -75,14 +75,9 @@ void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
     job.record.log.resize(std::min(log_offset, job.record.log.size()));
     record.log = std::move(job.record.log.append(record.log));
     job.record = std::move(record);
-    job.partner = partner;
+    if (partner != kNoNode) job.partner = partner;
     job.replicated_log_size = 0;
     job.has_unsent_change = address.node != partner;
-  } else if (get_rank(record) < get_rank(job.record) && address.node == partner) {
-    // The sender was cut off while this record moved on.
-    services_.payload_requests.send_request(
-        partner, "job.update", job.record.value,
-        encode_job_update(job.record, services_.endpoint.get_node_id(), 0), [](auto) {});
   }
   const auto reply = [=, this] { services_.requests.send_reply(address, {}); };
   if (!announce_role(job, reply)) reply();
@@ -132,6 +127,8 @@ void JobKeeper::handle_frame(NodeId source, ByteView payload) {
   jobs_.erase(name);
 }
 
+void JobKeeper::handle_peer_reachable(NodeId /*peer*/) { schedule_review(); }
+
 void JobKeeper::handle_member_change(const Member& /*member*/) { schedule_review(); }
 
 void JobKeeper::continue_drain(std::vector<std::string>& remaining) {
@@ -176,7 +173,16 @@ void JobKeeper::review_job(Job& job) {
     answer_query(job, waiter.address, waiter.query);
     return true;
   });
-  if (is_running) schedule_review();
+  is_running ? schedule_review() : update_lost_partners(job);
+}
+
+void JobKeeper::update_lost_partners(Job& job) {
+  std::erase_if(job.lost_partners, [&](NodeId node) {
+    if (services_.membership.is_down(node)) return services_.endpoint.has_exited(node);
+    services_.payload_requests.send_request(node, "job.update", job.record.value,
+                                            encode_job_update(job.record, kNoNode, 0), [](auto) {});
+    return true;
+  });
 }
 
 // A draining keeper waits to be replaced by its partner. If both drain, the lower id replaces the
@@ -184,7 +190,10 @@ void JobKeeper::review_job(Job& job) {
 void JobKeeper::select_partner(Job& job) {
   const ServerView& servers = services_.directory.get_server_view();
   const NodeId self = services_.endpoint.get_node_id();
-  if (job.partner == self || services_.membership.is_down(job.partner)) job.partner = kNoNode;
+  if (job.partner == self) job.partner = kNoNode;
+  if (services_.membership.is_down(job.partner)) {
+    job.lost_partners.push_back(std::exchange(job.partner, kNoNode));
+  }
   if (job.is_request_in_flight) return;
   if (job.partner != kNoNode) {
     const bool is_partner_running =
@@ -293,7 +302,11 @@ void JobKeeper::bind_claim(const std::string& name, const AttemptId& run_id) {
     const bool is_granted = binding->hash == claim.hash && binding->state == claim.state;
     if (Job* job = find_job(name); !is_granted && job && job->run && job->run->id == run_id) {
       stop_run(*job);
-      job->record.state = JobState::kLost;
+      // The review follows the run that has the claim, and reports the loss if its node is down.
+      NodeId claimant = kNoNode;
+      std::memcpy(&claimant, binding->hash.data(), sizeof(claimant));
+      assign_next_run(job->record, claimant);
+      if (claimant == run_id.task.node) job->record.state = JobState::kLost;
       job->has_unsent_change = true;
     }
     dispatcher_.apply_parent_decision(run_id, is_granted);

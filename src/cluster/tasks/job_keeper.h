@@ -30,6 +30,7 @@ class JobKeeper final : public Service {
   std::shared_ptr<TaskCounts> find_progress(const std::string& name) const;
 
   void handle_frame(NodeId source, ByteView payload) override;
+  void handle_peer_reachable(NodeId peer) override;
   void handle_member_change(const Member& member) override;
   void continue_drain(std::vector<std::string>& remaining) override;
 
@@ -51,6 +52,8 @@ class JobKeeper final : public Service {
     std::optional<Run> run;
     NodeId partner = kNoNode;
     NodeId former_partner = kNoNode;  // Released once `partner` has the record.
+    // Replaced while they were down. They may have kept the job, so they are told how it ends.
+    std::vector<NodeId> lost_partners;
     size_t replicated_log_size = 0;
     bool has_unsent_change = false;
     bool is_request_in_flight = false;
@@ -69,6 +72,7 @@ class JobKeeper final : public Service {
   void review_job(Job& job);
   void select_partner(Job& job);
   void replicate_job(Job& job);
+  void update_lost_partners(Job& job);
   void take_over_job(Job& job);
 
   void start_run(Job& job);

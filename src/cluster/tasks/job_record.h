@@ -47,6 +47,7 @@ struct JobRecord {
 };
 
 /// The fields of a request that makes its receiver a keeper of `record`, together with `partner`.
+/// With kNoNode the receiver keeps the partner that it has.
 Bytes encode_job_update(const JobRecord& record, NodeId partner, size_t log_offset);
 
 }  // namespace alate
