@@ -82,6 +82,9 @@ class LambdaGenerator {
     for (const GlobalVariable* global : result_.globals) {
       code_.global_names.push_back(intern_symbol(global->name));
     }
+    for (const Variable* variable : result_.free_variables) {
+      code_.free_names.push_back(intern_symbol(variable->name));
+    }
     code_.free_count = result_.free_variables.size();
     assembler_.finish_code();
     result_.code = &Code::create(std::move(code_));
