@@ -3,6 +3,7 @@
 namespace alate {
 
 void add_all_commands(Command root) {
+  add_evaluation_commands(root);
   add_node_command(root);
   add_cluster_commands(root);
   add_drain_commands(root);

@@ -150,13 +150,13 @@ class SyntaxBuilder {
 
 }  // namespace
 
-ScratchHeap::ScratchHeap() { ++scratch_loan_count; }
+LiteralHeap::LiteralHeap() { ++scratch_loan_count; }
 
-ScratchHeap::~ScratchHeap() {
+LiteralHeap::~LiteralHeap() {
   if (--scratch_loan_count == 0 && get_heap().get_size() > 0) get_heap().discard();
 }
 
-Heap& ScratchHeap::get_heap() const {
+Heap& LiteralHeap::get_heap() const {
   thread_local Heap heap;
   return heap;
 }
@@ -170,7 +170,7 @@ const Syntax& convert_datum_to_syntax(Arena& arena, Value datum) {
 }
 
 VectorRef freeze_literals(SyntaxSpan literals) {
-  const ScratchHeap scratch;
+  const LiteralHeap scratch;
   const Value values =
       convert_syntax_to_datum(scratch.get_heap(), {.kind = SyntaxKind::kVector, .items = literals});
   return VectorRef(freeze_value(scratch.get_heap(), values, SegmentKind::kLiteral));

@@ -8,12 +8,12 @@
 namespace alate {
 
 /// Lends this thread's heap for temporary Values, which live until the outermost loan ends.
-class ScratchHeap {
+class LiteralHeap {
  public:
-  ScratchHeap();
-  ScratchHeap(const ScratchHeap&) = delete;
-  ScratchHeap& operator=(const ScratchHeap&) = delete;
-  ~ScratchHeap();
+  LiteralHeap();
+  LiteralHeap(const LiteralHeap&) = delete;
+  LiteralHeap& operator=(const LiteralHeap&) = delete;
+  ~LiteralHeap();
 
   Heap& get_heap() const;
 };

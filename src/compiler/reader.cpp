@@ -239,7 +239,7 @@ const Syntax* Reader::read_sequence(SyntaxKind kind, char closer, SourcePosition
 
 const Syntax* Reader::read_numeric_vector(std::string_view tag, SourcePosition start) {
   const Syntax* vector = read_sequence(SyntaxKind::kNumericVector, ')', start, tag);
-  const ScratchHeap scratch;
+  const LiteralHeap scratch;
   try {
     if (!convert_syntax_to_datum(scratch.get_heap(), *vector).is_false()) return vector;
   } catch (const SchemeError&) {
@@ -304,7 +304,7 @@ const Syntax* Reader::read_character(SourcePosition start) {
 
 const Syntax* Reader::parse_number_token(std::string_view token, SourcePosition start) {
   if (!is_digit(token[0]) && (token.size() == 1 || !std::strchr("+-.#", token[0]))) return nullptr;
-  const ScratchHeap scratch;
+  const LiteralHeap scratch;
   const std::optional<Value> number = parse_number(scratch.get_heap(), token);
   if (!number) return nullptr;
   return number->is_pointer() ? make_text_node(SyntaxKind::kNumber, token, start)

@@ -79,7 +79,7 @@ const Syntax* make_alias(Arena& arena, const Syntax& identifier, Scope& scope,
 }
 
 std::string format_syntax(const Syntax& syntax, size_t max_length) {
-  const ScratchHeap scratch;
+  const LiteralHeap scratch;
   return format_value(convert_syntax_to_datum(scratch.get_heap(), syntax),
                       {.max_size = max_length});
 }
