@@ -43,6 +43,7 @@ class ReferenceService final : public Service {
   void handle_peer_exit(NodeId peer) override;
   void handle_flush() override;
   void continue_drain(std::vector<std::string>& remaining) override;
+  bool can_move_state() const override { return false; }
 
  private:
   enum class RecordKind : uint8_t { kGrant, kRelease, kRegister };

@@ -1,5 +1,7 @@
 #include "node/proxy/proxy_component.h"
 
+#include "node/proxy/reference_component.h"
+#include "node/statistics_component.h"
 #include "node/transfer_component.h"
 
 namespace alate {
@@ -9,6 +11,12 @@ ProxyComponent::ProxyComponent(Node& node)
                get_bound_store(),
                [this](ProxyRequest&& request) { home_.handle_request(std::move(request)); }),
       home_(node.get_endpoint(), service_),
-      console_relay_(node.get_endpoint(), service_) {}
+      console_relay_(node.get_endpoint(), service_) {
+  const ReferenceService& references = node.get_component<ReferenceComponent>().get_service();
+  auto& statistics = node.get_component<StatisticsComponent>();
+  statistics.add_statistic("proxy-requests-served",
+                           [this] { return service_.get_served_request_count(); });
+  statistics.add_statistic("exported-objects", [&] { return references.list_exports().size(); });
+}
 
 }  // namespace alate
