@@ -1,6 +1,7 @@
 #include "node/proxy/messages.h"
 
 #include "codec/freeze.h"
+#include "codec/segment_instance.h"
 #include "codec/wire.h"
 
 namespace alate {
@@ -29,7 +30,15 @@ Heap& ScratchHeap::get_heap() const {
 
 Value freeze_content(Heap& heap, Value value, const BoundObject& container) {
   if (!value.is_pointer() || is_node_object(value)) return value;
-  return freeze_value(heap, value, SegmentKind::kCellContent, container.get_subject());
+  const std::string subject = container.get_subject();
+  const Value frozen = freeze_value(heap, value, SegmentKind::kCellContent, subject);
+  // A segment from another node has no subject yet.
+  const SegmentInstance* segment = SegmentInstance::find_containing(frozen);
+  if (segment != nullptr && segment->get_kind() == SegmentKind::kCellContent &&
+      segment->get_subject().empty()) {
+    segment->set_subject(subject);
+  }
+  return frozen;
 }
 
 Payload encode_operations(Heap& heap, std::span<const Operation> operations) {
