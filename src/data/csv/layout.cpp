@@ -119,6 +119,12 @@ char detect_delimiter(std::string_view text, CsvCursor cursor) {
   return best_delimiter;
 }
 
+bool is_unit_row(std::span<const SampleRow> rows, size_t index) {
+  return index + 1 < rows.size() && rows[index].number_count == 0 && rows[index].unit_count > 0 &&
+         rows[index].unit_count == rows[index].text_count &&
+         rows[index + 1].number_count >= rows[index].unit_count;
+}
+
 /// Returns the index of the header. A row with several cells counts as a title only if a later row
 /// is clearly the header: it has no numbers, and numbers follow it.
 size_t find_header(std::span<const SampleRow> rows) {
@@ -130,10 +136,11 @@ size_t find_header(std::span<const SampleRow> rows) {
     const SampleRow& previous = rows[index - 1];
     const SampleRow& row = rows[index];
     if (previous.number_count > 0 && previous.width >= data_width && !previous.is_comment) break;
-    const bool is_header = row.text_count == row.filled_count && row.width >= data_width &&
-                           (rows[first].is_comment || row.width >= rows[first].width) &&
-                           rows[index + 1].number_count > 0;
-    if (!is_header) continue;
+    const bool has_only_names = row.text_count == row.filled_count && row.width >= data_width &&
+                                row.width >= std::min(rows[first].width, row.field_count);
+    const bool starts_table = rows[index + 1].number_count > 0 || is_unit_row(rows, index + 1) ||
+                              (previous.is_comment && previous.width != row.width);
+    if (row.is_comment || !has_only_names || !starts_table) continue;
     const bool are_titles_narrower =
         std::ranges::all_of(rows.first(index), [&](const SampleRow& title) {
           return title.is_comment || title.width < row.width ||
@@ -162,12 +169,6 @@ std::string_view remove_footer(std::string_view text, size_t line_count) {
 
 bool is_separator_line(std::string_view text) {
   return text.starts_with("sep=") && text.size() > 5 && (text[5] == '\r' || text[5] == '\n');
-}
-
-bool is_unit_row(std::span<const SampleRow> rows, size_t index) {
-  return index + 1 < rows.size() && rows[index].number_count == 0 && rows[index].unit_count > 0 &&
-         rows[index].unit_count == rows[index].text_count &&
-         rows[index + 1].number_count >= rows[index].unit_count;
 }
 
 }  // namespace

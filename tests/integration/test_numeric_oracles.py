@@ -1,0 +1,92 @@
+"""Compares numbers and statistics with Python's fractions and NumPy on seeded random inputs."""
+
+import math
+import random
+import struct
+from fractions import Fraction
+
+import numpy
+
+
+def evaluate_all(alate, expressions, definitions=""):
+    """Returns the written value of each expression."""
+    lines = [f"(write {expression}) (newline)" for expression in expressions]
+    return alate.run_program("\n".join([definitions, *lines])).stdout.splitlines()
+
+
+def check_cases(alate, cases, parse_result):
+    for (expression, expected), text in zip(cases.items(), evaluate_all(alate, cases), strict=True):
+        assert parse_result(text) == expected, expression
+
+
+def draw_integer(generator):
+    """Returns a nonzero integer, often next to a fixnum or limb boundary."""
+    bit_count = generator.choice([3, 31, 53, 61, 62, 63, 64, 128, 200])
+    magnitude = generator.choice([generator.getrandbits(bit_count), 2**bit_count])
+    return generator.choice([-1, 1]) * magnitude + generator.randint(-1, 1) or 1
+
+
+def format_array(array):
+    return "'" + str(array.tolist()).translate(str.maketrans("[],", "() "))
+
+
+def parse_array(text):
+    return numpy.array(text.translate(str.maketrans("()", "  ")).split(), dtype=float)
+
+
+def test_integer_operations_match_python(alate):
+    generator = random.Random(1)
+    cases = {}
+    for _ in range(300):
+        left, right = draw_integer(generator), draw_integer(generator)
+        shift = generator.randint(-70, 70)
+        results = {"+": left + right, "-": left - right, "*": left * right,
+                   "/": Fraction(left, right), "floor-quotient": left // right,
+                   "quotient": int(Fraction(left, right)), "modulo": left % right,
+                   "gcd": math.gcd(left, right), "lcm": math.lcm(left, right),
+                   "bitwise-and": left & right, "bitwise-ior": left | right,
+                   "bitwise-xor": left ^ right, "max": max(left, right)}
+        cases |= {f"({name} {left} {right})": result for name, result in results.items()}
+        cases[f"(arithmetic-shift {left} {shift})"] = math.floor(left * Fraction(2)**shift)
+        cases[f"(expt {left} {shift // 8})"] = Fraction(left)**(shift // 8)
+        cases[f"(round (/ {left} {right}))"] = round(Fraction(left, right))
+        cases[f"(sqrt {left * left})"] = abs(left)
+    check_cases(alate, cases, Fraction)
+
+
+def test_float_conversions_round_correctly(alate):
+    generator = random.Random(2)
+    cases = {}
+    for _ in range(400):
+        bits = generator.getrandbits(generator.choice([2, 30, 53, 62, 64]))
+        number = struct.unpack("d", struct.pack("Q", bits))[0]
+        if not math.isfinite(number):
+            continue
+        midpoint = (Fraction(number) + Fraction(math.nextafter(number, 0))) / 2
+        ratio = Fraction(draw_integer(generator), draw_integer(generator))
+        for exact in (midpoint, midpoint * (1 + Fraction(1, 3**80)), ratio):
+            cases[f"(inexact {exact})"] = float(exact)
+        cases[f"(inexact (exact {number!r}))"] = number
+    check_cases(alate, cases, float)
+
+
+def test_quantiles_equal_numpy_bit_for_bit(alate):
+    generator = numpy.random.default_rng(3)
+    cases = {}
+    for size in (1, 2, 7, 500):
+        sample = generator.normal(size=size)
+        for probability in (0.0, 0.01, 0.05, 0.5, 0.975, 1.0, *generator.random(10).tolist()):
+            expression = f"(quantile {format_array(sample)} {probability})"
+            cases[expression] = numpy.quantile(sample, probability)
+    check_cases(alate, cases, float)
+
+
+def test_linear_algebra_matches_numpy(alate):
+    series = numpy.random.default_rng(4).normal(size=(19, 45))
+    cases = {"(covariance-matrix series)": numpy.cov(series),
+             "(cholesky (covariance-matrix series))": numpy.linalg.cholesky(numpy.cov(series)),
+             "(matrix-multiply (matrix-transpose series) series)": series.T @ series,
+             "(map standard-deviation series)": series.std(axis=1, ddof=1)}
+    results = evaluate_all(alate, cases, f"(define series {format_array(series)})")
+    for text, expected in zip(results, cases.values(), strict=True):
+        numpy.testing.assert_allclose(parse_array(text), expected.ravel(), rtol=0, atol=1e-12)

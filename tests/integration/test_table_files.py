@@ -1,0 +1,47 @@
+"""Exchanges CSV and SVG files with Python's standard readers and writers."""
+
+import csv
+from xml.etree import ElementTree
+
+import pytest
+
+TEXT = "name;price\r\nCafé;7,50\r\n"
+
+
+@pytest.mark.parametrize("encoding, options", [
+    ("utf-8", ""), ("utf-8-sig", ""), ("utf-16", ""), ("cp1252", '(encoding . "windows-1252")')])
+def test_read_csv_decodes_file(alate, tmp_path, encoding, options):
+    path = tmp_path / "prices.csv"
+    path.write_bytes(TEXT.encode(encoding))
+    assert alate.evaluate(f"""(table->rows (read-csv "{path}" '() '({options})))""") == (
+        '(("Café" 7.5))')
+
+
+def test_read_csv_locates_invalid_utf8(alate, tmp_path):
+    path = tmp_path / "prices.csv"
+    path.write_bytes(TEXT.encode("cp1252"))
+    message = alate.evaluate(
+        f'(guard (raised (#t (error-object-message raised))) (read-csv "{path}"))')
+    assert f"{path}: row 2, column 1 (name): byte 0xe9 is not valid UTF-8" in message
+
+
+def test_write_csv_keeps_text_from_being_a_formula(alate, tmp_path):
+    path = tmp_path / "output.csv"
+    alate.run_program(rf"""
+        (write-csv (make-table '((=text "=SUM(A1)" "@x" "+1" "a,\"b\"\nc" "0700")
+                                 (number -1 -2.5 1/4 #f +nan.0)))
+                   "{path}")""")
+    with path.open(newline="") as file:
+        assert list(csv.reader(file)) == [
+            ["'=text", "number"], ["'=SUM(A1)", "-1"], ["'@x", "-2.5"], ["'+1", "0.25"],
+            ['a,"b"\nc', ""], ["0700", "NaN"]]
+
+
+def test_histogram_svg_has_every_value_and_a_literal_title(alate, tmp_path):
+    path = tmp_path / "histogram.svg"
+    alate.run_program(rf'(write-histogram-svg (iota 100) "{path}" "P&L <b>€\x1;</b>" 4)')
+    namespaces = {"": "http://www.w3.org/2000/svg"}
+    image = ElementTree.parse(path)
+    assert image.find("text", namespaces).text == "P&L <b>€ </b>"
+    tooltips = [title.text for title in image.findall("rect/title", namespaces)]
+    assert [tooltip.split(": ")[1] for tooltip in tooltips] == ["25"] * 4

@@ -1,0 +1,81 @@
+(load "tests/scheme/check.scm")
+
+(define (parse-csv text . arguments)
+  (let ((table (apply read-csv (open-input-string text) arguments)))
+    (cons (table-column-names table) (table->rows table))))
+
+;; Each dialect reads like the clean file.
+(for-each
+ (lambda (text) (check-equal (parse-csv text) '((id count price) ("0700" 1200 7.5) ("A" -3 1234.0))))
+ '("id,count,price\n0700,1200,7.50\nA,-3,1234\n"
+   "\xFEFF;id,count,price\r\n0700,1200,7.50\r\nA,-3,1234"
+   "id,count,price\r0700,1200,7.50\rA,-3,1234\r"
+   "id;count;price\n0700;1.200;7,50\nA;-3;1.234,00\n"
+   "id;count;price\n0700;1\xA0;200;7,50 €\nA;\x2212;3;1 234 €\n"
+   "id\tcount\tprice\n0700\t1200\t7.5\nA\t3-\t1.234E+03\n"
+   "sep=|\nid|count|price\n0700|1200|7.5\nA|-3|1234\n"
+   "id, count, price,\n0700, \"1,200\", $7.50,\n\n,,,\nA, (3), \"$1,234.00\",\n  \n"
+   "\"id\",\"count\",\"price\"\n\"0700\",\"1200\",\"7.50\"\n\"A\",\"-3\",\"1234\"\n"
+   "Report,,\n,,\nid,count,price\n0700,1200,7.50\nA,-3,1234\n"
+   "Prices, January\nAs of:,2027\nid,count,price\n0700,1200,7.50\nA,-3,1234\n"
+   "Prices, January, all desks\n\nid;count;price\n0700;1200;7,5\nA;-3;1234\n"
+   "Prices, January, all desks, final\n\nid,count,price\n0700,1200,7.50\nA,-3,1234\n"
+   "# a, b, c, d\nid,count,price\n,,(USD)\n0700,1200,7.50\nA,-3,1234\n"))
+
+;; Inference
+(check-equal (parse-csv "a,b,c\n1,,NA\n#N/A,x,B\n") '((a b c) (1 "" "NA") (#f "x" "B")))
+(check-equal (parse-csv "rate,id\n1.1%,123456789012345678901\n")
+             '((rate id) (0.011 123456789012345678901)))
+(check-equal (parse-csv "a,b\n10.100.200.250,$1\n,€1\n") '((a b) ("10.100.200.250" "$1") ("" "€1")))
+(check-equal (parse-csv "Prices\n\nprice\n7,5\n8,25\n") '((price) (7.5) (8.25)))
+(check-equal (parse-csv "name,city\nAnn,Oslo\n\nBo,Rome\n")
+             '((name city) ("Ann" "Oslo") ("Bo" "Rome")))
+(check-equal (parse-csv ",2026,2027\nx,1,2\n") '((column-1 |2026| |2027|) ("x" 1 2)))
+(check-equal (parse-csv "a,b\n\"x,\"\"y\"\"\nz\",5\" nail\n") '((a b) ("x,\"y\"\nz" "5\" nail")))
+(check-equal (parse-csv "a,b\n") '((a b)))
+
+;; Column types and options
+(check-equal (parse-csv "a,b,c\n007,1.10,x\n" '((a . number) (b exact) (c . skip)))
+             '((a b) (7 11/10)))
+(check-equal (parse-csv "a,b,c,d\n1,2,x,Yes\n" '(string float symbol boolean))
+             '((a b c d) ("1" 2.0 x #t)))
+(check-equal (parse-csv "a;b\n1.234;x\n" '() '((decimal . #\,))) '((a b) (1234 "x")))
+(check-equal (parse-csv "x\n1,2\n" '() '((skip-rows . 1) (header . #f)))
+             '((column-1 column-2) (1 2)))
+(check-equal (parse-csv "a,b\nx,1\ny,2\nTotal,3\n,\n" '() '((footer-rows . 1)))
+             '((a b) ("x" 1) ("y" 2)))
+(check-equal (parse-csv "a,b\nBP,1\nTotal,5\n") '((a b) ("BP" 1) ("Total" 5)))
+
+;; Errors name the row, the column and the cause.
+(check-error-message (parse-csv "a;b\nx;1.234\n") "row 2, column 2 (b): \"1.234\" is ambiguous")
+(check-error-message (parse-csv "a;b\nx;1.5\ny;2,5\n")
+                     "row 3, column 2 (b): \"2,5\" has a decimal comma")
+(check-error-message (parse-csv "a,b\nx,1,5\ny,2,5\n") "row 2, column 3: expected 2 fields")
+(check-error-message (parse-csv "a,b\nx,y,z\n") "row 2, column 3: expected 2 fields")
+(check-error-message (parse-csv "a,b\n1,2\n\n3\n") "row 4, column 2 (b): expected 2 fields")
+(check-error-message (parse-csv "a,b\n1\n3\n") "row 2, column 2 (b): expected 2 fields")
+(check-error-message (parse-csv "a,b\n1,\"x\n2,y\n")
+                     "row 2, column 2: the opening quote is never closed")
+(check-error-message (parse-csv "a,b\nx,1\ny,2\nTotal,3\n")
+                     "row 4, column 2 (b): the \"Total\" row")
+(check-error-message (parse-csv "a\n1\nabout 2\n" '(number))
+                     "row 3, column 1 (a): \"about 2\" is not a number")
+(check-error-message (parse-csv "a\n1.5\n" '(integer)) "is not an integer")
+(check-error-message (parse-csv "a,a\n1,2\n") "row 1, column 2 (a): duplicate column name")
+(check-error-message (parse-csv "1,2\n3,4\n") "expected column names")
+(check-error-message (parse-csv "a\n1\n" '((b . string))) "no column is named b")
+(check-error-message (parse-csv "") "the input is empty")
+
+;; What is written reads back the same.
+(define (check-round-trip alist)
+  (let ((port (open-output-string)) (table (make-table alist)))
+    (write-csv table port)
+    (check-equal (read-csv (open-input-string (get-output-string port))) table)))
+
+(check-round-trip '((text "=1+1" "'@x" " a;\"b\"\n" "" "-5")
+                    (code "123" "4.50" "1e3" "7" "NA")
+                    (price 0.1 #f 1e300 -inf.0 0.30000000000000004)))
+(check-round-trip '((a 1 #f 3)))
+(check-round-trip '((code "123" "456")))
+(check-round-trip '((a 1 #f 3) (b "x" "" "a,b")))
+(check-round-trip `((index ,@(iota 30000)) (name ,@(map (lambda (n) (format "n~a" n)) (iota 30000)))))

@@ -1,0 +1,66 @@
+(load "tests/scheme/check.scm")
+
+(define-syntax list-values
+  (syntax-rules () ((_ expression) (call-with-values (lambda () expression) list))))
+
+;; Construction and selection
+(check-equal (list (iota 3) (iota 3 1) (iota 2 0.5 0.25)) '((0 1 2) (1 2 3) (0.5 0.75)))
+(check-equal (list (cons* 1) (cons* 1 2 '(3)) (append) (append '(1) '() 2)) '(1 (1 2 3) () (1 . 2)))
+(check-equal (list (list-copy '(1 2 . 3)) (list-tabulate 3 -)) '((1 2 . 3) (0 -1 -2)))
+(check-equal (list (take-right '(1 2 3 . d) 2) (drop-right '(1 2 3 . d) 2) (last '(1 2)))
+             '((2 3 . d) (1) 2))
+(check-equal (list-values (split-at '(a b c) 1)) '((a) (b c)))
+(check-equal (append! (list 1) '() (list 2 3) '(4)) '(1 2 3 4))
+(check-equal (list-values (unzip2 (zip '(1 2) '(a b c)))) '((1 2) (a b)))
+(check-error-message (list-ref '(1 2) 2) "index 2 is outside [0, 2)")
+(check-error-message (take '(1 2) 3) "at least 3 elements")
+(check-raises limit-error? (iota (expt 10 15)))
+(check-raises limit-error? (make-list 4611686018427387903 0))
+
+;; Circular and improper lists
+(define ring (circular-list 1 2 3))
+(check-equal (list (list? ring) (dotted-list? ring) (length+ ring) (circular-list? ring))
+             '(#f #f #f #t))
+(check-equal (map (lambda (offset) (list-ref ring (+ (expt 10 18) offset))) '(0 1 2)) '(2 3 1))
+(check-equal (map + '(10 20 30 40) ring) '(11 22 33 41))
+(for-each (lambda (procedure) (check-error-message (procedure ring) "circular"))
+          (list length reverse list-copy last-pair list->vector (lambda (items) (memq 0 items))))
+(check-error-message (length '(1 . 2)) "expected a list")
+(check-error-message (map - (vector 1)) "map: expected a list")
+
+;; Folds and maps
+(check-equal (map + '(1 2) '(10 20) '(100 200 300)) '(111 222))
+(check-equal (fold cons* '() '(a b) '(1 2) '(x y)) '(b 2 y a 1 x))
+(check-equal (fold-right cons* '() '(a b) '(1 2 3)) '(a 1 b 2))
+(check-equal (list (fold-left - 0 '(1 2)) (reduce - 0 '(1 2 4)) (reduce-right - 0 '(1 2 8)))
+             '(-3 3 7))
+(check-equal (pair-fold-right cons '() '(a b)) '((a b) (b)))
+(check-equal (unfold (lambda (seed) (> seed 3)) square (lambda (seed) (+ seed 1)) 1 list)
+             '(1 4 9 4))
+(check-equal (unfold-right zero? square (lambda (seed) (- seed 1)) 3) '(1 4 9))
+(check-equal (append-map list '(1 2) '(a b)) '(1 a 2 b))
+(check-equal (filter-map (lambda (item) (and (number? item) (- item))) '(a 1 b 2)) '(-1 -2))
+(check-equal (length (filter even? (map - (iota 300000)))) 150000)
+
+;; Searching and deletion
+(check-equal (list (any memv '(1 2) '((3) (2 4))) (every + '(1 2) '(3 4)) (every odd? '()))
+             '((2 4) 6 #t))
+(check-equal (list (count < '(1 5) '(2 3)) (list-index = '(1 2) '(3 2)) (find even? '(1)))
+             '(1 1 #f))
+(check-equal (list-values (break even? '(1 3 4 5))) '((1 3) (4 5)))
+(check-equal (list-values (partition even? '(1 2 3 4))) '((2 4) (1 3)))
+(check-equal (list (member "b" '("a" "b")) (member 2.0 '(1 2) =) (memv 1/2 '(1/2)))
+             '(("b") (2) (1/2)))
+(check-equal (list (assoc '(a) '(((a) . 1))) (assv 1e300 '((1e300 . 2)))) '(((a) . 1) (1e300 . 2)))
+(check-equal (delete 5 '(1 7 3) <) '(1 3))
+(check-equal (delete-duplicates '(a b a c b)) '(a b c))
+(check-equal (delete-duplicates (append (iota 50000) (iota 50000))) (iota 50000))
+
+;; Sets
+(check-equal (lset-adjoin eq? '(a b c d c e) 'a 'e 'i 'o 'u) '(u o i a b c d c e))
+(check-equal (lset-union eq? '(a b c d e) '(a e i o u)) '(u o i a b c d e))
+(check-equal (lset-intersection eqv? '(99 5 200) (iota 100)) '(99 5))
+(check-equal (lset-difference eq? '(a b c d e) '(a e i o u)) '(b c d))
+(check-true (lset= eq? (lset-xor eq? '(a b c d e) '(a e i o u)) '(d c b i o u)))
+(check-equal (list (lset<= eq? '(a) '(a b a)) (lset= eq? '(a) '(a b)) (list= = '(1) '(1.0)))
+             '(#t #f #t))
