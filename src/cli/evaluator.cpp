@@ -36,34 +36,48 @@ Value get_library_procedure(std::string_view name) {
 }  // namespace
 
 Evaluator::Evaluator(const ClientOptions& options, std::vector<std::string> command_line)
-    : command_line_(std::move(command_line)), session_(options) {
-  Node& node = session_.get_node();
-  Scheduler& scheduler = node.get_scheduler();
-  main_pid_ = make_pid({node.get_id(), scheduler.lease_serials(1)});
+    : command_line_(std::move(command_line)), session_(options), node_(session_->get_node()) {
+  spawn_main_process();
+}
+
+Evaluator::Evaluator(Node& server, std::vector<std::string> command_line)
+    : command_line_(std::move(command_line)), node_(server) {
+  spawn_main_process();
+}
+
+Evaluator::~Evaluator() { node_.stop(); }
+
+void Evaluator::spawn_main_process() {
+  const NodeId client = node_.get_options().is_client ? node_.get_id() : kNoNode;
+  Scheduler& scheduler = node_.get_scheduler();
+  main_pid_ = make_pid({node_.get_id(), scheduler.lease_serials(1)});
   install(this);
   const NodeLock lock;  // The node collector waits for it, so the compiler's Values stay alive.
   scheduler.spawn_process(
       make_message(get_library_procedure("%serve-evaluations")),
-      {.owner = scheduler.intern_owner({.client = node.get_id(), .user = node.get_options().user}),
+      {.owner = scheduler.intern_owner({.client = client, .user = node_.get_options().user}),
        .pid = main_pid_,
        .recovery_procedure = get_library_procedure("%recover-evaluations")});
 }
 
-EvaluationResult Evaluator::evaluate_forms(EvaluationRequest request) {
-  const InterruptHandler interrupt_handler;
-  was_interrupted_ = false;
+void Evaluator::start_evaluation(EvaluationRequest request) {
   request.scope = ++last_scope_;
   {
     const std::lock_guard lock(mutex_);
     if (results_.empty()) request_ = std::make_shared<EvaluationRequest>(std::move(request));
   }
-  Node& node = session_.get_node();
-  node.get_scheduler().wake_process(main_pid_);
+  node_.get_scheduler().wake_process(main_pid_);
+}
+
+EvaluationResult Evaluator::evaluate_forms(EvaluationRequest request) {
+  const InterruptHandler interrupt_handler;
+  was_interrupted_ = false;
+  start_evaluation(std::move(request));
   while (true) {
     if (std::optional<EvaluationResult> result = take_pending_result()) return std::move(*result);
     if (is_interrupt_pending.exchange(false)) {
       was_interrupted_ = true;
-      node.get_component<AdminComponent>().kill_scope(last_scope_);
+      node_.get_component<AdminComponent>().kill_scope(last_scope_);
     }
     std::unique_lock lock(mutex_);
     has_result_.wait_for(lock, kInterruptPollInterval, [this] { return !results_.empty(); });

@@ -15,6 +15,12 @@ class Evaluator final : private EvaluationChannel {
  public:
   /// `command_line` becomes the value of (command-line).
   Evaluator(const ClientOptions& options, std::vector<std::string> command_line);
+  /// Evaluates on a running server instead, as a daemon. The destructor stops `server`.
+  Evaluator(Node& server, std::vector<std::string> command_line);
+  ~Evaluator();
+
+  /// Returns at once. take_pending_result() gives the result.
+  void start_evaluation(EvaluationRequest request);
 
   /// Blocks until the evaluation ends. Meanwhile SIGINT kills every process that it has started,
   /// on every node, and makes it fail.
@@ -26,6 +32,7 @@ class Evaluator final : private EvaluationChannel {
   std::vector<std::string> get_defined_names();
 
  private:
+  void spawn_main_process();
   bool is_main_process(Value pid) override;
   std::shared_ptr<const EvaluationRequest> get_request() override;
   void deliver_result(EvaluationResult result) override;
@@ -43,7 +50,8 @@ class Evaluator final : private EvaluationChannel {
   std::deque<EvaluationResult> results_;
   std::vector<std::string> defined_names_;
 
-  ClientSession session_;  // Last, so that its workers stop first.
+  std::optional<ClientSession> session_;
+  Node& node_;
 };
 
 }  // namespace alate

@@ -10,6 +10,7 @@
 #include "cli/private_files.h"
 #include "cli/router_process.h"
 #include "cli/shared_options.h"
+#include "cli/startup_program.h"
 #include "cluster/membership.h"
 #include "net/socket.h"
 #include "net/standalone_transport.h"
@@ -68,13 +69,18 @@ std::unique_ptr<Node> start_node(NodeOptions options, std::unique_ptr<Transport>
   return node;
 }
 
-int serve_until_stopped(Node& node, const std::string& address, const ServerOptions& server) {
+int serve_until_stopped(Node& node, const std::string& address, const ServerOptions& server,
+                        const std::function<void()>& report_ready) {
+  std::optional<StartupProgram> program;
+  if (!server.load_file.empty()) program.emplace(node, server.load_file);
   const sigset_t signals = get_stop_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   log_info("node_ready",
            {{"address", address}, {"os_pid", ::getpid()}, {"version", ALATE_VERSION}});
+  report_ready();
   int signal_number = 0;
   while ((signal_number = ::sigtimedwait(&signals, nullptr, &kRefusalCheckInterval)) < 0) {
+    if (program) program->report_failure();
     if (node.is_refused()) {
       throw std::runtime_error("the name " + node.get_name() + " belongs to another live node");
     }
@@ -104,7 +110,7 @@ int run_standalone_node(const NodeCommandOptions& options) {
                                               .listen_address = options.listen_address,
                                               .advertised_address = address}));
   node->wait_until_joined(1, kJoinTimeout);
-  return serve_until_stopped(*node, address, options.server);
+  return serve_until_stopped(*node, address, options.server, [] {});
 }
 
 int count_nodes_of_router(Node& node) {
@@ -120,7 +126,6 @@ void join_local_cluster(Node& node, int cluster_size) {
   if (!wait_until([&] { return count_nodes_of_router(node) >= cluster_size; }, timeout)) {
     throw std::runtime_error("not every node joined in time");
   }
-  finish_startup_reports();
 }
 
 int run_cluster_node(const NodeCommandOptions& options) {
@@ -152,7 +157,8 @@ int run_cluster_node(const NodeCommandOptions& options) {
   const auto node = start_node(
       node_options, attach_to_router_process(directory, configuration, index, start_count));
   join_local_cluster(*node, options.cluster_size);
-  return serve_until_stopped(*node, configuration.get_node_address(index), configuration.server);
+  return serve_until_stopped(*node, configuration.get_node_address(index), configuration.server,
+                             finish_startup_reports);
 }
 
 int run_node(const NodeCommandOptions& options) {

@@ -86,7 +86,10 @@ class AttachedTransport final : public ReactorTransport {
     if (get_ring() == nullptr || !options_.on_router_stalled) return;
     is_progress_check_scheduled_ = true;
     const uint64_t delivered_size = get_ring()->get_delivered_size();
-    get_reactor().start_timer(kProgressCheckInterval, [=, this] {
+    // Heartbeats are sent at multiples of the same interval, so the check adds no wake-up.
+    const Duration phase =
+        (Clock::now().time_since_epoch() + kProgressCheckInterval / 2) % kProgressCheckInterval;
+    get_reactor().start_timer(kProgressCheckInterval * 3 / 2 - phase, [=, this] {
       check_progress(delivered_size, stall_time + kProgressCheckInterval);
     });
   }

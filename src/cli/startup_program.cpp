@@ -1,0 +1,38 @@
+#include "cli/startup_program.h"
+
+#include <thread>
+
+#include "base/time.h"
+#include "cli/repl.h"
+#include "compiler/reader.h"
+
+namespace alate {
+namespace {
+
+constexpr Duration kMaxStartupWait = std::chrono::seconds(5);
+
+}  // namespace
+
+StartupProgram::StartupProgram(Node& server, const std::string& path)
+    : source_{path, read_source_text(path)}, evaluator_(server, {path}) {
+  EvaluationRequest request{.arena = std::make_shared<Arena>(), .is_program = true};
+  request.forms =
+      Reader(*request.arena, source_.text, {intern_file_name(path), 1, 1}).read_all_data();
+  evaluator_.start_evaluation(std::move(request));
+  const Instant deadline = Clock::now() + kMaxStartupWait;
+  while (!has_ended_ && Clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    if (report_failure())
+      throw std::runtime_error("--load " + path + " failed; see the node's log");
+  }
+}
+
+bool StartupProgram::report_failure() {
+  const std::optional<EvaluationResult> result = evaluator_.take_pending_result();
+  if (!result) return false;
+  has_ended_ = true;
+  print_result(*result, source_);
+  return result->status == EvaluationResult::Status::kFailed;
+}
+
+}  // namespace alate
