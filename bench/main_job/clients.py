@@ -1,0 +1,117 @@
+"""Drives `alate repl --connect` processes through their pipes, from one thread."""
+
+import os
+import selectors
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from workload import INITIAL_SKEW_SLOPE
+
+SOURCE_NAMES = ("model.scm", "jobs.scm", "requests.scm", "ticks.scm", "background.scm")
+
+
+@dataclass
+class Request:
+    """An expression in evaluation. When it is done, either `numbers` or `error` is set."""
+
+    expression: str
+    on_done: Callable[["Request"], None] | None = None
+    numbers: list[float] | None = None
+    error: str = ""
+
+    def is_done(self) -> bool:
+        return self.numbers is not None or bool(self.error)
+
+
+@dataclass
+class Client:
+    process: "subprocess.Popen[bytes]"
+    skew_slope: float = INITIAL_SKEW_SLOPE
+    partial_line: bytes = b""
+
+    def write_source(self, source: str) -> None:
+        assert self.process.stdin
+        self.process.stdin.write(source.encode() + b"\n")
+        self.process.stdin.flush()
+
+    def redefine_pricer(self, skew_slope: float) -> None:
+        self.skew_slope = skew_slope
+        self.write_source(
+            f"(define (compute-volatility-skew moneyness) (- 1.0 (* {skew_slope!r} moneyness)))"
+        )
+
+
+class ClientPool:
+    """Starts clients with `command`; each evaluates `definitions` and loads the benchmark."""
+
+    def __init__(self, command: list[str], definitions: str):
+        self.command = command
+        loads = (f'(load "{Path(__file__).resolve().with_name(name)}")' for name in SOURCE_NAMES)
+        self.prelude = "\n".join((definitions, *loads))
+        self.clients: list[Client] = []
+        self.requests: list[Request] = []
+        self.selector = selectors.DefaultSelector()
+
+    def start_client(self, user: str) -> Client:
+        process = subprocess.Popen(
+            [*self.command, "--user", user], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        assert process.stdout
+        client = Client(process)
+        self.clients.append(client)
+        self.selector.register(process.stdout, selectors.EVENT_READ, client)
+        client.write_source(self.prelude)
+        self.evaluate(client, "(list)")
+        return client
+
+    def start_request(
+        self, client: Client, expression: str, on_done: Callable[[Request], None] | None = None
+    ) -> Request:
+        client.write_source(f"(start-request {len(self.requests)} (lambda () {expression}))")
+        self.requests.append(Request(expression, on_done))
+        return self.requests[-1]
+
+    def wait_for_numbers(self, request: Request, timeout: float = 600) -> list[float]:
+        deadline = time.monotonic() + timeout
+        while not request.is_done() and time.monotonic() < deadline:
+            self.poll_answers(0.1)
+        if request.numbers is None:
+            raise RuntimeError(f"{request.expression} failed: {request.error or 'timeout'}")
+        return request.numbers
+
+    def evaluate(self, client: Client, expression: str) -> list[float]:
+        return self.wait_for_numbers(self.start_request(client, expression))
+
+    def poll_answers(self, timeout: float) -> None:
+        for key, _ in self.selector.select(max(timeout, 0)):
+            client = key.data
+            output = os.read(key.fd, 65536)
+            if not output:
+                raise RuntimeError(f"a client exited with status {client.process.wait()}")
+            *lines, client.partial_line = (client.partial_line + output).split(b"\n")
+            for line in lines:
+                self.handle_answer(line.decode())
+
+    def handle_answer(self, line: str) -> None:
+        index, status, fields = line.split(" ", 2)
+        request = self.requests[int(index)]
+        if status == "ok":
+            request.numbers = [float(field) for field in fields.split()]
+        else:
+            request.error = fields
+        if request.on_done:
+            request.on_done(request)
+
+    def close(self) -> None:
+        for client in self.clients:
+            if client.process.poll() is None:
+                client.write_source("(exit)")
+        for client in self.clients:
+            try:
+                client.process.communicate(timeout=10)
+            except subprocess.TimeoutExpired:
+                client.process.kill()
+                client.process.wait()

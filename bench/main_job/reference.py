@@ -1,0 +1,81 @@
+"""Recomputes the answer of a job with NumPy, without Alate.
+
+The Scheme program revalues every position. This one nets the quantities per listed contract and
+prices puts directly instead of by parity, which makes it fast enough to check every batch job.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from workload import MONTE_CARLO, Job
+
+Integers = NDArray[np.int64]
+Floats = NDArray[np.float64]
+
+HASH_MODULUS = 2**31 - 1
+CONTRACT_COUNT = 128
+CURRENT_SPOT = 100.0
+RATE = 0.03
+RELATIVE_TOLERANCE = 1e-9
+CDF_COEFFICIENTS = [1.330274429, -1.821255978, 1.781477937, -0.356563782, 0.319381530, 0]
+
+
+def hash_integers(seed: int, indexes: Integers) -> Integers:
+    linear = (seed * 1000003 + indexes * 48271 + 11) % HASH_MODULUS
+    squared = (linear * linear + seed) % HASH_MODULUS
+    return (squared * squared + indexes) % HASH_MODULUS
+
+
+def draw_normals(seed: int, count: int) -> Floats:
+    uniforms = (hash_integers(seed, np.arange(2 * count)) + 0.5) / HASH_MODULUS
+    return np.asarray(np.sqrt(-2 * np.log(uniforms[::2])) * np.cos(2 * np.pi * uniforms[1::2]))
+
+
+def compute_normal_cdf(x: Floats) -> Floats:
+    density = np.exp(-x * x / 2) / np.sqrt(2 * np.pi)
+    tail = density * np.polyval(CDF_COEFFICIENTS, 1 / (1 + 0.2316419 * np.abs(x)))
+    return np.where(x < 0, tail, 1 - tail)
+
+
+def price_contracts(shard: int, skew_slope: float, spots: Floats, scales: Floats) -> Floats:
+    """Returns a matrix with one row per contract and one column per element of `spots`."""
+    contracts = np.arange(CONTRACT_COUNT)[:, np.newaxis]
+    signs = 1 - 2 * (contracts % 2)
+    strikes = 85.0 + 2 * (contracts // 8)
+    expiries = (1 + contracts // 2 % 4) / 4
+    moneyness = np.log(spots) - np.log(strikes)
+    volatilities = (0.15 + (contracts + shard) % 21 / 100) * (1 - skew_slope * moneyness) * scales
+    deviations = volatilities * np.sqrt(expiries)
+    d1 = (moneyness + (RATE + volatilities**2 / 2) * expiries) / deviations
+    asset_leg = spots * compute_normal_cdf(signs * d1)
+    cash_leg = strikes * np.exp(-RATE * expiries) * compute_normal_cdf(signs * (d1 - deviations))
+    return np.asarray(signs * (asset_leg - cash_leg))
+
+
+def compute_pnl(job: Job) -> Floats:
+    pnl = np.zeros(job.job_class.scenario_count)
+    for shard, start, end in job.slices:
+        bits = hash_integers(shard + 500000, np.arange(start, end))
+        quantities = bits // CONTRACT_COUNT % 200 - 79.5
+        net_quantities = np.bincount(bits % CONTRACT_COUNT, quantities, CONTRACT_COUNT)
+        seed = shard + job.seed if job.job_class == MONTE_CARLO else shard
+        # Two leading zeros make column 0 the current market.
+        normals = np.concatenate((np.zeros(2), draw_normals(seed, 2 * len(pnl))))
+        spots = CURRENT_SPOT * np.exp(0.02 * normals[::2])
+        prices = price_contracts(shard, job.skew_slope, spots, np.exp(0.05 * normals[1::2]))
+        values = np.einsum("c,cs->s", net_quantities, prices)
+        pnl += values[1:] - values[0]
+    return pnl
+
+
+def check_answer(job: Job) -> bool:
+    """Returns whether `job.answer` is the VaR and the checksum of the job's P&L vector."""
+    if job.answer is None:
+        return False
+    pnl = compute_pnl(job)
+    weighted_pnl = pnl * (1 + np.arange(len(pnl)) % 7)
+    value_at_risk, checksum = job.answer
+    return bool(
+        abs(value_at_risk + np.quantile(pnl, 0.01)) <= RELATIVE_TOLERANCE * np.abs(pnl).max()
+        and abs(checksum - weighted_pnl.sum()) <= RELATIVE_TOLERANCE * np.abs(weighted_pnl).sum()
+    )

@@ -1,0 +1,225 @@
+#!/usr/bin/python3
+"""Runs the risk workload from real REPL clients and checks every answer.
+
+The defaults are a small load on a temporary local cluster. --fleet selects the full load, and
+--connect an existing cluster. The exit status is 1 if any job failed or gave a wrong answer.
+"""
+
+import argparse
+import dataclasses
+import functools
+import json
+import math
+import multiprocessing
+import resource
+import sched
+import sys
+import tempfile
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from clients import Client, ClientPool, Request
+from local_cluster import LocalCluster
+from reference import check_answer
+from report import Report
+from workload import BATCH, Job, Workload
+
+BYTES_PER_POSITION = 72
+BACKGROUND_KINDS = ("hot-cell", "large-graph", "code-churn", "migration")
+
+# Name, type, default, value with --fleet, description.
+SIZE_OPTIONS = (
+    ("nodes", int, 8, 150, "server nodes of the local cluster"),
+    ("machines", int, 2, 8, "failure domains of the local cluster"),
+    ("threads", int, 1, 1, "worker threads per local server"),
+    ("clients", int, 8, 400, "interactive client processes"),
+    ("shards", int, 48, 1200, "datasets"),
+    ("shard-mb", float, 1, 20, "size of each dataset"),
+    ("duration", float, 20, 600, "seconds of load"),
+    ("rate-scale", float, 1, 1, "multiplies the arrival rates of 16, 3.6 and 0.4 jobs/s"),
+    ("burst-duration", float, 2, 10, "seconds at three times the arrival rates"),
+    ("batch-jobs", int, 1, 2, "batch jobs that are always running"),
+    ("batch-scale", float, 0.02, 1, "multiplies the 2,000,000 positions of a batch job"),
+    ("live-positions", int, 20_000, 2_000_000, "processes that receive ticks"),
+    ("tick-rate", float, 10_000, 600_000, "ticks per second"),
+    ("background-scale", float, 0, 1, "size of the hot cell and large graph loads; 0 disables "
+                                      "them, the code churn and the migration"),
+)
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--alate", default=str(Path(__file__).resolve().parents[2] / "build/alate"))
+    parser.add_argument("--connect", metavar="HOST:PORT,...", help="use this running cluster")
+    parser.add_argument("--secret-file", help="the secret of the cluster given by --connect")
+    parser.add_argument("--fleet", action="store_true", help="default to the full fleet load")
+    for name, kind, default, fleet_value, description in SIZE_OPTIONS:
+        parser.add_argument(f"--{name}", type=kind, default=default,
+                            help=f"{description} (default {default}, fleet {fleet_value})")
+    parser.add_argument("--tick-interval", type=float, default=0.005,
+                        help="seconds between two bursts of one feeder")
+    parser.add_argument("--fan-out", choices=("spawn", "nested", "flat"), default="spawn",
+                        help="a slice's processes are local, nested tasks or tasks of the client")
+    parser.add_argument("--burst-at", type=float, help="default: a quarter of the duration")
+    parser.add_argument("--failure-at", type=float, default=math.inf,
+                        help="start of the failure phase, in which a local cluster has one "
+                             "machine paused; with --connect, cause the failure yourself")
+    parser.add_argument("--failure-duration", type=float, default=60)
+    parser.add_argument("--start-at", type=float, default=0, metavar="UNIX_TIME",
+                        help="after the setup, wait until this time")
+    parser.add_argument("--timeout", type=float, default=120,
+                        help="seconds to wait for unfinished jobs at the end")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--json", type=Path, help="also write the report and every latency here")
+    if parser.parse_args().fleet:
+        parser.set_defaults(**{entry[0].replace("-", "_"): entry[3] for entry in SIZE_OPTIONS})
+    return parser.parse_args()
+
+
+def log_progress(message: str) -> None:
+    print(f"[{time.strftime('%H:%M:%S')}] {message}", file=sys.stderr, flush=True)
+
+
+class Benchmark:
+    def __init__(self, options: argparse.Namespace, stack: ExitStack):
+        self.options = options
+        self.failure_start = min(options.failure_at, options.duration)
+        self.failure_end = min(self.failure_start + options.failure_duration, options.duration)
+        self.cluster = None
+        addresses, secret_file = options.connect, options.secret_file
+        if not addresses:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            self.cluster = stack.enter_context(closing(LocalCluster(options.alate, directory)))
+            self.cluster.start_nodes(options.nodes, options.machines, options.threads)
+            addresses, secret_file = ",".join(self.cluster.addresses), self.cluster.secret_file
+        command = [options.alate, "repl", "--connect", addresses]
+        if secret_file:
+            command += ["--secret-file", str(secret_file)]
+        position_count = round(options.shard_mb * 1e6 / BYTES_PER_POSITION)
+        definitions = (f"(define positions-per-shard {position_count})"
+                       f"(define fan-out '{options.fan_out})")
+        self.pool = stack.enter_context(closing(ClientPool(command, definitions)))
+        self.workload = Workload(options.seed, options.shards, position_count, options.duration)
+        self.jobs: list[Job] = []
+        self.unfinished_count = 0
+        self.start_time = 0.0
+        self.report = Report()
+
+    def get_elapsed_time(self) -> float:
+        return time.monotonic() - self.start_time
+
+    def submit_job(self, client: Client, job: Job) -> None:
+        if job.new_skew_slope is not None:
+            client.redefine_pricer(job.new_skew_slope)
+        job.skew_slope = client.skew_slope
+        self.jobs.append(job)
+        self.unfinished_count += 1
+        on_done = functools.partial(self.finish_job, client, job)
+        self.pool.start_request(client, job.format_expression(), on_done)
+
+    def finish_job(self, client: Client, job: Job, request: Request) -> None:
+        job.latency = self.get_elapsed_time() - job.scheduled_time
+        job.answer, job.error = request.numbers, request.error
+        self.unfinished_count -= 1
+        if job.job_class == BATCH and self.get_elapsed_time() < self.options.duration:
+            self.submit_batch_job(client)
+
+    def submit_batch_job(self, client: Client) -> None:
+        job = self.workload.draw_job(BATCH, self.get_elapsed_time(), self.options.batch_scale)
+        self.submit_job(client, job)
+
+    def schedule_events(self) -> sched.scheduler:
+        """Starts the job clients. Arrivals are open loop: none waits for an earlier answer."""
+        options = self.options
+        events = sched.scheduler(self.get_elapsed_time, self.pool.poll_answers)
+        analysts = [self.pool.start_client(f"analyst{index}") for index in range(options.clients)]
+        for index in range(options.batch_jobs):
+            events.enterabs(0, 0, self.submit_batch_job, (self.pool.start_client(f"batch{index}"),))
+        burst_start = options.duration / 4 if options.burst_at is None else options.burst_at
+        burst_end = burst_start + options.burst_duration
+        for job in self.workload.draw_arrivals(options.rate_scale, burst_start, burst_end):
+            client = analysts[job.seed % len(analysts)]
+            events.enterabs(job.scheduled_time, 0, self.submit_job, (client, job))
+        if self.cluster and self.failure_start < self.failure_end:
+            events.enterabs(self.failure_start, 0, self.cluster.set_last_machine_paused, (True,))
+            events.enterabs(self.failure_end, 0, self.cluster.set_last_machine_paused, (False,))
+        events.enterabs(options.duration, 0, log_progress, ("waiting for unfinished jobs",))
+        return events
+
+    def run_load(self) -> float:
+        """Returns the CPU seconds that the servers used during the load."""
+        options, pool = self.options, self.pool
+        controller = pool.start_client("market-data")
+        log_progress(f"publishing {options.shards} shards")
+        pool.evaluate(controller, f"(publish-shards! {options.shards})")
+        log_progress("starting the live positions and the clients")
+        if options.live_positions:
+            pool.evaluate(controller, f"(start-live-positions! {options.live_positions})")
+        events = self.schedule_events()
+        background_kinds = BACKGROUND_KINDS if options.background_scale else ()
+        background_clients = {kind: pool.start_client(kind) for kind in background_kinds}
+        time.sleep(max(0, options.start_at - time.time()))
+
+        initial_cpu_seconds, initial_bytes = pool.evaluate(controller, "(measure-servers)")
+        log_progress(f"running the load for {options.duration:g} s")
+        self.start_time = time.monotonic()
+        if options.live_positions:
+            pool.evaluate(controller, f"(start-ticks! {options.tick_rate:f} {options.tick_interval}"
+                          f" {options.duration} {self.failure_start} {self.failure_end})")
+        background_requests = {
+            kind: pool.start_request(
+                client, f"(run-background-load '{kind} {options.duration} "
+                        f"{options.background_scale})")
+            for kind, client in background_clients.items()
+        }
+        events.run()
+        deadline = options.duration + options.timeout
+        while self.unfinished_count and self.get_elapsed_time() < deadline:
+            pool.poll_answers(0.1)
+        final_cpu_seconds, final_bytes = pool.evaluate(controller, "(measure-servers)")
+        cpu_seconds = final_cpu_seconds - initial_cpu_seconds
+        self.report.figures["server cores busy"] = cpu_seconds / self.get_elapsed_time()
+        self.report.figures["server MB before"] = initial_bytes / 1e6
+        self.report.figures["server MB after"] = final_bytes / 1e6
+
+        allows_loss = self.failure_start < self.failure_end
+        for kind, request in background_requests.items():
+            self.report.add_background(kind, pool.wait_for_numbers(request), allows_loss)
+        if options.live_positions:
+            numbers = pool.evaluate(controller, "(collect-tick-reports)")
+            self.report.add_ticks(numbers, options.duration, allows_loss)
+        return cpu_seconds
+
+    def check_jobs(self, cpu_seconds: float) -> None:
+        log_progress(f"checking {len(self.jobs)} answers")
+        with multiprocessing.Pool(min(8, multiprocessing.cpu_count())) as workers:
+            for job, is_correct in zip(self.jobs, workers.map(check_answer, self.jobs, 1)):
+                job.is_correct = is_correct
+        self.report.add_jobs(self.jobs, self.failure_start, self.failure_end)
+        valuation_count = sum(job.count_valuations() for job in self.jobs if job.is_correct)
+        self.report.figures["checked valuations"] = valuation_count
+        self.report.figures["valuations per core-second"] = valuation_count / cpu_seconds
+
+
+def main() -> int:
+    options = parse_options()
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    with ExitStack() as stack:
+        benchmark = Benchmark(options, stack)
+        cpu_seconds = benchmark.run_load()
+    benchmark.check_jobs(cpu_seconds)
+    print(benchmark.report.format_text())
+    if options.json:
+        jobs = [
+            {"class": job.job_class.name, "time": job.scheduled_time, "latency": job.latency,
+             "valuations": job.count_valuations(), "redefined": job.new_skew_slope is not None}
+            for job in benchmark.jobs
+        ]
+        options.json.write_text(json.dumps({**dataclasses.asdict(benchmark.report), "jobs": jobs}))
+    return 1 if benchmark.report.problems else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

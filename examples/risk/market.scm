@@ -1,0 +1,61 @@
+;; Turns the price and portfolio tables into shards on the servers and books on the client.
+
+;; The market data of one underlying: its last price and its daily log returns.
+(define-record-type shard
+  (make-shard spot returns)
+  shard?
+  (spot shard-spot)
+  (returns shard-returns))
+
+;; The positions in one underlying, and the dataset name of its shard.
+(define-record-type book
+  (make-book shard-name positions)
+  book?
+  (shard-name book-shard-name)
+  (positions book-positions))
+
+(define (check-positive value column row-index)
+  (unless (and (real? value) (positive? value))
+    (error (format "column ~a, data row ~a: expected a positive number, got ~s"
+                   column (+ row-index 1) value)))
+  (inexact value))
+
+(define (read-position portfolio row-index)
+  (define (get-cell column) (vector-ref (table-column portfolio column) row-index))
+  (define (get-positive-cell column) (check-positive (get-cell column) column row-index))
+  (define (reject-cell column expected)
+    (error (format "column ~a, data row ~a: expected ~a, got ~s"
+                   column (+ row-index 1) expected (get-cell column))))
+  (let ((kind (string->symbol (string-downcase (format "~a" (get-cell 'kind)))))
+        (quantity (get-cell 'quantity)))
+    (unless (and (real? quantity) (finite? quantity)) (reject-cell 'quantity "a number"))
+    (case kind
+      ((stock) (make-position kind (inexact quantity) #f #f #f))
+      ((call put) (make-position kind (inexact quantity) (get-positive-cell 'strike)
+                                 (get-positive-cell 'expiry) (get-positive-cell 'volatility)))
+      (else (reject-cell 'kind "stock, call or put")))))
+
+;; Publishes the column `symbol` of `prices` and returns the dataset name. A name is write-once, so
+;; it includes a checksum of the prices: a corrected file gets new names.
+(define (publish-shard! prices symbol)
+  (let* ((cells (vector->list (table-column prices symbol)))
+         (indexes (iota (length cells)))
+         (history (map (lambda (cell index) (check-positive cell symbol index)) cells indexes))
+         (returns (map (lambda (previous next) (log (/ next previous))) history (cdr history)))
+         (name (list 'prices symbol (dot-product history (iota (length history) 1)))))
+    (dataset-put! name (make-shard (last history) (list->f64vector returns)))
+    name))
+
+;; Returns one book for each underlying in the table `portfolio`, and publishes its shard.
+(define (publish-books! prices portfolio)
+  (let ((positions-by-symbol (make-hash-table))
+        (symbols (table-column portfolio 'symbol)))
+    (do ((row-index 0 (+ row-index 1)))
+        ((= row-index (vector-length symbols)))
+      (hash-table-update!/default positions-by-symbol
+                                  (string->symbol (format "~a" (vector-ref symbols row-index)))
+                                  (lambda (positions)
+                                    (cons (read-position portfolio row-index) positions))
+                                  '()))
+    (map (lambda (entry) (make-book (publish-shard! prices (car entry)) (reverse (cdr entry))))
+         (hash-table->alist positions-by-symbol))))

@@ -1,0 +1,51 @@
+;; Historical and Monte Carlo simulation. Each returns the portfolio's P&L in every scenario.
+;; Vectors are added in list order, so the result does not depend on where the tasks ran.
+
+(define (sum-f64vectors vectors)
+  (f64vector-tabulate (lambda (index)
+                        (fold (lambda (vector total) (+ total (f64vector-ref vector index)))
+                              0.0
+                              vectors))
+                      (f64vector-length (car vectors))))
+
+;; Returns the P&L of `positions` when the spot moves by the log return (get-return scenario).
+(define (revalue-positions positions spot scenario-count get-return)
+  (let ((current-value (price-positions positions spot)))
+    (f64vector-tabulate (lambda (scenario)
+                          (- (price-positions positions (* spot (exp (get-return scenario))))
+                             current-value))
+                        scenario-count)))
+
+(define (simulate-historical-pnl books)
+  (sum-f64vectors
+   (dataset-map (lambda (shard positions)
+                  (let ((returns (shard-returns shard)))
+                    (revalue-positions positions (shard-spot shard) (f64vector-length returns)
+                                       (lambda (day) (f64vector-ref returns day)))))
+                (map book-shard-name books)
+                (map book-positions books))))
+
+;; The scenario number selects the random stream, so every shard draws the same factors.
+;; `loadings` is the shard's row of the Cholesky factor.
+(define (draw-correlated-return loadings seed scenario)
+  (let ((rng (make-rng seed scenario)))
+    (dot-product loadings (f64vector-tabulate (lambda (index) (rng-normal! rng))
+                                              (f64vector-length loadings)))))
+
+(define (simulate-monte-carlo-pnl books scenario-count seed)
+  (let* ((names (map book-shard-name books))
+         (covariances (covariance-matrix (dataset-map shard-returns names))))
+    (sum-f64vectors
+     (dataset-map (lambda (shard positions loadings)
+                    (revalue-positions positions (shard-spot shard) scenario-count
+                                       (lambda (scenario)
+                                         (draw-correlated-return loadings seed scenario))))
+                  names
+                  (map book-positions books)
+                  (cholesky covariances)))))
+
+(define (compute-value-at-risk pnl confidence)
+  (- (quantile pnl (- 1 confidence))))
+
+(define (compute-expected-shortfall pnl confidence)
+  (- (tail-mean pnl (- 1 confidence))))

@@ -1,0 +1,105 @@
+"""The risk simulation from a live REPL, and the benchmark driver."""
+
+import csv
+import json
+import math
+import statistics
+import subprocess
+import sys
+
+import numpy
+import pytest
+
+from harness import EXECUTABLE, REPOSITORY_ROOT
+
+SETUP = """
+(load "examples/risk/pricing.scm")
+(load "examples/risk/market.scm")
+(load "examples/risk/simulation.scm")
+(load "examples/risk/sample_data.scm")
+(define sample-position-count 100)
+(define books (publish-books! (read-csv (open-input-string (generate-prices-csv)))
+                              (read-csv (open-input-string (generate-portfolio-csv)))))
+(define (compute-figures)
+  (map (lambda (pnl) (list (compute-value-at-risk pnl 0.99) (mean pnl)))
+       (list (simulate-historical-pnl books) (simulate-monte-carlo-pnl books 200 1))))
+"""
+SIMPLE_DISCOUNT = "(define (compute-discount-factor expiry) (/ (+ 1 (* 0.05 expiry))))"
+NO_DISCOUNT = "(define (compute-discount-factor expiry) 1.0)"
+
+
+def start_analyst(runner, definitions=""):
+    repl = runner.start_repl()
+    repl.evaluate(SETUP + definitions)
+    return repl
+
+
+def compute_figures(repl):
+    figures = repl.evaluate("(compute-figures)")
+    assert figures.startswith("(("), repl.get_errors()
+    return figures
+
+
+def test_redefinition_matches_one_node_while_another_client_uses_the_same_names(alate):
+    expected = [compute_figures(start_analyst(alate, definitions))
+                for definitions in ("", SIMPLE_DISCOUNT, NO_DISCOUNT)]
+    assert len(set(expected)) == 3
+    cluster = alate.start_cluster(8, thread_count=1)
+    analyst, colleague = start_analyst(cluster), start_analyst(cluster, NO_DISCOUNT)
+    colleague.send_input("(compute-figures)\n" * 4)
+    assert compute_figures(analyst) == expected[0]
+    analyst.evaluate(SIMPLE_DISCOUNT)
+    assert compute_figures(analyst) == expected[1]
+    assert [colleague.read_line() for _ in range(4)] == [expected[2]] * 4
+
+
+@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
+def test_a_holder_that_fails_during_the_job_does_not_change_the_answer(alate, fault):
+    cluster = alate.start_cluster(8, thread_count=1)
+    analyst = start_analyst(cluster)
+    expected = compute_figures(analyst)
+    analyst.evaluate("""
+        (define get-original-spot shard-spot)
+        (define (shard-spot shard)
+          (write-string (format "~a~%" (current-node)))
+          (sleep 1)
+          (get-original-spot shard))""")
+    analyst.send_input("(compute-figures)")
+    getattr(cluster, fault)(analyst.read_line())
+    assert analyst.evaluate("").splitlines()[-1] == expected, analyst.get_errors()
+
+
+def test_the_example_reads_csv_files_and_agrees_with_python(alate, tmp_path):
+    prices = 50 * numpy.exp(numpy.random.default_rng(1).normal(0, 0.02, (200, 2)).cumsum(axis=0))
+    with open(tmp_path / "prices.csv", "w", newline="") as file:
+        csv.writer(file).writerows([["ACME", "0700"], *prices.tolist()])
+    (tmp_path / "portfolio.csv").write_text("symbol,kind,quantity,strike,expiry,volatility\n"
+                                            "ACME,Stock,100,,,\n0700,call,-30,50,0.25,0.4\n")
+
+    def price_portfolio(stock_spot, spot):
+        cdf, strike = statistics.NormalDist().cdf, 50 * math.exp(-0.03 * 0.25)
+        d1 = math.log(spot / strike) / 0.2 + 0.1
+        return 100 * stock_spot - 30 * (spot * cdf(d1) - strike * cdf(d1 - 0.2))
+
+    pnl = [price_portfolio(*spots) - price_portfolio(*prices[-1])
+           for spots in prices[-1] * prices[1:] / prices[:-1]]
+    output = alate.run_command("run", "--nodes", 2, "examples/risk/main.scm", "--",
+                               tmp_path / "prices.csv", tmp_path / "portfolio.csv").stdout
+    historical, monte_carlo = (float(line.split()[-1]) for line in output.splitlines()
+                               if "value at risk" in line)
+    assert historical == pytest.approx(-numpy.quantile(pnl, 0.01), abs=0.006)
+    assert monte_carlo == pytest.approx(2.326 * numpy.std(pnl), rel=0.1)
+
+
+@pytest.mark.parametrize("fan_out", ["spawn", "nested", "flat"])
+def test_the_benchmark_driver_checks_all_five_classes(alate, tmp_path, fan_out):
+    cluster = alate.start_cluster(2, machine_count=2, thread_count=1)
+    subprocess.run(
+        [sys.executable, REPOSITORY_ROOT / "bench/main_job/run.py", f"--alate={EXECUTABLE}",
+         f"--connect={cluster.address}", f"--fan-out={fan_out}", f"--json={tmp_path}/report.json",
+         "--clients=2", "--shards=16", "--shard-mb=0.001", "--duration=2", "--burst-duration=1",
+         "--live-positions=100", "--tick-rate=500", "--background-scale=0.002", "--timeout=400"],
+        env=alate.environment, check=True)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert {row["name"] for row in report["rows"]} == {
+        "what-if", "desk-var", "monte-carlo", "batch", "ticks"}

@@ -1,0 +1,161 @@
+#include <gmock/gmock.h>
+
+#include "unit/cluster/tasks/task_cluster.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+void expect_two_machines(TaskCluster& cluster, const std::string& name) {
+  const std::vector<TaskNode*> holders = cluster.list_holders(name);
+  ASSERT_EQ(holders.size(), 2) << name;
+  EXPECT_NE(holders[0]->node.membership.get_self().machine,
+            holders[1]->node.membership.get_self().machine);
+}
+
+std::optional<Failure> drop_dataset(TaskCluster& cluster, const std::string& user) {
+  return cluster.wait_for_result<std::optional<Failure>>(
+      [&](auto on_done) { cluster.client->datasets.drop_dataset("a", user, on_done); });
+}
+
+TEST(Datasets, HaveHoldersOnTwoMachinesAlsoAfterOneIsLost) {
+  TaskCluster cluster(9, 3);
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, std::to_string(index), "value"));
+    expect_two_machines(cluster, std::to_string(index));
+  }
+  cluster.network.run_for(2s);
+  const std::string machine = cluster.servers[0]->node.membership.get_self().machine;
+  for (TaskNode* server : cluster.servers) {
+    if (server->node.membership.get_self().machine == machine)
+      cluster.network.crash_node(server->node);
+  }
+  cluster.network.run_for(15s);
+  for (int index = 0; index < 20; ++index) {
+    expect_two_machines(cluster, std::to_string(index));
+    EXPECT_EQ(cluster.fetch_dataset(*cluster.client, std::to_string(index)), "value");
+  }
+}
+
+TEST(Datasets, KeepTheirValueAfterADropAndAreDroppedOnlyByTheirOwner) {
+  TaskCluster cluster(5);
+  EXPECT_THAT(cluster.fetch_dataset(*cluster.client, "a"), HasSubstr("does not exist"));
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "first"));
+  for (TaskNode* server : cluster.servers) EXPECT_EQ(cluster.fetch_dataset(*server, "a"), "first");
+  EXPECT_THAT(drop_dataset(cluster, "other").value().message, HasSubstr("only the user owner"));
+  ASSERT_FALSE(drop_dataset(cluster, "owner"));
+  cluster.network.run_for(5ms);
+  for (TaskNode* server : cluster.servers) {
+    EXPECT_THAT(cluster.fetch_dataset(*server, "a"), HasSubstr("dropped"));
+  }
+  EXPECT_THAT(cluster.put_dataset(*cluster.client, "a", "second").value().message,
+              HasSubstr("'(a 2)"));
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "first"));
+  cluster.network.run_for(5s);
+  for (TaskNode* server : cluster.servers) EXPECT_EQ(cluster.fetch_dataset(*server, "a"), "first");
+}
+
+TEST(Datasets, HaveOneWinnerWhenPutsRace) {
+  TaskCluster cluster(8);
+  std::vector<Bytes> winners;
+  for (TaskNode* server : cluster.servers) {
+    const Bytes value = server->node.membership.get_self().name;
+    server->datasets.put_dataset("a", compute_content_hash(value), {value}, "owner", {},
+                                 [&, value](const std::optional<Failure>& failure) {
+                                   if (!failure) winners.push_back(value);
+                                 });
+  }
+  cluster.network.run_for(5s);
+  ASSERT_EQ(winners.size(), 1);
+  EXPECT_EQ(cluster.fetch_dataset(*cluster.client, "a"), winners[0]);
+}
+
+TEST(Datasets, StayBoundWhenEveryRegistrarIsNew) {
+  TaskCluster cluster(1);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "first"));
+  for (int count = 0; count < 40; ++count) cluster.add_server();
+  ASSERT_TRUE(cluster.network.run_until_converged());
+  EXPECT_TRUE(cluster.put_dataset(*cluster.servers.back(), "a", "second"));
+  cluster.network.run_for(5s);
+  EXPECT_EQ(cluster.fetch_dataset(*cluster.servers.back(), "a"), "first");
+  expect_two_machines(cluster, "a");
+}
+
+TEST(Datasets, AreNotBoundByAMinority) {
+  TaskCluster cluster(5);
+  cluster.network.isolate_node(cluster.servers[4]->get_id());
+  cluster.network.run_for(20s);
+  EXPECT_THAT(cluster.put_dataset(*cluster.servers[4], "a", "minority").value().message,
+              HasSubstr("majority"));
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "first"));
+  cluster.network.heal_partitions();
+  ASSERT_TRUE(cluster.network.run_until_converged());
+  EXPECT_EQ(cluster.fetch_dataset(*cluster.servers[4], "a"), "first");
+}
+
+TEST(Datasets, ReportTheLossOfEveryHolderAndCanBeRestored) {
+  TaskCluster cluster(7);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  for (TaskNode* holder : cluster.list_holders("a")) cluster.network.crash_node(holder->node);
+  EXPECT_THAT(cluster.fetch_dataset(*cluster.client, "a"), HasSubstr("every holder"));
+  EXPECT_TRUE(cluster.put_dataset(*cluster.client, "a", "other"));
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  EXPECT_EQ(cluster.fetch_dataset(*cluster.client, "a"), "value");
+}
+
+TEST(Datasets, SurviveTheDrainOfEveryOriginalNode) {
+  TaskCluster cluster(4);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "b", "value", {cluster.servers[0]->get_id()}));
+  for (size_t index = 0; index < 4; ++index) {
+    TaskNode& server = *cluster.servers[index];
+    server.node.membership.set_draining(true);
+    ASSERT_TRUE(cluster.network.run_until([&] { return server.continue_drain(); }, 5s));
+    cluster.network.stop_node(server.node);
+    cluster.add_server();
+    const TaskGroupPtr group = cluster.submit_tasks({}, 4, "b");
+    ASSERT_TRUE(cluster.wait_for_group(group));
+    EXPECT_FALSE(group->failed_index);
+  }
+  EXPECT_EQ(cluster.fetch_dataset(cluster.add_client(), "a"), "value");
+  expect_two_machines(cluster, "a");
+}
+
+TEST(Datasets, GainHoldersWhileTheyAreHot) {
+  TaskCluster cluster(6);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({100ms}, 20, "a")));
+  }
+  EXPECT_GT(cluster.list_holders("a").size(), 2);
+  cluster.network.run_for(70s);
+  expect_two_machines(cluster, "a");
+}
+
+TEST(ProcessGroups, ListTheMembersOnLiveNodes) {
+  TaskCluster cluster(6);
+  const auto list_members = [&] {
+    return cluster.wait_for_result<std::set<GlobalId>>(
+        [&](auto on_done) { cluster.client->groups.list_members("workers", on_done); });
+  };
+  std::vector<TaskNode*> nodes = cluster.servers;
+  nodes.push_back(&cluster.add_client());
+  std::set<GlobalId> expected;
+  for (TaskNode* node : nodes) {
+    const GlobalId pid{node->get_id(), 1};
+    node->groups.set_membership("workers", pid, true, [&expected, pid] { expected.insert(pid); });
+  }
+  ASSERT_TRUE(cluster.network.run_until([&] { return expected.size() == nodes.size(); }));
+  EXPECT_EQ(list_members(), expected);
+
+  nodes[0]->groups.set_membership("workers", {nodes[0]->get_id(), 1}, false, [] {});
+  for (const size_t index : {1, 2, 6}) cluster.network.crash_node(nodes[index]->node);
+  for (const size_t index : {0, 1, 2, 6}) expected.erase({nodes[index]->get_id(), 1});
+  cluster.network.run_for(10s);
+  EXPECT_EQ(list_members(), expected);
+}
+
+}  // namespace
+}  // namespace alate

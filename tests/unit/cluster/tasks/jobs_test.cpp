@@ -1,0 +1,93 @@
+#include "unit/cluster/tasks/task_cluster.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Jobs : public testing::Test {
+ protected:
+  std::optional<Failure> submit_job(const TaskScript& script, bool is_idempotent = false) {
+    const JobRecord job{
+        .name = "nightly", .is_idempotent = is_idempotent, .value = script.encode()};
+    auto failure = cluster_.wait_for_result<std::optional<Failure>>(
+        [&](auto on_done) { cluster_.client->job_client.submit_job(job, on_done); });
+    network_.run_for(100ms);
+    return failure;
+  }
+  JobRecord get_job(JobQuery query = JobQuery::kStatus) {
+    return std::get<JobRecord>(cluster_.wait_for_result<JobClient::QueryResult>(
+        [&](auto on_done) { cluster_.client->job_client.query_job("nightly", query, on_done); }));
+  }
+  TaskNode& get_runner() { return cluster_.get_node(get_job().runner); }
+
+  TaskCluster cluster_{7};
+  SimulatedNetwork& network_ = cluster_.network;
+};
+
+TEST_F(Jobs, KeepTheirNameAndResultWhileKeepersFailOneByOne) {
+  ASSERT_FALSE(submit_job({500ms}));
+  EXPECT_EQ(get_job().state, JobState::kRunning);
+  EXPECT_EQ(get_job(JobQuery::kResult).state, JobState::kReturned);
+  for (size_t index = 0; index < 7; ++index) {
+    network_.stop_node(cluster_.servers[index]->node);
+    cluster_.add_server();
+    network_.run_for(10s);
+    EXPECT_EQ(get_job().state, JobState::kReturned);
+  }
+  EXPECT_EQ(submit_job({}).value().kind, FailureKind::kInvalidName);
+}
+
+TEST_F(Jobs, AreRerunWhenTheirNodeDies) {
+  ASSERT_FALSE(submit_job({.time_before_effect = 2s, .has_effect = 1}));
+  network_.crash_node(get_runner().node);
+  network_.run_for(15s);
+  EXPECT_EQ(get_job().state, JobState::kReturned);
+  EXPECT_EQ(get_job().run_number, 2);
+  EXPECT_EQ(cluster_.effect_counts[""], 1);
+}
+
+TEST_F(Jobs, ReportTheLossOfTheirNodeAfterAnEffect) {
+  ASSERT_FALSE(submit_job({.has_effect = 1, .time_after_effect = 2s}));
+  network_.crash_node(get_runner().node);
+  network_.run_for(15s);
+  EXPECT_EQ(get_job().state, JobState::kLost);
+  EXPECT_EQ(cluster_.effect_counts[""], 1);
+}
+
+TEST_F(Jobs, ThatAreIdempotentAreRerunAfterAnEffect) {
+  ASSERT_FALSE(submit_job({.has_effect = 1, .time_after_effect = 2s}, true));
+  network_.crash_node(get_runner().node);
+  network_.run_for(15s);
+  EXPECT_EQ(get_job().state, JobState::kReturned);
+}
+
+TEST_F(Jobs, CauseTheirEffectOnceWhenBothSidesOfAPartitionRunThem) {
+  ASSERT_FALSE(submit_job({.time_before_effect = 8s, .has_effect = 1}));
+  network_.isolate_node(get_runner().get_id());
+  network_.run_for(20s);
+  network_.heal_partitions();
+  network_.run_for(30s);
+  EXPECT_EQ(cluster_.effect_counts[""], 1);
+  EXPECT_EQ(get_job().state, JobState::kReturned);
+}
+
+TEST_F(Jobs, StopWhenCancelled) {
+  ASSERT_FALSE(submit_job({.time_before_effect = 2s, .has_effect = 1}));
+  EXPECT_EQ(get_job(JobQuery::kCancel).state, JobState::kCancelled);
+  network_.run_for(5s);
+  EXPECT_TRUE(cluster_.effect_counts.empty());
+}
+
+TEST_F(Jobs, MoveOffADrainingNode) {
+  ASSERT_FALSE(submit_job({5s}));
+  TaskNode& runner = get_runner();
+  runner.node.membership.set_draining(true);
+  ASSERT_TRUE(network_.run_until([&] { return runner.continue_drain(); }, 2s));
+  network_.stop_node(runner.node);
+  network_.run_for(10s);
+  EXPECT_EQ(get_job().state, JobState::kReturned);
+}
+
+}  // namespace
+}  // namespace alate

@@ -1,0 +1,183 @@
+#include "unit/cluster/tasks/task_cluster.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+TaskNode& get_first_executor(TaskCluster& cluster, const TaskGroupPtr& group) {
+  return cluster.get_node(group->tasks[0].live_attempts[0].node);
+}
+
+void expect_success(TaskCluster& cluster, const TaskGroupPtr& group, Duration timeout = 60s) {
+  ASSERT_TRUE(cluster.wait_for_group(group, timeout));
+  EXPECT_FALSE(group->failed_index) << group->failure.value_or(Failure()).message;
+}
+
+TEST(Tasks, AreSpreadEvenlyAndReturnTheirResultsInOrder) {
+  TaskCluster cluster(4);
+  const TaskGroupPtr group = cluster.submit_tasks({1ms}, 100);
+  expect_success(cluster, group, 5ms);
+  for (size_t index = 0; index < 100; ++index) {
+    EXPECT_EQ(group->tasks[index].result.bytes, std::to_string(index));
+  }
+  for (const TaskNode* server : cluster.servers) EXPECT_EQ(server->started_count, 25);
+}
+
+TEST(Tasks, RunOnAClientThatIsAlone) {
+  TaskCluster cluster(0);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "prices", "value"));
+  expect_success(cluster, cluster.submit_tasks({.has_effect = 1}, 3, "prices"));
+  EXPECT_EQ(cluster.client->started_count, 3);
+}
+
+TEST(Tasks, OnASilentNodeAreHedgedLongBeforeTheFailureTimeout) {
+  TaskCluster cluster(4);
+  cluster.network.crash_node(cluster.servers[1]->node);
+  expect_success(cluster, cluster.submit_tasks({5ms}, 40), 100ms);
+  for (int count = 0; count < 10; ++count) {
+    expect_success(cluster, cluster.submit_tasks({5ms}, 1), 150ms);
+  }
+}
+
+TEST(Tasks, ThatHaveClaimedFailWithinFiveSecondsInsteadOfRunningAgain) {
+  TaskCluster cluster(3);
+  const TaskGroupPtr group = cluster.submit_tasks({.has_effect = 1, .time_after_effect = 1s}, 1);
+  cluster.network.run_for(100ms);
+  cluster.network.crash_node(get_first_executor(cluster, group).node);
+  ASSERT_TRUE(cluster.wait_for_group(group, 5s));
+  EXPECT_EQ(group->failure.value().kind, FailureKind::kNodeDownUnknown);
+  EXPECT_EQ(cluster.effect_counts["0"], 1);
+}
+
+TEST(Tasks, ThatAreIdempotentRunAgainAfterAClaim) {
+  TaskCluster cluster(3);
+  const auto group = std::make_shared<TaskGroup>();
+  group->is_idempotent = true;
+  cluster.submit_tasks({.has_effect = 1, .time_after_effect = 1s}, 1, "", group);
+  cluster.network.run_for(100ms);
+  cluster.network.crash_node(get_first_executor(cluster, group).node);
+  expect_success(cluster, group);
+  EXPECT_EQ(cluster.effect_counts["0"], 2);
+}
+
+TEST(Tasks, ThatArePinnedAreNotRerun) {
+  TaskCluster cluster(3);
+  const auto group = std::make_shared<TaskGroup>();
+  group->pinned_node = cluster.servers[2]->get_id();
+  cluster.submit_tasks({1s}, 1, "", group);
+  cluster.network.crash_node(cluster.servers[2]->node);
+  ASSERT_TRUE(cluster.wait_for_group(group, 5s));
+  EXPECT_EQ(group->failure.value().node, group->pinned_node);
+  EXPECT_EQ(cluster.servers[0]->started_count + cluster.servers[1]->started_count, 0);
+}
+
+TEST(Tasks, ThatResumeAfterAHedgeDoNotRepeatTheEffect) {
+  TaskCluster cluster(3);
+  const TaskGroupPtr group = cluster.submit_tasks({.time_before_effect = 50ms, .has_effect = 1}, 1);
+  cluster.network.run_for(10ms);
+  SimulatedNode& first = get_first_executor(cluster, group).node;
+  cluster.network.pause_node(first);
+  expect_success(cluster, group, 1s);
+  cluster.network.resume_node(first);
+  cluster.network.run_for(10s);
+  EXPECT_EQ(cluster.effect_counts["0"], 1);
+}
+
+TEST(Tasks, AreCancelledTogetherWithTheirNestedTasks) {
+  TaskCluster cluster(3);
+  const TaskGroupPtr group = cluster.submit_tasks({100ms, 2, 1}, 5);
+  cluster.network.run_for(250ms);
+  cluster.client->dispatcher.cancel_group(group);
+  cluster.network.run_for(5s);
+  EXPECT_EQ(group->failure.value().kind, FailureKind::kCancelled);
+  EXPECT_TRUE(cluster.effect_counts.empty());
+}
+
+TEST(Tasks, SurviveAPauseOfTheirCaller) {
+  TaskCluster cluster(3);
+  const TaskGroupPtr group = cluster.submit_tasks({1s}, 9);
+  cluster.network.run_for(100ms);
+  cluster.network.pause_node(cluster.client->node);
+  cluster.network.run_for(20s);
+  cluster.network.resume_node(cluster.client->node);
+  expect_success(cluster, group);
+}
+
+TEST(Tasks, FailWithinFiveSecondsWhenEveryHolderIsLost) {
+  TaskCluster cluster(3);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value", {cluster.servers[1]->get_id()}));
+  const TaskGroupPtr group = cluster.submit_tasks({1s}, 2, "a");
+  cluster.network.run_for(100ms);
+  cluster.network.crash_node(cluster.servers[1]->node);
+  ASSERT_TRUE(cluster.wait_for_group(group, 5s));
+  EXPECT_EQ(group->failure.value().kind, FailureKind::kHoldersLost);
+}
+
+TEST(Tasks, LeaveADrainingNode) {
+  TaskCluster cluster(2);
+  const TaskGroupPtr group = cluster.submit_tasks({20s}, 1);
+  cluster.network.run_for(2s);
+  TaskNode& first = get_first_executor(cluster, group);
+  first.node.membership.set_draining(true);
+  EXPECT_TRUE(cluster.network.run_until([&] { return first.continue_drain(); }, 2s));
+  expect_success(cluster, group);
+}
+
+void inject_random_fault(TaskCluster& cluster) {
+  SimulatedNetwork& network = cluster.network;
+  const auto draw_server = [&]() -> SimulatedNode& {
+    return cluster.servers[network.draw_integer(cluster.servers.size())]->node;
+  };
+  SimulatedNode& victim = draw_server();
+  if (!victim.is_running()) return;
+  const Duration duration = network.draw_duration(50ms, 6s);
+  switch (network.draw_integer(4)) {
+    case 0:
+      network.crash_node(victim);
+      cluster.add_server();
+      return;
+    case 1:
+      network.pause_node(victim);
+      return network.schedule_event(duration, [&] { network.resume_node(victim); });
+    case 2:
+      network.block_link(victim.get_id(), cluster.client->get_id());
+      break;
+    default:
+      network.isolate_node(victim.get_id());
+  }
+  network.schedule_event(duration, [&] { network.heal_partitions(); });
+}
+
+TEST(Tasks, NeverRepeatAnEffectOrFailWithoutOneUnderRandomFaults) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    TaskCluster cluster(8, 0, seed);
+    SimulatedNetwork& network = cluster.network;
+    std::vector<std::pair<TaskScript, TaskGroupPtr>> groups;
+    for (int step = 0; step < 40; ++step) {
+      const TaskScript script{network.draw_duration(0ms, 300ms),
+                              static_cast<uint32_t>(network.draw_integer(3)),
+                              network.draw_boolean(0.6), network.draw_duration(0ms, 300ms)};
+      groups.emplace_back(script, cluster.submit_tasks(script, 1 + network.draw_integer(12)));
+      network.run_for(network.draw_duration(10ms, 600ms));
+      if (network.draw_boolean(0.2)) inject_random_fault(cluster);
+    }
+    network.run_for(30s);
+    for (const auto& [argument, count] : cluster.effect_counts) EXPECT_EQ(count, 1) << argument;
+    for (const auto& [script, group] : groups) {
+      ASSERT_TRUE(group->is_done);
+      EXPECT_TRUE(script.has_effect || !group->failed_index);
+      if (group->failed_index) continue;
+      for (const Task& task : group->tasks) {
+        EXPECT_EQ(cluster.effect_counts.count(task.result.bytes), script.has_effect);
+      }
+    }
+    for (const TaskNode* server : cluster.servers) {
+      EXPECT_TRUE(server->node.is_crashed || server->executor.get_attempt_count() == 0);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace alate
