@@ -1,0 +1,24 @@
+#include <gmock/gmock.h>
+
+#include "compiler/builtin_library.h"
+#include "compiler/library_index.h"
+
+namespace alate {
+namespace {
+
+TEST(LibraryTest, EveryDefinitionCompilesAndIsUnique) {
+  EXPECT_THAT(find_library_errors(), testing::IsEmpty());
+}
+
+TEST(LibraryTest, EveryStandardExportIsDefined) {
+  Arena arena;
+  for (const LibraryForm& form : get_library_index()) {
+    if (!form.has_keyword("define-library")) continue;
+    for (const Syntax* name : form.read_syntax(arena).items[2]->items.subspan(1)) {
+      EXPECT_TRUE(is_bound(find_builtin_denotation(name->text))) << name->text;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace alate
