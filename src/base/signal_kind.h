@@ -28,7 +28,7 @@ enum class SignalKind : uint8_t {
   kLocate,   ///< `node-of`. Answered with kResult for `ref`.
   kMigrate,  ///< `migrate!`. Answered with kResult for `ref`.
   kResult,
-  kMoved,  ///< `sender`, which `target` watches, has migrated.
+  kMoved,  ///< `sender` migrated with the watch `ref` of `target`, or if that is unset its link.
 };
 
 /// Replaces the payload of kReply, kExit or kDown.
@@ -37,7 +37,7 @@ enum class SignalFailure : uint8_t { kNone, kNoProcess, kNodeDownNotApplied, kNo
 constexpr bool has_ref(SignalKind kind) {
   using enum SignalKind;
   return kind != kMessage && kind != kLink && kind != kUnlink && kind != kExit && kind != kKill &&
-         kind != kStopFlood && kind != kSpawn && kind != kSpawnLink && kind != kMoved;
+         kind != kStopFlood && kind != kSpawn && kind != kSpawnLink;
 }
 
 }  // namespace alate

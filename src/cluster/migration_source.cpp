@@ -106,7 +106,9 @@ void Migration::send_state(GlobalId pid, Departure& departure) {
   if (!endpoint_.is_enabled(Safeguard::kLossMarkTransfer)) state.losses.marks.clear();
   if (!endpoint_.is_enabled(Safeguard::kEpochFence)) state.losses.fences.clear();
   for (const RoutedSignal& watch : departure.watches) {
-    if (watch.sender == pid) state.watches.push_back({watch, router_.get_route(watch.target)});
+    if (watch.sender != pid || watch.target == pid) continue;
+    const std::optional<Route> route = router_.get_watches().find_confirmed_route(watch);
+    state.watches.push_back({watch, route.value_or(router_.get_route(watch.target))});
   }
 
   Bytes frame = encode_fields(FrameType::kState);
@@ -148,15 +150,11 @@ void Migration::commit_departure(GlobalId pid, Route route) {
 
 void Migration::notify_watchers(GlobalId pid, Route route, const Departure& departure) {
   WatchTable& watches = router_.get_watches();
-  std::set<GlobalId> notified{pid};
   const auto notify_watcher = [&](const RoutedSignal& watch) {
-    if (!endpoint_.is_enabled(Safeguard::kMovedNotice)) return;
-    // A local watcher needed no heartbeats until now. One that is frozen also gets the notice,
-    // which follows it if it leaves.
-    if (router_.get_route(watch.sender).node == self_) watches.add_watch(watch, route.node);
-    if (notified.insert(watch.sender).second) {
-      router_.send_signal({SignalKind::kMoved, pid, watch.sender}, encode_fields(route));
-    }
+    if (watch.sender == pid || !endpoint_.is_enabled(Safeguard::kMovedNotice)) return;
+    // A local watcher needed no heartbeats until now. The notice follows it if it is leaving too.
+    if (signal_host_.has_process(watch.sender)) watches.add_watch(watch, route);
+    router_.send_signal({SignalKind::kMoved, pid, watch.sender, watch.ref}, encode_fields(route));
   };
   for (const RoutedSignal& watch : departure.watches) {
     if (watch.sender != pid) {

@@ -15,7 +15,7 @@ void MigrationState::write(ByteWriter& writer) const {
     HeaderBuffer header;
     SignalHeader{watch.signal}.write(header, pid.node, kNoNode);
     writer.write_raw(header.get_bytes());
-    writer.write_fixed(watch.target_route);
+    writer.write_fixed(watch.confirmed_route);
   }
 }
 

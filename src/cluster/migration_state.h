@@ -19,7 +19,7 @@ struct MigrationRequest {
 struct MigrationState {
   struct Watch {
     RoutedSignal signal;
-    Route target_route;
+    Route confirmed_route;  ///< See WatchTable.
   };
 
   GlobalId pid;

@@ -17,7 +17,12 @@ SignalRouter::SignalRouter(Endpoint& endpoint, Membership& membership, RequestSe
       membership_(membership),
       host_(host),
       self_(endpoint.get_node_id()),
-      watches_(endpoint),
+      watches_(
+          endpoint, [this](GlobalId watcher) { return !is_frozen(watcher); },
+          [this](const RoutedSignal& watch, NodeId node) {
+            fail_watch(watch, node, SignalFailure::kNodeDownUnknown);
+            retry_parked_signals(node);
+          }),
       leases_(
           endpoint, host,
           [this](const RoutedSignal& signal) {
@@ -99,7 +104,7 @@ void SignalRouter::monitor_node(GlobalId watcher, GlobalId ref, NodeId node) {
   if (membership_.is_down(node)) {
     route_signal(make_failure_answer(watch, SignalFailure::kNodeDownNotApplied, node));
   } else {
-    watches_.add_watch(watch, node);
+    watches_.add_watch(watch, {node, 0});
   }
 }
 
@@ -141,7 +146,7 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
   if (has_dependencies && !host_.prepare_dependencies(route.node, dependencies)) return false;
   if (!pending_fences_.empty()) send_fences(route.node);
   if (starts_watch(signal.kind)) {
-    watches_.add_watch(signal, route.node);
+    watches_.add_watch(signal, route);
   } else if (signal.kind != SignalKind::kMessage) {
     // The target may have left this node, which adds its local watchers, while this was held.
     watches_.remove_ended_watch(signal, /*is_outgoing=*/true);
@@ -236,14 +241,23 @@ void SignalRouter::apply_spawn(const RoutedSignal& signal, NodeId source, ByteVi
                                const Dependencies& dependencies) {
   const auto early_signals = leases_.accept_spawn(signal.target, source);
   if (!early_signals) return;
-  if (starts_link(signal.kind))
-    watches_.add_watch({SignalKind::kLink, signal.target, signal.sender}, source);
+  if (starts_link(signal.kind)) accept_link(signal);
   host_.spawn_process(signal, bytes, dependencies, early_signals->empty());
   if (early_signals->empty()) return;
   for (const auto& [early, payload] : *early_signals) {
     accept_signal(early, get_route(early.sender).node, payload.bytes, payload.dependencies);
   }
   update_direct_delivery(signal.target);
+}
+
+void SignalRouter::accept_link(const RoutedSignal& link) {
+  watches_.add_watch({SignalKind::kLink, link.target, link.sender}, get_route(link.sender));
+}
+
+void SignalRouter::apply_moved_notice(const RoutedSignal& notice, Route route) {
+  const SignalKind kind = notice.ref.node == kNoNode ? SignalKind::kLink : SignalKind::kMonitor;
+  watches_.confirm_watch({kind, notice.target, notice.sender, notice.ref}, route);
+  update_route(notice.sender, route);
 }
 
 /// Returns false if the target does not exist.
@@ -258,7 +272,7 @@ bool SignalRouter::apply_signal(const RoutedSignal& signal, NodeId source, ByteV
       apply_spawn(signal, source, bytes, dependencies);
       return true;
     case SignalKind::kMoved:
-      update_route(signal.sender, ByteReader(bytes).read_fixed<Route>());
+      apply_moved_notice(signal, ByteReader(bytes).read_fixed<Route>());
       return true;
     case SignalKind::kLocate:
       if (!host_.has_process(signal.target)) return false;
@@ -270,7 +284,7 @@ bool SignalRouter::apply_signal(const RoutedSignal& signal, NodeId source, ByteV
       listener_->handle_migration_request(signal, ByteReader(bytes).read_fixed<NodeId>());
       return true;
     case SignalKind::kLink:
-      watches_.add_watch({SignalKind::kLink, signal.target, signal.sender}, source);
+      accept_link(signal);
       break;
     default:
       watches_.remove_ended_watch(signal, /*is_outgoing=*/false);

@@ -93,7 +93,8 @@ class SignalRouter final : public Service {
   bool is_frozen(GlobalId pid) const {
     return !frozen_processes_.empty() && frozen_processes_.contains(pid);
   }
-  /// Calls `callback` once no signal from `sender` is unacknowledged, held or bounced.
+  /// Calls `callback` once no signal from `sender` is unacknowledged, held or bounced, and none for
+  /// it is held here.
   void call_when_settled(GlobalId sender, std::function<void()> callback);
   /// Calls `callback`, possibly at once, when no signal for `target` is held.
   void call_when_released(GlobalId target, std::function<void()> callback);
@@ -161,6 +162,8 @@ class SignalRouter final : public Service {
                      const Dependencies& dependencies);
   void apply_spawn(const RoutedSignal& signal, NodeId source, ByteView bytes,
                    const Dependencies& dependencies);
+  void accept_link(const RoutedSignal& link);
+  void apply_moved_notice(const RoutedSignal& notice, Route route);
   bool apply_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
                     const Dependencies& dependencies);
   void handle_control_frame(NodeId source, ByteView payload);

@@ -102,7 +102,7 @@ void SignalRouter::update_route(GlobalId pid, Route route) {
     frozen_processes_.erase(frozen);
   }
   // If the source failed just after its commit, only this frame starts the watched process.
-  if (watches_.move_target(pid, route.node)) send_route(route.node, {pid, route});
+  if (watches_.move_target(pid, route)) send_route(route.node, {pid, route});
   listener_->handle_route_change(pid, route);
   update_direct_delivery(pid);
 }
@@ -208,6 +208,7 @@ void SignalRouter::check_settling_senders() {
       if (is_awaited) await_acknowledgement(peer);
     }
     for (const auto& [pid, hold] : holds_) {
+      keep_waiting({.sender = pid});  // The failure of one of its requests may be held.
       for (const HeldSignal& held : hold->bounced) keep_waiting(held.signal);
       for (const HeldSignal& held : hold->queued) keep_waiting(held.signal);
     }

@@ -113,7 +113,8 @@ void SignalRouter::abandon_unsent_signals(const std::vector<RoutedSignal>& signa
 /// Reports node-down to the watcher, and withdraws the watch at its target once that is reachable.
 void SignalRouter::fail_watch(const RoutedSignal& watch, NodeId node, SignalFailure failure) {
   using enum SignalKind;
-  if (watch.kind == kLink) {
+  if (!host_.has_process(watch.sender)) return;
+  if (starts_link(watch.kind)) {
     park_signal({kExit, watch.sender, watch.target}, node);
   } else if ((watch.kind == kMonitor || watch.kind == kCall) && watch.target.serial != 0) {
     park_signal({kDemonitor, watch.sender, watch.target, watch.ref}, node);
@@ -121,10 +122,13 @@ void SignalRouter::fail_watch(const RoutedSignal& watch, NodeId node, SignalFail
   route_signal(make_failure_answer(watch, failure, node));
 }
 
-/// Keeps a signal that failed at `node` for another attempt, unless its sender learns of the
-/// failure anyway. An answer may have been applied, so node-down replaces it.
+/// Keeps a signal that failed at `node` for another attempt, unless a loss mark or a watch covers
+/// it. An answer may have been applied, so node-down replaces it.
 void SignalRouter::park_signal(const RoutedSignal& signal, NodeId node) {
-  if (is_message(signal.kind) || starts_watch(signal.kind)) return;
+  if (is_message(signal.kind) || starts_watch(signal.kind) || signal.kind == SignalKind::kMoved ||
+      signal.kind == SignalKind::kStopFlood) {
+    return;
+  }
   if (is_answer(signal.kind) && !endpoint_.is_enabled(Safeguard::kNodeDownSubstitute)) return;
   const auto [parked, is_new] = parked_signals_.try_emplace(node);
   parked->second.signals.push_back(is_answer(signal.kind) ? make_node_down_substitute(signal, self_)
@@ -139,8 +143,7 @@ void SignalRouter::retry_parked_signals(NodeId node) {
   if (parked == parked_signals_.end()) return;
   if (!membership_.is_down(node)) parked->second.start_time = endpoint_.get_now();
   for (const RoutedSignal& signal : std::exchange(parked->second.signals, {})) {
-    const bool is_moved = signal.kind == SignalKind::kMoved;
-    route_signal(signal, is_moved ? encode_fields(get_route(signal.sender)) : Bytes());
+    route_signal(signal);
   }
 }
 

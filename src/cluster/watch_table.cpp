@@ -3,6 +3,7 @@
 #include <boost/multi_index/hashed_index.hpp>
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index_container.hpp>
+#include <deque>
 
 namespace alate {
 namespace {
@@ -25,40 +26,97 @@ WatchKey make_key(const RoutedSignal& watch) {
   return {watch.sender, is_link ? watch.target : watch.ref, is_link};
 }
 
-struct Entry {
-  WatchKey get_key() const { return make_key(watch); }
-  GlobalId get_target() const { return watch.target; }
-
-  RoutedSignal watch;
-  NodeId node;
-};
-
 constexpr int kByTarget = 1;
 constexpr int kByNode = 2;
 
 }  // namespace
 
+struct WatchTable::Entry {
+  WatchKey get_key() const { return make_key(watch); }
+  GlobalId get_target() const { return watch.target; }
+  NodeId get_node() const { return route.node; }
+  bool is_confirmed() const { return confirmed_route.version >= route.version; }
+
+  RoutedSignal watch;
+  Route confirmed_route;
+  Route route;
+  std::optional<Instant> deadline;  ///< Set while the watch is unconfirmed.
+};
+
 struct WatchTable::Entries
     : boost::multi_index_container<
           Entry, indexes::indexed_by<indexes::hashed_unique<indexes::key<&Entry::get_key>>,
                                      indexes::hashed_non_unique<indexes::key<&Entry::get_target>>,
-                                     indexes::hashed_non_unique<indexes::key<&Entry::node>>>> {};
+                                     indexes::hashed_non_unique<indexes::key<&Entry::get_node>>>> {
+  /// In ascending order. A timer runs for the first. Most are obsolete by then.
+  std::deque<std::pair<Instant, WatchKey>> deadlines;
+};
 
-WatchTable::WatchTable(Endpoint& endpoint)
-    : endpoint_(endpoint), entries_(std::make_unique<Entries>()) {}
+WatchTable::WatchTable(Endpoint& endpoint, std::function<bool(GlobalId)> may_expire,
+                       std::function<void(const RoutedSignal&, NodeId)> fail_watch)
+    : endpoint_(endpoint),
+      entries_(std::make_unique<Entries>()),
+      may_expire_(std::move(may_expire)),
+      fail_watch_(std::move(fail_watch)) {}
 
 WatchTable::~WatchTable() = default;
 
-void WatchTable::add_watch(const RoutedSignal& watch, NodeId node) {
-  if (node != endpoint_.get_node_id() && entries_->insert({watch, node}).second) {
-    endpoint_.watch_peer(node);
+void WatchTable::add_watch(const RoutedSignal& watch, Route confirmed_route, Route current_route) {
+  insert_entry({watch, confirmed_route, current_route});
+}
+
+void WatchTable::insert_entry(Entry entry) {
+  if (entry.is_confirmed()) {
+    entry.route = entry.confirmed_route;
+    if (entry.route.node == endpoint_.get_node_id()) return;
+  } else if (!entry.deadline) {
+    entry.deadline = endpoint_.get_now() + kFailureTimeout;
+    if (entries_->deadlines.empty()) {
+      endpoint_.start_timer(kFailureTimeout, [this] { expire_unconfirmed_watches(); });
+    }
+    entries_->deadlines.emplace_back(*entry.deadline, entry.get_key());
+  }
+  if (entries_->insert(entry).second) endpoint_.watch_peer(entry.route.node);
+}
+
+void WatchTable::confirm_watch(const RoutedSignal& watch, Route route) {
+  const auto found = entries_->find(make_key(watch));
+  if (found == entries_->end() || found->confirmed_route.version >= route.version) return;
+  const Entry entry{found->watch, route, found->route};
+  remove_watch(watch);
+  insert_entry(entry);
+}
+
+std::optional<Route> WatchTable::find_confirmed_route(const RoutedSignal& watch) const {
+  const auto entry = entries_->find(make_key(watch));
+  return entry == entries_->end() ? std::nullopt : std::optional(entry->confirmed_route);
+}
+
+void WatchTable::expire_unconfirmed_watches() {
+  constexpr auto kMinTimerDelay = std::chrono::milliseconds(100);
+  for (auto& deadlines = entries_->deadlines; !deadlines.empty(); deadlines.pop_front()) {
+    const auto [deadline, key] = deadlines.front();
+    if (deadline > endpoint_.get_now()) {
+      endpoint_.start_timer(std::max<Duration>(deadline - endpoint_.get_now(), kMinTimerDelay),
+                            [this] { expire_unconfirmed_watches(); });
+      return;
+    }
+    const auto found = entries_->find(key);
+    if (found == entries_->end() || found->deadline != deadline) continue;
+    const Entry entry = *found;
+    remove_watch(entry.watch);
+    if (may_expire_(entry.watch.sender)) {
+      fail_watch_(entry.watch, entry.confirmed_route.node);
+    } else {
+      add_watch(entry.watch, entry.confirmed_route, entry.route);
+    }
   }
 }
 
 void WatchTable::remove_watch(const RoutedSignal& watch) {
   const auto entry = entries_->find(make_key(watch));
   if (entry == entries_->end()) return;
-  endpoint_.unwatch_peer(entry->node);
+  endpoint_.unwatch_peer(entry->route.node);
   entries_->erase(entry);
 }
 
@@ -73,16 +131,17 @@ void WatchTable::remove_ended_watch(const RoutedSignal& signal, bool is_outgoing
   }
 }
 
-bool WatchTable::move_target(GlobalId target, NodeId node) {
+bool WatchTable::move_target(GlobalId target, Route route) {
   auto& by_target = entries_->get<kByTarget>();
   const auto [begin, end] = by_target.equal_range(target);
-  const std::vector<Entry> moved(begin, end);
+  std::vector<Entry> moved(begin, end);
   by_target.erase(begin, end);
-  for (const Entry& entry : moved) {
-    add_watch(entry.watch, node);
-    endpoint_.unwatch_peer(entry.node);
+  for (Entry& entry : moved) {
+    endpoint_.unwatch_peer(entry.route.node);
+    if (route.version > entry.route.version) entry.route = route;
+    insert_entry(entry);
   }
-  return !moved.empty() && node != endpoint_.get_node_id();
+  return !moved.empty() && route.node != endpoint_.get_node_id();
 }
 
 std::vector<RoutedSignal> WatchTable::take_watches(NodeId node) {

@@ -1,38 +1,57 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cluster/endpoint.h"
+#include "cluster/route_table.h"
 #include "cluster/routed_signal.h"
 
 namespace alate {
 
 /// The links, monitors and requests that local processes hold on remote ones. A watch is stored as
 /// the signal that started it, and keeps heartbeats running to the node of its target.
+///
+/// When a target migrates, the answer to a watch may already have left its old node and been lost
+/// there. So a watch that follows its target fails unless a kMoved confirms, within
+/// kFailureTimeout, that the target took it along.
 class WatchTable {
  public:
-  explicit WatchTable(Endpoint& endpoint);
+  /// `fail_watch` gets each watch that was not confirmed in time, and the node that owed the
+  /// answer. The timeout restarts instead if `may_expire` is false for its watcher.
+  WatchTable(Endpoint& endpoint, std::function<bool(GlobalId watcher)> may_expire,
+             std::function<void(const RoutedSignal&, NodeId)> fail_watch);
   ~WatchTable();
 
-  /// Does nothing if the watch exists or `node` is this node.
-  void add_watch(const RoutedSignal& watch, NodeId node);
+  /// Does nothing if the watch exists, or is confirmed at this node.
+  void add_watch(const RoutedSignal& watch, Route confirmed_route, Route current_route = {});
+  void confirm_watch(const RoutedSignal& watch, Route route);
+  /// The last route at which the target is known to have had `watch`, if that is in the table.
+  std::optional<Route> find_confirmed_route(const RoutedSignal& watch) const;
   void remove_watch(const RoutedSignal& watch);
   /// Removes the watch that a local process no longer holds after it has sent or
   /// received `signal`, if there is one.
   void remove_ended_watch(const RoutedSignal& signal, bool is_outgoing);
 
-  /// `target` is now at `node`. Returns whether any watch on it remains.
-  bool move_target(GlobalId target, NodeId node);
+  /// `target` is now at `route`. Returns whether any watch on it remains.
+  bool move_target(GlobalId target, Route route);
   /// Removes and returns the watches whose target is at `node`.
   std::vector<RoutedSignal> take_watches(NodeId node);
   size_t get_watch_count() const;
 
  private:
+  struct Entry;
   struct Entries;
+
+  void insert_entry(Entry entry);
+  void expire_unconfirmed_watches();
 
   Endpoint& endpoint_;
   std::unique_ptr<Entries> entries_;
+  std::function<bool(GlobalId)> may_expire_;
+  std::function<void(const RoutedSignal&, NodeId)> fail_watch_;
 };
 
 }  // namespace alate
