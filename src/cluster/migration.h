@@ -95,6 +95,7 @@ class Migration final : public Service, private RouteListener {
   void add_requests(GlobalId pid, const std::vector<MigrationRequest>& requests);
   void answer_request(GlobalId pid, const MigrationRequest& request, SignalFailure failure);
   void take_snapshot(GlobalId pid);
+  MigrationState::Watch export_watch(const RoutedSignal& watch);
   void send_state(GlobalId pid, Departure& departure);
   void handle_prepared(NodeId destination, const Location& location);
   void commit_departure(GlobalId pid, Route route);

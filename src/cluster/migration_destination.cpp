@@ -71,11 +71,11 @@ void Migration::start_arrival(const PreparedState& prepared) {
   router_.set_route_retained(state.pid, true);
   router_.get_directory().add_resident(state.pid, state.version);
   router_.restore_losses(state.pid, state.losses);
-  for (const auto& [watch, confirmed_route] : state.watches) {
+  for (const auto& [watch, confirmed_route, known_route] : state.watches) {
     // Learning a route to this node starts another arrival. A frame defers that, so that a long
     // chain of linked processes does not recurse.
     const Route route =
-        std::ranges::max(confirmed_route, router_.get_route(watch.target), {}, &Route::version);
+        std::ranges::max(known_route, router_.get_route(watch.target), {}, &Route::version);
     if (route.node != self_) router_.update_route(watch.target, route);
     if (route.version != 0) router_.send_route(route.node, {watch.target, route});
     router_.get_watches().add_watch(watch, confirmed_route, route);

@@ -93,6 +93,16 @@ void Migration::handle_dependencies_ready() {
   }
 }
 
+MigrationState::Watch Migration::export_watch(const RoutedSignal& watch) {
+  const Route route = router_.get_route(watch.target);
+  if (const auto confirmed = router_.get_watches().find_confirmed_route(watch)) {
+    return {watch, *confirmed, route};
+  }
+  // The table omits a watch on a local target. If the target has left, it left without the watch.
+  const bool has_left = route.node != self_ && route.version > 0;
+  return {watch, has_left ? Route{self_, 0} : route, route};
+}
+
 void Migration::send_state(GlobalId pid, Departure& departure) {
   const NodeId destination = departure.get_destination();
   if (!signal_host_.prepare_dependencies(destination, departure.snapshot.dependencies)) return;
@@ -106,9 +116,7 @@ void Migration::send_state(GlobalId pid, Departure& departure) {
   if (!endpoint_.is_enabled(Safeguard::kLossMarkTransfer)) state.losses.marks.clear();
   if (!endpoint_.is_enabled(Safeguard::kEpochFence)) state.losses.fences.clear();
   for (const RoutedSignal& watch : departure.watches) {
-    if (watch.sender != pid || watch.target == pid) continue;
-    const std::optional<Route> route = router_.get_watches().find_confirmed_route(watch);
-    state.watches.push_back({watch, route.value_or(router_.get_route(watch.target))});
+    if (watch.sender == pid && watch.target != pid) state.watches.push_back(export_watch(watch));
   }
 
   Bytes frame = encode_fields(FrameType::kState);
@@ -153,7 +161,7 @@ void Migration::notify_watchers(GlobalId pid, Route route, const Departure& depa
   const auto notify_watcher = [&](const RoutedSignal& watch) {
     if (watch.sender == pid || !endpoint_.is_enabled(Safeguard::kMovedNotice)) return;
     // A local watcher needed no heartbeats until now. The notice follows it if it is leaving too.
-    if (signal_host_.has_process(watch.sender)) watches.add_watch(watch, route);
+    if (signal_host_.is_watch_held(watch)) watches.add_watch(watch, route);
     router_.send_signal({SignalKind::kMoved, pid, watch.sender, watch.ref}, encode_fields(route));
   };
   for (const RoutedSignal& watch : departure.watches) {

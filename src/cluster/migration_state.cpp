@@ -16,6 +16,7 @@ void MigrationState::write(ByteWriter& writer) const {
     SignalHeader{watch.signal}.write(header, pid.node, kNoNode);
     writer.write_raw(header.get_bytes());
     writer.write_fixed(watch.confirmed_route);
+    writer.write_fixed(watch.current_route);
   }
 }
 
@@ -25,8 +26,8 @@ MigrationState MigrationState::read(ByteReader& reader) {
   state.requests = read_fixed_list<MigrationRequest>(reader);
   state.losses = SenderLosses::read(reader);
   for (size_t count = reader.read_count(); count > 0; --count) {
-    state.watches.push_back(
-        {SignalHeader::read(reader, state.pid.node, kNoNode).signal, reader.read_fixed<Route>()});
+    state.watches.push_back({SignalHeader::read(reader, state.pid.node, kNoNode).signal,
+                             reader.read_fixed<Route>(), reader.read_fixed<Route>()});
   }
   return state;
 }

@@ -20,6 +20,7 @@ struct MigrationState {
   struct Watch {
     RoutedSignal signal;
     Route confirmed_route;  ///< See WatchTable.
+    Route current_route;
   };
 
   GlobalId pid;

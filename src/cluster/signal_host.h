@@ -23,6 +23,8 @@ class SignalHost {
   virtual void spawn_process(const RoutedSignal& signal, ByteView bytes,
                              const Dependencies& dependencies, bool accepts_direct_delivery) = 0;
   virtual bool has_process(GlobalId pid) = 0;
+  /// Whether the sender of `watch` is a local process that still holds it.
+  virtual bool is_watch_held(const RoutedSignal& watch) = 0;
   /// `sender` got SendResult::kBlocked, and should try again.
   virtual void wake_sender(GlobalId sender) = 0;
   /// A message from `sender` to `target` on `node` may have been lost.

@@ -17,12 +17,10 @@ SignalRouter::SignalRouter(Endpoint& endpoint, Membership& membership, RequestSe
       membership_(membership),
       host_(host),
       self_(endpoint.get_node_id()),
-      watches_(
-          endpoint, [this](GlobalId watcher) { return !is_frozen(watcher); },
-          [this](const RoutedSignal& watch, NodeId node) {
-            fail_watch(watch, node, SignalFailure::kNodeDownUnknown);
-            retry_parked_signals(node);
-          }),
+      watches_(endpoint,
+               [this](const RoutedSignal& watch, NodeId node) {
+                 fail_watch(watch, node, SignalFailure::kNodeDownUnknown);
+               }),
       leases_(
           endpoint, host,
           [this](const RoutedSignal& signal) {
@@ -201,7 +199,7 @@ void SignalRouter::handle_frame(NodeId source, ByteView payload) {
   if (is_current && !must_retry) {
     return accept_signal(signal, source, reader.get_remaining(), dependencies);
   }
-  if (must_retry) frozen_processes_[signal.target].insert(source);
+  if (must_retry) frozen_processes_[signal.target].bounced_nodes.insert(source);
   endpoint_.send_frame(source, ServiceId::kRoutes,
                        encode_fields(ControlType::kBounce, frame_offset, route));
   endpoint_.order_acknowledgements_after_frame(source);
@@ -254,6 +252,19 @@ void SignalRouter::accept_link(const RoutedSignal& link) {
   watches_.add_watch({SignalKind::kLink, link.target, link.sender}, get_route(link.sender));
 }
 
+bool SignalRouter::apply_exit(const RoutedSignal& signal, ByteView bytes,
+                              const Dependencies& dependencies) {
+  const bool breaks_link = signal.failure > SignalFailure::kNoProcess &&
+                           host_.is_watch_held({SignalKind::kLink, signal.target, signal.sender});
+  watches_.remove_ended_watch(signal, /*is_outgoing=*/false);
+  const bool is_delivered = host_.deliver_signal(signal, bytes, dependencies);
+  // Only this end may have seen the failure, and a link must break at both.
+  if (breaks_link) {
+    route_signal(make_node_down_substitute({signal.kind, signal.target, signal.sender}, self_));
+  }
+  return is_delivered;
+}
+
 void SignalRouter::apply_moved_notice(const RoutedSignal& notice, Route route) {
   const SignalKind kind = notice.ref.node == kNoNode ? SignalKind::kLink : SignalKind::kMonitor;
   watches_.confirm_watch({kind, notice.target, notice.sender, notice.ref}, route);
@@ -286,6 +297,8 @@ bool SignalRouter::apply_signal(const RoutedSignal& signal, NodeId source, ByteV
     case SignalKind::kLink:
       accept_link(signal);
       break;
+    case SignalKind::kExit:
+      return apply_exit(signal, bytes, dependencies);
     default:
       watches_.remove_ended_watch(signal, /*is_outgoing=*/false);
   }

@@ -144,6 +144,12 @@ class SignalRouter final : public Service {
     std::vector<RoutedSignal> signals;
     Instant start_time;
   };
+  struct FrozenProcess {
+    std::set<NodeId> bounced_nodes;
+    /// Its watches on nodes whose epoch ended. They fail only if the migration aborts, because the
+    /// snapshot still has them.
+    std::vector<std::pair<RoutedSignal, NodeId>> broken_watches;
+  };
   struct PendingFences {
     std::vector<EpochFence> fences;
     bool are_sent = false;  ///< In the current epoch.
@@ -163,6 +169,7 @@ class SignalRouter final : public Service {
   void apply_spawn(const RoutedSignal& signal, NodeId source, ByteView bytes,
                    const Dependencies& dependencies);
   void accept_link(const RoutedSignal& link);
+  bool apply_exit(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies);
   void apply_moved_notice(const RoutedSignal& notice, Route route);
   bool apply_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
                     const Dependencies& dependencies);
@@ -179,6 +186,7 @@ class SignalRouter final : public Service {
   void schedule_hold(GlobalId pid);
   void advance_hold(GlobalId pid);
   NodeId transmit_held_signals(GlobalId pid, Hold& hold);
+  void unfreeze_process(GlobalId pid, Route route);
   void settle_route(GlobalId pid, NodeId old_node);
   bool may_have_signals_in_flight(GlobalId pid, NodeId node);
   void handle_bounce(NodeId source, uint64_t frame_offset, Route route);
@@ -217,8 +225,7 @@ class SignalRouter final : public Service {
   std::vector<GlobalId> scheduled_holds_;
   /// Senders that wait for a congested channel, or under kNoNode for a lookup.
   boost::unordered_flat_map<NodeId, std::vector<GlobalId>> blocked_senders_;
-  /// For each frozen process, the nodes whose signals it has bounced.
-  boost::unordered_flat_map<GlobalId, std::set<NodeId>> frozen_processes_;
+  boost::unordered_flat_map<GlobalId, FrozenProcess> frozen_processes_;
   std::map<GlobalId, std::function<void()>> settling_senders_;
   std::set<NodeId> awaited_peers_;
   std::map<NodeId, ParkedSignals> parked_signals_;

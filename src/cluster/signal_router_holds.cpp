@@ -97,14 +97,21 @@ void SignalRouter::update_route(GlobalId pid, Route route) {
   if (may_have_signals_in_flight(pid, old_route.node)) settle_route(pid, old_route.node);
   if (find_hold(pid) != nullptr) schedule_hold(pid);
 
-  if (const auto frozen = frozen_processes_.find(pid); frozen != frozen_processes_.end()) {
-    for (const NodeId node : frozen->second) send_route(node, {pid, route});
-    frozen_processes_.erase(frozen);
-  }
+  if (is_frozen(pid)) unfreeze_process(pid, route);
   // If the source failed just after its commit, only this frame starts the watched process.
   if (watches_.move_target(pid, route)) send_route(route.node, {pid, route});
   listener_->handle_route_change(pid, route);
   update_direct_delivery(pid);
+}
+
+void SignalRouter::unfreeze_process(GlobalId pid, Route route) {
+  const FrozenProcess frozen = std::move(frozen_processes_.at(pid));
+  frozen_processes_.erase(pid);
+  for (const NodeId node : frozen.bounced_nodes) send_route(node, {pid, route});
+  if (route.node != self_) return;
+  for (const auto& [watch, node] : frozen.broken_watches) {
+    fail_watch(watch, node, SignalFailure::kNodeDownUnknown);
+  }
 }
 
 void SignalRouter::update_direct_delivery(GlobalId pid) {

@@ -25,7 +25,7 @@ void SignalRouter::handle_epoch_end(NodeId peer) {
   }
 
   // Losses are marked before any watcher is told, so that it cannot send past the gap.
-  const std::vector<RoutedSignal> watches = watches_.take_watches(peer);
+  const std::vector<RoutedSignal> watches = watches_.list_watches(peer);
   std::vector<RoutedSignal> unsent = mark_losses(lost, peer);
   for (const auto& [pid, hold] : holds_) {
     const auto is_spawn = [](const HeldSignal& held) {
@@ -113,11 +113,15 @@ void SignalRouter::abandon_unsent_signals(const std::vector<RoutedSignal>& signa
 /// Reports node-down to the watcher, and withdraws the watch at its target once that is reachable.
 void SignalRouter::fail_watch(const RoutedSignal& watch, NodeId node, SignalFailure failure) {
   using enum SignalKind;
+  if (is_frozen(watch.sender)) {
+    frozen_processes_[watch.sender].broken_watches.emplace_back(watch, node);
+    return;
+  }
+  watches_.remove_watch(watch);
   if (!host_.has_process(watch.sender)) return;
-  if (starts_link(watch.kind)) {
-    park_signal({kExit, watch.sender, watch.target}, node);
-  } else if ((watch.kind == kMonitor || watch.kind == kCall) && watch.target.serial != 0) {
-    park_signal({kDemonitor, watch.sender, watch.target, watch.ref}, node);
+  if (!starts_link(watch.kind) && watch.target.serial != 0) {
+    const RoutedSignal withdrawal{kDemonitor, watch.sender, watch.target, watch.ref};
+    membership_.is_down(node) ? park_signal(withdrawal, node) : route_signal(withdrawal);
   }
   route_signal(make_failure_answer(watch, failure, node));
 }

@@ -52,11 +52,10 @@ struct WatchTable::Entries
   std::deque<std::pair<Instant, WatchKey>> deadlines;
 };
 
-WatchTable::WatchTable(Endpoint& endpoint, std::function<bool(GlobalId)> may_expire,
+WatchTable::WatchTable(Endpoint& endpoint,
                        std::function<void(const RoutedSignal&, NodeId)> fail_watch)
     : endpoint_(endpoint),
       entries_(std::make_unique<Entries>()),
-      may_expire_(std::move(may_expire)),
       fail_watch_(std::move(fail_watch)) {}
 
 WatchTable::~WatchTable() = default;
@@ -104,12 +103,7 @@ void WatchTable::expire_unconfirmed_watches() {
     const auto found = entries_->find(key);
     if (found == entries_->end() || found->deadline != deadline) continue;
     const Entry entry = *found;
-    remove_watch(entry.watch);
-    if (may_expire_(entry.watch.sender)) {
-      fail_watch_(entry.watch, entry.confirmed_route.node);
-    } else {
-      add_watch(entry.watch, entry.confirmed_route, entry.route);
-    }
+    fail_watch_(entry.watch, entry.confirmed_route.node);
   }
 }
 
@@ -144,14 +138,10 @@ bool WatchTable::move_target(GlobalId target, Route route) {
   return !moved.empty() && route.node != endpoint_.get_node_id();
 }
 
-std::vector<RoutedSignal> WatchTable::take_watches(NodeId node) {
-  auto& by_node = entries_->get<kByNode>();
-  const auto [begin, end] = by_node.equal_range(node);
+std::vector<RoutedSignal> WatchTable::list_watches(NodeId node) const {
+  const auto [begin, end] = entries_->get<kByNode>().equal_range(node);
   std::vector<RoutedSignal> watches;
-  for (auto entry = begin; entry != end; entry = by_node.erase(entry)) {
-    watches.push_back(entry->watch);
-    endpoint_.unwatch_peer(node);
-  }
+  for (auto entry = begin; entry != end; ++entry) watches.push_back(entry->watch);
   return watches;
 }
 

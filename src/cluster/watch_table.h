@@ -20,9 +20,8 @@ namespace alate {
 class WatchTable {
  public:
   /// `fail_watch` gets each watch that was not confirmed in time, and the node that owed the
-  /// answer. The timeout restarts instead if `may_expire` is false for its watcher.
-  WatchTable(Endpoint& endpoint, std::function<bool(GlobalId watcher)> may_expire,
-             std::function<void(const RoutedSignal&, NodeId)> fail_watch);
+  /// answer.
+  WatchTable(Endpoint& endpoint, std::function<void(const RoutedSignal&, NodeId)> fail_watch);
   ~WatchTable();
 
   /// Does nothing if the watch exists, or is confirmed at this node.
@@ -37,8 +36,8 @@ class WatchTable {
 
   /// `target` is now at `route`. Returns whether any watch on it remains.
   bool move_target(GlobalId target, Route route);
-  /// Removes and returns the watches whose target is at `node`.
-  std::vector<RoutedSignal> take_watches(NodeId node);
+  /// The watches whose target is at `node`.
+  std::vector<RoutedSignal> list_watches(NodeId node) const;
   size_t get_watch_count() const;
 
  private:
@@ -50,7 +49,6 @@ class WatchTable {
 
   Endpoint& endpoint_;
   std::unique_ptr<Entries> entries_;
-  std::function<bool(GlobalId)> may_expire_;
   std::function<void(const RoutedSignal&, NodeId)> fail_watch_;
 };
 

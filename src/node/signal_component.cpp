@@ -183,6 +183,11 @@ OwnerPtr SignalComponent::intern_owner(ByteView encoded_owner) {
 
 bool SignalComponent::has_process(GlobalId pid) { return scheduler_.has_process(make_pid(pid)); }
 
+bool SignalComponent::is_watch_held(const RoutedSignal& watch) {
+  return has_watch(make_pid(watch.sender),
+                   starts_link(watch.kind) ? make_pid(watch.target) : make_ref(watch.ref));
+}
+
 void SignalComponent::wake_sender(GlobalId sender) { scheduler_.wake_process(make_pid(sender)); }
 
 void SignalComponent::report_loss(GlobalId sender, GlobalId target, NodeId node) {

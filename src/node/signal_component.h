@@ -40,6 +40,7 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   void spawn_process(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies,
                      bool accepts_direct_delivery) override;
   bool has_process(GlobalId pid) override;
+  bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;
   void report_loss(GlobalId sender, GlobalId target, NodeId node) override;
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;

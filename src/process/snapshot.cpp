@@ -308,6 +308,12 @@ std::vector<Signal> list_watches(Value pid) {
   return signals;
 }
 
+bool has_watch(Value pid, Value key) {
+  const LockedProcess process = get_runtime().processes.find_process(pid);
+  return process && ((process->watches && process->watches->contains(key)) ||
+                     (process->request && process->request->ref == key));
+}
+
 void set_direct_delivery(Value pid, bool is_enabled) {
   if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
     process->flags.accepts_direct_delivery = is_enabled;

@@ -57,6 +57,8 @@ void import_snapshot(Value state);
 /// kCall with `sender` = `pid` for its own, and kMonitor with `target` = `pid` for its watchers.
 /// The `target` of a node monitor is the node's name.
 std::vector<Signal> list_watches(Value pid);
+/// Whether `pid` has a link to the pid `key`, or a monitor or request with the ref `key`.
+bool has_watch(Value pid, Value key);
 
 /// While false, local senders to `pid` go through RemoteTransport::send_signal, so that they cannot
 /// overtake their earlier signals on the old route. It is false after restore_process.

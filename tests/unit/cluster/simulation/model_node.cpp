@@ -283,6 +283,12 @@ void ModelNode::remove_process(GlobalId pid) {
   if (processes_[pid].is_paused) processes_.erase(pid);
 }
 
+bool ModelNode::is_watch_held(const RoutedSignal& watch) {
+  const ModelProcess* process = find_process(watch.sender);
+  return process != nullptr &&
+         process->watches.contains(watch.kind == kLink ? watch.target : watch.ref);
+}
+
 void ModelNode::restore_process(GlobalId pid, const Payload& snapshot) {
   add_process(pid) = world_.snapshots.at(ByteReader(snapshot.bytes).read_fixed<size_t>());
 }

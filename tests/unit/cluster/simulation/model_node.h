@@ -91,6 +91,7 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void spawn_process(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies,
                      bool accepts_direct_delivery) override;
   bool has_process(GlobalId pid) override { return processes_.contains(pid); }
+  bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;
   void report_loss(GlobalId sender, GlobalId target, NodeId node) override;
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;

@@ -122,7 +122,9 @@ void Simulation::check_cleanup() {
   for (const auto& node : nodes_) {
     if (node->get_node().is_crashed) continue;
     SignalRouter& router = node->get_router();
-    world_.history.check(router.get_hold_count() == 0, "leak: signals are still held");
+    // Signals for a node that is down are retried for minutes, and held during each lookup.
+    world_.history.check(get_network().run_until([&] { return router.get_hold_count() == 0; }, 1s),
+                         "leak: signals are still held");
     world_.history.check(router.get_watches().get_watch_count() == 0, "leak: a watch remains");
     world_.history.check(node->get_migration().get_departure_count() == 0,
                          "leak: a migration remains");
