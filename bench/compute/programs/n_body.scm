@@ -13,7 +13,7 @@
 (define (attract-body! body source)
   (let* ((dx (- (body-x source) (body-x body)))
          (dy (- (body-y source) (body-y body)))
-         (distance (sqrt (+ (* dx dx) (* dy dy) 0.1)))
+         (distance (sqrt (+ (* dx dx) (* dy dy) 100.0)))
          (scale (/ (* time-step (body-mass source)) (* (* distance distance) distance))))
     (set-body-vx! body (+ (body-vx body) (* dx scale)))
     (set-body-vy! body (+ (body-vy body) (* dy scale)))))

@@ -1,0 +1,61 @@
+"""Compares the native tier with the interpreter, and checks its resource bounds."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from harness import REPOSITORY_ROOT
+from random_programs import generate_program
+
+SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 24))
+SCHEME_TESTS = sorted(str(path.relative_to(REPOSITORY_ROOT))
+                      for path in (REPOSITORY_ROOT / "tests/scheme").rglob("*_test.scm"))
+
+
+def run_in_mode(alate, mode, *arguments):
+    alate.environment["ALATE_NATIVE"] = mode
+    return alate.run_command("run", *arguments, timeout=500).stdout.splitlines()
+
+
+def write_program(alate, source):
+    path = alate.create_path("program.scm")
+    path.write_text(source)
+    return path
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_program_prints_the_same_in_every_mode(alate, seed):
+    path = write_program(alate, generate_program(seed))
+    expected = run_in_mode(alate, "off", path)
+    assert sum(not line.startswith("(") for line in expected) > len(expected) / 3
+    assert run_in_mode(alate, "on", path) == expected
+    assert run_in_mode(alate, "eager", path) == expected
+    alate.environment["ALATE_NATIVE_CACHE_KIB"] = "700"
+    assert run_in_mode(alate, "eager", path) == expected
+
+
+@pytest.mark.parametrize("mode", ["off", "eager"])
+@pytest.mark.parametrize("path", SCHEME_TESTS)
+def test_scheme_test_passes_in_the_other_modes(alate, path, mode):
+    options = ["--nodes", 3] if path.startswith("tests/scheme/cluster/") else []
+    run_in_mode(alate, mode, *options, path)
+
+
+def test_invalid_mode_is_reported(alate):
+    alate.environment["ALATE_NATIVE"] = "fast"
+    result = alate.run_command("eval", "1", check=False)
+    assert result.returncode != 0
+    assert "ALATE_NATIVE must be on, eager or off" in result.stderr
+
+
+def test_perf_map_names_procedures(alate):
+    alate.environment.update(ALATE_NATIVE="on", ALATE_PERF_MAP="1")
+    path = write_program(alate, "(define (count-down n) (if (> n 0) (count-down (- n 1))))"
+                                "(count-down 100000)")
+    process = alate.start_process("run", path)
+    assert process.wait(60) == 0
+    map_path = Path(f"/tmp/perf-{process.pid}.map")
+    text = map_path.read_text()
+    map_path.unlink()
+    assert f"count-down {path}:1" in text
