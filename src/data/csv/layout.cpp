@@ -99,7 +99,11 @@ size_t score_delimiter(std::string_view text, char delimiter, CsvCursor cursor) 
   const Sample sample = sample_rows(text, delimiter, cursor);
   const auto rows = skip_single_cell_rows(sample.rows);
   const Mode mode = find_mode(rows.empty() ? sample.rows : rows, &SampleRow::field_count);
-  if (mode.value < 2) return 0;
+  if (mode.value < 2) {
+    // A split header directly above unsplit rows is a damaged table, which the reader reports.
+    return sample.rows.size() > 1 && sample.rows[0].text_count > 1 &&
+           !sample.rows[1].follows_blank_row;
+  }
   const size_t title_count = sample.rows.size() - rows.size();
   if (title_count == 0 || sample.rows[title_count - 1].field_count > 1) return mode.frequency;
   // Unsplit rows are titles only if a header follows them. Otherwise the delimiter is inside the
