@@ -14,10 +14,9 @@ constexpr Duration kMaxStartupWait = std::chrono::seconds(5);
 }  // namespace
 
 StartupProgram::StartupProgram(Node& server, const std::string& path)
-    : source_{path, read_source_text(path)}, evaluator_(server, {path}) {
+    : path_(path), text_(read_source_text(path)), evaluator_(server, {path}) {
   EvaluationRequest request{.arena = std::make_shared<Arena>(), .is_program = true};
-  request.forms =
-      Reader(*request.arena, source_.text, {intern_file_name(path), 1, 1}).read_all_data();
+  request.forms = Reader(*request.arena, text_, {intern_file_name(path), 1, 1}).read_all_data();
   evaluator_.start_evaluation(std::move(request));
   const Instant deadline = Clock::now() + kMaxStartupWait;
   while (!has_ended_ && Clock::now() < deadline) {
@@ -31,7 +30,7 @@ bool StartupProgram::report_failure() {
   const std::optional<EvaluationResult> result = evaluator_.take_pending_result();
   if (!result) return false;
   has_ended_ = true;
-  print_result(*result, source_);
+  print_result(*result, {path_, text_});
   return result->status == EvaluationResult::Status::kFailed;
 }
 

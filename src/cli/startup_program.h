@@ -1,6 +1,7 @@
 #pragma once
 
-#include "cli/error_display.h"
+#include <string>
+
 #include "cli/evaluator.h"
 
 namespace alate {
@@ -16,7 +17,8 @@ class StartupProgram {
   bool report_failure();
 
  private:
-  SourceText source_;
+  const std::string path_;
+  const std::string text_;
   Evaluator evaluator_;
   bool has_ended_ = false;
 };
