@@ -29,7 +29,7 @@ void reclaim_memory(Machine* machine) {
   machine->collect(CollectionKind::kMajor);
   if (!is_over_target()) return;
 
-  if (process.has_exit_callback() && !process.flags.has_memory_warning) {
+  if (process.is_root() && !process.flags.has_memory_warning) {
     process.flags.has_memory_warning = true;
     Worker::get_current().inject_error(
         ErrorKind::kLimit,
@@ -77,8 +77,7 @@ void enforce_memory_quota(Worker& worker) {
   Account& account = process.get_account();
   const bool is_dominant = process.get_charged_bytes() > account.get_memory_bytes() / 2;
   const bool is_far_over = account.get_memory_pressure() > kHardPressure;
-  if (is_dominant ||
-      (is_far_over && (process.owner->get_id().is_task() || !process.has_exit_callback()))) {
+  if (is_dominant || (is_far_over && (process.owner->get_id().is_task() || !process.is_root()))) {
     // The handler of a limit error may use the memory up to kHardPressure.
     if (is_far_over || !process.flags.has_memory_warning) {
       get_scheduler().run_on_process(process.get_pid(), reclaim_memory);
@@ -111,7 +110,7 @@ bool detect_flood(Process& receiver, Value sender, size_t previous_bytes) {
 }
 
 void stop_flood(Runtime& runtime, Process& sender) {
-  if (!sender.has_exit_callback()) return request_memory_exit(runtime, sender);
+  if (!sender.is_root()) return request_memory_exit(runtime, sender);
   // Messages that were already in transit report the same flood again.
   ProcessExtension& extension = sender.get_extension();
   const Instant now = Clock::now();

@@ -125,6 +125,12 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
     return find_extension() != nullptr && find_extension()->on_exit;
   }
 
+  /// A client's main process or a task's first process. It cannot migrate.
+  bool is_root() const {
+    return has_exit_callback() || (find_extension() != nullptr &&
+                                   !find_extension()->recovery_procedure.get_value().is_false());
+  }
+
   // These need the lock.
   ProcessExtension& get_extension();
   void add_watch(Value key, Watch watch);

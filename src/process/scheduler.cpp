@@ -116,7 +116,7 @@ std::vector<Scheduler::ListedProcess> Scheduler::list_processes() const {
   for (Process& process : runtime_->processes.get_records()) {
     const std::lock_guard guard(process.lock);
     if (process.get_pid().is_pid() && !process.flags.is_exiting) {
-      listed.push_back({process.get_pid(), !process.has_exit_callback()});
+      listed.push_back({process.get_pid(), !process.is_root()});
     }
   }
   return listed;

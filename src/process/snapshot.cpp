@@ -177,7 +177,7 @@ std::unique_ptr<Request> read_request(const StateSlots& state, const Scalars& sc
 void pause_process(Value pid, std::function<void(PauseStatus)> on_done) {
   PauseStatus status = PauseStatus::kNoProcess;
   if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
-    if (process->get_extension().on_exit) {
+    if (process->is_root()) {
       status = PauseStatus::kNotMigratable;
     } else if (process->flags.migration_phase != MigrationPhase::kNone) {
       status = PauseStatus::kAlreadyPaused;
