@@ -14,8 +14,48 @@ void check_number(Value value) {
   if (!is_number(value)) throw_type_error("a number", value);
 }
 
+/// `denominator` must not be zero.
+Value make_fraction(Heap& heap, int64_t numerator, int64_t denominator) {
+  // One division first saves the binary algorithm a step per bit of difference in size.
+  const int64_t factor =
+      std::gcd(numerator % denominator, denominator) * (denominator < 0 ? -1 : 1);
+  const Value reduced_numerator = make_integer(heap, numerator / factor);
+  if (factor == denominator) return reduced_numerator;
+  return heap.make_object(ObjectType::kRatio,
+                          {reduced_numerator, make_integer(heap, denominator / factor)});
+}
+
+/// Returns false unless the operands and their product are fixnums.
+bool multiply_fixnums(Value left, Value right, int64_t& product) {
+  return left.is_fixnum() && right.is_fixnum() &&
+         !__builtin_mul_overflow(left.get_fixnum(), right.get_fixnum(), &product) &&
+         Value::fits_fixnum(product);
+}
+
+/// Returns (`a` / `b`) * (`c` / `d`) if fixnum arithmetic suffices, else kAbsent.
+Value multiply_small_fractions(Heap& heap, Value a, Value b, Value c, Value d) {
+  int64_t numerator = 0;
+  int64_t denominator = 0;
+  if (!multiply_fixnums(a, c, numerator) || !multiply_fixnums(b, d, denominator)) return kAbsent;
+  return make_fraction(heap, numerator, denominator);
+}
+
+/// Two exact numbers over one denominator.
+struct CommonFractions {
+  int64_t left_numerator = 0;
+  int64_t right_numerator = 0;
+  int64_t denominator = 0;
+
+  /// Returns false unless fixnum arithmetic suffices.
+  bool load_numbers(Value left, Value right) {
+    return multiply_fixnums(get_numerator(left), get_denominator(right), left_numerator) &&
+           multiply_fixnums(get_numerator(right), get_denominator(left), right_numerator) &&
+           multiply_fixnums(get_denominator(left), get_denominator(right), denominator);
+  }
+};
+
 template <auto kRationalOperation>
-Value combine_rationals(Heap& heap, Value left, Value right) {
+[[gnu::noinline]] Value combine_rationals(Heap& heap, Value left, Value right) {
   check_number(left);
   check_number(right);
   ScratchRational result;
@@ -23,17 +63,32 @@ Value combine_rationals(Heap& heap, Value left, Value right) {
   return import_rational(heap, result);
 }
 
-template <typename FloatOperation, auto kIntegerOperation, auto kRationalOperation>
-Value combine_numbers(Heap& heap, Value left, Value right) {
-  if (is_float(left) || is_float(right)) {
-    return heap.make_float(FloatOperation{}(convert_to_double(left), convert_to_double(right)));
-  }
+template <auto kIntegerOperation, auto kRationalOperation>
+[[gnu::noinline]] Value combine_with_gmp(Heap& heap, Value left, Value right) {
   if (!is_exact_integer(left) || !is_exact_integer(right)) {
     return combine_rationals<kRationalOperation>(heap, left, right);
   }
   ScratchInteger result;
   kIntegerOperation(result, IntegerView(left), IntegerView(right));
   return import_integer(heap, result);
+}
+
+template <typename Operation, auto kIntegerOperation, auto kRationalOperation>
+Value add_or_subtract(Heap& heap, Value left, Value right) {
+  constexpr Operation kCombine;
+  WideInteger wide_left = 0;
+  WideInteger wide_right = 0;
+  if (load_wide_integer(left, wide_left) && load_wide_integer(right, wide_right)) {
+    return make_wide_integer(heap, kCombine(wide_left, wide_right));
+  }
+  if (is_float(left) || is_float(right)) {
+    return heap.make_float(kCombine(convert_to_double(left), convert_to_double(right)));
+  }
+  if (CommonFractions common; common.load_numbers(left, right)) {
+    return make_fraction(heap, kCombine(common.left_numerator, common.right_numerator),
+                         common.denominator);
+  }
+  return combine_with_gmp<kIntegerOperation, kRationalOperation>(heap, left, right);
 }
 
 std::partial_ordering compare_float_with_exact(double left, Value right) {
@@ -56,18 +111,10 @@ bool is_integer(Value value) {
 }
 
 Value make_integer(Heap& heap, int64_t number) {
-  if (Value::fits_fixnum(number)) return Value::from_fixnum(number);
-  ScratchInteger result;
-  mpz_set_si(result, number);
-  return import_integer(heap, result);
+  return Value::fits_fixnum(number) ? Value::from_fixnum(number) : make_wide_integer(heap, number);
 }
 
-Value make_unsigned_integer(Heap& heap, uint64_t number) {
-  if (number <= Value::kMaxFixnum) return Value::from_fixnum(static_cast<int64_t>(number));
-  ScratchInteger result;
-  mpz_set_ui(result, number);
-  return import_integer(heap, result);
-}
+Value make_unsigned_integer(Heap& heap, uint64_t number) { return make_wide_integer(heap, number); }
 
 std::optional<int64_t> convert_to_int64(Value value) {
   if (value.is_fixnum()) return value.get_fixnum();
@@ -100,30 +147,32 @@ Value convert_to_exact(Heap& heap, Value number) {
 }
 
 Value add_numbers(Heap& heap, Value left, Value right) {
-  if (left.is_fixnum() && right.is_fixnum()) {
-    return make_integer(heap, left.get_fixnum() + right.get_fixnum());
-  }
-  return combine_numbers<std::plus<>, mpz_add, mpq_add>(heap, left, right);
+  return add_or_subtract<std::plus<>, mpz_add, mpq_add>(heap, left, right);
 }
 
 Value subtract_numbers(Heap& heap, Value left, Value right) {
-  if (left.is_fixnum() && right.is_fixnum()) {
-    return make_integer(heap, left.get_fixnum() - right.get_fixnum());
-  }
-  return combine_numbers<std::minus<>, mpz_sub, mpq_sub>(heap, left, right);
+  return add_or_subtract<std::minus<>, mpz_sub, mpq_sub>(heap, left, right);
 }
 
 Value multiply_numbers(Heap& heap, Value left, Value right) {
-  int64_t product = 0;
-  if (left.is_fixnum() && right.is_fixnum() &&
-      !__builtin_mul_overflow(left.get_fixnum(), right.get_fixnum(), &product)) {
-    return make_integer(heap, product);
+  if (is_float(left) || is_float(right)) {
+    return heap.make_float(convert_to_double(left) * convert_to_double(right));
   }
+  WideInteger wide_left = 0;
+  WideInteger wide_right = 0;
+  if (load_wide_integer(left, wide_left) && load_wide_integer(right, wide_right) &&
+      (get_magnitude(wide_left) | get_magnitude(wide_right)) >> 64 == 0) {
+    return make_wide_integer(heap, get_magnitude(wide_left) * get_magnitude(wide_right),
+                             (wide_left < 0) != (wide_right < 0));
+  }
+  const Value product = multiply_small_fractions(heap, get_numerator(left), get_denominator(left),
+                                                 get_numerator(right), get_denominator(right));
+  if (product != kAbsent) return product;
   if (is_bignum(left) && is_bignum(right)) {
     check_integer_size(IntegerView(left).get_bit_count() + IntegerView(right).get_bit_count() - 1);
     charge_for_integer(heap, IntegerView(left));
   }
-  return combine_numbers<std::multiplies<>, mpz_mul, mpq_mul>(heap, left, right);
+  return combine_with_gmp<mpz_mul, mpq_mul>(heap, left, right);
 }
 
 Value divide_numbers(Heap& heap, Value left, Value right) {
@@ -131,13 +180,9 @@ Value divide_numbers(Heap& heap, Value left, Value right) {
   if (is_float(left) || is_float(right)) {
     return heap.make_float(convert_to_double(left) / convert_to_double(right));
   }
-  if (!left.is_fixnum() || !right.is_fixnum()) return combine_rationals<mpq_div>(heap, left, right);
-  const int64_t dividend = left.get_fixnum();
-  const int64_t divisor = right.get_fixnum();
-  if (dividend % divisor == 0) return make_integer(heap, dividend / divisor);
-  const int64_t factor = std::gcd(dividend, divisor) * (divisor < 0 ? -1 : 1);
-  return heap.make_object(ObjectType::kRatio, {make_integer(heap, dividend / factor),
-                                               make_integer(heap, divisor / factor)});
+  const Value quotient = multiply_small_fractions(heap, get_numerator(left), get_denominator(left),
+                                                  get_denominator(right), get_numerator(right));
+  return quotient != kAbsent ? quotient : combine_rationals<mpq_div>(heap, left, right);
 }
 
 Value negate_number(Heap& heap, Value number) {
@@ -171,6 +216,9 @@ std::partial_ordering compare_numbers(Value left, Value right) {
   if (is_float(left)) return compare_float_with_exact(get_float(left), right);
   // NOLINTNEXTLINE(modernize-use-nullptr): `0 <=> order` reverses the order.
   if (is_float(right)) return 0 <=> compare_float_with_exact(get_float(right), left);
+  if (CommonFractions common; common.load_numbers(left, right)) {
+    return common.left_numerator <=> common.right_numerator;
+  }
   return mpq_cmp(RationalView(left), RationalView(right)) <=> 0;
 }
 

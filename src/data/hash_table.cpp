@@ -29,10 +29,13 @@ struct Link {
   Value encode_word() const { return Value::from_fixnum(int64_t{hash} << 32 | previous); }
 };
 
-/// Runs of 64 consecutive numbers go to consecutive buckets, which share cache lines.
-uint64_t hash_with_locality(uint64_t number) { return number + mix_bits(number >> 6); }
+/// Rotates each aligned window of `mask` + 1 numbers by a pseudo-random amount. Numbers in one
+/// window never collide and stay adjacent, so dense keys get a bucket each and share cache lines.
+uint64_t reduce_to_mask(uint64_t number, uint64_t mask) {
+  return (number + mix_bits(number & ~mask)) & mask;
+}
 
-uint64_t hash_address(Value pointer) { return hash_with_locality(pointer.get_bits() >> 4); }
+uint64_t hash_address(Value pointer) { return reduce_to_mask(pointer.get_bits() >> 4, kHashMask); }
 
 /// For each table in one segment, the entries of the keys that are hashed by address.
 struct SideIndexes {
@@ -73,7 +76,9 @@ inline bool HashTableRef::is_hashed_by_address(Value key) const {
 /// Entry numbers decrease along a chain, so the bound also ends the search of a corrupt table.
 inline size_t HashTableRef::search_bucket(uint64_t hash, auto&& is_match) const {
   size_t bound = get_field(kEntryCount);
-  size_t entry = size_t{get_buckets().get_elements()[hash & (get_capacity() - 1)]} - 1;
+  size_t entry =
+      size_t{get_buckets().get_elements()[reduce_to_mask(hash & kHashMask, get_capacity() - 1)]} -
+      1;
   while (entry < bound) {
     const Link link = Link::decode_word(get_entry_words(entry)[kLinkWord]);
     if (link.hash == (hash & kHashMask) && is_match(entry)) return entry;
@@ -85,7 +90,7 @@ inline size_t HashTableRef::search_bucket(uint64_t hash, auto&& is_match) const 
 [[gnu::always_inline]] inline size_t HashTableRef::find_entry(Heap& heap, Value key,
                                                               uint64_t& hash) const {
   if (key.is_fixnum()) {
-    hash = hash_with_locality(key.get_fixnum());
+    hash = reduce_to_mask(key.get_fixnum(), kHashMask);
   } else if (is_symbol(key)) {
     hash = Symbol::from_value(key).get_hash();
   } else if (is_hashed_by_address(key)) {
@@ -192,7 +197,8 @@ inline void HashTableRef::ensure_writable() const {
 }
 
 inline uint32_t& HashTableRef::get_writable_bucket(uint64_t hash) const {
-  return Heap::get_writable_elements(get_buckets())[hash & (get_capacity() - 1)];
+  return Heap::get_writable_elements(
+      get_buckets())[reduce_to_mask(hash & kHashMask, get_capacity() - 1)];
 }
 
 /// `entry` must be newer than every entry that is linked.

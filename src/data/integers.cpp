@@ -35,18 +35,35 @@ Value combine_integers(Heap& heap, IntegerOperation operation, Value left, Value
   return is_float(left) || is_float(right) ? heap.make_float(convert_to_double(result)) : result;
 }
 
-Value divide_integers(Heap& heap, auto divide_fixnums, IntegerOperation divide_bignums,
-                      Value dividend, Value divisor) {
-  if (are_fixnums(dividend, divisor) && divisor.get_fixnum() != 0) {
-    return make_integer(heap, divide_fixnums(dividend.get_fixnum(), divisor.get_fixnum()));
+Value divide_integers(Heap& heap, auto divide, IntegerOperation divide_bignums, Value dividend,
+                      Value divisor) {
+  if (divisor == Value::from_fixnum(0)) throw_division_by_zero();
+  if (are_fixnums(dividend, divisor)) {
+    return make_integer(heap, divide(dividend.get_fixnum(), divisor.get_fixnum()));
+  }
+  WideInteger wide_dividend = 0;
+  WideInteger wide_divisor = 0;
+  if (load_wide_integer(dividend, wide_dividend) && load_wide_integer(divisor, wide_divisor)) {
+    return make_wide_integer(heap, divide(wide_dividend, wide_divisor));
   }
   if (is_zero(divisor)) throw_division_by_zero();
   return combine_integers(heap, divide_bignums, dividend, divisor);
 }
 
-int64_t compute_fixnum_modulo(int64_t dividend, int64_t divisor) {
-  const int64_t remainder = dividend % divisor;
+constexpr auto kComputeModulo = [](auto dividend, auto divisor) {
+  const auto remainder = dividend % divisor;
   return remainder != 0 && (remainder ^ divisor) < 0 ? remainder + divisor : remainder;
+};
+
+Value combine_bits(Heap& heap, auto combine, IntegerOperation combine_bignums, Value left,
+                   Value right) {
+  if (are_fixnums(left, right)) return Value::from_bits(combine(left.get_bits(), right.get_bits()));
+  WideInteger wide_left = 0;
+  WideInteger wide_right = 0;
+  if (load_wide_integer(left, wide_left) && load_wide_integer(right, wide_right)) {
+    return make_wide_integer(heap, combine(wide_left, wide_right));
+  }
+  return combine_exact_integers(heap, combine_bignums, left, right);
 }
 
 double round_float(double number, Rounding rounding) {
@@ -94,14 +111,14 @@ Value compute_truncated_remainder(Heap& heap, Value dividend, Value divisor) {
 }
 
 Value compute_floored_quotient(Heap& heap, Value dividend, Value divisor) {
-  const auto divide_fixnums = [](int64_t left, int64_t right) {
-    return (left - compute_fixnum_modulo(left, right)) / right;
+  const auto divide = [](auto left, auto right) {
+    return (left - kComputeModulo(left, right)) / right;
   };
-  return divide_integers(heap, divide_fixnums, mpz_fdiv_q, dividend, divisor);
+  return divide_integers(heap, divide, mpz_fdiv_q, dividend, divisor);
 }
 
 Value compute_floored_remainder(Heap& heap, Value dividend, Value divisor) {
-  return divide_integers(heap, compute_fixnum_modulo, mpz_fdiv_r, dividend, divisor);
+  return divide_integers(heap, kComputeModulo, mpz_fdiv_r, dividend, divisor);
 }
 
 Value compute_gcd(Heap& heap, Value left, Value right) {
@@ -114,18 +131,15 @@ Value compute_lcm(Heap& heap, Value left, Value right) {
 }
 
 Value compute_bitwise_and(Heap& heap, Value left, Value right) {
-  if (are_fixnums(left, right)) return Value::from_bits(left.get_bits() & right.get_bits());
-  return combine_exact_integers(heap, mpz_and, left, right);
+  return combine_bits(heap, std::bit_and{}, mpz_and, left, right);
 }
 
 Value compute_bitwise_or(Heap& heap, Value left, Value right) {
-  if (are_fixnums(left, right)) return Value::from_bits(left.get_bits() | right.get_bits());
-  return combine_exact_integers(heap, mpz_ior, left, right);
+  return combine_bits(heap, std::bit_or{}, mpz_ior, left, right);
 }
 
 Value compute_bitwise_xor(Heap& heap, Value left, Value right) {
-  if (are_fixnums(left, right)) return Value::from_bits(left.get_bits() ^ right.get_bits());
-  return combine_exact_integers(heap, mpz_xor, left, right);
+  return combine_bits(heap, std::bit_xor{}, mpz_xor, left, right);
 }
 
 Value complement_bits(Heap& heap, Value integer) {
@@ -140,6 +154,9 @@ Value shift_bits(Heap& heap, Value integer, int64_t count) {
     if (count < 63 && number << count >> count == number) {
       return make_integer(heap, number << count);
     }
+  }
+  if (WideInteger wide = 0; count <= 0 && load_wide_integer(integer, wide)) {
+    return make_wide_integer(heap, wide >> std::min<int64_t>(-count, 127));
   }
   const IntegerView view(integer);
   check_integer_size(static_cast<double>(view.get_bit_count()) + static_cast<double>(count));

@@ -21,7 +21,7 @@ def check_cases(alate, cases, parse_result):
 
 def draw_integer(generator):
     """Returns a nonzero integer, often next to a fixnum or limb boundary."""
-    bit_count = generator.choice([3, 31, 53, 61, 62, 63, 64, 128, 200])
+    bit_count = generator.choice([3, 31, 53, 61, 62, 63, 64, 126, 127, 128, 200])
     magnitude = generator.choice([generator.getrandbits(bit_count), 2**bit_count])
     return generator.choice([-1, 1]) * magnitude + generator.randint(-1, 1) or 1
 
@@ -37,7 +37,7 @@ def parse_array(text):
 def test_integer_operations_match_python(alate):
     generator = random.Random(1)
     cases = {}
-    for _ in range(300):
+    for _ in range(600):
         left, right = draw_integer(generator), draw_integer(generator)
         shift = generator.randint(-70, 70)
         results = {"+": left + right, "-": left - right, "*": left * right,
@@ -51,6 +51,19 @@ def test_integer_operations_match_python(alate):
         cases[f"(expt {left} {shift // 8})"] = Fraction(left)**(shift // 8)
         cases[f"(round (/ {left} {right}))"] = round(Fraction(left, right))
         cases[f"(sqrt {left * left})"] = abs(left)
+    check_cases(alate, cases, Fraction)
+
+
+def test_ratio_operations_match_python(alate):
+    generator = random.Random(5)
+    cases = {}
+    for _ in range(600):
+        bound = 2**generator.choice([4, 31, 32, 62])
+        left, right = (Fraction(generator.randint(-bound, bound) or 1, generator.randint(1, bound))
+                       for _ in range(2))
+        results = {"+": left + right, "-": left - right, "*": left * right, "/": left / right,
+                   "min": min(left, right)}
+        cases |= {f"({name} {left} {right})": result for name, result in results.items()}
     check_cases(alate, cases, Fraction)
 
 

@@ -158,7 +158,10 @@ uint32_t classify_plain_decimal(std::string_view digits, const PlainDecimal& dec
   return traits | kCellFractional | (is_point ? kCellNeedsDecimalPoint : kCellNeedsDecimalComma);
 }
 
-uint32_t classify_decorated_cell(std::string_view text) {
+[[gnu::noinline]] uint32_t classify_decorated_cell(std::string_view text) {
+  // Of the words, only missing-value markers and non-finite numbers are not text.
+  const char initial = text.empty() ? '\0' : static_cast<char>(text[0] | 0x20);
+  if (initial >= 'a' && initial <= 'z' && initial != 'i' && initial != 'n') return kCellText;
   if (matches_ignoring_case(text, kMissingMarkers)) return 0;
   const NumberParts parts = split_number(text);
   std::string with_point;

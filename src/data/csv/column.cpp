@@ -21,7 +21,8 @@ constexpr auto kPowersOfTen = [] {
   return powers;
 }();
 
-Value convert_decorated_number(Heap& heap, std::string_view text, const CsvColumn& column) {
+[[gnu::noinline]] Value convert_decorated_number(Heap& heap, std::string_view text,
+                                                 const CsvColumn& column) {
   std::string normalized;
   if (!normalize_number(text, column.decimal_separator, normalized)) {
     return classify_cell(text) == 0 ? kFalse : kAbsent;
@@ -52,7 +53,7 @@ Value convert_number(Heap& heap, std::string_view text, const CsvColumn& column)
                                   : heap.make_float(parse_double(text));
 }
 
-Value convert_text(Heap& heap, const CsvField& field, CsvColumnType type) {
+[[gnu::noinline]] Value convert_text(Heap& heap, const CsvField& field, CsvColumnType type) {
   std::string buffer;
   const std::string_view text = remove_formula_guard(field.unescape_text(buffer));
   if (find_invalid_utf8(text)) return kAbsent;
@@ -90,9 +91,18 @@ bool CsvColumn::looks_numeric(char delimiter) const {
 }
 
 Value CsvColumn::convert_cell(Heap& heap, const CsvField& field) {
+  if (type == CsvColumnType::kString && !field.has_doubled_quotes &&
+      !field.text.starts_with('\'')) {
+    // Assuming ASCII lets one loop both check and copy the bytes.
+    const auto string = heap.allocate_array<StringRef>(field.text.size());
+    char32_t* characters = Heap::get_writable_elements(string).data();
+    char32_t bits = 0;
+    for (const unsigned char byte : field.text) bits |= * characters++ = byte;
+    if (bits < 0x80) return string;
+  }
   if (!is_numeric()) return convert_text(heap, field, type);
   const Value number = convert_number(heap, field.text, *this);
-  if (is_number(number)) sum += convert_to_double(number);
+  if (number != kFalse && number != kAbsent) sum += convert_to_double(number);
   return number;
 }
 

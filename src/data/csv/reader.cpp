@@ -147,15 +147,32 @@ class CsvReader {
     fields_.resize(columns_.size());
   }
 
+  /// Whether quotes around all the cells of a column mean that it is text. They mean nothing in a
+  /// file that quotes every field.
+  enum class QuoteRule : uint8_t { kNeverText, kTextIfNameIsQuoted, kAlwaysText };
+
+  /// fields_ must hold the header.
+  QuoteRule detect_quote_rule() const {
+    if (std::ranges::any_of(columns_, &CsvColumn::has_unquoted_value))
+      return QuoteRule::kTextIfNameIsQuoted;
+    const auto is_bare = [](const CsvField& name) { return !name.is_quoted && !name.text.empty(); };
+    if (std::ranges::none_of(fields_, is_bare)) return QuoteRule::kNeverText;
+    const bool has_text = std::ranges::any_of(columns_, [](const CsvColumn& column) {
+      return column.has_trait(kCellText | kCellZeroPadded);
+    });
+    return has_text ? QuoteRule::kTextIfNameIsQuoted : QuoteRule::kAlwaysText;
+  }
+
   void infer_types() {
-    const bool has_unquoted_value = std::ranges::any_of(columns_, &CsvColumn::has_unquoted_value);
     load_row(layout_.header);
+    const QuoteRule quote_rule = detect_quote_rule();
     for (size_t index = 0; index < columns_.size(); ++index) {
       CsvColumn& column = columns_[index];
       if (column.type != CsvColumnType::kInferred) continue;
-      // Quotes mark text only in a file that quotes some columns and not others.
-      const bool is_quoted_text = has_unquoted_value && fields_[index].is_quoted &&
-                                  !column.has_unquoted_value && !column.has_trait(kCellHasComma);
+      const bool is_quoted_text =
+          !column.has_unquoted_value && !column.has_trait(kCellHasComma) &&
+          (quote_rule == QuoteRule::kAlwaysText ||
+           (quote_rule == QuoteRule::kTextIfNameIsQuoted && fields_[index].is_quoted));
       if (!column.has_values) {
         const bool is_padding = layout_.has_header && names_.load_slot(index).is_false();
         column.type = is_padding ? CsvColumnType::kSkip : CsvColumnType::kNumber;

@@ -1,9 +1,11 @@
 #include "data/csv/tokenizer.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <utility>
 
 #include "data/errors.h"
 
@@ -11,12 +13,31 @@ namespace alate {
 namespace {
 
 constexpr size_t kMaxFieldCount = 1'000'000;
-constexpr uint64_t kLowBitOfEachByte = 0x0101010101010101;
+constexpr size_t kBlockSize = 64;
 
-/// The lowest set bit of the result is in the first byte of `word` that equals `byte`.
-uint64_t match_byte(uint64_t word, char byte) {
-  const uint64_t difference = word ^ (kLowBitOfEachByte * static_cast<uint8_t>(byte));
-  return (difference - kLowBitOfEachByte) & ~difference & (kLowBitOfEachByte << 7);
+/// Returns a bit for each delimiter, quote and line end in the kBlockSize bytes at `block`.
+uint64_t find_special_bytes(const char* block, char delimiter) {
+  static_assert(std::endian::native == std::endian::little);
+  using Lanes [[gnu::vector_size(16)]] = char;
+  // Multiplication gathers the high bits of eight bytes in the top byte.
+  const auto gather_bits = [](uint64_t word) {
+    return (word & 0x8080808080808080) * 0x0002040810204081 >> 56;
+  };
+  uint64_t bits = 0;
+  for (size_t offset = 0; offset < kBlockSize; offset += sizeof(Lanes)) {
+    Lanes bytes;
+    std::memcpy(&bytes, block + offset, sizeof(bytes));
+    const auto words = std::bit_cast<std::array<uint64_t, 2>>(
+        (bytes == delimiter) | (bytes == '"') | (bytes == '\n') | (bytes == '\r'));
+    bits |= (gather_bits(words[0]) | gather_bits(words[1]) << 8) << offset;
+  }
+  return bits;
+}
+
+std::string_view trim_spaces(const char* start, const char* end) {
+  while (start != end && *start == ' ') ++start;
+  while (start != end && end[-1] == ' ') --end;
+  return {start, end};
 }
 
 }  // namespace
@@ -31,70 +52,74 @@ std::string_view CsvField::unescape_text(std::string& buffer) const {
   return buffer;
 }
 
-inline size_t CsvTokenizer::find_field_end(size_t offset) const {
-  static_assert(std::endian::native == std::endian::little);
-  for (uint64_t word = 0; offset + sizeof(word) <= text_.size(); offset += sizeof(word)) {
-    std::memcpy(&word, text_.data() + offset, sizeof(word));
-    const uint64_t matches =
-        match_byte(word, delimiter_) | match_byte(word, '\n') | match_byte(word, '\r');
-    if (matches != 0) return offset + std::countr_zero(matches) / 8;
+void CsvTokenizer::load_block(size_t offset) {
+  block_offset_ = offset;
+  if (offset + kBlockSize <= text_.size()) {
+    special_bits_ = find_special_bytes(text_.data() + offset, delimiter_);
+    return;
   }
-  const char terminators[] = {delimiter_, '\n', '\r'};
-  return std::min(text_.find_first_of(terminators, offset, sizeof(terminators)), text_.size());
+  char block[kBlockSize] = {};
+  block[text_.copy(block, kBlockSize, offset)] = '\n';
+  special_bits_ = find_special_bytes(block, delimiter_);
 }
 
-inline size_t CsvTokenizer::skip_spaces(size_t offset) const {
-  while (offset < text_.size() && text_[offset] == ' ') ++offset;
-  return offset;
+inline size_t CsvTokenizer::take_special_offset() {
+  while (special_bits_ == 0) load_block(block_offset_ + kBlockSize);
+  return block_offset_ +
+         std::countr_zero(std::exchange(special_bits_, special_bits_ & (special_bits_ - 1)));
 }
 
-size_t CsvTokenizer::read_quoted_field(size_t offset, size_t column_number, CsvField& field) const {
-  const size_t start = offset + 1;
-  size_t quote = text_.find('"', start);
-  while (quote < text_.size() - 1 && text_[quote + 1] == '"') {
-    field.has_doubled_quotes = true;
-    quote = text_.find('"', quote + 2);
+size_t CsvTokenizer::read_field_with_quote(size_t start, size_t quote, size_t column_number,
+                                           CsvField& field) {
+  const char* const data = text_.data();
+  size_t end = take_special_offset();
+  if (!trim_spaces(data + start, data + quote).empty()) {
+    // A quote in the middle of a field is an ordinary character.
+    while (get_byte(end) == '"') end = take_special_offset();
+    field.text = trim_spaces(data + start, data + end);
+    return end;
   }
-  if (quote == std::string_view::npos) {
-    throw_error("row {}, column {}: the opening quote is never closed", cursor_.row_number,
-                column_number);
-  }
-  field.text = text_.substr(start, quote - start);
   field.is_quoted = true;
-  const size_t end = find_field_end(quote + 1);
-  if (end > skip_spaces(quote + 1)) {
-    throw_error(
-        "row {}, column {}: text follows the closing quote; a quote is unclosed, or is not "
-        "doubled inside a quoted field",
-        cursor_.row_number, column_number);
+  for (; end != text_.size(); end = take_special_offset()) {
+    if (data[end] != '"') continue;
+    const size_t closing_quote = std::exchange(end, take_special_offset());
+    if (end == closing_quote + 1 && get_byte(end) == '"') {
+      field.has_doubled_quotes = true;
+    } else if (get_byte(end) != '"' && trim_spaces(data + closing_quote + 1, data + end).empty()) {
+      field.text = {data + quote + 1, data + closing_quote};
+      return end;
+    } else {
+      throw_error(
+          "row {}, column {}: text follows the closing quote; a quote is unclosed, or is not "
+          "doubled inside a quoted field",
+          cursor_.row_number, column_number);
+    }
   }
-  return end;
+  throw_error("row {}, column {}: the opening quote is never closed", cursor_.row_number,
+              column_number);
 }
 
 bool CsvTokenizer::read_row(std::vector<CsvField>& fields) {
   fields.clear();
-  size_t offset = cursor_.offset;
-  if (offset >= text_.size()) return false;
-  while (true) {
+  if (cursor_.offset >= text_.size()) return false;
+  size_t start = cursor_.offset;
+  size_t end = 0;
+  do {
     if (fields.size() == kMaxFieldCount) {
       throw SchemeError(ErrorKind::kLimit, fmt::format("row {} has more than {} columns",
                                                        cursor_.row_number, kMaxFieldCount));
     }
+    end = take_special_offset();
     CsvField& field = fields.emplace_back();
-    const size_t start = skip_spaces(offset);
-    if (start < text_.size() && text_[start] == '"') {
-      offset = read_quoted_field(start, fields.size(), field);
+    if (get_byte(end) == '"') {
+      end = read_field_with_quote(start, end, fields.size(), field);
     } else {
-      offset = find_field_end(start);
-      field.text = {text_.data() + start, offset - start};
-      while (field.text.ends_with(' ')) field.text.remove_suffix(1);
+      field.text = trim_spaces(text_.data() + start, text_.data() + end);
     }
-    if (offset == text_.size() || text_[offset] != delimiter_) break;
-    ++offset;
-  }
-  if (offset < text_.size() && text_[offset] == '\r') ++offset;
-  if (offset < text_.size() && text_[offset] == '\n') ++offset;
-  cursor_ = {offset, cursor_.row_number + 1};
+    start = end + 1;
+  } while (get_byte(end) == delimiter_);
+  if (get_byte(end) == '\r' && get_byte(end + 1) == '\n') end = take_special_offset();
+  cursor_ = {std::min(end + 1, text_.size()), cursor_.row_number + 1};
   return true;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,7 +27,9 @@ struct CsvCursor {
 class CsvTokenizer {
  public:
   CsvTokenizer(std::string_view text, char delimiter, CsvCursor cursor)
-      : text_(text), delimiter_(delimiter), cursor_(cursor) {}
+      : text_(text), delimiter_(delimiter), cursor_(cursor) {
+    load_block(cursor.offset);
+  }
 
   /// Replaces `fields` with the next row, or returns false at the end of the text.
   /// Throws SchemeError for a malformed quoted field.
@@ -35,13 +38,19 @@ class CsvTokenizer {
   CsvCursor get_cursor() const { return cursor_; }
 
  private:
-  size_t find_field_end(size_t offset) const;
-  size_t skip_spaces(size_t offset) const;
-  size_t read_quoted_field(size_t offset, size_t column_number, CsvField& field) const;
+  /// The end of the text counts as a line end.
+  char get_byte(size_t offset) const { return offset < text_.size() ? text_[offset] : '\n'; }
+  void load_block(size_t offset);
+  /// Returns the offset of the next delimiter, quote or line end.
+  size_t take_special_offset();
+  /// Returns the offset of the field's terminator.
+  size_t read_field_with_quote(size_t start, size_t quote, size_t column_number, CsvField& field);
 
   std::string_view text_;
   char delimiter_;
   CsvCursor cursor_;
+  size_t block_offset_ = 0;
+  uint64_t special_bits_ = 0;  // The special bytes of the block that have not been taken.
 };
 
 /// True for an empty line or a row of bare delimiters. A row in which only some of the empty

@@ -28,7 +28,10 @@ void append_text(std::string& output, std::string_view text, bool forces_quotes)
   const bool is_quoted = forces_quotes || needs_quotes(text);
   if (is_quoted) output += '"';
   if (needs_formula_guard(text)) output += '\'';
-  for (const char byte : text) output.append(byte == '"' ? 2 : 1, byte);
+  for (const char byte : text) {
+    if (byte == '"') output += byte;
+    output += byte;
+  }
   if (is_quoted) output += '"';
 }
 
@@ -61,10 +64,13 @@ bool is_numeric_text(VectorRef column) {
 }  // namespace
 
 std::string format_csv_header(std::span<const Value> names, std::span<const VectorRef> columns) {
+  // If every field were quoted, the quotes would no longer mark text.
+  const bool quotes_names = !std::ranges::all_of(columns, is_numeric_text);
   std::string output;
   for (size_t index = 0; index < std::min(names.size(), columns.size()); ++index) {
     if (index > 0) output += ',';
-    append_text(output, get_cell_text(names[index]), is_numeric_text(columns[index]));
+    append_text(output, get_cell_text(names[index]),
+                quotes_names && is_numeric_text(columns[index]));
   }
   return output + '\n';
 }
