@@ -11,6 +11,17 @@
                      (thunk))))
                (%idempotent? thunk)))
 
+;; Submits the program in the file `path` as the job `name`, with `arguments` as the rest of its
+;; command line. Its result is the value of its last form. The files that it includes, imports or
+;; loads by a literal path go with it; any other file name refers to the node that runs it.
+(define (job-submit-file name path . arguments)
+  ;; A task compiles the program here, so that its definitions do not affect this process.
+  (let ((files (await (async (current-node) (lambda () (%collect-source-files path))))))
+    (job-submit name
+                (lambda ()
+                  (%set-parameters! (cons (cons* '%command-line path arguments) (%get-parameters)))
+                  (%run-program (%compile-source-files path files))))))
+
 ;; Returns the names of all jobs, finished ones included.
 (define (jobs)
   (%read-names (%list-job-names)))

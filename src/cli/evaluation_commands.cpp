@@ -1,5 +1,8 @@
 // alate repl, run and eval.
 
+#include <iomanip>
+#include <sstream>
+
 #include "cli/commands.h"
 #include "cli/repl.h"
 #include "compiler/reader.h"
@@ -13,6 +16,7 @@ struct EvaluationOptions {
   ClientOptions client;
   std::string source;  ///< The path for `run`, and the text for `eval`.
   std::vector<std::string> arguments;
+  std::string job_name;
 };
 
 /// Evaluates the forms of `input` with the settings in `request`, and returns the exit status.
@@ -34,6 +38,18 @@ int evaluate_source(const EvaluationOptions& options, SourceText input, Evaluati
   return evaluator.was_interrupted() ? kInterruptedStatus : EXIT_FAILURE;
 }
 
+int submit_program(const EvaluationOptions& options) {
+  if (options.client.connect_addresses.empty()) {
+    throw std::invalid_argument(
+        "--detach needs --connect: any other cluster ends with this command");
+  }
+  std::ostringstream form;
+  form << "(job-submit-file (string->symbol " << std::quoted(options.job_name) << ") "
+       << std::quoted(options.source);
+  for (const std::string& argument : options.arguments) form << ' ' << std::quoted(argument);
+  return evaluate_source(options, {"<detach>", form.str() + ")"}, {});
+}
+
 }  // namespace
 
 void add_evaluation_commands(Command root) {
@@ -50,7 +66,11 @@ void add_evaluation_commands(Command root) {
   run.add_option("FILE", options->source, "The program").set_required();
   run.add_option("ARG", options->arguments, "Its arguments, after --");
   add_client_options(run, options->client);
+  run.add_option("--detach", options->job_name,
+                 "Submit the program as a job with this name, and return")
+      .set_value_name("NAME");
   run.set_action([options] {
+    if (!options->job_name.empty()) return submit_program(*options);
     return evaluate_source(*options, {options->source, read_source_text(options->source)},
                            {.is_program = true});
   });

@@ -5,6 +5,7 @@
 #include "compiler/builtin_library.h"
 #include "compiler/library_index.h"
 #include "compiler/reader.h"
+#include "compiler/source_bundle.h"
 #include "compiler/top_level_context.h"
 
 namespace alate {
@@ -292,7 +293,7 @@ std::span<const std::string_view> get_features() { return kFeatures; }
 
 bool is_source_file(const std::string& path) {
   std::error_code error;
-  return std::filesystem::is_regular_file(path, error);
+  return SourceBundle::find_text(path) || std::filesystem::is_regular_file(path, error);
 }
 
 std::string resolve_source_path(std::string_view path, SourcePosition position) {

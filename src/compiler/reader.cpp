@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "compiler/datum.h"
+#include "compiler/source_bundle.h"
 #include "data/number_text.h"
 #include "data/numeric_vectors.h"
 #include "data/unicode.h"
@@ -325,6 +326,7 @@ const Syntax* Reader::read_number_or_identifier(SourcePosition start) {
 }
 
 std::string read_source_text(const std::string& path) {
+  if (const std::string* bundled_text = SourceBundle::find_text(path)) return *bundled_text;
   const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "rbe"), std::fclose);
   std::string text;
   char buffer[16384];
@@ -336,6 +338,7 @@ std::string read_source_text(const std::string& path) {
     throw SchemeError(ErrorKind::kFile,
                       fmt::format("cannot read {}: {}", path, std::strerror(errno)));
   }
+  SourceBundle::record_text(path, text);
   return text;
 }
 

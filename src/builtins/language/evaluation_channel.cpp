@@ -128,7 +128,13 @@ Value exit_program(CallContext& call, std::optional<Value> status) {
   return call.finish(kUnspecified);
 }
 
-Value get_command_line(Heap& heap) {
+Value get_command_line(CallContext& call) {
+  // `job-submit-file` binds it like a parameter, so that the job's tasks inherit it.
+  static const Value kKey = intern_permanent_symbol("%command-line");
+  for (const Value binding : ListElements(call.get_dynamic(DynamicRegister::kParameters))) {
+    if (binding.is_pair() && get_car(binding) == kKey) return get_cdr(binding);
+  }
+  Heap& heap = call.get_heap();
   const EvaluationChannel* channel = installed_channel;
   if (!channel) return heap.make_list({heap.make_string("alate")});
   ListBuilder list(heap);

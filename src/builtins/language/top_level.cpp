@@ -6,6 +6,7 @@
 #include "compiler/builtin_library.h"
 #include "compiler/datum.h"
 #include "compiler/reader.h"
+#include "compiler/source_bundle.h"
 #include "data/lists.h"
 #include "objects/input_port.h"
 #include "process/scheduler.h"
@@ -55,6 +56,26 @@ Value compile_file(CallContext& call, const std::string& path, Value import_sets
   return compile_text(call, read_source_text(path), path, import_sets);
 }
 
+Value collect_source_files(CallContext& call, const std::string& path) {
+  SourceBundle bundle;
+  compile_file(call, path, kFalse);
+  Heap& heap = call.get_heap();
+  ListBuilder files(heap);
+  for (const auto& [file_path, text] : bundle.texts) {
+    files.append_element(heap.make_pair(heap.make_string(file_path), heap.make_string(text)));
+  }
+  return files.finish_list();
+}
+
+Value compile_source_files(CallContext& call, const std::string& path, Value files) {
+  SourceBundle bundle;
+  for (const Value file : ListElements(files)) {
+    bundle.texts[convert_argument<std::string>(get_car(file))] =
+        convert_argument<std::string>(get_cdr(file));
+  }
+  return compile_file(call, path, kFalse);
+}
+
 Value get_program_form(CallContext& call, Value program, size_t index) {
   return ProcessTopLevel(call).get_program_form(program, index);
 }
@@ -70,6 +91,8 @@ constexpr Builtin kTopLevelBuiltins[] = {
     {"(%compile-datum datum import-sets)", "", invoke_builtin<compile_datum>},
     {"(%compile-text text path import-sets)", "", invoke_builtin<compile_text>},
     {"(%compile-file path import-sets)", "", invoke_builtin<compile_file>},
+    {"(%collect-source-files path)", "", invoke_builtin<collect_source_files>},
+    {"(%compile-source-files path files)", "", invoke_builtin<compile_source_files>},
     {"(%get-program-form program index)", "", invoke_builtin<get_program_form>},
     {"(%define! top-level-id index value assigned?)", "", invoke_builtin<define_variable>},
 };
