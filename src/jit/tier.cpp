@@ -220,7 +220,7 @@ size_t read_cache_size() {
 
 void install_native_tier() {
   if (tier != nullptr) return;
-  const std::string mode = get_setting("ALATE_NATIVE", "off");
+  const std::string mode = get_setting("ALATE_NATIVE", "on");
   if (mode != "on" && mode != "eager" && mode != "off") {
     throw std::invalid_argument("ALATE_NATIVE must be on, eager or off, not " + mode);
   }
