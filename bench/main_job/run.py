@@ -32,7 +32,7 @@ BACKGROUND_KINDS = ("hot-cell", "large-graph", "code-churn", "migration")
 SIZE_OPTIONS = (
     ("nodes", int, 8, 150, "server nodes of the local cluster"),
     ("machines", int, 2, 8, "failure domains of the local cluster"),
-    ("threads", int, 1, 1, "worker threads per local server"),
+    ("machine-cores", int, 4, 4, "cores to which each of those is pinned"),
     ("clients", int, 8, 400, "interactive client processes"),
     ("shards", int, 48, 1200, "datasets"),
     ("shard-mb", float, 1, 20, "size of each dataset"),
@@ -61,6 +61,8 @@ def parse_options() -> argparse.Namespace:
                         help="seconds between two bursts of one feeder")
     parser.add_argument("--fan-out", choices=("spawn", "nested", "flat"), default="spawn",
                         help="a slice's processes are local, nested tasks or tasks of the client")
+    parser.add_argument("--background", nargs="+", choices=BACKGROUND_KINDS,
+                        default=BACKGROUND_KINDS, help="the background loads to run")
     parser.add_argument("--burst-at", type=float, help="default: a quarter of the duration")
     parser.add_argument("--failure-at", type=float, default=math.inf,
                         help="start of the failure phase, in which a local cluster has one "
@@ -91,7 +93,7 @@ class Benchmark:
         if not addresses:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
             self.cluster = stack.enter_context(closing(LocalCluster(options.alate, directory)))
-            self.cluster.start_nodes(options.nodes, options.machines, options.threads)
+            self.cluster.start_nodes(options.nodes, options.machines, options.machine_cores)
             addresses, secret_file = ",".join(self.cluster.addresses), self.cluster.secret_file
         command = [options.alate, "repl", "--connect", addresses]
         if secret_file:
@@ -157,7 +159,7 @@ class Benchmark:
         if options.live_positions:
             pool.evaluate(controller, f"(start-live-positions! {options.live_positions})")
         events = self.schedule_events()
-        background_kinds = BACKGROUND_KINDS if options.background_scale else ()
+        background_kinds = options.background if options.background_scale else ()
         background_clients = {kind: pool.start_client(kind) for kind in background_kinds}
         time.sleep(max(0, options.start_at - time.time()))
 
