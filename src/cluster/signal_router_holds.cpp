@@ -71,8 +71,9 @@ NodeId SignalRouter::transmit_held_signals(GlobalId pid, Hold& hold) {
   while (!hold.queued.empty()) {
     Route route = get_route(pid);
     // A spawn fails only with its lease's epoch, which also releases the pid at the target.
-    const bool is_spawn = hold.queued.front().signal.kind == SignalKind::kSpawn;
-    const RouteStatus status = is_spawn ? RouteStatus::kUsable : resolve_route(pid, route);
+    const RouteStatus status = is_spawn(hold.queued.front().signal.kind)
+                                   ? RouteStatus::kUsable
+                                   : resolve_route(pid, route);
     if (status == RouteStatus::kLookingUp || hold.is_settling) return kNoNode;
     if (status == RouteStatus::kDown) {
       fail_held_signals(pid, route.node);
@@ -108,7 +109,6 @@ void SignalRouter::unfreeze_process(GlobalId pid, Route route) {
   const FrozenProcess frozen = std::move(frozen_processes_.at(pid));
   frozen_processes_.erase(pid);
   for (const NodeId node : frozen.bounced_nodes) send_route(node, {pid, route});
-  if (route.node != self_) return;
   for (const auto& [watch, node] : frozen.broken_watches) {
     fail_watch(watch, node, SignalFailure::kNodeDownUnknown);
   }

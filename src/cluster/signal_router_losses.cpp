@@ -28,13 +28,12 @@ void SignalRouter::handle_epoch_end(NodeId peer) {
   const std::vector<RoutedSignal> watches = watches_.list_watches(peer);
   std::vector<RoutedSignal> unsent = mark_losses(lost, peer);
   for (const auto& [pid, hold] : holds_) {
-    const auto is_spawn = [](const HeldSignal& held) {
-      return held.signal.kind == SignalKind::kSpawn;
-    };
     if (get_route(pid).node != peer) continue;
     hold->frozen_version.reset();  // The report of the decision may be among the lost frames.
     schedule_hold(pid);
-    if (std::ranges::none_of(hold->queued, is_spawn)) continue;
+    if (std::ranges::none_of(hold->queued,
+                             [](const auto& held) { return is_spawn(held.signal.kind); }))
+      continue;
     const auto signals = take_held_signals(pid, [](const RoutedSignal&) { return true; });
     mark_losses(signals, peer);
     unsent.insert(unsent.end(), signals.begin(), signals.end());

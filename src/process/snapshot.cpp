@@ -240,7 +240,9 @@ void restore_process(Value pid, const OwnerId& owner, MessagePtr state) {
   Runtime& runtime = get_runtime();
   const OwnerPtr interned_owner = runtime.owners.intern_owner(owner);
   Process& process = runtime.create_process(std::move(state), *interned_owner);
-  process.watches = std::move(watches);
+  if (watches) {
+    for (const auto& [key, watch] : *watches) process.add_watch(key, watch);
+  }
   process.request = std::move(request);
   process.lineage = scalars.lineage;
   process.child_count = scalars.child_count;

@@ -1,0 +1,80 @@
+"""`alate drain`, `alate undrain`, and the drain on SIGTERM."""
+
+import signal
+
+from harness import wait_until
+
+# Each counter is linked to the client, so a false exit report fails the test.
+COUNTERS = """
+(define (run-counter count)
+  (recv (('call from _) (reply from (cons count (current-node))) (run-counter count))
+        (index (unless (= index count) (error "unexpected message" index count))
+               (run-counter (+ count 1)))))
+(define (start-counters node count)
+  (map (lambda (_) (spawn-link node (lambda () (run-counter 0)))) (iota count)))
+(define (list-counter-nodes counters)
+  (sort (delete-duplicates (map (lambda (pid) (symbol->string (cdr (call pid 'get)))) counters))
+        string<?))
+(trap-exits! #t)
+"""
+POLL_MAILBOX = "(recv (message message) (after 0 'empty))"
+
+
+def test_drain_moves_processes_and_stops_placement(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate(COUNTERS + "(define counters (start-counters 'n1 2000))")
+    repl.evaluate("(dataset-put! 'prices '(1 2 3) '(n1))")
+    assert cluster.run_client("drain", "n1").stdout == "n1 is drained\n"
+    assert repl.evaluate("(list-counter-nodes counters)") == '("n0" "n2")'
+    placement_query = "(and (memq 'n1 (parallel-map (lambda (_) (current-node)) (iota 300))) #t)"
+    assert repl.evaluate(placement_query) == "#f"
+
+    cluster.run_client("undrain", "n1")
+    wait_until(lambda: repl.evaluate(placement_query) == "#t")
+    cluster.kill_node("n1")
+    assert repl.evaluate("(list (dataset-ref 'prices) (list-counter-nodes counters))") == (
+        '((1 2 3) ("n0" "n2"))')
+    assert repl.evaluate(POLL_MAILBOX) == "empty"
+
+
+def test_drain_lists_a_referenced_cell(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("(define total (await (async 'n1 (lambda () (box 0)))))")
+    result = cluster.run_client("drain", "n1", check=False)
+    assert result.returncode == 1
+    assert "n1 is not drained" in result.stderr and "box" in result.stderr
+    assert repl.evaluate("(box-add! total 1)") == "1"
+
+
+def test_drain_rejects_an_unknown_name(cluster):
+    result = cluster.run_client("drain", "n0", "absent", check=False)
+    assert (result.returncode, result.stderr) == (1, "alate: no live server is named absent\n")
+
+
+def test_sigterm_drains(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate(COUNTERS + "(define counters (start-counters 'n1 100))")
+    assert repl.evaluate("(list-counter-nodes counters)") == '("n1")'
+    cluster.signal_node("n1", signal.SIGTERM)
+    wait_until(lambda: not cluster.get_nodes()["n1"]["up"])
+    assert repl.evaluate("(list-counter-nodes counters)") == '("n0" "n2")'
+    assert repl.evaluate(POLL_MAILBOX) == "empty"
+
+
+def test_rolling_restart_under_load_loses_no_message(alate):
+    cluster = alate.start_cluster(2, machine_count=2)
+    repl = cluster.start_repl()
+    repl.evaluate(COUNTERS + """
+        (define counters (append-map (lambda (node) (start-counters node 25)) (nodes)))
+        (define (run-sender counter count)
+          (send counter count)
+          (recv (('call from _) (reply from (= (car (call counter 'get)) (+ count 1))) (recv))
+                (after 0.005 (run-sender counter (+ count 1)))))
+        (define senders
+          (map (lambda (counter node) (spawn-link node (lambda () (run-sender counter 0))))
+               counters (apply circular-list (nodes))))""")
+    for name in [*cluster.get_nodes()] * 2:
+        cluster.run_client("drain", name)
+        cluster.restart_node(name)
+    assert repl.evaluate(POLL_MAILBOX) == "empty"
+    assert repl.evaluate("(every (lambda (sender) (call sender 'stop)) senders)") == "#t"
