@@ -55,7 +55,7 @@ void TransferReceiver::request_chunks(const ContentHash& hash, Download& downloa
   const size_t end_index = std::min(download.manifest.chunk_hashes.size(),
                                     download.received_chunk_count + kWindowChunkCount);
   if (end_index == download.requested_chunk_count ||
-      download.requested_chunk_count - download.received_chunk_count > kWindowChunkCount / 2) {
+      download.requested_chunk_count - download.received_chunk_count > kWindowChunkCount * 3 / 4) {
     return;
   }
   Bytes frame = make_transfer_frame(TransferFrameKind::kFetch, hash);

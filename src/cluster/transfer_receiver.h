@@ -17,7 +17,7 @@ namespace alate {
 class TransferReceiver {
  public:
   /// The number of chunks that may be requested and not yet received, per blob.
-  static constexpr size_t kWindowChunkCount = 64;
+  static constexpr size_t kWindowChunkCount = 20;
   /// How long a request for an unknown blob waits, since it may overtake the blob's definition.
   static constexpr Duration kUnknownBlobTimeout = std::chrono::seconds(3);
 

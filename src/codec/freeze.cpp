@@ -43,7 +43,7 @@ Value freeze_dataset(Value value, std::string_view subject) {
 }  // namespace
 
 Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,
-                        SegmentKind kind, std::string_view subject) {
+                        SegmentKind kind, std::string_view subject, uint32_t cell_segment_count) {
   SegmentRebinding rebinding;
   boost::container::flat_set<const SegmentInstance*> used_instances(segments.begin(),
                                                                     segments.end());
@@ -58,6 +58,7 @@ Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance*
   if (graph.words.empty()) return rebinding.rebind_graph(graph.root, {});
 
   SegmentInstance& segment = SegmentInstance::create(graph.words, kind, subject);
+  segment.reached_cell_segment_count = cell_segment_count;
   const Value root = rebinding.rebind_graph(resolve_offset(graph.root, segment.get_base()),
                                             segment.get_incomplete_words());
   if (kind == SegmentKind::kTaskCapture && !segments.empty()) name_captured_segments(segment);
@@ -71,7 +72,7 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
   const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
   heap.charge_fuel(copy.get_words().size());
   return freeze_flat_graph({root, copy.get_words()}, copy.get_findings().large_segments, kind,
-                           subject);
+                           subject, copy.get_cell_segment_count());
 }
 
 bool is_frozen(Value value) {

@@ -25,7 +25,8 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
 /// Puts `graph` in a new read-only segment and returns its root. References to the mutable ones
 /// among `segments` are replaced by references to read-only instances.
 Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,
-                        SegmentKind kind, std::string_view subject);
+                        SegmentKind kind, std::string_view subject,
+                        uint32_t cell_segment_count = 0);
 
 /// Whether a write to `value` would raise a read-only error, or `value` has no mutable state.
 bool is_frozen(Value value);

@@ -76,11 +76,12 @@ GraphCopy::Buffers& GraphCopy::get_buffers() {
   return buffers;
 }
 
-GraphCopy::GraphCopy(CopyPolicy policy)
+GraphCopy::GraphCopy(CopyPolicy policy, Value* destination)
     : policy_(policy),
       epoch_(get_snapshot_epoch()),
       buffers_(get_buffers()),
-      begin_(static_cast<Value*>(buffers_.words.get_begin())),
+      begin_(destination != nullptr ? destination
+                                    : static_cast<Value*>(buffers_.words.get_begin())),
       top_(begin_),
       limit_(begin_ + kBufferReservation / sizeof(Value)),
       log_begin_(static_cast<CopiedObject*>(buffers_.log.get_begin())),
@@ -231,7 +232,11 @@ Value GraphCopy::copy_environment(Value object) {
 [[gnu::noinline]] Value GraphCopy::translate_shared_pointer(Value pointer) {
   const SegmentInstance* segment = SegmentInstance::find_containing(pointer);
   if (segment == nullptr) return pointer;  // A built-in procedure, which is immortal.
-  if (!policy_.referenced_kinds.contains(segment->get_kind())) {
+  // A number has no identity, and copying one is cheaper than transferring its segment.
+  const bool is_small_number =
+      policy_.uses_snapshots && segment->get_size() < kMinReferencedSize &&
+      (has_type(pointer, ObjectType::kFloat) || has_type(pointer, ObjectType::kBignum));
+  if (!policy_.referenced_kinds.contains(segment->get_kind()) || is_small_number) {
     has_used_tables_ = true;
     auto& copies = buffers_.segment_object_copies;
     if (const auto entry = copies.find(pointer); entry != copies.end()) return entry->second;
@@ -241,6 +246,11 @@ Value GraphCopy::copy_environment(Value object) {
   } else if (segment->get_kind() == SegmentKind::kCopyOnWrite &&
              buffers_.segment_visits.try_emplace(segment).second) {
     add_finding().large_segments.push_back(segment);
+  }
+  if (segment->get_kind() == SegmentKind::kCellContent &&
+      std::exchange(last_cell_segment_, segment) != segment) {
+    cell_segment_count_ =
+        std::min(cell_segment_count_ + 1 + segment->reached_cell_segment_count, UINT32_MAX / 4);
   }
   referenced_kinds_.insert(segment->get_kind());
   mark_if_collecting(pointer);

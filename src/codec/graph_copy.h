@@ -66,7 +66,8 @@ class GraphCopy {
   };
   using CellMap = boost::unordered_flat_map<Value, Value>;
 
-  explicit GraphCopy(CopyPolicy policy);
+  /// The words go to `destination` if there is one; set a size limit that fits it.
+  explicit GraphCopy(CopyPolicy policy, Value* destination = nullptr);
   GraphCopy(const GraphCopy&) = delete;
   GraphCopy& operator=(const GraphCopy&) = delete;
   ~GraphCopy() {
@@ -96,6 +97,8 @@ class GraphCopy {
   SegmentKindSet get_referenced_kinds() const { return referenced_kinds_; }
   /// Whether an environment that `define` may patch was copied.
   bool has_copied_bound_environment() const { return has_copied_bound_environment_; }
+  /// An estimate from above of how many kCellContent segments the copy reaches. Saturates.
+  uint32_t get_cell_segment_count() const { return cell_segment_count_; }
   Value get_epoch() const { return epoch_; }
 
   // Until restore_source.
@@ -135,6 +138,8 @@ class GraphCopy {
   bool has_copied_bound_environment_ = false;
   bool needs_restart_ = false;
   SegmentKindSet referenced_kinds_;
+  uint32_t cell_segment_count_ = 0;
+  const SegmentInstance* last_cell_segment_ = nullptr;
   const Value epoch_;
   const CellMap* shared_cells_ = nullptr;
   Buffers& buffers_;

@@ -108,15 +108,26 @@ bool check_movable(Heap& heap, GraphCopy& copy, Value root) {
 
 /// Moves all that `parts` reach into one segment. Returns its size, or zero if they cannot move.
 size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
-  GraphCopy copy({});
+  // The copy is made at its final address, because touching fresh pages is much of its cost.
+  auto& segment = SegmentInstance::allocate(heap.get_size() / (2 * sizeof(Value)) * 2,
+                                            SegmentKind::kCopyOnWrite);
+  GraphCopy copy({}, segment.get_incomplete_words().data());
+  copy.set_size_limit(segment.get_size());
   for (const Value part : parts) copy.add_root(part);
-  if (!check_movable(heap, copy, parts.front())) return 0;
-  const auto& segment = SegmentInstance::create(copy.get_words(), SegmentKind::kCopyOnWrite);
+  if (copy.has_exceeded_limit() || !check_movable(heap, copy, parts.front())) return 0;
+  segment.finish_in_place(copy.get_words().size());
   heap.get_segment_use().held_segments.insert(&segment);
   segment.large_part_root = segment.get_first_object();
-  for (const auto& [source, first_word] : copy.release_copied_objects()) {
-    heap.forward_object(Value::from_address(source, get_pointer_tag(first_word)),
-                        segment.get_object(GraphCopy::get_copy_offset(source)));
+
+  constexpr size_t kPrefetchDistance = 16;
+  const std::span<const GraphCopy::CopiedObject> objects = copy.release_copied_objects();
+  const Value* destination = segment.get_base();
+  for (size_t index = 0; index < objects.size(); ++index) {
+    __builtin_prefetch(objects[std::min(index + kPrefetchDistance, objects.size() - 1)].source, 1);
+    const uint8_t tag = get_pointer_tag(objects[index].first_word);
+    heap.forward_object(Value::from_address(objects[index].source, tag),
+                        Value::from_address(destination, tag));
+    destination += get_object_word_count(objects[index].first_word);
   }
   return segment.get_size();
 }

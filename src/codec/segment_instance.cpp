@@ -36,6 +36,13 @@ SegmentInstance& SegmentInstance::create(std::span<const Value> flat_words, Segm
   return segment;
 }
 
+void SegmentInstance::finish_in_place(size_t word_count) {
+  word_count_ = word_count;
+  shrink_shared_block(this, sizeof(*this) + get_size());
+  Value* const base = get_incomplete_words().data();
+  scan_slots(base, base + word_count, [base](Value& slot) { slot = resolve_offset(slot, base); });
+}
+
 const SegmentInstance& SegmentInstance::create_bytevector(std::string_view bytes) {
   const Header header(ObjectType::kBytevector, bytes.size());
   SegmentInstance& segment = allocate(header.get_word_count(), SegmentKind::kFrozen);

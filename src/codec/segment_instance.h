@@ -22,6 +22,10 @@ class alignas(16) SegmentInstance final : public Segment {
   /// `flat_words` are those of a FlatGraph. The caller has called mark_if_collecting on each.
   static SegmentInstance& create(std::span<const Value> flat_words, SegmentKind kind,
                                  std::string_view subject = {});
+  /// Creates a segment with room for `max_word_count` words. Write those of a FlatGraph to
+  /// get_incomplete_words, then call finish_in_place.
+  static SegmentInstance& allocate(size_t max_word_count, SegmentKind kind);
+  void finish_in_place(size_t word_count);
   /// Creates a kFrozen segment that holds one bytevector.
   static const SegmentInstance& create_bytevector(std::string_view bytes);
   /// Creates a kUnassigned segment. Fill get_incomplete_words, then call attach_blob.
@@ -70,13 +74,14 @@ class alignas(16) SegmentInstance final : public Segment {
   /// Stores and publishes `blob` unless another thread has stored one; returns the stored one.
   const SegmentBlob& attach_blob(std::unique_ptr<SegmentBlob> blob) const;
 
+  /// GraphCopy::get_cell_segment_count of a kCellContent segment that was made on this node.
+  uint32_t reached_cell_segment_count = 0;
   // GraphCopy's memory of which parts of this segment are too large to copy.
   mutable std::atomic<Value> large_part_root = kFalse;
   mutable std::atomic<size_t> wasted_copy_cost = 0;
 
  private:
   SegmentInstance(size_t word_count, SegmentKind kind) : kind_(kind), word_count_(word_count) {}
-  static SegmentInstance& allocate(size_t word_count, SegmentKind kind);
 
   mutable std::atomic<SegmentKind> kind_;
   bool is_filled_later_ = false;

@@ -25,6 +25,31 @@ void move_encoding_to_blob(Bytes& output, size_t start_offset, Dependencies& dep
   output.shrink_to_fit();
 }
 
+/// Each atomic `cons` onto a shared cell adds a segment, so a list may span very many. Beyond this
+/// number they travel as one.
+constexpr uint32_t kMaxCellSegmentCount = 32;
+
+void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
+                                     Dependencies& dependencies) {
+  std::vector<Value> words(copy.get_words().begin(), copy.get_words().end());
+  const std::vector<const SegmentInstance*> mutable_segments = copy.get_findings().large_segments;
+  copy.clear();
+
+  GraphCopy contents({.referenced_kinds = SegmentKindSet::all_except({SegmentKind::kCellContent}),
+                      .references_large_parts = false});
+  std::vector<Value*> merged_slots;
+  const auto merge_slot = [&](Value& slot) {
+    if (!is_shared_pointer(slot)) return;
+    slot = contents.add_root(slot);
+    merged_slots.push_back(&slot);
+  };
+  merge_slot(root);
+  scan_slots(words.data(), words.data() + words.size(), merge_slot);
+  const auto& segment = SegmentInstance::create(contents.get_words(), SegmentKind::kCellContent);
+  for (Value* slot : merged_slots) *slot = resolve_offset(*slot, segment.get_base());
+  GraphWriter(output, dependencies, mutable_segments).write_graph({root, words});
+}
+
 ByteView resolve_encoding(ByteView bytes, const Dependencies& dependencies) {
   if (dependencies.blobs.empty() || bytes != kIndirectMarker) return bytes;
   const NodeObject& owner = NodeBlob::from_pointer(dependencies.blobs.back()).get_owner();
@@ -45,8 +70,12 @@ Dependencies encode_value(Heap& heap, Value value, Bytes& output, SendOptions op
   const Value root = flatten_value(heap, copy, value, options.moves_large_graphs);
   heap.charge_fuel(2 * copy.get_words().size());
   try {
-    GraphWriter(output, dependencies, copy.get_findings().large_segments)
-        .write_graph({root, copy.get_words()});
+    if (copy.get_cell_segment_count() <= kMaxCellSegmentCount) [[likely]] {
+      GraphWriter(output, dependencies, copy.get_findings().large_segments)
+          .write_graph({root, copy.get_words()});
+    } else {
+      write_with_merged_cell_contents(copy, root, output, dependencies);
+    }
     if (output.size() - start_offset > kMaxInlineSize) {
       copy.clear();
       move_encoding_to_blob(output, start_offset, dependencies);

@@ -27,6 +27,7 @@ constexpr Duration kMinPeriod = milliseconds(1500);
 constexpr Duration kMaxPeriodWithReferences = milliseconds(3000);
 constexpr Duration kMaxPeriod = std::chrono::seconds(60);
 constexpr size_t kCostlyGarbageSize = size_t{1} << 20;
+constexpr size_t kLargeHeapSize = size_t{64} << 10;
 constexpr size_t kStepSize = 64;
 
 Duration get_thread_cpu_time() {
@@ -38,13 +39,14 @@ Duration get_thread_cpu_time() {
 /// Whether it matters if garbage in a heap keeps `owner` alive.
 bool is_costly_to_retain(const NodeObject& owner) {
   if (owner.get_type() == ObjectType::kSegment) {
-    return static_cast<const SegmentInstance&>(owner).get_size() >= kCostlyGarbageSize;
+    const auto& segment = static_cast<const SegmentInstance&>(owner);
+    return segment.get_size() >= kCostlyGarbageSize && segment.get_kind() != SegmentKind::kDataset;
   }
   return BoundObject::is_bound_type(owner.get_type()) &&
          !static_cast<const BoundObject&>(owner).has_flag(BoundObject::kConsole);
 }
 
-/// Returns whether the fiber's heap is worth collecting before the next cycle.
+/// Returns whether `fiber` refers to anything that is costly to retain.
 bool mark_fiber(const Fiber& fiber) {
   bool has_costly_reference = false;
   fiber.visit_shared_pointers([&](Value pointer) {
@@ -120,6 +122,27 @@ void NodeCollector::await_safepoints() {
   const NodeLock lock;  // Other threads use Values only while they hold it.
 }
 
+/// Marks what `fiber` refers to, garbage included, and returns whether to collect its heap.
+bool NodeCollector::visit_fiber(const Fiber& fiber) {
+  const size_t size = fiber.get_memory_size();
+  heap_bytes_ += size;
+  const bool has_costly_reference = mark_fiber(fiber);
+  has_costly_references_ |= has_costly_reference;
+  if (size < kLargeHeapSize) return has_costly_reference;
+
+  // A large heap is collected when it has stopped growing, and otherwise at a rate that is
+  // inversely proportional to the cost.
+  LargeHeap& heap = large_heaps_[&fiber];
+  const size_t previous_size = std::exchange(heap.size, size);
+  if (size > previous_size + previous_size / 8) heap.last_growth_cycle = cycle_count_;
+  heap.last_visit_cycle = cycle_count_;
+  const bool has_settled =
+      size == previous_size && heap.last_growth_cycle > heap.last_collection_cycle;
+  const bool is_due = has_costly_reference && cycle_count_ % (1 + size / kMinGrowthSize) == 0;
+  if (has_settled || is_due) heap.last_collection_cycle = cycle_count_;
+  return has_settled || is_due;
+}
+
 void NodeCollector::run_cycle() {
   CollectionCycle cycle;
   await_safepoints();
@@ -127,16 +150,12 @@ void NodeCollector::run_cycle() {
   ++cycle_count_;
   heap_bytes_ = 0;
   has_costly_references_ = false;
-  const auto visit_fiber = [this](const Fiber& fiber) {
-    heap_bytes_ += fiber.get_memory_size();
-    if (!mark_fiber(fiber)) return false;
-    has_costly_references_ = true;
-    // A larger heap is collected in proportionally fewer cycles.
-    return cycle_count_ % (1 + fiber.get_memory_size() / kMinGrowthSize) == 0;
-  };
-  scheduler_.visit_roots({.visit_fiber = visit_fiber,
+  scheduler_.visit_roots({.visit_fiber = [this](const Fiber& fiber) { return visit_fiber(fiber); },
                           .visit_message = &Message::trace,
                           .visit_value = mark_if_collecting});
+  std::erase_if(large_heaps_, [this](const auto& entry) {
+    return entry.second.last_visit_cycle != cycle_count_;
+  });
   while (!cycle.trace_objects(kStepSize)) continue;
   await_safepoints();
   while (!cycle.trace_objects(kStepSize) || !cycle.try_finish_marking()) continue;

@@ -4,12 +4,14 @@
 #include <functional>
 #include <mutex>
 #include <thread>
+#include <unordered_map>
 #include <vector>
 
 #include "base/time.h"
 
 namespace alate {
 
+class Fiber;
 class Node;
 class Scheduler;
 
@@ -31,14 +33,23 @@ class NodeCollector {
   void request_cycle(std::function<void()> on_complete);
 
  private:
+  struct LargeHeap {
+    size_t size = 0;
+    uint64_t last_growth_cycle = 0;
+    uint64_t last_visit_cycle = 0;
+    uint64_t last_collection_cycle = 0;
+  };
+
   void run_thread();
   void run_cycle();
   void await_safepoints();
+  bool visit_fiber(const Fiber& fiber);
 
   Scheduler& scheduler_;
   std::thread thread_;
   // Of the cycles so far; only the thread uses them.
   uint64_t cycle_count_ = 0;
+  std::unordered_map<const Fiber*, LargeHeap> large_heaps_;
   size_t heap_bytes_ = 0;
   bool has_costly_references_ = false;
 

@@ -88,6 +88,19 @@ class BlockAllocator {
     free_run(index, run_length);
   }
 
+  void shrink_block(void* block, size_t size) {
+    const uint32_t index = get_page_index(block);
+    const uint32_t run_length = (size + kPageSize - 1) / kPageSize;
+    const std::lock_guard lock(mutex_);
+    const uint32_t excess_length = std::exchange(pages[index].run_length, run_length) - run_length;
+    if (excess_length == 0) return;
+    for (const int advice : {MADV_DONTNEED, MADV_NOHUGEPAGE}) {
+      madvise(get_page_address(index + run_length), excess_length * kPageSize, advice);
+    }
+    live_bytes_ -= excess_length * kPageSize;
+    free_run(index + run_length, excess_length);
+  }
+
   size_t visit_page(size_t index, const std::function<void(void*)>& visit) {
     const std::lock_guard lock(mutex_);
     const Page& page = pages[index];
@@ -215,6 +228,8 @@ void* reserve_address_space(size_t size) {
 void* allocate_shared_block(size_t size) { return get_allocator().allocate_block(size); }
 
 void free_shared_block(void* block) { get_allocator().free_block(block); }
+
+void shrink_shared_block(void* block, size_t size) { get_allocator().shrink_block(block, size); }
 
 void* find_shared_block(const void* address) {
   const Page& page = pages[get_page_index(address)];

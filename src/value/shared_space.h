@@ -34,6 +34,8 @@ void* reserve_address_space(size_t size);
 /// Returns a 16-byte aligned block whose second word is zero. Throws a limit error if none fits.
 void* allocate_shared_block(size_t size);
 void free_shared_block(void* block);
+/// Frees the pages of `block` past its first `size` bytes, which must not have been written.
+void shrink_shared_block(void* block, size_t size);
 
 /// Returns the start of the allocated block that contains `address`, in constant time.
 void* find_shared_block(const void* address);

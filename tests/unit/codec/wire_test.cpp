@@ -84,6 +84,10 @@ TEST_F(WireTest, EncodesALongChainOfSegmentsWithoutRecursion) {
   const Payload copied = encode_root(list);
   EXPECT_TRUE(copied.dependencies.is_empty());
   EXPECT_TRUE(are_isomorphic(list, decode_value(receiver_.heap, copied)));
+  const Payload merged = encode_root(list, {.keeps_read_only = true});
+  ASSERT_EQ(merged.dependencies.blobs.size(), 1);
+  EXPECT_TRUE(merged.dependencies.blobs[0]->get_dependencies().is_empty());
+  EXPECT_TRUE(are_isomorphic(list, decode_frozen(merged)));
   EXPECT_EQ(decode_frozen(encode_frozen(list)), list);
 }
 
