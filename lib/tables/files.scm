@@ -1,6 +1,6 @@
 ;;; CSV files and histograms.
 
-(define %io-block-size 1048576)
+(define %io-block-size 65536)
 
 (define (%read-remaining-bytes port)
   (let loop ((blocks '()))
@@ -11,6 +11,18 @@
           (bytevector-concatenate (reverse blocks))
           (loop (cons (if (string? block) (string->utf8 block) block) blocks))))))
 
+;; Reads into one buffer, which avoids a second copy unless the file's size is unknown or changes.
+(define (%read-file-bytes path)
+  (call-with-port (open-binary-input-file path)
+    (lambda (port)
+      (let* ((buffer (%allocate-file-buffer path)) (size (bytevector-length buffer)))
+        (let loop ((start 0))
+          (if (< start size)
+              (let ((count (read-bytevector! buffer port start (min size (+ start %io-block-size)))))
+                (if (eof-object? count) (bytevector-copy buffer 0 start) (loop (+ start count))))
+              (let ((rest (%read-remaining-bytes port)))
+                (if (zero? (bytevector-length rest)) buffer (bytevector-append buffer rest)))))))))
+
 ;; Reads a table from `source`, a path or an input port. The delimiter, the decimal separator, title
 ;; rows and each column's type are detected; an ambiguous file raises with the row and column.
 ;; `column-types` is an alist such as '((ticker . string)), with the types number, integer, float,
@@ -18,8 +30,7 @@
 ;; header, skip-rows, footer-rows and encoding. A missing number is #f.
 (define (read-csv source #!optional (column-types '()) (options '()))
   (let* ((label (if (string? source) (string-append "read-csv: " source) "read-csv"))
-         (bytes (cond ((string? source)
-                       (call-with-port (open-binary-input-file source) %read-remaining-bytes))
+         (bytes (cond ((string? source) (%read-file-bytes source))
                       ((input-port? source) (%read-remaining-bytes source))
                       (else (%raise-argument-error 'read-csv "a path or an input port" source))))
          (reader (%open-csv-reader label bytes (or column-types '()) options)))

@@ -1,3 +1,5 @@
+#include <filesystem>
+
 #include "data/csv/encoding.h"
 #include "data/csv/reader.h"
 #include "data/csv/writer.h"
@@ -35,6 +37,12 @@ void apply_option(CsvOptions& options, Symbol& name, Value value) {
         "one of the options delimiter, decimal, header, skip-rows, footer-rows and encoding",
         name.get_value());
   }
+}
+
+BytevectorRef allocate_file_buffer(Heap& heap, const std::string& path) {
+  std::error_code error;
+  const size_t size = std::filesystem::file_size(path, error);
+  return heap.allocate_array<BytevectorRef>(error ? 0 : size);
 }
 
 Value open_reader(Heap& heap, StringRef label, BytevectorRef bytes, Value column_types,
@@ -81,6 +89,9 @@ std::string format_rows(Heap& heap, Value columns, size_t start, size_t end) {
 }
 
 constexpr Builtin kCsvBuiltins[] = {
+    {.signature = "(%allocate-file-buffer path)",
+     .summary = "Returns an uninitialized bytevector of the file's size; an empty one for a pipe.",
+     .entry = invoke_builtin<allocate_file_buffer>},
     {.signature = "(%open-csv-reader label bytes column-types options)",
      .summary = "Returns the state for reading `bytes`. `label` starts each error message.",
      .entry = invoke_builtin<open_reader>},

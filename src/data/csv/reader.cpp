@@ -246,6 +246,8 @@ class CsvReader {
   }
 
   void fill_row(CsvCursor row) {
+    // The hardware prefetcher does not follow one slow stream per column.
+    const size_t prefetched_row = std::min(progress_.filled_row_count + 16, progress_.row_count);
     fields_.resize(columns_.size());
     for (size_t index = 0; index < columns_.size(); ++index) {
       CsvColumn& column = columns_[index];
@@ -254,7 +256,9 @@ class CsvReader {
       if (value == kAbsent) {
         throw_cell_error(row, index, column.describe_conversion_failure(fields_[index]));
       }
-      heap_.store_slot(vectors_.load_slot(index), progress_.filled_row_count, value);
+      const Value vector = vectors_.load_slot(index);
+      __builtin_prefetch(vector.get_address() + prefetched_row, 1);
+      heap_.store_slot(vector, progress_.filled_row_count, value);
     }
     if (++progress_.filled_row_count == progress_.row_count) reject_total_row(row);
   }

@@ -55,6 +55,7 @@ std::string_view CsvField::unescape_text(std::string& buffer) const {
 void CsvTokenizer::load_block(size_t offset) {
   block_offset_ = offset;
   if (offset + kBlockSize <= text_.size()) {
+    __builtin_prefetch(text_.data() + std::min(offset + 16 * kBlockSize, text_.size()));
     special_bits_ = find_special_bytes(text_.data() + offset, delimiter_);
     return;
   }
