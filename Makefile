@@ -2,7 +2,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
 
-.PHONY: all configure test test-address test-thread demo package lint clean
+.PHONY: all configure test test-address test-thread demo reference package lint clean
 
 all: configure
 	cmake --build $(BUILD) -j $(JOBS) --target alate
@@ -28,6 +28,9 @@ test-thread:
 
 demo: all
 	$(BUILD)/alate run --nodes 4 examples/risk/main.scm
+
+reference: all
+	$(BUILD)/alate reference > docs/reference.md
 
 package: all
 	cd $(BUILD) && cpack

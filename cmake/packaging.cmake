@@ -1,7 +1,7 @@
 # `cmake --install` and the Debian package, which `make package` builds.
 include(GNUInstallDirs)
 install(TARGETS alate)
-install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/alate)
+install(DIRECTORY examples tools/jupyter DESTINATION ${CMAKE_INSTALL_DATADIR}/alate)
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES packaging/alate.service DESTINATION lib/systemd/system)
 

@@ -51,7 +51,6 @@
   (%set-handlers! '())
   (%set-parameters! '())
   (%set-winder! '())
-  (%await-evaluation)
   ((call/cc
     (lambda (abandon)
       (with-exception-handler
@@ -59,8 +58,8 @@
          (let ((backtrace (%capture-backtrace)))
            (abandon (lambda () (%report-evaluation-error object backtrace)))))
        (lambda ()
-         (let ((results (%run-program (%compile-evaluation))))
-           (%report-evaluation-results results)
+         (let ((style (%await-evaluation)))
+           (%present-results (%run-program (%compile-evaluation)) style)
            values))))))
   (%serve-evaluations))
 

@@ -16,11 +16,11 @@
 ;; loads by a literal path go with it; any other file name refers to the node that runs it.
 (define (job-submit-file name path . arguments)
   ;; A task compiles the program here, so that its definitions do not affect this process.
-  (let ((files (await (async (current-node) (lambda () (%collect-source-files path))))))
+  (let ((files (await (async (current-node) (lambda () (%bundle-source-files path))))))
     (job-submit name
                 (lambda ()
                   (%set-parameters! (cons (cons* '%command-line path arguments) (%get-parameters)))
-                  (%run-program (%compile-source-files path files))))))
+                  (%run-program (%compile-bundle path files))))))
 
 ;; Returns the names of all jobs, finished ones included.
 (define (jobs)

@@ -40,6 +40,9 @@
           char-numeric? char-upcase char-upper-case? char-whitespace? digit-value string-downcase
           string-foldcase string-upcase))
 
+(define-library (scheme complex)
+  (export angle imag-part magnitude make-polar make-rectangular real-part))
+
 (define-library (scheme cxr)
   (export caaar caadr cadar caddr cdaar cdadr cddar cdddr caaaar caaadr caadar caaddr cadaar cadadr
           caddar cadddr cdaaar cdaadr cdadar cdaddr cddaar cddadr cdddar cddddr))

@@ -4,8 +4,8 @@
 
 #include <cstdio>
 
-#include "compiler/libraries.h"
 #include "compiler/reader.h"
+#include "compiler/source_files.h"
 #include "value/utf8.h"
 
 namespace alate {
@@ -38,7 +38,9 @@ std::string_view select_line(std::string_view text, size_t line_number) {
 }
 
 std::u32string read_line(const Location& location, SourceText input) {
-  if (location.file == input.name) return decode_utf8(select_line(input.text, location.line));
+  if (location.file == input.name) {
+    return decode_utf8(select_line(input.text, location.line + 1 - input.first_line));
+  }
   if (!is_source_file(location.file)) return {};
   try {
     return decode_utf8(select_line(read_source_text(location.file), location.line));
@@ -62,6 +64,17 @@ std::string format_excerpt(const Location& location, SourceText input) {
 }
 
 }  // namespace
+
+std::optional<EvaluationResult> read_request_forms(SourceText source, EvaluationRequest& request) {
+  request.arena = std::make_shared<Arena>();
+  Reader reader(*request.arena, source.text, {intern_file_name(source.name), 1, 1});
+  try {
+    request.forms = reader.read_all_data();
+    return std::nullopt;
+  } catch (const SchemeError& error) {
+    return make_failure(error);
+  }
+}
 
 std::string format_failure(const EvaluationResult& failure, SourceText input) {
   std::string text = fmt::format("error: {}\n", failure.message);

@@ -1,11 +1,13 @@
-// alate repl, run and eval.
+// alate repl, run, eval and reference.
 
-#include <iomanip>
-#include <sstream>
+#include <iostream>
 
 #include "cli/commands.h"
+#include "cli/notebook_server.h"
 #include "cli/repl.h"
-#include "compiler/reader.h"
+#include "compiler/builtin_library.h"
+#include "compiler/documentation.h"
+#include "compiler/source_files.h"
 
 namespace alate {
 namespace {
@@ -19,16 +21,9 @@ struct EvaluationOptions {
   std::string job_name;
 };
 
-/// Evaluates the forms of `input` with the settings in `request`, and returns the exit status.
-int evaluate_source(const EvaluationOptions& options, SourceText input, EvaluationRequest request) {
-  request.arena = std::make_shared<Arena>();
-  try {
-    request.forms =
-        Reader(*request.arena, input.text, {intern_file_name(input.name), 1, 1}).read_all_data();
-  } catch (const SchemeError& error) {
-    print_result(make_failure(error), input);
-    return EXIT_FAILURE;
-  }
+/// Returns the exit status.
+int evaluate_request(const EvaluationOptions& options, SourceText input,
+                     EvaluationRequest request) {
   std::vector<std::string> command_line = options.arguments;
   command_line.emplace(command_line.begin(), request.is_program ? input.name : "alate");
   Evaluator evaluator(options.client, command_line);
@@ -38,16 +33,31 @@ int evaluate_source(const EvaluationOptions& options, SourceText input, Evaluati
   return evaluator.was_interrupted() ? kInterruptedStatus : EXIT_FAILURE;
 }
 
+/// Evaluates the forms of `input` with the settings in `request`.
+int evaluate_source(const EvaluationOptions& options, SourceText input, EvaluationRequest request) {
+  const std::optional<EvaluationResult> failure = read_request_forms(input, request);
+  if (!failure) return evaluate_request(options, input, std::move(request));
+  print_result(*failure, input);
+  return EXIT_FAILURE;
+}
+
+/// Evaluates (job-submit-file 'NAME "FILE" "ARG" ...).
 int submit_program(const EvaluationOptions& options) {
   if (options.client.connect_addresses.empty()) {
-    throw std::invalid_argument(
-        "--detach needs --connect: any other cluster ends with this command");
+    throw std::runtime_error("--detach needs --connect, because the job outlives this command");
   }
-  std::ostringstream form;
-  form << "(job-submit-file (string->symbol " << std::quoted(options.job_name) << ") "
-       << std::quoted(options.source);
-  for (const std::string& argument : options.arguments) form << ' ' << std::quoted(argument);
-  return evaluate_source(options, {"<detach>", form.str() + ")"}, {});
+  const auto arena = std::make_shared<Arena>();
+  const Syntax* quoted_name[] = {make_builtin_identifier(*arena, "quote"),
+                                 arena->create(make_identifier(options.job_name))};
+  auto make_string = [&](std::string_view text) {
+    return arena->create(Syntax{.kind = SyntaxKind::kString, .text = text});
+  };
+  std::vector<const Syntax*> call{make_builtin_identifier(*arena, "job-submit-file"),
+                                  make_list_syntax(*arena, {}, quoted_name),
+                                  make_string(options.source)};
+  for (const std::string& argument : options.arguments) call.push_back(make_string(argument));
+  return evaluate_request(options, {},
+                          {.arena = arena, .forms = {make_list_syntax(*arena, {}, call)}});
 }
 
 }  // namespace
@@ -65,10 +75,9 @@ void add_evaluation_commands(Command root) {
   Command run = root.add_subcommand("run", "Run a program");
   run.add_option("FILE", options->source, "The program").set_required();
   run.add_option("ARG", options->arguments, "Its arguments, after --");
-  add_client_options(run, options->client);
-  run.add_option("--detach", options->job_name,
-                 "Submit the program as a job with this name, and return")
+  run.add_option("--detach", options->job_name, "Submit it as the job with this symbol as its name")
       .set_value_name("NAME");
+  add_client_options(run, options->client);
   run.set_action([options] {
     if (!options->job_name.empty()) return submit_program(*options);
     return evaluate_source(*options, {options->source, read_source_text(options->source)},
@@ -81,6 +90,18 @@ void add_evaluation_commands(Command root) {
   eval.set_action([options] {
     return evaluate_source(*options, {"<eval>", options->source},
                            {.print_options = PrintOptions()});
+  });
+
+  Command notebook = root.add_subcommand("serve-notebook", "");
+  add_client_options(notebook, options->client);
+  notebook.set_action([options] {
+    Evaluator evaluator(options->client, {"alate"});
+    return serve_notebook(evaluator);
+  });
+
+  root.add_subcommand("reference", "Print the reference manual as Markdown").set_action([] {
+    std::cout << generate_reference_manual();
+    return EXIT_SUCCESS;
   });
 }
 

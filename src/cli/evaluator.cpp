@@ -1,7 +1,7 @@
 #include "cli/evaluator.h"
 
-#include <csignal>
-
+#include "cli/interrupt_handler.h"
+#include "cli/progress_bar.h"
 #include "compiler/builtin_library.h"
 #include "node/admin_component.h"
 #include "process/scheduler.h"
@@ -10,24 +10,7 @@
 namespace alate {
 namespace {
 
-constexpr auto kInterruptPollInterval = std::chrono::milliseconds(50);
-
-std::atomic<bool> is_interrupt_pending = false;
-
-/// While it exists, SIGINT sets `is_interrupt_pending`.
-class InterruptHandler {
- public:
-  InterruptHandler() {
-    is_interrupt_pending = false;
-    previous_handler_ = std::signal(SIGINT, [](int) { is_interrupt_pending = true; });
-  }
-  InterruptHandler(const InterruptHandler&) = delete;
-  InterruptHandler& operator=(const InterruptHandler&) = delete;
-  ~InterruptHandler() { std::signal(SIGINT, previous_handler_); }
-
- private:
-  void (*previous_handler_)(int);
-};
+constexpr auto kPollInterval = std::chrono::milliseconds(50);
 
 Value get_library_procedure(std::string_view name) {
   return get_procedure_closure(get_builtin_definition(name));
@@ -73,14 +56,16 @@ EvaluationResult Evaluator::evaluate_forms(EvaluationRequest request) {
   const InterruptHandler interrupt_handler;
   was_interrupted_ = false;
   start_evaluation(std::move(request));
-  while (true) {
-    if (std::optional<EvaluationResult> result = take_pending_result()) return std::move(*result);
-    if (is_interrupt_pending.exchange(false)) {
+  for (ProgressBar progress_bar;;) {
+    if (std::optional<EvaluationResult> result = take_pending_result()) {
+      if (was_interrupted_) result->message = "interrupted";
+      return std::move(*result);
+    }
+    if (interrupt_handler.take_interrupt()) {
       was_interrupted_ = true;
       node_.get_component<AdminComponent>().kill_scope(last_scope_);
     }
-    std::unique_lock lock(mutex_);
-    has_result_.wait_for(lock, kInterruptPollInterval, [this] { return !results_.empty(); });
+    if (!wait_for_result(kPollInterval)) progress_bar.update_bar();
   }
 }
 
@@ -92,9 +77,17 @@ std::optional<EvaluationResult> Evaluator::take_pending_result() {
   return result;
 }
 
-std::vector<std::string> Evaluator::get_defined_names() {
+bool Evaluator::wait_for_result(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  return has_result_.wait_for(lock, timeout, [this] { return !results_.empty(); });
+}
+
+std::vector<std::string> Evaluator::list_visible_names() {
+  const std::vector<std::string_view> builtin_names = list_public_builtin_names();
   const std::lock_guard lock(mutex_);
-  return defined_names_;
+  std::vector<std::string> names = defined_names_;
+  names.insert(names.end(), builtin_names.begin(), builtin_names.end());
+  return names;
 }
 
 bool Evaluator::is_main_process(Value pid) { return pid == main_pid_; }

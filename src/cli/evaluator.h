@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 
+#include "base/time.h"
 #include "builtins/language/evaluation_channel.h"
 #include "cli/client_session.h"
 
@@ -29,10 +30,12 @@ class Evaluator final : private EvaluationChannel {
 
   /// Returns a failure or exit that happened between two evaluations.
   std::optional<EvaluationResult> take_pending_result();
-  std::vector<std::string> get_defined_names();
+  /// Returns the built-in names and those that the user has bound.
+  std::vector<std::string> list_visible_names();
 
  private:
   void spawn_main_process();
+  bool wait_for_result(Duration timeout);
   bool is_main_process(Value pid) override;
   std::shared_ptr<const EvaluationRequest> get_request() override;
   void deliver_result(EvaluationResult result) override;

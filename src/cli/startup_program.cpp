@@ -5,6 +5,7 @@
 #include "base/time.h"
 #include "cli/repl.h"
 #include "compiler/reader.h"
+#include "compiler/source_files.h"
 
 namespace alate {
 namespace {

@@ -59,11 +59,6 @@ class LibraryContext final : public DefinitionContext {
   std::string library_name_ = "(alate)";
 };
 
-std::string_view get_keyword(const SpecialForm& form) {
-  std::string_view name = form.signature.substr(form.signature.starts_with('(') ? 1 : 0);
-  return name.substr(0, name.find_first_of(" )"));
-}
-
 class BuiltinLibrary {
  public:
   /// Returns the library, locked until the end of the full expression that contains the call.
@@ -143,7 +138,7 @@ class BuiltinLibrary {
   using NameMap = boost::unordered_flat_map<std::string_view, T, std::hash<std::string_view>>;
 
   void index_names() {
-    for (const SpecialForm* form : list_special_forms()) denotations_[get_keyword(*form)] = form;
+    for (const SpecialForm* form : list_special_forms()) denotations_[form->get_name()] = form;
     for (auto [name, opcode] : kInstructionNames) {
       add_definition({.name = std::string(name), .instruction = opcode});
     }
@@ -251,6 +246,10 @@ Denotation find_builtin_denotation(std::string_view name) {
   return BuiltinLibrary::acquire().find_denotation(name);
 }
 
+const Syntax* make_builtin_identifier(Arena& arena, std::string_view name) {
+  return make_alias(arena, *arena.create(make_identifier(name)), get_builtin_scope(), {});
+}
+
 BuiltinDefinition& get_builtin_definition(std::string_view name) {
   auto* definition = get_denoted<BuiltinDefinition>(find_builtin_denotation(name));
   if (!definition)
@@ -269,7 +268,7 @@ std::vector<const SpecialForm*> list_special_forms() {
 
 std::vector<std::string_view> list_public_builtin_names() {
   std::vector<std::string_view> names = BuiltinLibrary::acquire().list_library_names();
-  for (const SpecialForm* form : list_special_forms()) names.push_back(get_keyword(*form));
+  for (const SpecialForm* form : list_special_forms()) names.push_back(form->get_name());
   for (const BuiltinTopic* topic : get_builtin_topics()) {
     for (const Builtin& builtin : topic->builtins) names.push_back(builtin.get_name());
   }

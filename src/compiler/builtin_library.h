@@ -52,6 +52,8 @@ void install_library_resolver();
 
 Denotation find_builtin_denotation(std::string_view name);
 BuiltinDefinition& get_builtin_definition(std::string_view name);
+/// Returns an identifier that means the built-in `name` in every scope, even if it is private.
+const Syntax* make_builtin_identifier(Arena& arena, std::string_view name);
 
 /// Returns every built-in name that is not private, sorted.
 std::vector<std::string_view> list_public_builtin_names();

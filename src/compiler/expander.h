@@ -59,6 +59,11 @@ struct SpecialForm {
   Expression* (*expand)(const Expander& expander, const Syntax& form) = nullptr;
   /// Null if the form cannot contain definitions.
   void (*scan)(DefinitionContext& context, const Syntax& form) = nullptr;
+
+  std::string_view get_name() const {
+    const std::string_view rest = signature.substr(signature.starts_with('(') ? 1 : 0);
+    return rest.substr(0, rest.find_first_of(" )"));
+  }
 };
 
 std::span<const SpecialForm> get_core_forms();

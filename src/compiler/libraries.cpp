@@ -4,8 +4,7 @@
 
 #include "compiler/builtin_library.h"
 #include "compiler/library_index.h"
-#include "compiler/reader.h"
-#include "compiler/source_bundle.h"
+#include "compiler/source_files.h"
 #include "compiler/top_level_context.h"
 
 namespace alate {
@@ -290,16 +289,5 @@ std::string find_exporting_library(std::string_view name) {
 }
 
 std::span<const std::string_view> get_features() { return kFeatures; }
-
-bool is_source_file(const std::string& path) {
-  std::error_code error;
-  return SourceBundle::find_text(path) || std::filesystem::is_regular_file(path, error);
-}
-
-std::string resolve_source_path(std::string_view path, SourcePosition position) {
-  if (!position.file) return std::string(path);
-  const std::string sibling = std::filesystem::path(*position.file).parent_path() / path;
-  return is_source_file(sibling) ? sibling : std::string(path);
-}
 
 }  // namespace alate

@@ -28,8 +28,4 @@ std::string find_exporting_library(std::string_view name);
 /// The feature identifiers of `cond-expand`.
 std::span<const std::string_view> get_features();
 
-bool is_source_file(const std::string& path);
-/// Returns `path` relative to the file of `position` if that exists, and otherwise unchanged.
-std::string resolve_source_path(std::string_view path, SourcePosition position);
-
 }  // namespace alate

@@ -124,6 +124,8 @@ class Namespace::Linker {
 
   Value link_form(Expression* form) {
     const ExpressionBuilder builder(arena_, form->position);
+    const GlobalVariable* defined_variable =
+        form->kind == kGlobalDefinition ? form->global : nullptr;
     lower_expression(*form);
     if (form->position.file) {
       // With no tail call, every backtrace ends at the top-level form.
@@ -132,6 +134,10 @@ class Namespace::Linker {
     }
     const Expression* lambda = optimize_expression(arena_, builder.make_lambda({}, form));
     const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram);
+    const auto source = names_.procedure_sources_.find(defined_variable);
+    if (source != names_.procedure_sources_.end() && compiled.free_variables.empty()) {
+      source->second.code = Pinned(*compiled.children.back().code);
+    }
     std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
     for (const Variable* variable : compiled.free_variables) {
       slots.push_back(embedded_objects_.at(variable));
@@ -201,11 +207,44 @@ VectorRef Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& are
   TopLevelContext context(arena, *scope);
   for (const Syntax* import_set : new_imports) import_library(context, *import_set);
   context.scan_forms(forms);
-  const VectorRef thunks =
-      Linker(*this, heap, bindings, arena).link_forms(context.expand_deferred_forms());
+  const std::vector<Expression*> new_forms = context.expand_deferred_forms();
+  for (Expression* form : new_forms) record_procedure_source(context, *form);
+  std::vector<Expression*> all_forms =
+      expand_dependent_procedures(bindings, context.get_shadowed_builtins());
+  all_forms.insert(all_forms.end(), new_forms.begin(), new_forms.end());
+  const VectorRef thunks = Linker(*this, heap, bindings, arena).link_forms(std::move(all_forms));
   environment_scopes_[key] = scope;
   heap.charge_fuel(arena.get_allocated_bytes());
   return thunks;
+}
+
+void Namespace::record_procedure_source(const TopLevelContext& context, Expression& form) {
+  if (form.kind != kGlobalDefinition) return;
+  procedure_sources_.erase(form.global);
+  const auto* expand_definition = context.find_definition_source(&form);
+  const ExpressionKind kind = form.operands[0]->kind;
+  if (!expand_definition || (kind != kLambda && kind != kCaseLambda)) return;
+  ProcedureSource& source = procedure_sources_[form.global] = {
+      context.get_expander().get_arena().shared_from_this(), expand_definition};
+  visit_expressions(form, [&](const Expression& part) { source.builtins.insert(part.builtin); });
+}
+
+std::vector<Expression*> Namespace::expand_dependent_procedures(
+    BindingTable bindings, const std::vector<BuiltinDefinition*>& builtins) const {
+  std::vector<Expression*> definitions;
+  if (builtins.empty()) return definitions;
+  for (const auto& [variable, source] : procedure_sources_) {
+    if (source.code.get_value().is_false() ||
+        std::ranges::find_first_of(builtins, source.builtins) == builtins.end())
+      continue;
+    const Value content =
+        BindingRef(bindings.get_elements()[variable->binding_index.value_or(0)]).get_content();
+    if (content.is_closure() &&
+        ClosureRef(content).get_code().get_value() == source.code.get_value()) {
+      definitions.push_back((*source.expand_definition)());
+    }
+  }
+  return definitions;
 }
 
 void Namespace::define_variable(Heap& heap, BindingTable bindings, size_t binding_index,

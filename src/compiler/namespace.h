@@ -1,6 +1,7 @@
 #pragma once
 
 #include "compiler/binding_table.h"
+#include "compiler/definition_context.h"
 #include "compiler/libraries.h"
 
 namespace alate {
@@ -31,10 +32,25 @@ class Namespace {
  private:
   class Linker;
 
+  /// Built-ins are constants in compiled code. So that a top-level procedure still sees a later
+  /// definition of a built-in's name, it is compiled again from this.
+  struct ProcedureSource {
+    std::shared_ptr<Arena> arena;
+    const DefinitionContext::DeferredExpression* expand_definition;
+    std::set<const BuiltinDefinition*> builtins;
+    Pinned code;  ///< The source is obsolete once the variable holds other code.
+  };
+
+  void record_procedure_source(const TopLevelContext& context, Expression& form);
+  /// Returns fresh definitions of the procedures that name any of `builtins`.
+  std::vector<Expression*> expand_dependent_procedures(
+      BindingTable bindings, const std::vector<BuiltinDefinition*>& builtins) const;
+
   Value id_;
   LibraryRegistry libraries_;
   TopLevelScope main_scope_{libraries_, "", true};
   std::map<std::string, TopLevelScope*> environment_scopes_;
+  std::map<const GlobalVariable*, ProcedureSource> procedure_sources_;
   std::vector<const GlobalVariable*> variables_;  // By binding index.
 };
 

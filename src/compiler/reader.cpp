@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "compiler/datum.h"
-#include "compiler/source_bundle.h"
 #include "data/number_text.h"
 #include "data/numeric_vectors.h"
 #include "data/unicode.h"
@@ -79,8 +78,17 @@ bool Reader::skip_line_ending() {
   return skip_prefix("\r\n") || skip_prefix("\n") || skip_prefix("\r");
 }
 
+void Reader::skip_line() {
+  while (!is_at_end() && !skip_line_ending()) skip_bytes(1);
+}
+
+void Reader::skip_malformed_datum() {
+  skip_line();
+  while (peek_byte() == ' ' || peek_byte() == '\t') skip_line();
+}
+
 void Reader::throw_truncation_error(SourcePosition start, std::string_view message) {
-  is_truncated_ = true;
+  unterminated_start_ = start;
   throw_read_error(start, fmt::format("unexpected end of input: {}", message));
 }
 
@@ -92,7 +100,7 @@ void Reader::skip_whitespace_and_comments() {
     } else if (peek_byte() != ';' && peek_byte() != '#') {
       return;
     } else if (skip_prefix(";") || skip_prefix("#!/") || skip_prefix("#! ")) {
-      while (!is_at_end() && !skip_line_ending()) skip_bytes(1);
+      skip_line();
     } else if (skip_prefix("#|")) {
       skip_block_comment(start);
     } else if (skip_prefix("#;")) {
@@ -325,26 +333,15 @@ const Syntax* Reader::read_number_or_identifier(SourcePosition start) {
   return make_text_node(SyntaxKind::kIdentifier, fold_case_ ? fold_case(token) : token, start);
 }
 
-std::string read_source_text(const std::string& path) {
-  if (const std::string* bundled_text = SourceBundle::find_text(path)) return *bundled_text;
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "rbe"), std::fclose);
-  std::string text;
-  char buffer[16384];
-  while (file && !std::feof(file.get()) && !std::ferror(file.get())) {
-    text.append(buffer, std::fread(buffer, 1, sizeof(buffer), file.get()));
-    check_expansion_size(Arena(), {}, text.size() / sizeof(void*));
+std::optional<SourcePosition> find_unterminated_datum(std::string_view text) {
+  Arena arena;
+  Reader reader(arena, text, {nullptr, 1, 1});
+  try {
+    reader.read_all_data();
+    return std::nullopt;
+  } catch (const SchemeError&) {
+    return reader.get_unterminated_start();
   }
-  if (!file || std::ferror(file.get())) {
-    throw SchemeError(ErrorKind::kFile,
-                      fmt::format("cannot read {}: {}", path, std::strerror(errno)));
-  }
-  SourceBundle::record_text(path, text);
-  return text;
-}
-
-std::vector<const Syntax*> read_source_file(Arena& arena, const std::string& path, bool fold_case) {
-  const std::string text = read_source_text(path);
-  return Reader(arena, text, {intern_file_name(path), 1, 1}, fold_case).read_all_data();
 }
 
 std::optional<Value> parse_port_datum(Heap& heap, std::string_view& text, bool is_at_end,

@@ -24,13 +24,15 @@ class Reader {
   const Syntax* read_datum();
   std::vector<const Syntax*> read_all_data();
 
+  /// After an error, skips the rest of the line and the indented lines that follow it.
+  void skip_malformed_datum();
   void skip_remaining_text() { skip_bytes(text_.size() - offset_); }
 
   SourcePosition get_position() const { return position_; }
   /// Returns the number of bytes consumed.
   size_t get_offset() const { return offset_; }
-  /// Returns whether the last error was caused by the text ending inside a datum or comment.
-  bool is_truncated() const { return is_truncated_; }
+  /// If the text ended inside a datum or comment, returns the start of the innermost one.
+  std::optional<SourcePosition> get_unterminated_start() const { return unterminated_start_; }
   bool is_folding_case() const { return fold_case_; }
 
  private:
@@ -40,6 +42,7 @@ class Reader {
   void skip_bytes(size_t count);
   bool skip_prefix(std::string_view prefix);
   bool skip_line_ending();
+  void skip_line();
   void skip_whitespace_and_comments();
   void skip_block_comment(SourcePosition start);
   std::string_view read_token();
@@ -64,14 +67,12 @@ class Reader {
   size_t offset_ = 0;
   SourcePosition position_;
   bool fold_case_;
-  bool is_truncated_ = false;
+  std::optional<SourcePosition> unterminated_start_;
   std::map<std::string_view, const Syntax*> labels_;  // A kBackReference while it is being read.
 };
 
-/// Both throw a file error if `path` cannot be read.
-std::string read_source_text(const std::string& path);
-std::vector<const Syntax*> read_source_file(Arena& arena, const std::string& path,
-                                            bool fold_case = false);
+/// Returns Reader::get_unterminated_start after reading all of `text`.
+std::optional<SourcePosition> find_unterminated_datum(std::string_view text);
 
 /// The DatumParser of objects/input_port.h.
 std::optional<Value> parse_port_datum(Heap& heap, std::string_view& text, bool is_at_end,

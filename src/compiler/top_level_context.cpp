@@ -4,7 +4,7 @@
 
 #include "compiler/builtin_library.h"
 #include "compiler/libraries.h"
-#include "compiler/reader.h"
+#include "compiler/source_files.h"
 
 namespace alate {
 
@@ -18,11 +18,18 @@ void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpressio
   GlobalVariable* variable = &scope_.get_variable(identifier);
   if (auto* builtin = get_denoted<BuiltinDefinition>(scope_.find_denotation(identifier))) {
     variable->shadowed_builtin = builtin;
+    shadowed_builtins_.push_back(builtin);
   }
   add_keyword(identifier, variable);
-  steps_.emplace_back([builder = get_expander().get_builder(identifier), variable, value] {
+  const ExpressionBuilder builder = get_expander().get_builder(identifier);
+  const auto* source = get_expander().get_arena().create<DeferredExpression>([=] {
     Expression* definition = builder.make_expression(ExpressionKind::kGlobalDefinition, {value()});
     definition->global = variable;
+    return definition;
+  });
+  steps_.emplace_back([this, source] {
+    Expression* definition = (*source)();
+    definition_sources_[definition] = source;
     return definition;
   });
 }

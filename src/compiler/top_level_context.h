@@ -22,6 +22,16 @@ class TopLevelContext final : public DefinitionContext {
   /// Runs the second pass, and returns the forms in the order of evaluation.
   std::vector<Expression*> expand_deferred_forms();
 
+  /// Returns a function that expands the `definition` again, for as long as the arena lives, or
+  /// nullptr if it belongs to a library.
+  const DeferredExpression* find_definition_source(const Expression* definition) const {
+    const auto found = definition_sources_.find(definition);
+    return found == definition_sources_.end() ? nullptr : found->second;
+  }
+  const std::vector<BuiltinDefinition*>& get_shadowed_builtins() const {
+    return shadowed_builtins_;
+  }
+
   TopLevelContext* get_top_level() override { return this; }
   const std::string* get_library_name() const override { return &scope_.get_library_name(); }
   LibraryRegistry& get_libraries() const { return *scope_.get_libraries(); }
@@ -39,6 +49,8 @@ class TopLevelContext final : public DefinitionContext {
 
   TopLevelScope& scope_;
   std::vector<DeferredExpression> steps_;  // One that only rebinds an identifier returns null.
+  std::map<const Expression*, const DeferredExpression*> definition_sources_;
+  std::vector<BuiltinDefinition*> shadowed_builtins_;
   std::vector<Rebinding> rebindings_;
   std::vector<std::string> open_files_;
 };

@@ -9,6 +9,7 @@
 #include "process/scheduler.h"
 #include "value/identity.h"
 #include "value/symbol.h"
+#include "vm/association.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -22,6 +23,12 @@ std::atomic<EvaluationChannel*> installed_channel = nullptr;
 EvaluationChannel* get_main_channel() {
   EvaluationChannel* channel = installed_channel;
   return channel && channel->is_main_process(get_current_pid()) ? channel : nullptr;
+}
+
+/// Returns nullptr in a process that runs on behalf of another node.
+EvaluationChannel* get_owner_channel() {
+  const bool is_own_process = get_current_owner().get_id().client == get_local_node_id();
+  return is_own_process ? installed_channel.load() : get_main_channel();
 }
 
 std::shared_ptr<const EvaluationRequest> get_main_request() {
@@ -42,12 +49,14 @@ void finish_evaluation(EvaluationResult result) {
   }
 }
 
+/// Returns the name of the request's PresentationStyle.
 Value await_evaluation(CallContext& call) {
   if (!get_main_channel()) return call.finish(kUnspecified);
   const auto request = get_main_request();
   if (!request) return call.suspend();
   enter_owner_scope(request->scope);
-  return kUnspecified;
+  constexpr std::string_view kStyleNames[] = {"plain", "terminal", "notebook"};
+  return intern_symbol(kStyleNames[static_cast<size_t>(request->style)]);
 }
 
 Value compile_evaluation(CallContext& call) {
@@ -66,9 +75,24 @@ Value compile_evaluation(CallContext& call) {
   return program;
 }
 
-void report_results(Value results) {
+/// `table` is the row count followed by lists of strings.
+void add_table(EvaluationResult& result, PairRef table) {
+  result.table_row_count = convert_argument<size_t>(table.get_car());
+  for (const Value row : ListElements(table.get_cdr())) {
+    std::vector<std::string>& cells = result.table_rows.emplace_back();
+    for (const Value cell : ListElements(row)) cells.push_back(convert_argument<std::string>(cell));
+  }
+}
+
+/// `rendering` is the text of an SVG image, or the argument of add_table.
+void report_results(Value results, std::optional<Value> rendering = std::nullopt) {
   const auto request = get_main_request();
   EvaluationResult result{Status::kReturned};
+  if (rendering && rendering->is_pair()) {
+    add_table(result, PairRef(*rendering));
+  } else if (rendering) {
+    result.svg = convert_argument<std::string>(*rendering);
+  }
   if (request && request->print_options) {
     const bool is_multiple = MultipleValuesRef::matches(results);
     for (const Value value :
@@ -120,7 +144,7 @@ Value exit_program(CallContext& call, std::optional<Value> status) {
   const Value code = status.value_or(kTrue);
   const int exit_code =
       code.is_fixnum() ? static_cast<int>(code.get_fixnum() & 0xFF) : code.is_false();
-  if (EvaluationChannel* channel = installed_channel) {
+  if (EvaluationChannel* channel = get_owner_channel()) {
     channel->deliver_result({.status = Status::kExited, .exit_code = exit_code});
   } else if (exit_code != 0) {
     throw SchemeError("the process exited with the status", {code});
@@ -129,13 +153,11 @@ Value exit_program(CallContext& call, std::optional<Value> status) {
 }
 
 Value get_command_line(CallContext& call) {
-  // `job-submit-file` binds it like a parameter, so that the job's tasks inherit it.
-  static const Value kKey = intern_permanent_symbol("%command-line");
-  for (const Value binding : ListElements(call.get_dynamic(DynamicRegister::kParameters))) {
-    if (binding.is_pair() && get_car(binding) == kKey) return get_cdr(binding);
-  }
+  const Value job_binding = find_association(call.get_dynamic(DynamicRegister::kParameters),
+                                             intern_symbol("%command-line"));
+  if (job_binding.is_pair()) return get_cdr(job_binding);
   Heap& heap = call.get_heap();
-  const EvaluationChannel* channel = installed_channel;
+  const EvaluationChannel* channel = get_owner_channel();
   if (!channel) return heap.make_list({heap.make_string("alate")});
   ListBuilder list(heap);
   for (const std::string& argument : channel->get_command_line())
@@ -150,7 +172,7 @@ constexpr Builtin kProgramBuiltins[] = {
      invoke_builtin<exit_program>},
     {"(%await-evaluation)", "", invoke_builtin<await_evaluation>},
     {"(%compile-evaluation)", "", invoke_builtin<compile_evaluation>},
-    {"(%report-evaluation-results values)", "", invoke_builtin<report_results>},
+    {"(%report-evaluation-results values [rendering])", "", invoke_builtin<report_results>},
     {"(%report-evaluation-error object backtrace)", "", invoke_builtin<report_error>},
 };
 

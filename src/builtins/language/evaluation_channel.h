@@ -11,6 +11,9 @@
 
 namespace alate {
 
+/// How a result that is a table or a plot is shown.
+enum class PresentationStyle : uint8_t { kPlain, kTerminal, kNotebook };
+
 /// Top-level forms for the main process, which are expanded together.
 struct EvaluationRequest {
   std::shared_ptr<Arena> arena;
@@ -19,6 +22,7 @@ struct EvaluationRequest {
   bool is_program = false;
   /// How to write the results, if they are needed.
   std::optional<PrintOptions> print_options;
+  PresentationStyle style = PresentationStyle::kPlain;
   /// The OwnerId::scope of the processes that the evaluation starts.
   uint64_t scope = 0;
 };
@@ -29,6 +33,10 @@ struct EvaluationResult {
   Status status;
   std::vector<std::string> written_values;  ///< Without unspecified values.
   int exit_code = 0;
+  /// For a table in PresentationStyle::kNotebook: the header and the first rows.
+  std::vector<std::vector<std::string>> table_rows;
+  size_t table_row_count = 0;
+  std::string svg;  ///< For a plot in PresentationStyle::kNotebook.
   // For kFailed.
   std::string message;
   std::vector<std::string> notes;

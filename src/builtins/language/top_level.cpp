@@ -6,7 +6,7 @@
 #include "compiler/builtin_library.h"
 #include "compiler/datum.h"
 #include "compiler/reader.h"
-#include "compiler/source_bundle.h"
+#include "compiler/source_files.h"
 #include "data/lists.h"
 #include "objects/input_port.h"
 #include "process/scheduler.h"
@@ -44,34 +44,31 @@ Value compile_datum(CallContext& call, Value datum, Value import_sets) {
                                                convert_import_sets(*arena, import_sets));
 }
 
-Value compile_text(CallContext& call, const std::string& text, const std::string& path,
-                   Value import_sets) {
+Value compile_file(CallContext& call, const std::string& path, Value import_sets) {
   const auto arena = std::make_shared<Arena>();
-  const auto forms = Reader(*arena, text, {intern_file_name(path), 1, 1}).read_all_data();
-  return ProcessTopLevel(call).compile_program(*arena, forms,
+  return ProcessTopLevel(call).compile_program(*arena, read_source_file(*arena, path),
                                                convert_import_sets(*arena, import_sets));
 }
 
-Value compile_file(CallContext& call, const std::string& path, Value import_sets) {
-  return compile_text(call, read_source_text(path), path, import_sets);
-}
-
-Value collect_source_files(CallContext& call, const std::string& path) {
+/// Expands the program `path`, and returns (path . text) for each file that this reads.
+Value bundle_source_files(Heap& heap, const std::string& path) {
   SourceBundle bundle;
-  compile_file(call, path, kFalse);
-  Heap& heap = call.get_heap();
+  const auto arena = std::make_shared<Arena>();
+  const BindingTable bindings = BindingTable::create(heap);
+  Namespace(kFalse, bindings).compile_forms(heap, bindings, *arena, read_source_file(*arena, path));
   ListBuilder files(heap);
-  for (const auto& [file_path, text] : bundle.texts) {
-    files.append_element(heap.make_pair(heap.make_string(file_path), heap.make_string(text)));
+  for (const auto& [name, text] : bundle.texts) {
+    files.append_element(heap.make_pair(heap.make_string(name), heap.make_string(text)));
   }
   return files.finish_list();
 }
 
-Value compile_source_files(CallContext& call, const std::string& path, Value files) {
+Value compile_bundle(CallContext& call, const std::string& path, Value files) {
   SourceBundle bundle;
   for (const Value file : ListElements(files)) {
-    bundle.texts[convert_argument<std::string>(get_car(file))] =
-        convert_argument<std::string>(get_cdr(file));
+    const auto entry = convert_argument<PairRef>(file);
+    bundle.texts[convert_argument<std::string>(entry.get_car())] =
+        convert_argument<std::string>(entry.get_cdr());
   }
   return compile_file(call, path, kFalse);
 }
@@ -89,10 +86,9 @@ void define_variable(CallContext& call, Value id, size_t index, Value value, boo
 
 constexpr Builtin kTopLevelBuiltins[] = {
     {"(%compile-datum datum import-sets)", "", invoke_builtin<compile_datum>},
-    {"(%compile-text text path import-sets)", "", invoke_builtin<compile_text>},
+    {"(%bundle-source-files path)", "", invoke_builtin<bundle_source_files>},
+    {"(%compile-bundle path files)", "", invoke_builtin<compile_bundle>},
     {"(%compile-file path import-sets)", "", invoke_builtin<compile_file>},
-    {"(%collect-source-files path)", "", invoke_builtin<collect_source_files>},
-    {"(%compile-source-files path files)", "", invoke_builtin<compile_source_files>},
     {"(%get-program-form program index)", "", invoke_builtin<get_program_form>},
     {"(%define! top-level-id index value assigned?)", "", invoke_builtin<define_variable>},
 };

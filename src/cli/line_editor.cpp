@@ -1,0 +1,191 @@
+#include "cli/line_editor.h"
+
+#include <histedit.h>
+#include <langinfo.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <clocale>
+#include <iostream>
+
+#include "compiler/reader.h"
+#include "value/utf8.h"
+
+namespace alate {
+namespace {
+
+constexpr int kHistorySize = 1000;
+constexpr size_t kIndentWidth = 2;
+constexpr size_t kMaxListedCompletionCount = 120;
+constexpr size_t kDefaultTerminalWidth = 80;
+
+std::u32string get_text_before_cursor(EditLine* editor) {
+  return {el_wline(editor)->buffer, el_wline(editor)->cursor};
+}
+
+std::u32string get_whole_text(EditLine* editor) {
+  return {el_wline(editor)->buffer, el_wline(editor)->lastchar};
+}
+
+/// Pasted text has its own indentation, and its tabs are not requests for completion.
+bool is_pasting() {
+  int byte_count = 0;
+  return ioctl(STDIN_FILENO, FIONREAD, &byte_count) == 0 && byte_count > 0;
+}
+
+size_t find_line_start(std::u32string_view text, size_t index) {
+  return text.substr(0, index).rfind('\n') + 1;
+}
+
+/// The column for a new line after `text`: inside its innermost open list, and zero in a string.
+size_t compute_indentation(std::u32string_view text) {
+  const std::optional<SourcePosition> start = find_unterminated_datum(encode_utf8(text));
+  if (!start) return 0;
+  for (size_t line = 1; line < start->line; ++line) text.remove_prefix(text.find('\n') + 1);
+  if (start->column <= text.size() && text[start->column - 1] == '"') return 0;
+  return (start->line == 1 ? kPrompt.size() : 0) + start->column - 1 + kIndentWidth;
+}
+
+size_t get_terminal_width() {
+  winsize size{};
+  ioctl(STDOUT_FILENO, TIOCGWINSZ, &size);
+  return size.ws_col > 0 ? size.ws_col : kDefaultTerminalWidth;
+}
+
+/// A full line of spaces wraps only if the program's output has left the cursor past column one.
+void move_to_fresh_line() {
+  std::cout << std::string(get_terminal_width(), ' ') << '\r' << std::flush;
+}
+
+void print_in_columns(const std::vector<std::string>& names) {
+  const size_t column_width = std::ranges::max(names, {}, &std::string::size).size() + 2;
+  const size_t column_count = std::max<size_t>(1, (get_terminal_width() - 1) / column_width);
+  for (size_t index = 0; index < std::min(names.size(), kMaxListedCompletionCount); ++index) {
+    if (index % column_count == 0) std::cout << '\n';
+    std::cout << names[index] << std::string(column_width - names[index].size(), ' ');
+  }
+  std::cout << (names.size() > kMaxListedCompletionCount ? "\n...\n" : "\n") << std::flush;
+}
+
+std::string get_history_path() {
+  if (const char* path = std::getenv("ALATE_HISTORY_FILE")) return path;
+  const char* home = std::getenv("HOME");
+  return home ? std::string(home) + "/.alate_history" : "";
+}
+
+}  // namespace
+
+LineEditor::LineEditor(NameSource list_names)
+    : list_names_(std::move(list_names)),
+      history_path_(get_history_path()),
+      history_(history_init()) {
+  std::setlocale(LC_CTYPE, "");
+  if (std::string_view(nl_langinfo(CODESET)) != "UTF-8") std::setlocale(LC_CTYPE, "C.UTF-8");
+  HistEvent event;
+  ::history(history_, &event, H_SETSIZE, kHistorySize);
+  ::history(history_, &event, H_SETUNIQUE, 1);
+  ::history(history_, &event, H_LOAD, history_path_.c_str());
+
+  editor_ = el_init("alate", stdin, stdout, stderr);
+  el_set(editor_, EL_CLIENTDATA, this);
+  el_set(editor_, EL_EDITOR, "emacs");
+  el_set(editor_, EL_HIST, ::history, history_);
+  el_set(
+      editor_, EL_PROMPT, +[](EditLine*) { return kPrompt.data(); });
+  el_set(editor_, EL_BIND, "^R", "em-inc-search-prev", nullptr);
+  el_set(editor_, EL_BIND, "^W", "ed-delete-prev-word", nullptr);
+  el_set(editor_, EL_BIND, "\\e[3~", "ed-delete-next-char", nullptr);
+  bind_keys<&LineEditor::accept_or_continue_input>(L"accept-form", {L"^M", L"^J"});
+  bind_keys<&LineEditor::complete_name>(L"complete-name", {L"^I"});
+  bind_keys<&LineEditor::move_vertically<-1>>(L"line-up", {L"\\e[A", L"\\eOA"});
+  bind_keys<&LineEditor::move_vertically<1>>(L"line-down", {L"\\e[B", L"\\eOB"});
+}
+
+LineEditor::~LineEditor() {
+  el_end(editor_);
+  history_end(history_);
+}
+
+template <LineEditor::KeyAction kAction>
+void LineEditor::bind_keys(const wchar_t* action_name, std::initializer_list<const wchar_t*> keys) {
+  const auto handle_key = +[](EditLine* editor, wint_t /*key*/) {
+    LineEditor* self = nullptr;
+    el_get(editor, EL_CLIENTDATA, &self);
+    return (self->*kAction)();
+  };
+  el_wset(editor_, EL_ADDFN, action_name, action_name, handle_key);
+  for (const wchar_t* key : keys) el_wset(editor_, EL_BIND, key, action_name, nullptr);
+}
+
+std::optional<std::string> LineEditor::read_input() {
+  move_to_fresh_line();
+  el_resize(editor_);
+  int count = 0;
+  const char* text = el_gets(editor_, &count);
+  if (!text) {
+    const bool is_interrupted = count < 0 && errno == EINTR;
+    std::cout << '\n' << std::flush;
+    return is_interrupted ? std::optional<std::string>("") : std::nullopt;
+  }
+  const std::string input = text;
+  const std::string entry = input.substr(0, input.find_last_not_of(" \n") + 1);
+  if (HistEvent event; !entry.empty()) {
+    ::history(history_, &event, H_ENTER, entry.c_str());
+    ::history(history_, &event, H_SAVE, history_path_.c_str());
+  }
+  return input;
+}
+
+unsigned char LineEditor::accept_or_continue_input() {
+  const std::u32string text = get_whole_text(editor_);
+  if (find_unterminated_datum(encode_utf8(text))) {
+    const size_t width = is_pasting() ? 0 : compute_indentation(get_text_before_cursor(editor_));
+    el_insertstr(editor_, ('\n' + std::string(width, ' ')).c_str());
+    return CC_REFRESH;
+  }
+  // Only libedit's own command can move below a multi-line form, so an unused key invokes it.
+  el_wset(editor_, EL_BIND, L"^]", L"ed-newline", nullptr);
+  el_wpush(editor_, L"\x1D");
+  return CC_NORM;
+}
+
+unsigned char LineEditor::complete_name() {
+  const std::u32string text = get_text_before_cursor(editor_);
+  const std::string prefix = encode_utf8(text.substr(text.find_last_of(U" \n()[]'`,\"") + 1));
+  if (prefix.empty() || is_pasting()) {
+    el_insertstr(editor_, is_pasting() ? "\t" : "  ");
+    return CC_REFRESH;
+  }
+  std::vector<std::string> names = list_names_();
+  std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+  if (names.empty()) return CC_REFRESH_BEEP;
+  std::ranges::sort(names);
+  names.erase(std::unique(names.begin(), names.end()), names.end());
+  const auto common_end = std::ranges::mismatch(names.front(), names.back()).in1;
+  const std::string extension(names.front().begin() + std::ssize(prefix), common_end);
+  if (!extension.empty() || names.size() == 1) {
+    el_insertstr(editor_, extension.c_str());
+    return CC_REFRESH;
+  }
+  print_in_columns(names);
+  return CC_REDISPLAY;
+}
+
+/// Moves to the adjacent line of the form, or through the history if there is none.
+template <int kDirection>
+unsigned char LineEditor::move_vertically() {
+  const std::u32string text = get_whole_text(editor_) + U'\n';
+  const size_t cursor = get_text_before_cursor(editor_).size();
+  const size_t line_start = find_line_start(text, cursor);
+  const size_t next_line_start = text.find('\n', cursor) + 1;
+  if (kDirection < 0 ? line_start == 0 : next_line_start == text.size()) {
+    el_wpush(editor_, kDirection < 0 ? L"\x10" : L"\x0E");  // Ctrl-P or Ctrl-N.
+    return CC_NORM;
+  }
+  const size_t start = kDirection < 0 ? find_line_start(text, line_start - 1) : next_line_start;
+  const size_t target = std::min(start + cursor - line_start, text.find('\n', start));
+  el_cursor(editor_, static_cast<int>(target - cursor));
+  return CC_CURSOR;
+}
+
+}  // namespace alate

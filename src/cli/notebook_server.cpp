@@ -1,0 +1,59 @@
+#include "cli/notebook_server.h"
+
+#include <csignal>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "cli/error_display.h"
+
+namespace alate {
+namespace {
+
+using Json = nlohmann::json;
+
+/// Enough for the text of a plot.
+constexpr PrintOptions kNotebookPrintOptions = {
+    .max_depth = 20, .max_length = 1000, .max_size = 1 << 20};
+
+EvaluationResult evaluate_cell(Evaluator& evaluator, SourceText cell) {
+  EvaluationRequest request{.print_options = kNotebookPrintOptions,
+                            .style = PresentationStyle::kNotebook};
+  if (std::optional<EvaluationResult> failure = read_request_forms(cell, request)) return *failure;
+  return evaluator.evaluate_forms(std::move(request));
+}
+
+Json make_reply(const EvaluationResult& result, SourceText cell) {
+  if (result.status == EvaluationResult::Status::kFailed)
+    return {{"error", format_failure(result, cell)}};
+  Json reply = {{"values", result.written_values}};
+  if (!result.table_rows.empty()) {
+    reply["table"] = {{"rows", result.table_rows}, {"row_count", result.table_row_count}};
+  }
+  if (!result.svg.empty()) reply["svg"] = result.svg;
+  return reply;
+}
+
+}  // namespace
+
+int serve_notebook(Evaluator& evaluator) {
+  std::signal(SIGINT, SIG_IGN);
+  for (std::string line; std::getline(std::cin, line);) {
+    const Json request = Json::parse(line);
+    Json reply;
+    if (request.contains("code")) {
+      const SourceText cell{request.at("name").get_ref<const std::string&>(),
+                            request.at("code").get_ref<const std::string&>()};
+      const EvaluationResult result = evaluate_cell(evaluator, cell);
+      if (result.status == EvaluationResult::Status::kExited) return result.exit_code;
+      reply = make_reply(result, cell);
+    } else {
+      reply["names"] = evaluator.list_visible_names();
+    }
+    std::cout << request.at("id").get<std::string>() +
+                     reply.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n'
+              << std::flush;
+  }
+  return 0;
+}
+
+}  // namespace alate
