@@ -139,7 +139,16 @@ void Heap::collect(CollectionKind kind, RootScanner& roots) {
   if (has_forwarded_old_object_ || old_->size_ > old_->live_size_ + growth + kMinGrowth) {
     kind = CollectionKind::kMajor;
   }
+  // A dead old object, such as the former head of a queue or a stream, keeps everything after it
+  // alive in a minor collection. A major one is then cheaper, if little is really live.
+  const bool is_nursery_full = needs_collection();
+  if (is_nursery_full && 4 * old_->live_size_ < promoted_size_) kind = CollectionKind::kMajor;
+  const size_t initial_size = old_->size_;
   collector_.collect(kind, roots);
+  if (is_nursery_full) {
+    promoted_size_ = kind == CollectionKind::kMinor ? old_->size_ - initial_size
+                                                    : promoted_size_ - promoted_size_ / 32;
+  }
   reset_nursery();
 }
 

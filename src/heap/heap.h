@@ -242,6 +242,8 @@ class Heap {
   std::vector<Chunk*> unscanned_chunks_;
   /// The bytes added directly to the old generation since the last collection.
   size_t direct_size_ = 0;
+  /// The bytes that survived the last minor collection of a full nursery; decays while none runs.
+  size_t promoted_size_ = 0;
   size_t allocation_limit_ = kNurseryReservation / 2;
   bool has_forwarded_old_object_ = false;
   int64_t last_epoch_;

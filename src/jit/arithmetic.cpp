@@ -317,6 +317,12 @@ bool compile_math_call(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+bool compile_power(Compiler& compiler, const Operation& operation) {
+  const bool is_square = compiler.state[operation[1]].constant == Value::from_fixnum(2);
+  return is_square ? compile_square(compiler, operation)
+                   : compile_math_call<math::pow>(compiler, operation);
+}
+
 constexpr Intrinsic kIntrinsics[] = {
     {"+", Intrinsic::kFolded, compile_arithmetic<Inst::kIdAdd, Inst::kIdAddsd, std::plus<>>},
     {"-", Intrinsic::kFolded, compile_arithmetic<Inst::kIdSub, Inst::kIdSubsd, std::minus<>>},
@@ -353,7 +359,7 @@ constexpr Intrinsic kIntrinsics[] = {
     {"acos", 1, compile_math_call<math::acos>},
     {"atan", 1, compile_math_call<math::atan>},
     {"atan", 2, compile_math_call<math::atan2>},
-    {"expt", 2, compile_math_call<math::pow>},
+    {"expt", 2, compile_power},
     {"normal-cdf", 1, compile_math_call<math::normal_cdf>},
 };
 

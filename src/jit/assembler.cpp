@@ -26,9 +26,10 @@ void Assembler::load_bits(const x86::Gp& destination, uint64_t bits) {
 }
 
 void Assembler::align_displacement(size_t opcode_size) {
-  static constexpr uint8_t kNops[3][3] = {{0x90}, {0x66, 0x90}, {0x0F, 0x1F, 0x00}};
+  // Unlike a nop, a segment prefix costs no micro-operation. It has no effect in 64-bit mode.
+  constexpr uint8_t kCsPrefix = 0x2E;
   const size_t remaining = 16 - (offset() + opcode_size) % 16;
-  if (remaining < sizeof(int32_t)) embed(kNops[remaining - 1], remaining);
+  if (remaining < sizeof(int32_t)) embedUInt8(kCsPrefix, remaining);
 }
 
 void Assembler::handleError(asmjit::Error /*error*/, const char* message,

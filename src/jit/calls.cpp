@@ -157,7 +157,7 @@ class CallCompiler {
         return Slot{.constant = Value::from_address(address, 0), .type = Type::kOther};
       };
       state_[base_ - 2] = make_link_word(&get_return_call());
-      state_[base_ - 1] = make_link_word(compiler_.cache.get_routines().interpreter_return_address);
+      state_[base_ - 1] = make_link_word(compiler_.cache.get_routines().trampoline.return_address);
     }
     enter_scope(scope);
   }
@@ -189,7 +189,7 @@ class CallCompiler {
   }
 
   /// Continues after the call with its result, which is in rax.
-  void complete_call() {
+  void complete_call(Value sample = kAbsent) {
     if (return_scope_ == nullptr) {
       emit_return(code_);
       return compiler_.finish_fragment();
@@ -203,7 +203,8 @@ class CallCompiler {
       if (index >= base_ - static_cast<int>(kLinkWords)) slot = {};
     }
     state_.unpin_registers();
-    compiler_.define_gpr(return_scope_->base + get_return_call().get_a(), rax, Type::kUnknown);
+    compiler_.define_gpr(return_scope_->base + get_return_call().get_a(), rax, Type::kUnknown,
+                         sample);
     compiler_.continue_in(*return_scope_, return_index_ + 1);
     compiler_.request_merge();
   }
@@ -227,7 +228,7 @@ class CallCompiler {
       compiler_.cache.emit_stub({Stub::Kind::kCall, 0, {&scope, 0, version.slots}, &version});
     }
     pop_frame();
-    complete_call();
+    complete_call(scope.info->result_sample);
   }
 
   void compile_unknown_call() {
@@ -307,6 +308,8 @@ void compile_call(Compiler& compiler) { CallCompiler(compiler).compile(); }
 
 void compile_return(Compiler& compiler, int slot) {
   const Scope& scope = compiler.get_scope();
+  const Value sample = compiler.samples[slot];
+  scope.info->result_sample = sample.is_fixnum() || sample.is_immediate_float() ? sample : kAbsent;
   if (scope.parent == nullptr) {
     compiler.state.load_result(slot);
     emit_return(compiler.code);

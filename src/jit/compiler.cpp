@@ -103,7 +103,7 @@ void Compiler::continue_in(Scope& scope, int index) {
   continue_at(index);
 }
 
-/// Whether the instruction emits almost no code and no branch, so that a merge can follow it.
+/// Whether the instruction emits less code than a merge would, so that any merge can follow it.
 bool Compiler::is_trivial_instruction() {
   const Instruction instruction = get_instruction();
   switch (instruction.get_opcode()) {
@@ -116,6 +116,11 @@ bool Compiler::is_trivial_instruction() {
       return get_truth(state[get_slot(instruction.get_a())]).has_value();
     case Opcode::kNot:
       return get_truth(state[get_slot(instruction.get_b())]).has_value();
+    case Opcode::kAdd:
+    case Opcode::kAddInteger:
+    case Opcode::kMultiply:
+    case Opcode::kCons:
+      return (&get_instruction())[1].get_opcode() == Opcode::kReturn;
     default:
       return false;
   }

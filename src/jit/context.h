@@ -31,6 +31,7 @@ enum class Type : uint8_t {
   kBytevector,
   kF64Vector,
   kMultipleValues,
+  kPromise,
   kVariable,
   kBox,
 };

@@ -297,6 +297,8 @@ constexpr Intrinsic kIntrinsics[] = {
     {"set-cdr!", 2, compile_setter<Type::kPair, 1>},
     {"set-box!", 2, compile_setter<Type::kBox, 1>},
     {"%variable-set!", 2, compile_setter<Type::kVariable, 1>},
+    {"%make-promise", 1, compile_constructor<ObjectType::kPromise>},
+    {"%promise-state", 1, compile_getter<Type::kPromise, 1>},
     {"vector-length", 1, compile_length<kVector>},
     {"vector-ref", 2, compile_element_load<kVector>},
     {"vector-set!", 3, compile_element_store<kVector>},

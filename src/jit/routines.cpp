@@ -32,6 +32,68 @@ void emit_register_restore(Assembler& code) {
   code.add(rsp, sizeof(SavedRegisters));
 }
 
+/// Brings back the caller of the oldest frame. Returns its kCall, or nullptr to let the VM do it.
+const Instruction* restore_caller(Machine& machine) noexcept {
+  try {
+    return machine.get_stack().restore_caller() ? machine.get_stack().pc : nullptr;
+  } catch (const SchemeError&) {
+    return nullptr;
+  }
+}
+
+/// The common case of Machine::return_from_frame. Falls through to leave native code.
+void emit_return_to_native_entry(Assembler& code, const uint8_t* resume) {
+  constexpr int kRestoreFuel = 8;
+  const x86::Gp call = rdx;
+  const x86::Mem operand_a = x86::word_ptr(call, 1);
+  const x86::Mem operand_b = x86::word_ptr(call, 3);
+  const asmjit::Label leave = code.newLabel();
+  const asmjit::Label in_caller = code.newLabel();
+  const asmjit::Label underflow = code.newLabel();
+  const asmjit::Label no_entry = code.newLabel();
+  code.cmp(rax, kSignal.get_bits());
+  code.je(leave);
+  code.mov(call, address_slot(-2));
+  code.test(call, call);
+  code.jz(underflow);
+  code.movzx(ecx, operand_b);
+  code.shl(ecx, 3);
+  code.sub(kFrame, rcx);
+
+  code.bind(in_caller);
+  code.mov(rsi, address_slot(0));
+  code.mov(rsi, address_word(rsi, Value::kClosureTag, 1 + ClosureRef::kCodeSlot));
+  code.mov(rdi, x86::qword_ptr(rsi, CodeLayout::kNativeEntries));
+  code.movzx(ecx, operand_a);
+  code.mov(x86::qword_ptr(kFrame, rcx, 3), rax);
+  code.lea(rcx, x86::ptr(call, sizeof(Instruction)));
+  code.test(rdi, rdi);
+  code.jz(no_entry);
+  code.sub(rdi, x86::qword_ptr(rsi, CodeLayout::kInstructions));
+  code.mov(rdx, x86::qword_ptr(rdi, rcx));
+  code.test(rdx, rdx);
+  code.jnz(resume);
+  code.bind(no_entry);
+  code.mov(address_machine_field(MachineLayout::kPc), rcx);
+  code.mov(eax, kSignal.get_bits());
+  code.mov(ecx, NativeTier::Exit::kResume);
+  code.jmp(leave);
+
+  code.bind(underflow);
+  code.sub(kFuel, kRestoreFuel);
+  code.jl(leave);
+  code.mov(rbp, rax);
+  code.mov(rdi, kMachine);
+  code.load_address(rax, restore_caller);
+  code.call(rax);
+  code.mov(call, rax);
+  code.mov(rax, rbp);
+  code.test(call, call);
+  code.cmovnz(kFrame, address_machine_field(MachineLayout::kFrame));
+  code.jnz(in_caller);
+  code.bind(leave);
+}
+
 void emit_exit(Assembler& code, const Trampoline& trampoline) {
   code.mov(address_machine_field(MachineLayout::kPc), rax);
   code.load_address(rax, trampoline.return_address);
@@ -135,11 +197,13 @@ std::optional<Trampoline> Trampoline::create() {
   code.mov(kFrame, address_machine_field(MachineLayout::kFrame));
   emit_heap_load(code);
   code.mov(rax, rdx);
-  // This call only makes the CPU predict the `ret` that leaves native code.
+  code.mov(rdx, rsi);
+  trampoline.resume = code.get_address();
   const asmjit::Label jump = code.newLabel();
   code.call(jump);
 
   trampoline.return_address = code.get_address();
+  emit_return_to_native_entry(code, trampoline.resume);
   code.mov(address_machine_field(MachineLayout::kFrame), kFrame);
   emit_heap_store(code);
   code.mov(rdx, rax);
@@ -152,14 +216,14 @@ std::optional<Trampoline> Trampoline::create() {
 
   code.bind(jump);
   code.pop(rcx);
-  code.jmp(rsi);
+  code.jmp(rdx);
   if (mprotect(page, kPageSize, PROT_READ | PROT_EXEC) == 0) return trampoline;
   munmap(page, kPageSize);
   return std::nullopt;
 }
 
 Routines emit_routines(Assembler& code, const Trampoline& trampoline) {
-  Routines routines{trampoline.return_address};
+  Routines routines{trampoline};
   routines.exit = code.get_address();
   emit_exit(code, trampoline);
   routines.handle_stub = code.get_address();

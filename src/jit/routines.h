@@ -14,13 +14,17 @@ struct Trampoline {
 
   /// Jumps to `address` with `result` in rax, and the dedicated registers loaded from `machine`.
   NativeTier::Result (*enter)(Machine& machine, const void* address, Value result);
-  /// Makes `enter` return Exit::kReturn with rax or, if rax is kSignal, the Exit in ecx.
+  /// Returns rax through a link that is not native: to the caller's native code if it has any,
+  /// else by making `enter` return Exit::kReturn. If rax is kSignal, `enter` returns the Exit in
+  /// ecx.
   const uint8_t* return_address;
+  /// Jumps to rdx, and makes the CPU predict that the next `ret` goes to `return_address`.
+  const uint8_t* resume;
 };
 
 /// Slow paths that all code in one CodeCache shares.
 struct Routines {
-  const uint8_t* interpreter_return_address;
+  Trampoline trampoline;
   /// Jump target. Leaves native code with the Exit in ecx, at the instruction address in rax.
   const uint8_t* exit;
   /// Jump target. Calls handle_stub on the Stub in rax, and continues where it says.

@@ -60,6 +60,8 @@ struct CodeInfo {
   const uint8_t* guard_cell;
   /// For each instruction, whether it has several predecessors or is a kLoop.
   std::vector<bool> merge_points;
+  /// The sample at the last kReturn that was compiled, if it was a number.
+  Value result_sample = kAbsent;
   bool has_calls = false;
   bool has_loops = false;
   bool uses_continuations = false;

@@ -127,6 +127,7 @@ constexpr Intrinsic kIntrinsics[] = {
     {"string?", 1, compile_type_predicate<kString>},
     {"bytevector?", 1, compile_type_predicate<kBytevector>},
     {"f64vector?", 1, compile_type_predicate<kF64Vector>},
+    {"promise?", 1, compile_type_predicate<kPromise>},
     {"%unshared-variable?", 1, compile_type_predicate<kVariable>},
     {"number?", 1, compile_type_set_predicate<kTypeMask<kFixnum, kFloat>>},
     {"real?", 1, compile_type_set_predicate<kTypeMask<kFixnum, kFloat>>},

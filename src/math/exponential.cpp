@@ -134,6 +134,7 @@ double log(double x) {
 }
 
 double pow(double base, double exponent) {
+  if (exponent == 2) return base * base;
   if (is_positive_normal(to_bits(base)) && std::fabs(exponent) < 0x1p64) [[likely]] {
     return compute_power(to_bits(base), exponent);
   }

@@ -63,9 +63,11 @@ class Header {
   static constexpr uint64_t kMarkedFlag = 1 << 17;
   /// Reserved for src/codec.
   static constexpr uint64_t kSentFlag = 1 << 18;
+  /// On frames that this process's VM wrote, which it can restore without checking them.
+  static constexpr uint64_t kVerifiedFlag = 1 << 19;
   static constexpr uint64_t kNegativeFlag = 1 << 23;
   /// The flags that describe one copy of an object, not its content.
-  static constexpr uint64_t kStorageFlags = kLargeFlag | kMarkedFlag | kSentFlag;
+  static constexpr uint64_t kStorageFlags = kLargeFlag | kMarkedFlag | kSentFlag | kVerifiedFlag;
 
   constexpr Header(ObjectType type, size_t length)
       : bits_(length << kLengthShift | static_cast<uint64_t>(type) << 8 | Value::kHeaderTag) {}

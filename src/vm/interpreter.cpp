@@ -71,13 +71,19 @@ bool has_field(Value record, int64_t index) {
 #define K_C code->constants[instruction.get_c()]
 
 // Each handler has its own indirect jump, which the CPU predicts separately.
-#define DISPATCH() goto* kHandlers[static_cast<size_t>((instruction = *pc).get_opcode())]
+#define JUMP_TO_HANDLER() goto* kHandlers[static_cast<size_t>(instruction.get_opcode())]
+#define DISPATCH()   \
+  instruction = *pc; \
+  JUMP_TO_HANDLER()
 #define NEXT() \
   ++pc;        \
   DISPATCH()
-#define COMPLETE(expression) \
-  R_A = (expression);        \
-  NEXT()
+// The next instruction is fetched before the store. With speculative store bypass disabled, as in
+// many virtual machines, a load waits until the addresses of all earlier stores are known.
+#define COMPLETE(expression)                                 \
+  result = (expression);                                     \
+  frame[std::exchange(instruction, *++pc).get_a()] = result; \
+  JUMP_TO_HANDLER()
 #define REQUIRE(condition)       \
   if (!(condition)) [[unlikely]] \
   goto slow_path
@@ -89,15 +95,14 @@ bool has_field(Value record, int64_t index) {
 #define COMPLETE_TEST(expression)                                                           \
   result = (expression);                                                                    \
   REQUIRE(result != kSignal);                                                               \
-  R_A = result;                                                                             \
   if (pc[1].get_opcode() == Opcode::kJumpIfFalse && pc[1].get_a() == instruction.get_a()) { \
     ++pc;                                                                                   \
     if (result.is_false()) {                                                                \
       pc += pc->get_c();                                                                    \
-      NEXT();                                                                               \
+      COMPLETE(kFalse);                                                                     \
     }                                                                                       \
   }                                                                                         \
-  NEXT()
+  COMPLETE(result)
 
 Machine::Step Machine::interpret() {
 #define HANDLER_ADDRESS(name, a, b, c, procedure) &&Handle##name,

@@ -211,6 +211,8 @@ Machine::Step Machine::convert_exit(NativeTier::Result result) {
   switch (result.exit) {
     case NativeTier::Exit::kInterpret:
       return Step::kInterpret;
+    case NativeTier::Exit::kResume:
+      return Step::kResume;
     case NativeTier::Exit::kPoll:
       return Step::kPoll;
     case NativeTier::Exit::kSignal:

@@ -25,6 +25,8 @@ struct MachineLayout {
 struct CodeLayout {
   static constexpr int kValueOffset = NodeObject::kHeaderOffset + Value::kObjectTag;
   static constexpr int kFixedArity = offsetof(Code, fixed_arity) - kValueOffset;
+  static constexpr int kInstructions = offsetof(Code, instructions) - kValueOffset;
+  static constexpr int kNativeEntries = offsetof(Code, native_entries) - kValueOffset;
   static constexpr int kNativeCallEntry = offsetof(Code, native_call_entry) - kValueOffset;
 };
 

@@ -13,6 +13,7 @@ class NativeTier {
   /// date, and every live register of every frame holds a Value.
   enum class Exit : uint8_t {
     kInterpret,  ///< Interpret from the stack's `pc`, without first re-entering native code.
+    kResume,     ///< Continue at the stack's `pc` in either tier.
     kPoll,       ///< The fuel or the stack is exhausted; poll, then resume at `pc`.
     kSignal,     ///< The built-in procedure that the instruction at `pc` called returned kSignal.
     kReturn,     ///< `frame` returns `result`, and its link is not native.

@@ -4,12 +4,13 @@
 
 #include "value/error.h"
 
+#include "vm/procedure_call.h"
+
 namespace alate {
 namespace {
 
 constexpr size_t kReservedSize = 2 * Stack::kCapacityWords * sizeof(Value);
-/// How many words restore_caller brings back, so that capturing them again is cheap.
-constexpr size_t kRestoredWords = 32;
+constexpr size_t kMaxRestoredWords = 1024;
 
 Value* reserve_stack() {
   return static_cast<Value*>(reserve_address_space(kReservedSize)) + kLinkWords;
@@ -126,12 +127,13 @@ void Stack::save_callers(Value* slots) const {
 void Stack::spill_callers(Heap& heap) {
   if (frame == bottom) return;
   const Header header(ObjectType::kFrames, FramesRef::kFirstFrameSlot + (frame - bottom));
-  const Value frames =
-      Heap::initialize_object(heap.allocate_unchecked(header.get_word_count()), header);
+  const Value frames = Heap::initialize_object(heap.allocate_unchecked(header.get_word_count()),
+                                               Header(header.add_flags(Header::kVerifiedFlag)));
   save_callers(frames.get_address() + 1);
   parent_ = frames;
   parent_end_ = header.get_length();
-  std::copy_n(frame, get_code(frame).register_count, bottom);
+  restored_word_count_ = 0;
+  copy_registers(frame, get_code(frame).register_count, bottom);
   frame = bottom;
 }
 
@@ -151,7 +153,7 @@ void Stack::replace_callers(FramesRef frames) {
 }
 
 void Stack::link_frames(std::span<const Value> words) {
-  std::ranges::copy(words, bottom);
+  copy_registers(words.data(), words.size(), bottom);
   const SavedFrame innermost(words.data() + words.size());
   frame = bottom + words.size() - innermost.size;
   pc = innermost.get_instruction();
@@ -169,8 +171,10 @@ bool Stack::restore_caller() {
     const size_t end = parent_end_;
     if (end > slots.size()) throw_malformed_frames();
     size_t begin = end;
-    while (begin != FramesRef::kFirstFrameSlot && end - begin < kRestoredWords) {
-      if (!is_caller_end(slots, begin)) throw_malformed_frames();
+    const bool is_verified = get_header(parent_).has_flag(Header::kVerifiedFlag);
+    const size_t budget = std::min(restored_word_count_ / 2, kMaxRestoredWords);
+    while (begin != FramesRef::kFirstFrameSlot && end - begin <= budget) {
+      if (!is_verified && !is_caller_end(slots, begin)) throw_malformed_frames();
       begin -= slots[begin - 1].get_fixnum();
     }
     parent_end_ = begin;
@@ -179,6 +183,7 @@ bool Stack::restore_caller() {
       parent_end_ = slots[FramesRef::kParentEndSlot].get_fixnum();
     }
     if (begin != end) {
+      restored_word_count_ += end - begin;
       link_frames(slots.subspan(begin, end - begin));
       return true;
     }

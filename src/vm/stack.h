@@ -45,6 +45,7 @@ class Stack {
     pc = nullptr;
     parent_ = kFalse;
     parent_end_ = 0;
+    restored_word_count_ = 0;
   }
 
   /// Moves all frames but the current one to the heap.
@@ -85,6 +86,9 @@ class Stack {
   const NativeTier* native_tier_;
   Value parent_ = kFalse;  ///< A FramesRef, or #f.
   size_t parent_end_ = 0;
+  /// Since frames were last moved to the heap. restore_caller brings back one frame at first, so
+  /// that capturing again is cheap, and then more in proportion to this.
+  size_t restored_word_count_ = 0;
 };
 
 }  // namespace alate
