@@ -54,12 +54,20 @@ struct CommonFractions {
   }
 };
 
+mpz_srcptr get_longer_part(mpq_srcptr rational) {
+  return mpz_size(mpq_numref(rational)) > mpz_size(mpq_denref(rational)) ? mpq_numref(rational)
+                                                                         : mpq_denref(rational);
+}
+
 template <auto kRationalOperation>
 [[gnu::noinline]] Value combine_rationals(Heap& heap, Value left, Value right) {
   check_number(left);
   check_number(right);
+  const RationalView left_view(left);
+  const RationalView right_view(right);
+  check_gcd_size(get_longer_part(left_view), get_longer_part(right_view));
   ScratchRational result;
-  kRationalOperation(result, RationalView(left), RationalView(right));
+  kRationalOperation(result, left_view, right_view);
   return import_rational(heap, result);
 }
 

@@ -11,8 +11,10 @@
 
 namespace alate {
 
-/// Bounds the time of one operation, which cannot be preempted. About 10 million digits.
-inline constexpr size_t kMaxIntegerBits = size_t{1} << 25;
+/// Bounds the time of one operation, which cannot be preempted. About 5 million digits.
+inline constexpr size_t kMaxIntegerBits = size_t{1} << 24;
+/// A greatest common divisor, which every ratio needs, costs tens of multiplications.
+inline constexpr size_t kMaxGcdBits = size_t{1} << 21;
 
 inline bool is_bignum(Value value) { return has_type(value, ObjectType::kBignum); }
 inline bool is_ratio(Value value) { return has_type(value, ObjectType::kRatio); }

@@ -75,14 +75,18 @@ bool needs_vertical_bars(std::u32string_view name) {
          !std::ranges::all_of(name, is_graphic);
 }
 
+bool is_lowercase_identifier(std::string_view name) {
+  const auto is_allowed = [](char byte) { return (byte >= 'a' && byte <= 'z') || byte == '-'; };
+  return !name.empty() && name[0] != '-' && std::ranges::all_of(name, is_allowed);
+}
+
 void write_symbol(std::string& output, std::string_view name) {
-  const std::u32string characters = decode_utf8(name);
-  if (!needs_vertical_bars(characters)) {
+  if (is_lowercase_identifier(name) || !needs_vertical_bars(decode_utf8(name))) {
     output += name;
     return;
   }
   output += '|';
-  append_escaped(output, characters, '|');
+  append_escaped(output, decode_utf8(name), '|');
   output += '|';
 }
 

@@ -57,6 +57,15 @@ void check_integer_size(double bit_count) {
                                 bit_count, kMaxIntegerBits));
 }
 
+void check_gcd_size(mpz_srcptr left, mpz_srcptr right) {
+  const size_t bit_count = std::min(mpz_size(left), mpz_size(right)) * GMP_NUMB_BITS;
+  if (bit_count <= kMaxGcdBits) return;
+  throw SchemeError(
+      ErrorKind::kLimit,
+      fmt::format("a ratio or common divisor of {}-bit integers exceeds the limit of {} bits",
+                  bit_count, kMaxGcdBits));
+}
+
 Value import_integer(Heap& heap, mpz_srcptr integer) {
   const size_t limb_count = mpz_size(integer);
   if (limb_count <= 1 && mpz_fits_slong_p(integer) && Value::fits_fixnum(mpz_get_si(integer))) {

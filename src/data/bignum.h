@@ -108,6 +108,9 @@ inline Value make_wide_integer(Heap& heap, WideInteger number) {
 /// Throws a limit error if `bit_count` exceeds kMaxIntegerBits.
 void check_integer_size(double bit_count);
 
+/// Throws a limit error if both integers have more than kMaxGcdBits.
+void check_gcd_size(mpz_srcptr left, mpz_srcptr right);
+
 /// Charges fuel for a multiplication, division or conversion of `integer`.
 inline void charge_for_integer(Heap& heap, mpz_srcptr integer) {
   heap.charge_fuel(8 * mpz_size(integer));

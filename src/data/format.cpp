@@ -15,7 +15,6 @@ namespace alate {
 namespace {
 
 constexpr size_t kMaxWidth = 100'000;
-constexpr size_t kMaxOutputSize = size_t{512} << 20;
 constexpr int kMaxIndirectionCount = 200;
 constexpr size_t kPrettyLineWidth = 78;
 
@@ -122,9 +121,7 @@ class Formatter {
     const std::optional<size_t> precision = input.take_comma() ? input.take_number() : std::nullopt;
     const size_t start = output_.size();
     format_directive(input, precision);
-    if (output_.size() > kMaxOutputSize) {
-      throw SchemeError(ErrorKind::kLimit, "the text exceeds 512 MiB");
-    }
+    check_printed_size(output_.size());
     if (width == 0) return;
     const size_t length = decode_utf8(std::string_view(output_).substr(start)).size();
     if (length < width) output_.insert(start, width - length, ' ');

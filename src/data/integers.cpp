@@ -66,6 +66,12 @@ Value combine_bits(Heap& heap, auto combine, IntegerOperation combine_bignums, V
   return combine_exact_integers(heap, combine_bignums, left, right);
 }
 
+template <IntegerOperation kOperation>
+void apply_within_gcd_limit(mpz_ptr result, mpz_srcptr left, mpz_srcptr right) {
+  check_gcd_size(left, right);
+  kOperation(result, left, right);
+}
+
 double round_float(double number, Rounding rounding) {
   if (rounding == Rounding::kFloor) return std::floor(number);
   if (rounding == Rounding::kCeiling) return std::ceil(number);
@@ -122,12 +128,13 @@ Value compute_floored_remainder(Heap& heap, Value dividend, Value divisor) {
 }
 
 Value compute_gcd(Heap& heap, Value left, Value right) {
-  if (!are_fixnums(left, right)) return combine_integers(heap, mpz_gcd, left, right);
+  if (!are_fixnums(left, right))
+    return combine_integers(heap, apply_within_gcd_limit<mpz_gcd>, left, right);
   return make_integer(heap, std::gcd(left.get_fixnum(), right.get_fixnum()));
 }
 
 Value compute_lcm(Heap& heap, Value left, Value right) {
-  return combine_integers(heap, mpz_lcm, left, right);
+  return combine_integers(heap, apply_within_gcd_limit<mpz_lcm>, left, right);
 }
 
 Value compute_bitwise_and(Heap& heap, Value left, Value right) {

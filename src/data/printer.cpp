@@ -12,7 +12,15 @@
 namespace alate {
 namespace {
 
-constexpr size_t kMaxOutputSize = size_t{512} << 20;
+/// `printed_size` bytes of the same value precede this atom.
+void print_atom_within_limit(std::string& output, Value atom, PrintOptions options,
+                             size_t printed_size) {
+  options.max_size =
+      std::min(options.max_size - std::min(options.max_size, printed_size), kMaxPrintedSize);
+  const size_t start = output.size();
+  print_atom(output, atom, options);
+  check_printed_size(printed_size + output.size() - start);
+}
 
 bool is_container(Value value) {
   if (!value.is_object()) return value.is_pair();
@@ -78,14 +86,8 @@ class Printer {
   size_t get_size() const { return output_.size() - start_; }
 
   void print_element(Value value) {
-    if (get_size() > kMaxOutputSize) {
-      throw SchemeError(ErrorKind::kLimit, "the printed value exceeds 512 MiB");
-    }
-    if (!is_container(value)) {
-      PrintOptions options = options_;
-      options.max_size -= std::min(options.max_size, get_size());
-      return print_atom(output_, value, options);
-    }
+    if (!is_container(value)) return print_atom_within_limit(output_, value, options_, get_size());
+    check_printed_size(get_size());
     if (frames_.size() >= options_.max_depth) {
       output_ += "...";
     } else if (!needs_label(value) || print_label(value)) {
@@ -195,8 +197,14 @@ class Printer {
 
 }  // namespace
 
+void check_printed_size(size_t size) {
+  if (size <= kMaxPrintedSize) return;
+  throw SchemeError(ErrorKind::kLimit,
+                    "the printed text exceeds " + std::to_string(kMaxPrintedSize) + " bytes");
+}
+
 void print_value(std::string& output, Value value, const PrintOptions& options) {
-  if (!is_container(value)) return print_atom(output, value, options);
+  if (!is_container(value)) return print_atom_within_limit(output, value, options, 0);
   Printer(output, options).print_graph(value);
 }
 

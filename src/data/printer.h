@@ -23,8 +23,14 @@ struct PrintOptions {
 inline constexpr PrintOptions kBriefPrintOptions = {
     .max_depth = 8, .max_length = 24, .max_size = 400};
 
+/// Shared structure can make the text of a small value exponentially long.
+inline constexpr size_t kMaxPrintedSize = size_t{128} << 20;
+
+/// Throws a limit error if `size` exceeds kMaxPrintedSize.
+void check_printed_size(size_t size);
+
 /// Appends the external representation of `value` as UTF-8. It terminates on cycles and uses no
-/// recursion. Throws a limit error if the text exceeds 512 MiB.
+/// recursion. Throws a limit error if the text exceeds kMaxPrintedSize.
 void print_value(std::string& output, Value value, const PrintOptions& options = {});
 
 std::string format_value(Value value, const PrintOptions& options = {});

@@ -19,8 +19,7 @@ std::u32string decode_utf8(std::string_view utf8) {
   return text;
 }
 
-void append_utf8(std::string& output, char32_t code_point) {
-  if (code_point < 0x80) return output.push_back(static_cast<char>(code_point));
+void append_multibyte_utf8(std::string& output, char32_t code_point) {
   uint8_t bytes[4];
   output.append(reinterpret_cast<const char*>(bytes), utf8proc_encode_char(code_point, bytes));
 }

@@ -178,6 +178,14 @@ Value find_entry(Heap& heap, Value key, Value alist) {
   return tail.is_pair() ? get_car(tail) : kFalse;
 }
 
+Value find_equal_member(Heap& heap, Value key, Value list) {
+  return prefix_errors("member", [&] { return find_member<Equivalence::kEqual>(heap, key, list); });
+}
+
+Value find_equal_entry(Heap& heap, Value key, Value alist) {
+  return prefix_errors("assoc", [&] { return find_entry<Equivalence::kEqual>(heap, key, alist); });
+}
+
 Value collect_cars(Heap& heap, Value lists, Value tail) {
   ListBuilder builder(heap);
   for (const Value list : ListElements(lists)) {
@@ -277,7 +285,7 @@ constexpr Builtin kListBuiltins[] = {
      .entry = invoke_builtin<find_member<Equivalence::kEqv>>},
     {.signature = "(%member item list)",
      .summary = "As `memq`, with `equal?`.",
-     .entry = invoke_builtin<find_member<Equivalence::kEqual>>},
+     .entry = invoke_builtin<find_equal_member>},
     {.signature = "(assq key alist)",
      .summary = "Returns the first pair of `alist` whose car is `eq?` to `key`, or #f.",
      .entry = invoke_builtin<find_entry<Equivalence::kEq>>},
@@ -286,7 +294,7 @@ constexpr Builtin kListBuiltins[] = {
      .entry = invoke_builtin<find_entry<Equivalence::kEqv>>},
     {.signature = "(%assoc key alist)",
      .summary = "As `assq`, with `equal?`.",
-     .entry = invoke_builtin<find_entry<Equivalence::kEqual>>},
+     .entry = invoke_builtin<find_equal_entry>},
     {.signature = "(%get-cars lists tail)",
      .summary = "Returns the cars of `lists` in front of `tail`, or #f if a list is empty.",
      .entry = invoke_builtin<collect_cars>},

@@ -49,6 +49,8 @@
 (check-error-message (sqrt -4) "non-negative")
 
 ;; Size limits
+(check-raises limit-error? (gcd (expt 3 2000000) (expt 7 1000000)))
+(check-raises limit-error? (/ (expt 3 2000000) (expt 7 1000000)))
 (check-raises limit-error? (expt 10 (expt 10 10)))
 (check-raises limit-error? (expt 2 (expt 10 30)))
 (check-raises limit-error? (arithmetic-shift 1 (expt 2 40)))
