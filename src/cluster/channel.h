@@ -101,8 +101,8 @@ struct Channel {
   NodeId peer;
   uint64_t epoch;
   uint64_t peer_timestamp_ms = 0;
-  /// When the latest echoed packet was sent, or when monitoring began if that is later.
-  uint64_t confirmed_timestamp_ms = 0;
+  uint64_t confirmed_timestamp_ms = 0;  ///< When the latest echoed packet was sent.
+  Instant monitoring_start_time;        ///< Silence before this does not count.
   uint32_t watch_count = 0;
   bool is_monitored = false;
   bool is_reported_down = false;

@@ -130,6 +130,9 @@ class Endpoint {
   void set_greeting(Bytes greeting) { greeting_ = std::move(greeting); }
   /// While gossip reports `peer` as down, its channel times out after a shorter silence.
   void set_reported_down(NodeId peer, bool is_reported_down);
+  /// A watch on `peer` comes from a node where it was unconfirmed for `duration`, which counts
+  /// here.
+  void inherit_unconfirmed_duration(NodeId peer, Duration duration);
   /// Ends every epoch with `peer` up to `epoch`, at once. Only for Service::handle_frame().
   void fence_epoch(NodeId peer, uint64_t epoch);
   /// The stream offset of the frame that is being handled, for the sender's find_retained_frame().

@@ -145,7 +145,7 @@ void Endpoint::flush_channel(Channel& channel) {
   const bool is_exited = has_exited(channel.peer);
   if (!channel.is_monitored && channel.has_dependents()) {
     channel.is_monitored = true;
-    channel.confirmed_timestamp_ms = get_timestamp_ms();
+    channel.monitoring_start_time = now_;
     // Fails at once, but at most once per tick, so that a service that retries cannot spin.
     if (is_exited && !std::exchange(channel.has_failed_since_tick, true)) {
       end_epoch(channel, channel.epoch + 1);

@@ -32,7 +32,20 @@ uint64_t Endpoint::get_timestamp_ms() const { return (now_ - options_.start_time
 Duration Endpoint::get_unconfirmed_duration(NodeId peer) const {
   const Channel* channel = find_channel(peer);
   if (channel == nullptr || !channel->is_monitored) return {};
-  return 1ms * static_cast<int64_t>(get_timestamp_ms() - channel->confirmed_timestamp_ms);
+  const auto echo_age =
+      1ms * static_cast<int64_t>(get_timestamp_ms() - channel->confirmed_timestamp_ms);
+  return std::min<Duration>(echo_age, now_ - channel->monitoring_start_time);
+}
+
+void Endpoint::inherit_unconfirmed_duration(NodeId peer, Duration duration) {
+  if (peer == get_node_id()) return;
+  Channel& channel = get_channel(peer);
+  if (!std::exchange(channel.is_monitored, true)) channel.monitoring_start_time = now_;
+  const Duration inherited = std::min<Duration>(duration, kFailureTimeout - kHeartbeatInterval);
+  channel.monitoring_start_time = std::min(channel.monitoring_start_time, now_ - inherited);
+  if (get_unconfirmed_duration(peer) >= kHeartbeatInterval)
+    channel.get_lane(Lane::kNormal).request_reply();
+  mark_dirty(channel);
 }
 
 void Endpoint::set_reported_down(NodeId peer, bool is_reported_down) {
@@ -77,7 +90,7 @@ void Endpoint::handle_tick() {
     channel->is_active = false;
     if (was_stalled && get_unconfirmed_duration(channel->peer) > kFailureTimeout - 1s &&
         !std::exchange(channel->has_extended_deadline, true)) {
-      channel->confirmed_timestamp_ms = get_timestamp_ms() - (kFailureTimeout - 1s) / 1ms;
+      channel->monitoring_start_time = now_ - (kFailureTimeout - 1s);
     }
     if (check_channel(*channel)) mark_active(*channel);
   }

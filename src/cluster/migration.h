@@ -105,6 +105,7 @@ class Migration final : public Service, private RouteListener {
   // migration_destination.cpp
   void handle_state(NodeId source, ByteReader& reader);
   void start_arrival(const PreparedState& prepared);
+  void restore_watch(const MigrationState::Watch& watch);
   void discard_prepared_states(NodeId source);
 
   Endpoint& endpoint_;

@@ -71,17 +71,23 @@ void Migration::start_arrival(const PreparedState& prepared) {
   router_.set_route_retained(state.pid, true);
   router_.get_directory().add_resident(state.pid, state.version);
   router_.restore_losses(state.pid, state.losses);
-  for (const auto& [watch, confirmed_route, known_route] : state.watches) {
-    // Learning a route to this node starts another arrival. A frame defers that, so that a long
-    // chain of linked processes does not recurse.
-    const Route route =
-        std::ranges::max(known_route, router_.get_route(watch.target), {}, &Route::version);
-    if (route.node != self_) router_.update_route(watch.target, route);
-    if (route.version != 0) router_.send_route(route.node, {watch.target, route});
-    router_.get_watches().add_watch(watch, confirmed_route, route);
-  }
+  for (const MigrationState::Watch& watch : state.watches) restore_watch(watch);
   host_.resume_process(state.pid);
   add_requests(state.pid, state.requests);
+}
+
+void Migration::restore_watch(const MigrationState::Watch& watch) {
+  const GlobalId target = watch.signal.target;
+  const Route route =
+      std::ranges::max(watch.current_route, router_.get_route(target), {}, &Route::version);
+  // Learning a route to this node starts another arrival. A frame defers that, so that a long
+  // chain of linked processes does not recurse.
+  if (route.node != self_) router_.update_route(target, route);
+  if (route.version != 0) router_.send_route(route.node, {target, route});
+  router_.get_watches().add_watch(watch.signal, watch.confirmed_route, route);
+  if (watch.unconfirmed_duration > Duration::zero()) {
+    endpoint_.inherit_unconfirmed_duration(watch.current_route.node, watch.unconfirmed_duration);
+  }
 }
 
 void Migration::handle_process_exit(GlobalId pid) {

@@ -17,6 +17,7 @@ void MigrationState::write(ByteWriter& writer) const {
     writer.write_raw(header.get_bytes());
     writer.write_fixed(watch.confirmed_route);
     writer.write_fixed(watch.current_route);
+    writer.write_fixed(watch.unconfirmed_duration);
   }
 }
 
@@ -27,7 +28,8 @@ MigrationState MigrationState::read(ByteReader& reader) {
   state.losses = SenderLosses::read(reader);
   for (size_t count = reader.read_count(); count > 0; --count) {
     state.watches.push_back({SignalHeader::read(reader, state.pid.node, kNoNode).signal,
-                             reader.read_fixed<Route>(), reader.read_fixed<Route>()});
+                             reader.read_fixed<Route>(), reader.read_fixed<Route>(),
+                             reader.read_fixed<Duration>()});
   }
   return state;
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/time.h"
 #include "cluster/loss_table.h"
 #include "cluster/route_table.h"
 #include "cluster/routed_signal.h"
@@ -21,6 +22,7 @@ struct MigrationState {
     RoutedSignal signal;
     Route confirmed_route;  ///< See WatchTable.
     Route current_route;
+    Duration unconfirmed_duration{};  ///< Of the target's node, so that no deadline restarts.
   };
 
   GlobalId pid;

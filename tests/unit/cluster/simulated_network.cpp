@@ -123,7 +123,7 @@ void SimulatedNetwork::transmit_packet(NodeId source, NodeId destination, Lane l
   arrival_time =
       std::max(arrival_time, now_ + draw_duration(conditions.min_delay, conditions.max_delay));
   for (int count = draw_boolean(conditions.duplicate_probability) ? 2 : 1; count > 0; --count) {
-    Duration delay = arrival_time - now_;
+    Duration delay = arrival_time - now_ + std::exchange(next_packet_delay_, {});
     if (draw_boolean(conditions.reorder_probability)) {
       delay += draw_duration({}, conditions.max_reorder_delay);
     }

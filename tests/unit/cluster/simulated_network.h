@@ -88,6 +88,8 @@ class SimulatedNetwork {
   }
   /// Delivers the packets from `source` to `destination` only after `duration`, in order.
   void stall_link(NodeId source, NodeId destination, Duration duration);
+  /// Delays the next packet that any node sends. Later ones overtake it.
+  void delay_next_packet(Duration delay) { next_packet_delay_ = delay; }
   void partition_pair(NodeId first, NodeId second);
   /// Cuts `node` off from every existing node.
   void isolate_node(NodeId node);
@@ -139,6 +141,7 @@ class SimulatedNetwork {
   boost::unordered_flat_map<std::tuple<NodeId, NodeId, Lane>, Instant> last_arrival_times_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;
   std::vector<Event> events_;  // A min-heap.
+  Duration next_packet_delay_{};
   uint64_t event_count_ = 0;
   uint64_t trace_hash_ = 0;
   size_t server_count_ = 0;

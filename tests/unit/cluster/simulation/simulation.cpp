@@ -16,6 +16,11 @@ void Simulation::add_node(SimulatedNode& node) {
       nodes_.emplace_back(std::make_unique<ModelNode>(world_, node)).get();
 }
 
+NodeId Simulation::add_client() {
+  add_node(get_network().add_client());
+  return nodes_.back()->get_node().get_id();
+}
+
 void Simulation::restart_node(const SimulatedNode& node) {
   const Member& member = node.membership.get_self();
   add_node(get_network().add_node({.name = member.name, .machine = member.machine}));

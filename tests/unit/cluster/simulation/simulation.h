@@ -20,6 +20,7 @@ class Simulation {
   SimulatedNetwork& get_network() { return world_.network; }
   /// Every incarnation, in the order of their starts.
   const std::vector<std::unique_ptr<ModelNode>>& get_nodes() const { return nodes_; }
+  NodeId add_client();
   /// Starts a new incarnation of the crashed node `node`.
   void restart_node(const SimulatedNode& node);
 
