@@ -48,9 +48,11 @@ void SendStream::release_frames(uint64_t offset) {
   if (offset <= released_offset_) return;
   released_offset_ = offset;
   const size_t released_size = released_offset_ - buffer_offset_;
-  if (released_size >= 4 * get_retained_size()) {  // At most one byte moves per four released.
+  // At most one byte moves per four released, or per one if the buffer would exceed the window.
+  if (released_size >= (released_size < kWindowSize ? 4 : 1) * get_retained_size()) {
     buffer_.erase(0, released_size);
     buffer_offset_ = released_offset_;
+    if (buffer_.empty() && buffer_.capacity() > 2 * kWindowSize) buffer_.shrink_to_fit();
   }
 }
 

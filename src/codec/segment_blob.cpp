@@ -11,13 +11,13 @@ namespace {
 constexpr size_t kMaxCompactSegmentSize = size_t{512} << 10;
 constexpr size_t kMaxCompactEncodingSize = size_t{192} << 10;
 
-SegmentLayout compute_layout(std::span<const Value> words) {
+}  // namespace
+
+SegmentLayout SegmentLayout::compute(std::span<const Value> words) {
   SegmentLayout layout(words.size());
   for (size_t index = 0; index < words.size();) index = layout.add_object(index, words[index]);
   return layout;
 }
-
-}  // namespace
 
 size_t SegmentLayout::add_object(size_t index, Value first_word) {
   object_starts[index / 2] = true;
@@ -30,7 +30,7 @@ size_t SegmentLayout::add_object(size_t index, Value first_word) {
 }
 
 void encode_segment_blob(const SegmentInstance& segment) {
-  SegmentLayout layout = compute_layout(segment.get_words());
+  SegmentLayout layout = SegmentLayout::compute(segment.get_words());
   if (segment.get_size() <= kMaxCompactSegmentSize) {
     NodeBlob::Content content;
     ByteWriter(content.manifest.head).write_fixed(BlobFormat::kCompactSegment);
@@ -53,7 +53,7 @@ const NodeBlob& decode_compact_segment_blob(NodeBlob::Content content) {
   if (words.empty()) throw DecodeError("a segment is empty");
   const auto& segment = SegmentInstance::create(words, SegmentKind::kUnassigned);
   return segment.attach_blob(
-      std::make_unique<SegmentBlob>(segment, std::move(content), compute_layout(words)));
+      std::make_unique<SegmentBlob>(segment, std::move(content), SegmentLayout::compute(words)));
 }
 
 }  // namespace alate

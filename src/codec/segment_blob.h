@@ -14,6 +14,7 @@ struct SegmentLayout {
   static constexpr size_t kChunkWordCount = BlobManifest::kChunkSize / sizeof(Value);
 
   explicit SegmentLayout(size_t word_count) : object_starts(word_count / 2) {}
+  static SegmentLayout compute(std::span<const Value> words);
   /// Records the next object, which starts at `index`, and returns the index after it.
   size_t add_object(size_t index, Value first_word);
 

@@ -1,6 +1,7 @@
 #include "codec/segment_image.h"
 
 #include <map>
+#include <thread>
 
 #include "bytecode/closure.h"
 #include "codec/code_blob.h"
@@ -67,6 +68,26 @@ void append_chunk(const SegmentInstance& segment, const SegmentLayout& layout,
   }
 }
 
+/// No chunk can leave before all are hashed, so a large image is hashed by several threads.
+void hash_chunks(const SegmentInstance& segment, const SegmentLayout& layout,
+                 const ImportTable& imports, std::span<ContentHash> hashes) {
+  constexpr size_t kChunksPerThread = 128;
+  constexpr size_t kMaxThreadCount = 4;
+  std::atomic<size_t> next_index = 0;
+  const auto hash_remaining_chunks = [&] {
+    Bytes chunk;
+    for (size_t index; (index = next_index++) < hashes.size(); chunk.clear()) {
+      append_chunk(segment, layout, imports, index, chunk);
+      hashes[index] = compute_content_hash(chunk);
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() + 1 < std::min(hashes.size() / kChunksPerThread, kMaxThreadCount)) {
+    threads.emplace_back(hash_remaining_chunks);
+  }
+  hash_remaining_chunks();
+}
+
 }  // namespace
 
 void SegmentImageBlob::read_chunk(size_t chunk_index, Bytes& output) const {
@@ -88,12 +109,8 @@ void encode_segment_image(const SegmentInstance& segment, SegmentLayout layout) 
 
   ImportTable imports = build_import_table(segment, content.dependencies);
   manifest.body_size = segment.get_size() + imports.encoding.size();
-  Bytes chunk;
-  for (size_t index = 0; index * BlobManifest::kChunkSize < manifest.body_size; ++index) {
-    chunk.clear();
-    append_chunk(segment, layout, imports, index, chunk);
-    manifest.chunk_hashes.push_back(compute_content_hash(chunk));
-  }
+  manifest.chunk_hashes.resize((manifest.body_size - 1) / BlobManifest::kChunkSize + 1);
+  hash_chunks(segment, layout, imports, manifest.chunk_hashes);
   content.compute_hashes();
   segment.attach_blob(std::make_unique<SegmentImageBlob>(segment, std::move(content),
                                                          std::move(layout), std::move(imports)));

@@ -24,8 +24,7 @@ constexpr Duration kIdlePollInterval = milliseconds(500);
 /// The period of cycles without growth is this multiple of a cycle's CPU time, within the bounds.
 constexpr int kPeriodPerCycleTime = 200;
 constexpr Duration kMinPeriod = milliseconds(1500);
-constexpr Duration kMaxPeriodWithReferences = milliseconds(3000);
-constexpr Duration kMaxPeriod = std::chrono::seconds(60);
+constexpr Duration kMaxPeriod = milliseconds(4000);  // A proxy in garbage takes two cycles.
 constexpr size_t kCostlyGarbageSize = size_t{1} << 20;
 constexpr size_t kLargeHeapSize = size_t{64} << 10;
 constexpr size_t kStepSize = 64;
@@ -35,6 +34,34 @@ Duration get_thread_cpu_time() {
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
+
+/// Decides when the next cycle starts.
+class CycleSchedule {
+ public:
+  Duration get_poll_interval() const { return poll_interval_; }
+
+  /// Growth starts a cycle once it is half of what the cycle has to scan, `heap_bytes` included.
+  bool poll_is_due(size_t heap_bytes) {
+    const size_t previous_bytes = allocated_bytes_;
+    allocated_bytes_ = get_shared_space_usage().allocated_bytes;
+    const bool is_busy = allocated_bytes_ - previous_bytes > kMinGrowthSize / 16;
+    poll_interval_ = is_busy ? kBusyPollInterval : std::min(2 * poll_interval_, kIdlePollInterval);
+    const size_t growth_limit = std::max(kMinGrowthSize, (last_usage_.live_bytes + heap_bytes) / 2);
+    return allocated_bytes_ - last_usage_.allocated_bytes >= growth_limit ||
+           Clock::now() >= deadline_;
+  }
+
+  void record_cycle(Duration cpu_time) {
+    deadline_ = Clock::now() + std::clamp(cpu_time * kPeriodPerCycleTime, kMinPeriod, kMaxPeriod);
+    last_usage_ = {get_shared_space_usage().live_bytes, allocated_bytes_};
+  }
+
+ private:
+  SharedSpaceUsage last_usage_ = get_shared_space_usage();
+  size_t allocated_bytes_ = last_usage_.allocated_bytes;
+  Duration poll_interval_ = kIdlePollInterval;
+  Instant deadline_ = Clock::now() + kMinPeriod;
+};
 
 /// Whether it matters if garbage in a heap keeps `owner` alive.
 bool is_costly_to_retain(const NodeObject& owner) {
@@ -82,33 +109,18 @@ void NodeCollector::request_cycle(std::function<void()> on_complete) {
 
 void NodeCollector::run_thread() {
   pthread_setname_np(pthread_self(), "alate-collector");
-  SharedSpaceUsage usage_after_cycle = get_shared_space_usage();
-  size_t last_allocated_bytes = usage_after_cycle.allocated_bytes;
-  Duration poll_interval = kIdlePollInterval;
-  Instant deadline = Clock::now() + kMinPeriod;
+  CycleSchedule schedule;
   for (std::unique_lock lock(mutex_);;) {
-    wakeup_.wait_for(lock, poll_interval, [this] { return is_stopping_ || !callbacks_.empty(); });
+    wakeup_.wait_for(lock, schedule.get_poll_interval(),
+                     [this] { return is_stopping_ || !callbacks_.empty(); });
     if (is_stopping_) return;
-    const size_t allocated_bytes = get_shared_space_usage().allocated_bytes;
-    const size_t recent_bytes =
-        allocated_bytes - std::exchange(last_allocated_bytes, allocated_bytes);
-    poll_interval = recent_bytes > kMinGrowthSize / 16
-                        ? kBusyPollInterval
-                        : std::min(2 * poll_interval, kIdlePollInterval);
-    const bool has_grown =
-        allocated_bytes - usage_after_cycle.allocated_bytes >=
-        std::max(kMinGrowthSize, (usage_after_cycle.live_bytes + heap_bytes_) / 2);
-    if (callbacks_.empty() && !has_grown && Clock::now() < deadline) continue;
+    if (!schedule.poll_is_due(heap_bytes_) && callbacks_.empty()) continue;
 
     const auto callbacks = std::exchange(callbacks_, {});
     lock.unlock();
     const Duration start_cpu_time = get_thread_cpu_time();
     run_cycle();
-    const Duration period = (get_thread_cpu_time() - start_cpu_time) * kPeriodPerCycleTime;
-    deadline =
-        Clock::now() + std::clamp(period, kMinPeriod,
-                                  has_costly_references_ ? kMaxPeriodWithReferences : kMaxPeriod);
-    usage_after_cycle = {get_shared_space_usage().live_bytes, allocated_bytes};
+    schedule.record_cycle(get_thread_cpu_time() - start_cpu_time);
     for (const auto& callback : callbacks) {
       const NodeLock node_lock;
       callback();
@@ -127,7 +139,6 @@ bool NodeCollector::visit_fiber(const Fiber& fiber) {
   const size_t size = fiber.get_memory_size();
   heap_bytes_ += size;
   const bool has_costly_reference = mark_fiber(fiber);
-  has_costly_references_ |= has_costly_reference;
   if (size < kLargeHeapSize) return has_costly_reference;
 
   // A large heap is collected when it has stopped growing, and otherwise at a rate that is
@@ -138,7 +149,9 @@ bool NodeCollector::visit_fiber(const Fiber& fiber) {
   heap.last_visit_cycle = cycle_count_;
   const bool has_settled =
       size == previous_size && heap.last_growth_cycle > heap.last_collection_cycle;
-  const bool is_due = has_costly_reference && cycle_count_ % (1 + size / kMinGrowthSize) == 0;
+  const size_t period =
+      has_costly_reference ? 1 + size / kMinGrowthSize : 4 + 4 * size / kCostlyGarbageSize;
+  const bool is_due = cycle_count_ % period == 0;
   if (has_settled || is_due) heap.last_collection_cycle = cycle_count_;
   return has_settled || is_due;
 }
@@ -149,7 +162,6 @@ void NodeCollector::run_cycle() {
   while (!cycle.mark_pinned_objects(kStepSize)) continue;
   ++cycle_count_;
   heap_bytes_ = 0;
-  has_costly_references_ = false;
   scheduler_.visit_roots({.visit_fiber = [this](const Fiber& fiber) { return visit_fiber(fiber); },
                           .visit_message = &Message::trace,
                           .visit_value = mark_if_collecting});

@@ -51,7 +51,6 @@ class NodeCollector {
   uint64_t cycle_count_ = 0;
   std::unordered_map<const Fiber*, LargeHeap> large_heaps_;
   size_t heap_bytes_ = 0;
-  bool has_costly_references_ = false;
 
   std::mutex mutex_;  ///< Guards the members below.
   std::condition_variable wakeup_;

@@ -2,24 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include "unit/cluster/counted_handle.h"
 #include "unit/cluster/simulated_network.h"
 
 namespace alate {
 namespace {
 
 using namespace std::chrono_literals;
-
-struct CountedHandle final : BoundHandle {
-  explicit CountedHandle(GlobalId id) : id(id) {}
-  GlobalId get_id() const override { return id; }
-  ByteView get_descriptor() const override { return {}; }
-  std::string get_subject() const override { return "a cell"; }
-  void add_reference() const override { ++reference_count; }
-  void remove_reference() const override { --reference_count; }
-
-  GlobalId id;
-  mutable int reference_count = 0;
-};
 
 /// A node whose processes hold, send and drop references.
 class ReferenceHolder final : public BoundStore, public Service {

@@ -1,0 +1,24 @@
+#!/usr/bin/env bash
+# Usage: fuzz.sh [SECONDS [TARGET...]]
+# Runs each libFuzzer target of tests/fuzz (reader, value, verifier, frame) for SECONDS, by default
+# 10, under AddressSanitizer and UndefinedBehaviorSanitizer. Corpora and failing inputs are kept in
+# build-fuzz.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+seconds=${1:-10}
+targets=("${@:2}")
+((${#targets[@]})) || targets=(reader value verifier frame)
+
+scripts/install_packages.sh build fuzz
+cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-14 \
+  -DALATE_SANITIZE=address,undefined,fuzzer-no-link >/dev/null
+cmake --build build-fuzz -j "${JOBS:-$(nproc)}" --target write_value_seeds "${targets[@]/%/_fuzzer}"
+
+cd build-fuzz
+mkdir -p corpus/{reader,value,verifier,frame}
+tests/fuzz/write_value_seeds corpus/value
+cat ../tests/scheme/*/*.scm | split --lines=20 --suffix-length=4 - corpus/reader/seed-
+for target in "${targets[@]}"; do
+  tests/fuzz/"$target"_fuzzer -max_total_time="$seconds" -max_len=2048 -timeout=30 -verbosity=0 \
+    -print_final_stats=1 -artifact_prefix="$target-" corpus/"$target"
+done
