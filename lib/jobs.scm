@@ -15,8 +15,7 @@
 ;; command line. Its result is the value of its last form. The files that it includes, imports or
 ;; loads by a literal path go with it; any other file name refers to the node that runs it.
 (define (job-submit-file name path . arguments)
-  ;; A task compiles the program here, so that its definitions do not affect this process.
-  (let ((files (await (async (current-node) (lambda () (%bundle-source-files path))))))
+  (let ((files (%bundle-source-files path)))
     (job-submit name
                 (lambda ()
                   (%set-parameters! (cons (cons* '%command-line path arguments) (%get-parameters)))

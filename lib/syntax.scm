@@ -98,3 +98,7 @@
 (define-syntax assert
   (syntax-rules ()
     ((_ test . irritants) (unless test (error "assertion failed:" 'test . irritants)))))
+
+;;; For a `match` pattern with `count` elements after its ellipsis.
+(define (%longer-than? items count)
+  (and (pair? items) (or (= count 0) (%longer-than? (cdr items) (- count 1)))))

@@ -27,6 +27,11 @@ std::u32string get_whole_text(EditLine* editor) {
   return {el_wline(editor)->buffer, el_wline(editor)->lastchar};
 }
 
+unsigned char move_cursor(EditLine* editor, size_t index) {
+  el_cursor(editor, static_cast<int>(index - get_text_before_cursor(editor).size()));
+  return CC_CURSOR;
+}
+
 /// Pasted text has its own indentation, and its tabs are not requests for completion.
 bool is_pasting() {
   int byte_count = 0;
@@ -97,6 +102,8 @@ LineEditor::LineEditor(NameSource list_names)
   el_set(editor_, EL_BIND, "\\e[3~", "ed-delete-next-char", nullptr);
   bind_keys<&LineEditor::accept_or_continue_input>(L"accept-form", {L"^M", L"^J"});
   bind_keys<&LineEditor::complete_name>(L"complete-name", {L"^I"});
+  bind_keys<&LineEditor::move_to_line_start>(L"line-start", {L"^A"});
+  bind_keys<&LineEditor::move_to_line_end>(L"line-end", {L"^E"});
   bind_keys<&LineEditor::move_vertically<-1>>(L"line-up", {L"\\e[A", L"\\eOA"});
   bind_keys<&LineEditor::move_vertically<1>>(L"line-down", {L"\\e[B", L"\\eOB"});
 }
@@ -171,6 +178,16 @@ unsigned char LineEditor::complete_name() {
   return CC_REDISPLAY;
 }
 
+unsigned char LineEditor::move_to_line_start() {
+  const std::u32string text = get_text_before_cursor(editor_);
+  return move_cursor(editor_, find_line_start(text, text.size()));
+}
+
+unsigned char LineEditor::move_to_line_end() {
+  const std::u32string text = get_whole_text(editor_) + U'\n';
+  return move_cursor(editor_, text.find('\n', get_text_before_cursor(editor_).size()));
+}
+
 /// Moves to the adjacent line of the form, or through the history if there is none.
 template <int kDirection>
 unsigned char LineEditor::move_vertically() {
@@ -183,9 +200,7 @@ unsigned char LineEditor::move_vertically() {
     return CC_NORM;
   }
   const size_t start = kDirection < 0 ? find_line_start(text, line_start - 1) : next_line_start;
-  const size_t target = std::min(start + cursor - line_start, text.find('\n', start));
-  el_cursor(editor_, static_cast<int>(target - cursor));
-  return CC_CURSOR;
+  return move_cursor(editor_, std::min(start + cursor - line_start, text.find('\n', start)));
 }
 
 }  // namespace alate

@@ -35,6 +35,8 @@ class LineEditor {
   void bind_keys(const wchar_t* action_name, std::initializer_list<const wchar_t*> keys);
   unsigned char accept_or_continue_input();
   unsigned char complete_name();
+  unsigned char move_to_line_start();
+  unsigned char move_to_line_end();
   template <int kDirection>
   unsigned char move_vertically();
 

@@ -145,6 +145,7 @@ class BuiltinLibrary {
     for (const LibraryForm& form : get_library_index()) {
       if (form.has_keyword("define-record-type")) {
         LibraryContext context(*macro_arena_, form);
+        context.definitions.erase(form.get_defined_name());  // Only its procedures are variables.
         for (const auto& [name, value] : context.definitions) index_name(name, form);
       } else if (!form.has_keyword("define-library")) {
         index_name(form.get_defined_name(), form);

@@ -124,8 +124,9 @@ class Namespace::Linker {
 
   Value link_form(Expression* form) {
     const ExpressionBuilder builder(arena_, form->position);
-    const GlobalVariable* defined_variable =
-        form->kind == kGlobalDefinition ? form->global : nullptr;
+    const auto source = names_.procedure_sources_.find(form->global);
+    const bool has_source =
+        source != names_.procedure_sources_.end() && source->second.definition == form;
     lower_expression(*form);
     if (form->position.file) {
       // With no tail call, every backtrace ends at the top-level form.
@@ -134,10 +135,7 @@ class Namespace::Linker {
     }
     const Expression* lambda = optimize_expression(arena_, builder.make_lambda({}, form));
     const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram);
-    const auto source = names_.procedure_sources_.find(defined_variable);
-    if (source != names_.procedure_sources_.end() && compiled.free_variables.empty()) {
-      source->second.code = Pinned(*compiled.children.back().code);
-    }
+    if (has_source) source->second.code = Pinned(*compiled.children.back().code);
     std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
     for (const Variable* variable : compiled.free_variables) {
       slots.push_back(embedded_objects_.at(variable));
@@ -223,17 +221,18 @@ void Namespace::record_procedure_source(const TopLevelContext& context, Expressi
   procedure_sources_.erase(form.global);
   const auto* expand_definition = context.find_definition_source(&form);
   const ExpressionKind kind = form.operands[0]->kind;
-  if (!expand_definition || (kind != kLambda && kind != kCaseLambda)) return;
+  // A form from `eval` has no file, and may point into the heap.
+  if (!expand_definition || !form.position.file || (kind != kLambda && kind != kCaseLambda)) return;
   ProcedureSource& source = procedure_sources_[form.global] = {
-      context.get_expander().get_arena().shared_from_this(), expand_definition};
+      context.get_expander().get_arena().shared_from_this(), expand_definition, &form};
   visit_expressions(form, [&](const Expression& part) { source.builtins.insert(part.builtin); });
 }
 
 std::vector<Expression*> Namespace::expand_dependent_procedures(
-    BindingTable bindings, const std::vector<BuiltinDefinition*>& builtins) const {
+    BindingTable bindings, const std::vector<BuiltinDefinition*>& builtins) {
   std::vector<Expression*> definitions;
   if (builtins.empty()) return definitions;
-  for (const auto& [variable, source] : procedure_sources_) {
+  for (auto& [variable, source] : procedure_sources_) {
     if (source.code.get_value().is_false() ||
         std::ranges::find_first_of(builtins, source.builtins) == builtins.end())
       continue;
@@ -241,7 +240,8 @@ std::vector<Expression*> Namespace::expand_dependent_procedures(
         BindingRef(bindings.get_elements()[variable->binding_index.value_or(0)]).get_content();
     if (content.is_closure() &&
         ClosureRef(content).get_code().get_value() == source.code.get_value()) {
-      definitions.push_back((*source.expand_definition)());
+      source.definition = (*source.expand_definition)();
+      definitions.push_back(source.definition);
     }
   }
   return definitions;

@@ -37,6 +37,7 @@ class Namespace {
   struct ProcedureSource {
     std::shared_ptr<Arena> arena;
     const DefinitionContext::DeferredExpression* expand_definition;
+    Expression* definition;  ///< Its latest result.
     std::set<const BuiltinDefinition*> builtins;
     Pinned code;  ///< The source is obsolete once the variable holds other code.
   };
@@ -44,7 +45,7 @@ class Namespace {
   void record_procedure_source(const TopLevelContext& context, Expression& form);
   /// Returns fresh definitions of the procedures that name any of `builtins`.
   std::vector<Expression*> expand_dependent_procedures(
-      BindingTable bindings, const std::vector<BuiltinDefinition*>& builtins) const;
+      BindingTable bindings, const std::vector<BuiltinDefinition*>& builtins);
 
   Value id_;
   LibraryRegistry libraries_;

@@ -224,6 +224,7 @@ class Simplifier {
     if (arguments.size() != 2 || !arguments[1]->is_lambda() || arguments[1]->has_rest) return {};
     const ExpressionBuilder builder = get_builder(call);
     const std::vector<Variable*>& parameters = arguments[1]->variables;
+    if (parameters.empty()) return nullptr;  // No %values-ref would check the count.
     Variable* values = builder.make_variable("values");
     values->reference_count = parameters.size() + 1;
     std::vector<Expression*> elements(parameters.size());

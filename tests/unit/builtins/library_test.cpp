@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "compiler/builtin_library.h"
+#include "compiler/documentation.h"
 #include "compiler/library_index.h"
 
 namespace alate {
@@ -17,6 +18,14 @@ TEST(LibraryTest, EveryStandardExportIsDefined) {
     for (const Syntax* name : form.read_syntax(arena).items[2]->items.subspan(1)) {
       EXPECT_TRUE(is_bound(find_builtin_denotation(name->text))) << name->text;
     }
+  }
+}
+
+TEST(LibraryTest, EveryPublicNameIsDocumented) {
+  const std::vector<DocumentationEntry> entries = list_documentation();
+  for (const std::string_view name : list_public_builtin_names()) {
+    const auto entry = std::ranges::find(entries, name, &DocumentationEntry::name);
+    EXPECT_TRUE(entry != entries.end() && !entry->summary.empty()) << name;
   }
 }
 

@@ -1,0 +1,31 @@
+(load "tests/scheme/check.scm")
+
+(define-library (test counter)
+  (export (rename increment! next!) total twice make-point)
+  (import (scheme base))
+  (begin
+    (define-record-type point (make-point) point?)
+    (define total 0)
+    (define (increment!) (set! total (+ total 1)) total)
+    (define (call-twice thunk) (thunk) (thunk))
+    (define-syntax twice (syntax-rules () ((_ body) (call-twice (lambda () body)))))))
+
+(import (prefix (except (test counter) twice) counter:)
+        (rename (only (test counter) twice) (twice repeat)))
+
+(define (call-twice thunk) 'shadowed)
+(define total 100)
+(check-equal (repeat (counter:next!)) 2)
+(check-equal (list counter:total total) '(2 100))
+(check-equal (await (async (lambda () (counter:next!)))) 3)
+(check-equal counter:total 3)
+
+(define-record-type point (make-point) point?)
+(check-equal (point? (counter:make-point)) #f)
+
+(for-each (lambda (form) (check-raises error-object? (eval form)))
+          '(counter:twice
+            (import (test missing))
+            (import (only (scheme base) iota))
+            (define-library (test incomplete) (export absent))
+            (define-library (test closed) (import (scheme base)) (begin (iota 1)))))
