@@ -113,5 +113,5 @@
     (for-each (lambda (name fraction)
                 (display (format "\"~a_ms\": ~a, " name (get-percentile-ms histogram fraction))))
               '(p50 p99 p999 max) '(1/2 99/100 999/1000 1))
-    (display (format "\"min_busy_percent\": ~a, \"max_busy_percent\": ~a}~%"
-                     (apply min (map cdr results)) (apply max (map cdr results))))))
+    (display (format "\"mean_busy_percent\": ~a, \"max_busy_percent\": ~a}~%"
+                     (round (mean (map cdr results))) (apply max (map cdr results))))))

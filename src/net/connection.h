@@ -26,6 +26,8 @@ class Connection {
   /// caller.
   std::function<void(const RoutedFrame&)> on_frame;
   std::function<void(const CloseReason&)> on_close;
+  /// Whether the peer is one of this router's own nodes.
+  bool is_attached_node = false;
 
   /// Queues `frame` until the loop's next flush. Drops it if the lane's queue is full.
   void send_frame(const RoutedFrame& frame);

@@ -152,13 +152,15 @@ bool Reactor::dispatch_events() {
   ready_event_count_ = 0;
   for (Connection* connection : polled_connections_) has_events |= connection->poll_ring();
   run_due_timers();
-  flush_connections();
   return has_events;
 }
 
-void Reactor::flush_connections() {
-  for (Connection* connection : unflushed_connections_) connection->flush_output();
-  unflushed_connections_.clear();
+void Reactor::flush_connections(bool (*is_selected)(const Connection&)) {
+  std::erase_if(unflushed_connections_, [=](Connection* connection) {
+    if (is_selected != nullptr && !is_selected(*connection)) return false;
+    connection->flush_output();
+    return true;
+  });
 }
 
 bool Reactor::has_unsent_output() const {

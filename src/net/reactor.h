@@ -37,13 +37,14 @@ class Reactor {
   /// Returns how long the next wait may last, which is at most `timeout`.
   Duration prepare_wait(Duration timeout);
   void wait_for_events(Duration timeout);
-  /// Runs callbacks and due timers, and then flushes. Returns whether there was any I/O event.
+  /// Runs callbacks and due timers. Returns whether there was any I/O event.
   bool dispatch_events();
 
   /// Ends the current wait_for_events(), or else the next one that would block.
   void interrupt_wait();
 
-  void flush_connections();
+  /// Writes the queued frames of every connection, or of those that `is_selected`.
+  void flush_connections(bool (*is_selected)(const Connection&) = nullptr);
   bool has_unsent_output() const;
 
  private:

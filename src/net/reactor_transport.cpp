@@ -62,6 +62,10 @@ void ReactorTransport::flush_frames() {
 
 void ReactorTransport::receive_from_router(const RoutedFrame& frame) {
   if (frame.destination != node_id_ && frame.destination != kNoNode) return;
+  if (frame.kind == RoutedKind::kNextBatch) {
+    next_batch_time_ = Instant(Duration(frame.source));
+    return;
+  }
   append_frame(received_frames_, frame);
   if (is_waiting_) reactor_.interrupt_wait();
 }
@@ -70,6 +74,8 @@ bool ReactorTransport::poll(Duration timeout, TransportHandler& handler) {
   flush_frames();
   if (timeout > Duration::zero()) {
     const std::lock_guard lock(mutex_);
+    // While the router batches, a timer shares the wake-up that the next batch causes.
+    timeout = std::max(timeout, next_batch_time_ - Clock::now());
     timeout = received_frames_.is_empty() ? reactor_.prepare_wait(timeout) : Duration::zero();
     is_waiting_ = true;
   }
@@ -78,6 +84,7 @@ bool ReactorTransport::poll(Duration timeout, TransportHandler& handler) {
     const std::lock_guard lock(mutex_);
     is_waiting_ = false;
     reactor_.dispatch_events();
+    reactor_.flush_connections();
     if (received_frames_.is_empty()) return false;
     std::swap(received_frames_, reported_frames_);
   }
@@ -91,6 +98,7 @@ void ReactorTransport::drain_output() {
   while (reactor_.has_unsent_output() && Clock::now() < deadline) {
     reactor_.wait_for_events(reactor_.prepare_wait(deadline - Clock::now()));
     reactor_.dispatch_events();
+    reactor_.flush_connections();
   }
 }
 

@@ -48,6 +48,7 @@ class ReactorTransport : public Transport {
   std::mutex mutex_;  // Guards the members below and those of the subclass.
   Reactor reactor_;
   ByteQueue received_frames_;
+  Instant next_batch_time_;
   bool is_waiting_ = false;
 };
 

@@ -27,6 +27,7 @@ enum class RoutedKind : uint8_t {
   kResolveAddress,
   // From a router to its nodes.
   kRouteReset,       ///< For all nodes. `source` holds a RouterId.
+  kNextBatch,        ///< `source` holds the Instant by which the next batch of frames is due.
   kAddressResolved,  ///< `source` is at the address in the payload.
   kAddressError,     ///< Payload: address, reason, whether it is permanent.
 };

@@ -11,7 +11,9 @@ namespace {
 
 constexpr size_t kMaxEarlyBytes = size_t{1} << 20;
 /// A reply usually follows within this time, and waking a blocked router costs about as much.
-constexpr Duration kSpinTime = std::chrono::microseconds(50);
+constexpr Duration kSpinTime = std::chrono::microseconds(100);
+/// After failed spins, up to this many idle periods start without one.
+constexpr int kMaxSpinBackoff = 63;
 
 std::unique_ptr<Stream> create_node_stream(FileDescriptor socket,
                                            std::vector<FileDescriptor> descriptors) {
@@ -35,18 +37,53 @@ RouterServer::RouterServer(const RouterServerOptions& options)
 }
 
 void RouterServer::run() {
-  Instant spin_deadline;
   while (!is_stopped_) {
-    const Instant now = Clock::now();
-    Duration timeout = now < spin_deadline ? Duration::zero() : Duration::max();
-    if (batch_interval_ > Duration::zero() && batch_policy_.should_batch(now)) {
-      // No notification is requested, so the nodes' writes meanwhile cost no system call.
-      std::this_thread::sleep_for(batch_interval_);
-      timeout = Duration::zero();
+    if (batch_interval_ > Duration::zero() && batch_policy_.should_batch(Clock::now())) {
+      forward_batch();
+    } else if (!spin_for_frames()) {
+      forward_frames(Duration::max());
     }
-    reactor_.wait_for_events(reactor_.prepare_wait(timeout));
-    if (reactor_.dispatch_events()) spin_deadline = Clock::now() + kSpinTime;
   }
+}
+
+bool RouterServer::forward_frames(Duration timeout, bool (*is_flushed)(const Connection&)) {
+  reactor_.wait_for_events(reactor_.prepare_wait(timeout));
+  const bool had_events = reactor_.dispatch_events();
+  reactor_.flush_connections(is_flushed);
+  return had_events;
+}
+
+bool RouterServer::spin_for_frames() {
+  reactor_.flush_connections();  // A batch leaves some frames queued.
+  if (skipped_spin_count_++ < spin_backoff_) return false;
+  skipped_spin_count_ = 0;
+  for (const Instant deadline = Clock::now() + kSpinTime; Clock::now() < deadline;) {
+    if (!forward_frames(Duration::zero())) continue;
+    spin_backoff_ = 0;
+    return true;
+  }
+  spin_backoff_ = std::min(2 * spin_backoff_ + 1, kMaxSpinBackoff);
+  return false;
+}
+
+// Delivering first and transmitting a little later lets most replies leave in the same interval.
+// No notification is requested, so the nodes' writes cost no system call.
+void RouterServer::forward_batch() {
+  const Instant start_time = Clock::now();
+  forward_frames(Duration::zero(), [](const Connection&) { return false; });
+  const Instant next_batch_deadline = start_time + 2 * batch_interval_;
+  for (const Slot& slot : slots_) {
+    if (slot.connection == nullptr || !slot.connection->has_unsent_output()) continue;
+    slot.connection->send_frame(
+        {.kind = RoutedKind::kNextBatch,
+         .source = static_cast<uint64_t>(next_batch_deadline.time_since_epoch().count())});
+  }
+  reactor_.flush_connections(
+      [](const Connection& connection) { return connection.is_attached_node; });
+  std::this_thread::sleep_until(start_time + batch_interval_ * 2 / 5);
+  forward_frames(Duration::zero(),
+                 [](const Connection& connection) { return !connection.is_attached_node; });
+  std::this_thread::sleep_until(start_time + batch_interval_);
 }
 
 void RouterServer::stop() {
@@ -115,6 +152,7 @@ void RouterServer::attach_node(NodeId node, std::unique_ptr<Stream> stream) {
   Slot& slot = slots_[get_router_slot(node)];
   if (slot.connection != nullptr) slot.connection->close({"the node was restarted"});
   Connection& connection = reactor_.add_connection(std::move(stream));
+  connection.is_attached_node = true;
   connection.on_frame = [this](const RoutedFrame& frame) { router_.handle_local_frame(frame); };
   connection.on_close = [&slot, &connection](const CloseReason&) {
     if (slot.connection == &connection) slot.connection = nullptr;

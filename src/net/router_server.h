@@ -42,6 +42,11 @@ class RouterServer final : private LocalNodes {
   void deliver_frame(const RoutedFrame& frame) override;
   NodeId select_server(size_t address_index) const override;
 
+  /// Runs one iteration of the reactor. Returns whether it had events.
+  bool forward_frames(Duration timeout, bool (*is_flushed)(const Connection&) = nullptr);
+  bool spin_for_frames();
+  void forward_batch();
+
   void accept_socket(FileDescriptor socket);
   void read_attach_request(int descriptor);
   void attach_node(NodeId node, std::unique_ptr<Stream> stream);
@@ -51,6 +56,8 @@ class RouterServer final : private LocalNodes {
   const RouterId id_;
   const Duration batch_interval_;
   BatchPolicy batch_policy_;
+  int spin_backoff_ = 0;
+  int skipped_spin_count_ = 0;
   std::vector<Slot> slots_;
   std::unordered_map<int, FileDescriptor> attaching_sockets_;
   std::atomic<bool> is_stopped_ = false;

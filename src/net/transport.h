@@ -84,6 +84,7 @@ class Transport {
 
   /// Flushes, waits up to `timeout` for an event or interrupt_poll(), and reports the events.
   /// Returns whether there were any; it may return early with none. A zero timeout never blocks.
+  /// Under heavy load a short timeout is extended to the router's next batch.
   virtual bool poll(Duration timeout, TransportHandler& handler) = 0;
 
   /// Makes the current poll() return, or else the next one that would block.

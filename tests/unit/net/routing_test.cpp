@@ -95,6 +95,33 @@ TEST_F(NetworkTest, RoutersCarryFramesWithinAndBetweenMachines) {
   expect_ordered_delivery(remote_node, socket_node);
 }
 
+TEST_F(NetworkTest, BatchingKeepsEveryFrameInOrder) {
+  RouterServerOptions options = make_router_options(1);
+  options.batch_interval = 2ms;
+  options.slot_count = 14;
+  options.router.advertised_addresses.resize(options.slot_count, "unused:1");
+  const TestRouter router(options);
+  std::vector<TestNode*> nodes;
+  for (size_t slot = 0; slot < options.slot_count; ++slot)
+    nodes.push_back(&attach_node(options, slot));
+  TestNode& remote = add_server();
+  nodes[0]->learn_address(remote);
+
+  std::vector<Bytes> expected;
+  for (const Instant end = Clock::now() + 300ms; Clock::now() < end;) {
+    nodes[0]->send_to(remote, expected.emplace_back(std::to_string(expected.size())));
+    for (const TestNode* sender : nodes) {
+      for (const TestNode* receiver : nodes) sender->send_to(*receiver, "diffuse");
+    }
+    for (const TestNode* node : nodes) {
+      ASSERT_TRUE(
+          poll_until([&] { return node->payloads.size() == expected.size() * nodes.size(); }));
+    }
+  }
+  ASSERT_TRUE(poll_until([&] { return remote.payloads.size() == expected.size(); }));
+  EXPECT_EQ(remote.payloads, expected);
+}
+
 TEST_F(NetworkTest, PausedNodeStallsNoNeighborAndItsBulkFramesAreOvertaken) {
   constexpr size_t kBulkFrameCount = 300;
   const RouterServerOptions options = make_router_options(3);
