@@ -91,6 +91,14 @@ bool has_field(Value record, int64_t index) {
   result = (expression);                \
   REQUIRE(result != kSignal);           \
   COMPLETE(result)
+// In a recursive call, fetching the next instruction then does not wait for the callee's code.
+#define SELECT_CALLEE_CODE()            \
+  if (R_B != frame[0]) {                \
+    REQUIRE(R_B.is_closure());          \
+    code = &ClosureRef(R_B).get_code(); \
+  }                                     \
+  REQUIRE(code->fixed_arity == instruction.get_c())
+
 // Also executes a following kJumpIfFalse on the result.
 #define COMPLETE_TEST(expression)                                                           \
   result = (expression);                                                                    \
@@ -195,9 +203,7 @@ HandleLoop:
   NEXT();
 
 HandleCall:
-  REQUIRE(R_B.is_closure());
-  code = &ClosureRef(R_B).get_code();
-  REQUIRE(code->fixed_arity == instruction.get_c());
+  SELECT_CALLEE_CODE();
   frame = &R_B;
   Stack::get_link(frame) = {pc, stack_.interpreter_return_address};
   pc = code->instructions;
@@ -206,9 +212,7 @@ HandleCall:
   if (count_entry(*code)) return exit_with(Step::kResume);
   DISPATCH();
 HandleTailCall:
-  REQUIRE(R_B.is_closure());
-  code = &ClosureRef(R_B).get_code();
-  REQUIRE(code->fixed_arity == instruction.get_c());
+  SELECT_CALLEE_CODE();
   copy_registers(&R_B, instruction.get_c() + 1, frame);
   pc = code->instructions;
   if (--heap_.registers.fuel < 0) [[unlikely]]
