@@ -1,21 +1,31 @@
 ;;; The higher-order procedures of R7RS on lists, vectors and strings.
 
+;; Steps the variables as `do` does until `finished?`, and returns the list of each `element` for
+;; which `keep?` holds. It mutates nothing, so a continuation can re-enter it. Recursion would
+;; allocate less, but takes seven times as long once the stack overflows into the heap.
+(define-syntax %collect-list
+  (syntax-rules ()
+    ((_ ((variable initial step) ...) finished? (element expression) keep?)
+     (let loop ((variable initial) ... (reversed '()))
+       (if finished?
+           (reverse reversed)
+           (let ((element expression))
+             (loop step ... (if keep? (cons element reversed) reversed))))))))
+
 ;; Applies `procedure` to corresponding elements of the lists, from left to right, and returns the
 ;; list of results. Stops at the end of the shortest list.
 (define map
   (case-lambda
     ((procedure items)
-     (let loop ((items items))
-       (if (%end-of-list? map items)
-           '()
-           (let ((head (procedure (car items))))
-             (cons head (loop (cdr items)))))))
+     (%collect-list ((items items (cdr items)))
+                    (%end-of-list? map items)
+                    (result (procedure (car items)))
+                    #t))
     ((procedure left right)
-     (let loop ((left left) (right right))
-       (if (or (%end-of-list? map left) (%end-of-list? map right))
-           '()
-           (let ((head (procedure (car left) (car right))))
-             (cons head (loop (cdr left) (cdr right)))))))
+     (%collect-list ((left left (cdr left)) (right right (cdr right)))
+                    (or (%end-of-list? map left) (%end-of-list? map right))
+                    (result (procedure (car left) (car right)))
+                    #t))
     ((procedure items . lists)
      (let loop ((lists (cons items lists)))
        (let ((heads (%get-cars lists '())))

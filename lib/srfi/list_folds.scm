@@ -114,9 +114,8 @@
 (define filter-map
   (case-lambda
     ((procedure items)
-     (let loop ((items items))
-       (if (%end-of-list? filter-map items)
-           '()
-           (let ((head (procedure (car items))))
-             (if head (cons head (loop (cdr items))) (loop (cdr items)))))))
+     (%collect-list ((items items (cdr items)))
+                    (%end-of-list? filter-map items)
+                    (result (procedure (car items)))
+                    result))
     ((procedure items . lists) (remove not (apply map procedure items lists)))))

@@ -2,17 +2,17 @@
 
 ;; Returns the elements of `items` that satisfy `predicate`, in order.
 (define (filter predicate items)
-  (let loop ((items items))
-    (cond ((%end-of-list? filter items) '())
-          ((predicate (car items)) (cons (car items) (loop (cdr items))))
-          (else (loop (cdr items))))))
+  (%collect-list ((items items (cdr items)))
+                 (%end-of-list? filter items)
+                 (item (car items))
+                 (predicate item)))
 
 ;; Returns the elements of `items` that do not satisfy `predicate`, in order.
 (define (remove predicate items)
-  (let loop ((items items))
-    (cond ((%end-of-list? remove items) '())
-          ((predicate (car items)) (loop (cdr items)))
-          (else (cons (car items) (loop (cdr items)))))))
+  (%collect-list ((items items (cdr items)))
+                 (%end-of-list? remove items)
+                 (item (car items))
+                 (not (predicate item))))
 
 ;; Returns two values: the elements of `items` that satisfy `predicate`, and the others.
 (define (partition predicate items)

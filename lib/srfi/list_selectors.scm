@@ -6,11 +6,7 @@
 ;; Returns a list of `length` elements, where element i is `(procedure i)`, called in index order.
 (define (list-tabulate length procedure)
   (%check-count 'list-tabulate length)
-  (let loop ((index 0))
-    (if (< index length)
-        (let ((head (procedure index)))
-          (cons head (loop (+ index 1))))
-        '())))
+  (%collect-list ((index 0 (+ index 1))) (>= index length) (element (procedure index)) #t))
 
 ;; Returns a circular list of the arguments.
 (define (circular-list item . items)

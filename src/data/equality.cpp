@@ -20,6 +20,8 @@ constexpr int kMergesPerRound = 20;
 /// and in insertion order below it.
 constexpr int kMaxNestingDepth = 2;
 
+constexpr int kMaxShortListLength = 8;
+
 bool have_same_shape(Value left, Value right) {
   return get_header(left).remove_flags(Header::kStorageFlags) ==
          get_header(right).remove_flags(Header::kStorageFlags);
@@ -204,17 +206,30 @@ class GraphComparison {
   boost::unordered_flat_map<Value, Value> parents_;
 };
 
-inline bool compare_structure(Value left, Value right, size_t& work) {
+[[gnu::noinline]] bool compare_containers(Value left, Value right, size_t& work) {
+  GraphComparison comparison;
+  const bool result = comparison.compare_graphs(left, right);
+  work = comparison.get_work();
+  return result;
+}
+
+/// Decides strings, and short lists of atoms, without setting up a GraphComparison.
+[[gnu::always_inline]] inline bool compare_structure(Value left, Value right, size_t& work) {
+  for (int index = 0; index < kMaxShortListLength && left.is_pair() && right.is_pair(); ++index) {
+    if (get_car(left) != get_car(right)) {
+      if (get_car(left).is_pointer()) break;
+      return false;
+    }
+    left = get_cdr(left);
+    right = get_cdr(right);
+  }
   if (left == right) return true;
   if (left.get_tag() != right.get_tag() || !left.is_pointer()) return false;
   if (StringRef::matches(left)) {
     work = get_raw_bytes(left).size() / 32;
     return StringRef::matches(right) && get_raw_bytes(left) == get_raw_bytes(right);
   }
-  GraphComparison comparison;
-  const bool result = comparison.compare_graphs(left, right);
-  work = comparison.get_work();
-  return result;
+  return compare_containers(left, right, work);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """Exchanges CSV and SVG files with Python's standard readers and writers."""
 
 import csv
+import random
 from xml.etree import ElementTree
 
 import pytest
@@ -45,3 +46,22 @@ def test_histogram_svg_has_every_value_and_a_literal_title(alate, tmp_path):
     assert image.find("text", namespaces).text == "P&L <b>€ </b>"
     tooltips = [title.text for title in image.findall("rect/title", namespaces)]
     assert [tooltip.split(": ")[1] for tooltip in tooltips] == ["25"] * 4
+
+
+@pytest.mark.parametrize("delimiter", ",;\t")
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_NONNUMERIC, csv.QUOTE_ALL])
+def test_random_rows_survive_reading_and_writing(alate, tmp_path, delimiter, quoting):
+    generator = random.Random(1)
+
+    def draw_text():
+        characters = generator.choices('ab é",;\t\r\n', k=generator.choice([0, 3, 20, 150]))
+        return f"x{''.join(characters)}y"
+
+    rows = [["text", "count", "price", "note"]]
+    rows += [[draw_text(), index - 9, generator.gauss(0, 99), draw_text()] for index in range(2000)]
+    source, target = tmp_path / "source.csv", tmp_path / "target.csv"
+    with source.open("w", newline="", encoding="utf-8") as file:
+        csv.writer(file, delimiter=delimiter, quoting=quoting).writerows(rows)
+    alate.evaluate(f'(write-csv (read-csv "{source}") "{target}")')
+    with target.open(newline="", encoding="utf-8") as file:
+        assert list(csv.reader(file)) == [list(map(str, row)) for row in rows]

@@ -7,7 +7,7 @@ namespace alate {
 /// Returns true if `Relation` holds between the keys of every two adjacent arguments. `kGetKey`
 /// checks the type of each argument, even once the result is known.
 template <auto kGetKey, typename Relation>
-bool compare_arguments(Value first, RestArguments rest) {
+[[gnu::flatten]] bool compare_arguments(Value first, RestArguments rest) {
   auto previous = kGetKey(first);
   bool result = true;
   for (const Value argument : rest) {

@@ -76,6 +76,7 @@
                     (code "123" "4.50" "1e3" "7" "NA")
                     (price 0.1 #f 1e300 -inf.0 0.30000000000000004)))
 (check-round-trip '((a 1 #f 3)))
+(check-round-trip '((name "a,b" "c,d") (code "1" "2")))
 (check-round-trip '((code "123" "456")))
 (check-round-trip '((a 1 #f 3) (b "x" "" "a,b")))
 (check-round-trip `((index ,@(iota 30000)) (name ,@(map (lambda (n) (format "n~a" n)) (iota 30000)))))
