@@ -37,7 +37,7 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
 }
 
 /// Raises for a lost message that no link or monitor is about to report.
-void raise_unreported_loss(Process& process) {
+[[gnu::noinline]] void raise_unreported_loss(Process& process) {
   std::unique_lock guard(process.lock);
   if (process.mailbox.has_incoming()) return;
   std::vector<Loss>& losses = process.get_extension().losses;
@@ -53,43 +53,41 @@ void raise_unreported_loss(Process& process) {
                         ErrorOutcome::kUnknown);
 }
 
-/// Returns the oldest unexamined message, kAbsent once `deadline` has passed, or kSignal.
-Value take_message(CallContext& call, Value deadline) {
+/// Returns #t if a taken message is ready to be unpacked, #f once `deadline` has passed, or
+/// kSignal.
+[[gnu::always_inline]] inline Value await_message(CallContext& call, Value deadline) {
   Process& process = get_process(call);
   Mailbox& mailbox = process.mailbox;
-  if (!mailbox.has_taken()) {
-    if (!mailbox.has_incoming()) {
-      if (deadline.is_fixnum()) {
-        if (suspend_until(call, deadline.get_fixnum(), kAbsent) == kAbsent) return kAbsent;
-      } else if (process.find_extension() != nullptr) {
-        check_blocking_allowed(process);
-        raise_unreported_loss(process);
-      }
-      get_worker(call).wake_on_message();
-      return call.suspend();
-    }
-    process.take_incoming_messages();
+  if (!mailbox.has_taken() && mailbox.has_incoming()) process.take_incoming_messages();
+  if (mailbox.has_taken()) {
+    return should_collect_before_unpacking(call.get_heap(), mailbox.get_oldest_taken())
+               ? call.collect_and_retry(CollectionKind::kMajor)
+               : kTrue;
   }
-  if (should_collect_before_unpacking(call.get_heap(), mailbox.get_oldest_taken())) {
-    return call.collect_and_retry(CollectionKind::kMajor);
+  if (deadline.is_fixnum()) {
+    if (suspend_until(call, deadline.get_fixnum(), kFalse).is_false()) return kFalse;
+  } else if (process.find_extension() != nullptr) {
+    check_blocking_allowed(process);
+    raise_unreported_loss(process);
   }
-  return mailbox.unpack_taken(call.get_heap());
+  get_worker(call).wake_on_message();
+  return call.suspend();
 }
 
 Value receive_message(CallContext& call) {
   Mailbox& mailbox = get_process(call).mailbox;
-  const Value entry = mailbox.get_next_entry(kFalse);
-  if (entry.is_null()) return take_message(call, kFalse);
-  mailbox.remove_entry(call.get_heap(), kFalse, entry);
-  return get_car(entry);
+  if (const Value entry = mailbox.get_next_entry(kFalse); !entry.is_null()) {
+    mailbox.remove_entry(call.get_heap(), kFalse, entry);
+    return get_car(entry);
+  }
+  return await_message(call, kFalse) == kTrue ? mailbox.unpack_taken(call.get_heap()) : kSignal;
 }
 
 Value get_next_entry(CallContext& call, Value previous, Value deadline) {
   Mailbox& mailbox = get_process(call).mailbox;
   if (const Value entry = mailbox.get_next_entry(previous); !entry.is_null()) return entry;
-  const Value message = take_message(call, deadline);
-  if (message == kSignal) return kSignal;
-  return message == kAbsent ? kFalse : mailbox.append_entry(call.get_heap(), message);
+  const Value status = await_message(call, deadline);
+  return status == kTrue ? mailbox.examine_taken(call.get_heap()) : status;
 }
 
 void remove_entry(CallContext& call, Value previous, Value entry) {

@@ -193,6 +193,18 @@ class Heap {
     }
     old_ = &scratch_;
   }
+  /// As detach, given that no root points into the nursery. Returns false, with no effect, if an
+  /// old
+  /// object may.
+  bool try_detach_without_survivors() {
+    if (!remembered_slots_.empty() || direct_size_ != 0 || has_forwarded_old_object_ ||
+        needs_collection())
+      return false;
+    registers.top = registers.nursery_begin;
+    young_epoch_ = ++last_epoch_;
+    old_ = &scratch_;
+    return true;
+  }
   /// Frees every object in both generations, and detaches.
   void discard();
 

@@ -1,13 +1,6 @@
 #include "process/mailbox.h"
 
 namespace alate {
-namespace {
-
-/// The Message::kind of the first messages of a list. They let any thread build a `down` or `exit`
-/// message around a reason that has already been copied.
-constexpr uint8_t kListPrefix = 1;
-
-}  // namespace
 
 void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last) {
   for (const Value element : prefix) {
@@ -18,31 +11,23 @@ void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last) {
   push_message(std::move(last));
 }
 
-inline MessagePtr Mailbox::pop_taken() {
-  taken_bytes_ -= taken_->get_size();
-  return MessagePtr(std::exchange(taken_, taken_->next));
-}
-
-Value Mailbox::unpack_taken(Heap& heap) {
-  if (taken_->kind != kListPrefix) [[likely]]
-    return unpack_message(heap, *pop_taken());
+Value Mailbox::unpack_list(Heap& heap) {
   std::vector<Value> elements;
   while (taken_->kind == kListPrefix) elements.push_back(unpack_message(heap, *pop_taken()));
   elements.push_back(unpack_message(heap, *pop_taken()));
   return heap.make_list(elements);
 }
 
-Value Mailbox::append_entry(Heap& heap, Value message) {
-  const Value entry = heap.make_pair(message, kNull);
-  if (first_entry_.is_null()) {
-    first_entry_ = entry;
-  } else {
-    heap.store_cdr(last_entry_, entry);
-  }
+Value Mailbox::append_entry(Heap& heap) {
+  const size_t byte_count = taken_->get_size();
+  const Value entry = heap.make_pair(unpack_taken(heap), kNull);
+  heap.store_cdr(last_entry_, entry);
+  set_examined_bytes(get_examined_bytes() + byte_count);
+  ++examined_count_;
   return last_entry_ = entry;
 }
 
-void Mailbox::remove_entry(Heap& heap, Value previous, Value entry) {
+void Mailbox::unlink_entry(Heap& heap, Value previous, Value entry) {
   // A `recv` inside a guard may have removed either entry.
   if (!is_entry_present(entry)) return;
   if (!is_entry_present(previous)) previous = kFalse;
@@ -58,6 +43,9 @@ void Mailbox::remove_entry(Heap& heap, Value previous, Value entry) {
   }
   if (last_entry_ == entry) last_entry_ = previous;
   heap.store_cdr(entry, kFalse);
+  if (examined_count_ == 0) return;
+  const size_t mean_bytes = get_examined_bytes() / examined_count_--;
+  set_examined_bytes(get_examined_bytes() - mean_bytes);
 }
 
 size_t Mailbox::count_messages() const {
@@ -79,7 +67,8 @@ void Mailbox::visit_messages(const Message* first, const Visitor& visit) {
 void Mailbox::clear() {
   while (has_taken()) pop_taken();
   first_entry_ = kNull;
-  last_entry_ = kFalse;
+  examined_count_ = 0;
+  set_examined_bytes(0);
 }
 
 }  // namespace alate

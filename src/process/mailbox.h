@@ -39,6 +39,11 @@ class Mailbox {
   /// Exact under the process lock, and otherwise a hint.
   bool has_incoming() const { return incoming_.load(std::memory_order_relaxed) != nullptr; }
 
+  /// An estimate of the size of the examined messages. Thread-safe.
+  size_t get_examined_bytes() const {
+    return examined_units_.load(std::memory_order_relaxed) * alignof(Message);
+  }
+
   // These need the claim.
 
   void append_taken(Message* newest) {
@@ -46,23 +51,37 @@ class Mailbox {
     while (*end != nullptr) end = &(*end)->next;
     while (newest != nullptr) *end = std::exchange(newest, std::exchange(newest->next, *end));
   }
+  /// There must be no incoming or taken message.
+  void push_taken(MessagePtr message) {
+    taken_bytes_ = message->get_size();
+    taken_ = message.release();
+  }
   bool has_taken() const { return taken_ != nullptr; }
   const Message& get_oldest_taken() const { return *taken_; }
   size_t get_taken_bytes() const { return taken_bytes_; }
   /// Removes the oldest taken message and returns its value.
-  Value unpack_taken(Heap& heap);
+  Value unpack_taken(Heap& heap) {
+    return taken_->kind == kListPrefix ? unpack_list(heap) : unpack_message(heap, *pop_taken());
+  }
 
   /// The entry after `previous`, or () if there is none. Starts again from the first entry if
   /// `previous` is #f or has been removed.
   Value get_next_entry(Value previous) const {
     return is_entry_present(previous) ? get_cdr(previous) : first_entry_;
   }
-  /// Appends and returns an entry: a pair whose car is `message`.
-  Value append_entry(Heap& heap, Value message);
+  /// Moves the oldest taken message to a new last entry, a pair whose car is the message.
+  Value examine_taken(Heap& heap) {
+    if (!first_entry_.is_null()) return append_entry(heap);
+    return first_entry_ = last_entry_ = heap.make_pair(unpack_taken(heap), kNull);
+  }
   /// Adopts the entries of a migrated process.
   void set_entries(Value entries);
   /// O(1) if `previous` still precedes `entry`.
-  void remove_entry(Heap& heap, Value previous, Value entry);
+  void remove_entry(Heap& heap, Value previous, Value entry) {
+    if (entry != first_entry_ || entry != last_entry_) return unlink_entry(heap, previous, entry);
+    initialize_cdr(entry, kFalse);  // An immediate needs no barrier.
+    first_entry_ = kNull;
+  }
 
   /// The number of taken and examined messages, in linear time.
   size_t count_messages() const;
@@ -74,21 +93,40 @@ class Mailbox {
     collector.visit(first_entry_);
     collector.visit(last_entry_);
   }
+  bool has_young_root(const Heap& heap) const {
+    return !first_entry_.is_null() && heap.is_young(last_entry_);
+  }
   /// Drops the taken and examined messages.
   void clear();
 
  private:
+  /// The Message::kind of the first messages of a list. They let any thread build a `down` or
+  /// `exit` message around a reason that has already been copied.
+  static constexpr uint8_t kListPrefix = 1;
+
   static bool is_entry_present(Value entry) {
     return entry.is_pair() && !get_cdr(entry).is_false();
   }
-  MessagePtr pop_taken();
+  MessagePtr pop_taken() {
+    taken_bytes_ -= taken_->get_size();
+    return MessagePtr(std::exchange(taken_, taken_->next));
+  }
+  void set_examined_bytes(size_t byte_count) {
+    examined_units_.store(byte_count / alignof(Message), std::memory_order_relaxed);
+  }
+  Value unpack_list(Heap& heap);
+  Value append_entry(Heap& heap);
+  void unlink_entry(Heap& heap, Value previous, Value entry);
 
   std::atomic<Message*> incoming_ = nullptr;
   size_t incoming_bytes_ = 0;
   Message* taken_ = nullptr;
   size_t taken_bytes_ = 0;
   Value first_entry_ = kNull;
-  Value last_entry_ = kFalse;
+  Value last_entry_ = kFalse;  // Meaningful only if there is a first entry.
+  // Of the entries after the first.
+  std::atomic<uint32_t> examined_units_ = 0;
+  uint32_t examined_count_ = 0;
 };
 
 }  // namespace alate

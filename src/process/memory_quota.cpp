@@ -13,8 +13,8 @@ constexpr double kTargetPressure = 0.9;
 constexpr double kHardPressure = 1.25;
 constexpr std::chrono::milliseconds kScanInterval{50};
 
-constexpr size_t kFloodSampleBytes = 64 << 10;
-constexpr uint32_t kFloodSampleCount = 4;
+constexpr double kFloodPressure = 0.5;
+constexpr size_t kFloodSampleBytes = 16 << 10;
 
 void reclaim_memory(Machine* machine) {
   if (machine == nullptr) return;
@@ -93,20 +93,22 @@ void enforce_memory_quota(Worker& worker) {
   account.next_memory_scan = start + kScanInterval + 10 * (Clock::now() - start);
 }
 
-bool detect_flood(Process& receiver, Value sender, size_t previous_bytes) {
-  const size_t byte_count = receiver.mailbox.get_incoming_bytes();
-  if (byte_count / kFloodSampleBytes == previous_bytes / kFloodSampleBytes) [[likely]]
-    return false;
+bool detect_flood(Process& receiver, Value sender, size_t message_bytes) {
+  const size_t backlog =
+      receiver.mailbox.get_incoming_bytes() + receiver.mailbox.get_examined_bytes();
   const Account& account = receiver.get_account();
   const double pressure = account.get_memory_pressure();
-  if (pressure <= kMaxSpawnPressure ||
-      (pressure <= 1 && byte_count < account.get_memory_limit() / 4))
+  if (backlog - message_bytes < account.get_memory_limit() / 4 || pressure < kFloodPressure)
     return false;
-  // One sample is enough only when many senders share the flood.
+  // A sender whose messages form an unbroken run is the flood's source. Near the limit, so is any
+  // sender that a sample hits, because many may share the flood.
   ProcessExtension& extension = receiver.get_extension();
-  if (std::exchange(extension.flood_sender, sender) != sender) extension.flood_count = 0;
-  return ++extension.flood_count % kFloodSampleCount == 0 ||
-         (pressure > 1 && previous_bytes >= account.get_memory_limit() / 4);
+  if (std::exchange(extension.flood_sender, sender) != sender && pressure < kMaxSpawnPressure)
+    extension.flood_bytes = 0;
+  extension.flood_bytes += message_bytes;
+  if (extension.flood_bytes < kFloodSampleBytes) return false;
+  extension.flood_bytes = 0;
+  return true;
 }
 
 void stop_flood(Runtime& runtime, Process& sender) {

@@ -18,9 +18,11 @@ void request_memory_exit(Runtime& runtime, Process& process);
 /// enough. A task's root process or a client's main process first gets a limit error instead.
 void enforce_memory_quota(Worker& worker);
 
-/// Called under the lock of `receiver`, after a message from `sender` has grown its incoming
-/// messages from `previous_bytes`. Returns whether `sender` is filling the receiver's share.
-bool detect_flood(Process& receiver, Value sender, size_t previous_bytes);
+/// Called under the lock of `receiver`, after it got a message of `message_bytes` from `sender`.
+/// Returns whether `sender` is filling the receiver's share with messages that it does not accept.
+bool detect_flood(Process& receiver, Value sender, size_t message_bytes);
+/// A smaller mailbox is never flooded.
+inline constexpr size_t kMinFloodBytes = 64 << 10;
 /// Ends the flood of the locked process `sender`, so that its receiver is not killed for it.
 void stop_flood(Runtime& runtime, Process& sender);
 

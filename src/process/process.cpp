@@ -61,7 +61,7 @@ void Process::reset_state() {
   flags = {};
   child_count = 0;
   own_watch_count_.store(0, std::memory_order_relaxed);
-  exchange_charged_bytes(0);
+  charged_granules_.store(0, std::memory_order_relaxed);
 }
 
 }  // namespace alate

@@ -64,7 +64,7 @@ struct ProcessExtension {
   std::vector<Loss> losses;
   std::vector<std::pair<Signal, MessagePtr>> early_signals;
   Value flood_sender = kFalse;
-  uint32_t flood_count = 0;
+  size_t flood_bytes = 0;
   Instant last_flood_error;
 
   // These need the claim instead.
@@ -117,7 +117,9 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   Account& get_account() const { return owner->get_account(); }
 
   /// The get_memory_size that the account was last charged for.
-  size_t get_charged_bytes() const { return charged_bytes_.load(std::memory_order_relaxed); }
+  size_t get_charged_bytes() const {
+    return charged_granules_.load(std::memory_order_relaxed) * kGranuleBytes;
+  }
   /// Null until get_extension. Needs the lock or the claim.
   ProcessExtension* find_extension() const { return extension_.load(std::memory_order_acquire); }
 
@@ -137,12 +139,14 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   /// Adds the target's end of a kLink, kMonitor or kCall.
   void accept_watch(const Signal& signal);
   std::optional<Watch> remove_watch(Value key);
-  /// Returns whether the charge has changed.
-  bool charge_incoming_bytes(size_t previous_bytes) {
+  bool accepts_signal(bool is_direct) const {
+    return flags.migration_phase != MigrationPhase::kSnapshotted &&
+           (flags.accepts_direct_delivery || !is_direct);
+  }
+  void charge_incoming_bytes(size_t previous_bytes) {
     const int64_t unit_count = static_cast<int64_t>(mailbox.get_incoming_bytes() / kChargeUnit) -
                                static_cast<int64_t>(previous_bytes / kChargeUnit);
     if (unit_count != 0) get_account().charge_memory(unit_count * kChargeUnit);
-    return unit_count != 0;
   }
   Message* detach_incoming_messages() {
     const size_t previous_bytes = mailbox.get_incoming_bytes();
@@ -158,10 +162,12 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
     guard.unlock();
     mailbox.append_taken(newest);
   }
-  size_t exchange_charged_bytes(size_t byte_count) {
+  /// Records that the account is charged for get_memory_size, and returns the increase.
+  int64_t update_charged_bytes() {
     const size_t previous = get_charged_bytes();
-    charged_bytes_.store(byte_count, std::memory_order_relaxed);
-    return previous;
+    const size_t granule_count = get_memory_size() / kGranuleBytes + 1;
+    charged_granules_.store(granule_count, std::memory_order_relaxed);
+    return static_cast<int64_t>(granule_count * kGranuleBytes - previous);
   }
   /// The bytes that the claim's holder controls: all but the incoming messages and the nursery.
   size_t get_memory_size() const {
@@ -183,6 +189,7 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   SpinLock lock;
   /// Asks the worker to look for actions, an exit or a pause. Written under the lock.
   std::atomic<bool> has_interrupt = false;
+  std::atomic<bool> is_timer_armed = false;
   ProcessFlags flags;
   uint32_t child_count = 0;  ///< Needs the claim.
 
@@ -195,7 +202,7 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   uint64_t lineage = 0;
 
   std::unique_ptr<WatchMap> watches;  ///< Guarded by the lock.
-  std::atomic<uint64_t> armed_tick = TimerWheel::kNever;
+
   // Guarded by the owner's lock.
   Process* next_of_owner = nullptr;
   Process** previous_link_of_owner = nullptr;
@@ -205,11 +212,14 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   static constexpr int64_t kChargeUnit = 1024;
   /// Both ends of a monitor are charged to the process that made it.
   static constexpr size_t kWatchBytes = 128;
+  static constexpr size_t kGranuleBytes = 128;
 
   std::atomic<ProcessExtension*> extension_ = nullptr;
-  std::atomic<size_t> charged_bytes_ = 0;
+  std::atomic<uint32_t> charged_granules_ = 0;
   std::atomic<uint32_t> own_watch_count_ = 0;
 };
+
+static_assert(sizeof(Process) <= 256, "an idle process must fit in 512 bytes with its heap");
 
 /// Throws SchemeError if the claimed `process` is in a critical section.
 void check_blocking_allowed(const Process& process);

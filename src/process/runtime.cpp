@@ -29,10 +29,9 @@ Process& Runtime::create_process(MessagePtr start, Owner& owner, const Signal* w
   });
   process.owner = &owner;
   process.flags.is_claimed = true;
-  process.mailbox.push_message(std::move(start));
-  process.mailbox.append_taken(process.mailbox.detach_incoming());
+  process.mailbox.push_taken(std::move(start));
   if (watch != nullptr) process.accept_watch(*watch);
-  process.exchange_charged_bytes(process.get_memory_size());
+  process.update_charged_bytes();
   if (Worker* worker = Worker::find_current()) {
     worker->get_meter().count_spawn();
     worker->get_meter().charge_memory(owner.get_account(), process.get_charged_bytes());
@@ -69,16 +68,6 @@ void Runtime::make_ready(Process& process, RunClass run_class) {
   // runs it with the message still in cache.
   WorkerSlot& slot = worker->get_slot();
   if (slot.queue.push_node(process, process.get_account(), run_class) > 1) pool.offer_surplus(slot);
-}
-
-void Runtime::release_claim(Process& process, RunClass run_class) {
-  if (process.flags.is_claim_requested) [[unlikely]] {
-    process.flags.is_claim_requested = false;
-    process.flags.is_claim_granted = true;
-    return;
-  }
-  process.flags.is_claimed = false;
-  if (process.flags.is_ready) make_ready(process, run_class);
 }
 
 void Runtime::interrupt_process(Process& process) {

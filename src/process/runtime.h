@@ -28,7 +28,15 @@ struct Runtime {
   // These need the process lock.
 
   void make_ready(Process& process, RunClass run_class = RunClass::kWoken);
-  void release_claim(Process& process, RunClass run_class = RunClass::kWoken);
+  void release_claim(Process& process, RunClass run_class = RunClass::kWoken) {
+    if (process.flags.is_claim_requested) [[unlikely]] {
+      process.flags.is_claim_requested = false;
+      process.flags.is_claim_granted = true;
+      return;
+    }
+    process.flags.is_claimed = false;
+    if (process.flags.is_ready) make_ready(process, run_class);
+  }
   void interrupt_process(Process& process);
   /// Does nothing if an exit has been requested already.
   void request_exit(Process& process, ExitKind kind, MessagePtr reason);

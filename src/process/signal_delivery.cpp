@@ -100,6 +100,24 @@ bool is_early_signal(const Process& process, const Signal& signal) {
   }
 }
 
+void wake_receiver(Runtime& runtime, Process& process) {
+  Worker* worker = Worker::find_current();
+  if (worker == nullptr || !worker->try_hand_off(process)) runtime.make_ready(process);
+}
+
+/// The common case of `send`: the target waits in `recv`, so its mailbox has no unexamined message.
+bool try_hand_off_message(Runtime& runtime, Value target, MessagePtr& message) {
+  Worker& worker = Worker::get_current();
+  if (!worker.may_hand_off()) return false;
+  const LockedProcess process = runtime.processes.find_process(target);
+  if (!process || !process->flags.wakes_on_message || !process->accepts_signal(true) ||
+      process->mailbox.get_examined_bytes() > kMinFloodBytes || !worker.try_hand_off(*process)) {
+    return false;
+  }
+  process->mailbox.push_taken(std::move(message));
+  return true;
+}
+
 bool has_payload(const Signal& signal) {
   return signal.kind <= kCall ||
          ((signal.kind == kReply || signal.kind == kExit || signal.kind == kDown) &&
@@ -113,29 +131,29 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
   if (!payload && has_payload(signal)) payload = make_message(kFalse);
   LockedProcess process = runtime.processes.find_process(signal.target);
   if (!process) return DeliveryStatus::kNoProcess;
-  const ProcessFlags& flags = process->flags;
-  if (flags.migration_phase == MigrationPhase::kSnapshotted ||
-      (is_direct && !flags.accepts_direct_delivery)) {
-    return DeliveryStatus::kRetry;
-  }
+  if (!process->accepts_signal(is_direct)) return DeliveryStatus::kRetry;
 
-  const size_t previous_bytes = process->mailbox.get_incoming_bytes();
+  Mailbox& mailbox = process->mailbox;
+  const size_t previous_bytes = mailbox.get_incoming_bytes();
   const bool is_message = signal.kind <= kCall;
   // A killed process may run until its next safepoint, but must not see a later message.
-  const bool is_accepted = is_message && !flags.must_exit;
+  const bool is_accepted = is_message && !process->flags.must_exit;
   if (signal.kind == kCall) process->accept_watch(signal);
   if (is_accepted) {
-    process->mailbox.push_message(std::move(payload));
+    mailbox.push_message(std::move(payload));
   } else if (!is_message) {
     apply_control_signal(runtime, *process, signal, std::move(payload));
   }
-  const bool is_flood = process->charge_incoming_bytes(previous_bytes) && is_message &&
-                        detect_flood(*process, signal.sender, previous_bytes);
-  if (flags.wakes_on_message && process->mailbox.has_incoming()) runtime.make_ready(*process);
+  process->charge_incoming_bytes(previous_bytes);
+  const bool is_flood =
+      is_accepted && previous_bytes + mailbox.get_examined_bytes() > kMinFloodBytes &&
+      detect_flood(*process, signal.sender, mailbox.get_incoming_bytes() - previous_bytes);
+  if (process->flags.wakes_on_message && mailbox.has_incoming()) wake_receiver(runtime, *process);
   process.reset();
 
-  if (is_flood)
+  if (is_flood) {
     route_signal(runtime, {.kind = kStopFlood, .sender = signal.target, .target = signal.sender});
+  }
   if (signal.kind == kAcknowledgedMessage) {
     route_signal(runtime,
                  {.kind = kReply,
@@ -150,8 +168,13 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
 SendStatus route_signal(Runtime& runtime, const Signal& signal, Value payload, Heap* heap) {
   if (runtime.processes.may_contain(signal.target)) {
     MessagePtr message;
-    if (has_payload(signal))
+    if (has_payload(signal)) {
       message = heap != nullptr ? copy_to_message(*heap, payload) : make_message(payload);
+    }
+    if (signal.kind == kMessage && heap != nullptr &&
+        try_hand_off_message(runtime, signal.target, message)) {
+      return SendStatus::kSent;
+    }
     if (deliver_signal(runtime, signal, std::move(message), true) == DeliveryStatus::kDelivered) {
       return SendStatus::kSent;
     }
@@ -201,7 +224,7 @@ bool complete_request(Runtime& runtime, Process& process, Value ref, Answer&& an
   Request* request = process.request.get();
   if (request == nullptr || request->ref != ref || request->answer) return false;
   request->answer = std::move(answer);
-  runtime.make_ready(process);
+  wake_receiver(runtime, process);
   return true;
 }
 

@@ -202,8 +202,7 @@ void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_
 
     Heap& heap = machine->get_heap();
     heap.set_allocation_limit(SIZE_MAX);  // The messages are charged already.
-    while (process.mailbox.has_taken())
-      process.mailbox.append_entry(heap, process.mailbox.unpack_taken(heap));
+    while (process.mailbox.has_taken()) process.mailbox.examine_taken(heap);
     worker.retry_after_collection([&] {
       on_snapshot({process.owner->get_id(), export_process(*machine, process)});
     });

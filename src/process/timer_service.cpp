@@ -16,12 +16,13 @@ Instant convert_to_instant(uint64_t tick) {
 
 bool TimerService::arm_timer(Process& process, Instant deadline) {
   const uint64_t tick = deadline.time_since_epoch() / kTick + 1;
-  if (process.armed_tick.load(std::memory_order_relaxed) <= tick) return false;
+  if (process.is_timer_armed.load(std::memory_order_relaxed) && process.expiry_tick <= tick)
+    return false;
   process.flags.has_used_timer = true;
   const std::lock_guard guard(lock_);
   TimerWheel::remove_timer(process);
   wheel_.insert_timer(process, tick);
-  process.armed_tick.store(tick, std::memory_order_relaxed);
+  process.is_timer_armed.store(true, std::memory_order_relaxed);
   if (convert_to_instant(tick) >= get_next_deadline()) return false;
   next_deadline_ = convert_to_instant(tick);
   return true;
@@ -31,7 +32,7 @@ void TimerService::cancel_timer(Process& process) {
   if (!process.flags.has_used_timer) return;
   const std::lock_guard guard(lock_);
   TimerWheel::remove_timer(process);
-  process.armed_tick.store(TimerWheel::kNever, std::memory_order_relaxed);
+  process.is_timer_armed.store(false, std::memory_order_relaxed);
 }
 
 std::vector<Value> TimerService::take_expired(Instant now) {
@@ -40,7 +41,7 @@ std::vector<Value> TimerService::take_expired(Instant now) {
   while (pids.size() < kMaxExpiredCount) {
     auto* process = static_cast<Process*>(wheel_.pop_expired(now.time_since_epoch() / kTick));
     if (process == nullptr) break;
-    process->armed_tick.store(TimerWheel::kNever, std::memory_order_relaxed);
+    process->is_timer_armed.store(false, std::memory_order_relaxed);
     pids.push_back(process->get_pid());
   }
   next_deadline_ = convert_to_instant(wheel_.get_next_tick());

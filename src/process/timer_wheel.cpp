@@ -8,6 +8,10 @@ namespace alate {
 
 void TimerWheel::insert_timer(TimerNode& timer, uint64_t expiry_tick) {
   timer.expiry_tick = std::max(expiry_tick, current_tick_);
+  link_timer(timer);
+}
+
+void TimerWheel::link_timer(TimerNode& timer) {
   const int level_index = (std::bit_width((timer.expiry_tick ^ current_tick_) | 1) - 1) / kSlotBits;
   Level& level = levels_[level_index];
   const uint64_t slot_index = (timer.expiry_tick >> (level_index * kSlotBits)) % level.slots.size();
@@ -33,8 +37,7 @@ TimerNode* TimerWheel::pop_expired(uint64_t now_tick) {
     }
     current_tick_ = slot.start_tick;
     for (TimerNode* next = std::exchange(*slot.head, nullptr); next != nullptr;) {
-      TimerNode& timer = *std::exchange(next, next->next);
-      insert_timer(timer, timer.expiry_tick);
+      link_timer(*std::exchange(next, next->next));
     }
   }
   return nullptr;

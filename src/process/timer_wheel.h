@@ -10,7 +10,7 @@ namespace alate {
 struct TimerNode {
   TimerNode* next = nullptr;
   TimerNode** previous_link = nullptr;  ///< Null while the timer is not in a wheel.
-  uint64_t expiry_tick = 0;
+  uint64_t expiry_tick = 0;             ///< Written only by insert_timer.
 };
 
 /// A hierarchical timing wheel: insertion and removal are O(1), and a timer is moved at most once
@@ -44,6 +44,7 @@ class TimerWheel {
     uint64_t start_tick;
   };
 
+  void link_timer(TimerNode& timer);
   Slot find_first_slot();
 
   std::array<Level, kLevelCount> levels_;

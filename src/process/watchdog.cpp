@@ -35,6 +35,7 @@ void Watchdog::check_workers(Instant now) {
     if (slot.state != WorkerSlot::State::kRunning || now - slot.last_service.load() < kBusyInterval)
       continue;
     worker->get_machine().interrupt();
+    worker->cancel_handoff();
     pool.get_poller().flush_output();
     if (slot.queue.get_size() > 0) pool.offer_surplus(slot);
   }

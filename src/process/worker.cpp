@@ -29,12 +29,13 @@ void Worker::run_until_stopped() {
   current_worker_ = this;
   while (!runtime_.pool.is_stopping()) {
     if (slot_.is_safepoint_requested) slot_.is_safepoint_requested = false;
-    RunQueueNode* node = slot_.queue.pop_node(policy_);
-    if (node == nullptr) {
+    Process* process =
+        next_process_ != nullptr ? std::exchange(next_process_, nullptr) : claim_next_process();
+    if (process == nullptr) {
       wait_for_work();
       continue;
     }
-    run_process(static_cast<Process&>(*node));
+    run_process(*process);
     process_ = nullptr;
     // A builtin that charged much fuel may have ended the activation without a poll.
     if (++activation_count_ % kActivationsPerClockRead == 0 || get_heap().registers.fuel < 0) {
@@ -48,7 +49,9 @@ void Worker::run_until_stopped() {
 bool Worker::is_preemption_due(Instant now) {
   if (now < next_service_) return false;
   const bool has_slice_ended = now >= slice_end_;
+  may_hand_off_ = false;  // Not to a process that the network wakes.
   serve_node(now);
+  may_hand_off_ = true;
   if (runtime_.pool.is_stopping() || slot_.is_safepoint_requested) return true;
   const Duration usage = meter_.get_account()->get_recent_usage();
   if (usage > policy_.usage_limit) return true;
@@ -63,6 +66,8 @@ void Worker::serve_node(Instant now) {
     slice_end_ = now + kTimeSlice;
     policy_.preferred_class = kClassRotation[++slice_count_ % std::size(kClassRotation)];
   }
+  cancel_handoff();
+  requeue_process(std::exchange(next_process_, nullptr));
   meter_.flush_usage(now);
   runtime_.owners.decay_usage(now);
   runtime_.expire_timers(now);

@@ -25,6 +25,9 @@ class Worker final : public MachineHost {
   UsageMeter& get_meter() { return meter_; }
   ProcessTable::Cache& get_table_cache() { return table_cache_; }
 
+  /// Queues the process that this worker has claimed to run next, if any. Thread-safe.
+  void cancel_handoff();
+
   // The rest concerns the attached process, which this worker has claimed.
 
   Process& get_process() { return *process_; }
@@ -38,6 +41,21 @@ class Worker final : public MachineHost {
   void switch_account();
   /// Ends the activation and releases the claim.
   void detach_process(Process& process, bool is_preempted);
+
+  bool may_hand_off() const { return may_hand_off_; }
+  /// Claims the locked `receiver`, which the running process has woken, to run it next without a
+  /// pass through the queue. Returns false if it must be made ready instead.
+  bool try_hand_off(Process& receiver) {
+    if (!may_hand_off_ || receiver.flags.is_claimed || receiver.flags.is_queued ||
+        &receiver.get_account() != meter_.get_account())
+      return false;
+    may_hand_off_ = false;
+    receiver.flags.is_claimed = true;
+    receiver.flags.wakes_on_message = false;
+    handoff_source_.store(process_, std::memory_order_relaxed);
+    handoff_.store(&receiver, std::memory_order_release);
+    return true;
+  }
 
   /// For a ProcessAction: abandons any request, and raises where the process has stopped.
   void inject_error(ErrorKind kind, std::string message, std::vector<Value> irritants = {});
@@ -62,8 +80,18 @@ class Worker final : public MachineHost {
  private:
   bool should_yield() override;
   void scan_roots(Collector& collector) override;
+  bool may_hold_young_root() override { return process_->mailbox.has_young_root(get_heap()); }
 
+  /// Returns the next process to run, claimed, or null.
+  Process* claim_next_process();
   void run_process(Process& process);
+  /// Needs the lock of `handoff_source_`.
+  Process* take_handoff() {
+    Process* process = handoff_.load(std::memory_order_relaxed);
+    handoff_.store(nullptr, std::memory_order_relaxed);
+    return process;
+  }
+  void requeue_process(Process* claimed);
   void start_process(Process& process);
   /// Returns whether the process is still attached and may run.
   bool handle_interrupts(Process& process);
@@ -85,6 +113,12 @@ class Worker final : public MachineHost {
   Machine machine_;
   Process* process_ = nullptr;
   bool wakes_on_message_ = false;
+  bool may_hand_off_ = false;
+  // The lock of the source, which its activation takes at the end anyway, guards the removal of
+  // `handoff_`. So the watchdog can take it back, and the worker needs no atomic exchange.
+  std::atomic<Process*> handoff_source_ = nullptr;
+  std::atomic<Process*> handoff_ = nullptr;
+  Process* next_process_ = nullptr;  // The handoff, after its source has been detached.
   UsageMeter meter_;
   ProcessTable::Cache table_cache_;
   CoreLease core_lease_;

@@ -20,16 +20,40 @@ bool can_pause(const Process& process) {
 
 }  // namespace
 
-void Worker::run_process(Process& process) {
-  {
+Process* Worker::claim_next_process() {
+  while (RunQueueNode* node = slot_.queue.pop_node(policy_)) {
+    auto& process = static_cast<Process&>(*node);
     std::unique_lock guard(process.lock);
     process.flags.is_queued = false;
-    if (process.flags.is_claimed) return;  // The node collector queues it again.
+    if (process.flags.is_claimed) continue;  // The node collector queues it again.
     process.flags.is_claimed = true;
     process.flags.is_ready = false;
     process.flags.wakes_on_message = false;
     if (!process.mailbox.has_taken()) process.take_incoming_messages(std::move(guard));
+    return &process;
   }
+  return nullptr;
+}
+
+void Worker::cancel_handoff() {
+  if (handoff_ == nullptr) return;
+  Process* source = handoff_source_;
+  std::unique_lock guard(source->lock);
+  // In this order, because the worker stores a new source before a new handoff.
+  if (handoff_ == nullptr || handoff_source_ != source) return;
+  Process* process = take_handoff();
+  guard.unlock();
+  requeue_process(process);
+}
+
+void Worker::requeue_process(Process* claimed) {
+  if (claimed == nullptr) return;
+  const std::lock_guard guard(claimed->lock);
+  claimed->flags.is_ready = true;
+  runtime_.release_claim(*claimed);
+}
+
+void Worker::run_process(Process& process) {
   process_ = &process;
   wakes_on_message_ = false;
   if (&process.get_account() != meter_.get_account()) switch_account();
@@ -37,8 +61,11 @@ void Worker::run_process(Process& process) {
   if (!process.flags.is_started) start_process(process);
   if (process.has_interrupt.load(std::memory_order_relaxed) && !handle_interrupts(process)) return;
 
+  may_hand_off_ = true;
   const RunStatus status = machine_.run();
+  may_hand_off_ = false;
   if (status == RunStatus::kFinished || status == RunStatus::kFailed) {
+    cancel_handoff();
     exit_process(*this, status == RunStatus::kFinished ? ExitKind::kReturned : ExitKind::kRaised,
                  machine_.get_result());
   } else {
@@ -106,6 +133,7 @@ void Worker::detach_process(Process& process, bool is_preempted) {
   machine_.detach();
   if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
   const std::lock_guard guard(process.lock);
+  next_process_ = take_handoff();
   process.flags.wakes_on_message = wakes_on_message_;
   process.flags.is_ready |= is_preempted || (wakes_on_message_ && process.mailbox.has_incoming());
   runtime_.release_claim(process, is_preempted ? RunClass::kPreempted : RunClass::kWoken);
@@ -132,8 +160,7 @@ void Worker::wake_at(Instant deadline) {
 }
 
 bool Worker::update_memory_charge() {
-  const size_t size = process_->get_memory_size();
-  const auto growth = static_cast<int64_t>(size - process_->exchange_charged_bytes(size));
+  const int64_t growth = process_->update_charged_bytes();
   if (growth == 0) return false;
   meter_.charge_memory(process_->get_account(), growth);
   if (growth < 0 && meter_.get_memory_pressure() < 1) process_->flags.has_memory_warning = false;

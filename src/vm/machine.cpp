@@ -1,5 +1,7 @@
 #include "vm/machine.h"
 
+#include <cstring>
+
 #include "base/check.h"
 #include "bytecode/named_procedure.h"
 #include "heap/condition.h"
@@ -77,21 +79,32 @@ void Machine::attach(Fiber& fiber) {
     return stack_.clear();
   }
   const std::span<const Value> words(fiber.words_.get(), fiber.word_count_);
-  std::copy_n(words.data(), kDynamicRegisterCount, dynamic_);
+  std::memcpy(dynamic_, words.data(), sizeof(dynamic_));
   stack_.load_frames(words.subspan(kDynamicRegisterCount));
 }
 
 void Machine::detach() {
   if (stack_.frame - stack_.bottom > kMaxSavedCallerWords) stack_.spill_callers(heap_);
   operand_ = kFalse;
-  heap_.detach(*this);
-  Fiber& fiber = *std::exchange(fiber_, nullptr);
-  fiber.word_count_ = kDynamicRegisterCount + stack_.get_saved_word_count();
-  if (fiber.word_count_ > fiber.capacity_ || fiber.word_count_ < fiber.capacity_ / 3) {
+  // A process that has handled a message usually keeps nothing of it, and needs no collection.
+  if (save_state() || host_.may_hold_young_root() || !heap_.try_detach_without_survivors()) {
+    heap_.detach(*this);
+    save_state();
+  }
+  fiber_ = nullptr;
+}
+
+bool Machine::save_state() {
+  Fiber& fiber = *fiber_;
+  const size_t slot_count = stack_.get_saved_word_count();
+  fiber.word_count_ = kDynamicRegisterCount + slot_count;
+  if (fiber.word_count_ > fiber.capacity_ || fiber.word_count_ * 3 < fiber.capacity_) [[unlikely]] {
     fiber.capacity_ = fiber.word_count_ | 1;  // The allocator would round it up anyway.
     fiber.words_ = std::make_unique_for_overwrite<Value[]>(fiber.capacity_);
   }
-  stack_.save_frames(std::copy_n(dynamic_, kDynamicRegisterCount, fiber.words_.get()));
+  std::memcpy(fiber.words_.get(), dynamic_, sizeof(dynamic_));
+  return stack_.save_frames({fiber.words_.get() + kDynamicRegisterCount, slot_count}, heap_) ||
+         std::ranges::any_of(dynamic_, [&](Value content) { return heap_.is_young(content); });
 }
 
 void Machine::discard() {
@@ -117,7 +130,9 @@ void Machine::inject_raise(Value object) {
 Value Machine::export_state() {
   const Value state = heap_.allocate_object(ObjectType::kVector,
                                             kDynamicRegisterCount + stack_.get_saved_word_count());
-  stack_.save_frames(std::copy_n(dynamic_, kDynamicRegisterCount, state.get_address() + 1));
+  stack_.save_frames({std::copy_n(dynamic_, kDynamicRegisterCount, state.get_address() + 1),
+                      stack_.get_saved_word_count()},
+                     heap_);
   return state;
 }
 

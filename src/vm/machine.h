@@ -88,6 +88,8 @@ class Machine final : public CallContext, private RootScanner {
 
   // machine.cpp
   void scan_roots(Collector& collector) override;
+  /// Writes the fiber's words, and returns whether one of them may point into the nursery.
+  bool save_state();
   Step resume_frame();
   Step convert_exit(NativeTier::Result result);
   Step return_from_frame();

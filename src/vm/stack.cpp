@@ -40,17 +40,23 @@ size_t count_used_registers(const Code& code, size_t index) {
   return word * 64 + std::bit_width(words[word]);
 }
 
-/// Writes the `size` words of the heap form of a frame.
-void save_frame(const Value* registers, const Instruction* instruction, size_t size, Value* words) {
+/// Writes the `size` words of the heap form of a frame. Returns whether one may be young.
+[[gnu::always_inline]] inline bool save_frame(const Value* registers,
+                                              const Instruction* instruction, size_t size,
+                                              Value* __restrict words, const Heap& heap) {
   const Code& code = Stack::get_code(registers);
   const size_t instruction_index = instruction - code.instructions;
   const uint64_t* live = code.get_live_registers(instruction_index).data();
-  for (size_t index = 0; index < size - kLinkWords; ++index) {
-    const uint64_t mask = -(live[index / 64] >> index % 64 & 1);
-    words[index] = Value::from_bits(registers[index].get_bits() & mask);
+  uint64_t live_bits = 0;
+  bool has_young_word = false;
+  for (size_t index = 0; index < size - kLinkWords; ++index, live_bits >>= 1) {
+    if (index % 64 == 0) live_bits = *live++;
+    words[index] = Value::from_bits(registers[index].get_bits() & -(live_bits & 1));
+    has_young_word |= heap.is_young(words[index]);
   }
   words[size - 2] = Value::from_fixnum(instruction_index);
   words[size - 1] = Value::from_fixnum(size);
+  return has_young_word;
 }
 
 /// The heap form of the frame that ends just before `end`.
@@ -113,15 +119,17 @@ const Instruction* Stack::get_call(Value* registers) const {
              : native_tier_->get_call_instruction(link.return_address);
 }
 
-void Stack::save_callers(Value* slots) const {
+[[gnu::always_inline]] inline bool Stack::save_callers(Value* slots, const Heap& heap) const {
+  bool has_young_word = heap.is_young(parent_);
   slots[FramesRef::kParentSlot] = parent_;
   slots[FramesRef::kParentEndSlot] = Value::from_fixnum(parent_end_);
   for (Value* registers = frame; registers != bottom;) {
     const Instruction* call = get_call(registers);
     registers -= call->get_b();
-    save_frame(registers, call, call->get_b(),
-               slots + FramesRef::kFirstFrameSlot + (registers - bottom));
+    has_young_word |= save_frame(registers, call, call->get_b(),
+                                 slots + FramesRef::kFirstFrameSlot + (registers - bottom), heap);
   }
+  return has_young_word;
 }
 
 void Stack::spill_callers(Heap& heap) {
@@ -129,7 +137,7 @@ void Stack::spill_callers(Heap& heap) {
   const Header header(ObjectType::kFrames, FramesRef::kFirstFrameSlot + (frame - bottom));
   const Value frames = Heap::initialize_object(heap.allocate_unchecked(header.get_word_count()),
                                                Header(header.add_flags(Header::kVerifiedFlag)));
-  save_callers(frames.get_address() + 1);
+  save_callers(frames.get_address() + 1, heap);
   parent_ = frames;
   parent_end_ = header.get_length();
   restored_word_count_ = 0;
@@ -142,7 +150,7 @@ Value Stack::capture_callers(Heap& heap) {
   if (FramesRef::matches(parent_) && FramesRef(parent_).get_length() == parent_end_) return parent_;
   const Value frames = Heap::initialize_object(heap.allocate_unchecked(4),
                                                {ObjectType::kFrames, FramesRef::kFirstFrameSlot});
-  save_callers(frames.get_address() + 1);
+  save_callers(frames.get_address() + 1, heap);
   return frames;
 }
 
@@ -198,14 +206,14 @@ size_t Stack::get_saved_word_count() const {
          count_used_registers(code, pc - code.instructions) + kLinkWords;
 }
 
-void Stack::save_frames(Value* slots) const {
-  save_callers(slots);
-  if (pc == nullptr) return;
+bool Stack::save_frames(std::span<Value> slots, const Heap& heap) const {
+  const bool has_young_caller = save_callers(slots.data(), heap);
+  if (pc == nullptr) return has_young_caller;
   const size_t offset = FramesRef::kFirstFrameSlot + (frame - bottom);
-  save_frame(frame, pc, get_saved_word_count() - offset, slots + offset);
+  return save_frame(frame, pc, slots.size() - offset, &slots[offset], heap) || has_young_caller;
 }
 
-void Stack::load_frames(std::span<const Value> slots) {
+[[gnu::flatten]] void Stack::load_frames(std::span<const Value> slots) {
   clear();
   parent_ = slots[FramesRef::kParentSlot];
   parent_end_ = slots[FramesRef::kParentEndSlot].get_fixnum();

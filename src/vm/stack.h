@@ -61,7 +61,8 @@ class Stack {
   /// The number of words that save_frames writes.
   size_t get_saved_word_count() const;
   /// Writes the slots of a FramesRef whose last frame is the current one, stopped before `pc`.
-  void save_frames(Value* slots) const;
+  /// Returns whether one of them may point into the nursery of `heap`.
+  bool save_frames(std::span<Value> slots, const Heap& heap) const;
   /// The inverse of save_frames, for trusted `slots`.
   void load_frames(std::span<const Value> slots);
   /// Throws SchemeError unless load_frames may be called on `slots`.
@@ -80,7 +81,7 @@ class Stack {
 
  private:
   const Instruction* get_call(Value* registers) const;
-  void save_callers(Value* slots) const;
+  bool save_callers(Value* slots, const Heap& heap) const;
   void link_frames(std::span<const Value> words);
 
   const NativeTier* native_tier_;

@@ -1,0 +1,121 @@
+"""`alate top`, `alate kill` and --http."""
+
+import json
+import shutil
+import socket
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+
+from harness import wait_until
+
+START_WORK = """
+(spawn 'server (lambda ()
+                 (let ((hit-count 0))
+                   (spawn (lambda () hit-count))
+                   (let loop () (set! hit-count (+ hit-count 1)) (send (self) 1) (recv) (loop)))))
+(job-submit '<b>nightly</b> (lambda () (sleep 1000)))
+"""
+
+
+def require_program(name):
+    return pytest.mark.skipif(
+        not shutil.which(name), reason=f"needs {name}: scripts/install_packages.sh monitoring")
+
+
+def fetch_text(address, path, method="GET"):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    request = urllib.request.Request(f"http://{address}{path}", method=method)
+    with opener.open(request, timeout=30) as response:
+        return response.read().decode()
+
+
+def read_top(server, view):
+    return json.loads(server.run_client("top", "--by", view, "--json").stdout)[f"{view}s"]
+
+
+@pytest.fixture
+def http_address(alate):
+    return f"127.0.0.1:{alate.allocate_ports()}"
+
+
+@pytest.fixture
+def server(alate, http_address):
+    server = alate.start_node("server", "--http", http_address)
+    server.start_repl("--user", 'a"lice').evaluate(START_WORK)
+    return server
+
+
+def test_top_shows_each_view(server):
+    [node] = read_top(server, "node")
+    assert node["name"] == "server" and node["processes"] >= 2
+    assert node["cpu_percent"] > 0 and node["messages_per_second"] > 0
+    assert read_top(server, "user")[0]["user"] == 'a"lice'
+    assert [row["job"] for row in read_top(server, "job")] == ["<b>nightly</b>"]
+    assert read_top(server, "cell")[0]["cell"] == "hit-count"
+    assert server.run_client("top").stdout.split()[:4] == ["NAME", "MACHINE", "STATUS", "CPU%"]
+
+
+def test_kill_stops_one_job_or_user(server):
+    other = server.start_repl("--user", "bob")
+    other.evaluate("(define pid (spawn 'server (lambda () (recv (('call from x) (reply from x))))))")
+    assert server.run_client("kill", "--job", "<b>nightly</b>").stdout.startswith("killed")
+    wait_until(lambda: read_top(server, "job") == [])
+    assert server.run_client("kill", "--user", 'a"lice').stdout == "killed 1 process\n"
+    wait_until(lambda: [row["user"] for row in read_top(server, "user")] == ["bob"])
+    assert other.evaluate("(call pid 'alive)") == "alive"
+    assert server.run_client("kill", check=False).returncode == 1
+
+
+def test_health_check_survives_idle_and_malformed_connections(server, http_address):
+    host, port = http_address.split(":")
+    connections = [socket.create_connection((host, port)) for _ in range(100)]
+    connections[-1].sendall(b"\xff" * 1000)
+    assert fetch_text(http_address, "/health") == "ok\n"
+    for path, method, expected in (("/absent", "GET", 404), ("/", "POST", 405)):
+        with pytest.raises(urllib.error.HTTPError) as raised:
+            fetch_text(http_address, path, method)
+        assert raised.value.code == expected
+    for connection in connections:
+        connection.close()
+
+
+@require_program("prometheus")
+def test_prometheus_scrapes_the_metrics(alate, server, http_address):
+    metrics = fetch_text(http_address, "/metrics")
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+    configuration = alate.create_path("prometheus.yml")
+    configuration.write_text(json.dumps({"scrape_configs": [
+        {"job_name": "alate", "scrape_interval": "1s",
+         "static_configs": [{"targets": [http_address]}]}]}))
+    address = f"127.0.0.1:{alate.allocate_ports()}"
+
+    def query_samples():
+        try:
+            response = fetch_text(address, "/api/v1/query?query=alate_user_processes")
+        except OSError:
+            return None
+        return json.loads(response)["data"]["result"]
+
+    with subprocess.Popen(["prometheus", f"--config.file={configuration}",
+                           f"--storage.tsdb.path={alate.create_path('samples')}",
+                           f"--web.listen-address={address}"]) as prometheus:
+        try:
+            assert wait_until(query_samples, 90)[0]["metric"]["user"] == 'a"lice'
+        finally:
+            prometheus.kill()
+
+
+@require_program("chromium")
+def test_browser_renders_the_live_page(alate, server, http_address):
+    page = subprocess.run(
+        ["chromium", "--headless", "--no-sandbox", "--no-proxy-server",
+         "--disable-background-networking", "--disable-dev-shm-usage",
+         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+         f"--user-data-dir={alate.create_path('browser')}", "--virtual-time-budget=1500",
+         "--dump-dom", f"http://{http_address}/"],
+        capture_output=True, text=True, timeout=120, check=True).stdout
+    assert '<td class="string">server</td>' in page
+    assert "&lt;b&gt;nightly&lt;/b&gt;" in page

@@ -1,0 +1,80 @@
+"""A runaway client ends in a limit error or `memory-limit`, and other clients carry on."""
+
+import pytest
+
+RUNAWAYS = {
+    "recursion": "(let loop () (+ 1 (loop)))",
+    "allocation": "(let loop ((items '())) (loop (cons (make-vector 10 items) items)))",
+    "single allocation": "(vector-length (make-vector 10000000000 0))",
+    "spawning": "(let loop () (spawn-link (lambda () (recv))) (loop))",
+    "many heaps": """(let loop ()
+                       (spawn-link (lambda () (let ((items (iota 100000))) (recv) items)))
+                       (sleep 0.001)
+                       (loop))""",
+    "own mailbox": "(let loop () (send (self) (iota 100)) (loop))",
+    "other client's mailbox": "(let loop () (send (whereis 'bystander) (iota 100)) (loop))",
+    "monitors": "(let loop () (monitor (whereis 'bystander)) (loop))",
+    "bignum": "(let loop ((number 3)) (loop (* number number)))",
+}
+
+START_BYSTANDER = """
+(define bystander
+  (spawn 'server (lambda ()
+                   (register! 'bystander (self))
+                   (let ((items (iota 10000)))
+                     (let loop ()
+                       (recv (('call from _) (reply from (length items))))
+                       (loop))))))
+(call bystander 'count)
+"""
+IS_LIMIT = "(lambda (reason) (or (eq? reason 'memory-limit) (limit-error? reason) reason))"
+
+
+@pytest.fixture
+def server(alate):
+    return alate.start_node("server", "--max-memory", "64M")
+
+
+@pytest.fixture
+def bystander(server):
+    repl = server.start_repl()
+    assert repl.evaluate(START_BYSTANDER) == "10000"
+    return repl
+
+
+@pytest.mark.parametrize("name", RUNAWAYS)
+def test_runaway_process_ends_alone(server, bystander, name):
+    assert server.evaluate(f"""
+        (spawn-monitor 'server (lambda () {RUNAWAYS[name]}))
+        (recv (('down _ _ reason) ({IS_LIMIT} reason)))""") == "#t"
+    assert bystander.evaluate("(call bystander 'count)") == "10000"
+
+
+def test_remote_flood_raises_in_the_sender(server, bystander):
+    assert server.evaluate("""
+        (guard (error ((limit-error? error) 'limited))
+          (let ((target (whereis 'bystander 'server)))
+            (let loop () (send target (iota 100)) (loop))))""") == "limited"
+    assert bystander.evaluate("(call bystander 'count)") == "10000"
+
+
+def test_repl_keeps_its_definitions_after_each_runaway(alate):
+    repl = alate.start_repl("--max-memory", "64M")
+    repl.evaluate("(define kept 42)")
+    for _ in range(3):
+        guarded = f"(guard (error ((limit-error? error) 'limited)) {RUNAWAYS['recursion']})"
+        assert repl.evaluate(guarded) == "limited"
+    repl.evaluate(RUNAWAYS["allocation"])
+    assert repl.evaluate("kept") == "42"
+
+
+def test_short_request_does_not_wait_for_runnable_processes_of_another_client(alate):
+    server = alate.start_node("server", thread_count=1)
+    server.start_repl().evaluate("""
+        (do ((index 0 (+ index 1))) ((= index 20000))
+          (spawn 'server (lambda () (let loop () (loop)))))""")
+    # One queue for all clients would need 20 s of time slices for each request.
+    assert server.evaluate("""
+        (let ((parent (self)))
+          (fold (lambda (index total) (spawn 'server (lambda () (send parent index))) (+ total (recv)))
+                0 (iota 100)))""") == "4950"
