@@ -68,6 +68,7 @@ Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value p
   }
   if (status != SendStatus::kSent) cancel_unsent_request();
   if (status == SendStatus::kNodeDown) throw_send_failure(process, target);
+  if (status == SendStatus::kSent && timeout) get_worker(call).wake_at(*process.request->deadline);
   return call.suspend();
 }
 
