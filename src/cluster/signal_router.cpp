@@ -267,7 +267,10 @@ bool SignalRouter::apply_exit(const RoutedSignal& signal, ByteView bytes,
 
 void SignalRouter::apply_moved_notice(const RoutedSignal& notice, Route route) {
   const SignalKind kind = notice.ref.node == kNoNode ? SignalKind::kLink : SignalKind::kMonitor;
-  watches_.confirm_watch({kind, notice.target, notice.sender, notice.ref}, route);
+  // A resent notice has the latest route, to which the watch may not have moved.
+  if (notice.failure == SignalFailure::kNone) {
+    watches_.confirm_watch({kind, notice.target, notice.sender, notice.ref}, route);
+  }
   update_route(notice.sender, route);
 }
 

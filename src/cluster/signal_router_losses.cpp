@@ -128,14 +128,14 @@ void SignalRouter::fail_watch(const RoutedSignal& watch, NodeId node, SignalFail
 /// Keeps a signal that failed at `node` for another attempt, unless a loss mark or a watch covers
 /// it. An answer may have been applied, so node-down replaces it.
 void SignalRouter::park_signal(const RoutedSignal& signal, NodeId node) {
-  if (is_message(signal.kind) || starts_watch(signal.kind) || signal.kind == SignalKind::kMoved ||
+  if (is_message(signal.kind) || starts_watch(signal.kind) ||
       signal.kind == SignalKind::kStopFlood) {
     return;
   }
   if (is_answer(signal.kind) && !endpoint_.is_enabled(Safeguard::kNodeDownSubstitute)) return;
   const auto [parked, is_new] = parked_signals_.try_emplace(node);
-  parked->second.signals.push_back(is_answer(signal.kind) ? make_node_down_substitute(signal, self_)
-                                                          : signal);
+  const bool has_payload = is_answer(signal.kind) || signal.kind == SignalKind::kMoved;
+  parked->second.signals.push_back(has_payload ? make_node_down_substitute(signal, self_) : signal);
   if (!is_new) return;
   parked->second.start_time = endpoint_.get_now();
   endpoint_.start_timer(kParkedRetryInterval, [this, node] { sweep_parked_signals(node); });
@@ -146,7 +146,8 @@ void SignalRouter::retry_parked_signals(NodeId node) {
   if (parked == parked_signals_.end()) return;
   if (!membership_.is_down(node)) parked->second.start_time = endpoint_.get_now();
   for (const RoutedSignal& signal : std::exchange(parked->second.signals, {})) {
-    route_signal(signal);
+    const bool is_moved = signal.kind == SignalKind::kMoved;
+    route_signal(signal, is_moved ? encode_fields(get_route(signal.sender)) : Bytes());
   }
 }
 
