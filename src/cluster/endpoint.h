@@ -160,6 +160,8 @@ class Endpoint {
   void handle_route_reset(const std::function<bool(NodeId)>& is_affected);
   /// `peer` is gone for good. Takes effect in the next flush(), so a service may call this one.
   void report_peer_exit(NodeId peer);
+  /// Makes the next flush() send every delayed acknowledgement.
+  void request_acknowledgement_flush();
   /// Tells every recently used peer that this node exits. Nothing may be sent afterwards.
   void announce_exit();
   /// Applies frames sent to this node, then passes all pending packets to the sink.

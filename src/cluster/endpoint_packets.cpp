@@ -201,9 +201,20 @@ void Endpoint::send_packet(NodeId peer, const PacketHeader& header, ByteView bod
   sink_.send_packet(peer, lane, buffer.get_bytes(), body);
 }
 
+void Endpoint::request_acknowledgement_flush() {
+  for (Channel* channel : active_channels_) {
+    for (LaneState& lane : channel->lanes)
+      lane.needs_packet |= lane.reported_offset != lane.received_offset;
+    mark_dirty(*channel);
+  }
+}
+
 void Endpoint::announce_exit() {
+  // A peer would report a message without an acknowledgement as possibly lost.
+  request_acknowledgement_flush();
   for (const auto& [peer, channel] : channels_) {
     if (peer != get_node_id() && !has_exited(peer)) {
+      flush_lane(*channel, Lane::kNormal);
       send_packet(peer, {.flags = PacketHeader::kAnnouncesExit}, {});
     }
   }

@@ -18,6 +18,8 @@ constexpr size_t kRegistrarCount = 3;
 /// After the first reply a lookup waits this long for registrars that may have failed too.
 constexpr auto kLateReplyTimeout = 500ms;
 constexpr auto kLookupLifetime = 3s;
+constexpr auto kIncompleteLookupLifetime = 60s;
+constexpr size_t kMaxListedRouteCount = 1024;
 constexpr auto kSweepInterval = 10min;
 
 Bytes encode_routes(const RoutesBySerial& routes) {
@@ -49,9 +51,7 @@ LocationDirectory::LocationDirectory(Endpoint& endpoint, Membership& membership,
       handle_lookup_end_(std::move(handle_lookup_end)) {
   endpoint.register_service(ServiceId::kLocations, *this);
   requests.register_method(Bytes(kLookupMethod), [this](ReplyAddress address, ByteView request) {
-    const auto entry = registrations_.find(ByteReader(request).read_fixed<NodeId>());
-    requests_.send_reply(address,
-                         entry == registrations_.end() ? "" : encode_routes(entry->second));
+    requests_.send_reply(address, answer_lookup(ByteReader(request).read_fixed<GlobalId>()));
   });
   remove_orphaned_registrations();
 }
@@ -102,36 +102,56 @@ void LocationDirectory::remove_resident(GlobalId pid, bool has_exited) {
 }
 
 std::optional<Route> LocationDirectory::find_route(GlobalId pid, NodeId down_node) {
-  std::shared_ptr<Lookup>& lookup = lookups_[{pid.node, down_node}];
-  if (lookup == nullptr) lookup = start_lookup(pid.node, down_node);
+  const Lookup* lookup = &find_or_start_lookup({{pid.node, 0}, down_node});
+  if (!lookup->is_complete) lookup = &find_or_start_lookup({pid, down_node});
   if (lookup->pending_count > 0) return std::nullopt;
   const auto route = lookup->routes.find(pid.serial);
   return route == lookup->routes.end() ? Route() : route->second;
 }
 
-std::shared_ptr<LocationDirectory::Lookup> LocationDirectory::start_lookup(NodeId home,
-                                                                           NodeId down_node) {
-  std::vector<NodeId> registrars = select_registrars(home);
+const LocationDirectory::Lookup& LocationDirectory::find_or_start_lookup(const LookupKey& key) {
+  std::shared_ptr<Lookup>& lookup = lookups_[key];
+  if (lookup != nullptr) return *lookup;
+  std::vector<NodeId> registrars = select_registrars(key.first.node);
   std::erase_if(registrars, [this](NodeId node) { return endpoint_.is_unreachable(node); });
-  // Asking this node too means that every lookup ends through a reply.
+  // Asking this node instead means that every lookup ends through a reply.
   if (registrars.empty()) registrars.push_back(endpoint_.get_node_id());
-  auto lookup = std::make_shared<Lookup>(Lookup{.pending_count = registrars.size()});
+  lookup = std::make_shared<Lookup>(Lookup{.pending_count = registrars.size()});
 
-  const auto end_lookup = [this, lookup, key = std::pair(home, down_node)] {
+  const auto end_lookup = [this, lookup, key] {
     if (std::exchange(lookup->pending_count, 0) == 0) return;
-    endpoint_.start_timer(kLookupLifetime, [this, key] { lookups_.erase(key); });
+    endpoint_.start_timer(lookup->is_complete ? kLookupLifetime : kIncompleteLookupLifetime,
+                          [this, key] { lookups_.erase(key); });
     handle_lookup_end_();
   };
+  const auto handle_reply = [this, lookup, end_lookup](std::optional<ByteView> reply) {
+    if (reply) {
+      ByteReader reader(*reply);
+      lookup->is_complete &= reader.read_byte() != 0;
+      merge_routes(reader.get_remaining(), lookup->routes);
+    }
+    if (lookup->pending_count <= 1) return end_lookup();
+    --lookup->pending_count;
+    if (reply) endpoint_.start_timer(kLateReplyTimeout, end_lookup);
+  };
   for (const NodeId registrar : registrars) {
-    requests_.send_request(registrar, kLookupMethod, encode_fields(home),
-                           [this, lookup, end_lookup](std::optional<ByteView> reply) {
-                             if (reply) merge_routes(*reply, lookup->routes);
-                             if (lookup->pending_count <= 1) return end_lookup();
-                             --lookup->pending_count;
-                             if (reply) endpoint_.start_timer(kLateReplyTimeout, end_lookup);
-                           });
+    requests_.send_request(registrar, kLookupMethod, encode_fields(key.first), handle_reply);
   }
-  return lookup;
+  return *lookup;
+}
+
+/// Returns whether the answer is complete, then the routes.
+Bytes LocationDirectory::answer_lookup(GlobalId pid) const {
+  const auto entry = registrations_.find(pid.node);
+  if (entry == registrations_.end()) return encode_fields(true);
+  const RoutesBySerial& routes = entry->second;
+  if (pid.serial == 0) {
+    return routes.size() > kMaxListedRouteCount ? encode_fields(false)
+                                                : encode_fields(true) + encode_routes(routes);
+  }
+  const auto route = routes.find(pid.serial);
+  return route == routes.end() ? encode_fields(true)
+                               : encode_fields(true, pid.serial, route->second);
 }
 
 void LocationDirectory::handle_frame(NodeId /*source*/, ByteView payload) {

@@ -19,8 +19,8 @@ namespace alate {
 /// Finds a migrated process when the last node known to have had it is down. It is soft state: the
 /// node that has the process announces it to the registrars of the pid's home node.
 ///
-/// A lookup fetches every migrated pid of one home. After a crash, sends to thousands of that
-/// node's pids therefore share one round trip before they raise.
+/// If a home has few migrated pids, one lookup fetches them all. After a crash, sends to thousands
+/// of that node's pids therefore share one round trip before they raise.
 class LocationDirectory final : public Service {
  public:
   /// `handle_lookup_end` is called whenever a pending lookup has a result.
@@ -51,10 +51,14 @@ class LocationDirectory final : public Service {
   struct Lookup {
     RoutesBySerial routes;
     size_t pending_count = 0;
+    bool is_complete = true;  ///< False if the home has too many migrated pids to list.
   };
+  /// A pid, whose serial is zero for all those of a home, and the node that is down.
+  using LookupKey = std::pair<GlobalId, NodeId>;
 
   std::vector<NodeId> select_registrars(NodeId home) const;
-  std::shared_ptr<Lookup> start_lookup(NodeId home, NodeId down_node);
+  const Lookup& find_or_start_lookup(const LookupKey& key);
+  Bytes answer_lookup(GlobalId pid) const;
   void announce_routes(NodeId registrar, NodeId home, ByteView routes);
   void remove_orphaned_registrations();
 
@@ -62,9 +66,9 @@ class LocationDirectory final : public Service {
   Membership& membership_;
   RequestService& requests_;
   std::function<void()> handle_lookup_end_;
-  std::map<NodeId, Residents> residents_;                                 // By home.
-  std::map<NodeId, RoutesBySerial> registrations_;                        // By home.
-  std::map<std::pair<NodeId, NodeId>, std::shared_ptr<Lookup>> lookups_;  // By home and down node.
+  std::map<NodeId, Residents> residents_;           // By home.
+  std::map<NodeId, RoutesBySerial> registrations_;  // By home.
+  std::map<LookupKey, std::shared_ptr<Lookup>> lookups_;
 };
 
 }  // namespace alate

@@ -8,8 +8,9 @@
 
 namespace alate {
 
-/// At equal versions a later state overrides an earlier one. kExited overrides every version.
-enum class MemberState : uint8_t { kAlive, kSuspect, kDown, kExited };
+/// At equal versions a later state overrides an earlier one. kLeaving and kExited override every
+/// version. A leaving node is about to exit, but still answers.
+enum class MemberState : uint8_t { kAlive, kSuspect, kDown, kLeaving, kExited };
 
 /// What membership knows about one incarnation of a node.
 struct Member {

@@ -12,8 +12,8 @@ constexpr uint64_t kRingCount = 2;
 
 /// Of two records for one node, the one with the higher precedence is current.
 uint64_t get_precedence(const Member& member) {
-  if (member.state == MemberState::kExited) return UINT32_MAX;
-  return 1 + member.version * 4 + static_cast<uint64_t>(member.state);
+  const uint64_t version = member.state >= MemberState::kLeaving ? UINT32_MAX : member.version;
+  return 1 + version * 8 + static_cast<uint64_t>(member.state);
 }
 
 bool is_ordered_before(const Member* left, const Member* right) {

@@ -92,6 +92,11 @@ void Membership::set_draining(bool is_draining) {
   if (std::exchange(self_.is_draining, is_draining) != is_draining) publish_self();
 }
 
+void Membership::leave_cluster() {
+  self_.state = MemberState::kLeaving;
+  publish_self();
+}
+
 void Membership::send_frame(NodeId destination, FrameType type, ByteView body) {
   const char header = static_cast<char>(type);
   endpoint_.send_frame(destination, ServiceId::kMembership, {&header, 1}, Lane::kNormal, body);
@@ -184,7 +189,8 @@ void Membership::handle_records(NodeId source, ByteReader& reader) {
 
 void Membership::apply_record(const Member& member, Duration age) {
   if (member.id == self_.id) {
-    if (member.state != MemberState::kAlive && member.version >= self_.version) publish_self();
+    if (self_.is_live() && member.state != MemberState::kAlive && member.version >= self_.version)
+      publish_self();
   } else if (member.is_client) {
     clients_[member.id] = member;
   } else if (const Member* current = servers_.find_member(member.id);
@@ -220,7 +226,7 @@ void Membership::store_server(const Member& member, Duration age) {
   if (was_live == member.is_live() && (!was_live || was_draining == member.is_draining)) return;
 
   if (was_live && !member.is_live()) {
-    log_info(member.state == MemberState::kExited ? "node_exited" : "node_down",
+    log_info(member.state >= MemberState::kLeaving ? "node_exited" : "node_down",
              {{"peer", member.name}});
   }
   endpoint_.set_reported_down(member.id, !member.is_live());

@@ -48,7 +48,8 @@ class Membership final : public Service {
   std::string get_name(NodeId node) const;
   /// Whether gossip or this node's own channel reports that `node` is down. kNoNode is down.
   bool is_down(NodeId node) const {
-    return node == kNoNode || servers_.is_down(node) || endpoint_.is_unreachable(node);
+    return node == kNoNode || (servers_.is_down(node) && node != self_.id) ||
+           endpoint_.is_unreachable(node);
   }
   /// The clients that have sent a frame here and are not known to have exited.
   const std::map<NodeId, Member>& get_clients() const { return clients_; }
@@ -57,6 +58,8 @@ class Membership final : public Service {
   NodeId select_random_server();
 
   void set_draining(bool is_draining);
+  /// Makes every node treat this server as down, for good.
+  void leave_cluster();
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;

@@ -61,6 +61,7 @@ class Migration final : public Service, private RouteListener {
 
   size_t get_departure_count() const { return departures_.size(); }
   size_t get_prepared_count() const { return prepared_states_.size(); }
+  bool has_committed_departure() const { return has_committed_departure_; }
   /// How many processes have arrived here.
   uint64_t get_arrival_count() const { return arrival_count_; }
 
@@ -121,6 +122,7 @@ class Migration final : public Service, private RouteListener {
   /// For each local process with a nonzero version, the other nodes that keep its route.
   boost::unordered_flat_map<GlobalId, std::vector<NodeId>> former_nodes_;
   uint64_t arrival_count_ = 0;
+  bool has_committed_departure_ = false;
 };
 
 }  // namespace alate

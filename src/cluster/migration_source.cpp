@@ -147,6 +147,7 @@ void Migration::commit_departure(GlobalId pid, Route route) {
       is_acknowledged ? host_.remove_process(pid) : host_.resume_process(pid);
     });
   }
+  has_committed_departure_ = true;
   former_nodes_.erase(pid);
   router_.get_directory().remove_resident(pid, /*has_exited=*/false);
   router_.remove_sender(pid);

@@ -29,7 +29,7 @@ SignalRouter::SignalRouter(Endpoint& endpoint, Membership& membership, RequestSe
           }),
       directory_(endpoint, membership, requests, [this] {
         handle_writable(kNoNode);
-        handle_dependencies_ready();
+        for (const GlobalId pid : std::exchange(holds_awaiting_lookup_, {})) schedule_hold(pid);
       }) {
   endpoint.register_service(ServiceId::kSignals, *this);
   endpoint.register_service(ServiceId::kRoutes, control_service_);

@@ -223,6 +223,7 @@ class SignalRouter final : public Service {
 
   boost::unordered_flat_map<GlobalId, std::unique_ptr<Hold>> holds_;
   std::vector<GlobalId> scheduled_holds_;
+  std::vector<GlobalId> holds_awaiting_lookup_;
   /// Senders that wait for a congested channel, or under kNoNode for a lookup.
   boost::unordered_flat_map<NodeId, std::vector<GlobalId>> blocked_senders_;
   boost::unordered_flat_map<GlobalId, FrozenProcess> frozen_processes_;

@@ -74,6 +74,7 @@ NodeId SignalRouter::transmit_held_signals(GlobalId pid, Hold& hold) {
     const RouteStatus status = is_spawn(hold.queued.front().signal.kind)
                                    ? RouteStatus::kUsable
                                    : resolve_route(pid, route);
+    if (status == RouteStatus::kLookingUp) holds_awaiting_lookup_.push_back(pid);
     if (status == RouteStatus::kLookingUp || hold.is_settling) return kNoNode;
     if (status == RouteStatus::kDown) {
       fail_held_signals(pid, route.node);

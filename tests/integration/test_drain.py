@@ -78,3 +78,23 @@ def test_rolling_restart_under_load_loses_no_message(alate):
         cluster.restart_node(name)
     assert repl.evaluate(POLL_MAILBOX) == "empty"
     assert repl.evaluate("(every (lambda (sender) (call sender 'stop)) senders)") == "#t"
+
+
+def test_first_messages_to_departed_processes_survive_the_exit_of_their_home(cluster):
+    repl = cluster.start_repl()
+    # No link or earlier message tells the sender's node where a receiver went.
+    repl.evaluate("""
+        (define main (self))
+        (define receivers
+          (map (lambda (_) (spawn 'n1 (lambda () (send main (recv))))) (iota 6000)))
+        (define sender
+          (spawn-link 'n0 (lambda ()
+                            (recv)
+                            (for-each (lambda (pid index)
+                                        (send pid 1)
+                                        (when (zero? (modulo index 4)) (sleep 0.001)))
+                                      receivers (iota 6000)))))""")
+    cluster.run_client("drain", "n1")
+    repl.evaluate("(send sender 'start)")
+    cluster.signal_node("n1", signal.SIGTERM)
+    assert repl.evaluate("(apply + (map (lambda (_) (recv)) receivers))") == "6000"

@@ -119,3 +119,12 @@ def test_migration_to_a_paused_node_aborts_and_leaves_one_process(cluster, repl)
     count_query = "(describe-failure (cdr (assq 'process-count (node-stats 'n2))))"
     wait_until(lambda: repl.evaluate(count_query) == "0")
     assert repl.evaluate("(node-of server)") == "n1"
+
+
+def test_exit_of_a_client_is_no_loss_for_a_message_that_it_received(cluster):
+    cluster.evaluate("""
+        (define (serve) (send (recv) 'pong) (serve))
+        (send (spawn-daemon 'n1 (lambda () (register! 'daemon (self)) (serve))) (self))
+        (recv)""")
+    for _ in range(3):
+        assert cluster.evaluate("(send (whereis 'daemon 'n1) (self)) (recv)") == "pong"
