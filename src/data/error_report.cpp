@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "data/lists.h"
 #include "data/printer.h"
 #include "heap/condition.h"
+#include "value/symbol.h"
 
 namespace alate {
 namespace {
@@ -24,6 +26,16 @@ std::vector<BacktraceFrame> list_backtrace_frames(Value backtrace) {
                       slots[2].get_fixnum()});
   }
   return frames;
+}
+
+Value make_backtrace_list(Heap& heap, Value backtrace) {
+  ListBuilder list(heap);
+  for (const BacktraceFrame& frame : list_backtrace_frames(backtrace)) {
+    const Value procedure = frame.procedure.empty() ? kFalse : intern_symbol(frame.procedure);
+    list.append_element(
+        heap.make_list({procedure, heap.make_string(frame.file), Value::from_fixnum(frame.line)}));
+  }
+  return list.finish_list();
 }
 
 std::string format_backtrace(const std::vector<BacktraceFrame>& frames) {

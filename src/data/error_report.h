@@ -7,6 +7,8 @@
 
 namespace alate {
 
+class Heap;
+
 struct BacktraceFrame {
   std::string procedure;  ///< Empty for an anonymous procedure or a top-level form.
   std::string file;
@@ -17,6 +19,9 @@ struct BacktraceFrame {
 
 /// `backtrace` is #f or the result of CallContext::capture_backtrace. Innermost first.
 std::vector<BacktraceFrame> list_backtrace_frames(Value backtrace);
+
+/// The same frames as a list of (procedure file line).
+Value make_backtrace_list(Heap& heap, Value backtrace);
 
 /// Returns one indented line per frame, with a count for consecutive equal frames.
 std::string format_backtrace(const std::vector<BacktraceFrame>& frames);

@@ -12,16 +12,6 @@
 namespace alate {
 namespace {
 
-/// Returns a list with (name file line) for each frame.
-Value list_frames(Heap& heap, Value backtrace) {
-  std::vector<Value> frames;
-  for (auto fields = VectorRef(backtrace).get_slots(); fields.size() >= 3;
-       fields = fields.subspan(3)) {
-    frames.push_back(heap.make_list(fields.first(3)));
-  }
-  return heap.make_list(frames);
-}
-
 Value list_peers(Heap& heap, Process& process, Watch::Kind kind) {
   std::vector<Value> peers;
   const std::lock_guard guard(process.lock);
@@ -45,7 +35,7 @@ Value make_process_info(Machine& machine, std::string_view status) {
       make_entry("status", intern_symbol(status)),
       make_entry("mailbox-length", Value::from_fixnum(process.mailbox.count_messages())),
       make_entry("memory", Value::from_fixnum(process.get_memory_size())),
-      make_entry("backtrace", list_frames(heap, machine.capture_backtrace())),
+      make_entry("backtrace", make_backtrace_list(heap, machine.capture_backtrace())),
       make_entry("user", heap.make_string(owner.user)),
       make_entry("job", owner.job.empty() ? kFalse : heap.make_string(owner.job).get_value()),
       make_entry("links", list_peers(heap, process, Watch::Kind::kLink)),

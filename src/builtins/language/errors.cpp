@@ -30,14 +30,7 @@ Value get_error_slot(ConditionRef error) {
 }
 
 Value get_backtrace(Heap& heap, ConditionRef error) {
-  ListBuilder list(heap);
-  for (const BacktraceFrame& frame :
-       list_backtrace_frames(error.load_slot(ConditionRef::kBacktrace))) {
-    const Value procedure = frame.procedure.empty() ? kFalse : intern_symbol(frame.procedure);
-    list.append_element(
-        heap.make_list({procedure, heap.make_string(frame.file), Value::from_fixnum(frame.line)}));
-  }
-  return list.finish_list();
+  return make_backtrace_list(heap, error.load_slot(ConditionRef::kBacktrace));
 }
 
 constexpr Builtin kErrorBuiltins[] = {
