@@ -1,6 +1,9 @@
 #include "value/shared_space.h"
 
 #include <sys/mman.h>
+#if defined(__SANITIZE_ADDRESS__)
+#include <sanitizer/lsan_interface.h>
+#endif
 
 #include <array>
 #include <atomic>
@@ -156,6 +159,9 @@ class BlockAllocator {
       if (free_length > length) add_free_run(first + length, free_length - length);
     } else if (length <= kPageCount - used_page_count_) {
       used_page_count_ += length;
+#if defined(__SANITIZE_ADDRESS__)
+      __lsan_register_root_region(get_page_address(first), length * kPageSize);
+#endif
     } else {
       throw SchemeError(ErrorKind::kLimit, "the node's shared address space is exhausted");
     }
