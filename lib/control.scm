@@ -20,20 +20,29 @@
 (define (call-with-values producer consumer)
   (%tail-apply consumer (%values->list (producer))))
 
+;;; Binds the macro `name`, such that (name results) returns from the enclosing procedure.
+(define-syntax %let-continuation
+  (syntax-rules ()
+    ((_ name . body)
+     (let ((frames (%capture-frames))
+           (handlers (%get-handlers))
+           (parameters (%get-parameters))
+           (winder (%get-winder)))
+       (define-syntax name
+         (syntax-rules ()
+           ((_ results)
+            (begin (unless (eq? winder (%get-winder)) (%wind-to! winder))
+                   (%set-handlers! handlers)
+                   (%set-parameters! parameters)
+                   (%return-to-frames frames results)))))
+       . body))))
+
 ;; Calls `receiver` with the current continuation, which may be called any number of times, and may
 ;; be sent to another process.
 (define (call-with-current-continuation receiver)
-  (let ((frames (%capture-frames))
-        (handlers (%get-handlers))
-        (parameters (%get-parameters))
-        (winder (%get-winder)))
+  (%let-continuation return
     (define (continuation . results)
-      (unless (eq? winder (%get-winder)) (%wind-to! winder))
-      (%set-handlers! handlers)
-      (%set-parameters! parameters)
-      (%return-to-frames frames (if (and (pair? results) (null? (cdr results)))
-                                    (car results)
-                                    (apply values results))))
+      (return (match results ((result) result) (_ (apply values results)))))
     (receiver continuation)))
 
 ;; The same as `call-with-current-continuation`.
@@ -109,43 +118,51 @@
 ;; returns. A chain of them is forced in constant space.
 (define-syntax delay-force
   (syntax-rules ()
-    ((_ expression) (%make-promise (cons #f (lambda () expression))))))
+    ((_ expression) (%make-promise (cons 'chained (lambda () expression))))))
 
 ;; (delay expression) returns a promise, which evaluates `expression` when it is first forced.
 (define-syntax delay
   (syntax-rules ()
-    ((_ expression) (delay-force (%make-promise (cons #t expression))))))
+    ((_ expression) (%make-promise (cons 'delayed (lambda () expression))))))
 
 ;; Returns `value` if it is a promise, and otherwise a forced promise for it.
 (define (make-promise value)
-  (if (promise? value) value (%make-promise (cons #t value))))
+  (if (promise? value) value (%make-promise (cons 'forced value))))
 
 ;; Returns the value of `promise`, computing it once. A read-only promise, such as one that a task
 ;; has captured, is computed once per process.
 (define (force promise)
-  (if (promise? promise)
-      (let ((promise (%get-writable-promise promise)))
-        (do ((state (%promise-state promise) (%promise-state promise)))
-            ((car state) (cdr state))
-          (%merge-promise! promise (%get-writable-promise ((cdr state))))))
-      promise))
+  (if (promise? promise) (%force-promise promise) promise))
 
-;;; The state of a promise is (#t . value) or (#f . thunk).
-(define (%merge-promise! promise next)
-  (let ((state (%promise-state promise)) (next-state (%promise-state next)))
-    (unless (car state)
-      (set-car! state (car next-state))
-      (set-cdr! state (cdr next-state))
-      (unless (car state) (%set-promise-state! next state)))))
-
-(define (%get-writable-promise promise)
+;;; The state of a promise is (forced . value), (delayed . thunk) or (chained . thunk). A thunk may
+;;; force its own promise, and then the first result stands.
+(define (%force-promise promise)
   (let ((state (%promise-state promise)))
-    (if (or (car state) (not (frozen? state)))
-        promise
-        (let ((copies (%get-promise-copies)))
-          (unless (hash-table-exists? copies state)
-            (hash-table-set! copies state (%make-promise (cons #f (cdr state)))))
-          (hash-table-ref/default copies state #f)))))
+    (cond ((eq? (car state) 'forced) (cdr state))
+          ((frozen? state) (%force-promise (%get-promise-copy state)))
+          (else
+           (let* ((kind (car state))
+                  (result ((cdr state)))
+                  (state (%promise-state promise)))
+             (cond ((eq? (car state) 'forced) (cdr state))
+                   ((eq? kind 'delayed) (set-car! state 'forced) (set-cdr! state result) result)
+                   (else (%merge-promise! state result) (%force-promise promise))))))))
+
+(define (%merge-promise! state next)
+  (let* ((next-state (%promise-state next))
+         (forced? (eq? (car next-state) 'forced)))
+    (if (or forced? (not (frozen? next-state)))
+        (begin (set-car! state (car next-state))
+               (set-cdr! state (cdr next-state))
+               (unless forced? (%set-promise-state! next state)))
+        (%merge-promise! state (%get-promise-copy next-state)))))
+
+;;; Returns this process's writable promise for the read-only `state`.
+(define (%get-promise-copy state)
+  (let ((copies (%get-promise-copies)))
+    (unless (hash-table-exists? copies state)
+      (hash-table-set! copies state (%make-promise (cons (car state) (cdr state)))))
+    (hash-table-ref/default copies state #f)))
 
 (define (%get-promise-copies)
   (unless (assq '%promise-copies (%get-dynamic 3))

@@ -32,20 +32,31 @@
 (define-syntax guard
   (syntax-rules (else)
     ((_ (variable clause ... (else . results)) . body)
-     (%call-with-guard (lambda () . body)
-                       (lambda (variable reraise) (cond clause ... (else . results)))))
+     (%guard outcome variable (cond clause ... (else . results)) body))
     ((_ (variable clause ...) . body)
-     (%call-with-guard (lambda () . body)
-                       (lambda (variable reraise) (cond clause ... (else (reraise))))))))
+     (%guard outcome variable (cond clause ... (else ((%caught-resume outcome)))) body))))
 
-;;; Each continuation receives a thunk that says how to go on.
-(define (%call-with-guard body handler)
-  ((call/cc
-    (lambda (leave-body)
-      (define (handle-exception object)
-        ((call/cc
-          (lambda (resume-raise)
-            (define (reraise) (resume-raise (lambda () (raise-continuable object))))
-            (leave-body (lambda () (handler object reraise)))))))
-      (let ((results (with-exception-handler handle-exception body)))
-        (lambda () results))))))
+(define-syntax %guard
+  (syntax-rules ()
+    ((_ outcome variable dispatch body)
+     (let ((outcome (%call-catching (lambda () . body))))
+       (if (%caught? outcome) (let ((variable (%caught-object outcome))) dispatch) outcome)))))
+
+;;; `resume` is a thunk that returns to the handler, which then raises `object` again.
+(define-record-type %caught
+  (%make-caught object resume)
+  %caught?
+  (object %caught-object)
+  (resume %caught-resume))
+
+;;; Returns the values of `body`, or a %caught record.
+(define (%call-catching body)
+  (%let-continuation leave-body
+    (define (handle-exception object)
+      (%catch-object object (lambda (caught) (leave-body caught)))
+      (raise-continuable object))
+    (with-exception-handler handle-exception body)))
+
+(define (%catch-object object leave-body)
+  (%let-continuation resume
+    (leave-body (%make-caught object (lambda () (resume #f))))))

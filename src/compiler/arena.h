@@ -50,6 +50,15 @@ class Arena : public std::enable_shared_from_this<Arena> {
   }
 
   size_t get_allocated_bytes() const { return allocated_bytes_; }
+  /// The limit that check_expansion_size enforces. Expansion cannot be preempted, so the limit is
+  /// small, and grows with the source.
+  size_t get_max_bytes() const {
+    constexpr size_t kBaseBytes = size_t{64} << 20;
+    constexpr size_t kBytesPerSourceDatum = 4096;
+    return std::min(memory_quota_, kBaseBytes + kBytesPerSourceDatum * source_datum_count_);
+  }
+  void count_source_datum() { ++source_datum_count_; }
+  void set_memory_quota(size_t byte_count) { memory_quota_ = byte_count; }
 
  private:
   void* allocate(size_t byte_count) {
@@ -61,6 +70,8 @@ class Arena : public std::enable_shared_from_this<Arena> {
   std::vector<std::pair<void*, void (*)(void*)>> destructors_;
   std::vector<std::shared_ptr<Arena>> retained_arenas_;
   size_t allocated_bytes_ = 0;
+  size_t source_datum_count_ = 0;
+  size_t memory_quota_ = SIZE_MAX;
 };
 
 }  // namespace alate

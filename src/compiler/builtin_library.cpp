@@ -59,6 +59,13 @@ class LibraryContext final : public DefinitionContext {
   std::string library_name_ = "(alate)";
 };
 
+Expression* expand_library_definition(Arena& arena, const BuiltinDefinition& definition) {
+  const std::string_view name = definition.name;
+  LibraryContext context(arena, *definition.form);
+  Expression* value = context.definitions.at(name.substr(0, name.find(' ')))();
+  return definition.clause_index ? value->operands[*definition.clause_index] : value;
+}
+
 class BuiltinLibrary {
  public:
   /// Returns the library, locked until the end of the full expression that contains the call.
@@ -80,8 +87,9 @@ class BuiltinLibrary {
     if (!form.has_keyword("define-syntax")) {
       return &add_definition({.name = std::string(name), .form = &form});
     }
-    SyntaxSpan items = require_list(form.read_syntax(*macro_arena_), "a macro definition", 3, 3);
-    Denotation macro = make_transformer({*macro_arena_, get_builtin_scope()}, *items[2]);
+    SyntaxSpan items =
+        require_list(form.read_syntax(*permanent_arena_), "a macro definition", 3, 3);
+    Denotation macro = make_transformer({*permanent_arena_, get_builtin_scope()}, *items[2]);
     return denotations_[found->first] = macro;
   }
 
@@ -89,6 +97,15 @@ class BuiltinLibrary {
     if (definition.info) return *definition.info;
     auto arena = std::make_shared<Arena>();
     return analyze_definition(definition, *expand_library_definition(*arena, definition));
+  }
+
+  const Expression& get_value(BuiltinDefinition& definition) {
+    if (!definition.inlinable_value) {
+      Expression* value = expand_library_definition(*permanent_arena_, definition);
+      prepare_expression(*permanent_arena_, *value);
+      definition.inlinable_value = value;
+    }
+    return *definition.inlinable_value;
   }
 
   Value get_closure(BuiltinDefinition& definition) {
@@ -144,7 +161,7 @@ class BuiltinLibrary {
     }
     for (const LibraryForm& form : get_library_index()) {
       if (form.has_keyword("define-record-type")) {
-        LibraryContext context(*macro_arena_, form);
+        LibraryContext context(*permanent_arena_, form);
         context.definitions.erase(form.get_defined_name());  // Only its procedures are variables.
         for (const auto& [name, value] : context.definitions) index_name(name, form);
       } else if (!form.has_keyword("define-library")) {
@@ -231,7 +248,7 @@ class BuiltinLibrary {
   NameMap<Denotation> denotations_;
   std::vector<std::string_view> duplicate_names_;
   std::deque<BuiltinDefinition> definitions_;
-  std::shared_ptr<Arena> macro_arena_ = std::make_shared<Arena>();
+  std::shared_ptr<Arena> permanent_arena_ = std::make_shared<Arena>();
   std::vector<BuiltinDefinition*> undefined_procedures_;
   bool is_compiling_ = false;
 };
@@ -287,11 +304,8 @@ const LibraryDefinitionInfo& get_definition_info(BuiltinDefinition& definition) 
   return BuiltinLibrary::acquire().get_info(definition);
 }
 
-Expression* expand_library_definition(Arena& arena, const BuiltinDefinition& definition) {
-  const std::string_view name = definition.name;
-  LibraryContext context(arena, *definition.form);
-  Expression* value = context.definitions.at(name.substr(0, name.find(' ')))();
-  return definition.clause_index ? value->operands[*definition.clause_index] : value;
+const Expression& get_inlinable_value(BuiltinDefinition& definition) {
+  return BuiltinLibrary::acquire().get_value(definition);
 }
 
 std::vector<std::string> find_library_errors() { return BuiltinLibrary::acquire().find_errors(); }

@@ -41,6 +41,7 @@ struct BuiltinDefinition {
 
   // Caches, which the library's lock guards.
   std::optional<LibraryDefinitionInfo> info;
+  const Expression* inlinable_value = nullptr;
   NamedProcedure* procedure = nullptr;
 };
 
@@ -62,9 +63,11 @@ std::vector<const SpecialForm*> list_special_forms();
 /// Returns the closure of a built-in procedure, compiling it and what it names if necessary.
 Value get_procedure_closure(BuiltinDefinition& definition);
 
-/// Both require `definition.form`.
+// The next two require `definition.form`.
+
 const LibraryDefinitionInfo& get_definition_info(BuiltinDefinition& definition);
-Expression* expand_library_definition(Arena& arena, const BuiltinDefinition& definition);
+/// Returns the expanded value of `definition`, which the optimizer copies into its callers.
+const Expression& get_inlinable_value(BuiltinDefinition& definition);
 
 /// Compiles all of lib/, and returns a message for each definition that is invalid or duplicated.
 std::vector<std::string> find_library_errors();

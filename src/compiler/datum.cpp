@@ -73,6 +73,7 @@ class SyntaxBuilder {
     for (std::vector<Value> pending{root}; !pending.empty();) {
       const Value datum = pending.back();
       pending.pop_back();
+      arena.count_source_datum();
       if (!is_compound(datum) || ++occurrences_[datum].count > 1) continue;
       if (datum.is_pair()) {
         pending.insert(pending.end(), {get_car(datum), get_cdr(datum)});

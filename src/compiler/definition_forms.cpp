@@ -1,5 +1,6 @@
 // Bodies, and the forms that define variables and keywords.
 
+#include "compiler/builtin_library.h"
 #include "compiler/definition_context.h"
 #include "compiler/letrec.h"
 #include "compiler/syntax_rules.h"
@@ -59,9 +60,23 @@ Expression* expand_procedure(const Expander& expander, const Syntax& header, con
   return lambda;
 }
 
+/// Rewrites (define (header . formals) . body) as (define header (lambda formals . body)).
+const Syntax& uncurry_definition(Arena& arena, const Syntax& form) {
+  const Syntax* lambda[] = {make_builtin_identifier(arena, "lambda"),
+                            drop_items(arena, *form.items[1], 1)};
+  const Syntax* definition[] = {
+      form.items[0], form.items[1]->items[0],
+      make_list_syntax(arena, form.position, lambda, drop_items(arena, form, 2))};
+  return *make_list_syntax(arena, form.position, definition);
+}
+
 void scan_define(DefinitionContext& context, const Syntax& form) {
   Expander expander = context.get_expander();
   const Syntax& target = *form.items[1];
+  if (target.is_pair() && target.items[0]->is_pair()) {
+    check_stack_depth(form.position);
+    return scan_define(context, uncurry_definition(expander.get_arena(), form));
+  }
   if (target.is_pair()) {
     context.add_definition(require_identifier(*target.items[0]),
                            [&, expander] { return expand_procedure(expander, target, form); });

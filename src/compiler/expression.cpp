@@ -1,5 +1,7 @@
 #include "compiler/expression.h"
 
+#include <unordered_map>
+
 #include "compiler/builtin_library.h"
 
 namespace alate {
@@ -50,6 +52,21 @@ std::string format_expression(const Expression& expression) {
     text += (text.empty() ? "" : " ") + format_expression(*operand);
   }
   return "(" + text + ")";
+}
+
+Expression* clone_expression(Arena& arena, const Expression& expression, SourcePosition position) {
+  std::unordered_map<const Variable*, Variable*> copies;
+  Expression* root = arena.create(expression);
+  visit_expressions(*root, [&](Expression& part) {
+    part.position = position;
+    part.variable = copies[part.variable];
+    for (Variable*& variable : part.variables) {
+      Variable*& copy = copies[variable];
+      variable = copy = arena.create(*variable);
+    }
+    for (Expression*& operand : part.operands) operand = arena.create(*operand);
+  });
+  return root;
 }
 
 std::string_view get_called_builtin_name(const Expression& expression) {

@@ -45,7 +45,7 @@ enum class ExpressionKind : uint8_t {
   kLet,               ///< `variables`; operands: one initializer each, body.
   kFix,               ///< As kLet, but the initializers are mutually recursive lambdas.
   kLabels,            ///< As kFix, but the lambdas are entered only by kJump and are not closures.
-  kJump,              ///< `variable` of a kLabels, in tail position of it; operands: arguments.
+  kJump,              ///< `variable` of a kLabels in the same frame; operands: arguments.
 };
 
 /// The core language, which the expander produces and the code generator consumes.
@@ -96,6 +96,10 @@ void visit_expressions(Expression& expression, const Visitor& visit) {
   visit(expression);
   for (Expression* operand : expression.operands) visit_expressions(*operand, visit);
 }
+
+/// Returns a copy of the closed `expression` with new variables, located at `position`. It shares
+/// the literals.
+Expression* clone_expression(Arena& arena, const Expression& expression, SourcePosition position);
 
 /// Returns `expression` as an S-expression on one line.
 std::string format_expression(const Expression& expression);

@@ -1,4 +1,4 @@
-// Converts tail calls of local procedures into jumps.
+// Converts tail calls of local procedures, and local uses of continuations, into jumps.
 
 #include "compiler/optimizer.h"
 
@@ -6,6 +6,12 @@ namespace alate {
 namespace {
 
 using enum ExpressionKind;
+
+void convert_to_jump(Expression& call, Variable* label) {
+  call.kind = kJump;
+  call.variable = label;
+  call.operands.erase(call.operands.begin());
+}
 
 /// Collects the calls of some local procedures that are in tail position.
 class TailCalls {
@@ -41,9 +47,7 @@ class TailCalls {
   /// Each call becomes a jump to `label`, or by default to its own procedure.
   void convert_to_jumps(Variable* label = nullptr) {
     for (Expression* call : calls_) {
-      call->kind = kJump;
-      call->variable = label ? label : call->operands[0]->variable;
-      call->operands.erase(call->operands.begin());
+      convert_to_jump(*call, label ? label : call->operands[0]->variable);
     }
   }
 
@@ -110,12 +114,52 @@ void convert_fix(Arena& arena, Expression& binding) {
   }
 }
 
+/// Collects the calls of `continuation` with one argument that run in the frame of `expression`.
+/// Returns false if that frame changes the dynamic state, which a jump would not restore.
+bool collect_escapes(Expression& expression, const Variable* continuation,
+                     std::vector<Expression*>& calls) {
+  check_stack_depth(expression.position);
+  if (get_called_builtin_name(expression) == "%set-dynamic!") return false;
+  if (expression.kind == kCall && expression.get_arguments().size() == 1 &&
+      expression.operands[0]->kind == kLocalReference &&
+      expression.operands[0]->variable == continuation) {
+    calls.push_back(&expression);
+  }
+  for (Expression* operand : expression.operands) {
+    const bool is_label = expression.kind == kLabels && operand != expression.get_body();
+    if (operand->is_lambda() && !is_label) continue;
+    if (!collect_escapes(*operand, continuation, calls)) return false;
+  }
+  return true;
+}
+
+/// Rewrites (call/cc (lambda (k) body)) as (labels ((k (lambda (value) value))) body).
+void convert_continuation(const ExpressionBuilder& builder, Expression& call) {
+  Expression& receiver = *call.operands.back();
+  if (call.get_arguments().size() != 1 || !receiver.is_lambda() || receiver.has_rest ||
+      receiver.variables.size() != 1)
+    return;
+  Variable* continuation = receiver.variables[0];
+  std::vector<Expression*> calls;
+  if (!collect_escapes(receiver, continuation, calls) ||
+      calls.size() != continuation->reference_count)
+    return;
+  for (Expression* escape : calls) convert_to_jump(*escape, continuation);
+  Variable* value = builder.make_variable("value");
+  call = *builder.make_let({continuation},
+                           {builder.make_lambda({value}, builder.make_reference(value))},
+                           receiver.get_body(), kLabels);
+}
+
 /// Works from the inside out, because an inner label extends the tail positions of the outer form.
 void convert_bindings(Arena& arena, Expression& expression) {
   check_stack_depth(expression.position);
   for (Expression* operand : expression.operands) convert_bindings(arena, *operand);
   if (expression.kind == kLet) convert_let({arena, expression.position}, expression);
   if (expression.kind == kFix) convert_fix(arena, expression);
+  if (get_called_builtin_name(expression) == "call-with-current-continuation") {
+    convert_continuation({arena, expression.position}, expression);
+  }
 }
 
 }  // namespace

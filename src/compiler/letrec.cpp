@@ -121,4 +121,13 @@ Expression* lower_letrec(const ExpressionBuilder& builder, const RecursiveGroup&
   return LetrecLowering(builder, group).lower_group(body);
 }
 
+void redirect_references_to_holders(Arena& arena, Expression& expression) {
+  visit_expressions(expression, [&](Expression& part) {
+    if (part.kind != ExpressionKind::kLocalReference || !part.variable->holder) return;
+    const ExpressionBuilder builder(arena, part.position);
+    part = *builder.make_builtin_call("%holder-ref", {builder.make_reference(part.variable->holder),
+                                                      builder.make_symbol(part.variable->name)});
+  });
+}
+
 }  // namespace alate

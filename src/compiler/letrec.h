@@ -43,4 +43,7 @@ struct RecursiveGroup {
 Expression* lower_letrec(const ExpressionBuilder& builder, const RecursiveGroup& group,
                          Expression* body);
 
+/// Rewrites each reference to a variable that has a Variable::holder.
+void redirect_references_to_holders(Arena& arena, Expression& expression);
+
 }  // namespace alate

@@ -192,6 +192,7 @@ Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
 
 VectorRef Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& arena,
                                    SyntaxSpan forms, const Syntax* import_sets) {
+  arena.set_memory_quota(heap.get_allocation_limit());
   libraries_.loading_names.clear();
   TopLevelScope* scope = &main_scope_;
   SyntaxSpan new_imports;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "compiler/expression.h"
+#include "compiler/letrec.h"
 
 // The passes between the expander and the code generator. Each may modify its input.
 
@@ -18,15 +19,23 @@ void find_atomic_updates(Arena& arena, Expression& expression);
 Expression* simplify_expression(Arena& arena, Expression* expression);
 
 /// Turns local procedures that are only called in tail position into labels, and the self tail
-/// calls of the others into loops.
+/// calls of the others into loops. A continuation that is only called in its own frame is a label
+/// too.
 void convert_tail_calls_to_jumps(Arena& arena, Expression& expression);
 
 /// Puts assigned variables in cells. One stays in a register, and keeps its kLocalAssignment, if
 /// neither a closure nor a continuation can capture it.
 Expression* introduce_cells(Arena& arena, Expression* expression);
 
+/// Runs the passes that simplify_expression requires, on the output of the expander.
+inline void prepare_expression(Arena& arena, Expression& expression) {
+  find_atomic_updates(arena, expression);
+  redirect_references_to_holders(arena, expression);
+  count_references(expression);
+}
+
 inline Expression* optimize_expression(Arena& arena, Expression* expression) {
-  find_atomic_updates(arena, *expression);
+  prepare_expression(arena, *expression);
   expression = simplify_expression(arena, expression);
   convert_tail_calls_to_jumps(arena, *expression);
   return introduce_cells(arena, expression);

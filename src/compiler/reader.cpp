@@ -201,6 +201,8 @@ std::vector<const Syntax*> Reader::read_all_data() {
 
 const Syntax* Reader::read_required_datum(SourcePosition prefix_start, std::string_view prefix) {
   check_stack_depth(position_);
+  arena_.count_source_datum();
+  check_expansion_size(arena_, position_);
   skip_whitespace_and_comments();
   if (is_at_end()) throw_truncation_error(prefix_start, fmt::format("no datum after {}", prefix));
   const SourcePosition start = position_;
@@ -347,6 +349,7 @@ std::optional<SourcePosition> find_unterminated_datum(std::string_view text) {
 std::optional<Value> parse_port_datum(Heap& heap, std::string_view& text, bool is_at_end,
                                       bool& folds_case) {
   Arena arena;
+  arena.set_memory_quota(heap.get_allocation_limit());
   Reader reader(arena, text, {}, folds_case);
   auto may_continue = [&] { return !is_at_end && reader.get_offset() == text.size(); };
   const Syntax* datum = nullptr;

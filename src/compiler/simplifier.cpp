@@ -70,13 +70,9 @@ class Simplifier {
   }
 
   /// Returns a fresh copy of the value of `definition`, located at `site`.
-  Expression* instantiate_definition(const BuiltinDefinition& definition, const Expression* site) {
+  Expression* instantiate_definition(BuiltinDefinition& definition, const Expression* site) {
     check_expansion_size(arena_, site->position);
-    Expression* value = expand_library_definition(arena_, definition);
-    find_atomic_updates(arena_, *value);
-    count_references(*value);
-    visit_expressions(*value, [&](Expression& part) { part.position = site->position; });
-    return value;
+    return clone_expression(arena_, get_inlinable_value(definition), site->position);
   }
 
   /// A variable of lib/ that is not a procedure stands for the expression that defines it.
@@ -89,11 +85,6 @@ class Simplifier {
 
   Expression* simplify_reference(Expression* reference) {
     const Variable& variable = *reference->variable;
-    if (variable.holder) {
-      const ExpressionBuilder builder = get_builder(reference);
-      return builder.make_builtin_call("%holder-ref", {builder.make_reference(variable.holder),
-                                                       builder.make_symbol(variable.name)});
-    }
     if (!variable.known_value || variable.known_value->is_lambda()) return reference;
     Expression* copy = arena_.create(*variable.known_value);
     copy->position = reference->position;
@@ -203,8 +194,11 @@ class Simplifier {
     const auto clause = std::ranges::find_if(clauses, is_applicable);
     if (clause != clauses.end()) definition = *clause;
     if (!is_applicable(definition) || !should_inline(*definition)) return nullptr;
+    Expression* lambda = instantiate_definition(*definition, call);
+    // A backtrace shows an inner procedure under the name that the user called.
+    visit_expressions(*lambda, [&](Expression& part) { part.name = lambda->name; });
     ++inline_depth_;
-    Expression* result = inline_lambda(*instantiate_definition(*definition, call), call);
+    Expression* result = inline_lambda(*lambda, call);
     --inline_depth_;
     return result;
   }
@@ -274,7 +268,6 @@ void count_references(Expression& expression) {
 }
 
 Expression* simplify_expression(Arena& arena, Expression* expression) {
-  count_references(*expression);
   return Simplifier(arena).simplify(expression);
 }
 

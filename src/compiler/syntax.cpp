@@ -14,7 +14,6 @@
 namespace alate {
 namespace {
 
-constexpr size_t kMaxExpansionBytes = size_t{256} << 20;
 /// Left for the functions that the deepest recursive call makes, and for unwinding.
 constexpr size_t kReservedStackBytes = size_t{256} << 10;
 constexpr size_t kMaxStackBytes = size_t{64} << 20;
@@ -108,12 +107,11 @@ void check_stack_depth(SourcePosition position) {
   }
 }
 
-void check_expansion_size(const Arena& arena, SourcePosition position, size_t pending_item_count) {
-  if (arena.get_allocated_bytes() + pending_item_count * sizeof(void*) > kMaxExpansionBytes) {
-    throw_compiler_limit_error(
-        position, fmt::format("the source and its macro expansion exceed the limit of {} MiB",
-                              kMaxExpansionBytes >> 20));
-  }
+void check_expansion_size(const Arena& arena, SourcePosition position, size_t temporary_bytes) {
+  if (arena.get_allocated_bytes() + temporary_bytes <= arena.get_max_bytes()) return;
+  throw_compiler_limit_error(
+      position, fmt::format("the source and its macro expansion exceed the limit of {} MiB",
+                            arena.get_max_bytes() >> 20));
 }
 
 }  // namespace alate

@@ -98,9 +98,7 @@ std::string format_syntax(const Syntax& syntax, size_t max_length = 120);
 /// every recursive function of the compiler calls this.
 void check_stack_depth(SourcePosition position);
 
-/// Throws a limit error if `arena` and `pending_item_count` list items that it does not hold yet
-/// exceed the memory that one compilation may use.
-void check_expansion_size(const Arena& arena, SourcePosition position,
-                          size_t pending_item_count = 0);
+/// Throws a limit error if `arena` and `temporary_bytes` outside it exceed its limit.
+void check_expansion_size(const Arena& arena, SourcePosition position, size_t temporary_bytes = 0);
 
 }  // namespace alate

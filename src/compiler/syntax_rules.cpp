@@ -113,6 +113,7 @@ class SyntaxRules::Expansion {
   }
 
   bool match_repetitions(const Syntax& pattern, SyntaxSpan inputs, PatternMatches& matches) {
+    check_expansion_size(arena_, form_.position, inputs.size() * sizeof(PatternMatch));
     size_t first_index = matches.size();
     visit_identifiers(pattern, 1, [&](const Syntax& identifier, size_t depth) {
       if (is_pattern_variable(identifier))
@@ -204,7 +205,7 @@ class SyntaxRules::Expansion {
   void append_instances(const Syntax& item, size_t depth, bool is_escaped,
                         std::vector<const Syntax*>& output) {
     if (depth == 0) {
-      check_expansion_size(arena_, form_.position, output.size());
+      check_expansion_size(arena_, form_.position, output.size() * sizeof(void*));
       return output.push_back(instantiate_template(item, is_escaped));
     }
     std::vector<const PatternMatch*> iterated = find_iterated_matches(item, depth);

@@ -33,19 +33,25 @@ Namespace& find_or_create_namespace(Value id, BindingTable bindings) {
   return entry->second;
 }
 
+std::shared_ptr<Arena> make_limited_arena(const Heap& heap) {
+  auto arena = std::make_shared<Arena>();
+  arena->set_memory_quota(heap.get_allocation_limit());
+  return arena;
+}
+
 const Syntax* convert_import_sets(Arena& arena, Value import_sets) {
   return import_sets.is_false() ? nullptr : &convert_datum_to_syntax(arena, import_sets);
 }
 
 Value compile_datum(CallContext& call, Value datum, Value import_sets) {
-  const auto arena = std::make_shared<Arena>();
+  const auto arena = make_limited_arena(call.get_heap());
   const Syntax* form = &convert_datum_to_syntax(*arena, datum);
   return ProcessTopLevel(call).compile_program(*arena, {&form, 1},
                                                convert_import_sets(*arena, import_sets));
 }
 
 Value compile_file(CallContext& call, const std::string& path, Value import_sets) {
-  const auto arena = std::make_shared<Arena>();
+  const auto arena = make_limited_arena(call.get_heap());
   return ProcessTopLevel(call).compile_program(*arena, read_source_file(*arena, path),
                                                convert_import_sets(*arena, import_sets));
 }
@@ -53,7 +59,7 @@ Value compile_file(CallContext& call, const std::string& path, Value import_sets
 /// Expands the program `path`, and returns (path . text) for each file that this reads.
 Value bundle_source_files(Heap& heap, const std::string& path) {
   SourceBundle bundle;
-  const auto arena = std::make_shared<Arena>();
+  const auto arena = make_limited_arena(heap);
   const BindingTable bindings = BindingTable::create(heap);
   Namespace(kFalse, bindings).compile_forms(heap, bindings, *arena, read_source_file(*arena, path));
   ListBuilder files(heap);

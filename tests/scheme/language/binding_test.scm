@@ -62,3 +62,6 @@
   (cons (make-token) token?))
 (let ((left (make-local-type)) (right (make-local-type)))
   (check-equal (map (cdr left) (list (car left) (car right))) '(#t #f)))
+
+(define ((make-adder x) y) (+ x y))
+(check-equal ((make-adder 1) 2) 3)

@@ -67,3 +67,7 @@
 (check-raises error-object? (await (async (lambda () (eval 'pass-count)))))
 (check-equal (await (async (lambda () (eval '(define pass-count 9)) (eval 'pass-count)))) 9)
 (let ((cycle (eval ''#0=(1 2 . #0#)))) (check-true (eq? cycle (cddr cycle))))
+
+;; An escape that compiles to a jump still leaves `parameterize`.
+(check-equal (list (call/cc (lambda (return) (parameterize ((scale 2)) (return (scale))))) (scale))
+             '(20 10))

@@ -24,8 +24,8 @@ std::string read_and_write(std::string_view text) {
 }
 
 TEST(ReaderTest, ReadsEachKindOfDatum) {
-  EXPECT_EQ(read_and_write("#true #F #x1f -1/2 1e-300 + ... a.b"),
-            "#t #f 31 -1/2 1e-300 + ... a.b");
+  EXPECT_EQ(read_and_write("#true #F #x1f -1/2 1.5e-300 + ... a.b"),
+            "#t #f 31 -1/2 1.5e-300 + ... a.b");
   EXPECT_EQ(read_and_write(R"(#\( #\space #\x41 #\λ |a b|)"), R"(#\( #\space #\A #\λ |a b|)");
   EXPECT_EQ(read_and_write("(a . (b . c)) [a] #(1) #u8(2) #f64(3)"),
             "(a b . c) (a) #(1) #u8(2) #f64(3.0)");

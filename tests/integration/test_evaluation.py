@@ -1,0 +1,139 @@
+"""`alate run`, `alate eval` and the piped REPL."""
+
+import signal
+
+import pytest
+
+from harness import wait_until
+
+
+@pytest.mark.parametrize("source, expected_status", [
+    ("1", 0), ("(exit)", 0), ("(exit 7)", 7), ("(exit #f)", 1), ("(raise 'object)", 1),
+    ("(car", 1), ("(if)", 1), ("(spawn-link (lambda () (car 1))) (recv)", 1),
+    ("(process-exit 'normal)", 0), ("", 0)])
+def test_exit_status(alate, source, expected_status):
+    assert alate.run_program(source, check=False).returncode == expected_status
+
+
+def test_exit_unwinds_and_arguments_are_passed(alate):
+    source = "(dynamic-wind values exit (lambda () (write (cdr (command-line)))))"
+    assert alate.run_program(source, "--", "--flag", "a,b").stdout == '("--flag" "a,b")'
+
+
+def test_error_shows_excerpt_backtrace_and_node(cluster):
+    result = cluster.run_program(
+        "(define (divide x)\n  (/ x 0))\n(await (async 'n1 (lambda () (list (divide 1)))))",
+        check=False)
+    assert "raised on node n1" in result.stderr
+    assert "2 |   (/ x 0))" in result.stderr
+    assert "program.scm:2 in divide" in result.stderr and "program.scm:3" in result.stderr
+
+
+def test_file_is_expanded_before_it_runs(alate):
+    result = alate.run_program('(display "started")\n(let ((x)) x)', check=False)
+    assert result.stdout == ""
+    assert "program.scm:2:7: expected a binding" in result.stderr
+
+
+@pytest.mark.parametrize("source, expected_note", [
+    ("(lenght '(1))", "did you mean length?"),
+    ("(define portfolio 1) portfolo", "did you mean portfolio?"),
+    ("(import (scheme base)) (display 1)", "does not import it from (scheme write)")])
+def test_unbound_variable_has_a_suggestion(alate, source, expected_note):
+    assert expected_note in alate.run_program(source, check=False).stderr
+
+
+def test_files_are_found_relative_to_the_program(alate, tmp_path):
+    (tmp_path / "desk").mkdir()
+    (tmp_path / "desk/rates.sld").write_text(
+        '(define-library (desk rates) (export rate) (import (scheme base)) (include "rate.scm"))')
+    (tmp_path / "desk/rate.scm").write_text("(define rate 3)", encoding="utf-16")
+    (tmp_path / "assign.scm").write_text("(set! total rate)")
+    (tmp_path / "main.scm").write_text("""
+        (import (alate) (desk rates))
+        (define total 0)
+        (define reader (spawn (lambda () (recv (('call from _) (reply from total))))))
+        (load "assign.scm")
+        (write (call reader 'get))""")
+    assert alate.run_command("run", tmp_path / "main.scm").stdout == "3"
+
+
+def test_piped_repl_continues_after_errors(alate):
+    result = alate.run_command(
+        input='(define x\n 2) "a"\n(car x) (if) (values x 3)\n) 4\n(if #f #f) #\\a\n(list')
+    assert result.stdout == '"a"\n2\n3\n#\\a\n'
+    assert result.stderr.count("error: ") == 4
+
+
+def test_redefinition_reaches_existing_procedures_but_no_running_process(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define (get-factor) 2)
+        (define (scale x) (* (get-factor) (square x)))
+        (define server
+          (spawn 'n0 (lambda () (let loop () (recv (('call from x) (reply from (scale x)))) (loop)))))
+        (define (get-factor) 3)
+        (define (square x) x)""")
+    assert repl.evaluate(
+        "(list (scale 5) (await (async 'n0 (lambda () (scale 5)))) (call server 5))") == "(15 15 50)"
+
+
+def test_failed_definition_keeps_the_previous_meaning(alate):
+    result = alate.run_command(input="(define (length x) (if))\n(length '(1))")
+    assert result.stdout == "1\n"
+
+
+def test_first_assignment_of_a_sent_constant_raises(alate):
+    repl = alate.start_repl()
+    assert repl.evaluate("(define a 1) (define (get-a) a) (set! a 2) (get-a)") == "2"
+    repl.evaluate("(define b 1) (define (get-b) b) (await (async get-b)) (collect-garbage)")
+    assert repl.evaluate("(set! b 2) b") == "1"
+    repl.wait_for_error("b was already sent as a constant")
+    assert repl.evaluate("(define b 3) (set! b 4) (await (async get-b))") == "4"
+
+
+@pytest.mark.parametrize("blocking_form", ["(recv)", "(let loop () (loop))"])
+def test_interrupt_kills_only_the_current_evaluation(cluster, blocking_form):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define (start-server name)
+          (let ((parent (self)))
+            (spawn 'n1 (lambda () (register! name (self)) (send parent 'ready) (recv)))
+            (recv)))
+        (start-server 'earlier)""")
+    repl.send_input(f"(begin (display (start-server 'current)) (newline) {blocking_form})")
+    assert repl.read_line() == "ready"
+    repl.process.send_signal(signal.SIGINT)
+    repl.wait_for_error("interrupted")
+    wait_until(lambda: repl.evaluate("(whereis 'current 'n1)") == "#f")
+    assert repl.evaluate("(pid? (whereis 'earlier 'n1))") == "#t"
+
+
+def test_repl_survives_endless_recursion_and_a_linked_crash(alate):
+    repl = alate.start_repl("--max-memory", "128M")
+    repl.evaluate("(define (recurse) (+ 1 (recurse))) (recurse)")
+    repl.wait_for_error("memory")
+    repl.evaluate('(begin (spawn-link (lambda () (error "child failed"))) (recv))')
+    repl.wait_for_error("child failed")
+    assert repl.evaluate("(procedure? recurse)") == "#t"
+
+
+def test_migrated_process_keeps_its_definitions(cluster):
+    assert cluster.evaluate("""
+        (define parent (self))
+        (spawn-link 'n0 (lambda ()
+                          (eval '(begin (define rate 1) (define (get-rate) rate)))
+                          (migrate! 'n1)
+                          (let ((before (eval '(get-rate))))
+                            (eval '(define rate 2))
+                            (send parent (list before (eval '(get-rate)))))))
+        (recv)""") == "(1 2)"
+
+
+def test_help_and_time(alate):
+    assert alate.evaluate("(help map)").startswith("(map procedure items)\n")
+    assert alate.evaluate("(help 'car)").startswith("(car pair)\n")
+    assert "defined at <eval>:1" in alate.evaluate("(define (price x) x) (help price)")
+    assert "dataset-map" in alate.evaluate('(apropos "dataset")')
+    result = alate.run_command("eval", "(time (+ 1 2))")
+    assert result.stdout == "3\n" and "ms elapsed" in result.stderr
