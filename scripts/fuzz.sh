@@ -10,7 +10,7 @@ targets=("${@:2}")
 ((${#targets[@]})) || targets=(reader value verifier frame)
 
 scripts/install_packages.sh build fuzz
-cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-14 \
+cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 \
   -DALATE_SANITIZE=address,undefined,fuzzer-no-link >/dev/null
 cmake --build build-fuzz -j "${JOBS:-$(nproc)}" --target write_value_seeds "${targets[@]/%/_fuzzer}"
 

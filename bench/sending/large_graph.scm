@@ -1,7 +1,7 @@
 ;; S2: a large mutable cyclic graph is sent again and again, with no annotation.
 ;;
-;;   build/alate run --nodes 4 bench/sending/large_graph.scm -- [SCENARIO...] [--megabytes 50]
-;;       [--closures 20000] [--servers 1000] [--kills 200] [--list-length 10000000]
+;;   build/alate run --nodes 4 --threads 2 bench/sending/large_graph.scm -- [SCENARIO...]
+;;       [--megabytes 50] [--closures 20000] [--servers 1000] [--kills 200] [--list-length 10000000]
 ;;
 ;; Exits with status 1 on a wrong answer, or if traffic or memory exceeds its limit.
 

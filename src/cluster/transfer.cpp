@@ -137,8 +137,8 @@ void Transfer::handle_frame(NodeId source, ByteView frame) {
       break;
     case TransferFrameKind::kSettled:
       sender_.handle_settled(source, reader.read_fixed<ContentHash>());
-      send_held_frames(source);
-      for (const auto& listener : ready_listeners_) listener(source);
+      answered_peers_.insert(source);
+      endpoint_.request_flush(ServiceId::kTransfer);
       break;
     case TransferFrameKind::kRelease:
       receiver_.handle_release(source, reader);
@@ -156,6 +156,13 @@ void Transfer::handle_frame(NodeId source, ByteView frame) {
       throw DecodeError("unknown transfer frame kind");
   }
   update_watched_peers();
+}
+
+void Transfer::handle_flush() {
+  for (const NodeId peer : std::exchange(answered_peers_, {})) {
+    send_held_frames(peer);
+    for (const auto& listener : ready_listeners_) listener(peer);
+  }
 }
 
 void Transfer::handle_epoch_end(NodeId peer) {

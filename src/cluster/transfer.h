@@ -58,6 +58,7 @@ class Transfer final : public Service, private TransferHost {
 
   void handle_frame(NodeId source, ByteView frame) override;
   void handle_epoch_end(NodeId peer) override;
+  void handle_flush() override;
 
  private:
   struct HeldFrame {
@@ -87,6 +88,7 @@ class Transfer final : public Service, private TransferHost {
   TransferReceiver receiver_;
   std::map<NodeId, HeldQueues> held_frames_;
   std::vector<std::function<void(NodeId)>> ready_listeners_;
+  std::set<NodeId> answered_peers_;  ///< Since the last flush.
   std::set<NodeId> watched_peers_;
   /// What the frames that this node has sent to itself refer to, by serial number.
   std::map<uint64_t, Dependencies> loopback_dependencies_;

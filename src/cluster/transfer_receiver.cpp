@@ -26,8 +26,8 @@ void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
   }
   const auto entry = downloads_.try_emplace(hash, std::move(definition)).first;
   entry->second.senders[peer] = needs_answer;
-  if (advance_download(entry->first, entry->second)) downloads_.erase(entry);
-  advance_uploads();
+  if (entry->second.manifest.body_size > 0) body_hashes_.insert(hash);
+  advance_downloads({hash});
 }
 
 void TransferReceiver::settle_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob,
@@ -90,10 +90,7 @@ void TransferReceiver::handle_chunk(NodeId peer, ByteReader& reader) {
   download.assembler->write_chunk(chunk_index, bytes);
   ++download.received_chunk_count;
   advance_uploads();
-  if (advance_download(entry->first, download)) {
-    downloads_.erase(entry);
-    advance_downloads();
-  }
+  advance_downloads({entry->first});
 }
 
 void TransferReceiver::handle_missing(NodeId peer, ByteReader& reader) {
@@ -102,15 +99,19 @@ void TransferReceiver::handle_missing(NodeId peer, ByteReader& reader) {
   fetch_from_sender(entry->first, entry->second);
 }
 
-bool TransferReceiver::resolve_dependencies(Download& download) {
+bool TransferReceiver::resolve_dependencies(const ContentHash& hash, Download& download) {
+  Download* awaited_download = nullptr;
   for (size_t index = 0; index < download.dependencies.blobs.size(); ++index) {
-    const ContentHash& hash = download.manifest.dependency_hashes[index];
+    const ContentHash& dependency_hash = download.manifest.dependency_hashes[index];
     BlobPtr& blob = download.dependencies.blobs[index];
-    if (!blob) blob = store_.find_blob(hash);
-    if (!blob && !downloads_.contains(hash)) throw DecodeError("a blob's dependency is undefined");
+    if (!blob) blob = store_.find_blob(dependency_hash);
+    if (blob) continue;
+    const auto entry = downloads_.find(dependency_hash);
+    if (entry == downloads_.end()) throw DecodeError("a blob's dependency is undefined");
+    awaited_download = &entry->second;
   }
-  return std::ranges::all_of(download.dependencies.blobs,
-                             [](const BlobPtr& blob) { return blob != nullptr; });
+  if (awaited_download != nullptr) awaited_download->dependent_hashes.push_back(hash);
+  return awaited_download == nullptr;
 }
 
 bool TransferReceiver::advance_download(const ContentHash& hash, Download& download) {
@@ -118,7 +119,7 @@ bool TransferReceiver::advance_download(const ContentHash& hash, Download& downl
   try {
     if (!download.assembler) download.assembler = store_.begin_blob(hash, download.manifest);
     request_chunks(hash, download);
-    if (!resolve_dependencies(download) ||
+    if (!resolve_dependencies(hash, download) ||
         download.received_chunk_count < download.manifest.chunk_hashes.size()) {
       return false;
     }
@@ -138,14 +139,15 @@ bool TransferReceiver::advance_download(const ContentHash& hash, Download& downl
   return true;
 }
 
-void TransferReceiver::advance_downloads() {
-  for (bool has_progressed = true; has_progressed;) {
-    has_progressed = false;
-    for (auto entry = downloads_.begin(); entry != downloads_.end();) {
-      const bool has_ended = advance_download(entry->first, entry->second);
-      entry = has_ended ? downloads_.erase(entry) : std::next(entry);
-      has_progressed |= has_ended;
-    }
+void TransferReceiver::advance_downloads(std::vector<ContentHash> hashes) {
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const auto entry = downloads_.find(hashes[index]);
+    if (entry == downloads_.end()) continue;
+    auto& [hash, download] = *entry;
+    if (!download.senders.empty() && !advance_download(hash, download)) continue;
+    hashes.insert(hashes.end(), download.dependent_hashes.begin(), download.dependent_hashes.end());
+    body_hashes_.erase(hash);
+    downloads_.erase(entry);
   }
   advance_uploads();
 }
@@ -204,18 +206,24 @@ void TransferReceiver::handle_epoch_end(NodeId peer) {
   for (auto& [hash, pin] : pins_) pin.senders.erase(peer);
   erase_if(pins_, [](const auto& entry) { return entry.second.senders.empty(); });
   std::erase_if(uploads_, [&](const auto& entry) { return entry.first.second == peer; });
-  for (auto& [hash, download] : downloads_) download.senders.erase(peer);
-  std::erase_if(downloads_, [](const auto& entry) { return entry.second.senders.empty(); });
+  std::vector<ContentHash> abandoned_hashes;
   for (auto& [hash, download] : downloads_) {
-    if (download.source == peer) fetch_from_sender(hash, download);
+    download.senders.erase(peer);
+    if (download.senders.empty()) {
+      abandoned_hashes.push_back(hash);
+    } else if (download.source == peer) {
+      fetch_from_sender(hash, download);
+    }
   }
-  advance_downloads();
+  advance_downloads(std::move(abandoned_hashes));
 }
 
-void TransferReceiver::handle_timeout() { advance_downloads(); }
+void TransferReceiver::handle_timeout() {
+  advance_downloads({body_hashes_.begin(), body_hashes_.end()});
+}
 
 void TransferReceiver::add_awaited_peers(std::set<NodeId>& peers) const {
-  for (const auto& [hash, download] : downloads_) peers.insert(download.source);
+  for (const ContentHash& hash : body_hashes_) peers.insert(downloads_.at(hash).source);
 }
 
 void TransferReceiver::probe_senders() {

@@ -52,7 +52,8 @@ class TransferReceiver {
     BlobManifest manifest;
     Dependencies dependencies;  ///< A blob is null until it has arrived.
     std::unique_ptr<BlobAssembler> assembler;
-    std::map<NodeId, bool> senders;  ///< Maps each to whether it awaits kSettled.
+    std::map<NodeId, bool> senders;             ///< Maps each to whether it awaits kSettled.
+    std::vector<ContentHash> dependent_hashes;  ///< Of the downloads that wait for this one.
     TreePosition position;
     NodeId source = kNoNode;
     size_t received_chunk_count = 0;
@@ -75,10 +76,11 @@ class TransferReceiver {
   void request_chunks(const ContentHash& hash, Download& download);
   void fetch_from_sender(const ContentHash& hash, Download& download);
   /// Returns false if a dependency is still downloading. Throws DecodeError if one is unknown.
-  bool resolve_dependencies(Download& download);
+  bool resolve_dependencies(const ContentHash& hash, Download& download);
   /// Returns whether the download has ended, and its senders have been answered.
   bool advance_download(const ContentHash& hash, Download& download);
-  void advance_downloads();
+  /// Advances the downloads of `hashes`, and those that wait for any that ends.
+  void advance_downloads(std::vector<ContentHash> hashes);
   /// Returns whether the upload has ended.
   bool advance_upload(const UploadKey& key, Upload& upload);
   void advance_uploads();
@@ -86,6 +88,7 @@ class TransferReceiver {
   TransferHost& host_;
   BlobStore& store_;
   std::map<ContentHash, Download> downloads_;
+  std::set<ContentHash> body_hashes_;  ///< Of the downloads that have chunks, which are few.
   std::map<UploadKey, Upload> uploads_;
   boost::unordered_flat_map<ContentHash, Pin, ContentHashHasher> pins_;
 };

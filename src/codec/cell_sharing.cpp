@@ -6,6 +6,7 @@
 
 #include "bytecode/closure.h"
 #include "codec/graph_copy.h"
+#include "codec/large_graph.h"
 #include "codec/variable_names.h"
 #include "objects/shared_cell.h"
 #include "value/symbol.h"
@@ -79,6 +80,7 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
     offsets.push_back(GraphCopy::get_copy_offset(object.get_address()));
   }
   copy.restore_source();
+  if (copy.has_findings()) request_private_copy(heap, *copy.get_findings().large_segments.front());
 
   const Value* base = nullptr;
   if (!copy.get_words().empty()) {

@@ -120,7 +120,7 @@ void GraphCopy::release_buffers() {
 
 void GraphCopy::clear() {
   release_buffers();
-  has_findings_ = has_used_tables_ = has_copied_bound_environment_ = false;
+  has_findings_ = has_used_tables_ = has_copied_environment_ = false;
   referenced_kinds_ = {};
 }
 
@@ -222,7 +222,7 @@ Value GraphCopy::copy_environment(Value object) {
   if (copy.is_false()) return copy;
   initialize_slot(resolve_offset(copy, begin_), EnvironmentRef::kSnapshotSlot, kFalse);
   if (!policy_.copies_process_state) {
-    has_copied_bound_environment_ |= is_bound;
+    has_copied_environment_ = true;
     if (!policy_.uses_snapshots) EnvironmentRef(object).mark_bindings_sent();
     initialize_slot(resolve_offset(copy, begin_), EnvironmentRef::kBindingsSlot, kFalse);
   }

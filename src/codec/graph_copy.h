@@ -95,8 +95,7 @@ class GraphCopy {
   bool has_findings() const { return has_findings_; }
   const Findings& get_findings() const;
   SegmentKindSet get_referenced_kinds() const { return referenced_kinds_; }
-  /// Whether an environment that `define` may patch was copied.
-  bool has_copied_bound_environment() const { return has_copied_bound_environment_; }
+  bool has_copied_environment() const { return has_copied_environment_; }
   /// An estimate from above of how many kCellContent segments the copy reaches. Saturates.
   uint32_t get_cell_segment_count() const { return cell_segment_count_; }
   Value get_epoch() const { return epoch_; }
@@ -135,7 +134,7 @@ class GraphCopy {
   bool has_exceeded_limit_ = false;
   bool has_findings_ = false;
   bool has_used_tables_ = false;
-  bool has_copied_bound_environment_ = false;
+  bool has_copied_environment_ = false;
   bool needs_restart_ = false;
   SegmentKindSet referenced_kinds_;
   uint32_t cell_segment_count_ = 0;

@@ -215,8 +215,9 @@ Value GraphReader::read_segment_object() {
     if (kind == SegmentKind::kCopyOnWrite) kind = mutable_kind_;
     // Objects that are distinct at the sender stay distinct, even if their segments are equal.
     segments_.push_back(&primary.obtain_instance(kind, [this](const SegmentInstance& candidate) {
-      return std::ranges::find(segments_, &candidate) != segments_.end();
+      return used_instances_.contains(&candidate);
     }));
+    used_instances_.insert(segments_.back());
     if (kind == SegmentKind::kCopyOnWrite) mutable_segments_.push_back(segments_.back());
   }
   const SegmentInstance& segment = *segments_[number];

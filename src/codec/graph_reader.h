@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
 #include <memory>
 #include <span>
@@ -62,6 +63,7 @@ class GraphReader {
   uint8_t inline_tags_[kInlineWordCount / 2] = {};
   boost::container::small_vector<Value, 16> identities_;
   std::vector<const SegmentInstance*> segments_;
+  boost::container::flat_set<const SegmentInstance*> used_instances_;
   std::vector<const SegmentInstance*> mutable_segments_;
 };
 

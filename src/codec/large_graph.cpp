@@ -6,6 +6,7 @@
 #include "bytecode/closure.h"
 #include "codec/cell_sharing.h"
 #include "codec/flatten.h"
+#include "codec/snapshot.h"
 
 namespace alate {
 namespace {
@@ -91,18 +92,14 @@ bool check_movable(Heap& heap, GraphCopy& copy, Value root) {
     copy.clear();
     share_cells(heap, cells, root);
   }
-  // `define` must keep patching a bound environment, and a receiver must be able to write to its
-  // copy of a dataset.
-  if (copy.has_copied_bound_environment() ||
-      copy.get_referenced_kinds().intersects({kTaskCapture, kDataset, kCellContent})) {
-    return false;
-  }
+  // A receiver must be able to write to its copy of such a segment's objects.
+  if (copy.get_referenced_kinds().intersects({kTaskCapture, kDataset, kCellContent})) return false;
   // A write redirects only the pointers in the writer's heap, so no segment may point into a
   // copy-on-write one. Such a segment is merged with these objects, unless it is far larger.
   for (const SegmentInstance* segment : copy.get_findings().large_segments) {
     if (segment->get_size() > 256 * copy.get_size()) return false;
   }
-  if (copy.has_findings()) throw CopyOnWriteRequest{copy.get_findings().large_segments.front()};
+  if (copy.has_findings()) request_private_copy(heap, *copy.get_findings().large_segments.front());
   return true;
 }
 
@@ -118,6 +115,8 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
   segment.finish_in_place(copy.get_words().size());
   heap.get_segment_use().held_segments.insert(&segment);
   segment.large_part_root = segment.get_first_object();
+  // A moved environment loses the entry through which `define` invalidates snapshots.
+  if (copy.has_copied_environment()) ++snapshot_epoch;
 
   constexpr size_t kPrefetchDistance = 16;
   const std::span<const GraphCopy::CopiedObject> objects = copy.release_copied_objects();
@@ -156,6 +155,11 @@ void record_send(Heap& heap, const GraphCopy& copy) {
   use.copied_bytes_since_move += copy.get_size();
   std::shift_right(use.recent_copy_sizes.begin(), use.recent_copy_sizes.end(), 1);
   use.recent_copy_sizes.front() = copy.get_size();
+}
+
+void request_private_copy(Heap& heap, const SegmentInstance& segment) {
+  heap.get_segment_use().segment_to_copy = &segment;
+  throw CollectionRequest{};
 }
 
 void move_large_parts(Heap& heap, Value value) {

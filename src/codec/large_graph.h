@@ -21,4 +21,7 @@ void record_send(Heap& heap, const GraphCopy& copy);
 /// contents, so that a write to those does not copy a segment.
 void move_large_parts(Heap& heap, Value value);
 
+/// Throws a CollectionRequest that moves the process's view of `segment` back into its heap.
+[[noreturn]] void request_private_copy(Heap& heap, const SegmentInstance& segment);
+
 }  // namespace alate

@@ -8,6 +8,20 @@ namespace {
 
 constexpr int64_t kMinPruneInterval = 16;
 
+/// An environment loses its list of bindings in a segment. All were then marked as sent, so only
+/// one that gets new content has to be listed again.
+void restore_binding(Heap& heap, EnvironmentRef environment, Value binding) {
+  std::vector<Value> bindings = {binding};
+  if (const Value listed = environment.load_slot(EnvironmentRef::kBindingsSlot);
+      !listed.is_false()) {
+    const std::span<const Value> slots = VectorRef(listed).get_slots();
+    if (std::ranges::find(slots, binding) != slots.end()) return;
+    bindings.insert(bindings.end(), slots.begin(), slots.end());
+  }
+  heap.store_slot(environment, EnvironmentRef::kBindingsSlot,
+                  heap.make_object(ObjectType::kVector, bindings));
+}
+
 }  // namespace
 
 bool BindingRef::is_cell() const {
@@ -16,12 +30,18 @@ bool BindingRef::is_cell() const {
 }
 
 void BindingRef::set_content(Heap& heap, Value content) const {
+  // An environment that a large graph reaches may have moved into a copy-on-write segment.
+  for (const Value dependent : ListElements(load_slot(kDependents))) {
+    const Value environment = alate::load_slot(dependent, 0);
+    if (environment != kAbsent) Heap::ensure_writable(environment);
+  }
   heap.store_slot(*this, kContent, content);
   heap.store_slot(*this, kIsSent, kFalse);
   for (const Value dependent : ListElements(load_slot(kDependents))) {
     const Value environment = alate::load_slot(dependent, 0);
     if (environment == kAbsent) continue;
     invalidate_snapshots(EnvironmentRef(environment));
+    restore_binding(heap, EnvironmentRef(environment), *this);
     heap.store_slot(environment, alate::load_slot(dependent, 1).get_fixnum(), content);
   }
 }

@@ -132,6 +132,9 @@ void Heap::remember_slot(Value* slot) {
 }
 
 void Heap::collect(CollectionKind kind, RootScanner& roots) {
+  if (SegmentUse* use = old_->segment_use_.get(); use != nullptr && use->segment_to_copy) {
+    return copy_segment(*std::exchange(use->segment_to_copy, nullptr), roots);
+  }
   // A small heap may also grow by what was just allocated, so that a busy process does not copy its
   // old generation at every collection. An idle one stays within twice its live size.
   constexpr size_t kMinGrowth = 256;

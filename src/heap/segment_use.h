@@ -7,6 +7,7 @@
 namespace alate {
 
 class NodeObject;
+class Segment;
 
 /// What one process records about copy-on-write segments. Most processes never have one.
 struct SegmentUse {
@@ -15,6 +16,8 @@ struct SegmentUse {
   boost::container::flat_set<const NodeObject*> held_segments;
   /// Whether nothing has been added or received since the last major collection.
   bool is_freshly_collected = false;
+  /// If set, the next collection also replaces this segment with a private copy.
+  const Segment* segment_to_copy = nullptr;
 
   // The history from which src/codec decides whether to move a large graph into a segment.
   std::array<size_t, 8> recent_copy_sizes{};

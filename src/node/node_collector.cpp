@@ -8,7 +8,7 @@
 
 #include "codec/segment_instance.h"
 #include "node/node.h"
-#include "objects/bound_object.h"
+#include "objects/proxy.h"
 #include "process/scheduler.h"
 #include "value/collection_cycle.h"
 #include "vm/fiber.h"
@@ -22,9 +22,10 @@ constexpr size_t kMinGrowthSize = size_t{8} << 20;
 constexpr Duration kBusyPollInterval = milliseconds(25);
 constexpr Duration kIdlePollInterval = milliseconds(500);
 /// The period of cycles without growth is this multiple of a cycle's CPU time, within the bounds.
-constexpr int kPeriodPerCycleTime = 200;
+constexpr int kPeriodPerCycleTime = 1000;
 constexpr Duration kMinPeriod = milliseconds(1500);
-constexpr Duration kMaxPeriod = milliseconds(4000);  // A proxy in garbage takes two cycles.
+constexpr Duration kMaxPeriod = milliseconds(15000);
+constexpr Duration kMaxUrgentPeriod = milliseconds(3500);  // A proxy in garbage takes two cycles.
 constexpr size_t kCostlyGarbageSize = size_t{1} << 20;
 constexpr size_t kLargeHeapSize = size_t{64} << 10;
 constexpr size_t kStepSize = 64;
@@ -47,12 +48,18 @@ class CycleSchedule {
     const bool is_busy = allocated_bytes_ - previous_bytes > kMinGrowthSize / 16;
     poll_interval_ = is_busy ? kBusyPollInterval : std::min(2 * poll_interval_, kIdlePollInterval);
     const size_t growth_limit = std::max(kMinGrowthSize, (last_usage_.live_bytes + heap_bytes) / 2);
-    return allocated_bytes_ - last_usage_.allocated_bytes >= growth_limit ||
-           Clock::now() >= deadline_;
+    const size_t growth = allocated_bytes_ - last_usage_.allocated_bytes;
+    const bool is_urgent = Proxy::get_live_count() != 0 || growth >= kCostlyGarbageSize ||
+                           last_cycle_growth_ >= kCostlyGarbageSize;
+    const Duration period = std::clamp(last_cpu_time_ * kPeriodPerCycleTime, kMinPeriod,
+                                       is_urgent ? kMaxUrgentPeriod : kMaxPeriod);
+    return growth >= growth_limit || Clock::now() >= last_cycle_end_ + period;
   }
 
   void record_cycle(Duration cpu_time) {
-    deadline_ = Clock::now() + std::clamp(cpu_time * kPeriodPerCycleTime, kMinPeriod, kMaxPeriod);
+    last_cycle_end_ = Clock::now();
+    last_cpu_time_ = cpu_time;
+    last_cycle_growth_ = allocated_bytes_ - last_usage_.allocated_bytes;
     last_usage_ = {get_shared_space_usage().live_bytes, allocated_bytes_};
   }
 
@@ -60,7 +67,9 @@ class CycleSchedule {
   SharedSpaceUsage last_usage_ = get_shared_space_usage();
   size_t allocated_bytes_ = last_usage_.allocated_bytes;
   Duration poll_interval_ = kIdlePollInterval;
-  Instant deadline_ = Clock::now() + kMinPeriod;
+  Instant last_cycle_end_ = Clock::now();
+  Duration last_cpu_time_{};
+  size_t last_cycle_growth_ = 0;
 };
 
 /// Whether it matters if garbage in a heap keeps `owner` alive.

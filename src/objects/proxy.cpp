@@ -3,12 +3,20 @@
 namespace alate {
 namespace {
 
+std::atomic<size_t> live_count = 0;
 std::mutex listener_mutex;
 std::function<void(GlobalId)> collection_listener;
 
 }  // namespace
 
+Proxy::Proxy(GlobalId id, ByteView descriptor) : BoundObject(id, descriptor) {
+  live_count += !has_flag(kConsole);
+}
+
+size_t Proxy::get_live_count() { return live_count; }
+
 Proxy::~Proxy() {
+  live_count -= !has_flag(kConsole);
   const std::lock_guard lock(listener_mutex);
   if (collection_listener) collection_listener(get_id());
 }

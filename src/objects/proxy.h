@@ -12,8 +12,11 @@ namespace alate {
 class Proxy final : public BoundObject {
  public:
   /// Use BoundStore::intern_reference.
-  Proxy(GlobalId id, ByteView descriptor) : BoundObject(id, descriptor) {}
+  Proxy(GlobalId id, ByteView descriptor);
   ~Proxy() override;
+
+  /// The number of proxies, other than those of consoles, that have not been collected.
+  static size_t get_live_count();
 
   /// Sets what is called, on the collector's thread, with the id of each collected proxy. It does
   /// not return while the previous listener is running.

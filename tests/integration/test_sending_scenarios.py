@@ -10,7 +10,7 @@ IS_SANITIZED = any(name in Path(EXECUTABLE).read_bytes() for name in (b"libasan"
 
 
 def run_scenario(cluster, program, *arguments):
-    return cluster.run_client("run", f"bench/sending/{program}", "--", *arguments,
+    return cluster.run_client("run", "--threads", 2, f"bench/sending/{program}", "--", *arguments,
                               "--check-memory", int(not IS_SANITIZED)).stdout
 
 
@@ -59,3 +59,19 @@ def test_transfer_to_a_paused_node_fails_explicitly_and_then_recovers(alate):
                               (let ((result (try-call (car servers))))
                                 (if (eq? result 'down) (begin (sleep 0.1) (retry)) result)))
                          """) == "500000"
+
+
+def test_procedures_in_a_moved_graph_follow_redefinitions(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define rate 2)
+        (define (scale x) (* x rate))
+        (define (price x) (scale x))
+        (define pricers (make-vector 300000 price))
+        (define (use-pricer) (list (eq? (vector-ref pricers 9) price) ((vector-ref pricers 9) 10)))
+        (define (use-everywhere) (list (await (async use-pricer)) (use-pricer)))""")
+    assert repl.evaluate("(use-everywhere)") == "((#t 20) (#t 20))"
+    assert repl.evaluate("(define rate 3) (use-everywhere)") == "((#t 30) (#t 30))"
+    assert repl.evaluate("(define (scale x) (+ x rate)) (use-everywhere)") == "((#t 13) (#t 13))"
+    repl.evaluate("(set! rate 4)")
+    repl.wait_for_error("box")

@@ -84,6 +84,13 @@
             (check-task-captures node))
           (list (current-node) (get-server 0)))
 
+;; A large graph that was sent and is then put in a shared cell becomes read-only like any content.
+(let* ((content (make-vector 300000 0)) (cell (box content)))
+  (relay-value content (nodes))
+  (relay-value cell (nodes))
+  (check-raises read-only-error? (vector-set! (unbox cell) 0 1))
+  (check-raises read-only-error? (vector-set! content 0 1)))
+
 (let ((long-list (iota 1000000))
       (deep-list (fold (lambda (index nested) (list nested)) '() (iota 1000000))))
   (check-true (equal? (relay-value long-list (nodes)) long-list))
