@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "data/error_report.h"
 #include "data/printer.h"
 #include "heap/condition.h"
 #include "process/signal_delivery.h"
