@@ -37,7 +37,8 @@ class Namespace::Linker {
       : names_(names), heap_(heap), bindings_(bindings), arena_(arena) {}
 
   VectorRef link_forms(std::vector<Expression*> forms) {
-    for (const Expression* form : forms) analyze_expression(*form, false);
+    // In a file, `eval` or `load` may redefine a variable before a later form assigns it.
+    for (const Expression* form : forms) analyze_expression(*form, forms.size() > 1);
     forms.insert(forms.begin(), initial_definitions_.begin(), initial_definitions_.end());
     const VectorRef thunks = heap_.make_vector(forms.size(), kFalse);
     for (size_t index = 0; index < forms.size(); ++index) {
@@ -62,20 +63,20 @@ class Namespace::Linker {
     return bindings_.get_binding(heap_, get_binding_index(variable));
   }
 
-  void analyze_expression(const Expression& expression, bool is_in_procedure) {
+  void analyze_expression(const Expression& expression, bool may_run_later) {
     check_stack_depth(expression.position);
-    if (expression.kind == kGlobalAssignment) add_assignment(*expression.global, is_in_procedure);
+    if (expression.kind == kGlobalAssignment) add_assignment(*expression.global, may_run_later);
     if (expression.kind == kGlobalReference && expression.global->shadowed_builtin) {
       add_initial_definition(*expression.global);
     }
     for (const Expression* operand : expression.operands) {
-      analyze_expression(*operand, is_in_procedure || expression.is_lambda());
+      analyze_expression(*operand, may_run_later || expression.is_lambda());
     }
   }
 
   /// Converts an existing binding to a cell, unless it has been sent as a constant.
-  void add_assignment(GlobalVariable& variable, bool is_in_procedure) {
-    variable.is_assigned_by_procedure |= is_in_procedure;
+  void add_assignment(GlobalVariable& variable, bool may_run_later) {
+    variable.is_always_cell |= may_run_later;
     assigned_variables_.insert(&variable);
     const BindingRef binding = get_binding(variable);
     if (is_constant(binding) && !binding.is_sent()) {
@@ -183,7 +184,7 @@ Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
     GlobalVariable& variable = main_scope_.get_variable(identifier);
     if (!name.is_false()) {
       variable.binding_index = variables_.size();
-      variable.is_assigned_by_procedure = BindingRef(binding).is_cell();
+      variable.is_always_cell = BindingRef(binding).is_cell();
       main_scope_.bind_identifier(identifier, &variable);
     }
     variables_.push_back(&variable);
@@ -251,7 +252,7 @@ std::vector<Expression*> Namespace::expand_dependent_procedures(
 void Namespace::define_variable(Heap& heap, BindingTable bindings, size_t binding_index,
                                 Value value, bool is_assigned) const {
   const GlobalVariable& variable = *variables_.at(binding_index);
-  if (is_assigned || variable.is_assigned_by_procedure) value = make_cell(heap, variable, value);
+  if (is_assigned || variable.is_always_cell) value = make_cell(heap, variable, value);
   bindings.get_binding(heap, binding_index).set_content(heap, value);
 }
 

@@ -24,8 +24,8 @@ class Namespace {
   VectorRef compile_forms(Heap& heap, BindingTable bindings, Arena& arena, SyntaxSpan forms,
                           const Syntax* import_sets = nullptr);
 
-  /// Executes a compiled definition. The binding is a cell if `is_assigned` or a procedure assigns
-  /// the variable.
+  /// Executes a compiled definition. The binding is a cell if `is_assigned` or
+  /// GlobalVariable::is_always_cell.
   void define_variable(Heap& heap, BindingTable bindings, size_t binding_index, Value value,
                        bool is_assigned) const;
 

@@ -65,3 +65,7 @@
 
 (define ((make-adder x) y) (+ x y))
 (check-equal ((make-adder 1) 2) 3)
+
+(eval '(define defined-by-eval 1))
+(set! defined-by-eval (+ defined-by-eval 1))
+(check-equal defined-by-eval 2)
