@@ -3,7 +3,7 @@ find_package(Threads REQUIRED)
 add_library(alate_dependencies INTERFACE)
 target_include_directories(alate_dependencies INTERFACE ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(alate_dependencies INTERFACE
-  FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL ASMJIT_STATIC XXH_INLINE_ALL
+  ASMJIT_STATIC XXH_INLINE_ALL
   ALATE_VERSION="${PROJECT_VERSION}")
 foreach(name ssl crypto asmjit gmp utf8proc csv edit tinfo bsd md)
   find_library(ALATE_LIBRARY_${name} lib${name}.a REQUIRED)
