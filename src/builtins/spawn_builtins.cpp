@@ -25,12 +25,19 @@ struct SpawnArguments {
   Value thunk;
 };
 
-void check_spawn_quota(Worker& worker) {
-  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) [[likely]]
-    return;
+/// Throws a limit error, or returns false if the caller must first collect its own large heap.
+bool check_spawn_quota(Worker& worker) {
+  Process& process = worker.get_process();
+  const bool has_collected = std::exchange(process.flags.has_collected_for_spawn, false);
+  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return true;
+  worker.update_memory_charge();
   worker.get_meter().flush_memory();
-  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return;
-  const Account& account = worker.get_process().get_account();
+  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return true;
+  const Account& account = process.get_account();
+  if (!has_collected && process.get_charged_bytes() > account.get_memory_bytes() / 8) {
+    process.flags.has_collected_for_spawn = true;
+    return false;
+  }
   throw SchemeError(
       ErrorKind::kLimit,
       fmt::format("this client's processes use {} of the {} bytes in its share of --max-memory",
@@ -78,7 +85,7 @@ Value spawn_remotely(CallContext& call, NodeNameRef node, Value start, const Own
 }
 
 Value spawn_child(CallContext& call, const SpawnArguments& arguments, const Signal* watch) {
-  check_spawn_quota(get_worker(call));
+  if (!check_spawn_quota(get_worker(call))) return call.collect_and_retry(CollectionKind::kMajor);
   call.get_heap().charge_fuel(kFuelPerSpawn);
   Owner& owner = *get_process(call).owner;
   const Value start = make_start(call, arguments.thunk);

@@ -29,11 +29,15 @@ class TaskHandle final : public NodeObject {
   std::shared_ptr<AwaitedGroup> group;
 };
 
+/// Roughly what the dispatcher and the executor keep for one group.
+constexpr size_t kTaskOverheadBytes = 1024;
+
 Value create_group(CallContext& call, Value procedure, Value node, bool is_idempotent) {
   const auto group = std::make_shared<AwaitedGroup>();
   if (!node.is_false()) group->pinned_node = resolve_node_name(convert_argument<NodeNameRef>(node));
   group->procedure = encode_task_procedure(call.get_heap(), procedure,
                                            call.get_dynamic(DynamicRegister::kParameters));
+  count_external_allocation(kTaskOverheadBytes + group->procedure.bytes.size());
   group->lineage = take_child_lineage();
   group->is_idempotent = is_idempotent;
   group->on_done = [&done = *group] {

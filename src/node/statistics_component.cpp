@@ -3,7 +3,8 @@
 #include <unistd.h>
 
 #include <ctime>
-#include <fstream>
+
+#include "base/resident_memory.h"
 
 #include "bytecode/code.h"
 #include "cluster/membership.h"
@@ -17,12 +18,6 @@ namespace {
 constexpr std::string_view kStatisticsMethod = "node_stats";
 
 double read_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-
-size_t read_resident_bytes() {
-  size_t page_count = 0;
-  std::ifstream("/proc/self/statm") >> page_count >> page_count;
-  return page_count * ::sysconf(_SC_PAGESIZE);
-}
 
 Bytes encode_statistics(const std::vector<Statistic>& statistics) {
   Bytes bytes;

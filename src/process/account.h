@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <memory>
 
 #include "base/time.h"
@@ -12,6 +13,7 @@ namespace alate {
 struct MemoryBudget {
   int64_t max_bytes = 0;
   std::atomic<int64_t> used_bytes = 0;
+  std::atomic<int64_t> recent_shared_bytes = 0;
 };
 
 /// The CPU and memory that one client, one job, or one user's daemons use on this node.
@@ -19,6 +21,9 @@ struct MemoryBudget {
 class Account : public std::enable_shared_from_this<Account> {
  public:
   explicit Account(std::shared_ptr<MemoryBudget> budget) : budget_(std::move(budget)) {}
+  ~Account() {
+    if (recent_shared_bytes_ != 0) charge_shared_allocation(-recent_shared_bytes_);
+  }
 
   /// Exponentially decayed CPU time. The account with the least runs first.
   Duration get_recent_usage() const { return Duration(recent_usage_.load(kOrder)); }
@@ -33,6 +38,7 @@ class Account : public std::enable_shared_from_this<Account> {
     const int64_t max_bytes = budget_->max_bytes;
     return std::clamp(max_bytes / 4 * 3 - other_bytes, max_bytes / 64, max_bytes / 2);
   }
+  size_t get_node_memory_limit() const { return budget_->max_bytes; }
   /// The fraction of get_memory_limit that is in use.
   double get_memory_pressure() const {
     return static_cast<double>(get_memory_bytes()) / static_cast<double>(get_memory_limit() + 1);
@@ -46,10 +52,21 @@ class Account : public std::enable_shared_from_this<Account> {
     memory_bytes_.fetch_add(byte_count, kOrder);
     budget_->used_bytes.fetch_add(byte_count, kOrder);
   }
+  /// Segments, symbols, cells and ports have no single owner, so an account is charged for
+  /// allocating
+  /// them, with a slow decay. Returns whether it has lately allocated much, and more than all
+  /// others.
+  bool charge_shared_allocation(int64_t byte_count) {
+    const int64_t own_bytes = recent_shared_bytes_ += byte_count;
+    const int64_t node_bytes = budget_->recent_shared_bytes += byte_count;
+    return own_bytes > std::max(budget_->max_bytes / 8, node_bytes / 2);
+  }
   void count_messages(uint64_t count) { messages_sent_.fetch_add(count, kOrder); }
   void decay_usage(double retained_fraction) {
     const auto removed = static_cast<int64_t>(get_recent_usage().count() * (1 - retained_fraction));
     recent_usage_.fetch_sub(removed, kOrder);
+    charge_shared_allocation(recent_shared_bytes_ *
+                             (std::pow(retained_fraction, kSharedDecayRatio) - 1));
   }
 
   /// When a worker may next search for the account's largest processes.
@@ -57,9 +74,11 @@ class Account : public std::enable_shared_from_this<Account> {
 
  private:
   static constexpr std::memory_order kOrder = std::memory_order_relaxed;
+  static constexpr double kSharedDecayRatio = 1.0 / 16;
 
   const std::shared_ptr<MemoryBudget> budget_;
   std::atomic<int64_t> recent_usage_ = 0;
+  std::atomic<int64_t> recent_shared_bytes_ = 0;
   std::atomic<int64_t> cpu_time_ = 0;
   std::atomic<int64_t> memory_bytes_ = 0;
   std::atomic<uint64_t> messages_sent_ = 0;

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "base/resident_memory.h"
 #include "process/symbols.h"
+#include "value/allocation_count.h"
 
 namespace alate {
 namespace {
@@ -12,6 +14,7 @@ constexpr double kTargetPressure = 0.9;
 /// Above this, any process that grows is a victim.
 constexpr double kHardPressure = 1.25;
 constexpr std::chrono::milliseconds kScanInterval{50};
+constexpr std::chrono::milliseconds kLimitErrorInterval{200};
 
 constexpr double kFloodPressure = 0.5;
 constexpr size_t kFloodSampleBytes = 16 << 10;
@@ -31,6 +34,7 @@ void reclaim_memory(Machine* machine) {
 
   if (process.is_root() && !process.flags.has_memory_warning) {
     process.flags.has_memory_warning = true;
+    process.flags.needs_collection = true;
     Worker::get_current().inject_error(
         ErrorKind::kLimit,
         fmt::format("{} bytes are in use, but this client's share of --max-memory is {} bytes",
@@ -40,6 +44,20 @@ void reclaim_memory(Machine* machine) {
     const std::lock_guard guard(process.lock);
     request_memory_exit(worker.get_runtime(), process);
   }
+}
+
+/// Raises a limit error in the locked `process` if it is a root, and otherwise ends it.
+void stop_process(Runtime& runtime, Process& process, const char* message) {
+  if (!process.is_root()) return request_memory_exit(runtime, process);
+  // Messages that were already in transit report the same flood again.
+  ProcessExtension& extension = process.get_extension();
+  const Instant now = Clock::now();
+  if (now - extension.last_limit_error < kLimitErrorInterval) return;
+  extension.last_limit_error = now;
+  extension.actions.emplace_back([message](Machine* machine) {
+    if (machine != nullptr) Worker::get_current().inject_error(ErrorKind::kLimit, message);
+  });
+  runtime.interrupt_process(process);
 }
 
 /// The largest processes of `account`, which together cover its excess.
@@ -112,19 +130,20 @@ bool detect_flood(Process& receiver, Value sender, size_t message_bytes) {
 }
 
 void stop_flood(Runtime& runtime, Process& sender) {
-  if (!sender.is_root()) return request_memory_exit(runtime, sender);
-  // Messages that were already in transit report the same flood again.
-  ProcessExtension& extension = sender.get_extension();
-  const Instant now = Clock::now();
-  if (now - extension.last_flood_error < std::chrono::milliseconds(200)) return;
-  extension.last_flood_error = now;
-  extension.actions.emplace_back([](Machine* machine) {
-    if (machine == nullptr) return;
-    Worker::get_current().inject_error(
-        ErrorKind::kLimit,
-        "unreceived messages from this process fill the receiver's share of --max-memory");
-  });
-  runtime.interrupt_process(sender);
+  stop_process(runtime, sender,
+               "unreceived messages from this process fill the receiver's share of --max-memory");
+}
+
+void enforce_shared_quota(Worker& worker) {
+  Process& process = worker.get_process();
+  Account& account = process.get_account();
+  if (!account.charge_shared_allocation(std::exchange(uncharged_shared_bytes, 0)) ||
+      read_resident_bytes() <= account.get_node_memory_limit())
+    return;
+  const std::lock_guard guard(process.lock);
+  stop_process(
+      worker.get_runtime(), process,
+      "frozen values, datasets, tasks, symbols, cells or ports fill this node's --max-memory");
 }
 
 }  // namespace alate

@@ -18,6 +18,11 @@ void request_memory_exit(Runtime& runtime, Process& process);
 /// enough. A task's root process or a client's main process first gets a limit error instead.
 void enforce_memory_quota(Worker& worker);
 
+/// Charges `uncharged_shared_bytes` to the worker's process. Stops it, as above, if its account is
+/// the main allocator and the node's resident memory exceeds --max-memory.
+void enforce_shared_quota(Worker& worker);
+inline constexpr size_t kMaxUnchargedSharedBytes = 256 << 10;
+
 /// Called under the lock of `receiver`, after it got a message of `message_bytes` from `sender`.
 /// Returns whether `sender` is filling the receiver's share with messages that it does not accept.
 bool detect_flood(Process& receiver, Value sender, size_t message_bytes);

@@ -65,7 +65,7 @@ struct ProcessExtension {
   std::vector<std::pair<Signal, MessagePtr>> early_signals;
   Value flood_sender = kFalse;
   size_t flood_bytes = 0;
-  Instant last_flood_error;
+  Instant last_limit_error;
 
   // These need the claim instead.
   ExitCallback on_exit;
@@ -101,6 +101,7 @@ struct ProcessFlags {
   bool has_memory_warning = false;  ///< It got a limit error, and has not shrunk since.
   bool has_used_transport = false;
   bool has_used_timer = false;
+  bool has_collected_for_spawn = false;
   bool needs_collection = false;  ///< Its next activation ends with a major collection.
   bool is_collected = false;      ///< Its last activation did.
 };

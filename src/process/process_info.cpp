@@ -70,20 +70,13 @@ void request_process_info(Runtime& runtime, Process& process, const Signal& requ
 }
 
 std::string format_process_error(Value pid, Value raised) {
-  std::string report =
-      fmt::format("uncaught error in {} on {}: {}", format_value(pid),
-                  get_symbol_name(get_local_node_name()), format_value(raised, kBriefPrintOptions));
   const Value backtrace =
       ConditionRef::matches(raised) ? load_slot(raised, ConditionRef::kBacktrace) : kFalse;
-  if (!VectorRef::matches(backtrace)) return report;
-  for (auto fields = VectorRef(backtrace).get_slots(); fields.size() >= 3;
-       fields = fields.subspan(3)) {
-    const auto format_field = [&](size_t index) {
-      return format_value(fields[index], {.is_display = true});
-    };
-    report += fmt::format("\n  in {} at {}:{}", fields[0].is_false() ? "lambda" : format_field(0),
-                          format_field(1), format_field(2));
-  }
+  std::string report =
+      fmt::format("uncaught error in {} on {}: {}\n{}", format_value(pid),
+                  get_symbol_name(get_local_node_name()), format_raised_object(raised),
+                  format_backtrace(list_backtrace_frames(backtrace)));
+  if (report.ends_with('\n')) report.pop_back();
   return report;
 }
 

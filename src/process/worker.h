@@ -96,6 +96,7 @@ class Worker final : public MachineHost {
   /// Returns whether the process is still attached and may run.
   bool handle_interrupts(Process& process);
   void update_allocation_limit();
+  void check_quotas();
 
   bool is_preemption_due(Instant now);
   /// The periodic work of a busy worker: accounting, timers, the network and load balancing.

@@ -4,6 +4,7 @@
 #include "process/memory_quota.h"
 #include "process/process_exit.h"
 #include "process/worker.h"
+#include "value/allocation_count.h"
 
 namespace alate {
 namespace {
@@ -127,11 +128,19 @@ bool Worker::handle_interrupts(Process& process) {
   return false;
 }
 
+[[gnu::flatten]] inline void Worker::check_quotas() {
+  if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
+  if (uncharged_shared_bytes > kMaxUnchargedSharedBytes) enforce_shared_quota(*this);
+}
+
 void Worker::detach_process(Process& process, bool is_preempted) {
-  process.flags.is_collected = std::exchange(process.flags.needs_collection, false);
+  // After a limit error, the collection waits until the handler has dropped the frames.
+  const bool is_unwinding = is_preempted && process.flags.has_memory_warning;
+  process.flags.is_collected =
+      !is_unwinding && std::exchange(process.flags.needs_collection, false);
   if (process.flags.is_collected) machine_.collect(CollectionKind::kMajor);
   machine_.detach();
-  if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
+  check_quotas();
   const std::lock_guard guard(process.lock);
   next_process_ = take_handoff();
   process.flags.wakes_on_message = wakes_on_message_;
@@ -140,7 +149,7 @@ void Worker::detach_process(Process& process, bool is_preempted) {
 }
 
 bool Worker::should_yield() {
-  if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
+  check_quotas();
   return is_preemption_due(Clock::now()) || process_->has_interrupt.load(std::memory_order_relaxed);
 }
 
@@ -168,6 +177,7 @@ bool Worker::update_memory_charge() {
 }
 
 void Worker::switch_account() {
+  uncharged_shared_bytes = 0;
   meter_.switch_account(&process_->get_account(), Clock::now());
   update_allocation_limit();
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "process/core_tokens.h"
+#include "value/allocation_count.h"
 
 namespace alate {
 namespace {
@@ -139,7 +140,10 @@ void WorkerPool::advance_poll_deadline(Instant deadline) {
 void WorkerPool::poll_once(Instant now) {
   if (!try_begin_poll()) return;
   last_poll_.store(now, std::memory_order_relaxed);
+  // What the network allocates is not charged to the process that the worker is running.
+  const size_t process_bytes = uncharged_shared_bytes;
   poller_->poll_events(Duration::zero());
+  uncharged_shared_bytes = process_bytes;
   is_polling_ = false;
 }
 

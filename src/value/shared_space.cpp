@@ -12,6 +12,7 @@
 #include <mutex>
 #include <set>
 
+#include "value/allocation_count.h"
 #include "value/error.h"
 
 namespace alate {
@@ -231,7 +232,10 @@ void* reserve_address_space(size_t size) {
   return start;
 }
 
-void* allocate_shared_block(size_t size) { return get_allocator().allocate_block(size); }
+void* allocate_shared_block(size_t size) {
+  uncharged_shared_bytes += size;
+  return get_allocator().allocate_block(size);
+}
 
 void free_shared_block(void* block) { get_allocator().free_block(block); }
 
@@ -249,7 +253,10 @@ size_t visit_shared_page(size_t page_index, const std::function<void(void*)>& vi
   return get_allocator().visit_page(page_index, visit);
 }
 
-void count_external_allocation(size_t size) { get_allocator().count_external_allocation(size); }
+void count_external_allocation(size_t size) {
+  uncharged_shared_bytes += size;
+  get_allocator().count_external_allocation(size);
+}
 
 SharedSpaceUsage get_shared_space_usage() { return get_allocator().get_usage(); }
 

@@ -14,6 +14,10 @@ RUNAWAYS = {
     "own mailbox": "(let loop () (send (self) (iota 100)) (loop))",
     "other client's mailbox": "(let loop () (send (whereis 'bystander) (iota 100)) (loop))",
     "monitors": "(let loop () (monitor (whereis 'bystander)) (loop))",
+    "frozen values": "(let loop ((items '())) (loop (cons (freeze (make-vector 1000 0)) items)))",
+    "shared cell": """(let ((items '()))
+                        (spawn (lambda () items))
+                        (let loop () (set! items (cons (make-vector 100 0) items)) (loop)))""",
     "bignum": "(let loop ((number 3)) (loop (* number number)))",
 }
 
@@ -65,7 +69,7 @@ def test_repl_keeps_its_definitions_after_each_runaway(alate):
         guarded = f"(guard (error ((limit-error? error) 'limited)) {RUNAWAYS['recursion']})"
         assert repl.evaluate(guarded) == "limited"
     repl.evaluate(RUNAWAYS["allocation"])
-    assert repl.evaluate("kept") == "42"
+    assert repl.evaluate("(let ((pid (self))) (spawn (lambda () (send pid kept))) (recv))") == "42"
 
 
 def test_short_request_does_not_wait_for_runnable_processes_of_another_client(alate):
