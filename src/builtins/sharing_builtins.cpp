@@ -1,5 +1,6 @@
 #include "codec/freeze.h"
 #include "codec/procedure_hash.h"
+#include "codec/segment_memory.h"
 #include "codec/wire.h"
 #include "node/node.h"
 #include "node/node_collector.h"
@@ -8,10 +9,6 @@
 
 namespace alate {
 namespace {
-
-Value freeze_argument(Heap& heap, Value value) {
-  return freeze_value(heap, value, SegmentKind::kFrozen);
-}
 
 std::string format_procedure_hash(ProcedureRef procedure) {
   if (ParameterRef::matches(procedure)) {
@@ -29,6 +26,14 @@ Value collect_node(CallContext& call) {
     get_node().get_component<NodeCollector>().request_cycle([token] { token.complete(); });
   };
   return await_request(start_cycle, {.is_restartable = true}) ? kUnspecified : call.suspend();
+}
+
+Value freeze_argument(CallContext& call, Value value) {
+  // Only what survives a collection counts against the limit.
+  if (has_started_request() || is_segment_memory_exhausted()) {
+    if (const Value result = collect_node(call); result == kSignal) return result;
+  }
+  return freeze_value(call.get_heap(), value, SegmentKind::kFrozen);
 }
 
 constexpr Builtin kSharingBuiltins[] = {

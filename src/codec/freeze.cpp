@@ -4,6 +4,7 @@
 
 #include "codec/flatten.h"
 #include "codec/read_only_error.h"
+#include "codec/segment_memory.h"
 #include "codec/segment_rebinding.h"
 #include "objects/bound_object.h"
 #include "value/error.h"
@@ -68,6 +69,7 @@ Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance*
 Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject) {
   if (!value.is_pointer()) return value;
   if (kind == SegmentKind::kDataset) return freeze_dataset(value, subject);
+  if (kind == SegmentKind::kFrozen || kind == SegmentKind::kCellContent) check_segment_memory();
   GraphCopy copy(make_freeze_policy(kind));
   const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
   heap.charge_fuel(copy.get_words().size());

@@ -6,6 +6,7 @@
 #include "bytecode/closure.h"
 #include "codec/cell_sharing.h"
 #include "codec/flatten.h"
+#include "codec/segment_memory.h"
 #include "codec/snapshot.h"
 
 namespace alate {
@@ -164,7 +165,8 @@ void request_private_copy(Heap& heap, const SegmentInstance& segment) {
 
 void move_large_parts(Heap& heap, Value value) {
   SegmentUse& use = heap.get_segment_use();
-  if (++use.consecutive_move_count > kMaxConsecutiveMoveCount) return;
+  if (++use.consecutive_move_count > kMaxConsecutiveMoveCount || is_segment_memory_exhausted())
+    return;
   const std::vector<Value> parts = find_large_parts(
       value, std::clamp(heap.get_size() / 512, kMinMovedSize / 2, kImmediateMoveSize / 4));
   size_t moved_size = 0;

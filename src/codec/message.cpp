@@ -2,6 +2,7 @@
 
 #include "codec/cell_sharing.h"
 #include "codec/flatten.h"
+#include "codec/segment_memory.h"
 #include "codec/segment_rebinding.h"
 
 namespace alate {
@@ -15,6 +16,7 @@ namespace {
   use.is_freshly_collected = false;
   SegmentRebinding rebinding;
   for (const SegmentInstance* segment : segments) {
+    if (use.held_segments.contains(segment)) check_segment_memory();
     const SegmentInstance& instance = segment->obtain_instance(
         SegmentKind::kCopyOnWrite,
         [&](const SegmentInstance& candidate) { return use.held_segments.contains(&candidate); });

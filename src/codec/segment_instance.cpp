@@ -6,6 +6,7 @@
 #include "codec/flat_graph.h"
 #include "codec/read_only_error.h"
 #include "codec/segment_blob.h"
+#include "codec/segment_memory.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -25,7 +26,9 @@ SecondaryTable& get_secondary_table() {
 }  // namespace
 
 SegmentInstance& SegmentInstance::allocate(size_t word_count, SegmentKind kind) {
-  return *new (TrailingBytes{word_count * sizeof(Value)}) SegmentInstance(word_count, kind);
+  auto* segment = new (TrailingBytes{word_count * sizeof(Value)}) SegmentInstance(word_count, kind);
+  report_segment_allocation(segment->get_size());
+  return *segment;
 }
 
 SegmentInstance& SegmentInstance::create(std::span<const Value> flat_words, SegmentKind kind,

@@ -7,8 +7,10 @@
 #include <ctime>
 
 #include "codec/segment_instance.h"
+#include "codec/segment_memory.h"
 #include "node/node.h"
 #include "objects/proxy.h"
+#include "process/owner_table.h"
 #include "process/scheduler.h"
 #include "value/collection_cycle.h"
 #include "vm/fiber.h"
@@ -47,7 +49,9 @@ class CycleSchedule {
     allocated_bytes_ = get_shared_space_usage().allocated_bytes;
     const bool is_busy = allocated_bytes_ - previous_bytes > kMinGrowthSize / 16;
     poll_interval_ = is_busy ? kBusyPollInterval : std::min(2 * poll_interval_, kIdlePollInterval);
-    const size_t growth_limit = std::max(kMinGrowthSize, (last_usage_.live_bytes + heap_bytes) / 2);
+    const size_t growth_limit = std::max(
+        kMinGrowthSize,
+        std::min((last_usage_.live_bytes + heap_bytes) / 2, get_segment_memory_limit() / 16));
     const size_t growth = allocated_bytes_ - last_usage_.allocated_bytes;
     const bool is_urgent = Proxy::get_live_count() != 0 || growth >= kCostlyGarbageSize ||
                            last_cycle_growth_ >= kCostlyGarbageSize;
@@ -95,7 +99,16 @@ bool mark_fiber(const Fiber& fiber) {
 
 }  // namespace
 
-NodeCollector::NodeCollector(Node& node) : scheduler_(node.get_scheduler()) {}
+NodeCollector::NodeCollector(Node& node) : scheduler_(node.get_scheduler()) {
+  const size_t max_memory = node.get_options().max_memory_bytes;
+  configure_segment_memory((max_memory != 0 ? max_memory : get_default_memory_limit()) / 4 * 3,
+                           [] { get_node().get_component<NodeCollector>().wakeup_.notify_one(); });
+}
+
+NodeCollector::~NodeCollector() {
+  stop_thread();
+  configure_segment_memory(SIZE_MAX, nullptr);
+}
 
 void NodeCollector::start_thread() {
   thread_ = std::thread([this] { run_thread(); });
@@ -120,8 +133,7 @@ void NodeCollector::run_thread() {
   pthread_setname_np(pthread_self(), "alate-collector");
   CycleSchedule schedule;
   for (std::unique_lock lock(mutex_);;) {
-    wakeup_.wait_for(lock, schedule.get_poll_interval(),
-                     [this] { return is_stopping_ || !callbacks_.empty(); });
+    if (!is_stopping_ && callbacks_.empty()) wakeup_.wait_for(lock, schedule.get_poll_interval());
     if (is_stopping_) return;
     if (!schedule.poll_is_due(heap_bytes_) && callbacks_.empty()) continue;
 

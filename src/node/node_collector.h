@@ -23,7 +23,7 @@ class Scheduler;
 class NodeCollector {
  public:
   explicit NodeCollector(Node& node);
-  ~NodeCollector() { stop_thread(); }
+  ~NodeCollector();
 
   // The thread must run only while the workers do. Neither may be called under the NodeLock.
   void start_thread();

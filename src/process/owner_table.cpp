@@ -15,6 +15,8 @@ constexpr std::chrono::microseconds kNegligibleUsage{100};
 
 constexpr std::chrono::minutes kKilledScopeRetention{2};
 
+}  // namespace
+
 size_t get_default_memory_limit() {
   size_t available = static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE) / 2;
   if (size_t group_limit = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> group_limit) {
@@ -22,8 +24,6 @@ size_t get_default_memory_limit() {
   }
   return available;
 }
-
-}  // namespace
 
 OwnerTable::OwnerTable(size_t max_memory_bytes) : budget_(std::make_shared<MemoryBudget>()) {
   budget_->max_bytes = max_memory_bytes != 0 ? max_memory_bytes : get_default_memory_limit();

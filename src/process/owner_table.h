@@ -9,6 +9,9 @@
 
 namespace alate {
 
+/// Half of the memory of the machine or control group.
+size_t get_default_memory_limit();
+
 /// Interns the owners and accounts of a node. Thread-safe.
 class OwnerTable {
  public:

@@ -75,3 +75,14 @@ def test_procedures_in_a_moved_graph_follow_redefinitions(cluster):
     assert repl.evaluate("(define (scale x) (+ x rate)) (use-everywhere)") == "((#t 13) (#t 13))"
     repl.evaluate("(set! rate 4)")
     repl.wait_for_error("box")
+
+
+@pytest.mark.parametrize("expression", ["(freeze data)", "(begin (send (self) data) (recv))"])
+def test_retained_segments_end_in_a_limit_error(alate, expression):
+    assert alate.evaluate(f"""
+        (define data (make-vector 200000 0))
+        (define (retain-copies copies) (retain-copies (cons {expression} copies)))
+        (define outcome (guard (e ((limit-error? e) 'limit)) (retain-copies '())))
+        (collect-garbage)
+        (do ((index 0 (+ index 1))) ((= index 20) outcome) {expression})
+        """, "--max-memory", "128M") == "limit"
