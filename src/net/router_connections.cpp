@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 constexpr int kAttemptCount = 8;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
+/// When another router answers at an address, the one that had it has almost certainly exited.
+constexpr Duration kReplacedRouterRetryDelay = 5s;
 constexpr Duration kMaxHoldTime = 1s;
 /// Connections that open within this time of each other, in opposite directions, are a tie.
 constexpr Duration kSimultaneousDialWindow = 2s;
@@ -54,7 +56,8 @@ void Router::attempt_route(RouterId id) {
         peer.address,
         [this, id, address = peer.address](Connection& connection, const RouterHello& hello) {
           handle_dialed(address, connection, hello);
-          schedule_attempt(id);  // Another router may have answered.
+          if (hello.router != id) peers_[id].retry_delay = kReplacedRouterRetryDelay;
+          schedule_attempt(id);
         },
         [this, id](const CloseReason&) {
           if (!is_listening()) send_locate_requests(id);
