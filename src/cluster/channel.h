@@ -92,6 +92,7 @@ struct Channel {
   DormantChannel make_dormant() const;
 
   LaneState& get_lane(Lane lane) { return lanes[static_cast<size_t>(lane)]; }
+  bool is_idle() const { return lanes[0].is_idle() && lanes[1].is_idle(); }
   /// Whether a failure of the peer must be detected.
   bool has_dependents() const {
     return watch_count > 0 || lanes[0].output.get_retained_size() > 0 ||
@@ -105,6 +106,7 @@ struct Channel {
   Instant monitoring_start_time;        ///< Silence before this does not count.
   uint32_t watch_count = 0;
   bool is_monitored = false;
+  bool is_heartbeat_overdue = false;
   bool is_reported_down = false;
   bool is_dirty = false;   ///< In Endpoint's list for the next flush.
   bool is_active = false;  ///< In Endpoint's list for the next tick.

@@ -109,7 +109,7 @@ class Endpoint {
     return silent_peers_.contains(peer) || has_exited(peer);
   }
   bool has_exited(NodeId peer) const { return exited_peers_.contains(peer); }
-  /// For how long a watched peer has not proved that it is live. Under 1 s for a healthy one.
+  /// For how long a watched peer has not proved that it is live. At most 1.25 s if healthy.
   Duration get_unconfirmed_duration(NodeId peer) const;
   /// Increases at each end of an epoch with `peer`.
   uint64_t get_epoch(NodeId peer);
@@ -192,7 +192,7 @@ class Endpoint {
   void flush_loopback(Channel& channel);
   void send_packet(NodeId peer, const PacketHeader& header, ByteView body);
 
-  void schedule_tick();
+  void schedule_tick(Duration interval);
   void handle_tick();
   bool check_channel(Channel& channel);
   void probe_silent_peers();

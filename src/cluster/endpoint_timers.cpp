@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 /// Ticks fall on multiples of this interval, so the nodes of one machine send their heartbeats and
 /// acknowledgements together and its router carries them in few packets.
 constexpr auto kTickInterval = 250ms;
+/// While channels carry only heartbeats, the node wakes this often and sends them all.
+constexpr auto kIdleTickInterval = 3 * kTickInterval;
 constexpr auto kHeartbeatInterval = 700ms;
 constexpr auto kReportedDownTimeout = 1250ms;
 /// An acknowledgement waits for a packet to join until its second tick.
@@ -42,6 +44,7 @@ void Endpoint::inherit_unconfirmed_duration(NodeId peer, Duration duration) {
   Channel& channel = get_channel(peer);
   if (!std::exchange(channel.is_monitored, true)) channel.monitoring_start_time = now_;
   const Duration inherited = std::min<Duration>(duration, kFailureTimeout - kHeartbeatInterval);
+  channel.is_heartbeat_overdue |= inherited > kIdleTickInterval;
   channel.monitoring_start_time = std::min(channel.monitoring_start_time, now_ - inherited);
   if (get_unconfirmed_duration(peer) >= kHeartbeatInterval)
     channel.get_lane(Lane::kNormal).request_reply();
@@ -69,16 +72,16 @@ void Endpoint::handle_timeout() {
   }
 }
 
-void Endpoint::schedule_tick() {
-  if (next_tick_ != Instant::max()) return;
-  next_tick_ = now_ - now_.time_since_epoch() % kTickInterval + kTickInterval;
+void Endpoint::schedule_tick(Duration interval) {
+  if (next_tick_ - interval <= now_) return;
+  next_tick_ = now_ - now_.time_since_epoch() % interval + interval;
 }
 
 void Endpoint::mark_active(Channel& channel) {
-  if (std::exchange(channel.is_active, true)) return;
+  if (!std::exchange(channel.is_active, true)) active_channels_.push_back(&channel);
   channel.was_used = true;
-  active_channels_.push_back(&channel);
-  schedule_tick();
+  schedule_tick(channel.is_idle() && !channel.is_heartbeat_overdue ? kIdleTickInterval
+                                                                   : kTickInterval);
 }
 
 void Endpoint::handle_tick() {
@@ -112,11 +115,13 @@ bool Endpoint::check_channel(Channel& channel) {
     end_epoch(channel, channel.epoch + 1);
     return true;
   }
-  if (unconfirmed_duration >= kHeartbeatInterval) {
+  const bool is_idle_tick = now_.time_since_epoch() % kIdleTickInterval < kTickInterval;
+  if (unconfirmed_duration >=
+      (is_idle_tick && channel.is_idle() ? kTickInterval : kHeartbeatInterval)) {
     channel.get_lane(Lane::kNormal).request_reply();
-  } else {
-    channel.has_extended_deadline = false;
   }
+  channel.is_heartbeat_overdue = unconfirmed_duration > kIdleTickInterval + kTickInterval;
+  channel.has_extended_deadline &= channel.is_heartbeat_overdue;
 
   bool needs_tick = channel.is_monitored;
   for (LaneState& lane : channel.lanes) {
@@ -146,7 +151,7 @@ void Endpoint::probe_silent_peers() {
     channel.get_lane(Lane::kNormal).request_reply();
     mark_dirty(channel);
   }
-  if (!silent_peers_.empty()) schedule_tick();
+  if (!silent_peers_.empty()) schedule_tick(kTickInterval);
 }
 
 void Endpoint::compact_idle_channels() {

@@ -11,7 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kSuspicionTimeout = 1s;
-constexpr auto kAntiEntropyInterval = 3s;
+constexpr Duration kMinAntiEntropyDelay = 1s;
+constexpr Duration kMaxAntiEntropyDelay = 30s;
 constexpr auto kDownRetention = 24h;
 constexpr size_t kSubscriptionCount = 2;
 /// Neighbors are recomputed at most this often, which matters while hundreds of nodes join.
@@ -56,7 +57,6 @@ void Membership::found_cluster() {
   self_.join_order = servers_.get_max_join_order() + 1;
   publish_self();
   for (const Member& member : std::exchange(deferred_joins_, {})) handle_join(member);
-  if (!self_.is_client) run_anti_entropy();
 }
 
 void Membership::join_cluster(NodeId seed) {
@@ -286,6 +286,9 @@ void Membership::handle_peer_reachable(NodeId peer) {
 }
 
 void Membership::handle_flush() {
+  if (!changed_servers_.empty() && anti_entropy_delay_ != kMinAntiEntropyDelay) {
+    schedule_anti_entropy(kMinAntiEntropyDelay);
+  }
   const Bytes records =
       servers_.encode_records(std::exchange(changed_servers_, {}), endpoint_.get_now());
   const Bytes exits = encode_words(std::exchange(exited_clients_, {}));
@@ -348,8 +351,13 @@ void Membership::run_anti_entropy() {
     synchronize_with(
         *std::next(neighbors_.begin(), endpoint_.generate_random() % neighbors_.size()));
   }
-  endpoint_.start_timer(kAntiEntropyInterval - endpoint_.get_now().time_since_epoch() % 1s,
-                        [this] { run_anti_entropy(); });
+  schedule_anti_entropy(std::min(2 * anti_entropy_delay_, kMaxAntiEntropyDelay));
+}
+
+void Membership::schedule_anti_entropy(Duration delay) {
+  anti_entropy_delay_ = delay;
+  endpoint_.cancel_timer(anti_entropy_timer_);
+  anti_entropy_timer_ = endpoint_.start_timer(delay, [this] { run_anti_entropy(); });
 }
 
 }  // namespace alate

@@ -87,6 +87,7 @@ class Membership final : public Service {
   std::set<NodeId> select_subscriptions();
   void update_neighbors();
   void run_anti_entropy();
+  void schedule_anti_entropy(Duration delay);
 
   Endpoint& endpoint_;
   Member self_;
@@ -98,6 +99,8 @@ class Membership final : public Service {
   std::set<NodeId> changed_servers_;
   std::vector<NodeId> exited_clients_;
   std::vector<Member> deferred_joins_;  // Received before this node itself joined.
+  TimerId anti_entropy_timer_;
+  Duration anti_entropy_delay_{};  // Doubles while nothing changes.
   bool is_neighbor_update_pending_ = false;
 };
 
