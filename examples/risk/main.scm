@@ -5,10 +5,10 @@
 ;; PRICES.csv has one column per symbol and one row per day, oldest first. PORTFOLIO.csv has the
 ;; columns symbol, kind (stock, call or put), quantity, strike, expiry (years) and volatility.
 
-(load "examples/risk/pricing.scm")
-(load "examples/risk/market.scm")
-(load "examples/risk/simulation.scm")
-(load "examples/risk/sample_data.scm")
+(include "pricing.scm")
+(include "market.scm")
+(include "simulation.scm")
+(include "sample_data.scm")
 
 (define books
   (match (command-line)
