@@ -30,4 +30,4 @@ def test_installed_product_runs_the_risk_example(alate, install_product):
     output = subprocess.check_output(
         [prefix / "bin/alate", "run", "--nodes=2", prefix / "share/alate/examples/risk/main.scm"],
         cwd=alate.directory, env=alate.environment, text=True)
-    assert "VaR" in output
+    assert "99% value at risk" in output
