@@ -204,15 +204,15 @@ void SignalRouter::await_acknowledgement(NodeId peer) {
 void SignalRouter::check_settling_senders() {
   auto settled = std::exchange(settling_senders_, {});
   const auto keep_waiting = [&](const RoutedSignal& signal) {
-    auto sender = settled.extract(signal.sender);
-    return !sender.empty() && settling_senders_.insert(std::move(sender)).inserted;
+    if (signal.kind == SignalKind::kMoved) return false;  // Left over from an earlier departure.
+    settling_senders_.insert(settled.extract(signal.sender));
+    return settling_senders_.contains(signal.sender);
   };
   if (endpoint_.is_enabled(Safeguard::kSenderSettling)) {
     for (const NodeId peer : endpoint_.list_peers_with_retained_frames()) {
       bool is_awaited = false;
-      for_each_unacknowledged_signal(peer, [&](const RoutedSignal& signal) {
-        is_awaited |= keep_waiting(signal) || settling_senders_.contains(signal.sender);
-      });
+      for_each_unacknowledged_signal(
+          peer, [&](const RoutedSignal& signal) { is_awaited |= keep_waiting(signal); });
       if (is_awaited) await_acknowledgement(peer);
     }
     for (const auto& [pid, hold] : holds_) {

@@ -128,3 +128,58 @@ def test_exit_of_a_client_is_no_loss_for_a_message_that_it_received(cluster):
         (recv)""")
     for _ in range(3):
         assert cluster.evaluate("(send (whereis 'daemon 'n1) (self)) (recv)") == "pong"
+
+
+# A message carries its index and how many messages its sender had sent when it was last told of a
+# failure, so the receiver can check order, duplicates and untold gaps.
+MIGRATING_PEERS = """
+(define peer-count 12)
+(define (run-peer index)
+  (define peers (recv ((? vector? peers) peers)))
+  (define rng (make-rng index))
+  (define sent-counts (make-vector peer-count 0))
+  (define told-counts (make-vector peer-count 0))
+  (define expected-indexes (make-vector peer-count 0))
+  (define violations '())
+  (define migration-count 0)
+  (define (send-next peer)
+    (let ((count (vector-ref sent-counts peer)))
+      (if (try-send (vector-ref peers peer) (list index count (vector-ref told-counts peer)))
+          (vector-set! sent-counts peer (+ count 1))
+          (vector-set! told-counts peer count))))
+  (define (migrate-peer peer)
+    (guard (error ((node-down-error? error) #f))
+      (migrate! (vector-ref peers peer) (list-ref '(a0 a1 b0 b1) (rng-integer! rng 4)))
+      (set! migration-count (+ migration-count 1))))
+  (let loop ()
+    (recv (('call from _) (reply from (cons migration-count violations)))
+          ((sender count told-count)
+           (let ((expected (vector-ref expected-indexes sender)))
+             (unless (or (= count expected) (and (> count expected) (<= count told-count)))
+               (set! violations (cons (list sender expected count told-count) violations)))
+             (vector-set! expected-indexes sender (+ count 1))))
+          (after 0.001
+                 ((if (zero? (rng-integer! rng 5)) migrate-peer send-next)
+                  (rng-integer! rng peer-count))))
+    (loop)))
+(define peers (map (lambda (index) (spawn 'a0 (lambda () (run-peer index)))) (iota peer-count)))
+(for-each (lambda (pid) (send/ack pid (list->vector peers))) peers)
+(define (collect-reports)
+  (guard (error ((node-down-error? error) #f))
+    (map (lambda (pid) (call pid 'report)) peers)))
+"""
+
+
+def test_constant_migration_across_pauses_keeps_order_and_every_process(alate):
+    cluster = alate.start_cluster(2, machine_count=2)
+    repl = cluster.start_repl()
+    repl.evaluate(MIGRATING_PEERS)
+    for name, pause_seconds in [("a1", 0.5), ("a0", 4.5), ("b1", 4.5)]:
+        time.sleep(0.5)
+        cluster.pause_node(name)
+        time.sleep(pause_seconds)
+        cluster.resume_node(name)
+    time.sleep(1)
+    wait_until(lambda: repl.evaluate("(define reports (collect-reports)) (list? reports)") == "#t")
+    assert repl.evaluate("(append-map cdr reports)") == "()"
+    assert repl.evaluate("(every positive? (map car reports))") == "#t"
