@@ -37,8 +37,9 @@ OriginTable& get_origin_table() {
 
 uint64_t intern_origin(GlobalId origin) {
   OriginTable& table = get_origin_table();
+  // The ids of one machine's nodes differ only in their low bits.
   std::atomic<uint32_t>& cached_index =
-      table.cache[(hash_value(origin) >> 32) % table.cache.size()];
+      table.cache[(hash_value(origin) * 0x9E3779B97F4A7C15 >> 48) % table.cache.size()];
   uint32_t index = cached_index.load(std::memory_order_acquire);
   if (table.origins[index] == origin) return index;
 
