@@ -4,7 +4,6 @@ namespace alate {
 namespace {
 
 std::atomic<size_t> live_count = 0;
-std::mutex listener_mutex;
 std::function<void(GlobalId)> collection_listener;
 
 }  // namespace
@@ -17,12 +16,10 @@ size_t Proxy::get_live_count() { return live_count; }
 
 Proxy::~Proxy() {
   live_count -= !has_flag(kConsole);
-  const std::lock_guard lock(listener_mutex);
   if (collection_listener) collection_listener(get_id());
 }
 
 void Proxy::set_collection_listener(std::function<void(GlobalId)> listener) {
-  const std::lock_guard lock(listener_mutex);
   collection_listener = std::move(listener);
 }
 

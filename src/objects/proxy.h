@@ -18,8 +18,8 @@ class Proxy final : public BoundObject {
   /// The number of proxies, other than those of consoles, that have not been collected.
   static size_t get_live_count();
 
-  /// Sets what is called, on the collector's thread, with the id of each collected proxy. It does
-  /// not return while the previous listener is running.
+  /// Sets what is called, on the collector's thread, with the id of each collected proxy. Call it
+  /// only while the collector is stopped.
   static void set_collection_listener(std::function<void(GlobalId)> listener);
 
   /// State of a higher layer, created on first use. Every call must name the same type.
