@@ -1,0 +1,76 @@
+# The per-machine router
+
+## Problem
+
+150 nodes on 8 machines exchange 600,000 small messages/s, so a pair of nodes exchanges about 27 a
+second: too few to batch. A bare C++ probe made before this work (no TLS, no interpreter, no hop from node
+to router) had a p99 round trip of about 8 s with a TCP connection per pair of nodes, and 8-14 ms with one
+per pair of machines.
+
+## Structure
+
+- **The route is in the node id** (40 bits of router id). The alternative was to gossip a route per node.
+  Clients are not gossiped and their pids travel inside messages, so that needed a lookup protocol above the
+  transport, or 16 more bytes per frame. Among 4,000 live routers, two share an id with probability 7e-6.
+- **No standby process.** The first plan was an active and a standby router that watch each other. A test or
+  an operator that stops both defeats it. The nodes already see the socket close and the ring stall, so they
+  start the new router, under a file lock. Under the full load a killed router was replaced in 21 ms and a
+  stopped one in 502 ms; the worst round trip in that run was 660 ms, with no loss and no link fired.
+- **A star on each machine.** Rings between every pair of nodes would save a hop, but 1,000 nodes would need a
+  million. The round trip through the router is 5 µs when it and both nodes have a core to spin on.
+- **epoll directly, not Asio.** Scheduler workers drive the loop, release the lock while they wait, and must
+  arm the rings' notifications just before they block. Asio has no hook at that point.
+
+## Measurements
+
+`bench/network/tick_load.scm`: 150 nodes, 2 million processes, 600,000 messages/s (ticks plus echoes), TLS.
+8 virtual machines of 4 cores, joined by user-space tunnels with a 2 ms round trip. The tunnels run on the same
+cores and take about 13 points of "busy", which is given for the least and the most busy machine. Each row is
+one run of 6-8 s unless it says otherwise, so differences under about 5 points or 3 ms of p99 are noise.
+
+### Link and flush policy, with a one-phase batch
+
+| Path from a node | Flush | p50 ms | p99 ms | Busy % |
+| --- | --- | --- | --- | --- |
+| Direct TLS, 150 separate `alate node`s | at once | failed | failed | |
+| Rings | at once | 9.1 | 44.4 | 78-89 |
+| Rings | 0.5 ms | 5.9 | 15.4 | 64-74 |
+| Rings | 1 ms | 7.6 | 16.0 | 54-69 |
+| Unix sockets | 1 ms | 7.5 | 15.7 | 51-73 |
+| Rings | 2 ms | 10.3 | 16.6 | 45-65 |
+| Rings | 4 ms | 16.6 | 24.3 | 38-57 |
+
+Direct connections ended in a false node-down both at 100,000 and at 600,000 messages/s. (On one 32-core
+machine the same 150 nodes do carry 20,000 messages/s.)
+
+Wrong guesses: I expected the cost to follow the message rate, and rings to beat sockets clearly. At 0.5 ms, a third
+of the rate still kept 52-67% busy. The cost was wake-ups: 76,000 context switches a second per machine at 2 ms,
+most from each feeder's 2,000 timers a second, each with cold caches.
+
+### Two phases, and timers that wait for the batch
+
+With one pass per interval, a reply is written just after the router has read the rings, and waits a whole
+interval. Now the router delivers, waits 40% of the interval and transmits. It also tells each node when the
+next batch is due, and the node extends shorter waits to then. I made both changes in one step. The first adds
+no packet and can only cut latency; the second can only add latency, and cut context switches to 36,000 a second.
+
+| Flush | p50 ms | p99 ms | Busy % |
+| --- | --- | --- | --- |
+| 1 ms | 5.4 | 13.1 | 48-65 |
+| 2 ms (3 runs) | 7.2-7.3 | 12.3-13.1 | 34-54 |
+| 3 ms | 9.5 | 16.0 | 27-46 |
+
+2 ms is the default: it is the shortest of these that keeps half of all cores free, and every hop of an
+interactive job pays the interval too. The first 5-minute run gave p50 8.1 ms, p99 19.9 ms, a maximum of 91 ms,
+and 49% busy on average (62% on the busiest machine).
+
+### When to batch
+
+A threshold on the frame rate was rejected without a trial: one pair in ping-pong exceeds any useful threshold,
+and batching would slow it 400 times. `BatchPolicy` counts distinct pairs instead.
+
+### What is left
+
+At 3 million messages/s the router takes 12% of Alate's CPU time and the workers 84%, in a flat profile: context
+switches 11%, `memmove` 9%, and the first touch of the target process 6%. One entry was a bug: the cache of pid
+origins hashed the high bits of the node id, which the nodes of a machine share (2.2%).
