@@ -99,6 +99,24 @@
   (syntax-rules ()
     ((_ test . irritants) (unless test (error "assertion failed:" 'test . irritants)))))
 
+;; (match-lambda clause ...) returns a procedure that applies `match` to its argument.
+(define-syntax match-lambda
+  (syntax-rules ()
+    ((_ . clauses) (lambda (value) (match value . clauses)))))
+
+;; (match-let ((pattern expression) ...) body ...) is `let` with `match` patterns.
+(define-syntax match-let
+  (syntax-rules ()
+    ((_ ((pattern expression)) . body) (match expression (pattern (let () . body))))
+    ((_ ((pattern expression) ...) . body)
+     (match-let ((#(pattern ...) (vector expression ...))) . body))))
+
+;; (match-let* ((pattern expression) ...) body ...) is `let*` with `match` patterns.
+(define-syntax match-let*
+  (syntax-rules ()
+    ((_ () . body) (let () . body))
+    ((_ (binding . bindings) . body) (match-let (binding) (match-let* bindings . body)))))
+
 ;;; For a `match` pattern with `count` elements after its ellipsis.
 (define (%longer-than? items count)
   (and (pair? items) (or (= count 0) (%longer-than? (cdr items) (- count 1)))))

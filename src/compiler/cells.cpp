@@ -31,7 +31,7 @@ class CellAnalysis {
   void analyze_expression(const Expression& expression, size_t live_count) {
     check_stack_depth(expression.position);
     if (expression.variable && expression.variable->is_assigned) note_use(expression.variable);
-    if (expression.kind == kCall && !is_native_call(expression)) note_call(live_count);
+    if (expression.kind == kCall && may_return_twice(expression)) note_call(live_count);
     lambda_depth_ += expression.is_lambda();
     analyze_operands(expression, live_count);
     lambda_depth_ -= expression.is_lambda();
@@ -56,9 +56,11 @@ class CellAnalysis {
     scope_.resize(outer_count);
   }
 
-  static bool is_native_call(const Expression& call) {
-    const Expression& procedure = *call.operands[0];
-    return procedure.kind == kBuiltin && !procedure.builtin->form;
+  /// Neither a procedure in C++ nor one that always raises can.
+  static bool may_return_twice(const Expression& call) {
+    const std::string_view name = get_called_builtin_name(call);
+    if (name == "raise" || name.starts_with("%raise-")) return false;
+    return name.empty() || call.operands[0]->builtin->form;
   }
 
   void enter_scope(const std::vector<Variable*>& variables) {

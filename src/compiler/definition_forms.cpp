@@ -96,8 +96,11 @@ void scan_define_values(DefinitionContext& context, const Syntax& form) {
   std::vector<const Syntax*> identifiers(formals.items.begin(), formals.items.end());
   if (rest) identifiers.push_back(rest);
 
-  const Syntax* values =
-      make_alias(expander.get_arena(), *form.items[0], expander.get_scope(), form.position);
+  // All uses at top level share one temporary variable, so that old values are not retained.
+  const Syntax* values = expander.get_arena().create(make_identifier("%defined-values"));
+  if (!context.get_top_level()) {
+    values = make_alias(expander.get_arena(), *values, expander.get_scope(), form.position);
+  }
   context.add_definition(*values, [=, &form] {
     std::vector<Variable*> parameters;
     std::vector<Expression*> elements;

@@ -193,7 +193,7 @@ Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
 
 VectorRef Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& arena,
                                    SyntaxSpan forms, const Syntax* import_sets) {
-  arena.set_memory_quota(heap.get_allocation_limit());
+  arena.set_memory_quota(std::max(heap.get_allocation_limit(), retained_bytes_) - retained_bytes_);
   libraries_.loading_names.clear();
   TopLevelScope* scope = &main_scope_;
   SyntaxSpan new_imports;
@@ -204,6 +204,10 @@ VectorRef Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& are
     scope = &libraries_.scopes.emplace_back(libraries_, "", false);
     new_imports = import_sets->items;
   }
+  auto count_names = [&] {
+    return scope->get_binding_count() + variables_.size() + libraries_.scopes.size();
+  };
+  const size_t old_name_count = count_names();
   TopLevelContext context(arena, *scope);
   for (const Syntax* import_set : new_imports) import_library(context, *import_set);
   context.scan_forms(forms);
@@ -214,6 +218,7 @@ VectorRef Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& are
   all_forms.insert(all_forms.end(), new_forms.begin(), new_forms.end());
   const VectorRef thunks = Linker(*this, heap, bindings, arena).link_forms(std::move(all_forms));
   environment_scopes_[key] = scope;
+  if (count_names() > old_name_count) retained_bytes_ += arena.get_allocated_bytes();
   heap.charge_fuel(arena.get_allocated_bytes());
   return thunks;
 }

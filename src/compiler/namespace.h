@@ -53,6 +53,9 @@ class Namespace {
   std::map<std::string, TopLevelScope*> environment_scopes_;
   std::map<const GlobalVariable*, ProcedureSource> procedure_sources_;
   std::vector<const GlobalVariable*> variables_;  // By binding index.
+  /// An estimate of the memory that names and macros hold outside the heap. It reduces the quota
+  /// of later compilations.
+  size_t retained_bytes_ = 0;
 };
 
 }  // namespace alate

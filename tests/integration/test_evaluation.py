@@ -137,3 +137,11 @@ def test_help_and_time(alate):
     assert "dataset-map" in alate.evaluate('(apropos "dataset")')
     result = alate.run_command("eval", "(time (+ 1 2))")
     assert result.stdout == "3\n" and "ms elapsed" in result.stderr
+
+
+def test_endless_macro_definitions_reach_a_limit(alate):
+    assert alate.evaluate("""
+        (guard (error (#t (limit-error? error)))
+          (let loop ()
+            (eval `(define-syntax ,(gensym) (syntax-rules () ((_) ,(iota 100)))))
+            (loop)))""", "--max-memory", "64M") == "#t"

@@ -136,7 +136,11 @@ void report_error(CallContext& call, Value raised, Value backtrace) {
     result.message.insert(0, backtrace.is_false() ? "the evaluation ended with the exit reason "
                                                   : "uncaught exception: ");
   }
-  if (result.backtrace.empty()) result.backtrace = list_backtrace_frames(backtrace);
+  // An error from another process, or one that was raised again, also shows where this one was.
+  const std::vector<BacktraceFrame> frames = list_backtrace_frames(backtrace);
+  if (!frames.empty() && std::ranges::count(result.backtrace, frames[0]) == 0) {
+    result.backtrace.insert(result.backtrace.end(), frames.begin(), frames.end());
+  }
   finish_evaluation(std::move(result));
 }
 

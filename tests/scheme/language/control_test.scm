@@ -71,3 +71,7 @@
 ;; An escape that compiles to a jump still leaves `parameterize`.
 (check-equal (list (call/cc (lambda (return) (parameterize ((scale 2)) (return (scale))))) (scale))
              '(20 10))
+
+;; Code does not depend on whether its source has a file.
+(check-equal (procedure-hash (eval '(lambda (items) (delete-duplicates items))))
+             (procedure-hash (lambda (items) (delete-duplicates items))))

@@ -36,3 +36,6 @@
             (#(1 2) 3) (#(1 2 3) (2 3)) (#() other)))
 
 (check-equal (guard (error (#t (error-object-irritants error))) (match 5 ((x) x))) '(5))
+(check-equal (map (match-lambda ((key . value) value)) '((a . 1))) '(1))
+(check-equal (match-let* (((a b) '(1 2)) (c a)) (match-let ((a b) (#(b) (vector a))) (list a b c)))
+             '(2 1 1))
