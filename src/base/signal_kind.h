@@ -19,6 +19,7 @@ enum class SignalKind : uint8_t {
   kDemonitor,  ///< Withdraws the monitor or request `ref`. May repeat, or follow the answer.
   kDown,       ///< Ends the monitor or request `ref`; ignored if that has ended. Payload: reason.
   kInspect,    ///< `process-info`. Answered with kReply for `ref`.
+  kThrottle,   ///< `target` sends faster than `sender` receives.
   kStopFlood,  ///< The messages of `target` are filling the memory share of `sender`.
 
   // The cluster's protocols consume these. The scheduler never sees them.
@@ -37,7 +38,7 @@ enum class SignalFailure : uint8_t { kNone, kNoProcess, kNodeDownNotApplied, kNo
 constexpr bool has_ref(SignalKind kind) {
   using enum SignalKind;
   return kind != kMessage && kind != kLink && kind != kUnlink && kind != kExit && kind != kKill &&
-         kind != kStopFlood && kind != kSpawn && kind != kSpawnLink;
+         kind != kThrottle && kind != kStopFlood && kind != kSpawn && kind != kSpawnLink;
 }
 
 }  // namespace alate

@@ -1,4 +1,5 @@
 #include "builtins/process_support.h"
+#include "process/flow_control.h"
 #include "process/signal_delivery.h"
 #include "process/symbols.h"
 #include "value/identity.h"
@@ -20,6 +21,10 @@ void remove_losses(Process& process, Value target) {
 
 SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) {
   Worker& worker = get_worker(call);
+  if (worker.get_process().is_throttled && signal.kind == SignalKind::kMessage &&
+      wait_for_throttle(worker)) {
+    return SendStatus::kBufferFull;
+  }
   const SendStatus status = route_signal(worker.get_runtime(), signal, payload, &call.get_heap());
   if (status == SendStatus::kSent) worker.get_meter().count_message();
   constexpr size_t kFuelPerSend = 16;

@@ -28,7 +28,8 @@ struct SpawnArguments {
 /// Throws a limit error, or returns false if the caller must first collect its own large heap.
 bool check_spawn_quota(Worker& worker) {
   Process& process = worker.get_process();
-  const bool has_collected = std::exchange(process.flags.has_collected_for_spawn, false);
+  const bool has_collected = process.flags.has_collected_for_spawn;
+  process.flags.has_collected_for_spawn = false;
   if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return true;
   worker.update_memory_charge();
   worker.get_meter().flush_memory();

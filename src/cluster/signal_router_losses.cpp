@@ -129,7 +129,7 @@ void SignalRouter::fail_watch(const RoutedSignal& watch, NodeId node, SignalFail
 /// it. An answer may have been applied, so node-down replaces it.
 void SignalRouter::park_signal(const RoutedSignal& signal, NodeId node) {
   if (is_message(signal.kind) || starts_watch(signal.kind) ||
-      signal.kind == SignalKind::kStopFlood) {
+      signal.kind == SignalKind::kThrottle || signal.kind == SignalKind::kStopFlood) {
     return;
   }
   if (is_answer(signal.kind) && !endpoint_.is_enabled(Safeguard::kNodeDownSubstitute)) return;

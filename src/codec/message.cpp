@@ -2,6 +2,7 @@
 
 #include "codec/cell_sharing.h"
 #include "codec/flatten.h"
+#include "codec/message_allocator.h"
 #include "codec/segment_memory.h"
 #include "codec/segment_rebinding.h"
 
@@ -39,13 +40,14 @@ Value* copy_fresh_words(std::span<const Value> words, Value* destination) {
 
 }  // namespace
 
-void Message::Deleter::operator()(Message* message) const { std::free(message); }
+void Message::Deleter::operator()(Message* message) const {
+  MessageAllocator::free_block(message, message->get_size());
+}
 
 MessagePtr Message::create(const FlatGraph& graph,
                            std::span<const SegmentInstance* const> mutable_segments) {
-  void* memory =
-      std::malloc(sizeof(Message) + graph.words.size_bytes() + mutable_segments.size_bytes());
-  if (memory == nullptr) throw std::bad_alloc();
+  void* memory = MessageAllocator::allocate_block(sizeof(Message) + graph.words.size_bytes() +
+                                                  mutable_segments.size_bytes());
   MessagePtr message(new (memory) Message);
   message->root_ = graph.root;
   message->word_count_ = graph.words.size();

@@ -16,9 +16,6 @@ constexpr double kHardPressure = 1.25;
 constexpr std::chrono::milliseconds kScanInterval{50};
 constexpr std::chrono::milliseconds kLimitErrorInterval{200};
 
-constexpr double kFloodPressure = 0.5;
-constexpr size_t kFloodSampleBytes = 16 << 10;
-
 void reclaim_memory(Machine* machine) {
   if (machine == nullptr) return;
   Worker& worker = Worker::get_current();
@@ -44,20 +41,6 @@ void reclaim_memory(Machine* machine) {
     const std::lock_guard guard(process.lock);
     request_memory_exit(worker.get_runtime(), process);
   }
-}
-
-/// Raises a limit error in the locked `process` if it is a root, and otherwise ends it.
-void stop_process(Runtime& runtime, Process& process, const char* message) {
-  if (!process.is_root()) return request_memory_exit(runtime, process);
-  // Messages that were already in transit report the same flood again.
-  ProcessExtension& extension = process.get_extension();
-  const Instant now = Clock::now();
-  if (now - extension.last_limit_error < kLimitErrorInterval) return;
-  extension.last_limit_error = now;
-  extension.actions.emplace_back([message](Machine* machine) {
-    if (machine != nullptr) Worker::get_current().inject_error(ErrorKind::kLimit, message);
-  });
-  runtime.interrupt_process(process);
 }
 
 /// The largest processes of `account`, which together cover its excess.
@@ -111,27 +94,17 @@ void enforce_memory_quota(Worker& worker) {
   account.next_memory_scan = start + kScanInterval + 10 * (Clock::now() - start);
 }
 
-bool detect_flood(Process& receiver, Value sender, size_t message_bytes) {
-  const size_t backlog =
-      receiver.mailbox.get_incoming_bytes() + receiver.mailbox.get_examined_bytes();
-  const Account& account = receiver.get_account();
-  const double pressure = account.get_memory_pressure();
-  if (backlog - message_bytes < account.get_memory_limit() / 4 || pressure < kFloodPressure)
-    return false;
-  // A sender whose messages form an unbroken run is the flood's source. Near the limit, so is any
-  // sender that a sample hits, because many may share the flood.
-  ProcessExtension& extension = receiver.get_extension();
-  if (std::exchange(extension.flood_sender, sender) != sender && pressure < kMaxSpawnPressure)
-    extension.flood_bytes = 0;
-  extension.flood_bytes += message_bytes;
-  if (extension.flood_bytes < kFloodSampleBytes) return false;
-  extension.flood_bytes = 0;
-  return true;
-}
-
-void stop_flood(Runtime& runtime, Process& sender) {
-  stop_process(runtime, sender,
-               "unreceived messages from this process fill the receiver's share of --max-memory");
+void stop_process(Runtime& runtime, Process& process, const char* message) {
+  if (!process.is_root()) return request_memory_exit(runtime, process);
+  // Messages that were already in transit report the same flood again.
+  ProcessExtension& extension = process.get_extension();
+  const Instant now = Clock::now();
+  if (now - extension.last_limit_error < kLimitErrorInterval) return;
+  extension.last_limit_error = now;
+  extension.actions.emplace_back([message](Machine* machine) {
+    if (machine != nullptr) Worker::get_current().inject_error(ErrorKind::kLimit, message);
+  });
+  runtime.interrupt_process(process);
 }
 
 void enforce_shared_quota(Worker& worker) {

@@ -23,12 +23,7 @@ void enforce_memory_quota(Worker& worker);
 void enforce_shared_quota(Worker& worker);
 inline constexpr size_t kMaxUnchargedSharedBytes = 256 << 10;
 
-/// Called under the lock of `receiver`, after it got a message of `message_bytes` from `sender`.
-/// Returns whether `sender` is filling the receiver's share with messages that it does not accept.
-bool detect_flood(Process& receiver, Value sender, size_t message_bytes);
-/// A smaller mailbox is never flooded.
-inline constexpr size_t kMinFloodBytes = 64 << 10;
-/// Ends the flood of the locked process `sender`, so that its receiver is not killed for it.
-void stop_flood(Runtime& runtime, Process& sender);
+/// Raises a limit error in the locked `process` if it is a root, and otherwise ends it.
+void stop_process(Runtime& runtime, Process& process, const char* message);
 
 }  // namespace alate

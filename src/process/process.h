@@ -53,6 +53,18 @@ struct Loss {
   Pinned node_name;
 };
 
+/// See process/flow_control.h.
+struct FlowState {
+  // As a receiver.
+  Value last_sender = kFalse;
+  bool has_several_senders = false;
+  size_t sample_bytes = 0;
+  size_t last_charged_bytes = 0;
+  Instant last_progress;
+  // As a sender.
+  Instant throttle_end;
+};
+
 enum class MigrationPhase : uint8_t { kNone, kPauseRequested, kPaused, kSnapshotted, kCommitted };
 
 /// The state that few processes have. Guarded by the process lock.
@@ -63,8 +75,7 @@ struct ProcessExtension {
   std::function<void(PauseStatus)> on_paused;
   std::vector<Loss> losses;
   std::vector<std::pair<Signal, MessagePtr>> early_signals;
-  Value flood_sender = kFalse;
-  size_t flood_bytes = 0;
+  FlowState flow;
   Instant last_limit_error;
 
   // These need the claim instead.
@@ -96,14 +107,14 @@ struct ProcessFlags {
   MigrationPhase migration_phase = MigrationPhase::kNone;
 
   // These need the claim instead.
-  bool is_started = false;          ///< Until then, its oldest message is the procedure to call.
-  bool is_restored = false;         ///< That message is a ProcessSnapshot::state instead.
-  bool has_memory_warning = false;  ///< It got a limit error, and has not shrunk since.
-  bool has_used_transport = false;
-  bool has_used_timer = false;
-  bool has_collected_for_spawn = false;
-  bool needs_collection = false;  ///< Its next activation ends with a major collection.
-  bool is_collected = false;      ///< Its last activation did.
+  bool is_started : 1 = false;   ///< Until then, its oldest message is the procedure to call.
+  bool is_restored : 1 = false;  ///< That message is a ProcessSnapshot::state instead.
+  bool has_memory_warning : 1 = false;  ///< It got a limit error, and has not shrunk since.
+  bool has_used_transport : 1 = false;
+  bool has_used_timer : 1 = false;
+  bool has_collected_for_spawn : 1 = false;
+  bool needs_collection : 1 = false;  ///< Its next activation ends with a major collection.
+  bool is_collected : 1 = false;      ///< Its last activation did.
 };
 
 /// The scheduler's record of one process, internal to src/process and its builtins.
@@ -173,7 +184,8 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   /// The bytes that the claim's holder controls: all but the incoming messages and the nursery.
   size_t get_memory_size() const {
     return sizeof(Process) + fiber.get_memory_size() + mailbox.get_taken_bytes() +
-           own_watch_count_.load(std::memory_order_relaxed) * kWatchBytes;
+           own_watch_count_.load(std::memory_order_relaxed) * kWatchBytes +
+           (find_extension() != nullptr && find_extension()->attachment ? kTaskBytes : 0);
   }
   Duration get_clock_offset() const {
     return find_extension() != nullptr ? find_extension()->clock_offset : Duration::zero();
@@ -191,6 +203,7 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   /// Asks the worker to look for actions, an exit or a pause. Written under the lock.
   std::atomic<bool> has_interrupt = false;
   std::atomic<bool> is_timer_armed = false;
+  std::atomic<bool> is_throttled = false;  ///< Written under the lock.
   ProcessFlags flags;
   uint32_t child_count = 0;  ///< Needs the claim.
 
@@ -213,6 +226,8 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   static constexpr int64_t kChargeUnit = 1024;
   /// Both ends of a monitor are charged to the process that made it.
   static constexpr size_t kWatchBytes = 128;
+  /// Roughly what the node keeps for a task besides its first process.
+  static constexpr size_t kTaskBytes = 3072;
   static constexpr size_t kGranuleBytes = 128;
 
   std::atomic<ProcessExtension*> extension_ = nullptr;

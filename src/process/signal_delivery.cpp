@@ -1,8 +1,9 @@
 #include "process/signal_delivery.h"
 
-#include "process/memory_quota.h"
+#include "process/flow_control.h"
 #include "process/process_info.h"
 #include "process/symbols.h"
+#include "process/worker.h"
 
 namespace alate {
 namespace {
@@ -91,8 +92,9 @@ bool is_early_signal(const Process& process, const Signal& signal) {
       return apply_down(runtime, process, signal, std::move(payload));
     case kKill:
       return runtime.request_kill(process);
+    case kThrottle:
     case kStopFlood:
-      return stop_flood(runtime, process);
+      return apply_flow_signal(runtime, process, signal.kind);
     case kInspect:
       return request_process_info(runtime, process, signal);
     default:
@@ -111,7 +113,7 @@ bool try_hand_off_message(Runtime& runtime, Value target, MessagePtr& message) {
   if (!worker.may_hand_off()) return false;
   const LockedProcess process = runtime.processes.find_process(target);
   if (!process || !process->flags.wakes_on_message || !process->accepts_signal(true) ||
-      process->mailbox.get_examined_bytes() > kMinFloodBytes || !worker.try_hand_off(*process)) {
+      process->mailbox.get_examined_bytes() > kMinBacklogBytes || !worker.try_hand_off(*process)) {
     return false;
   }
   process->mailbox.push_taken(std::move(message));
@@ -145,14 +147,16 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
     apply_control_signal(runtime, *process, signal, std::move(payload));
   }
   process->charge_incoming_bytes(previous_bytes);
-  const bool is_flood =
-      is_accepted && previous_bytes + mailbox.get_examined_bytes() > kMinFloodBytes &&
-      detect_flood(*process, signal.sender, mailbox.get_incoming_bytes() - previous_bytes);
+  std::optional<SignalKind> flow_signal;
+  if (is_accepted && previous_bytes + mailbox.get_examined_bytes() > kMinBacklogBytes) {
+    flow_signal =
+        check_backlog(*process, signal.sender, mailbox.get_incoming_bytes() - previous_bytes);
+  }
   if (process->flags.wakes_on_message && mailbox.has_incoming()) wake_receiver(runtime, *process);
   process.reset();
 
-  if (is_flood) {
-    route_signal(runtime, {.kind = kStopFlood, .sender = signal.target, .target = signal.sender});
+  if (flow_signal) {
+    route_signal(runtime, {.kind = *flow_signal, .sender = signal.target, .target = signal.sender});
   }
   if (signal.kind == kAcknowledgedMessage) {
     route_signal(runtime,

@@ -27,6 +27,7 @@ Worker::Worker(Runtime& runtime, WorkerSlot& slot)
 
 void Worker::run_until_stopped() {
   current_worker_ = this;
+  message_allocator_.attach_thread();
   while (!runtime_.pool.is_stopping()) {
     if (slot_.is_safepoint_requested) slot_.is_safepoint_requested = false;
     Process* process =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "codec/message_allocator.h"
 #include "process/runtime.h"
 #include "process/usage_meter.h"
 #include "vm/machine.h"
@@ -121,6 +122,7 @@ class Worker final : public MachineHost {
   std::atomic<Process*> handoff_ = nullptr;
   Process* next_process_ = nullptr;  // The handoff, after its source has been detached.
   UsageMeter meter_;
+  MessageAllocator message_allocator_;
   ProcessTable::Cache table_cache_;
   CoreLease core_lease_;
   RunQueue::Policy policy_;

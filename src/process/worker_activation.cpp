@@ -136,8 +136,8 @@ bool Worker::handle_interrupts(Process& process) {
 void Worker::detach_process(Process& process, bool is_preempted) {
   // After a limit error, the collection waits until the handler has dropped the frames.
   const bool is_unwinding = is_preempted && process.flags.has_memory_warning;
-  process.flags.is_collected =
-      !is_unwinding && std::exchange(process.flags.needs_collection, false);
+  process.flags.is_collected = !is_unwinding && process.flags.needs_collection;
+  process.flags.needs_collection &= is_unwinding;
   if (process.flags.is_collected) machine_.collect(CollectionKind::kMajor);
   machine_.detach();
   check_quotas();

@@ -82,3 +82,22 @@ def test_short_request_does_not_wait_for_runnable_processes_of_another_client(al
         (let ((parent (self)))
           (fold (lambda (index total) (spawn 'server (lambda () (send parent index))) (+ total (recv)))
                 0 (iota 100)))""") == "4950"
+
+
+@pytest.mark.parametrize("sender_node", ["'server", "(current-node)"])
+def test_slow_receiver_throttles_its_sender(server, sender_node):
+    # The messages total 40 MB, and the client's share is 32 MB.
+    assert server.evaluate(f"""
+        (define parent (self))
+        (define (receive-batch)
+          (sleep 0.001)
+          (do ((index 0 (+ index 1))) ((= index 10)) (recv)))
+        (define receiver
+          (spawn-link 'server (lambda ()
+                                (do ((index 0 (+ index 1))) ((= index 1000)) (receive-batch))
+                                (send parent 'complete))))
+        (spawn-link {sender_node} (lambda ()
+                                    (do ((index 0 (+ index 1))) ((= index 10000))
+                                      (when (= (modulo index 100) 0) (sleep 0.001))
+                                      (send receiver (make-bytevector 4000 0)))))
+        (recv)""") == "complete"
