@@ -10,6 +10,7 @@ from pathlib import Path
 
 from workload import INITIAL_SKEW_SLOPE
 
+MAX_STARTING_CLIENT_COUNT = 8
 SOURCE_NAMES = ("model.scm", "jobs.scm", "requests.scm", "ticks.scm", "background.scm")
 
 
@@ -53,6 +54,7 @@ class ClientPool:
         self.prelude = "\n".join((definitions, *loads))
         self.clients: list[Client] = []
         self.requests: list[Request] = []
+        self.startup_requests: list[Request] = []
         self.selector = selectors.DefaultSelector()
 
     def start_client(self, user: str) -> Client:
@@ -64,8 +66,13 @@ class ClientPool:
         self.clients.append(client)
         self.selector.register(process.stdout, selectors.EVENT_READ, client)
         client.write_source(self.prelude)
-        self.evaluate(client, "(list)")
+        self.startup_requests.append(self.start_request(client, "(list)"))
+        self.wait_for_clients(MAX_STARTING_CLIENT_COUNT)
         return client
+
+    def wait_for_clients(self, max_starting_count: int = 0) -> None:
+        while len(self.startup_requests) > max_starting_count:
+            self.wait_for_numbers(self.startup_requests.pop(0))
 
     def start_request(
         self, client: Client, expression: str, on_done: Callable[[Request], None] | None = None

@@ -40,6 +40,7 @@ SIZE_OPTIONS = (
     ("rate-scale", float, 1, 1, "multiplies the arrival rates of 16, 3.6 and 0.4 jobs/s"),
     ("burst-duration", float, 2, 10, "seconds at three times the arrival rates"),
     ("batch-jobs", int, 1, 2, "batch jobs that are always running"),
+    ("batch-lead", float, 0, 10, "seconds by which the batch jobs start before the other load"),
     ("batch-scale", float, 0.02, 1, "multiplies the 2,000,000 positions of a batch job"),
     ("live-positions", int, 20_000, 2_000_000, "processes that receive ticks"),
     ("tick-rate", float, 10_000, 600_000, "ticks per second"),
@@ -69,7 +70,7 @@ def parse_options() -> argparse.Namespace:
                              "machine paused; with --connect, cause the failure yourself")
     parser.add_argument("--failure-duration", type=float, default=60)
     parser.add_argument("--start-at", type=float, default=0, metavar="UNIX_TIME",
-                        help="after the setup, wait until this time")
+                        help="start the load no earlier than this")
     parser.add_argument("--timeout", type=float, default=120,
                         help="seconds to wait for unfinished jobs at the end")
     parser.add_argument("--seed", type=int, default=1)
@@ -136,8 +137,6 @@ class Benchmark:
         options = self.options
         events = sched.scheduler(self.get_elapsed_time, self.pool.poll_answers)
         analysts = [self.pool.start_client(f"analyst{index}") for index in range(options.clients)]
-        for index in range(options.batch_jobs):
-            events.enterabs(0, 0, self.submit_batch_job, (self.pool.start_client(f"batch{index}"),))
         burst_start = options.duration / 4 if options.burst_at is None else options.burst_at
         burst_end = burst_start + options.burst_duration
         for job in self.workload.draw_arrivals(options.rate_scale, burst_start, burst_end):
@@ -161,11 +160,17 @@ class Benchmark:
         events = self.schedule_events()
         background_kinds = options.background if options.background_scale else ()
         background_clients = {kind: pool.start_client(kind) for kind in background_kinds}
-        time.sleep(max(0, options.start_at - time.time()))
+        batch_clients = [pool.start_client(f"batch{index}") for index in range(options.batch_jobs)]
+        pool.wait_for_clients()
+        time.sleep(max(0, options.start_at - options.batch_lead - time.time()))
 
         initial_cpu_seconds, initial_bytes = pool.evaluate(controller, "(measure-servers)")
+        self.start_time = time.monotonic() + options.batch_lead
+        for client in batch_clients:
+            self.submit_batch_job(client)
+        while self.get_elapsed_time() < 0:
+            pool.poll_answers(-self.get_elapsed_time())
         log_progress(f"running the load for {options.duration:g} s")
-        self.start_time = time.monotonic()
         if options.live_positions:
             pool.evaluate(controller, f"(start-ticks! {options.tick_rate:f} {options.tick_interval}"
                           f" {options.duration} {self.failure_start} {self.failure_end})")
@@ -181,7 +186,8 @@ class Benchmark:
             pool.poll_answers(0.1)
         final_cpu_seconds, final_bytes = pool.evaluate(controller, "(measure-servers)")
         cpu_seconds = final_cpu_seconds - initial_cpu_seconds
-        self.report.figures["server cores busy"] = cpu_seconds / self.get_elapsed_time()
+        measured_time = options.batch_lead + self.get_elapsed_time()
+        self.report.figures["server cores busy"] = cpu_seconds / measured_time
         self.report.figures["server MB before"] = initial_bytes / 1e6
         self.report.figures["server MB after"] = final_bytes / 1e6
 
