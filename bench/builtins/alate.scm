@@ -27,7 +27,8 @@
 (measure-case "quantile" make-floats (lambda (items) (quantile items 0.01)))
 (measure-case "dot-product" list->f64vector (lambda (items) (dot-product items items)))
 (measure-case "histogram" make-floats (lambda (items) (string-length (histogram->svg items))))
-(measure-case "table-group-by" make-positions (lambda (table) (length (table-group-by table 'desk))))
+(measure-case "table-group-by" make-positions
+              (lambda (table) (length (table-group-by table 'desk))))
 (measure-case "write-csv" make-positions (lambda (table) (string-length (format-csv table))))
 (measure-case "read-csv" (lambda (numbers) (format-csv (make-positions numbers)))
               (lambda (text) (table-row-count (read-csv (open-input-string text)))))

@@ -12,12 +12,13 @@
 
 ;; `prepare` maps a permutation of [0, size) to the input, and `run` maps that to an integer.
 (define (measure-case name prepare run)
-  (define (make-input size) (prepare (map (lambda (index) (modulo (* index 7919) size)) (iota size))))
+  (define (make-input size)
+    (prepare (map (lambda (index) (modulo (* index 7919) size)) (iota size))))
   (when (is-selected? name)
     (display (format "~a ~a" name (run (make-input (car sizes)))))
     (for-each (lambda (size)
-                (let ((input (make-input size)))
-                  (display (format " ~a" (/ (* 1e9 (time-per-call (lambda () (run input)))) size)))))
+                (let* ((input (make-input size)) (seconds (time-per-call (lambda () (run input)))))
+                  (display (format " ~a" (/ (* 1e9 seconds) size)))))
               sizes)
     (newline)))
 
@@ -48,7 +49,8 @@
 (measure-case "list->vector" values (lambda (items) (cadr (vector->list (list->vector items)))))
 (measure-case "vector-map" list->vector
               (lambda (items) (vector-ref (vector-map (lambda (item) (+ item 1)) items) 1)))
-(measure-case "vector-fill" list->vector (lambda (items) (vector-fill! items 1) (vector-ref items 1)))
+(measure-case "vector-fill" list->vector
+              (lambda (items) (vector-fill! items 1) (vector-ref items 1)))
 (measure-case "sort-floats" make-floats (lambda (items) (exact (car (list-sort < items)))))
 (measure-case "sort-by-key" make-rows
               (lambda (rows) (caadr (list-sort (lambda (x y) (< (car x) (car y))) rows))))
@@ -58,7 +60,8 @@
 (measure-case "hash-strings" make-strings
               (lambda (keys) (fill-and-read-table (make-string-table) keys)))
 (measure-case "hash-lists" make-rows (lambda (keys) (fill-and-read-table (make-equal-table) keys)))
-(measure-case "hash-addresses" make-rows (lambda (keys) (fill-and-read-table (make-eqv-table) keys)))
+(measure-case "hash-addresses" make-rows
+              (lambda (keys) (fill-and-read-table (make-eqv-table) keys)))
 (measure-case "string-append" make-strings
               (lambda (items)
                 (sum-over (lambda (item) (string-length (substring (string-append item item) 0 2)))
@@ -69,7 +72,8 @@
 (measure-case "utf8" make-text (lambda (text) (string-length (utf8->string (string->utf8 text)))))
 (measure-case "string->symbol" make-strings (lambda (items) (length (map string->symbol items))))
 (measure-case "integer-text" values
-              (lambda (items) (sum-over (lambda (item) (string->number (number->string item))) items)))
+              (lambda (items)
+                (sum-over (lambda (item) (string->number (number->string item))) items)))
 (measure-case "float-text" make-floats
               (lambda (items)
                 (exact (round (sum-over (lambda (item) (string->number (number->string item)))
@@ -83,5 +87,6 @@
                 (sum-over (lambda (item) (bitwise-xor item (arithmetic-shift item 3))) items)))
 (measure-case "bignums" values
               (lambda (items)
-                (sum-over (lambda (item) (modulo (+ (* item 6364136223846793005) 1) 1000003)) items)))
+                (sum-over (lambda (item) (modulo (+ (* item 6364136223846793005) 1) 1000003))
+                          items)))
 (measure-case "ratios" values (lambda (items) (sum-over (lambda (item) (/ item 100)) items)))

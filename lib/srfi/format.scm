@@ -1,7 +1,7 @@
 ;;; SRFI 48.
 
-;; `(format [port] control argument ...)` returns the formatted string, or writes it to `port`, which
-;; is #t for the current output port. Directives include ~a (display), ~s (write), ~8,2F (two
+;; `(format [port] control argument ...)` returns the formatted string, or writes it to `port`,
+;; which is #t for the current output port. Directives include ~a (display), ~s (write), ~8,2F (two
 ;; decimals in eight columns) and ~% (newline); `(format "~h")` lists them all.
 (define (format destination . arguments)
   (cond ((string? destination) (%format destination arguments))

@@ -45,7 +45,7 @@
 ;; Appends ranges of vectors. The arguments are triples: vector, start, end.
 (define (vector-append-subvectors . arguments)
   (vector-concatenate
-   (unfold null? (lambda (rest) (vector-copy (car rest) (cadr rest) (caddr rest))) cdddr arguments)))
+   (unfold null? (lambda (rest) (apply vector-copy (take rest 3))) cdddr arguments)))
 
 ;; Returns #t if `vector` has no elements.
 (define (vector-empty? vector) (= (vector-length vector) 0))

@@ -18,7 +18,8 @@
       (let* ((buffer (%allocate-file-buffer path)) (size (bytevector-length buffer)))
         (let loop ((start 0))
           (if (< start size)
-              (let ((count (read-bytevector! buffer port start (min size (+ start %io-block-size)))))
+              (let* ((end (min size (+ start %io-block-size)))
+                     (count (read-bytevector! buffer port start end)))
                 (if (eof-object? count) (bytevector-copy buffer 0 start) (loop (+ start count))))
               (let ((rest (%read-remaining-bytes port)))
                 (if (zero? (bytevector-length rest)) buffer (bytevector-append buffer rest)))))))))
@@ -47,7 +48,8 @@
   (if (textual-port? port) (write-string text port) (write-bytevector (string->utf8 text) port)))
 
 ;; Writes `table` as CSV to `destination`, a path or an output port. #f becomes an empty field. Text
-;; that a spreadsheet would evaluate as a formula gets a leading apostrophe, which `read-csv` removes.
+;; that a spreadsheet would evaluate as a formula gets a leading apostrophe, which `read-csv`
+;; removes.
 (define (write-csv table destination)
   (%check-table 'write-csv table)
   (let* ((columns (%table-columns table))

@@ -158,8 +158,10 @@ void append_float(std::string& output, double number) {
   const auto format = is_fixed ? std::chars_format::fixed : std::chars_format::scientific;
   char buffer[40];
   const std::string_view text(buffer, std::to_chars(buffer, std::end(buffer), number, format).ptr);
-  output += text;
-  if (is_fixed && text.find('.') == std::string_view::npos) output += ".0";
+  const std::string_view significand = is_fixed ? text : text.substr(0, text.find('e'));
+  output += significand;
+  if (significand.find('.') == std::string_view::npos) output += ".0";
+  output += text.substr(significand.size());
 }
 
 void append_number(std::string& output, Value number, int radix) {

@@ -19,8 +19,6 @@ constexpr std::string_view kNonFiniteNames[] = {"inf", "infinity", "nan"};
 constexpr std::string_view kUnitNames[] = {"%", "bp", "bps", "usd", "eur", "gbp", "jpy", "chf"};
 constexpr std::string_view kTotalLabels[] = {"total", "totals", "grand total", "sum"};
 
-bool is_digit(char byte) { return byte >= '0' && byte <= '9'; }
-
 bool matches_ignoring_case(std::string_view text, Alternatives lowercase_words) {
   const auto lower = [](char byte) { return byte >= 'A' && byte <= 'Z' ? byte - 'A' + 'a' : byte; };
   return std::ranges::any_of(lowercase_words, [&](std::string_view word) {
@@ -58,7 +56,7 @@ struct NumberParts {
 /// Removes one sign, currency symbol, percent sign or space from the ends of `parts.magnitude`.
 bool strip_decoration(NumberParts& parts) {
   std::string_view& text = parts.magnitude;
-  if (text.empty() || (is_digit(text.front()) && is_digit(text.back()))) return false;
+  if (text.empty() || (is_ascii_digit(text.front()) && is_ascii_digit(text.back()))) return false;
   if (strip_affix(text, kSpaces) >= 0) return true;
   if (parts.currency_index < 0 && !parts.is_percent) {
     parts.is_percent = text.ends_with('%');
@@ -90,7 +88,7 @@ NumberParts split_number(std::string_view text) {
 }
 
 size_t move_digits(std::string_view& text, std::string& output) {
-  const size_t count = std::ranges::find_if_not(text, is_digit) - text.begin();
+  const size_t count = std::ranges::find_if_not(text, is_ascii_digit) - text.begin();
   output += text.substr(0, count);
   text.remove_prefix(count);
   return count;
@@ -123,7 +121,7 @@ bool move_exponent(std::string_view& text, std::string& output) {
 bool normalize_parts(const NumberParts& parts, char decimal_separator, std::string& output) {
   std::string_view text = parts.magnitude;
   output.assign(parts.sign == '-', '-');
-  if (!text.empty() && !is_digit(text[0]) && matches_ignoring_case(text, kNonFiniteNames)) {
+  if (!text.empty() && !is_ascii_digit(text[0]) && matches_ignoring_case(text, kNonFiniteNames)) {
     output += text[0] == 'n' || text[0] == 'N' ? "nan" : "inf";
     return true;
   }
@@ -140,22 +138,6 @@ bool normalize_parts(const NumberParts& parts, char decimal_separator, std::stri
   }
   if (parts.is_percent) output += "e-2";
   return digit_count > 0 && (parts.is_percent || move_exponent(text, output)) && text.empty();
-}
-
-uint32_t classify_leading_digits(std::string_view digits) {
-  const bool is_padded = digits.size() > 1 && digits[0] == '0' && is_digit(digits[1]);
-  return is_padded ? kCellNumber | kCellZeroPadded : kCellNumber;
-}
-
-uint32_t classify_plain_decimal(std::string_view digits, const PlainDecimal& decimal) {
-  uint32_t traits = classify_leading_digits(digits);
-  if (decimal.separator == '\0') return traits;
-  const bool is_point = decimal.separator == '.';
-  if (!is_point) traits |= kCellHasComma;
-  if (decimal.fraction_digit_count == 3 && decimal.integer_digit_count <= 3 && digits[0] != '0') {
-    return traits | (is_point ? kCellAmbiguousPoint : kCellAmbiguousComma);
-  }
-  return traits | kCellFractional | (is_point ? kCellNeedsDecimalPoint : kCellNeedsDecimalComma);
 }
 
 [[gnu::noinline]] uint32_t classify_decorated_cell(std::string_view text) {
@@ -191,7 +173,7 @@ uint32_t classify_plain_decimal(std::string_view digits, const PlainDecimal& dec
 uint32_t classify_cell(std::string_view text) {
   PlainDecimal decimal;
   if (!parse_plain_decimal(text, decimal)) return classify_decorated_cell(text);
-  return classify_plain_decimal(text.substr(decimal.is_negative), decimal);
+  return classify_plain_decimal(text, decimal);
 }
 
 bool is_unit_label(std::string_view text) {

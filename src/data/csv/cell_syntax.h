@@ -47,6 +47,8 @@ inline std::string_view remove_formula_guard(std::string_view text) {
 /// Returns false if it is not a number with that `decimal_separator`.
 bool normalize_number(std::string_view text, char decimal_separator, std::string& output);
 
+inline bool is_ascii_digit(char byte) { return byte >= '0' && byte <= '9'; }
+
 /// A cell of the form `[-]digits[{.,}digits]`, which most numeric cells are.
 struct PlainDecimal {
   uint64_t significand = 0;
@@ -65,7 +67,7 @@ inline bool parse_plain_decimal(std::string_view text, PlainDecimal& result) {
   uint64_t significand = 0;
   const auto read_digits = [&] {
     const char* const start = position;
-    for (; position != end && static_cast<uint8_t>(*position - '0') < 10; ++position) {
+    for (; position != end && is_ascii_digit(*position); ++position) {
       significand = significand * 10 + (*position - '0');
     }
     return static_cast<size_t>(position - start);
@@ -80,6 +82,23 @@ inline bool parse_plain_decimal(std::string_view text, PlainDecimal& result) {
   }
   result.significand = significand;
   return position == end && result.integer_digit_count > 0;
+}
+
+inline uint32_t classify_leading_digits(std::string_view digits) {
+  const bool is_padded = digits.size() > 1 && digits[0] == '0' && is_ascii_digit(digits[1]);
+  return is_padded ? kCellNumber | kCellZeroPadded : kCellNumber;
+}
+
+inline uint32_t classify_plain_decimal(std::string_view text, const PlainDecimal& decimal) {
+  const std::string_view digits(text.begin() + decimal.is_negative, text.end());
+  uint32_t traits = classify_leading_digits(digits);
+  if (decimal.separator == '\0') return traits;
+  const bool is_point = decimal.separator == '.';
+  if (!is_point) traits |= kCellHasComma;
+  if (decimal.fraction_digit_count == 3 && decimal.integer_digit_count <= 3 && digits[0] != '0') {
+    return traits | (is_point ? kCellAmbiguousPoint : kCellAmbiguousComma);
+  }
+  return traits | kCellFractional | (is_point ? kCellNeedsDecimalPoint : kCellNeedsDecimalComma);
 }
 
 }  // namespace alate

@@ -32,10 +32,12 @@ constexpr auto kPowersOfTen = [] {
   return column.type == CsvColumnType::kInteger && is_ratio(number) ? kAbsent : number;
 }
 
-Value convert_number(Heap& heap, std::string_view text, const CsvColumn& column) {
+Value convert_number(Heap& heap, std::string_view text, CsvColumn& column) {
+  if (text.empty()) return kFalse;
   PlainDecimal decimal;
-  if (!parse_plain_decimal(text, decimal) ||
-      (decimal.separator != '\0' && decimal.separator != column.decimal_separator)) {
+  const bool is_plain = parse_plain_decimal(text, decimal);
+  column.traits |= is_plain ? classify_plain_decimal(text, decimal) : classify_cell(text);
+  if (!is_plain || (decimal.separator != '\0' && decimal.separator != column.decimal_separator)) {
     return convert_decorated_number(heap, text, column);
   }
   if (column.type == CsvColumnType::kInteger && decimal.separator == '\0' && decimal.is_short()) {
@@ -81,6 +83,17 @@ void CsvColumn::record_traits(uint32_t new_traits, CsvCursor row) {
   }
 }
 
+bool CsvColumn::differs_from_sample(const CsvColumn& sample) const {
+  // An ambiguous cell changes nothing in a column that has shown its decimal separator.
+  const uint32_t settled_traits =
+      !sample.has_trait(kCellFractional)         ? 0U
+      : sample.has_trait(kCellNeedsDecimalPoint) ? uint32_t{kCellAmbiguousPoint}
+      : sample.has_trait(kCellNeedsDecimalComma) ? uint32_t{kCellAmbiguousComma}
+                                                 : 0U;
+  return (traits & ~sample.traits & ~settled_traits) != 0 || has_values != sample.has_values ||
+         has_unquoted_value != sample.has_unquoted_value;
+}
+
 bool CsvColumn::looks_numeric(char delimiter) const {
   const bool mixes_currencies = std::popcount(traits / kCellFirstCurrency) > 1;
   // In a comma-separated file, 192.168.100.200 is an address and not a number with digit groups.
@@ -97,7 +110,10 @@ Value CsvColumn::convert_cell(Heap& heap, const CsvField& field) {
     const auto string = heap.allocate_array<StringRef>(field.text.size());
     char32_t* characters = Heap::get_writable_elements(string).data();
     char32_t bits = 0;
-    for (const unsigned char byte : field.text) bits |= * characters++ = byte;
+    for (const unsigned char byte : field.text) {
+      bits |= byte;
+      *characters++ = byte;
+    }
     if (bits < 0x80) return string;
   }
   if (!is_numeric()) return convert_text(heap, field, type);

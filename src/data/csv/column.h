@@ -44,21 +44,28 @@ struct CsvColumn {
     return first_rows[std::countr_zero(uint32_t{trait})];
   }
 
-  void observe_cell(const CsvField& field, CsvCursor row) {
-    if (field.text.empty()) return;
+  void observe_presence(const CsvField& field) {
+    if (has_unquoted_value || field.text.empty()) return;
     has_values = true;
-    has_unquoted_value |= !field.is_quoted;
+    has_unquoted_value = !field.is_quoted;
+  }
+  void observe_cell(const CsvField& field, CsvCursor row) {
+    observe_presence(field);
     if (type == CsvColumnType::kInferred ? has_trait(kCellText) : !is_numeric()) return;
     const uint32_t new_traits = classify_cell(field.text) & ~traits;
     if (new_traits != 0) record_traits(new_traits, row);
   }
   void record_traits(uint32_t new_traits, CsvCursor row);
 
+  /// Whether the cells seen since the state `sample` could change how any column is inferred.
+  bool differs_from_sample(const CsvColumn& sample) const;
+
   /// Whether the cells are all numbers or missing, and lose nothing as numbers.
   bool looks_numeric(char delimiter) const;
 
   /// Converts a cell to the resolved `type`. A missing value becomes #f, or "" in a string column.
-  /// Returns kAbsent if the cell does not have that type, or is not UTF-8.
+  /// Returns kAbsent if the cell does not have that type, or is not UTF-8. A numeric column
+  /// also adds the cell to its `traits`.
   Value convert_cell(Heap& heap, const CsvField& field);
 
   /// Explains why convert_cell returned kAbsent.

@@ -16,17 +16,30 @@ namespace alate {
 namespace {
 
 constexpr size_t kBytesPerStep = size_t{64} << 10;
+constexpr size_t kSampleSize = size_t{256} << 10;
 
 enum StateSlot : uint8_t { kText, kProgress, kNames, kVectors };
 
-/// The start of the bytevector in kProgress. One CsvColumn per column follows it.
+enum class Phase : uint8_t {
+  kSample,         // Scans the first kSampleSize bytes. A shorter file continues with kFill.
+  kCountLines,     // Bounds the number of remaining rows.
+  kFillAsSampled,  // Fills the columns with the sample's types, until a row contradicts them.
+  kScan,           // After such a row, scans from the end of the sample.
+  kFill,           // Fills the columns with the types of the whole file.
+};
+
+/// The start of the bytevector in kProgress. Two arrays of CsvColumn follow it: the current state,
+/// and the state at the end of the sample.
 struct Progress {
   CsvOptions options;
   CsvLayout layout;
   CsvCursor cursor;
+  Phase phase = Phase::kSample;
   size_t row_count = 0;
+  CsvCursor sample_end;
+  size_t sample_row_count = 0;
+  CsvCursor last_filled_row;
   size_t filled_row_count = 0;
-  bool is_filling = false;
 };
 
 /// A view of the reader's state for the duration of one step.
@@ -38,6 +51,7 @@ class CsvReader {
             Heap::get_writable_elements(BytevectorRef(state.load_slot(kProgress))).data())),
         layout_(progress_.layout),
         columns_(reinterpret_cast<CsvColumn*>(&progress_ + 1), layout_.column_count),
+        sample_columns_(columns_.data() + columns_.size(), columns_.size()),
         text_(get_raw_bytes(state.load_slot(kText)).substr(0, layout_.end_offset)),
         names_(state.load_slot(kNames)),
         vectors_(state.load_slot(kVectors)) {}
@@ -76,14 +90,80 @@ class CsvReader {
   }
 
   Value run_step() {
-    if (progress_.is_filling) {
-      return visit_next_rows([this](CsvCursor row) { fill_row(row); }) ? kFalse : list_columns();
+    switch (progress_.phase) {
+      case Phase::kSample:
+      case Phase::kScan:
+        scan_next_rows();
+        return kFalse;
+      case Phase::kCountLines:
+      case Phase::kFillAsSampled:
+        return try_sampled_types() ? kFalse : list_columns();
+      default:
+        return fill_next_rows() ? kFalse : list_columns();
     }
-    if (!visit_next_rows([this](CsvCursor row) { observe_row(row); })) start_filling();
-    return kFalse;
   }
 
  private:
+  void scan_next_rows() {
+    if (!visit_next_rows([this](CsvCursor row) { observe_row(row); }))
+      return start_filling(Phase::kFill);
+    if (progress_.phase == Phase::kScan || progress_.cursor.offset < kSampleSize) return;
+    progress_.sample_end = progress_.cursor;
+    progress_.sample_row_count = progress_.row_count;
+    std::ranges::copy(columns_, sample_columns_.begin());
+    progress_.phase = Phase::kCountLines;
+  }
+
+  bool fill_next_rows() {
+    return visit_next_rows([this](CsvCursor row) { fill_row(row); });
+  }
+
+  void count_next_lines() {
+    const std::string_view block = text_.substr(progress_.cursor.offset, 8 * kBytesPerStep);
+    for (size_t offset = block.find('\n'); offset < block.size();
+         offset = block.find('\n', offset + 1)) {
+      ++progress_.row_count;
+    }
+    heap_.charge_fuel(block.size() / 4);
+    progress_.cursor.offset += block.size();
+    if (progress_.cursor.offset < text_.size()) return;
+    progress_.row_count += !text_.ends_with('\n');
+    start_filling(Phase::kFillAsSampled);
+  }
+
+  bool are_sampled_types_valid() const {
+    return std::ranges::equal(
+        columns_, sample_columns_, [](const CsvColumn& column, const CsvColumn& sample) {
+          // Filling does not classify strings, so the sample alone must prove that they are text.
+          const bool is_unproven_text = sample.type == CsvColumnType::kInferred &&
+                                        column.type == CsvColumnType::kString &&
+                                        !sample.has_trait(kCellText | kCellZeroPadded);
+          return !is_unproven_text && !column.differs_from_sample(sample);
+        });
+  }
+
+  /// Does one step. Returns false once every row is filled.
+  bool try_sampled_types() {
+    bool has_more_rows = true;
+    bool is_valid = false;
+    try {
+      if (progress_.phase == Phase::kCountLines) {
+        count_next_lines();
+      } else {
+        has_more_rows = fill_next_rows();
+      }
+      is_valid = are_sampled_types_valid();
+    } catch (const SchemeError&) {
+      is_valid = false;  // If the error is in the file and not in the types, it occurs again.
+    }
+    if (is_valid) return has_more_rows;
+    std::ranges::copy(sample_columns_, columns_.begin());
+    progress_.cursor = progress_.sample_end;
+    progress_.row_count = progress_.sample_row_count;
+    progress_.phase = Phase::kScan;
+    return true;
+  }
+
   void load_row(CsvCursor row) { CsvTokenizer(text_, layout_.delimiter, row).read_row(fields_); }
 
   Value get_name(size_t index) const {
@@ -222,7 +302,7 @@ class CsvReader {
                     load_first_cell(index, trait)));
   }
 
-  void start_filling() {
+  void start_filling(Phase phase) {
     infer_types();
     uint32_t file_traits = 0;
     for (const CsvColumn& column : columns_) file_traits |= column.is_numeric() ? column.traits : 0;
@@ -242,15 +322,18 @@ class CsvReader {
           column.has_trait(fraction_traits) ? CsvColumnType::kFloat : CsvColumnType::kInteger;
     }
     progress_.cursor = layout_.first_data_row;
-    progress_.is_filling = true;
+    progress_.filled_row_count = 0;
+    progress_.phase = phase;
   }
 
   void fill_row(CsvCursor row) {
     // The hardware prefetcher does not follow one slow stream per column.
     const size_t prefetched_row = std::min(progress_.filled_row_count + 16, progress_.row_count);
-    fields_.resize(columns_.size());
+    if (progress_.filled_row_count == progress_.row_count) throw_error("more rows than line feeds");
+    if (fields_.size() != columns_.size()) fit_row_to_header(row);
     for (size_t index = 0; index < columns_.size(); ++index) {
       CsvColumn& column = columns_[index];
+      column.observe_presence(fields_[index]);
       if (column.type == CsvColumnType::kSkip) continue;
       const Value value = column.convert_cell(heap_, fields_[index]);
       if (value == kAbsent) {
@@ -260,17 +343,19 @@ class CsvReader {
       __builtin_prefetch(vector.get_address() + prefetched_row, 1);
       heap_.store_slot(vector, progress_.filled_row_count, value);
     }
-    if (++progress_.filled_row_count == progress_.row_count) reject_total_row(row);
+    ++progress_.filled_row_count;
+    progress_.last_filled_row = row;
   }
 
   /// A row of totals that is read as data would double every sum.
-  void reject_total_row(CsvCursor row) const {
+  void reject_total_row(CsvCursor row) {
+    load_row(row);
     const auto label = std::ranges::find_if(
         fields_, [](const CsvField& field) { return is_total_label(field.text); });
     if (label == fields_.end() || progress_.options.footer_row_count) return;
     for (size_t index = 0; index < columns_.size(); ++index) {
       if (!columns_[index].is_numeric()) continue;
-      const Value cell = load_slot(vectors_.load_slot(index), progress_.row_count - 1);
+      const Value cell = load_slot(vectors_.load_slot(index), progress_.filled_row_count - 1);
       const double total = cell.is_false() ? 0 : convert_to_double(cell);
       constexpr double kTolerance = 1e-3;  // A spreadsheet sums the values before rounding them.
       if (std::abs(columns_[index].sum - 2 * total) < kTolerance * std::abs(total)) {
@@ -284,10 +369,17 @@ class CsvReader {
   }
 
   Value list_columns() {
+    const size_t row_count = progress_.filled_row_count;
+    if (row_count > 0) reject_total_row(progress_.last_filled_row);
     ListBuilder builder(heap_);
     for (size_t index = 0; index < columns_.size(); ++index) {
       if (columns_[index].type == CsvColumnType::kSkip) continue;
-      builder.append_element(heap_.make_pair(get_name(index), vectors_.load_slot(index)));
+      Value vector = vectors_.load_slot(index);
+      if (row_count < progress_.row_count) {
+        vector =
+            heap_.make_object(ObjectType::kVector, VectorRef(vector).get_slots().first(row_count));
+      }
+      builder.append_element(heap_.make_pair(get_name(index), vector));
     }
     return builder.finish_list();
   }
@@ -296,6 +388,7 @@ class CsvReader {
   Progress& progress_;
   const CsvLayout& layout_;
   std::span<CsvColumn> columns_;
+  std::span<CsvColumn> sample_columns_;
   std::string_view text_;
   VectorRef names_;
   VectorRef vectors_;
@@ -309,10 +402,10 @@ VectorRef start_csv_read(Heap& heap, BytevectorRef text, Value column_types,
   const CsvLayout layout = detect_csv_layout(get_raw_bytes(text), options);
   const size_t count = layout.column_count;
   const auto storage =
-      heap.allocate_array<BytevectorRef>(sizeof(Progress) + count * sizeof(CsvColumn));
+      heap.allocate_array<BytevectorRef>(sizeof(Progress) + 2 * count * sizeof(CsvColumn));
   auto* progress = new (Heap::get_writable_elements(storage).data())
       Progress{.options = options, .layout = layout, .cursor = layout.first_data_row};
-  std::uninitialized_value_construct_n(reinterpret_cast<CsvColumn*>(progress + 1), count);
+  std::uninitialized_value_construct_n(reinterpret_cast<CsvColumn*>(progress + 1), 2 * count);
   const VectorRef state(heap.make_object(
       ObjectType::kVector,
       {text, storage, heap.make_vector(count, kFalse), heap.make_vector(count, kFalse)}));

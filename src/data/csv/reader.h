@@ -3,9 +3,11 @@
 #include "data/csv/layout.h"
 #include "heap/heap.h"
 
-// Reads CSV in two passes: the first counts the rows and infers each column's type, and the second
-// fills the columns. The work is split into steps of under a millisecond, and all state between
-// steps is in the heap, so the reading process can be preempted, killed or migrated.
+// Reads CSV with column types that depend on every row. It assumes that a sample at the start gives
+// those types, and scans the whole file first only if a later row contradicts them.
+//
+// The work is split into short steps, and all state between steps is in the heap, so the reading
+// process can be preempted, killed or migrated.
 //
 // Both functions throw SchemeError with the row, the column and the cause.
 

@@ -6,7 +6,8 @@
 
 ;; Each dialect reads like the clean file.
 (for-each
- (lambda (text) (check-equal (parse-csv text) '((id count price) ("0700" 1200 7.5) ("A" -3 1234.0))))
+ (lambda (text)
+   (check-equal (parse-csv text) '((id count price) ("0700" 1200 7.5) ("A" -3 1234.0))))
  '("id,count,price\n0700,1200,7.50\nA,-3,1234\n"
    "\xFEFF;id,count,price\r\n0700,1200,7.50\r\nA,-3,1234"
    "id,count,price\r0700,1200,7.50\rA,-3,1234\r"
@@ -79,4 +80,23 @@
 (check-round-trip '((name "a,b" "c,d") (code "1" "2")))
 (check-round-trip '((code "123" "456")))
 (check-round-trip '((a 1 #f 3) (b "x" "" "a,b")))
-(check-round-trip `((index ,@(iota 30000)) (name ,@(map (lambda (n) (format "n~a" n)) (iota 30000)))))
+(check-round-trip `((index ,@(iota 30000))
+                    (name ,@(map (lambda (index) (format "n~a" index)) (iota 30000)))))
+
+;; In a long file, the last row can still change a column's type.
+(define (parse-long-csv header row last-row)
+  (let* ((body (string-concatenate (make-list 80000 row)))
+         (rows (cdr (parse-csv (string-append header body last-row)))))
+    (check-equal (length rows) 80001)
+    (list (first rows) (last rows))))
+
+(check-equal (parse-long-csv "a,b\n" "10,x\n" "2,y") '((10 "x") (2 "y")))
+(check-equal (parse-long-csv "a,b\n" "10,x\n\n" "2,\"y\n\"\n") '((10 "x") (2 "y\n")))
+(check-equal (parse-long-csv "a,b\r" "10,x\r" "2,y\r") '((10 "x") (2 "y")))
+(check-equal (parse-long-csv "a,b\n" "10,x\n" "2.0,y\n") '((10.0 "x") (2.0 "y")))
+(check-equal (parse-long-csv "a,b\n" "10,x\n" "07,y\n") '(("10" "x") ("07" "y")))
+(check-equal (parse-long-csv "a,b\n" "NA,x\n" "2,y\n") '((#f "x") (2 "y")))
+(check-equal (parse-long-csv "a,\n" "100,\n" "2,y\n") '((100 "") (2 "y")))
+(check-equal (parse-long-csv "a;b\n" "1.200;1\n" "2;0,5\n") '((1200 1.0) (2 0.5)))
+(check-error-message (parse-long-csv "a,b\n" "10,x\n" "2\n") "row 80002, column 2")
+(check-error-message (parse-long-csv "a,b\n" "x,10\n" "Total,800000\n\n") "row 80002, column 2")

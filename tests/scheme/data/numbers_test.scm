@@ -59,7 +59,7 @@
 
 ;; Text
 (check-equal (map number->string '(100.0 0.1 1e21 1.5e-8 -0.0))
-             '("100.0" "0.1" "1e+21" "1.5e-08" "-0.0"))
+             '("100.0" "0.1" "1.0e+21" "1.5e-08" "-0.0"))
 (check-equal (number->string -255/16 16) "-ff/10")
 (check-equal (map string->number '("#xFF" "#e1.25" "#i1/4" "#b#e11" ".5" "5."))
              '(255 5/4 0.25 3 0.5 5.0))
