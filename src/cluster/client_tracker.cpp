@@ -4,6 +4,7 @@ namespace alate {
 namespace {
 
 constexpr std::chrono::seconds kCheckInterval{1};
+constexpr std::chrono::seconds kIdleCheckInterval{5};
 
 }  // namespace
 
@@ -45,8 +46,9 @@ void ClientTracker::handle_peer_reachable(NodeId peer) {
 }
 
 void ClientTracker::check_clients() {
-  endpoint_.start_timer(kCheckInterval, [this] { check_clients(); });
   std::set<NodeId> clients = host_.list_hosted_clients();
+  endpoint_.start_timer(clients.empty() ? kIdleCheckInterval : kCheckInterval,
+                        [this] { check_clients(); });
   clients.erase(endpoint_.get_node_id());
   std::erase_if(last_reachable_, [&](const auto& entry) {
     if (clients.contains(entry.first)) return false;

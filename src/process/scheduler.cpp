@@ -58,11 +58,11 @@ void Scheduler::start_workers() {
   for (WorkerSlot& slot : runtime_->pool.get_slots()) {
     runtime_->workers.push_back(std::make_unique<Worker>(*runtime_, slot));
   }
+  runtime_->watchdog = std::make_unique<Watchdog>(*runtime_);
   for (const auto& worker : runtime_->workers) {
     std::thread& thread = runtime_->threads.emplace_back(&Worker::run_until_stopped, worker.get());
     pthread_setname_np(thread.native_handle(), "alate-worker");
   }
-  runtime_->watchdog = std::make_unique<Watchdog>(*runtime_);
 }
 
 void Scheduler::stop_workers() {

@@ -158,7 +158,8 @@ class Scheduler {
     std::function<void(Value)> visit_value;
   };
   void visit_roots(const RootVisitor& visitor);
-  /// Blocks until each worker has been between two processes, or idle. Not for a worker thread.
+  /// Blocks until each worker has been between two processes, or idle. An idle worker may
+  /// still be inside EventPoller::poll_events. Not for a worker thread.
   void await_safepoints();
 
   /// The number of processes that are running or waiting for a worker. Cheap enough for each task.

@@ -61,7 +61,7 @@ void Scheduler::await_safepoints() {
   WorkerPool& pool = runtime_->pool;
   if (!runtime_->watchdog) return;
   for (WorkerSlot& slot : pool.get_slots()) {
-    if (slot.state == WorkerSlot::State::kParked) continue;
+    if (slot.is_sleeping()) continue;
     slot.is_safepoint_requested = true;
     pool.wake_worker(slot);
   }

@@ -6,7 +6,8 @@ namespace alate {
 namespace {
 
 constexpr std::chrono::milliseconds kBusyInterval{10};
-constexpr std::chrono::milliseconds kIdleInterval{250};
+/// After this many consecutive checks of an idle node, the thread sleeps until a process runs.
+constexpr int kMaxIdleCheckCount = 3;
 
 }  // namespace
 
@@ -20,10 +21,13 @@ void Watchdog::join_thread() {
 }
 
 void Watchdog::run_until_stopped() {
-  std::chrono::milliseconds interval = kBusyInterval;
-  while (parker_.poll_events(interval), !runtime_.pool.is_stopping()) {
+  for (int idle_count = 0; !runtime_.pool.is_stopping();) {
+    is_dormant_ = idle_count == kMaxIdleCheckCount;
+    const bool is_idle = runtime_.pool.is_idle();
+    parker_.poll_events(is_idle && idle_count == kMaxIdleCheckCount ? std::chrono::hours(1)
+                                                                    : kBusyInterval);
+    idle_count = is_idle && idle_count < kMaxIdleCheckCount ? idle_count + 1 : 0;
     check_workers(Clock::now());
-    interval = runtime_.pool.is_idle() ? std::min(2 * interval, kIdleInterval) : kBusyInterval;
   }
 }
 

@@ -13,6 +13,11 @@ class Watchdog {
   /// Call before destruction, once the pool is stopping.
   void join_thread();
 
+  /// A worker calls this, no longer counted as sleeping, before it runs a process.
+  void end_dormancy() {
+    if (is_dormant_ && is_dormant_.exchange(false)) parker_.interrupt_poll();
+  }
+
   /// Returns once the thread has been outside a poll.
   void await_safepoint() { const std::lock_guard guard(check_mutex_); }
 
@@ -22,6 +27,7 @@ class Watchdog {
 
   Runtime& runtime_;
   Parker parker_;
+  std::atomic<bool> is_dormant_ = false;
   std::mutex check_mutex_;
   std::thread thread_;
 };

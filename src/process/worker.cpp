@@ -65,8 +65,9 @@ void Worker::serve_node(Instant now) {
   slot_.last_service.store(now, std::memory_order_relaxed);
   if (now >= slice_end_) {
     slice_end_ = now + kTimeSlice;
-    policy_.preferred_class = kClassRotation[++slice_count_ % std::size(kClassRotation)];
+    ++slice_count_;
   }
+  policy_.preferred_class = kClassRotation[slice_count_ % std::size(kClassRotation)];
   cancel_handoff();
   requeue_process(std::exchange(next_process_, nullptr));
   meter_.flush_usage(now);

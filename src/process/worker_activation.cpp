@@ -3,6 +3,7 @@
 #include "heap/condition.h"
 #include "process/memory_quota.h"
 #include "process/process_exit.h"
+#include "process/watchdog.h"
 #include "process/worker.h"
 #include "value/allocation_count.h"
 
@@ -66,6 +67,9 @@ void Worker::run_process(Process& process) {
   const RunStatus status = machine_.run();
   may_hand_off_ = false;
   if (status == RunStatus::kFinished || status == RunStatus::kFailed) {
+    // Until the next service, its siblings run first, so that a parent takes their results in a
+    // batch.
+    if (process.find_extension() == nullptr) policy_.preferred_class = RunClass::kPreempted;
     cancel_handoff();
     exit_process(*this, status == RunStatus::kFinished ? ExitKind::kReturned : ExitKind::kRaised,
                  machine_.get_result());
@@ -177,6 +181,7 @@ bool Worker::update_memory_charge() {
 }
 
 void Worker::switch_account() {
+  runtime_.watchdog->end_dormancy();
   uncharged_shared_bytes = 0;
   meter_.switch_account(&process_->get_account(), Clock::now());
   update_allocation_limit();

@@ -28,6 +28,11 @@ class Parker final : public EventPoller {
 struct alignas(64) WorkerSlot {
   enum class State : uint8_t { kRunning, kSearching, kParked, kPolling, kStopped };
 
+  bool is_sleeping() const {
+    const State current = state;
+    return current == State::kParked || current == State::kPolling;
+  }
+
   RunQueue queue;
   /// Set while the worker will not reach all queued processes soon. Thieves read only this, which
   /// leaves the queue's cache line to a worker that hands over from one process to the next.
@@ -80,7 +85,7 @@ class WorkerPool {
 
   /// Whether the machine has idle cores, and few workers are spinning already.
   bool is_spinning_allowed(Instant now);
-  bool is_idle() const { return sleeping_count_ == static_cast<int>(slots_.size()); }
+  bool is_idle() const { return std::ranges::all_of(slots_, &WorkerSlot::is_sleeping); }
   size_t get_runnable_count() const;
 
   void request_stop();
