@@ -97,11 +97,21 @@ class ContentChecker {
            is_environment_of(get_slot(closure, ClosureRef::kEnvironmentSlot), code);
   }
 
+  /// EnvironmentRef::mark_bindings_sent writes to each binding.
+  bool are_valid_bindings(Value bindings) const {
+    if (!VectorRef::matches(bindings)) return bindings.is_false();
+    return std::ranges::all_of(VectorRef(bindings).get_slots(), [this](Value slot) {
+      const Value binding = resolve_offset(slot, base_);
+      return is_offset(slot) && VectorRef::matches(binding) && VectorRef(binding).get_length() != 0;
+    });
+  }
+
   bool is_valid_environment(Value environment) const {
     if (!Code::matches(get_slot(environment, EnvironmentRef::kCodeSlot))) return false;
     const Code& code = EnvironmentRef(environment).get_code();
     if (get_header(environment).get_length() != EnvironmentRef::get_slot_count(code) ||
-        !get_slot(environment, EnvironmentRef::kSnapshotSlot).is_false()) {
+        !get_slot(environment, EnvironmentRef::kSnapshotSlot).is_false() ||
+        !are_valid_bindings(get_slot(environment, EnvironmentRef::kBindingsSlot))) {
       return false;
     }
     size_t slot_index = EnvironmentRef::get_child_slot(code, 0);

@@ -70,8 +70,9 @@ bool resembles_number(std::u32string_view name) {
 
 bool needs_vertical_bars(std::u32string_view name) {
   constexpr std::u32string_view kDelimiters = U"()[]{}\"';`,|\\";
-  return name.empty() || name == U"." || name[0] == '#' || resembles_number(name) ||
-         name.find_first_of(kDelimiters) != std::u32string_view::npos ||
+  constexpr std::u32string_view kReservedInitials = U"#\u2018\u2019\u201C\u201D";
+  return name.empty() || name == U"." || name.find_first_of(kReservedInitials) == 0 ||
+         resembles_number(name) || name.find_first_of(kDelimiters) != std::u32string_view::npos ||
          !std::ranges::all_of(name, is_graphic);
 }
 

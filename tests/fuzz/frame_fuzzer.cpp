@@ -67,6 +67,17 @@ Bytes expand_node_ids(ByteView bytes, const std::vector<TaskNode*>& nodes) {
   return expanded;
 }
 
+/// The frame bypasses `source`, which trusts the frames that it has sent and retains.
+void deliver_frame(Endpoint& source, Endpoint& destination, int service_index, ByteView frame) {
+  try {
+    destination.for_each_service([&](Service& service) {
+      if (service_index-- == 0) service.handle_frame(source.get_node_id(), frame);
+    });
+  } catch (const DecodeError&) {
+    source.send_frame(destination.get_node_id(), ServiceId::kCount, "");  // Ends the epoch.
+  }
+}
+
 void apply_input(ByteView input) {
   TaskCluster cluster(2);
   const std::vector<TaskNode*> nodes = {cluster.servers[0], cluster.servers[1], cluster.client};
@@ -82,7 +93,7 @@ void apply_input(ByteView input) {
     Endpoint& source = nodes[route % 3]->node.endpoint;
     Endpoint& destination = nodes[(route + 1 + route / 3 % 2) % 3]->node.endpoint;
     if (service < 0x80) {
-      source.send_frame(destination.get_node_id(), static_cast<ServiceId>(service), bytes);
+      deliver_frame(source, destination, service % 32, bytes);
     } else {
       destination.handle_packet(source.get_node_id(), bytes);
     }

@@ -23,8 +23,9 @@ void check_data(Heap& heap, std::string_view text) {
     } catch (const SchemeError&) {
       return;
     }
-    if (!datum) return;
+    if (!datum || *datum == kEof) return;
     const std::string printed = format_value(*datum, {.labels_shared = true});
+    if (printed.find("#<") != std::string::npos) continue;  // #!eof prints as #<eof>.
     std::string_view printed_view = printed;
     ALATE_CHECK(is_equal(read_datum(heap, printed_view).value(), *datum));
   }

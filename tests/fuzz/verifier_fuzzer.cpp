@@ -1,5 +1,7 @@
 // Verifies arbitrary bytecode, and runs whatever is accepted, with a collection at every safepoint.
 
+#include <fmt/format.h>
+
 #include "base/bytes.h"
 #include "bytecode/closure.h"
 #include "codec/freeze.h"
@@ -14,6 +16,25 @@ namespace {
 struct YieldingHost final : MachineHost {
   bool should_yield() override { return true; }
 };
+
+Value fail_process(CallContext& call, const Value* /*arguments*/, size_t /*count*/) noexcept {
+  return call.fail(kFalse);
+}
+
+/// `raise` and the slow path of every primitive end the process.
+void register_failing_builtins() {
+  static std::deque<std::string> signatures = {"(raise)"};
+  for (size_t opcode = 0; opcode < kOpcodeCount; ++opcode) {
+    const std::string signature =
+        fmt::format("({})", get_opcode_info(static_cast<Opcode>(opcode)).procedure);
+    if (std::ranges::count(signatures, signature) == 0) signatures.push_back(signature);
+  }
+  static std::vector<Builtin> builtins;
+  for (const std::string& signature : signatures) {
+    builtins.push_back({signature, "", {fail_process, 0, BuiltinEntry::kUnlimited}});
+  }
+  static const BuiltinTopic topic("Fuzzing", builtins);
+}
 
 std::vector<Value> make_constants(Heap& heap) {
   const std::string field_names[] = {"left", "right"};
@@ -93,6 +114,11 @@ void check_bytecode(Heap& heap, ByteView input) {
 
 }  // namespace
 }  // namespace alate
+
+extern "C" int LLVMFuzzerInitialize(int* /*argument_count*/, char*** /*arguments*/) {
+  alate::register_failing_builtins();
+  return 0;
+}
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   alate::check_bytecode(alate::reset_fuzz_process().heap, {data, size});

@@ -75,6 +75,12 @@ TEST_F(WireTest, RejectsAClosureWhoseEnvironmentBelongsToOtherCode) {
   EXPECT_THROW(decode_to_message(encode_root(closure)), DecodeError);
 }
 
+TEST_F(WireTest, RejectsAnEnvironmentWithMalformedBindings) {
+  const Value environment = make_environment(sender_.heap, create_global_reader(1), kTrue);
+  initialize_slot(environment, EnvironmentRef::kBindingsSlot, Value::from_fixnum(0));
+  EXPECT_THROW(decode_to_message(encode_root(environment, kMigrationOptions)), DecodeError);
+}
+
 TEST_F(WireTest, EncodesALongChainOfSegmentsWithoutRecursion) {
   Value list = kNull;
   for (int index = 0; index < 100000; ++index) {
