@@ -25,6 +25,9 @@ Value finish_flattening(Heap& heap, GraphCopy& copy, Value value, Value root,
   }
   if (copy.has_exceeded_limit()) throw SchemeError(ErrorKind::kLimit, "the value is too large");
 
+  for (const SegmentInstance* segment : copy.get_findings().large_segments) {
+    if (segment->is_writable()) request_private_copy(heap, *segment);
+  }
   if (std::vector<Value> cells = copy.get_findings().unshared_cells; !cells.empty()) {
     copy.clear();
     share_cells(heap, cells, value);

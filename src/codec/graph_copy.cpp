@@ -273,9 +273,11 @@ bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value poin
 
   const bool has_copied_objects = visit.cost != 0;
   const size_t budget =
-      std::max(kMinLargePartCost, segment.wasted_copy_cost > 2 * size ? 0 : size / 2);
+      std::max(kMinLargePartCost,
+               segment.is_writable() || segment.wasted_copy_cost > 2 * size ? 0 : size / 2);
   visit.cost += kCostPerObject + get_object_word_count(*pointer.get_address()) * sizeof(Value);
-  if (pointer != segment.large_part_root.load(std::memory_order_relaxed)) {
+  // What other processes saw in a writable instance says nothing about this one's view.
+  if (segment.is_writable() || pointer != segment.large_part_root.load(std::memory_order_relaxed)) {
     if (visit.cost <= budget) return false;
     segment.wasted_copy_cost += budget;
     segment.large_part_root.store(visit.first_pointer, std::memory_order_relaxed);

@@ -1,6 +1,5 @@
 #include "codec/message.h"
 
-#include "codec/cell_sharing.h"
 #include "codec/flatten.h"
 #include "codec/message_allocator.h"
 #include "codec/segment_memory.h"
@@ -103,13 +102,9 @@ bool Message::would_collection_save_instance(Heap& heap) const {
 }
 
 void share_reachable_cells(Heap& heap, Value value) {
-  if (!value.is_pointer() || is_in_shared_space(value)) return;
-  GraphCopy copy({.uses_snapshots = true});
-  copy.add_root(value);
-  if (const std::vector<Value> cells = copy.get_findings().unshared_cells; !cells.empty()) {
-    copy.clear();
-    share_cells(heap, cells, value);
-  }
+  if (!value.is_pointer()) return;
+  GraphCopy copy(make_send_policy({.keeps_read_only = true}));
+  flatten_value(heap, copy, value, false);
 }
 
 }  // namespace alate

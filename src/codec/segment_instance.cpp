@@ -104,20 +104,35 @@ const SegmentInstance& SegmentInstance::obtain_instance(
     name_captured_segments(*primary_);
   }
   if (primary_->get_kind() == kind && !is_excluded(*primary_)) return *primary_;
+  return obtain_secondary(kind, false,
+                          [&](const SegmentInstance& instance) { return !is_excluded(instance); });
+}
 
+const Segment& SegmentInstance::acquire_writable_instance() const {
+  mark();
+  if (try_acquire()) return *this;
+  primary_->mark();
+  return obtain_secondary(SegmentKind::kCopyOnWrite, true, &SegmentInstance::try_acquire);
+}
+
+const SegmentInstance& SegmentInstance::obtain_secondary(
+    SegmentKind kind, bool is_writable,
+    const std::function<bool(const SegmentInstance&)>& accept) const {
   // The copy is made under the lock, so that processes that receive at the same time share it.
   SecondaryTable& table = get_secondary_table();
   const std::lock_guard lock(table.mutex);
   for (auto entry = table.entries.lower_bound({primary_, nullptr});
        entry != table.entries.end() && entry->first == primary_; ++entry) {
     const SegmentInstance& instance = *entry->second;
-    if (instance.get_kind() == kind && !is_excluded(instance) && instance.try_retain()) {
+    if (instance.get_kind() == kind && instance.is_writable_ == is_writable && accept(instance) &&
+        instance.try_retain()) {
       return instance;
     }
   }
   SegmentInstance& instance = allocate(word_count_, kind);
   instance.primary_ = primary_;
-  relocate_objects(get_words(), instance.get_incomplete_words().data());
+  instance.is_writable_ = is_writable;
+  relocate_objects(primary_->get_words(), instance.get_incomplete_words().data());
   table.entries.emplace(primary_, &instance);
   return instance;
 }

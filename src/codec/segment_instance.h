@@ -42,6 +42,12 @@ class alignas(16) SegmentInstance final : public Segment {
   void trace() const override;
   std::span<const Value> get_words() const override { return {get_base(), word_count_}; }
   void check_write(Value object) const override;
+  const Segment& acquire_writable_instance() const override;
+  void release_writable_instance() const override {
+    is_acquired_.store(false, std::memory_order_release);
+  }
+  /// Whether this instance is for overlays. A pointer into one never leaves its process.
+  bool is_writable() const { return is_writable_; }
 
   const Value* get_base() const { return reinterpret_cast<const Value*>(this + 1); }
   /// Only until another thread may read the segment.
@@ -82,9 +88,18 @@ class alignas(16) SegmentInstance final : public Segment {
 
  private:
   SegmentInstance(size_t word_count, SegmentKind kind) : kind_(kind), word_count_(word_count) {}
+  bool try_acquire() const {
+    return is_writable_ && !is_acquired_.exchange(true, std::memory_order_acquire);
+  }
+  /// Returns the first other instance for which `accept` holds, or else a new one.
+  const SegmentInstance& obtain_secondary(
+      SegmentKind kind, bool is_writable,
+      const std::function<bool(const SegmentInstance&)>& accept) const;
 
   mutable std::atomic<SegmentKind> kind_;
   bool is_filled_later_ = false;
+  bool is_writable_ = false;
+  mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
   size_t word_count_;
   const SegmentInstance* primary_ = this;
   mutable std::atomic<Value> subject_ = kFalse;  ///< A symbol or #f.

@@ -39,6 +39,8 @@ void Collector::collect(CollectionKind kind, RootScanner& roots) {
     }
   }
   roots.scan_roots(*this);
+  if (heap_.overlay_ != nullptr)
+    heap_.overlay_->visit_applied_values([this](Value& slot) { visit(slot); });
   scan_survivors();
   if (!ephemerons_.empty()) process_ephemerons();
   if (old.chunks_ != nullptr) old.chunks_->set_end(top_);
@@ -68,7 +70,12 @@ void Collector::update_held_segments(RootScanner& roots) {
     if (candidates.contains(owner)) use.held_segments.insert(owner);
   };
   std::ranges::for_each(shared_roots, retain_owner);
-  heap_.old_->visit_shared_pointers(retain_owner);
+  heap_.old_->visit_chunks(retain_owner);
+  if (heap_.overlay_ == nullptr) return;
+  if (!use.held_segments.contains(&heap_.overlay_->get_instance())) return heap_.remove_overlay();
+  heap_.overlay_->visit_applied_values([&](Value value) {
+    if (is_shared_pointer(value)) retain_owner(value);
+  });
 }
 
 Value Collector::evacuate(Value pointer) {
@@ -77,6 +84,7 @@ Value Collector::evacuate(Value pointer) {
   }
   if (relocation_copy_ != nullptr) [[unlikely]] {
     pointer = relocate_value(pointer, relocation_source_, relocation_copy_);
+    if (is_in_shared_space(pointer)) return pointer;
   }
   Value* source = pointer.get_address();
   const Value first_word = source[0];
@@ -164,8 +172,9 @@ Value* Collector::scan_object(Value* words) {
 
 bool Collector::is_reachable(Value value) const {
   if (!is_condemned(value)) return true;
-  const Value first_word =
-      *relocate_value(value, relocation_source_, relocation_copy_).get_address();
+  value = relocate_value(value, relocation_source_, relocation_copy_);
+  if (is_in_shared_space(value)) return true;
+  const Value first_word = *value.get_address();
   return first_word == kForwarded ||
          (first_word.is_header() && Header(first_word).has_flag(Header::kMarkedFlag));
 }

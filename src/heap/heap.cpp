@@ -155,16 +155,8 @@ void Heap::collect(CollectionKind kind, RootScanner& roots) {
   reset_nursery();
 }
 
-void Heap::copy_segment(const Segment& segment, RootScanner& roots) {
-  const std::span<const Value> words = segment.get_words();
-  const Chunk::Pointer copy = Chunk::create(words.size());
-  relocate_objects(words, copy->get_begin());
-  collector_.set_relocation(words, copy->get_begin());
-  collect(CollectionKind::kMajor, roots);
-  collector_.set_relocation({}, nullptr);
-}
-
 void Heap::discard() {
+  if (overlay_ != nullptr) remove_overlay();
   old_->clear();
   old_ = &scratch_;
   reset_nursery();

@@ -186,10 +186,19 @@ class Heap {
 
   /// The nursery must be empty.
   void attach(PrivateHeap& old) { old_ = &old; }
+  /// Follows `attach`, once the roots are in place and before any object is read. May collect.
+  void resume_overlay(RootScanner& roots) {
+    if (old_->segment_use_) [[unlikely]] {
+      activate_overlay(roots);
+    }
+  }
   /// Moves the survivors of the nursery to the attached PrivateHeap, and detaches it.
   void detach(RootScanner& roots) {
-    if (registers.top != registers.nursery_begin || direct_size_ != 0) {
+    if (registers.top != registers.nursery_begin || direct_size_ != 0 || needs_collection()) {
       collect(CollectionKind::kMinor, roots);
+    }
+    if (overlay_ != nullptr) [[unlikely]] {
+      std::exchange(overlay_, nullptr)->deactivate();
     }
     old_ = &scratch_;
   }
@@ -198,7 +207,7 @@ class Heap {
   /// object may.
   bool try_detach_without_survivors() {
     if (!remembered_slots_.empty() || direct_size_ != 0 || has_forwarded_old_object_ ||
-        needs_collection())
+        needs_collection() || overlay_ != nullptr)
       return false;
     registers.top = registers.nursery_begin;
     young_epoch_ = ++last_epoch_;
@@ -211,8 +220,8 @@ class Heap {
   bool needs_collection() const { return registers.top > registers.soft_limit; }
   /// A minor collection becomes a major one if the old generation has doubled.
   void collect(CollectionKind kind, RootScanner& roots);
-  /// Replaces `segment` with a private copy for this process, by a major collection.
-  void copy_segment(const Segment& segment, RootScanner& roots);
+  /// Answers a CopyOnWriteRequest, with a SegmentOverlay or a private copy, by a major collection.
+  void make_segment_writable(const Segment& segment, RootScanner& roots);
 
   /// Makes the next collection redirect every reference to the private `object` to `replacement`,
   /// which must be a shared pointer. This overwrites `object`, so no Scheme code may run until
@@ -230,7 +239,9 @@ class Heap {
 
   void store_word(Value object, Value* slot, Value content) {
     if (!is_young(object)) {
-      ensure_writable(object);
+      if (is_in_shared_space(object)) [[unlikely]] {
+        return store_shared_word(object, slot, content);
+      }
       const bool is_remembered = is_young(*slot) && slot->is_pointer();
       if (is_young(content) && !is_remembered) remember_slot(slot);
     }
@@ -248,8 +259,18 @@ class Heap {
   Value make_boxed_float(double number);
   void reset_nursery();
 
+  // segment_overlay.cpp
+  void store_shared_word(Value object, Value* slot, Value content);
+  bool is_overlay_worthwhile(const Segment& segment) const;
+  void activate_overlay(RootScanner& roots);
+  void remove_overlay();
+  void copy_segment(const Segment& segment, RootScanner& roots);
+  void redirect_pointers(const Segment& segment, const Value* copy, RootScanner& roots);
+
   PrivateHeap scratch_;
   PrivateHeap* old_ = &scratch_;
+  SegmentOverlay* overlay_ = nullptr;              ///< That of `old_`, once it is active.
+  const NodeObject* overlay_candidate_ = nullptr;  ///< The last that a store_word threw for.
   std::vector<Value*> remembered_slots_;
   std::vector<Chunk*> unscanned_chunks_;
   /// The bytes added directly to the old generation since the last collection.

@@ -29,6 +29,21 @@ class PrivateHeap {
   /// Calls `visit(Value)` on each pointer into the shared space, including those in garbage.
   template <typename Visitor>
   void visit_shared_pointers(Visitor&& visit) const {
+    visit_chunks(visit);
+    if (!segment_use_ || !segment_use_->overlay) return;
+    visit(segment_use_->overlay->get_instance().get_value());
+    segment_use_->overlay->visit_saved_values([&](Value value) {
+      if (is_shared_pointer(value)) visit(value);
+    });
+  }
+
+ private:
+  friend class Heap;
+  friend class Collector;
+
+  /// As visit_shared_pointers, without the overlay.
+  template <typename Visitor>
+  void visit_chunks(Visitor&& visit) const {
     for (Chunk* chunk : {chunks_, large_objects_}) {
       for (; chunk != nullptr; chunk = chunk->next) {
         scan_slots(chunk->get_begin(), chunk->get_end(), [&](Value slot) {
@@ -37,10 +52,6 @@ class PrivateHeap {
       }
     }
   }
-
- private:
-  friend class Heap;
-  friend class Collector;
 
   static void free_chunks(Chunk* chunk) {
     while (chunk != nullptr) Chunk::Deleter()(std::exchange(chunk, chunk->next));

@@ -17,9 +17,14 @@ class Segment : public TypedNodeObject<Segment, ObjectType::kSegment> {
   virtual std::span<const Value> get_words() const = 0;
 
   /// Called when a process writes to `object`, which is in this segment. A read-only segment throws
-  /// its read-only error. If this returns, the writer gets a private copy of the whole segment, and
+  /// its read-only error. If this returns, the writer gets a copy of the whole segment, and
   /// the pointers in its heap and stack (not those in other segments) are redirected to the copy.
   virtual void check_write(Value object) const = 0;
+
+  /// For SegmentOverlay: returns a segment with the same content, preferably this one, that only
+  /// the caller may use until it has restored the content and released it.
+  virtual const Segment& acquire_writable_instance() const = 0;
+  virtual void release_writable_instance() const = 0;
 
   /// Returns the indexes that src/data derives from this segment's hash tables. They are created on
   /// first use and deleted with the segment. Thread-safe; every caller must name the same `T`.
@@ -34,7 +39,7 @@ class Segment : public TypedNodeObject<Segment, ObjectType::kSegment> {
   mutable std::shared_ptr<void> derived_data_;
 };
 
-/// Thrown by the write barrier. The VM calls Heap::copy_segment and retries the instruction.
+/// Thrown by the write barrier. The VM calls Heap::make_segment_writable and retries.
 struct CopyOnWriteRequest {
   const Segment* segment;
 };

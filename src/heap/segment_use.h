@@ -3,11 +3,11 @@
 #include <array>
 #include <boost/container/flat_set.hpp>
 #include <cstdint>
+#include <optional>
+
+#include "heap/segment_overlay.h"
 
 namespace alate {
-
-class NodeObject;
-class Segment;
 
 /// What one process records about copy-on-write segments. Most processes never have one.
 struct SegmentUse {
@@ -18,6 +18,7 @@ struct SegmentUse {
   bool is_freshly_collected = false;
   /// If set, the next collection also replaces this segment with a private copy.
   const Segment* segment_to_copy = nullptr;
+  std::optional<SegmentOverlay> overlay;
 
   // The history from which src/codec decides whether to move a large graph into a segment.
   std::array<size_t, 8> recent_copy_sizes{};

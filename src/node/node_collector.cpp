@@ -22,7 +22,7 @@ using std::chrono::milliseconds;
 
 constexpr size_t kMinGrowthSize = size_t{8} << 20;
 constexpr Duration kBusyPollInterval = milliseconds(25);
-constexpr Duration kIdlePollInterval = milliseconds(500);
+constexpr Duration kIdlePollInterval = milliseconds(1000);
 /// The period of cycles without growth is this multiple of a cycle's CPU time, within the bounds.
 constexpr int kPeriodPerCycleTime = 1000;
 constexpr Duration kMinPeriod = milliseconds(1500);
@@ -55,8 +55,9 @@ class CycleSchedule {
     const size_t growth = allocated_bytes_ - last_usage_.allocated_bytes;
     const bool is_urgent = Proxy::get_live_count() != 0 || growth >= kCostlyGarbageSize ||
                            last_cycle_growth_ >= kCostlyGarbageSize;
-    const Duration period = std::clamp(last_cpu_time_ * kPeriodPerCycleTime, kMinPeriod,
-                                       is_urgent ? kMaxUrgentPeriod : kMaxPeriod);
+    const Duration period =
+        std::clamp(last_cpu_time_ * kPeriodPerCycleTime, is_urgent ? kMinPeriod : kMaxUrgentPeriod,
+                   is_urgent ? kMaxUrgentPeriod : kMaxPeriod);
     return growth >= growth_limit || Clock::now() >= last_cycle_end_ + period;
   }
 

@@ -44,6 +44,7 @@ StatisticsComponent::StatisticsComponent(Node& node) : node_(node) {
   const EndpointCounters& counters = node.get_endpoint().get_counters();
   add_statistic("process-count", [&] { return scheduler.get_stats().process_count; });
   add_statistic("runnable-count", [&] { return scheduler.get_runnable_count(); });
+  add_statistic("worker-count", [&] { return scheduler.get_stats().worker_count; });
   add_statistic("messages-sent", [&] { return scheduler.get_stats().messages_sent; });
   add_statistic("bytes-sent", [&] { return counters.sent_byte_count; });
   add_statistic("bytes-received", [&] { return counters.received_byte_count; });

@@ -70,7 +70,7 @@ class Worker final : public MachineHost {
       } catch (const CollectionRequest&) {
         machine_.collect(CollectionKind::kMajor);
       } catch (const CopyOnWriteRequest& request) {
-        machine_.copy_segment(*request.segment);
+        machine_.make_segment_writable(*request.segment);
       }
     }
   }

@@ -81,6 +81,7 @@ void Machine::attach(Fiber& fiber) {
   const std::span<const Value> words(fiber.words_.get(), fiber.word_count_);
   std::memcpy(dynamic_, words.data(), sizeof(dynamic_));
   stack_.load_frames(words.subspan(kDynamicRegisterCount));
+  heap_.resume_overlay(*this);
 }
 
 void Machine::detach() {
@@ -144,6 +145,7 @@ void Machine::import_state(Value state) {
   Stack::validate_frames(words.subspan(kDynamicRegisterCount));
   std::copy_n(words.data(), kDynamicRegisterCount, dynamic_);
   stack_.load_frames(words.subspan(kDynamicRegisterCount));
+  heap_.resume_overlay(*this);
 }
 
 Value Machine::capture_backtrace() {
@@ -289,7 +291,7 @@ Machine::Step Machine::handle_request() {
       raise_error();
       break;
     case Request::kCopySegment:
-      heap_.copy_segment(*written_segment_, *this);
+      heap_.make_segment_writable(*written_segment_, *this);
       break;
     case Request::kCollectAndReturn:
       collect(collection_kind_);

@@ -46,7 +46,9 @@ class Machine final : public CallContext, private RootScanner {
 
   /// Only between runs.
   void collect(CollectionKind kind) { heap_.collect(kind, *this); }
-  void copy_segment(const Segment& segment) { heap_.copy_segment(segment, *this); }
+  void make_segment_writable(const Segment& segment) {
+    heap_.make_segment_writable(segment, *this);
+  }
 
   /// Returns the frames and dynamic registers as one Value, for migration.
   Value export_state();

@@ -21,6 +21,7 @@ def run_scenario(cluster, program, *arguments):
     ("servers", 1, "received in 20 rounds"),
     ("kills", 1, "peak resident growth"),
     ("writes", 1, "first write"),
+    ("writers", 1, "spawn, write and reply"),
     ("list", 1, "send and sum"),
 ])
 def test_large_graph(alate, scenario, node_count, expected_figure):

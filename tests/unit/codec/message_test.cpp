@@ -49,6 +49,38 @@ TEST_F(MessageTest, ALargeGraphIsSharedUntilSomeoneWrites) {
   EXPECT_EQ(load_slot(original, 0), kFalse);
 }
 
+TEST_F(MessageTest, WritersShareAnInstanceUnlessTheyRunAtTheSameTime) {
+  const Value& original = add_large_vector();
+  const Value& received = transfer_value(original);
+  store_first_slot(receiver_, received, kTrue);
+  receiver_.heap.store_slot(received, 1, receiver_.heap.make_list({received}));
+  receiver_.deschedule();
+  store_first_slot(sender_, original, kNull);
+  EXPECT_EQ(original, received);
+  EXPECT_EQ(load_slot(original, 1), kFalse);
+
+  receiver_.reschedule();
+  EXPECT_EQ(load_slot(original, 0), kNull);
+  EXPECT_EQ(load_slot(received, 0), kTrue);
+  EXPECT_EQ(get_car(load_slot(received, 1)), received);
+}
+
+TEST_F(MessageTest, AnOverlayThatOverflowsBecomesAPrivateCopy) {
+  const Value& original = add_large_vector();
+  const Value& received = transfer_value(original);
+  store_first_slot(receiver_, received, kTrue);
+  for (size_t index = 1; index < 2 * SegmentOverlay::kMaxSlotCount; ++index) {
+    receiver_.heap.store_slot(received, index, receiver_.heap.make_list({kTrue}));
+  }
+  receiver_.deschedule();
+  store_first_slot(sender_, original, kNull);
+  EXPECT_FALSE(is_in_shared_space(received));
+  for (size_t index = 1; index < 2 * SegmentOverlay::kMaxSlotCount; ++index) {
+    ASSERT_EQ(get_car(load_slot(received, index)), kTrue);
+    ASSERT_EQ(load_slot(original, index), kFalse);
+  }
+}
+
 TEST_F(MessageTest, EachRetainedReceiptIsADistinctObject) {
   const Value& original = add_large_vector();
   Value& first = transfer_value(original);

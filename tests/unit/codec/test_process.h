@@ -13,6 +13,14 @@ class TestProcess final : private RootScanner {
  public:
   TestProcess() { heap.attach(old_generation_); }
 
+  ~TestProcess() { heap.discard(); }
+
+  void deschedule() { heap.detach(*this); }
+  void reschedule() {
+    heap.attach(old_generation_);
+    heap.resume_overlay(*this);
+  }
+
   /// The result stays valid, and collections update it.
   Value& add_root(Value value) { return roots_.emplace_back(value); }
   void collect_heap() { heap.collect(CollectionKind::kMajor, *this); }
@@ -30,7 +38,7 @@ class TestProcess final : private RootScanner {
       } catch (const CollectionRequest&) {
         heap.collect(CollectionKind::kMinor, *this);
       } catch (const CopyOnWriteRequest& request) {
-        heap.copy_segment(*request.segment, *this);
+        heap.make_segment_writable(*request.segment, *this);
       }
     }
   }
