@@ -70,12 +70,12 @@ def test_redefinition_reaches_existing_procedures_but_no_running_process(cluster
     repl.evaluate("""
         (define (get-factor) 2)
         (define (scale x) (* (get-factor) (square x)))
-        (define server
-          (spawn 'n0 (lambda () (let loop () (recv (('call from x) (reply from (scale x)))) (loop)))))
+        (define (serve) (recv (('call from x) (reply from (scale x)) (serve))))
+        (define server (spawn 'n0 serve))
         (define (get-factor) 3)
         (define (square x) x)""")
-    assert repl.evaluate(
-        "(list (scale 5) (await (async 'n0 (lambda () (scale 5)))) (call server 5))") == "(15 15 50)"
+    assert repl.evaluate("(list (scale 5) (await (async 'n0 (lambda () (scale 5)))))") == "(15 15)"
+    assert repl.evaluate("(call server 5)") == "50"
 
 
 def test_failed_definition_keeps_the_previous_meaning(alate):

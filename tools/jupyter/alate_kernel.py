@@ -1,6 +1,9 @@
 #!/usr/bin/python3
 """A Jupyter kernel that forwards each cell to `alate serve-notebook`."""
 
+# The Jupyter packages are only partly annotated.
+# mypy: allow-untyped-calls
+
 import argparse
 import codecs
 import html
@@ -141,7 +144,8 @@ class AlateKernel(Kernel):
         return {"status": "ok", "matches": matches, "cursor_start": start, "cursor_end": cursor,
                 "metadata": {}}
 
-    def do_inspect(self, code: str, cursor: int, *unused: Any, **unused_keywords: Any) -> Message:
+    def do_inspect(self, code: str, cursor: int, detail_level: int = 0,
+                   omit_sections: Any = ()) -> Message:
         _, name = find_name(code, cursor)
         parts: list[str] = []
         self._send_request({"code": f"(help {name})", "name": "<help>"}, parts.append)
