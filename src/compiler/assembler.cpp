@@ -1,6 +1,6 @@
 #include "compiler/assembler.h"
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "compiler/datum.h"
 #include "value/symbol.h"
@@ -30,7 +30,7 @@ void Assembler::bind_label(Label label) {
   if (!instructions.empty() && instructions.back() == Instruction(Opcode::kJump, 0, 0, label)) {
     instructions.pop_back();
     code_.lines.pop_back();
-    for (Label other : std::views::reverse(bound_labels_)) {
+    for (Label other : boost::adaptors::reverse(bound_labels_)) {
       if (labels_[other].index <= instructions.size()) break;
       labels_[other].index = instructions.size();
     }

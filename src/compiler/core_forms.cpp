@@ -1,7 +1,5 @@
 // Quotation, conditionals, assignment, sequencing and the let family.
 
-#include <ranges>
-
 #include "compiler/definition_context.h"
 #include "compiler/letrec.h"
 
@@ -54,7 +52,8 @@ class Quasiquotation {
     Expression* result = tail ? expand_template(*tail, depth) : nullptr;
     bool is_constant = !result;
     result = tail ? quote_if_constant(result, *tail) : builder_.make_constant(kNull);
-    for (const Syntax* item : std::views::reverse(sequence.items.first(count))) {
+    for (size_t index = count; index-- > 0;) {
+      const Syntax* item = sequence.items[index];
       bool is_spliced = depth == 1 && is_quotation(*item, 0, "unquote-splicing");
       Expression* head =
           is_spliced ? expander_.expand_expression(*item->items[1]) : expand_template(*item, depth);

@@ -1,7 +1,7 @@
 #include "compiler/letrec.h"
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 namespace alate {
 namespace {
@@ -20,7 +20,7 @@ class LetrecLowering {
       steps_.push_back({index});
     }
     for (size_t index = 0; index < members_.size(); ++index) require_member(index);
-    for (const auto& step : std::views::reverse(steps_)) {
+    for (const auto& step : boost::adaptors::reverse(steps_)) {
       body = is_procedure(step[0]) ? bind_procedures(step, body) : bind_value(step[0], body);
     }
     return bind_holders(body);

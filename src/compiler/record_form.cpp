@@ -1,8 +1,6 @@
 // define-record-type. A top-level type is a constant, so its procedures compile to a few
 // instructions; a local type is generated each time that its definition is evaluated.
 
-#include <ranges>
-
 #include "compiler/definition_context.h"
 #include "value/record_type.h"
 

@@ -1,5 +1,3 @@
-#include <ranges>
-
 #include "compiler/builtin_library.h"
 #include "compiler/library_index.h"
 #include "compiler/optimizer.h"
@@ -165,7 +163,7 @@ class Simplifier {
     if (procedure->kind == kBuiltin && procedure->builtin->form) {
       if (Expression* inlined = inline_library_call(call)) return inlined;
     }
-    for (Expression*& argument : call->operands | std::views::drop(1))
+    for (Expression*& argument : std::span(call->operands).subspan(1))
       argument = simplify(argument);
     return rewrite_native_call(call);
   }
@@ -244,8 +242,8 @@ class Simplifier {
       }
     } else if (name == "list" && arguments.size() <= kMaxConsChainLength) {
       result = builder.make_constant(kNull);
-      for (Expression* argument : std::views::reverse(arguments)) {
-        result = builder.make_builtin_call("cons", {argument, result});
+      for (size_t index = arguments.size(); index-- > 0;) {
+        result = builder.make_builtin_call("cons", {arguments[index], result});
       }
     } else if ((name == "eqv?" || name == "equal?") && arguments.size() == 2 &&
                std::ranges::any_of(arguments, is_atomic_literal)) {

@@ -1,7 +1,7 @@
 #include "compiler/syntax_rules.h"
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 namespace alate {
 namespace {
@@ -137,7 +137,7 @@ class SyntaxRules::Expansion {
   }
 
   const PatternMatch* get_current_repetition(const PatternMatch& match) const {
-    for (auto [pattern, index] : std::views::reverse(repetition_indexes_)) {
+    for (auto [pattern, index] : boost::adaptors::reverse(repetition_indexes_)) {
       if (pattern == match.repeated_pattern && index < match.repetitions.size()) {
         return &match.repetitions[index];
       }

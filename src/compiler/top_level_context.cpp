@@ -1,6 +1,6 @@
 #include "compiler/top_level_context.h"
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "compiler/builtin_library.h"
 #include "compiler/libraries.h"
@@ -9,7 +9,7 @@
 namespace alate {
 
 TopLevelContext::~TopLevelContext() {
-  for (const Rebinding& rebinding : std::views::reverse(rebindings_)) {
+  for (const Rebinding& rebinding : boost::adaptors::reverse(rebindings_)) {
     scope_.bind_identifier(*rebinding.identifier, rebinding.previous.denotation);
   }
 }
@@ -75,7 +75,7 @@ void TopLevelContext::add_expanded_forms(const std::vector<Expression*>& forms) 
 }
 
 std::vector<Expression*> TopLevelContext::expand_deferred_forms() {
-  for (const Rebinding& rebinding : std::views::reverse(rebindings_)) {
+  for (const Rebinding& rebinding : boost::adaptors::reverse(rebindings_)) {
     if (!rebinding.is_sequential) continue;
     scope_.bind_identifier(*rebinding.identifier, rebinding.previous.denotation);
   }
