@@ -49,7 +49,8 @@ applies to all user code.
 
 chibi-scheme's tests/r7rs-tests.scm was piped unmodified into the REPL, with a 15-line stand-in for
 `(chibi test)`. Apart from complex numbers, the first run failed 3 assertions, which expect `5.0e-324`
-for `5e-324`.
+for `5e-324`. With the printer changed, 1,246 assertions pass. The 75 that fail, and 2 forms that
+raise, all need complex numbers.
 
 Of 23 variants of a source file (encodings, line endings, invisible characters), 21 gave the same
 output. An empty file printed nothing, and one with terminal color codes was rejected with a position.

@@ -17,7 +17,9 @@
 
 ;; Returns `real`. Raises unless `imaginary` is zero.
 (define (make-rectangular real imaginary)
-  (if (zero? imaginary) (real-part real) (error "complex numbers are not supported:" real imaginary)))
+  (if (zero? imaginary)
+      (real-part real)
+      (error "complex numbers are not supported:" real imaginary)))
 
 ;; Returns `radius`. Raises unless `angle` is zero.
 (define (make-polar radius angle) (make-rectangular radius angle))

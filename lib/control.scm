@@ -110,7 +110,8 @@
   (if (or (eq? parameter current-output-port)
           (eq? parameter current-error-port)
           (eq? parameter current-input-port))
-      (cons parameter (if (port? value) value (error "parameterize: expected a port, but got" value)))
+      (cons parameter
+            (if (port? value) value (error "parameterize: expected a port, but got" value)))
       (let ((converter (%parameter-converter parameter)))
         (cons (%parameter-key parameter) (if converter (converter value) value)))))
 

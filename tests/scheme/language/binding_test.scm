@@ -11,7 +11,9 @@
                     (if (= row 3)
                         sum
                         (let inner ((column 0) (sum sum))
-                          (if (= column 3) (outer (+ row 1) sum) (inner (+ column 1) (+ sum row)))))))
+                          (if (= column 3)
+                              (outer (+ row 1) sum)
+                              (inner (+ column 1) (+ sum row)))))))
              10)
 (check-equal (let ((x 1)) (let ((y x)) (set! x 2) (list x y))) '(2 1))
 
@@ -33,12 +35,14 @@
 
 (define-values (first-value . other-values) (values 1 2 3))
 (check-equal (list first-value other-values) '(1 (2 3)))
-(check-equal (let ((a 1) (b 2)) (let-values (((a b) (values b a)) (rest (values a b))) (list a b rest)))
+(check-equal (let ((a 1) (b 2))
+               (let-values (((a b) (values b a)) (rest (values a b))) (list a b rest)))
              '(2 1 (1 2)))
 (check-raises error-object? (receive (a b) (values 1) a))
 (check-raises error-object? (receive () 1 #t))
 
-(define count-arguments (case-lambda (() 0) ((a) 1) ((a . rest) (+ 1 (apply count-arguments rest)))))
+(define count-arguments
+  (case-lambda (() 0) ((a) 1) ((a . rest) (+ 1 (apply count-arguments rest)))))
 (check-equal (count-arguments 1 2 3) 3)
 (define (list-options a #!optional (b (* a 2)) c) (list a b c))
 (check-equal (list (list-options 1) (list-options 1 5 6)) '((1 2 #f) (1 5 6)))

@@ -60,7 +60,8 @@
              '(1 2 3 #(1 2 3) `(,1) . 1))
 (check-equal (cond-expand ((and alate (library (srfi 1)) (not other)) 'yes) (else 'no)) 'yes)
 
-(check-equal (get-expansion-error '(if)) "expected (if test consequent [alternative]), but got (if)")
+(check-equal (get-expansion-error '(if))
+             "expected (if test consequent [alternative]), but got (if)")
 (check-equal (get-expansion-error '(lambda (x x) x)) "duplicate binding in one scope: x")
 (check-equal (get-expansion-error '(swap! x)) "invalid use of swap!: (swap! x)")
 (check-equal (get-expansion-error '(list when)) "a syntactic keyword is not a variable: when")
