@@ -58,7 +58,12 @@ void TaskExecutor::handle_run(NodeId caller, ByteReader& reader) {
                      .start_time = services_.endpoint.get_now(),
                      .is_pinned = is_pinned,
                      .is_permitted = is_permitted};
-    entry->second.processes = host_.start_attempt(std::move(request), is_permitted);
+    try {
+      entry->second.processes = host_.start_attempt(std::move(request), is_permitted);
+    } catch (const DecodeError&) {
+      forget_attempt(AttemptId(entry->first));
+      throw;
+    }
   }
 }
 
