@@ -101,9 +101,14 @@ void LocationDirectory::remove_resident(GlobalId pid, bool has_exited) {
   if (residents->second.routes.empty()) residents_.erase(residents);
 }
 
-std::optional<Route> LocationDirectory::find_route(GlobalId pid, NodeId down_node) {
-  const Lookup* lookup = &find_or_start_lookup({{pid.node, 0}, down_node});
-  if (!lookup->is_complete) lookup = &find_or_start_lookup({pid, down_node});
+std::optional<Route> LocationDirectory::find_route(GlobalId pid, NodeId last_node) {
+  const Member* member = membership_.find_member(last_node);
+  const auto find_lookup = [&](GlobalId subject) {
+    return &find_or_start_lookup({subject, last_node, member == nullptr ? 0 : member->version,
+                                  membership_.is_down(last_node)});
+  };
+  const Lookup* lookup = find_lookup({pid.node, 0});
+  if (!lookup->is_complete) lookup = find_lookup(pid);
   if (lookup->pending_count > 0) return std::nullopt;
   const auto route = lookup->routes.find(pid.serial);
   return route == lookup->routes.end() ? Route() : route->second;
@@ -112,7 +117,8 @@ std::optional<Route> LocationDirectory::find_route(GlobalId pid, NodeId down_nod
 const LocationDirectory::Lookup& LocationDirectory::find_or_start_lookup(const LookupKey& key) {
   std::shared_ptr<Lookup>& lookup = lookups_[key];
   if (lookup != nullptr) return *lookup;
-  std::vector<NodeId> registrars = select_registrars(key.first.node);
+  const auto pid = std::get<GlobalId>(key);
+  std::vector<NodeId> registrars = select_registrars(pid.node);
   std::erase_if(registrars, [this](NodeId node) { return endpoint_.is_unreachable(node); });
   // Asking this node instead means that every lookup ends through a reply.
   if (registrars.empty()) registrars.push_back(endpoint_.get_node_id());
@@ -135,7 +141,7 @@ const LocationDirectory::Lookup& LocationDirectory::find_or_start_lookup(const L
     if (reply) endpoint_.start_timer(kLateReplyTimeout, end_lookup);
   };
   for (const NodeId registrar : registrars) {
-    requests_.send_request(registrar, kLookupMethod, encode_fields(key.first), handle_reply);
+    requests_.send_request(registrar, kLookupMethod, encode_fields(pid), handle_reply);
   }
   return *lookup;
 }

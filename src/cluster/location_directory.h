@@ -6,7 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "cluster/endpoint.h"
@@ -16,8 +16,8 @@
 
 namespace alate {
 
-/// Finds a migrated process when the last node known to have had it is down. It is soft state: the
-/// node that has the process announces it to the registrars of the pid's home node.
+/// Finds a migrated process when the last node known to have had it is down or draining. It is soft
+/// state: the node that has the process announces it to the registrars of the pid's home node.
 ///
 /// If a home has few migrated pids, one lookup fetches them all. After a crash, sends to thousands
 /// of that node's pids therefore share one round trip before they raise.
@@ -32,9 +32,9 @@ class LocationDirectory final : public Service {
   /// `pid` has left or exited. Its next node, if any, replaces the registrars' entries.
   void remove_resident(GlobalId pid, bool has_exited);
 
-  /// Returns the registrars' route for `pid`, fetched after `down_node` went down; its version is
-  /// zero if they have none. Returns nothing while the lookup is pending.
-  std::optional<Route> find_route(GlobalId pid, NodeId down_node);
+  /// Returns the registrars' route for `pid`, fetched since `last_node` last changed its state; its
+  /// version is zero if they have none. Returns nothing while the lookup is pending.
+  std::optional<Route> find_route(GlobalId pid, NodeId last_node);
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
@@ -53,8 +53,9 @@ class LocationDirectory final : public Service {
     size_t pending_count = 0;
     bool is_complete = true;  ///< False if the home has too many migrated pids to list.
   };
-  /// A pid, whose serial is zero for all those of a home, and the node that is down.
-  using LookupKey = std::pair<GlobalId, NodeId>;
+  /// A pid, whose serial is zero for all those of a home, then the last known node, its version and
+  /// whether it is down.
+  using LookupKey = std::tuple<GlobalId, NodeId, uint64_t, bool>;
 
   std::vector<NodeId> select_registrars(NodeId home) const;
   const Lookup& find_or_start_lookup(const LookupKey& key);

@@ -51,7 +51,9 @@ bool MemberTable::merge_member(const Member& member, Instant change_time) {
     std::erase(live_members_, stored);
   }
   entry->second = {member, change_time};
+  draining_nodes_.erase(member.id);
   if (member.is_live()) {
+    if (member.is_draining) draining_nodes_.insert(member.id);
     live_members_.insert(std::ranges::lower_bound(live_members_, stored, is_ordered_before),
                          stored);
     down_nodes_.erase(member.id);

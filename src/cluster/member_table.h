@@ -22,7 +22,10 @@ class MemberTable {
   const Member* find_member(std::string_view name) const;
   /// Sorted by name, and by join order among equal names.
   const std::vector<const Member*>& get_live_members() const { return live_members_; }
-  bool is_down(NodeId node) const { return down_nodes_.contains(node); }
+  bool is_down(NodeId node) const { return !down_nodes_.empty() && down_nodes_.contains(node); }
+  bool is_draining(NodeId node) const {
+    return !draining_nodes_.empty() && draining_nodes_.contains(node);
+  }
 
   /// Stores `member` if it supersedes the current record, and returns whether it did.
   bool merge_member(const Member& member, Instant change_time);
@@ -51,6 +54,7 @@ class MemberTable {
   std::map<NodeId, Record> records_;
   std::vector<const Member*> live_members_;
   boost::unordered_flat_set<NodeId> down_nodes_;
+  boost::unordered_flat_set<NodeId> draining_nodes_;
 };
 
 }  // namespace alate

@@ -51,6 +51,7 @@ class Membership final : public Service {
     return node == kNoNode || (servers_.is_down(node) && node != self_.id) ||
            endpoint_.is_unreachable(node);
   }
+  bool is_draining(NodeId node) const { return servers_.is_draining(node); }
   /// The clients that have sent a frame here and are not known to have exited.
   const std::map<NodeId, Member>& get_clients() const { return clients_; }
 
@@ -58,6 +59,8 @@ class Membership final : public Service {
   NodeId select_random_server();
 
   void set_draining(bool is_draining);
+  /// Gossips this node's record with a new version.
+  void publish_self();
   /// Makes every node treat this server as down, for good.
   void leave_cluster();
 
@@ -79,7 +82,6 @@ class Membership final : public Service {
 
   void apply_record(const Member& member, Duration age = {});
   void store_server(const Member& member, Duration age);
-  void publish_self();
   void set_member_state(NodeId node, MemberState state);
   void check_name_conflict(const Member& member);
   void synchronize_with(NodeId server);

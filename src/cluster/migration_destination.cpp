@@ -16,7 +16,9 @@ void Migration::handle_frame(NodeId source, ByteView payload) {
     case FrameType::kState:
       return handle_state(source, reader);
     case FrameType::kPrepared:
-      return handle_prepared(source, reader.read_fixed<Location>());
+      return handle_vote(source, reader.read_fixed<Location>(), /*is_prepared=*/true);
+    case FrameType::kRefused:
+      return handle_vote(source, reader.read_fixed<Location>(), /*is_prepared=*/false);
     case FrameType::kExit: {
       const auto location = reader.read_fixed<Location>();
       router_.update_route(location.pid, location.route);
@@ -44,6 +46,11 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
   if (location.route.version <= known_version &&
       endpoint_.is_enabled(Safeguard::kStateVersionCheck)) {
     return;
+  }
+  const bool is_eviction = prepared.state.requests.front().requester.node == kNoNode;
+  if (is_eviction && membership_.get_self().is_draining) {
+    return endpoint_.send_frame(source, ServiceId::kMigration,
+                                encode_fields(FrameType::kRefused, location));
   }
   prepared_states_.insert_or_assign(location.pid, std::move(prepared));
   endpoint_.send_frame(source, ServiceId::kMigration,
@@ -105,6 +112,13 @@ void Migration::handle_process_exit(GlobalId pid) {
 void Migration::handle_peer_exit(NodeId peer) {
   if (prepared_states_.empty()) return;
   endpoint_.start_timer(kOrphanedStateRetention, [this, peer] { discard_prepared_states(peer); });
+}
+
+void Migration::continue_drain(std::vector<std::string>& remaining) {
+  const auto count = std::ranges::count_if(prepared_states_, [this](const auto& entry) {
+    return !membership_.is_down(entry.second.source);
+  });
+  if (count > 0) remaining.push_back(std::to_string(count) + " arriving processes");
 }
 
 void Migration::discard_prepared_states(NodeId source) {

@@ -128,13 +128,15 @@ void Migration::send_state(GlobalId pid, Departure& departure) {
                        std::exchange(departure.snapshot.bytes, {}));
 }
 
-void Migration::handle_prepared(NodeId destination, const Location& location) {
+void Migration::handle_vote(NodeId destination, const Location& location, bool is_prepared) {
   const auto departure = departures_.find(location.pid);
-  if (departure != departures_.end() && departure->second.phase == Phase::kPreparing &&
-      departure->second.get_destination() == destination &&
-      location.route.version == router_.get_route(location.pid).version + 1) {
-    commit_departure(location.pid, {destination, location.route.version});
+  if (departure == departures_.end() || departure->second.phase != Phase::kPreparing ||
+      departure->second.get_destination() != destination ||
+      location.route.version != router_.get_route(location.pid).version + 1) {
+    return;
   }
+  if (!is_prepared) return abort_departure(location.pid, SignalFailure::kNone);
+  commit_departure(location.pid, {destination, location.route.version});
 }
 
 void Migration::commit_departure(GlobalId pid, Route route) {

@@ -25,6 +25,7 @@ MigrationState MigrationState::read(ByteReader& reader) {
   MigrationState state{.pid = reader.read_fixed<GlobalId>(), .version = reader.read_varint()};
   state.former_nodes = read_fixed_list<NodeId>(reader);
   state.requests = read_fixed_list<MigrationRequest>(reader);
+  if (state.requests.empty()) throw DecodeError("migration state has no request");
   state.losses = SenderLosses::read(reader);
   for (size_t count = reader.read_count(); count > 0; --count) {
     state.watches.push_back({SignalHeader::read(reader, state.pid.node, kNoNode).signal,

@@ -35,6 +35,10 @@ constexpr bool starts_link(SignalKind kind) {
   return kind == SignalKind::kLink || kind == SignalKind::kSpawnLink;
 }
 
+constexpr bool ends_link(SignalKind kind) {
+  return kind == SignalKind::kUnlink || kind == SignalKind::kExit;
+}
+
 /// Whether the sender can be made to wait, and is told if the signal is lost.
 constexpr bool is_message(SignalKind kind) {
   using enum SignalKind;

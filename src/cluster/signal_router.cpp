@@ -110,13 +110,21 @@ void SignalRouter::demonitor_node(GlobalId watcher, GlobalId ref) {
   watches_.remove_watch({SignalKind::kMonitor, watcher, {}, ref});
 }
 
-/// Sets `route` to the best known route of `pid`, asking the directory if its node is down.
+/// A drained node may be switched off at any moment, so its bounces cannot be relied on.
+bool SignalRouter::needs_lookup(NodeId node) const {
+  return node != self_ && (membership_.is_down(node) || membership_.is_draining(node));
+}
+
+/// Sets `route` to the best known route of `pid`, asking the directory if necessary.
 SignalRouter::RouteStatus SignalRouter::resolve_route(GlobalId pid, Route& route) {
-  for (route = get_route(pid); membership_.is_down(route.node); route = get_route(pid)) {
-    if (!endpoint_.is_enabled(Safeguard::kLocationDirectory)) return RouteStatus::kDown;
-    const std::optional<Route> found = directory_.find_route(pid, route.node);
+  for (route = get_route(pid); needs_lookup(route.node); route = get_route(pid)) {
+    const std::optional<Route> found = endpoint_.is_enabled(Safeguard::kLocationDirectory)
+                                           ? directory_.find_route(pid, route.node)
+                                           : Route();
     if (!found) return RouteStatus::kLookingUp;
-    if (found->version <= route.version) return RouteStatus::kDown;
+    if (found->version <= route.version) {
+      return membership_.is_down(route.node) ? RouteStatus::kDown : RouteStatus::kUsable;
+    }
     update_route(pid, *found);
   }
   return RouteStatus::kUsable;
@@ -126,7 +134,7 @@ SignalRouter::RouteStatus SignalRouter::resolve_route(GlobalId pid, Route& route
 void SignalRouter::route_signal(const RoutedSignal& signal, ByteView bytes,
                                 const Dependencies& dependencies) {
   const Route route = get_route(signal.target);
-  if (find_hold(signal.target) != nullptr || membership_.is_down(route.node) ||
+  if (find_hold(signal.target) != nullptr || needs_lookup(route.node) ||
       !transmit_signal(signal, route, bytes, dependencies)) {
     hold_signal(signal, bytes, dependencies);
   }
@@ -145,8 +153,11 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
   if (!pending_fences_.empty()) send_fences(route.node);
   if (starts_watch(signal.kind)) {
     watches_.add_watch(signal, route);
-  } else if (signal.kind != SignalKind::kMessage) {
-    // The target may have left this node, which adds its local watchers, while this was held.
+  } else if (signal.kind == SignalKind::kDemonitor ||
+             (ends_link(signal.kind) &&
+              !host_.is_watch_held({SignalKind::kLink, signal.sender, signal.target}))) {
+    // The signal that started the watch may have been held until just now. A resent signal may
+    // instead be older than the current link.
     watches_.remove_ended_watch(signal, /*is_outgoing=*/true);
   }
 

@@ -158,6 +158,7 @@ class SignalRouter final : public Service {
 
   // signal_router.cpp
   SendResult block_sender(GlobalId sender, NodeId node);
+  bool needs_lookup(NodeId node) const;
   RouteStatus resolve_route(GlobalId pid, Route& route);
   void route_signal(const RoutedSignal& signal, ByteView bytes = {},
                     const Dependencies& dependencies = {});

@@ -118,7 +118,7 @@ void WatchTable::remove_ended_watch(const RoutedSignal& signal, bool is_outgoing
   using enum SignalKind;
   const GlobalId watcher = is_outgoing ? signal.sender : signal.target;
   const GlobalId peer = is_outgoing ? signal.target : signal.sender;
-  if (signal.kind == kExit || signal.kind == kUnlink) {
+  if (ends_link(signal.kind)) {
     remove_watch({kLink, watcher, peer});
   } else if (is_outgoing ? signal.kind == kDemonitor : is_answer(signal.kind)) {
     remove_watch({kMonitor, watcher, peer, signal.ref});

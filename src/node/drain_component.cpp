@@ -1,5 +1,7 @@
 #include "node/drain_component.h"
 
+#include <thread>
+
 #include "cluster/wire_format.h"
 #include "node/migration_component.h"
 #include "process/scheduler.h"
@@ -17,6 +19,8 @@ constexpr Duration kFinalInterval = 250ms;
 constexpr size_t kMaxDepartureCount = 4096;
 /// Exports that only the departed processes used are released within this time.
 constexpr Duration kExportReleaseTimeout = 3s;
+constexpr Duration kLeavingDuration = 300ms;
+constexpr Duration kLateArrivalTimeout = 2s;
 
 Bytes encode_status(const DrainStatus& status) {
   Bytes bytes = encode_fields(status.is_blocked);
@@ -51,12 +55,15 @@ void DrainComponent::request_drain(NodeId server, bool is_draining,
 }
 
 void DrainComponent::set_draining(bool is_draining) {
-  if (node_.get_membership().get_self().is_draining == is_draining) return;
-  node_.get_membership().set_draining(is_draining);
+  if (node_.get_membership().get_self().is_draining != is_draining) {
+    node_.get_membership().set_draining(is_draining);
+    unvisited_pids_.clear();
+    last_progress_time_ = node_.get_endpoint().get_now();
+  } else if (!status_.is_final()) {
+    return;  // Only a final status may be stale.
+  }
   node_.get_endpoint().cancel_timer(timer_);
   status_ = {};
-  unvisited_pids_.clear();
-  last_progress_time_ = node_.get_endpoint().get_now();
   if (is_draining) continue_drain();
 }
 
@@ -65,7 +72,7 @@ void DrainComponent::continue_drain() {
   const std::vector<NodeId> destinations = list_destinations();
   if (!destinations.empty()) evict_processes(destinations);
 
-  status_ = {};
+  const bool was_complete = std::exchange(status_, {}).remaining.empty();
   if (const size_t count = node_.get_scheduler().get_stats().process_count; count > 0) {
     status_.remaining.push_back(std::to_string(count) + (count == 1 ? " process" : " processes"));
   }
@@ -75,6 +82,8 @@ void DrainComponent::continue_drain() {
   });
   if (!status_.remaining.empty()) last_progress_time_ = endpoint.get_now();
   status_.remaining.insert(status_.remaining.end(), immovable.begin(), immovable.end());
+  // A new version makes senders discard the lookups that they made during the drain.
+  if (!was_complete && status_.remaining.empty()) node_.get_membership().publish_self();
   status_.is_blocked =
       destinations.empty() || endpoint.get_now() - last_progress_time_ > kExportReleaseTimeout;
   timer_ = endpoint.start_timer(status_.is_final() ? kFinalInterval : kActiveInterval,
@@ -114,6 +123,21 @@ DrainStatus drain_node(Node& node, Duration timeout) {
   };
   wait_until(is_final, timeout);
   return status;
+}
+
+void redirect_senders(Node& node) {
+  bool is_drained = false;
+  {
+    const NodeLock lock;
+    const Member& self = node.get_membership().get_self();
+    const Migration& migration = node.get_component<MigrationComponent>().get_migration();
+    const DrainStatus& status = node.get_component<DrainComponent>().get_status();
+    is_drained = self.is_draining && status.remaining.empty() && !status.is_blocked;
+    if (self.is_client || (!is_drained && !migration.has_committed_departure())) return;
+    node.get_membership().leave_cluster();
+  }
+  std::this_thread::sleep_for(kLeavingDuration);
+  if (is_drained) drain_node(node, kLateArrivalTimeout);
 }
 
 }  // namespace alate

@@ -48,4 +48,8 @@ class DrainComponent {
 /// Drains this node, blocking for at most `timeout`. Not for a worker thread.
 DrainStatus drain_node(Node& node, Duration timeout);
 
+/// Before a server that has been drained or left by processes exits: makes other nodes stop using
+/// it, and blocks briefly to answer what they have already sent. Not for a worker thread.
+void redirect_senders(Node& node);
+
 }  // namespace alate

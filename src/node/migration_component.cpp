@@ -6,6 +6,7 @@
 #include "node/signal_component.h"
 #include "node/signal_conversion.h"
 #include "node/statistics_component.h"
+#include "node/task_component.h"
 #include "node/transfer_component.h"
 #include "process/snapshot.h"
 #include "process/worker.h"
@@ -18,6 +19,7 @@ std::optional<Payload> encode_snapshot(const ProcessSnapshot& snapshot) {
   Payload payload;
   ByteWriter writer(payload.bytes);
   write_owner_id(writer, snapshot.owner);
+  writer.write_byte(get_current_owner().may_cause_effects());
   try {
     payload.dependencies = encode_value(Worker::get_current().get_heap(), snapshot.state,
                                         payload.bytes, kMigrationOptions);
@@ -75,8 +77,14 @@ void MigrationComponent::remove_process(GlobalId pid) { remove_migrated_process(
 
 void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) {
   ByteReader reader(snapshot.bytes);
-  const OwnerId owner = read_owner_id(reader);
-  alate::restore_process(make_pid(pid), owner,
+  const OwnerPtr owner = get_scheduler().intern_owner(read_owner_id(reader));
+  // A task's claim moves with its processes, because the node that granted it may be gone.
+  if (reader.read_byte() == 0) {
+    get_task_component().add_remote_process(owner, pid);
+  } else if (!owner->may_cause_effects()) {
+    get_scheduler().permit_effects(*owner);
+  }
+  alate::restore_process(make_pid(pid), owner->get_id(),
                          decode_to_message(reader.get_remaining(), snapshot.dependencies));
 }
 

@@ -6,9 +6,9 @@
 #include "base/check.h"
 #include "cluster/membership.h"
 #include "cluster/request_service.h"
+#include "node/drain_component.h"
 #include "node/event_loop.h"
 #include "node/joiner.h"
-#include "node/migration_component.h"
 #include "node/node_collector.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
@@ -19,7 +19,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kFinalAcknowledgementTimeout = 1s;
-constexpr Duration kLeavingDuration = 300ms;
 
 Node* current_node = nullptr;
 
@@ -112,26 +111,13 @@ bool Node::is_refused() const {
 
 void Node::stop() {
   if (!std::exchange(is_running_, false)) return;
-  redirect_senders();
+  redirect_senders(*this);
   wait_for_acknowledgements();
   get_component<NodeCollector>().stop_thread();
   scheduler_->stop_workers();
   const NodeLock lock;
   get_endpoint().announce_exit();
   event_loop_->get_transport().flush_frames();
-}
-
-/// A sender that still routes a departed process here would lose the signals in flight at the exit.
-/// So this node first has such senders ask the directory, and bounces what they have already sent.
-void Node::redirect_senders() {
-  if (const NodeLock lock;
-      !options_.is_client &&
-      get_component<MigrationComponent>().get_migration().has_committed_departure()) {
-    membership_->leave_cluster();
-  } else {
-    return;
-  }
-  std::this_thread::sleep_for(kLeavingDuration);
 }
 
 void Node::wait_for_acknowledgements() {

@@ -92,7 +92,6 @@ class Node {
   template <typename Component>
   static inline Component* component_instance = nullptr;
 
-  void redirect_senders();
   void wait_for_acknowledgements();
 
   NodeOptions options_;

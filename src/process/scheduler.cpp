@@ -116,7 +116,8 @@ std::vector<Scheduler::ListedProcess> Scheduler::list_processes() const {
   for (Process& process : runtime_->processes.get_records()) {
     const std::lock_guard guard(process.lock);
     if (process.get_pid().is_pid() && !process.flags.is_exiting) {
-      listed.push_back({process.get_pid(), !process.is_root()});
+      listed.push_back(
+          {process.get_pid(), !process.is_root() && process.owner->may_cause_effects()});
     }
   }
   return listed;

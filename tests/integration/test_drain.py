@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from harness import wait_until
 
 # Each counter is linked to the client, so a false exit report fails the test.
@@ -51,6 +53,16 @@ def test_drain_rejects_an_unknown_name(cluster):
     assert (result.returncode, result.stderr) == (1, "alate: no live server is named absent\n")
 
 
+def test_process_from_a_nested_task_outlives_the_node_of_its_caller(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate(COUNTERS + """
+        (define (start-in-task) (await (async 'n1 (lambda () (start-counters 'n1 1)))))
+        (define counters (await (async 'n1 start-in-task)))""")
+    cluster.run_client("drain", "n1", "n2")
+    cluster.kill_node("n1")
+    assert repl.evaluate("(list-counter-nodes counters)") == '("n0")'
+
+
 def test_sigterm_drains(cluster):
     repl = cluster.start_repl()
     repl.evaluate(COUNTERS + "(define counters (start-counters 'n1 100))")
@@ -80,7 +92,8 @@ def test_rolling_restart_under_load_loses_no_message(alate):
     assert repl.evaluate("(every (lambda (sender) (call sender 'stop)) senders)") == "#t"
 
 
-def test_first_messages_to_departed_processes_survive_the_exit_of_their_home(cluster):
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL, signal.SIGSTOP])
+def test_first_messages_survive_the_end_of_a_drained_home(cluster, signal_number):
     repl = cluster.start_repl()
     # No link or earlier message tells the sender's node where a receiver went.
     repl.evaluate("""
@@ -96,5 +109,5 @@ def test_first_messages_to_departed_processes_survive_the_exit_of_their_home(clu
                                       receivers (iota 6000)))))""")
     cluster.run_client("drain", "n1")
     repl.evaluate("(send sender 'start)")
-    cluster.signal_node("n1", signal.SIGTERM)
+    cluster.signal_node("n1", signal_number)
     assert repl.evaluate("(apply + (map (lambda (_) (recv)) receivers))") == "6000"

@@ -37,6 +37,7 @@ enum class Fault : uint8_t {
   kOneWayPartition,
   kStall,
   kReset,
+  kDrain,
   kCount
 };
 
@@ -210,6 +211,8 @@ class RandomScenario {
       case Fault::kPause:
         network_.pause_node(node);
         return network_.schedule_event(duration, [this, &node] { network_.resume_node(node); });
+      case Fault::kDrain:
+        return network_.run_on_node(node, [&node] { node.membership.set_draining(true); });
       case Fault::kStall:
         return network_.stall_link(node.get_id(), other, duration);
       case Fault::kOneWayPartition:
