@@ -164,3 +164,28 @@ def test_sigterm_drains_a_node(cluster):
     server.process.send_signal(signal.SIGTERM)
     assert server.process.wait(60) == 0
     assert repl.evaluate("(call server 'name)") in ("n0", "n1", "n2"), repl.get_errors()
+
+
+def test_nodes_with_one_join_list_form_one_cluster(alate):
+    ports = [alate.allocate_ports() for _ in range(3)]
+    addresses = ",".join(f"localhost:{port}" for port in ports)
+    for index, port in enumerate(ports):
+        alate.start_process("node", "--name", f"n{index}", "--listen", f"127.0.0.1:{port}",
+                            "--threads", 1, "--join", addresses)
+    wait_until(lambda: alate.evaluate("(nodes)", "--connect", addresses) == "(n0 n1 n2)")
+
+
+def test_machines_are_replaced_one_at_a_time(alate):
+    cluster = alate.start_cluster(2, machine_count=2, thread_count=1)
+    repl = cluster.start_repl()
+    repl.evaluate("""
+      (dataset-put! 'prices '(1 2 3))
+      (define (serve count) (recv (('call from _) (reply from count))) (serve (+ count 1)))
+      (define server (spawn 'a0 (lambda () (serve 0))))""")
+    for index, label in enumerate("ab"):
+        assert repl.evaluate("(call server 'count)") == str(index), repl.get_errors()
+        cluster.run_client("drain", f"{label}0", f"{label}1")
+        alate.run_command("cluster", "stop", "--dir", cluster.directories[index])
+        cluster.add_machine(2, "--threads", 1, "--name-prefix", label, "--machine", label)
+    assert repl.evaluate("(cons (call server 'count) (dataset-ref 'prices))") == "(2 1 2 3)", (
+        repl.get_errors())

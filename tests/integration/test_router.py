@@ -78,3 +78,15 @@ def test_tick_load_benchmark(alate):
     cluster = alate.start_cluster(2, machine_count=2)
     result = cluster.run_client("run", "bench/network/tick_load.scm", "--", 400, 2000, 1)
     assert json.loads(result.stdout)["messages_per_second"] == pytest.approx(2000, rel=0.02)
+
+
+def test_flooded_and_paused_node_stalls_no_neighbor(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("(define target (spawn 'n2 (lambda () (sleep 600)))) (send/ack target 0)")
+    cluster.pause_node("n2")
+    assert repl.evaluate("""
+      (define (send-forever) (try-send target (make-bytevector 9000)) (send-forever))
+      (define sender (spawn 'n0 send-forever))
+      (await (async 'n0 (lambda ()
+        (count (lambda (index) (= index (await (async 'n1 (lambda () index))))) (iota 200)))))
+      """) == "200", repl.get_errors()
