@@ -12,9 +12,28 @@
 ;; elements of `list`.
 (define apply
   (case-lambda
-    ((procedure arguments) (%tail-apply procedure arguments))
+    ((procedure arguments)
+     (cond ((eq? procedure +) (%apply-associative + arguments))
+           ((eq? procedure max) (%apply-associative max arguments))
+           ((eq? procedure min) (%apply-associative min arguments))
+           (else (%tail-apply procedure arguments))))
     ((procedure first arguments) (%tail-apply procedure (cons first arguments)))
+    ((procedure first second arguments)
+     (%tail-apply procedure (cons first (cons second arguments))))
     ((procedure first . rest) (%tail-apply procedure (cons first (apply cons* rest))))))
+
+;; Applies `operator` by a loop, which the native tier compiles to inline arithmetic. A list that is
+;; short, improper or possibly circular takes the general path.
+(define-syntax %apply-associative
+  (syntax-rules ()
+    ((_ operator arguments)
+     (if (and (pair? arguments) (pair? (cdr arguments)))
+         (let loop ((result (car arguments)) (rest (cdr arguments)) (remaining 30000000))
+           (cond ((null? rest) result)
+                 ((and (pair? rest) (> remaining 0))
+                  (loop (operator result (car rest)) (cdr rest) (- remaining 1)))
+                 (else (%tail-apply operator arguments))))
+         (%tail-apply operator arguments)))))
 
 ;; Calls `consumer` with the values that the thunk `producer` returns.
 (define (call-with-values producer consumer)

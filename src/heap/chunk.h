@@ -11,14 +11,21 @@ namespace alate {
 /// A block of consecutive pairs and objects outside the nursery.
 class alignas(16) Chunk {
  public:
+  /// A chunk of at least this size is mapped with huge pages, and is returned to the OS when freed.
+  static constexpr size_t kMappedSize = size_t{2} << 20;
+
   struct Deleter {
-    void operator()(Chunk* chunk) const { std::free(chunk); }
+    void operator()(Chunk* chunk) const {
+      const size_t size = chunk->get_size();
+      size < kMappedSize ? std::free(chunk) : unmap_memory(chunk, size);
+    }
   };
   using Pointer = std::unique_ptr<Chunk, Deleter>;
 
   /// Returns an empty chunk with room for `word_count` words, which must be even.
   static Pointer create(size_t word_count) {
-    void* memory = std::malloc(sizeof(Chunk) + word_count * sizeof(Value));
+    const size_t size = sizeof(Chunk) + word_count * sizeof(Value);
+    void* memory = size < kMappedSize ? std::malloc(size) : map_memory(size);
     if (memory == nullptr) throw std::bad_alloc();
     return Pointer(new (memory) Chunk(word_count));
   }
@@ -34,6 +41,9 @@ class alignas(16) Chunk {
 
  private:
   explicit Chunk(size_t word_count) : capacity_units_(word_count / 2) {}
+
+  static void* map_memory(size_t size);
+  static void unmap_memory(void* memory, size_t size);
 
   // A unit is two words.
   uint32_t used_units_ = 0;

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMinChunkWords = 4;
 /// Below the allocator's mmap threshold, so that freed chunks are reused without page faults.
 constexpr size_t kMaxChunkWords = 15 * 1024;
+/// For heaps of several times this size.
+constexpr size_t kMappedChunkWords = (Chunk::kMappedSize - sizeof(Chunk)) / sizeof(Value);
 
 }  // namespace
 
@@ -127,8 +129,11 @@ void Collector::add_chunk(size_t min_word_count) {
   PrivateHeap& old = *heap_.old_;
   if (old.chunks_ != nullptr) old.chunks_->set_end(top_);
   if (scan_ < top_) unscanned_ranges_.emplace_back(scan_, top_);
-  const size_t word_count = std::max(
-      min_word_count, std::clamp(next_chunk_words_ & ~size_t{1}, kMinChunkWords, kMaxChunkWords));
+  const size_t word_count =
+      next_chunk_words_ >= 2 * kMappedChunkWords
+          ? kMappedChunkWords
+          : std::max(min_word_count,
+                     std::clamp(next_chunk_words_ & ~size_t{1}, kMinChunkWords, kMaxChunkWords));
   Chunk* chunk = old.insert_chunk(old.chunks_, Chunk::create(word_count));
   next_chunk_words_ = old.size_ / sizeof(Value) / 2;
   scan_ = top_ = chunk->get_begin();
@@ -147,10 +152,48 @@ Value* Collector::scan_object(Value* words) {
   return words + header.get_word_count();
 }
 
+/// The common case of scan_survivors, with the state in registers. Stops at the first word that
+/// needs more, or when the chunk is nearly full.
+void Collector::scan_small_objects() {
+  constexpr ptrdiff_t kMaxWordCount = 32;
+  constexpr ptrdiff_t kPrefetchDistance = 64;
+  if (relocation_copy_ != nullptr) return;
+  const uint64_t condemned_begin = condemned_begin_;
+  const uint64_t condemned_size = condemned_size_;
+  const Value* const limit = limit_;
+  Value* scan = scan_;
+  Value* top = top_;
+  for (; scan < top && limit - top >= kMaxWordCount; ++scan) {
+    if (top - scan > kPrefetchDistance) __builtin_prefetch(scan[kPrefetchDistance].get_address());
+    const Value word = *scan;
+    if (word.get_bits() - condemned_begin >= condemned_size || !word.is_pointer()) {
+      if (word.is_header() && Header(word).get_type() >= ObjectType::kEphemeron) break;
+      continue;
+    }
+    Value* source = word.get_address();
+    if (source[0] == kForwarded) {
+      *scan = source[1];
+      continue;
+    }
+    const Value copy = Value::from_address(top, word.get_tag());
+    const size_t word_count = word.is_pair() ? 2 : Header(source[0]).get_word_count();
+    if (word_count > kMaxWordCount) break;
+    for (const Value* unit = source; unit != source + word_count; unit += 2) {
+      std::memcpy(top, unit, 2 * sizeof(Value));
+      top += 2;
+      asm("" : "+r"(top));  // Makes `top` depend on a predicted branch instead of on the header.
+    }
+    source[0] = kForwarded;
+    *scan = source[1] = copy;
+  }
+  scan_ = scan;
+  top_ = top;
+}
+
 [[gnu::flatten]] void Collector::scan_survivors() {
   for (;;) {
     // scan_ advances before the visit, which may replace it by starting a new chunk.
-    while (scan_ < top_) {
+    for (scan_small_objects(); scan_ < top_; scan_small_objects()) {
       if (scan_->is_header()) {
         scan_ = scan_object(scan_);
       } else {

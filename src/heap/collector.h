@@ -48,6 +48,7 @@ class Collector {
   Value evacuate_large_object(Value pointer, Header header);
   void add_chunk(size_t min_word_count);
   Value* scan_object(Value* words);
+  void scan_small_objects();
   void scan_survivors();
   bool is_reachable(Value value) const;
   void process_ephemerons();

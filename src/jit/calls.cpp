@@ -166,7 +166,7 @@ class CallCompiler {
     const bool is_iteration = &scope == &compiler_.get_scope();
     compiler_.continue_in(scope, 0);
     if (is_tail_ && scope.info->has_calls) {
-      scope.blocks[0].is_peeled |= is_iteration;
+      scope.loop_heads[0].is_peeled |= is_iteration;
       if (compiler_.get_instruction().get_opcode() != Opcode::kLoop) compiler_.compile_loop_head();
     } else if (scope.parent == nullptr && scope.info->merge_points.size() > kTinySize) {
       compiler_.request_merge();
@@ -220,7 +220,7 @@ class CallCompiler {
       }
     }
     const auto [version, is_new] =
-        select_version(scope.blocks[Scope::kCallEntry], callee_state, kPreciseEntryVersions);
+        select_version(scope.call_entry, callee_state, kPreciseEntryVersions);
     if (!is_new) callee_state.emit_transition(version.slots);
     if (version.address != nullptr) {
       code_.call(version.address);

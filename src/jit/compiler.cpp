@@ -58,17 +58,18 @@ const uint8_t* Compiler::compile_path() {
   PerfMapWriter perf_map(start_);
   while (!is_finished_) {
     perf_map.set_procedure(code.get_address(), scope_->get_code());
-    if (needs_merge_ && !is_trivial_instruction()) merge_paths(kPreciseBlockVersions);
+    if (needs_merge_ && !is_trivial_instruction()) {
+      merge_paths(scope_->blocks[index_], kPreciseBlockVersions);
+    }
     if (is_finished_) break;
     if (code.get_address() > limit) {
       emit_stub(Stub::Kind::kRetry, std::nullopt, index_);
       break;
     }
-    const bool is_alternative = attempt_ > 0;
+    // Without a merge after it, n polymorphic instructions in sequence could have 2^n paths.
+    if (attempt_ > 0) request_merge();
     state.unpin_registers();
     compile_instruction(*this);
-    // Otherwise n polymorphic instructions in sequence could have 2^n paths.
-    if (is_alternative) request_merge();
   }
   perf_map.finish(code.get_address());
   return start_;
@@ -126,9 +127,9 @@ bool Compiler::is_trivial_instruction() {
   }
 }
 
-void Compiler::merge_paths(size_t precise_count) {
+void Compiler::merge_paths(Block& block, size_t precise_count) {
   needs_merge_ = false;
-  const auto [version, is_new] = select_version(scope_->blocks[index_], state, precise_count);
+  const auto [version, is_new] = select_version(block, state, precise_count);
   if (is_new) {
     cache.account_metadata(sizeof(Block) + sizeof(Version) + version.slots.size() * sizeof(Slot));
     version.address = code.get_address();
@@ -146,7 +147,8 @@ void Compiler::compile_loop_head() {
   // The first iteration is not a version. The loop then starts in the state at the end of an
   // iteration, in which its variables have known types and are in registers.
   needs_merge_ = false;
-  if (std::exchange(scope_->blocks[index_].is_peeled, true)) merge_paths(kPreciseLoopVersions);
+  Block& block = scope_->loop_heads[index_];
+  if (std::exchange(block.is_peeled, true)) merge_paths(block, kPreciseLoopVersions);
   if (is_finished_) return;
   code.dec(kFuel);
   emit_poll(Condition::kL);

@@ -25,9 +25,6 @@ struct Block {
 
 /// One instance of a Code in machine code: the outermost frame, or an inlined call.
 struct Scope {
-  /// The key in `blocks` of the entry for native calls.
-  static constexpr int kCallEntry = -1;
-
   const Code& get_code() const;
   Scope& get_root() { return parent == nullptr ? *this : parent->get_root(); }
   /// Returns the scope of `callee` when it is inlined at instruction `index` of this one.
@@ -40,6 +37,9 @@ struct Scope {
   /// In a root: the total instruction count of its descendants.
   size_t inlined_size = 0;
   std::map<int, Block> blocks;
+  /// Separate from `blocks`, because each of their versions starts by consuming fuel.
+  std::map<int, Block> loop_heads;
+  Block call_entry;  ///< In a root: the targets of `call` instructions.
   std::map<std::pair<int, CodeInfo*>, std::unique_ptr<Scope>> children;
 };
 

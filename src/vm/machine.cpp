@@ -204,8 +204,18 @@ RunStatus Machine::run() {
   }
 }
 
+void Machine::handle_stack_overflow() {
+  constexpr size_t kMaxFramesSize = size_t{2} << 30;
+  stack_.spill_callers(heap_);
+  if (heap_.get_size() < kMaxFramesSize || stack_.estimate_spilled_size() < kMaxFramesSize) return;
+  const UnlimitedAllocation unlimited(heap_);
+  const SchemeError error(ErrorKind::kLimit,
+                          "the recursion is deeper than the limit of 2 GiB of stack frames");
+  inject_raise(make_condition(heap_, error, capture_backtrace()));
+}
+
 bool Machine::poll() {
-  if (stack_.frame > stack_.limit) stack_.spill_callers(heap_);
+  if (stack_.frame > stack_.limit) handle_stack_overflow();
   if (heap_.needs_collection()) collect(CollectionKind::kMinor);
   heap_.registers.fuel = kFuelPerPoll;
   is_interrupted_.store(false, std::memory_order_relaxed);

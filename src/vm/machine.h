@@ -98,6 +98,7 @@ class Machine final : public CallContext, private RootScanner {
   Step complete_instruction(Value result);
   Step handle_request();
   void raise_error();
+  void handle_stack_overflow();
 
   // interpreter.cpp
   Step interpret();

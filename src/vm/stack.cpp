@@ -145,6 +145,19 @@ void Stack::spill_callers(Heap& heap) {
   frame = bottom;
 }
 
+size_t Stack::estimate_spilled_size() const {
+  constexpr int kMaxObjectCount = 8192;
+  size_t word_count = 0;
+  size_t end = parent_end_;
+  Value frames = parent_;
+  for (int index = 0; index < kMaxObjectCount && FramesRef::matches(frames); ++index) {
+    if (FramesRef(frames).get_length() < FramesRef::kFirstFrameSlot) break;
+    word_count += std::exchange(end, load_slot(frames, FramesRef::kParentEndSlot).get_fixnum());
+    frames = load_slot(frames, FramesRef::kParentSlot);
+  }
+  return word_count * sizeof(Value);
+}
+
 Value Stack::capture_callers(Heap& heap) {
   spill_callers(heap);
   if (FramesRef::matches(parent_) && FramesRef(parent_).get_length() == parent_end_) return parent_;

@@ -50,6 +50,9 @@ class Stack {
 
   /// Moves all frames but the current one to the heap.
   void spill_callers(Heap& heap);
+  /// A lower bound, in bytes, on the frames in the heap. It is exact unless they are in thousands
+  /// of objects.
+  size_t estimate_spilled_size() const;
   /// Spills, and returns a FramesRef for the frames that the current one returns to.
   Value capture_callers(Heap& heap);
   /// Drops every frame; the next restore_caller continues with `frames`.

@@ -30,6 +30,16 @@ PRELUDE = """
         (else 5)))
 (define (to-integer x) (if (exact-integer? x) x 6))
 (define (to-index x) (modulo (to-integer x) 4))
+(define (dispatch-step count a b)
+  (if (= count 0)
+      a
+      ((vector-ref (vector swap-step add-step dispatch-step nest-step) (to-index (+ count b)))
+       (- count 1) a b)))
+(define (swap-step count a b) (dispatch-step count b a))
+(define (add-step count a . rest) (dispatch-step count (+ a (car rest)) 1))
+(define (nest-step count a b) (- (dispatch-step count a 2) b))
+(define (sum-continuing count a k)
+  (if (= count 0) (k a) (sum-continuing (- count 1) a (lambda (x) (k (+ x a))))))
 (define (report procedure . arguments)
   (write (guard (error ((error-object? error)
                         (list (error-object-message error) (error-backtrace error))))
@@ -62,6 +72,8 @@ NUMBER_TEMPLATES = [
     "((lambda (V W) M) N N)", "((if T + max) N N)", "(apply (if T - min) (list N N))",
     "((if T (lambda (V W) M) (lambda (V W . rest) M)) N N)",
     "((vector-ref (vector - abs limit select) (to-index counter)) N)",
+    "(dispatch-step 6 N N)", "(call/cc (lambda (k) (sum-continuing 2 N k)))",
+    "(sum-continuing 3 N (lambda (V) (let ((W N)) M)))",
     "(select N)", "(select N N N)",
     "(do ((i 0 (+ i 1)) (V N (limit M)) (W N V))\n ((= i 5) M))",
     "(do ((i 0 (+ i 1)) (V 0.5 (+ 0.25 M)) (W 1 V)) ((= i 4) M))",

@@ -43,6 +43,17 @@
                (if (< (cdr result) 500) ((car result) result) (cdr result)))
              500.0)
 
+;; Tail calls whose targets vary enter procedures that are also loop heads.
+(define (compute-tak return x y z)
+  (if (< y x)
+      (call/cc (lambda (return)
+                 (compute-tak return
+                              (call/cc (lambda (return) (compute-tak return (- x 1) y z)))
+                              (call/cc (lambda (return) (compute-tak return (- y 1) z x)))
+                              (call/cc (lambda (return) (compute-tak return (- z 1) x y))))))
+      (return z)))
+(check-equal (call/cc (lambda (return) (compute-tak return 18 12 6))) 7)
+
 ;; An error in an inlined callee has the backtrace that it had before compilation.
 (define (get-head items) (car items))
 (define (double-head items) (* 2 (get-head items)))

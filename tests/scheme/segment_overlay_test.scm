@@ -1,0 +1,70 @@
+;; A write to a large graph that several processes have received must be visible to the writer in
+;; every way, and to no other process.
+(load "tests/scheme/check.scm")
+
+(define-record-type item (make-item weight) item? (weight item-weight set-item-weight!))
+
+(define graph
+  (vector-append
+   (vector (list 1 2 3) (make-item 1) (f64vector 1.0 2.0) (string-copy "abc") (iota 2000))
+   (make-vector 1200000 0)))
+
+(define (run-in-worker procedure)
+  (let ((parent (self)) (graph graph))
+    (spawn-link (lambda () (send parent (procedure graph))))
+    (recv)))
+
+(define (write-fields! graph)
+  (set-car! (vector-ref graph 0) (list 'new))
+  (set-cdr! (cdr (vector-ref graph 0)) (list 30 40))
+  (set-item-weight! (vector-ref graph 1) 1e300)
+  (f64vector-set! (vector-ref graph 2) 1 0.5)
+  (f64vector-set! (vector-ref graph 2) 1 2.5))
+
+(define (read-fields graph)
+  (list (car (vector-ref graph 0)) (caddr (vector-ref graph 0))
+        (item-weight (vector-ref graph 1)) (f64vector-ref (vector-ref graph 2) 1)))
+
+(define written '((new) 30 1e300 2.5))
+
+(define (check-after-writes observe expected)
+  (check-equal (run-in-worker (lambda (graph) (write-fields! graph) (observe graph))) expected)
+  (check-equal (run-in-worker read-fields) '(1 3 1 2.0))
+  (check-equal (read-fields graph) '(1 3 1 2.0)))
+
+(define (has-private-copy?)
+  (> (cdr (assq 'memory (process-info (self)))) 5000000))
+
+;; Repeated sends move the graph to a segment, and make the procedures above hot.
+(do ((index 0 (+ index 1))) ((= index 300)) (check-after-writes read-fields written))
+
+(check-after-writes (lambda (graph)
+                      (sleep 0.001)
+                      (collect-garbage)
+                      (let ((copied? (has-private-copy?))) (cons copied? (read-fields graph))))
+                    (cons #f written))
+
+;; Built-in procedures, `apply` and sends see the writes.
+(check-after-writes (lambda (graph) (length (vector-ref graph 0))) 4)
+(check-after-writes (lambda (graph) (apply + (cdr (vector-ref graph 0)))) 72)
+(check-after-writes (lambda (graph) (list (list (vector-ref graph 2)))) '((#f64(1.0 2.5))))
+(check-after-writes (lambda (graph) (send (self) graph) (read-fields (recv))) written)
+(check-after-writes (lambda (graph)
+                      (let ((setting (make-parameter #f)) (worker (self)))
+                        (parameterize ((setting (vector-ref graph 1)))
+                          (spawn (lambda () (send worker (item-weight (setting))))))
+                        (recv)))
+                    1e300)
+
+;; The writes survive a write by a built-in procedure, many more writes and a long computation.
+(for-each
+ (lambda (action) (check-after-writes (lambda (graph) (action graph) (read-fields graph)) written))
+ (list (lambda (graph) (string-set! (vector-ref graph 3) 0 #\x))
+       (lambda (graph)
+         (do ((rest (vector-ref graph 4) (cdr rest))) ((= (car rest) 1000)) (set-car! rest 0)))
+       (lambda (graph) (do ((index 0 (+ index 1))) ((= index 3000000))))))
+
+;; An uncaught object carries the writes to a monitor.
+(let ((graph graph))
+  (spawn-monitor (lambda () (write-fields! graph) (raise (vector-ref graph 0))))
+  (check-equal (recv (('down _ _ reason) reason)) '((new) 2 30 40)))
