@@ -152,7 +152,10 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
   if (has_dependencies && !host_.prepare_dependencies(route.node, dependencies)) return false;
   if (!pending_fences_.empty()) send_fences(route.node);
   if (starts_watch(signal.kind)) {
-    watches_.add_watch(signal, route);
+    // A repeated kLink may have been held while the link ended.
+    if (signal.kind != SignalKind::kLink || host_.is_watch_held(signal)) {
+      watches_.add_watch(signal, route);
+    }
   } else if (signal.kind == SignalKind::kDemonitor ||
              (ends_link(signal.kind) &&
               !host_.is_watch_held({SignalKind::kLink, signal.sender, signal.target}))) {

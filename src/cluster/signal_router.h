@@ -142,7 +142,7 @@ class SignalRouter final : public Service {
   /// Signals that must arrive, for a node that is down.
   struct ParkedSignals {
     std::vector<RoutedSignal> signals;
-    Instant start_time;
+    Instant expiry;
   };
   struct FrozenProcess {
     std::set<NodeId> bounced_nodes;

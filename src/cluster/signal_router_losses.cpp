@@ -8,6 +8,8 @@ namespace {
 
 constexpr auto kParkedRetryInterval = std::chrono::seconds(4);
 constexpr auto kParkedRetention = std::chrono::minutes(10);
+/// A process may have left just before the exit, and the directory may not know that yet.
+constexpr auto kRetentionAfterExit = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -96,10 +98,6 @@ void SignalRouter::fail_held_signals(GlobalId pid, NodeId node) {
   const auto signals = take_held_signals(pid, [](const RoutedSignal&) { return true; });
   mark_losses(signals, node);
   abandon_unsent_signals(signals, node);
-  if (const auto parked = parked_signals_.find(node);
-      parked != parked_signals_.end() && endpoint_.has_exited(node)) {
-    parked->second.signals.clear();
-  }
 }
 
 void SignalRouter::abandon_unsent_signals(const std::vector<RoutedSignal>& signals, NodeId node) {
@@ -137,14 +135,14 @@ void SignalRouter::park_signal(const RoutedSignal& signal, NodeId node) {
   const bool has_payload = is_answer(signal.kind) || signal.kind == SignalKind::kMoved;
   parked->second.signals.push_back(has_payload ? make_node_down_substitute(signal, self_) : signal);
   if (!is_new) return;
-  parked->second.start_time = endpoint_.get_now();
+  parked->second.expiry = endpoint_.get_now() + kParkedRetention;
   endpoint_.start_timer(kParkedRetryInterval, [this, node] { sweep_parked_signals(node); });
 }
 
 void SignalRouter::retry_parked_signals(NodeId node) {
   const auto parked = parked_signals_.find(node);
   if (parked == parked_signals_.end()) return;
-  if (!membership_.is_down(node)) parked->second.start_time = endpoint_.get_now();
+  if (!membership_.is_down(node)) parked->second.expiry = endpoint_.get_now() + kParkedRetention;
   for (const RoutedSignal& signal : std::exchange(parked->second.signals, {})) {
     const bool is_moved = signal.kind == SignalKind::kMoved;
     route_signal(signal, is_moved ? encode_fields(get_route(signal.sender)) : Bytes());
@@ -153,8 +151,11 @@ void SignalRouter::retry_parked_signals(NodeId node) {
 
 /// Retries periodically, because the targets may migrate to a node that is reachable.
 void SignalRouter::sweep_parked_signals(NodeId node) {
-  const ParkedSignals& parked = parked_signals_.at(node);
-  if (parked.signals.empty() || endpoint_.get_now() - parked.start_time > kParkedRetention) {
+  ParkedSignals& parked = parked_signals_.at(node);
+  if (endpoint_.has_exited(node)) {
+    parked.expiry = std::min(parked.expiry, endpoint_.get_now() + kRetentionAfterExit);
+  }
+  if (parked.signals.empty() || endpoint_.get_now() > parked.expiry) {
     parked_signals_.erase(node);
     return;
   }
