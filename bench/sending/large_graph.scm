@@ -8,6 +8,7 @@
 (load "bench/sending/common.scm")
 
 (define graph-size (* (get-option "--megabytes" 50) 1000000))
+(define shortcut-stride (get-option "--stride" 2654435761))  ; 1 gives sequential edges.
 (define vertex-count (quotient graph-size 32))
 ;; Nurseries, network buffers and other memory that a node keeps once it has been busy.
 (define fixed-allowance 20000000)
@@ -18,7 +19,7 @@
 (define (get-label vertex) (vector-ref vertex 0))
 (define (get-next vertex) (vector-ref vertex 1))
 (define (get-shortcut vertex) (vector-ref vertex 2))
-(define (get-shortcut-index index) (modulo (+ 2 (* index 2654435761)) vertex-count))
+(define (get-shortcut-index index) (modulo (+ 2 (* index shortcut-stride)) vertex-count))
 
 ;; Each graph has its own labels, so that no node has its content from an earlier scenario.
 (define (build-graph first-label)

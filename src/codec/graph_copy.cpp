@@ -88,7 +88,7 @@ GraphCopy::GraphCopy(CopyPolicy policy, Value* destination)
       log_top_(log_begin_) {}
 
 void GraphCopy::set_size_limit(size_t size) {
-  limit_ = begin_ + std::min(size, kBufferReservation) / sizeof(Value);
+  limit_ = begin_ + std::min(size, kBufferReservation) / (2 * sizeof(Value)) * 2;
 }
 
 const GraphCopy::Findings& GraphCopy::get_findings() const { return buffers_.findings; }

@@ -7,6 +7,7 @@
 #include "codec/graph_reader.h"
 #include "codec/graph_writer.h"
 #include "codec/node_blob.h"
+#include "codec/segment_memory.h"
 #include "objects/bound_object.h"
 
 namespace alate {
@@ -18,6 +19,7 @@ constexpr size_t kMaxInlineSize = size_t{1} << 20;
 constexpr ByteView kIndirectMarker = "\x01";
 
 void move_encoding_to_blob(Bytes& output, size_t start_offset, Dependencies& dependencies) {
+  check_segment_memory();
   const auto& segment = SegmentInstance::create_bytevector(ByteView(output).substr(start_offset));
   dependencies.blobs.emplace_back(&obtain_blob(segment));
   output.resize(start_offset);

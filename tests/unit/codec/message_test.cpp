@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "codec/freeze.h"
-#include "codec/segment_instance.h"
+#include "codec/graph_copy.h"
 #include "codec/snapshot.h"
 #include "objects/shared_cell.h"
 #include "unit/codec/random_graph.h"
@@ -36,6 +36,17 @@ TEST_F(MessageTest, PreservesRandomGraphsAndTheirSource) {
     const Value graph = generate_graph(heap_, seed, 100);
     ASSERT_TRUE(are_isomorphic(expected, transfer_value(graph))) << "seed " << seed;
     ASSERT_TRUE(are_isomorphic(expected, graph)) << "seed " << seed;
+  }
+}
+
+TEST_F(MessageTest, ACopyStopsAtAnySizeLimit) {
+  const Value list = heap_.make_list(std::vector<Value>(100, kTrue));
+  for (size_t size_limit = 0; size_limit < 64; ++size_limit) {
+    GraphCopy copy({});
+    copy.set_size_limit(size_limit);
+    copy.add_root(list);
+    EXPECT_TRUE(copy.has_exceeded_limit());
+    EXPECT_LE(copy.get_size(), size_limit);
   }
 }
 
