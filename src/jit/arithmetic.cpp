@@ -127,7 +127,9 @@ bool compile_arithmetic(Compiler& compiler, const Operation& operation) {
 }
 
 bool compile_division(Compiler& compiler, const Operation& operation) {
-  if (specialize_numbers(compiler, operation) != Type::kFloat) return false;
+  const Type type = specialize_numbers(compiler, operation);
+  if (type != Type::kFloat)
+    return type == Type::kFixnum && compile_exact_division(compiler, operation);
   const Slot divisor = compiler.state[operation[1]];
   if (divisor.constant == Value{}) return false;
   if (divisor.type == Type::kFixnum && !divisor.is_constant()) {

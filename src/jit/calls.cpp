@@ -16,6 +16,8 @@ namespace {
 
 /// The number of different callees that one call site specializes on.
 constexpr int kMaxKnownCalleeCount = 2;
+/// The longest list that `apply` spreads with inline code.
+constexpr int kMaxSpreadCount = 8;
 constexpr size_t kPreciseEntryVersions = 3;
 
 // Limits on inlining. Sizes are instruction counts.
@@ -63,7 +65,10 @@ class CallCompiler {
         return_index_(is_tail_ ? compiler.get_scope().call_index : compiler.get_index()) {}
 
   void compile() {
-    if (instruction_.get_opcode() == Opcode::kTailApply) return compile_general_call();
+    if (instruction_.get_opcode() == Opcode::kTailApply && !spread_arguments()) {
+      if (!compiler_.is_finished()) compile_general_call();
+      return;
+    }
     CodeInfo* info = state_[callee_].get_code_info();
     if (info == nullptr && compiler_.get_attempt() < kMaxKnownCalleeCount) {
       if (!compiler_.require_sample(callee_)) return;
@@ -73,11 +78,58 @@ class CallCompiler {
   }
 
  private:
+  /// Turns a kTailApply into a call with as many arguments as the sample list has.
+  bool spread_arguments() {
+    const int list = compiler_.get_slot(instruction_.get_b());
+    if (!compiler_.can_speculate() || !compiler_.require_sample(list)) return false;
+    Value tail = compiler_.samples[list];
+    int count = 0;
+    for (; tail.is_pair() && count < kMaxSpreadCount; ++count) tail = get_cdr(tail);
+    if (tail == kAbsent) compiler_.samples[list] = kAbsent;
+    if (!compiler_.require_sample(list) || !tail.is_null()) return false;
+
+    const int callee = compiler_.append_slots(count + 2);
+    const int rest = callee + count + 1;
+    compiler_.define_copy(rest, list);
+    for (int index = 0; index <= count; ++index) {
+      state_.unpin_registers();
+      emit_type_test(code_, state_.load_gpr(rest), index < count ? Type::kPair : Type::kNull);
+      compiler_.retry_if(Condition::kNZ);
+      if (index == count) break;
+      compile_word_load(compiler_, callee + 1 + index, rest, Value::kPairTag, 0);
+      compile_word_load(compiler_, rest, rest, Value::kPairTag, 1);
+    }
+    state_[rest] = {};
+    compiler_.define_copy(callee, compiler_.get_slot(instruction_.get_a()));
+    callee_ = callee;
+    argument_count_ = count;
+    return true;
+  }
+
+  /// Sets `clause` to the clause of the `case-lambda` callee that accepts the arguments, and
+  /// returns its code, or nullptr if that is unknown.
+  CodeInfo* specialize_clause(const Code& dispatcher, int clause) {
+    if (const Value callee = state_[callee_].constant; callee != kAbsent) {
+      compiler_.define_constant(clause, select_clause(ClosureRef(callee), argument_count_));
+      return state_[clause].get_code_info();
+    }
+    if (!compiler_.can_speculate() || !compiler_.require_sample(callee_)) return nullptr;
+    for (size_t index = 0; index < dispatcher.get_definition().free_count; ++index) {
+      compile_word_load(compiler_, clause, callee_, Value::kClosureTag,
+                        1 + ClosureRef::kFirstFreeSlot + index);
+      CodeInfo* info = specialize_code(compiler_, clause);
+      if (info == nullptr || info->code->accepts(argument_count_)) return info;
+    }
+    return nullptr;
+  }
+
   void compile_known_call(CodeInfo* info) {
-    Value clause = state_[callee_].constant;
-    if (clause != kAbsent) {
-      clause = select_clause(ClosureRef(clause), argument_count_);
-      info = &compiler_.cache.ensure_info(ClosureRef(clause).get_code());
+    int closure = callee_;
+    if (info->code->get_definition().is_dispatcher) {
+      closure = compiler_.get_temporary();
+      info = specialize_clause(*info->code, closure);
+      if (compiler_.is_finished()) return;
+      if (info == nullptr) return compile_general_call();
     }
     const Code& code = *info->code;
     if (!code.accepts(argument_count_)) return compile_general_call();
@@ -85,11 +137,8 @@ class CallCompiler {
     if (!is_compilable(code)) return compile_general_call();
 
     const bool is_inlined = return_scope_ && should_inline(*return_scope_, return_index_, *info);
-    if (clause != kAbsent) {
-      if (!is_inlined) specialize_procedure_arguments();
-      if (clause != state_[callee_].constant) compiler_.define_constant(callee_, clause);
-      state_[callee_].detail = reinterpret_cast<uint64_t>(info);
-    }
+    if (!is_inlined && state_[closure].is_constant()) specialize_procedure_arguments();
+    compiler_.define_copy(callee_, closure);
     if (code.get_definition().has_rest) collect_rest(code.get_definition().required_count);
     build_frame();
     if (is_inlined) {
@@ -294,7 +343,7 @@ class CallCompiler {
   FrameState& state_;
   const Instruction instruction_;
   const bool is_tail_;
-  const int callee_;
+  int callee_;
   int argument_count_;
   const int base_;  ///< The slot that becomes the callee's R[0].
   /// The scope and the kCall that receive the result. Null for a tail call in the outermost frame.

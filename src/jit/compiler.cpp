@@ -26,6 +26,7 @@ Compiler::Compiler(CodeCache& code_cache, const Context& context, Samples initia
       scope_(context.scope),
       index_(context.index),
       start_(code.get_address()) {
+  state.get_slots().resize(count_slots(*scope_));
   release_dead_slots(index_);
 }
 
@@ -86,11 +87,20 @@ void Compiler::release_dead_slots(int index) {
   }
 }
 
+int Compiler::append_slots(int count) {
+  const int first = state.get_slot_count();
+  state.get_slots().resize(first + count);
+  samples.resize(first + count);
+  return first;
+}
+
 void Compiler::release_operands() {
   if (can_fall_through(get_instruction().get_opcode())) release_dead_slots(index_ + 1);
 }
 
 void Compiler::continue_at(int index) {
+  state.get_slots().resize(count_slots(*scope_));
+  samples.resize(count_slots(*scope_));
   index_ = index;
   attempt_ = 0;
   needs_merge_ |= scope_->info->merge_points[index];
@@ -99,8 +109,6 @@ void Compiler::continue_at(int index) {
 
 void Compiler::continue_in(Scope& scope, int index) {
   scope_ = &scope;
-  state.get_slots().resize(count_slots(scope));
-  samples.resize(count_slots(scope));
   continue_at(index);
 }
 

@@ -52,6 +52,8 @@ class Compiler {
     return scope_->base + static_cast<int>(register_index);
   }
   int get_temporary(int index = 0) const { return count_slots(*scope_) - 1 - index; }
+  /// Returns the first of `count` further temporaries, which last until the next instruction.
+  int append_slots(int count);
   int get_attempt() const { return attempt_; }
   bool can_speculate() const { return attempt_ < kGeneralAttempt; }
   bool is_finished() const { return is_finished_; }

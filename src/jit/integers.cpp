@@ -1,6 +1,7 @@
 // Operations on fixnums alone, and on characters.
 #include <functional>
 
+#include "data/unicode.h"
 #include "jit/operations.h"
 #include "vm/fast_arithmetic.h"
 
@@ -188,7 +189,58 @@ bool compile_character_comparison(Compiler& compiler, const Operation& operation
   return true;
 }
 
+/// Looks up the result of a predicate or a mapping for an ASCII character.
+template <auto kFunction>
+bool compile_ascii_lookup(Compiler& compiler, const Operation& operation) {
+  static const auto results = [] {
+    std::array<Value, 128> table;
+    for (char32_t character = 0; character < table.size(); ++character) {
+      const auto result = kFunction(character);
+      table[character] = std::is_same_v<decltype(result), const bool>
+                             ? Value::from_boolean(result)
+                             : Value::from_character(result);
+    }
+    return table;
+  }();
+  if (!expect_arguments(compiler, operation, Type::kCharacter)) return false;
+  compiler.code.mov(rax, compiler.state.load_gpr(operation[0]));
+  compiler.code.shr(eax, kCharacterShift);
+  compiler.code.cmp(eax, results.size());
+  compiler.generalize_if(Condition::kAE);
+  compiler.code.load_address(rcx, results.data());
+  compiler.code.mov(rax, x86::qword_ptr(rcx, rax, 3));
+  compiler.define_gpr(operation.result, rax, classify_value(results[0]));
+  return true;
+}
+
+bool is_digit(char32_t character) { return get_digit_value(character).has_value(); }
+
+/// A comparison of three fixnums, such as `(<= 0 index limit)`.
+template <Condition kCondition>
+bool compile_range_test(Compiler& compiler, const Operation& operation) {
+  if (!expect_arguments(compiler, operation)) return false;
+  const x86::Gp first = compiler.state.load_gpr(operation[0]);
+  const x86::Gp second = compiler.state.load_gpr(operation[1]);
+  const x86::Gp third = compiler.state.load_gpr(operation[2]);
+  const asmjit::Label done = compiler.code.newLabel();
+  compiler.code.cmp(first, second);
+  compiler.code.short_().j(x86::negateCond(kCondition), done);
+  compiler.code.cmp(second, third);
+  compiler.code.bind(done);
+  compiler.define_boolean(operation.result, kCondition, std::nullopt);
+  return true;
+}
+
 constexpr Intrinsic kIntrinsics[] = {
+    {"<", 3, compile_range_test<Condition::kL>},
+    {"<=", 3, compile_range_test<Condition::kLE>},
+    {"char-alphabetic?", 1, compile_ascii_lookup<is_alphabetic>},
+    {"char-numeric?", 1, compile_ascii_lookup<is_digit>},
+    {"char-whitespace?", 1, compile_ascii_lookup<is_whitespace>},
+    {"char-upper-case?", 1, compile_ascii_lookup<is_upper_case>},
+    {"char-lower-case?", 1, compile_ascii_lookup<is_lower_case>},
+    {"char-upcase", 1, compile_ascii_lookup<upcase_character>},
+    {"char-downcase", 1, compile_ascii_lookup<downcase_character>},
     {"quotient", 2, compile_division<Division::kQuotient>},
     {"truncate-quotient", 2, compile_division<Division::kQuotient>},
     {"remainder", 2, compile_division<Division::kRemainder>},
@@ -211,6 +263,14 @@ constexpr Intrinsic kIntrinsics[] = {
 };
 
 }  // namespace
+
+bool compile_exact_division(Compiler& compiler, const Operation& operation) {
+  const int remainder = compiler.get_temporary(1);
+  compile_division<Division::kRemainder>(compiler, {operation.arguments, remainder});
+  compiler.code.cmp(compiler.state.load_gpr(remainder), 0);
+  compiler.generalize_if(Condition::kNE);
+  return compile_division<Division::kQuotient>(compiler, operation);
+}
 
 std::span<const Intrinsic> get_integer_intrinsics() { return kIntrinsics; }
 

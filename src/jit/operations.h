@@ -94,6 +94,11 @@ void emit_builtin_call(Compiler& compiler, const BuiltinEntry& entry, const Oper
 /// Returns `count` consecutive slots.
 std::vector<int> list_slots(int first, size_t count);
 
+// integers.cpp
+
+/// The intrinsic for `/` on two fixnums, where the second divides the first.
+bool compile_exact_division(Compiler& compiler, const Operation& operation);
+
 // calls.cpp
 
 /// For kCall, kTailCall and kTailApply.

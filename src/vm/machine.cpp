@@ -86,6 +86,7 @@ void Machine::attach(Fiber& fiber) {
 
 void Machine::detach() {
   if (stack_.frame - stack_.bottom > kMaxSavedCallerWords) stack_.spill_callers(heap_);
+  stack_.release_extension();
   operand_ = kFalse;
   // A process that has handled a message usually keeps nothing of it, and needs no collection.
   if (save_state() || host_.may_hold_young_root() || !heap_.try_detach_without_survivors()) {
@@ -110,6 +111,7 @@ bool Machine::save_state() {
 
 void Machine::discard() {
   heap_.discard();
+  stack_.release_extension();
   Fiber& fiber = *std::exchange(fiber_, nullptr);
   fiber.words_.reset();
   fiber.word_count_ = fiber.capacity_ = 0;
@@ -204,10 +206,14 @@ RunStatus Machine::run() {
   }
 }
 
-void Machine::handle_stack_overflow() {
+void Machine::enforce_recursion_limit() {
   constexpr size_t kMaxFramesSize = size_t{2} << 30;
-  stack_.spill_callers(heap_);
-  if (heap_.get_size() < kMaxFramesSize || stack_.estimate_spilled_size() < kMaxFramesSize) return;
+  // Any other instruction is being retried, and may have work in progress.
+  const bool can_raise = stack_.pc == Stack::get_code(stack_.frame).instructions ||
+                         stack_.pc->get_opcode() == Opcode::kLoop;
+  if (!can_raise || heap_.get_size() < kMaxFramesSize ||
+      stack_.estimate_spilled_size() < kMaxFramesSize)
+    return;
   const UnlimitedAllocation unlimited(heap_);
   const SchemeError error(ErrorKind::kLimit,
                           "the recursion is deeper than the limit of 2 GiB of stack frames");
@@ -215,8 +221,12 @@ void Machine::handle_stack_overflow() {
 }
 
 bool Machine::poll() {
-  if (stack_.frame > stack_.limit) handle_stack_overflow();
-  if (heap_.needs_collection()) collect(CollectionKind::kMinor);
+  if (stack_.frame > stack_.limit && !stack_.try_extend()) stack_.spill_callers(heap_);
+  if (heap_.needs_collection()) {
+    stack_.spill_if_persistently_deep(heap_);
+    collect(CollectionKind::kMinor);
+    enforce_recursion_limit();
+  }
   heap_.registers.fuel = kFuelPerPoll;
   is_interrupted_.store(false, std::memory_order_relaxed);
   return host_.should_yield();

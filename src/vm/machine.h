@@ -98,7 +98,7 @@ class Machine final : public CallContext, private RootScanner {
   Step complete_instruction(Value result);
   Step handle_request();
   void raise_error();
-  void handle_stack_overflow();
+  void enforce_recursion_limit();
 
   // interpreter.cpp
   Step interpret();

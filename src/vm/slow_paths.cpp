@@ -201,7 +201,11 @@ std::string_view Machine::get_current_builtin_name() const {
       break;
     case Opcode::kTailApply:
       callee = stack_.frame[instruction.get_a()];
-      argument_count = spread_arguments_.size();
+      argument_count = 0;
+      for (Value rest = stack_.frame[instruction.get_b()];
+           rest.is_pair() && argument_count < kMaxSpreadCount; rest = get_cdr(rest)) {
+        ++argument_count;
+      }
       break;
     default:
       return get_opcode_info(instruction.get_opcode()).procedure;

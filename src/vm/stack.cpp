@@ -9,11 +9,21 @@
 namespace alate {
 namespace {
 
-constexpr size_t kReservedSize = 2 * Stack::kCapacityWords * sizeof(Value);
+constexpr size_t kExtendedWords = size_t{1} << 23;
+/// The part of the buffer that stays resident.
+constexpr size_t kRetainedSize = 2 * Stack::kCapacityWords * sizeof(Value);
+constexpr size_t kReservedSize = kRetainedSize + kExtendedWords * sizeof(Value);
 constexpr size_t kMaxRestoredWords = 1024;
 
+void advise_extension(Value* bottom, int advice) {
+  madvise(bottom - kLinkWords + kRetainedSize / sizeof(Value), kReservedSize - kRetainedSize,
+          advice);
+}
+
 Value* reserve_stack() {
-  return static_cast<Value*>(reserve_address_space(kReservedSize)) + kLinkWords;
+  Value* bottom = static_cast<Value*>(reserve_address_space(kReservedSize)) + kLinkWords;
+  advise_extension(bottom, MADV_HUGEPAGE);
+  return bottom;
 }
 
 /// Calls `visit(index)` on each register below `count` that is live before `instruction`.
@@ -132,6 +142,25 @@ const Instruction* Stack::get_call(Value* registers) const {
   return has_young_word;
 }
 
+bool Stack::try_extend() {
+  if (limit == bottom + kExtendedWords) return false;
+  limit = bottom + kExtendedWords;
+  return true;
+}
+
+void Stack::shrink_buffer() {
+  limit = bottom + kCapacityWords;
+  advise_extension(bottom, MADV_DONTNEED);
+}
+
+void Stack::spill_if_persistently_deep(Heap& heap) {
+  constexpr int kMaxDeepCollectionCount = 3;
+  deep_collection_count_ = frame > bottom + kCapacityWords ? deep_collection_count_ + 1 : 0;
+  if (deep_collection_count_ <= kMaxDeepCollectionCount) return;
+  deep_collection_count_ = 0;
+  spill_callers(heap);
+}
+
 void Stack::spill_callers(Heap& heap) {
   if (frame == bottom) return;
   const Header header(ObjectType::kFrames, FramesRef::kFirstFrameSlot + (frame - bottom));
@@ -158,7 +187,7 @@ size_t Stack::estimate_spilled_size() const {
   return word_count * sizeof(Value);
 }
 
-Value Stack::capture_callers(Heap& heap) {
+[[gnu::flatten]] Value Stack::capture_callers(Heap& heap) {
   spill_callers(heap);
   if (FramesRef::matches(parent_) && FramesRef(parent_).get_length() == parent_end_) return parent_;
   const Value frames = Heap::initialize_object(heap.allocate_unchecked(4),
@@ -185,7 +214,7 @@ void Stack::link_frames(std::span<const Value> words) {
   }
 }
 
-bool Stack::restore_caller() {
+[[gnu::flatten]] bool Stack::restore_caller() {
   while (!parent_.is_false()) {
     if (!FramesRef::matches(parent_)) throw_malformed_frames();
     const std::span<const Value> slots = FramesRef(parent_).get_slots();

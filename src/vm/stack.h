@@ -23,8 +23,7 @@ struct FrameLink {
 /// Both tiers use this layout.
 class Stack {
  public:
-  /// A frame may be entered only if its R[0] is at most this far from the oldest frame's. Beyond
-  /// that there is room for the frame itself and for what native code inlines into it.
+  /// The initial distance from `bottom` to `limit`.
   static constexpr size_t kCapacityWords = size_t{1} << 17;
 
   explicit Stack(const NativeTier* native_tier);
@@ -47,6 +46,16 @@ class Stack {
     parent_end_ = 0;
     restored_word_count_ = 0;
   }
+
+  /// Raises `limit`, unless it is already raised. Returns whether it did.
+  bool try_extend();
+  /// Undoes try_extend and frees the extra memory. No frame may be beyond the initial limit.
+  void release_extension() {
+    if (limit != bottom + kCapacityWords) [[unlikely]]
+      shrink_buffer();
+  }
+  /// Call before a collection. Spills frames that several collections in a row have had to scan.
+  void spill_if_persistently_deep(Heap& heap);
 
   /// Moves all frames but the current one to the heap.
   void spill_callers(Heap& heap);
@@ -79,12 +88,15 @@ class Stack {
   Value* frame;                     ///< R[0] of the current frame.
   const Instruction* pc = nullptr;  ///< The instruction that the current frame executes next.
   Value* const bottom;              ///< R[0] of the oldest frame.
-  Value* const limit;               ///< bottom + kCapacityWords
+  /// A frame may be entered only if its R[0] is at most here. Beyond it there is room for the frame
+  /// itself and for what native code inlines into it.
+  Value* limit;
   const void* const interpreter_return_address;
 
  private:
   const Instruction* get_call(Value* registers) const;
   bool save_callers(Value* slots, const Heap& heap) const;
+  void shrink_buffer();
   void link_frames(std::span<const Value> words);
 
   const NativeTier* native_tier_;
@@ -93,6 +105,7 @@ class Stack {
   /// Since frames were last moved to the heap. restore_caller brings back one frame at first, so
   /// that capturing again is cheap, and then more in proportion to this.
   size_t restored_word_count_ = 0;
+  int deep_collection_count_ = 0;
 };
 
 }  // namespace alate

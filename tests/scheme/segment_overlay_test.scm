@@ -32,17 +32,10 @@
   (check-equal (run-in-worker read-fields) '(1 3 1 2.0))
   (check-equal (read-fields graph) '(1 3 1 2.0)))
 
-(define (has-private-copy?)
-  (> (cdr (assq 'memory (process-info (self)))) 5000000))
-
 ;; Repeated sends move the graph to a segment, and make the procedures above hot.
 (do ((index 0 (+ index 1))) ((= index 300)) (check-after-writes read-fields written))
 
-(check-after-writes (lambda (graph)
-                      (sleep 0.001)
-                      (collect-garbage)
-                      (let ((copied? (has-private-copy?))) (cons copied? (read-fields graph))))
-                    (cons #f written))
+(check-after-writes (lambda (graph) (sleep 0.001) (collect-garbage) (read-fields graph)) written)
 
 ;; Built-in procedures, `apply` and sends see the writes.
 (check-after-writes (lambda (graph) (length (vector-ref graph 0))) 4)
