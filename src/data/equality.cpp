@@ -6,6 +6,7 @@
 #include "bytecode/closure.h"
 #include "data/hash_table.h"
 #include "data/hashing.h"
+#include "value/error.h"
 
 namespace alate {
 namespace {
@@ -16,9 +17,18 @@ namespace {
 constexpr int kUncheckedStepsPerRound = 1000;
 constexpr int kMergesPerRound = 20;
 
-/// Entries of hash tables whose keys collide are matched by nested comparisons up to this depth,
-/// and in insertion order below it.
-constexpr int kMaxNestingDepth = 2;
+/// Entries of hash tables whose keys collide are matched by nested comparisons down to some depth,
+/// and in insertion order below it. A difference that may be due to that order is checked again at
+/// twice the depth.
+struct EntrySearch {
+  static constexpr int kInitialDepth = 2;
+  static constexpr int kMaxDepth = 64;
+  static constexpr size_t kMaxRepeatedWork = size_t{1} << 28;
+
+  int depth = kInitialDepth;
+  bool is_inconclusive = false;
+  size_t work = 0;
+};
 
 constexpr int kMaxShortListLength = 8;
 
@@ -40,7 +50,9 @@ struct HashedEntry {
 
 class GraphComparison {
  public:
-  explicit GraphComparison(int nesting_depth = 0) : nesting_depth_(nesting_depth) {}
+  GraphComparison(EntrySearch& search, int nesting_depth)
+      : search_(search), nesting_depth_(nesting_depth) {}
+  ~GraphComparison() { search_.work += work_; }
 
   bool compare_graphs(Value left, Value right) {
     while (compare_values(left, right)) {
@@ -48,10 +60,9 @@ class GraphComparison {
       std::tie(left, right) = pending_.back();
       pending_.pop_back();
     }
+    search_.is_inconclusive |= has_used_insertion_order_;
     return false;
   }
-
-  size_t get_work() const { return work_; }
 
  private:
   /// Returns false if the values certainly differ.
@@ -156,10 +167,17 @@ class GraphComparison {
 
   /// Selects among the leading `candidates` that have the hash of `entry`; the last if none equals
   /// it.
-  void move_match_to_front(const HashedEntry& entry, std::span<HashedEntry> candidates) const {
-    if (nesting_depth_ == kMaxNestingDepth) return;
+  void move_match_to_front(const HashedEntry& entry, std::span<HashedEntry> candidates) {
+    if (candidates.size() == 1 || candidates[1].hash != entry.hash) return;
+    if (search_.depth > EntrySearch::kMaxDepth || (search_.depth > EntrySearch::kInitialDepth &&
+                                                   search_.work > EntrySearch::kMaxRepeatedWork)) {
+      throw SchemeError(ErrorKind::kLimit,
+                        "too many nested hash tables have keys with equal hashes");
+    }
+    has_used_insertion_order_ = nesting_depth_ == search_.depth;
+    if (has_used_insertion_order_) return;
     const auto compare = [this](Value left, Value right) {
-      return GraphComparison(nesting_depth_ + 1).compare_graphs(left, right);
+      return GraphComparison(search_, nesting_depth_ + 1).compare_graphs(left, right);
     };
     size_t index = 0;
     while (index + 1 < candidates.size() && candidates[index + 1].hash == entry.hash &&
@@ -198,7 +216,9 @@ class GraphComparison {
     return root;
   }
 
+  EntrySearch& search_;
   int nesting_depth_;
+  bool has_used_insertion_order_ = false;
   int unchecked_steps_ = kUncheckedStepsPerRound;
   size_t merge_count_ = 0;
   size_t work_ = 0;
@@ -207,10 +227,11 @@ class GraphComparison {
 };
 
 [[gnu::noinline]] bool compare_containers(Value left, Value right, size_t& work) {
-  GraphComparison comparison;
-  const bool result = comparison.compare_graphs(left, right);
-  work = comparison.get_work();
-  return result;
+  for (EntrySearch search;; search.depth *= 2) {
+    const bool result = GraphComparison(search, 0).compare_graphs(left, right);
+    work = search.work;
+    if (result || !std::exchange(search.is_inconclusive, false)) return result;
+  }
 }
 
 /// Decides strings, and short lists of atoms, without setting up a GraphComparison.

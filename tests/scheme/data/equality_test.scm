@@ -40,3 +40,14 @@
 (let ((table (alist->hash-table entries eq?)))
   (hash-table-set! table 'self table)
   (check-same table (thaw table)))
+
+;; Nested tables whose keys all have one hash, inserted in opposite orders.
+(define (make-nested-tables depth arrange leaf)
+  (if (= depth 0)
+      leaf
+      (let ((table (make-hash-table eq?)))
+        (for-each (lambda (value) (hash-table-set! table (list 'key) value))
+                  (arrange (list depth (make-nested-tables (- depth 1) arrange leaf))))
+        table)))
+(check-true (equal? (make-nested-tables 7 values 'a) (make-nested-tables 7 reverse 'a)))
+(check-true (not (equal? (make-nested-tables 7 values 'a) (make-nested-tables 7 reverse 'b))))
