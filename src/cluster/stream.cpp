@@ -23,6 +23,18 @@ std::optional<StreamFrame> parse_stream_frame(ByteView bytes) {
                      ByteView(bytes.data() + index + 1, payload_size), encoded_size};
 }
 
+namespace {
+
+void check_frame_boundary(ByteView frames, uint64_t offset) {
+  size_t boundary = 0;
+  while (boundary < std::min<uint64_t>(offset, frames.size())) {
+    boundary += parse_stream_frame(frames.substr(boundary))->encoded_size;
+  }
+  if (boundary != offset) throw DecodeError("acknowledgement does not end at a frame boundary");
+}
+
+}  // namespace
+
 void SendStream::append_frame(ServiceId service, ByteView payload, ByteView payload_suffix) {
   HeaderBuffer header;
   header.write_varint(payload.size() + payload_suffix.size());
@@ -46,6 +58,8 @@ void SendStream::handle_received(uint64_t offset) {
 
 void SendStream::release_frames(uint64_t offset) {
   if (offset <= released_offset_) return;
+  if (offset != get_end_offset())
+    check_frame_boundary(get_retained_bytes(), offset - released_offset_);
   released_offset_ = offset;
   const size_t released_size = released_offset_ - buffer_offset_;
   // At most one byte moves per four released, or per one if the buffer would exceed the window.

@@ -3,6 +3,7 @@
 #include "codec/code_blob.h"
 #include "codec/graph_reader.h"
 #include "codec/object_validation.h"
+#include "codec/page_prefault.h"
 #include "codec/segment_image.h"
 #include "value/error.h"
 
@@ -155,6 +156,7 @@ class ImageAssembler final : public BlobAssembler {
   SegmentInstance& segment_;
   std::span<Value> words_;
   std::vector<Pinned> pins_;
+  std::jthread prefaulter_ = start_prefaulting(words_);
   SegmentLayout layout_;
   ImportTable imports_;
   std::vector<Value> import_values_;

@@ -3,9 +3,31 @@
 #include "codec/cell_sharing.h"
 #include "codec/large_graph.h"
 #include "codec/snapshot.h"
+#include "objects/shared_cell.h"
 #include "value/error.h"
 
 namespace alate {
+namespace {
+
+/// Whether `copy` has both a shared cell and objects that may be its content. Those must stay
+/// read-only, or the send would not preserve their sharing.
+bool has_cell_and_its_content(const GraphCopy& copy) {
+  const std::vector<const SegmentInstance*>& segments = copy.get_findings().copied_cell_segments;
+  if (segments.empty() || segments.size() > kMaxCellSegmentCount) return false;
+  bool has_both = false;
+  const std::span<const Value> words = copy.get_words();
+  scan_slots(words.data(), words.data() + words.size(), [&](Value slot) {
+    if (!is_shared_pointer(slot) || !is_shared_cell(slot)) return;
+    const BoundObject& cell = BoundObject::from_value(slot);
+    has_both |=
+        cell.is_proxy() ||
+        std::ranges::count(segments, SegmentInstance::find_containing(
+                                         static_cast<const SharedCell&>(cell).get_content())) != 0;
+  });
+  return has_both;
+}
+
+}  // namespace
 
 Value finish_flattening(Heap& heap, GraphCopy& copy, Value value, Value root,
                         bool moves_large_graphs) {
@@ -35,6 +57,10 @@ Value finish_flattening(Heap& heap, GraphCopy& copy, Value value, Value root,
   if (std::vector<Value> stale = copy.get_findings().stale_environments; !stale.empty()) {
     copy.clear();
     refresh_snapshots(heap, stale, copy.get_epoch());
+    copy_again(SIZE_MAX);
+  }
+  if (has_cell_and_its_content(copy)) {
+    copy.add_referenced_kind(SegmentKind::kCellContent);
     copy_again(SIZE_MAX);
   }
   if (moves_large_graphs) record_send(heap, copy);

@@ -109,6 +109,7 @@ GraphCopy::Findings& GraphCopy::add_finding() {
   buffers_.findings.unshared_cells.clear();
   buffers_.findings.stale_environments.clear();
   buffers_.findings.kept_objects.clear();
+  buffers_.findings.copied_cell_segments.clear();
   clear_table(buffers_.segment_object_copies);
 }
 
@@ -241,6 +242,13 @@ Value GraphCopy::copy_environment(Value object) {
     auto& copies = buffers_.segment_object_copies;
     if (const auto entry = copies.find(pointer); entry != copies.end()) return entry->second;
     if (!should_reference_part(*segment, pointer)) {
+      if (segment->get_kind() == SegmentKind::kCellContent && policy_.uses_snapshots &&
+          !is_small_number) {
+        auto& segments = add_finding().copied_cell_segments;
+        if (segments.size() <= kMaxCellSegmentCount && std::ranges::count(segments, segment) == 0) {
+          segments.push_back(segment);
+        }
+      }
       return copies[pointer] = append_object(pointer, *pointer.get_address());
     }
   } else if (segment->get_kind() == SegmentKind::kCopyOnWrite &&

@@ -27,6 +27,10 @@ class SegmentKindSet {
   uint8_t bits_ = 0;
 };
 
+/// Each atomic `cons` onto a shared cell adds a segment, so a list may span very many. At most this
+/// number travel separately.
+inline constexpr uint32_t kMaxCellSegmentCount = 32;
+
 struct alignas(8) CopyPolicy {
   /// Objects in segments of these kinds are never copied.
   SegmentKindSet referenced_kinds = SegmentKindSet::all_except({});
@@ -63,6 +67,8 @@ class GraphCopy {
     /// Copy-on-write segments that the copy refers to, and those of which it reaches a large part.
     std::vector<const SegmentInstance*> large_segments;
     std::vector<Value> kept_objects;
+    /// The kCellContent segments that objects were copied from, until there are too many.
+    std::vector<const SegmentInstance*> copied_cell_segments;
   };
   using CellMap = boost::unordered_flat_map<Value, Value>;
 
@@ -77,6 +83,7 @@ class GraphCopy {
 
   /// Copying stops, with an unusable result, once the copy would exceed `size` bytes.
   void set_size_limit(size_t size);
+  void add_referenced_kind(SegmentKind kind) { policy_.referenced_kinds.insert(kind); }
   /// Each unshared cell is replaced by its value in `shared_cells`.
   void set_cell_map(const CellMap& shared_cells) { shared_cells_ = &shared_cells; }
 
@@ -130,7 +137,7 @@ class GraphCopy {
   Value translate_shared_pointer(Value pointer);
   bool should_reference_part(const SegmentInstance& segment, Value pointer);
 
-  const CopyPolicy policy_;
+  CopyPolicy policy_;
   bool has_exceeded_limit_ = false;
   bool has_findings_ = false;
   bool has_used_tables_ = false;

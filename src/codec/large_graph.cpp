@@ -6,6 +6,7 @@
 #include "bytecode/closure.h"
 #include "codec/cell_sharing.h"
 #include "codec/flatten.h"
+#include "codec/page_prefault.h"
 #include "codec/segment_memory.h"
 #include "codec/snapshot.h"
 
@@ -111,7 +112,10 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
                                             SegmentKind::kCopyOnWrite);
   GraphCopy copy({}, segment.get_incomplete_words().data());
   copy.set_size_limit(segment.get_size());
-  for (const Value part : parts) copy.add_root(part);
+  for (const std::jthread prefaulter = start_prefaulting(segment.get_words());
+       const Value part : parts) {
+    copy.add_root(part);
+  }
   if (copy.has_exceeded_limit() || !check_movable(heap, copy, parts.front())) return 0;
   segment.finish_in_place(copy.get_words().size());
   heap.get_segment_use().held_segments.insert(&segment);

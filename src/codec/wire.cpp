@@ -27,10 +27,6 @@ void move_encoding_to_blob(Bytes& output, size_t start_offset, Dependencies& dep
   output.shrink_to_fit();
 }
 
-/// Each atomic `cons` onto a shared cell adds a segment, so a list may span very many. Beyond this
-/// number they travel as one.
-constexpr uint32_t kMaxCellSegmentCount = 32;
-
 void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
                                      Dependencies& dependencies) {
   std::vector<Value> words(copy.get_words().begin(), copy.get_words().end());

@@ -91,6 +91,13 @@
   (check-raises read-only-error? (vector-set! (unbox cell) 0 1))
   (check-raises read-only-error? (vector-set! content 0 1)))
 
+;; A cycle through a cell is preserved, and content that is sent without its cell is mutable.
+(let* ((content (vector #f (list 1))) (cell (box content)))
+  (vector-set! content 0 cell)
+  (check-true (run-on (get-server 0) (lambda () (eq? (unbox (vector-ref content 0)) content))))
+  (check-true (eq? (relay-value content (nodes)) (unbox cell)))
+  (check-equal (frozen? (relay-value (vector-ref content 1) (nodes))) #f))
+
 (let ((long-list (iota 1000000))
       (deep-list (fold (lambda (index nested) (list nested)) '() (iota 1000000))))
   (check-true (equal? (relay-value long-list (nodes)) long-list))

@@ -1,0 +1,46 @@
+# Sending a large mutable graph many times
+
+Timings are from a shared 32-core virtual machine at a load of 20 to 40, with `bench/sending/large_graph.scm`.
+
+## What to move, and when
+
+The plan was to mark sent objects and move those that are sent again. Pairs have no header to mark, the graph would cross the network twice, and a
+small scratch vector that every closure captures would move with it, so that each worker's write copied 50 MB.
+
+Instead a graph of 1 MB moves at its first send, and the parts are chosen by structure: the search descends through closures, environments and 24 small
+containers, and moves only what is large below them. The cost is a wasted move for a value that is sent once, so a process backs off when its moves are
+not reused: fewer than 15 of 100 distinct vectors move.
+
+No segment points into a copy-on-write one, because a write redirects only the writer's heap. Such a segment is first copied back and merged.
+
+## Transfer
+
+Blobs up to 192 KB are pushed ahead of the frame. Larger ones are an image of the segment, in 64 KB chunks that are computed from the segment and received
+at their final address, so neither side holds a second copy. The sender assigns each recipient a parent in a tree of fan-out 3. A node with an incomplete body serves
+only later members of the same tree; otherwise two senders' trees can wait for each other.
+
+The sender releases pins: when its own copy is freed, or after 120 idle seconds. Two nodes that send each other the same blob would pin it for
+that long, so the limit is 3 s for a blob that a peer has pinned here.
+
+## First send of 50 MB to 20 processes
+
+| Change | Time |
+| --- | --- |
+| First version: copy to scratch, then to the segment | 818-1,042 ms |
+| Copy at the final address, prefetch while forwarding | 608-958 ms |
+| Hash on four threads, a smaller window (and a less loaded machine) | 314-590 ms |
+| Prefault on a second thread, alternating with the previous build: 339-498 ms | 286-413 ms |
+| Without huge pages, alternating with 362-484 ms (rejected) | 505-614 ms |
+| Erlang/OTP 29, its 50 MB list of tuples, alternating with the third row | 1,110-1,212 ms |
+
+The guess was that the random edges dominate. Sequential edges were no faster (472-705 against 470-590 ms). The largest item in the profile is the kernel
+zeroing fresh pages, 220-310 ms in this virtual machine. Then come the copy (120 ms), SHA-256 on both sides (80 ms) and validation (45 ms).
+
+## Failures
+
+- A graph with a closure over top-level variables was never moved, since `define` must patch the environment: 20 sends took 4.1 s and 197 MB per node. Environments
+  now move too, and `define` copies the segment back: 0.7 s and 33 MB.
+- 20,000 `async` calls made 20,000 small blobs wait for one segment, and each frame scanned them all. That took 17 s of CPU and caused a false node-down.
+- Relaying nodes grew by 44 MB: a 4 MB window, in send buffers that compacted at five times their content.
+- An odd word limit let the pair loop step past it, so a long list was often encoded inline at its first send. Only a profile showed it.
+- A moved graph that became a cell's content stayed writable, which would have lost the write.
