@@ -36,7 +36,7 @@ bool should_inline(Scope& parent, int index, CodeInfo& callee) {
   for (const Scope* scope = &parent; scope != nullptr; scope = scope->parent, ++depth) {
     recursion_count += scope->info == &callee;
   }
-  if (callee.uses_continuations || depth > kMaxDepth || parent.base > kMaxBaseSlot) return false;
+  if (depth > kMaxDepth || parent.base > kMaxBaseSlot) return false;
   if (size <= kTinySize && !callee.has_calls) return true;
   if (recursion_count > 0 && (depth > 1 || size > kMaxRecursiveSize || callee.has_loops)) {
     return false;

@@ -1,8 +1,6 @@
 #include "bytecode/closure.h"
-#include "bytecode/frames.h"
 #include "jit/operations.h"
 #include "value/record_type.h"
-#include "vm/invoke_builtin.h"
 #include "vm/machine_layout.h"
 #include "vm/procedure_call.h"
 
@@ -129,31 +127,6 @@ void compile_primitive(Compiler& compiler, Instruction instruction) {
   compile_builtin(compiler, get_primitive_builtin(instruction.get_opcode()), {arguments, result});
 }
 
-Value capture_frames(CallContext& call) {
-  return static_cast<Machine&>(call).get_stack().capture_callers(call.get_heap());
-}
-
-Value replace_frames(CallContext& call, FramesRef frames, Value result) {
-  static_cast<Machine&>(call).get_stack().replace_callers(frames);
-  return result;
-}
-
-/// Calls a function that makes the current frame, which is never inlined, the oldest on the stack.
-void compile_stack_change(Compiler& compiler, BuiltinEntry entry, const Operation& operation) {
-  emit_builtin_call(compiler, entry, operation);
-  compiler.code.mov(kFrame, address_machine_field(MachineLayout::kFrame));
-}
-
-void compile_capture(Compiler& compiler, int result) {
-  Assembler& code = compiler.code;
-  compile_stack_change(compiler, invoke_builtin<capture_frames>, {{}, result});
-  const asmjit::Label next = code.newLabel();
-  code.lea(x86::rdx, x86::ptr(next));
-  code.load_address(x86::rcx, compiler.cache.get_routines().trampoline.resume);
-  code.jmp(x86::rcx);
-  code.bind(next);
-}
-
 void compile_conditional_jump(Compiler& compiler, int slot, bool jump_truth, int target) {
   if (const std::optional<bool> truth = get_truth(compiler.state[slot])) {
     return compiler.continue_at(*truth == jump_truth ? target : compiler.get_index() + 1);
@@ -236,12 +209,7 @@ bool compile_sequential_instruction(Compiler& compiler, Instruction instruction)
       compile_capture(compiler, a);
       return true;
     case Opcode::kReturnToFrames:
-      compile_stack_change(compiler, invoke_builtin<replace_frames>, {{{a, b}}, a});
-      compiler.state.load_result(a);
-      compiler.code.load_address(x86::rcx, compiler.cache.get_routines().trampoline.return_address);
-      compiler.code.jmp(x86::rcx);
-      compiler.finish_fragment();
-      return true;
+      return compile_return_to_frames(compiler, a, b);
     default:
       compile_primitive(compiler, instruction);
       return true;

@@ -318,9 +318,10 @@ constexpr Intrinsic kIntrinsics[] = {
 std::span<const Intrinsic> get_object_intrinsics() { return kIntrinsics; }
 
 void compile_allocation(Compiler& compiler, int result, ObjectType type,
-                        std::span<const int> fields) {
+                        std::span<const int> fields, uint64_t header_flags) {
   const uint64_t tag = type == ObjectType::kClosure ? Value::kClosureTag : Value::kObjectTag;
-  emit_allocation(compiler, result, tag, Header(type, fields.size()), fields);
+  emit_allocation(compiler, result, tag,
+                  Header(Header(type, fields.size()).add_flags(header_flags)), fields);
 }
 
 void compile_list_allocation(Compiler& compiler, int result, std::span<const int> elements) {

@@ -42,7 +42,7 @@ void compile_record_test(Compiler& compiler, int result, int slot, Value record_
 
 /// Sets `result` to a new object or closure whose slots have the values of `fields`.
 void compile_allocation(Compiler& compiler, int result, ObjectType type,
-                        std::span<const int> fields);
+                        std::span<const int> fields, uint64_t header_flags = 0);
 /// Uses the first temporary.
 void compile_list_allocation(Compiler& compiler, int result, std::span<const int> elements);
 /// Sets `result` to word `index`, counting any header, of the `tag`ged pointer in `object`.
@@ -89,8 +89,6 @@ std::span<const Intrinsic> get_predicate_intrinsics();
 /// Compiles `operation`, by an intrinsic if possible. `builtin` must accept its argument count.
 void compile_builtin(Compiler& compiler, const Builtin& builtin, const Operation& operation);
 
-void emit_builtin_call(Compiler& compiler, const BuiltinEntry& entry, const Operation& operation);
-
 /// Returns `count` consecutive slots.
 std::vector<int> list_slots(int first, size_t count);
 
@@ -98,6 +96,12 @@ std::vector<int> list_slots(int first, size_t count);
 
 /// The intrinsic for `/` on two fixnums, where the second divides the first.
 bool compile_exact_division(Compiler& compiler, const Operation& operation);
+
+// continuations.cpp
+
+void compile_capture(Compiler& compiler, int result);
+/// Returns false if the interpreter must execute the instruction.
+bool compile_return_to_frames(Compiler& compiler, int frames, int result);
 
 // calls.cpp
 

@@ -198,12 +198,13 @@ std::optional<Trampoline> Trampoline::create() {
   emit_heap_load(code);
   code.mov(rax, rdx);
   code.mov(rdx, rsi);
-  trampoline.resume = code.get_address();
+  // Jumps to rdx. The call only makes the CPU predict the `ret` to the return address.
+  const uint8_t* resume = code.get_address();
   const asmjit::Label jump = code.newLabel();
   code.call(jump);
 
   trampoline.return_address = code.get_address();
-  emit_return_to_native_entry(code, trampoline.resume);
+  emit_return_to_native_entry(code, resume);
   code.mov(address_machine_field(MachineLayout::kFrame), kFrame);
   emit_heap_store(code);
   code.mov(rdx, rax);

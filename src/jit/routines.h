@@ -18,8 +18,6 @@ struct Trampoline {
   /// else by making `enter` return Exit::kReturn. If rax is kSignal, `enter` returns the Exit in
   /// ecx.
   const uint8_t* return_address;
-  /// Jumps to rdx, and makes the CPU predict that the next `ret` goes to `return_address`.
-  const uint8_t* resume;
 };
 
 /// Slow paths that all code in one CodeCache shares.

@@ -40,7 +40,6 @@ CodeInfo::CodeInfo(const Code& source, const uint8_t* cell) : code(&source), gua
     }
     has_calls |= opcode == kCall || opcode == kTailCall || opcode == kTailApply;
     has_loops |= opcode == kLoop;
-    uses_continuations |= opcode == kCaptureFrames || opcode == kReturnToFrames;
   }
   for (size_t index = 0; index < instructions.size(); ++index) {
     merge_points.push_back(predecessor_counts[index] > 1);

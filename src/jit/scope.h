@@ -64,7 +64,6 @@ struct CodeInfo {
   Value result_sample = kAbsent;
   bool has_calls = false;
   bool has_loops = false;
-  bool uses_continuations = false;
   std::map<Signature, Scope> roots;
 };
 

@@ -18,6 +18,10 @@ struct MachineLayout {
   static constexpr size_t kFrame = offsetof(Machine, stack_.frame);
   static constexpr size_t kPc = offsetof(Machine, stack_.pc);
   static constexpr size_t kStackLimit = offsetof(Machine, stack_.limit);
+  static constexpr size_t kStackBottom = offsetof(Machine, stack_.bottom);
+  static constexpr size_t kParentFrames = offsetof(Machine, stack_.parent_);
+  static constexpr size_t kParentEnd = offsetof(Machine, stack_.parent_end_);
+  static constexpr size_t kRestoredWordCount = offsetof(Machine, stack_.restored_word_count_);
   static constexpr size_t kIsInterrupted = offsetof(Machine, is_interrupted_);
 };
 

@@ -214,7 +214,34 @@ void Stack::link_frames(std::span<const Value> words) {
   }
 }
 
-[[gnu::flatten]] bool Stack::restore_caller() {
+inline void Stack::pop_exhausted_parent() {
+  if (parent_end_ != FramesRef::kFirstFrameSlot) return;
+  parent_end_ = load_slot(parent_, FramesRef::kParentEndSlot).get_fixnum();
+  parent_ = load_slot(parent_, FramesRef::kParentSlot);
+}
+
+bool Stack::restore_caller() {
+  // The common case, after a continuation has been captured or called, is one verified frame.
+  constexpr size_t kMaxSinglyRestoredWords = 64;
+  const auto is_parent_verified = [this] {
+    return parent_.is_object() && get_header(parent_).has_flag(Header::kVerifiedFlag);
+  };
+  if (is_parent_verified()) pop_exhausted_parent();
+  if (!is_parent_verified() || parent_end_ == FramesRef::kFirstFrameSlot ||
+      restored_word_count_ > kMaxSinglyRestoredWords) {
+    return restore_callers();
+  }
+  const SavedFrame saved(FramesRef(parent_).get_slots().data() + parent_end_);
+  Value* const registers = frame = bottom;
+  pc = saved.get_instruction();
+  restored_word_count_ += saved.size;
+  parent_end_ -= saved.size;
+  pop_exhausted_parent();
+  copy_registers(saved.registers, saved.size - kLinkWords, registers);
+  return true;
+}
+
+[[gnu::noinline]] bool Stack::restore_callers() {
   while (!parent_.is_false()) {
     if (!FramesRef::matches(parent_)) throw_malformed_frames();
     const std::span<const Value> slots = FramesRef(parent_).get_slots();
@@ -228,10 +255,7 @@ void Stack::link_frames(std::span<const Value> words) {
       begin -= slots[begin - 1].get_fixnum();
     }
     parent_end_ = begin;
-    if (begin == FramesRef::kFirstFrameSlot) {
-      parent_ = slots[FramesRef::kParentSlot];
-      parent_end_ = slots[FramesRef::kParentEndSlot].get_fixnum();
-    }
+    pop_exhausted_parent();
     if (begin != end) {
       restored_word_count_ += end - begin;
       link_frames(slots.subspan(begin, end - begin));

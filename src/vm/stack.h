@@ -94,6 +94,10 @@ class Stack {
   const void* const interpreter_return_address;
 
  private:
+  friend struct MachineLayout;
+
+  bool restore_callers();
+  void pop_exhausted_parent();
   const Instruction* get_call(Value* registers) const;
   bool save_callers(Value* slots, const Heap& heap) const;
   void shrink_buffer();
