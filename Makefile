@@ -21,9 +21,10 @@ test: configure
 test-address:
 	$(MAKE) test BUILD=build-address CMAKE_FLAGS=-DALATE_SANITIZE=address,undefined
 
-# ThreadSanitizer's address map does not allow the randomization of recent kernels.
+# ThreadSanitizer's address map does not allow the randomization of recent kernels. The omitted tests
+# exercise the compiler on one thread, and take minutes under it.
 test-thread:
-	TSAN_OPTIONS=halt_on_error=1 setarch -R \
+	TSAN_OPTIONS=halt_on_error=1 PYTEST_ADDOPTS='-k "not random_program and not macro"' setarch -R \
 	  $(MAKE) test BUILD=build-thread CMAKE_FLAGS=-DALATE_SANITIZE=thread
 
 demo: all
