@@ -250,10 +250,13 @@ StubResult handle_stub(Machine& machine, Stub& stub, Value* slots, SavedRegister
   frames.publish(machine);
   const Stack& stack = machine.get_stack();
   if (stack.frame > stack.limit) return {nullptr, NativeTier::Exit::kPoll};
+  const auto position = std::pair(stack.frame, stack.pc);
   if (machine.poll()) {
     static_cast<void>(machine.yield_and_retry());
     return {nullptr, NativeTier::Exit::kSignal};
   }
+  // The poll may have moved the callers to the heap, or raised an error.
+  if (position != std::pair(stack.frame, stack.pc)) return {nullptr, NativeTier::Exit::kResume};
   frames.reload();
   return {stub.target};
 }

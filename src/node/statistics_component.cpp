@@ -9,6 +9,7 @@
 #include "bytecode/code.h"
 #include "cluster/membership.h"
 #include "cluster/request_service.h"
+#include "jit/tier.h"
 #include "process/scheduler.h"
 #include "value/symbol.h"
 
@@ -53,6 +54,7 @@ StatisticsComponent::StatisticsComponent(Node& node) : node_(node) {
   add_statistic("channel-timeouts", [&] { return counters.timeout_count; });
   add_statistic("symbol-count", Symbol::get_live_count);
   add_statistic("code-bytes", Code::get_total_bytes);
+  add_statistic("native-code-bytes", jit::get_native_code_size);
   add_statistic("cpu-seconds", read_cpu_seconds);
   add_statistic("resident-bytes", read_resident_bytes);
   add_statistic("os-pid", ::getpid);

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import REPOSITORY_ROOT
+from harness import REPOSITORY_ROOT, wait_until
 from random_programs import generate_program
 
 SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 24))
@@ -59,3 +59,24 @@ def test_perf_map_names_procedures(alate):
     text = map_path.read_text()
     map_path.unlink()
     assert f"count-down {path}:1" in text
+
+
+def test_code_memory_is_bounded_and_reclaimed(alate):
+    cache_size = 4 << 20
+    alate.environment.update(ALATE_NATIVE="on", ALATE_NATIVE_CACHE_KIB=str(cache_size >> 10))
+    repl = alate.start_repl()
+    repl.evaluate("""
+        (define (get-size) (cdr (assq 'native-code-bytes (node-stats))))
+        (define (run-version version)
+          (let ((sum (eval `(do ((i 0 (+ i 1)) (sum 0 (+ sum ,version))) ((= i 500) sum))
+                           (interaction-environment))))
+            (if (= sum (* 500 version)) (get-size) (error "wrong sum" sum))))""")
+    peak_size = int(repl.evaluate("(apply max (map run-version (iota 8000)))", timeout=300))
+    # Three discarded caches may await the node collector.
+    assert cache_size / 4 < peak_size < 4 * cache_size
+    wait_until(lambda: int(repl.evaluate("(get-size)")) < cache_size / 3, timeout=120)
+
+
+def test_deep_recursion_returns(alate):
+    source = "(define (count n) (if (= n 0) 0 (+ 1 (count (- n 1))))) (count 10000000)"
+    assert alate.evaluate(source) == "10000000"

@@ -28,6 +28,13 @@
         (+ (sum-deeply (- depth 1)) half (car pair)))))
 (check-equal (sum-deeply 300000) (* 1.5 150000 300001))
 
+;; Repeated collections move a deep stack to the heap while a native loop runs on top of it.
+(define (allocate-deeply depth)
+  (if (= depth 0)
+      (do ((index 0 (+ index 1)) (last #f (make-vector 1000 0))) ((= index 10000) (list last)))
+      (let* ((item (list depth)) (rest (allocate-deeply (- depth 1)))) (cons (car item) rest))))
+(check-equal (drop-right (allocate-deeply 100000) 1) (iota 100000 100000 -1))
+
 ;; An old vector receives new objects and boxed floats between collections.
 (define slots (make-vector 100 #f))
 (collect-garbage)
