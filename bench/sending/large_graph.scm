@@ -36,8 +36,10 @@
   (and (eq? (get-shortcut graph) (get-next (get-next graph)))
        (let follow ((vertex graph) (index 0) (path path))
          (cond ((= path 0) (eqv? (get-label vertex) (+ first-label index)))
-               ((odd? path) (follow (get-shortcut vertex) (get-shortcut-index index) (quotient path 2)))
-               (else (follow (get-next vertex) (modulo (+ index 1) vertex-count) (quotient path 2)))))))
+               ((odd? path)
+                (follow (get-shortcut vertex) (get-shortcut-index index) (quotient path 2)))
+               (else
+                (follow (get-next vertex) (modulo (+ index 1) vertex-count) (quotient path 2)))))))
 
 (define (closed-ring? graph)
   (do ((vertex (get-next graph) (get-next vertex)) (length 1 (+ length 1)))
@@ -174,7 +176,7 @@
     (let loop ((index 0) (peak 0))
       (if (< index (get-option "--kills" 200))
           (let ((sender (spawn (lambda ()
-                                 (vector-set! graph 0 (- index))  ; New content needs a new transfer.
+                                 (vector-set! graph 0 (- index))  ; Forces a new transfer.
                                  (send sink (cons 5 graph))
                                  (send client #t)
                                  (recv)))))
@@ -204,10 +206,11 @@
          (receivers (map spawn-receiver '(#f receiver #f))))
     (receive-confirmations 3)
     (report-figure "the sender's first write"
-                   (* 1e3 (measure-seconds (lambda () (vector-set! (get-deep-vertex graph) 0 'sender))))
+                   (* 1e3 (measure-seconds
+                           (lambda () (vector-set! (get-deep-vertex graph) 0 'sender))))
                    "ms")
     (stop-holders receivers)
-    (verify (eq? (get-label (get-deep-vertex graph)) 'sender) "the sender sees only its own write")))
+    (verify (eq? (get-label (get-deep-vertex graph)) 'sender) "the sender's own write")))
 
 ;; Every worker sets one field of the graph, and checks it after all the others have set theirs.
 (define (write-in-every-worker)

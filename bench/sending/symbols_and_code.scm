@@ -20,8 +20,10 @@
                  ,@(if (even? version) fields (reverse fields)))))
   (evaluate `(define (get-rate) ,version))
   (evaluate '(define (scale size) (* size (get-rate))))
-  (evaluate '(define (price position) (cons (position-tag position) (scale (position-size position)))))
-  (evaluate `(list price (make-position 10 ',(make-numbered-symbol version)) position? position-size)))
+  (evaluate '(define (price position)
+               (cons (position-tag position) (scale (position-size position)))))
+  (evaluate `(list price (make-position 10 ',(make-numbered-symbol version))
+                   position? position-size)))
 
 ;; What one process tells another about its symbols and code.
 (define (make-offer version definitions first-number)
@@ -34,7 +36,8 @@
       (own-price own-position own-position? own-position-size))
      (let ((same-type? (eq? (even? version) (even? own-version))))
        (verify (every eq? symbols (map make-numbered-symbol (iota 50 first-number))) "symbols")
-       (verify (equal? (price position) (cons (make-numbered-symbol version) (* 10 version))) "call")
+       (verify (equal? (price position) (cons (make-numbered-symbol version) (* 10 version)))
+               "call")
        (verify (= (cdr (own-price own-position)) (* 10 own-version)) "own call")
        (verify (equal? (procedure-hash price) hash) "hash at the receiver")
        (verify (eq? (equal? (procedure-hash own-price) hash) (= version own-version)) "own hash")

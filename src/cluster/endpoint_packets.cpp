@@ -44,8 +44,9 @@ void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteVi
   channel.has_used_bulk_lane |= is_bulk;
   channel.peer_timestamp_ms = std::max(channel.peer_timestamp_ms, header.timestamp_ms);
   channel.confirmed_timestamp_ms = std::max(
-      channel.confirmed_timestamp_ms,
-      is_enabled(Safeguard::kHeartbeatEcho) ? header.echo_timestamp_ms : get_timestamp_ms());
+      channel.confirmed_timestamp_ms, is_enabled(Safeguard::kHeartbeatEcho)
+                                          ? std::min(header.echo_timestamp_ms, get_timestamp_ms())
+                                          : get_timestamp_ms());
 
   const bool is_in_order = header.body_offset <= lane.received_offset;
   if (!is_in_order) {

@@ -33,7 +33,10 @@ Value intern_recent_symbol(ByteView key) {
   const uint8_t index = key.front() * 31 + key[key.size() / 2] * 7 + key.back() * 3 + key.size();
   Entry& entry = cache[index];
   const uint32_t mark = NodeObject::get_current_mark();
-  if (entry.mark != mark || entry.symbol->get_key() != key) entry = {&Symbol::intern(key), mark};
+  if (entry.mark != mark || entry.symbol->get_key() != key) {
+    entry = {&Symbol::intern(key), mark};
+    entry.symbol->mark();  // The entry is valid for the whole cycle.
+  }
   return entry.symbol->get_value();
 }
 

@@ -30,6 +30,7 @@ void register_failing_builtins() {
     if (std::ranges::count(signatures, signature) == 0) signatures.push_back(signature);
   }
   static std::vector<Builtin> builtins;
+  builtins.reserve(signatures.size());
   for (const std::string& signature : signatures) {
     builtins.push_back({signature, "", {fail_process, 0, BuiltinEntry::kUnlimited}});
   }

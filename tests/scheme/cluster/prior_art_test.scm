@@ -93,8 +93,8 @@
 ;; Sharing survives across messages (Erlang, Ray).
 (let* ((data (make-bytevector 5000000 7))
        (read-remotely (lambda (index) (run-on server (lambda () (bytevector-u8-ref data index)))))
-       (byte-count
-        (count-sent-bytes (lambda () (check-equal (map read-remotely (iota 20)) (make-list 20 7))))))
+       (byte-count (count-sent-bytes
+                    (lambda () (check-equal (map read-remotely (iota 20)) (make-list 20 7))))))
   (check-true (< 5000000 byte-count 7500000)))
 
 ;; A message to an exited process affects no other message (Termite).
