@@ -1,0 +1,81 @@
+#!/usr/bin/python3
+"""Checks a recorded history against every guarantee. The exit status is 1 on a violation."""
+
+import argparse
+import gc
+import sys
+from collections import Counter
+from pathlib import Path
+
+from checkers import failures, messages, objects, processes, tasks
+from history import read_history
+
+SAFETY_CHECKERS = (
+    messages.check_order, messages.check_failed_sends, messages.check_gaps,
+    messages.check_acknowledgements, messages.check_equality,
+    objects.check_counters, objects.check_logs, objects.check_registers,
+    processes.check_single_runner, processes.check_lost_processes, processes.check_exit_reports,
+    processes.check_unexpected_errors, processes.check_progress,
+    tasks.check_answers, tasks.check_effects, tasks.check_console_output, tasks.check_dataset_names,
+)
+# These hold only if the operating system runs each node at least every few seconds.
+TIMING_CHECKERS = (
+    messages.check_silent_losses, failures.check_false_failures, failures.check_report_delays,
+    failures.check_task_availability,
+)
+CRASH_MARKERS = ("Sanitizer", "runtime error:", "internal error:")
+
+
+def find_crash_reports(directory):
+    return [f"{path}: {line}" for path in directory.rglob("*.log")
+            for line in path.read_text(errors="replace").splitlines()
+            if any(marker in line for marker in CRASH_MARKERS)]
+
+
+def print_statistics(history):
+    print("faults:", dict(Counter(fault.name or fault.kind for fault in history.faults)))
+    print("messages received:", dict(Counter(
+        send.arguments["kind"] for stream in messages.find_streams(history)
+        for send, _ in stream.match_receipts())))
+    delays = [delay for delay, _, _ in failures.measure_report_delays(history)]
+    print(f"failure reports: {len(delays)}, the slowest after {max(delays, default=0):.2f} s")
+    counts = Counter((operation.name, bool(operation.error)) for operation in history.operations)
+    print(f"{'operation':<16}{'succeeded':>10}{'failed':>10}")
+    for name in sorted({name for name, _ in counts}):
+        print(f"{name:<16}{counts[name, False]:>10}{counts[name, True]:>10}")
+
+
+def check_directory(options):
+    """Prints a report on `options.history_directory`, and returns the number of violations."""
+    gc.disable()  # The history is millions of objects that all stay alive.
+    history = read_history(options.history_directory, options.clock_error)
+    print_statistics(history)
+    checkers = SAFETY_CHECKERS + (() if options.skip_timing_checks else TIMING_CHECKERS)
+    results = {checker.__name__: list(checker(history)) for checker in checkers}
+    results["find_crash_reports"] = find_crash_reports(options.history_directory)
+    for name, violations in results.items():
+        print(f"{name}: {len(violations)} violations")
+        for violation in violations[:options.example_count]:
+            print(f"    {violation}")
+    return sum(map(len, results.values()))
+
+
+def add_check_options(parser):
+    parser.add_argument("--clock-error", type=float, default=1e-5, metavar="SECONDS",
+                        help="largest difference between the clocks of two machines")
+    parser.add_argument("--skip-timing-checks", action="store_true",
+                        help="omit the checks that a starved node would fail")
+    parser.add_argument("--example-count", type=int, default=5,
+                        help="violations to print per checker")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history_directory", type=Path,
+                        help="has the files of every machine, and faults.jsonl (see history.Fault)")
+    add_check_options(parser)
+    return 1 if check_directory(parser.parse_args()) else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

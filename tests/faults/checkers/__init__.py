@@ -1,0 +1,1 @@
+"""Each checker takes a history.History and yields one message per violation."""

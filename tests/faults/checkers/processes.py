@@ -1,0 +1,58 @@
+"""One runner per process, no lost process, one report per monitor, and progress."""
+
+from checkers.failures import find_fatal_faults, was_spawn_disturbed
+
+
+def check_single_runner(history):
+    """Two copies of a process would record different events under one index."""
+    for actor in history.actors.values():
+        for expected_index, event in enumerate(actor.events):
+            if event["index"] != expected_index:
+                cause = "two runners" if event["index"] < expected_index else "a missing event"
+                yield f"{cause}: expected the index {expected_index} in {event}"
+                break
+
+
+def check_lost_processes(history):
+    """A process starts unless its spawn met a fault, and ends unless its node is killed."""
+    for actor in history.actors.values():
+        if not actor.has_ended and not find_fatal_faults(history, actor):
+            yield f"lost or blocked forever after {actor.events[-1]}"
+    for spawn in history.select_operations("spawn"):
+        if (not spawn.error and spawn.arguments["child"] not in history.actors
+                and not was_spawn_disturbed(history, spawn)):
+            yield f"the process never started: {spawn}"
+
+
+def check_exit_reports(history):
+    for event in history.select_events("extra-report"):
+        yield f"a second report for one monitor or link: {event}"
+    for operation in history.operations:
+        is_exit_report = operation.name in ("monitor", "link") and not operation.error
+        target = history.actors.get(operation.arguments.get("target"))
+        if is_exit_report and (operation.result != "normal" or not target):
+            yield f"wrong exit reason: {operation}"
+        elif target and (is_exit_report or operation.error == "no-process"):
+            if not target.has_ended or operation.end + history.clock_error < target.last_time:
+                yield f"reported an exit that had not happened: {operation}"
+
+
+def check_unexpected_errors(history):
+    for event in history.select_events("crash"):
+        yield f"uncaught error: {event}"
+    for operation in history.operations:
+        if operation.error == "unexpected":
+            yield f"undocumented error: {operation}"
+
+
+def check_progress(history):
+    """Every operation succeeds in the final rounds, which start after the faults have stopped."""
+    operations = [operation for actor in history.actors.values()
+                  if history.get_round(actor).events[0].get("final")
+                  for operation in actor.operations]
+    if not operations:
+        yield "the history has no final round"
+    for operation in operations:
+        is_name_conflict = operation.name.startswith("name-") and operation.error == "dataset"
+        if operation.error not in (None, "no-process") and not is_name_conflict:
+            yield f"failed after the faults had stopped: {operation}"

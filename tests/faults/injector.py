@@ -1,0 +1,172 @@
+"""Injects a seeded sequence of faults, and records each as a history.Fault."""
+
+import dataclasses
+import itertools
+import json
+import os
+import random
+import signal
+import time
+from contextlib import contextmanager, suppress
+
+from history import FAULT_FILE_NAME, Fault
+
+# Below, near and above the 3.5 s after which a channel fails.
+OUTAGE_DURATION_RANGES = ((0.2, 2.5), (2.5, 4.5), (5.5, 8), (5.5, 8))
+SHORT_DURATION_RANGE = (0.1, 1)
+
+
+def signal_processes(pids, signal_number):
+    for pid in pids:
+        with suppress(ProcessLookupError):  # The nodes replace a router that is stopped.
+            os.kill(pid, signal_number)
+
+
+@contextmanager
+def pause_processes(pids, node_names):
+    signal_processes(pids, signal.SIGSTOP)
+    try:
+        yield node_names, None
+    finally:
+        signal_processes(pids, signal.SIGCONT)
+
+
+class FaultInjector:
+    """Each fault is a context manager that yields the `nodes` and `peers` of its Fault."""
+
+    def __init__(self, cluster, client_processes, directory, seed):
+        self._cluster = cluster
+        self._client_processes = client_processes
+        self._path = directory / FAULT_FILE_NAME
+        self._random = random.Random(seed)
+        self._nodes_by_host = {machine.name: machine.node_names for machine in cluster.machines}
+        self._nodes_by_host.update({name: [name] for name in client_processes})
+
+    def _draw_machine(self):
+        return self._random.choice(self._cluster.machines)
+
+    def _draw_node(self):
+        machine = self._draw_machine()
+        return machine, self._random.choice(machine.node_names)
+
+    def _draw_router_pids(self):
+        pids = self._draw_machine().get_pids()
+        return [pids["router"]] if "router" in pids else []
+
+    @contextmanager
+    def kill_node(self):
+        machine, name = self._draw_node()
+        signal_processes([machine.get_pids()[name]], signal.SIGKILL)
+        yield [name], None
+        machine.restart_node(name)
+
+    @contextmanager
+    def restart_node(self):
+        machine, name = self._draw_node()
+        machine.restart_node(name)
+        yield [name], None
+
+    @contextmanager
+    def kill_machine(self):
+        machine = self._draw_machine()
+        signal_processes(machine.get_pids().values(), signal.SIGKILL)
+        yield machine.node_names, None
+        machine.close()
+        self._cluster.start_machine(machine)
+
+    def pause_node(self):
+        machine, name = self._draw_node()
+        return pause_processes([machine.get_pids()[name]], [name])
+
+    def pause_machine(self):
+        machine = self._draw_machine()
+        return pause_processes(machine.get_pids().values(), machine.node_names)
+
+    def pause_client(self):
+        name = self._random.choice(list(self._client_processes))
+        return pause_processes([self._client_processes[name].pid], [name])
+
+    @contextmanager
+    def kill_router(self):
+        signal_processes(self._draw_router_pids(), signal.SIGKILL)
+        yield [], None
+
+    def pause_router(self):
+        return pause_processes(self._draw_router_pids(), [])
+
+    @contextmanager
+    def reset_connections(self):
+        self._cluster.network.reset_connections(self._random.choice(list(self._nodes_by_host)))
+        yield [], None
+
+    @contextmanager
+    def _partition_hosts(self, hosts, other_hosts, is_one_way):
+        directions = [list(itertools.product(hosts, other_hosts)),
+                      list(itertools.product(other_hosts, hosts))]
+        pairs = self._random.choice(directions) if is_one_way else sum(directions, [])
+        self._cluster.network.set_blocked(pairs, True)
+        yield tuple([node for host in side for node in self._nodes_by_host[host]]
+                    for side in (hosts, other_hosts))
+        self._cluster.network.set_blocked(pairs, False)
+
+    def partition_machine(self, is_one_way=False):
+        """Separates one machine, and a quarter of the clients, from the other hosts."""
+        hosts = [self._draw_machine().name,
+                 *(name for name in self._client_processes if self._random.random() < 0.25)]
+        other_hosts = [host for host in self._nodes_by_host if host not in hosts]
+        return self._partition_hosts(hosts, other_hosts, is_one_way)
+
+    def partition_one_way(self):
+        return self.partition_machine(is_one_way=True)
+
+    def partition_pair(self):
+        host = self._draw_machine().name
+        other_host = self._random.choice([name for name in self._nodes_by_host if name != host])
+        return self._partition_hosts([host], [other_host], self._random.random() < 0.5)
+
+    def inject_fault(self, name):
+        kind, start_fault, duration_ranges = FAULT_TYPES[name]
+        duration = self._random.uniform(*self._random.choice(duration_ranges))
+        start = time.time()
+        with start_fault(self) as (nodes, peers):
+            active_start = time.time()
+            time.sleep(duration)
+            active_end = time.time()
+        fault = Fault(kind, start, time.time(), nodes, peers, active_start, active_end, name)
+        with self._path.open("a") as file:
+            print(json.dumps(dataclasses.asdict(fault)), file=file)
+
+    def find_crashed_nodes(self):
+        return [name for machine in self._cluster.machines
+                for name in set(machine.node_names) - set(machine.get_pids())]
+
+    def inject_faults(self, names, duration, mean_gap):
+        """Injects every fault in `names` in random order, repeatedly, for `duration` seconds."""
+        deadline = time.monotonic() + duration
+        pending_names = []
+        while time.monotonic() < deadline:
+            time.sleep(self._random.uniform(0, 2 * mean_gap))
+            if self.find_crashed_nodes():
+                return
+            pending_names = pending_names or self._random.sample(names, len(names))
+            self.inject_fault(pending_names.pop())
+
+
+# Maps each name to the kind of its Fault, its context manager and its ranges of duration.
+PROCESS_FAULT_TYPES = {
+    "kill-node": ("kill", FaultInjector.kill_node, OUTAGE_DURATION_RANGES),
+    "kill-machine": ("kill", FaultInjector.kill_machine, OUTAGE_DURATION_RANGES),
+    "restart-node": ("kill", FaultInjector.restart_node, [SHORT_DURATION_RANGE]),
+    "pause-node": ("pause", FaultInjector.pause_node, OUTAGE_DURATION_RANGES),
+    "pause-machine": ("pause", FaultInjector.pause_machine, OUTAGE_DURATION_RANGES),
+    "pause-client": ("pause", FaultInjector.pause_client, OUTAGE_DURATION_RANGES),
+    "kill-router": ("masked", FaultInjector.kill_router, [SHORT_DURATION_RANGE]),
+    "pause-router": ("masked", FaultInjector.pause_router, OUTAGE_DURATION_RANGES),
+}
+NETWORK_FAULT_TYPES = {
+    "reset": ("masked", FaultInjector.reset_connections, [SHORT_DURATION_RANGE]),
+    "partition": ("partition", FaultInjector.partition_machine, OUTAGE_DURATION_RANGES),
+    "partition-one-way": ("partition", FaultInjector.partition_one_way, OUTAGE_DURATION_RANGES),
+    "partition-pair": ("partial-partition", FaultInjector.partition_pair, OUTAGE_DURATION_RANGES),
+}
+FAULT_TYPES = PROCESS_FAULT_TYPES | NETWORK_FAULT_TYPES

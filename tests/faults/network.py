@@ -1,0 +1,82 @@
+"""The networks between simulated hosts."""
+
+import subprocess
+
+UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--net"]
+# iproute2 is in sbin, which is not in an unprivileged user's PATH.
+SHELL_COMMAND = ["env", "PATH=/usr/sbin:/usr/bin:/sbin:/bin", "sh", "-ec"]
+
+
+def are_namespaces_available():
+    command = [*UNSHARE_COMMAND, *SHELL_COMMAND, "ip link add type veth; ip rule add blackhole"]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+class LoopbackNetwork:
+    """All hosts share the loopback interface. It has no faults."""
+
+    def add_host(self, name):
+        """Returns the IP address of the new host, and a command prefix that runs on it."""
+        return "127.0.0.1", []
+
+    def close(self):
+        pass
+
+
+class NamespaceNetwork:
+    """One network namespace per host, and one that forwards or drops the packets between them.
+
+    It needs no privilege, and has no route to any other network.
+    """
+
+    def __init__(self):
+        self._holders = []
+        self._addresses = {}
+        self._prefixes = {}
+        self._gateway_prefix = self._create_namespace(UNSHARE_COMMAND)
+        self._run_script(self._gateway_prefix, "echo 1 > /proc/sys/net/ipv4/ip_forward")
+
+    def _create_namespace(self, command):
+        holder = subprocess.Popen([*command, "sh", "-c", "echo; exec cat"],
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self._holders.append(holder)
+        if not holder.stdout.readline():
+            raise RuntimeError(f"{command} could not create a network namespace")
+        return ["nsenter", f"--target={holder.pid}", "--user", "--net", "--preserve-credentials"]
+
+    @staticmethod
+    def _run_script(prefix, script):
+        return subprocess.check_output([*prefix, *SHELL_COMMAND, script], text=True)
+
+    def add_host(self, name):
+        """Returns the IP address of the new host, and a command prefix that runs on it."""
+        index = len(self._addresses)
+        address, gateway = f"10.0.{index}.2", f"10.0.{index}.1"
+        prefix = self._create_namespace([*self._gateway_prefix, "unshare", "--net"])
+        self._run_script(self._gateway_prefix, f"""
+            ip link add host{index} type veth peer name uplink netns {self._holders[-1].pid}
+            ip address add {gateway}/24 dev host{index}
+            ip link set host{index} up""")
+        self._run_script(prefix, f"""
+            ip link set lo up
+            ip address add {address}/24 dev uplink
+            ip link set uplink up
+            ip route add default via {gateway}""")
+        self._addresses[name], self._prefixes[name] = address, prefix
+        return address, prefix
+
+    def set_blocked(self, host_pairs, is_blocked):
+        """Silently drops, or forwards again, the packets of each (source, destination)."""
+        action = "add" if is_blocked else "delete"
+        self._run_script(self._gateway_prefix, "\n".join(
+            f"ip rule {action} from {self._addresses[source]} to {self._addresses[destination]} "
+            "blackhole" for source, destination in host_pairs))
+
+    def reset_connections(self, name):
+        """Aborts the TCP connections of the host `name`, and returns their number."""
+        script = "ss --kill --tcp --numeric --no-header state established"
+        return len(self._run_script(self._prefixes[name], script).splitlines())
+
+    def close(self):
+        for holder in self._holders:
+            holder.communicate()

@@ -1,0 +1,124 @@
+#!/usr/bin/python3
+"""Runs real clients against real nodes, injects faults, and checks the recorded history.
+
+With --connect it only records, on an existing cluster. Create --history-directory on every machine
+first. Afterwards, collect those directories, list your faults in faults.jsonl and run check.py.
+"""
+
+import argparse
+import secrets
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from check import add_check_options, check_directory
+from checkers.failures import RECOVERY_TIMEOUT
+from clients import ClientGroup
+from injector import FAULT_TYPES, NETWORK_FAULT_TYPES, FaultInjector
+from machines import Machine, SimulatedCluster
+from network import LoopbackNetwork, NamespaceNetwork
+
+# Name, type, default, description.
+NUMERIC_OPTIONS = (
+    ("seed", int, 1, "selects the faults and the operations, but not their interleaving"),
+    ("duration", float, 90, "seconds of faults"),
+    ("machines", int, 3, "simulated machines"),
+    ("nodes-per-machine", int, 3, "server nodes on each"),
+    ("base-port", int, 7600, "first of one port per node"),
+    ("clients", int, 2, "client processes, each of which runs every workload"),
+    ("concurrency", int, 1, "multiplies the number of concurrent rounds per client"),
+    ("round-duration", float, 8, "mean seconds for which a group of processes works"),
+    ("operation-interval", float, 0.02, "mean seconds between two messages of one sender"),
+    ("hot-cell-processes", int, 200, "processes that share the hot cell"),
+    ("fault-gap", float, 3, "mean seconds between two faults"),
+    ("recovery-time", float, RECOVERY_TIMEOUT, "seconds from the last fault to the final rounds"),
+    ("timeout", float, 60, "seconds for a client to start, and to finish"),
+)
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--alate", default=Path(__file__).resolve().parents[2] / "build/alate")
+    parser.add_argument("--connect", metavar="HOST:PORT,...", help="use this running cluster")
+    parser.add_argument("--secret-file", help="the secret of the cluster given by --connect")
+    parser.add_argument("--history-directory", type=lambda text: Path(text).resolve(),
+                        help="an empty directory; by default a temporary one, kept on a violation")
+    parser.add_argument("--faults", nargs="+", choices=FAULT_TYPES, default=list(FAULT_TYPES))
+    parser.add_argument("--workloads", nargs="+", default=[],
+                        help="names from workload/main.scm (default: all)")
+    for name, kind, default, description in NUMERIC_OPTIONS:
+        parser.add_argument(f"--{name}", type=kind, default=default,
+                            help=f"{description} (default {default})")
+    add_check_options(parser)
+    options = parser.parse_args()
+    if options.connect and not options.history_directory:
+        parser.error("--connect requires --history-directory")
+    if options.history_directory and any(options.history_directory.glob("*")):
+        parser.error(f"--history-directory {options.history_directory} is not empty")
+    return options
+
+
+def start_clients(options, stack, network, addresses, secret_file):
+    clients = stack.enter_context(closing(ClientGroup(options, network)))
+    for index in range(options.clients):
+        clients.start_client(f"client{index}", addresses, secret_file)
+    return clients
+
+
+def record_existing_cluster(options, stack):
+    """Returns a message for each client that failed."""
+    clients = start_clients(options, stack, LoopbackNetwork(), options.connect, options.secret_file)
+    time.sleep(options.duration + options.recovery_time)
+    return clients.finish_workloads()
+
+
+def record_simulated_cluster(options, stack):
+    """Returns a message for each client or node that failed."""
+    directory = options.history_directory
+    needs_namespaces = any(name in NETWORK_FAULT_TYPES for name in options.faults)
+    network = stack.enter_context(
+        closing(NamespaceNetwork() if needs_namespaces else LoopbackNetwork()))
+    secret_file = directory / "secret"
+    secret_file.touch(0o600)
+    secret_file.write_text(secrets.token_hex(16))
+    cluster = stack.enter_context(
+        closing(SimulatedCluster(network, secret_file, options.base_port)))
+    for index in range(options.machines):
+        cluster.start_machine(
+            Machine(f"m{index}", options.nodes_per_machine, options.alate, directory, network))
+    clients = start_clients(options, stack, network, cluster.get_addresses(), secret_file)
+    injector = FaultInjector(cluster, clients.processes, directory, options.seed)
+    injector.inject_faults(options.faults, options.duration, options.fault_gap)
+    time.sleep(options.recovery_time)
+    failures = clients.finish_workloads()
+    return failures + [f"the node {name} crashed" for name in injector.find_crashed_nodes()]
+
+
+def main():
+    options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the nodes, as Ctrl-C does.
+    is_temporary = not options.history_directory
+    if is_temporary:
+        options.history_directory = Path(tempfile.mkdtemp(prefix="alate-faults-"))
+    options.history_directory.mkdir(parents=True, exist_ok=True)
+    print(f"seed {options.seed}; history in {options.history_directory}", flush=True)
+    record_history = record_existing_cluster if options.connect else record_simulated_cluster
+    with ExitStack() as stack:
+        failures = record_history(options, stack)
+    for failure in failures:
+        print(failure)
+    if options.connect:
+        return 1 if failures else 0
+    violation_count = len(failures) + check_directory(options)
+    print(f"total: {violation_count} violations")
+    if is_temporary and not violation_count:
+        shutil.rmtree(options.history_directory)
+    return 1 if violation_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,128 @@
+;;; Rounds of numbered messages, monitors and links, between stationary or migrating actors.
+
+;; Longer than the time in which a loss must be reported.
+(define loss-timeout 6)
+
+(define (record-migration! actor name pid)
+  (let ((destination (draw-element actor servers)))
+    (record-operation! actor 'migrate (list 'target name 'destination destination)
+                       (lambda () (migrate! pid destination) #t))))
+
+(define (migrate-at-random! actor mobile?)
+  (when (and mobile? (zero? (draw-integer actor 20)))
+    (record-migration! actor (actor-name actor) (self))))
+
+;; Two migrators, so that requests for one process are concurrent.
+(define (spawn-migrators round handles deadline)
+  (spawn-actors round 'migrator 2 all-nodes #f
+                (lambda (actor)
+                  (repeat-until actor deadline (* 5 operation-interval)
+                                (lambda (index)
+                                  (let ((handle (draw-element actor handles)))
+                                    (record-migration! actor (handle-name handle)
+                                                       (handle-pid handle))))))))
+
+;; `empty_time` is a time after which the mailbox was seen to be empty.
+(define (receive-messages actor mobile? deadline)
+  (trap-exits! #t) ; Watchers link to it.
+  (let loop ((empty-time 0))
+    (define (record-receipt! sender sequence sample)
+      (record-event! actor 'receive 'sender sender 'sequence sequence 'empty_time empty-time
+                     'fingerprint (compute-fingerprint sample))
+      (migrate-at-random! actor mobile?))
+    (let ((poll-time (current-second)))
+      (recv (('call from message)
+             (apply record-receipt! message)
+             (reply from (cadr message))
+             (loop empty-time))
+            (('exit _ _) (loop empty-time))
+            (message (apply record-receipt! message) (loop empty-time))
+            (after operation-interval
+                   (if (< poll-time deadline)
+                       (loop poll-time)
+                       (record-event! actor 'close 'empty_time poll-time)))))))
+
+(define (send-message! actor receiver method sequence sample)
+  (let ((pid (handle-pid receiver))
+        (message (list (actor-name actor) sequence sample)))
+    (record-operation! actor method
+                       (cons* 'sequence sequence 'kind (car sample)
+                              'fingerprint (compute-fingerprint sample) (describe-target receiver))
+                       (lambda ()
+                         (case method
+                           ((send) (send pid message) #t)
+                           ((try-send) (try-send pid message))
+                           ((send/ack) (send/ack pid message) #t)
+                           ((call) (call pid message)))))))
+
+;; Waits in a `recv` with no `after` clause, which must raise if a message was lost.
+(define (await-loss-report)
+  (let ((waiter (self)))
+    (spawn (lambda () (sleep loss-timeout) (send waiter 'timeout)))
+    (recv ('timeout #t))))
+
+(define (send-messages actor receiver mobile? deadline)
+  (let* ((methods (draw-element actor '((send) (send send send try-send send/ack call))))
+         (large-graph (and (zero? (draw-integer actor 3)) (draw-graph actor large-vertex-count)))
+         (sent-count (repeat-until actor deadline operation-interval
+                                   (lambda (sequence)
+                                     (send-message! actor receiver (draw-element actor methods)
+                                                    sequence (draw-sample actor large-graph))
+                                     (migrate-at-random! actor mobile?)))))
+    (if mobile?
+        (send-message! actor receiver 'send/ack sent-count (draw-sample actor #f))
+        (record-operation! actor 'await-loss (describe-target receiver) await-loss-report))))
+
+(define (get-candidate-nodes mobile?) (if mobile? servers all-nodes))
+
+(define (run-message-round round mobile?)
+  (let* ((deadline (draw-deadline round))
+         (candidates (get-candidate-nodes mobile?))
+         (receiver (spawn-actor round 'receiver (draw-element round candidates) mobile?
+                                (lambda (actor)
+                                  (receive-messages actor mobile? (+ deadline loss-timeout))))))
+    (when receiver
+      (let* ((senders (spawn-actors round 'sender 4 candidates mobile?
+                                    (lambda (actor)
+                                      (send-messages actor receiver mobile? deadline))))
+             (watchers (spawn-actors round 'watcher 4 candidates mobile?
+                                     (lambda (actor) (watch-process actor receiver deadline))))
+             (handles (cons receiver (append senders watchers))))
+        (await-actors (append handles
+                              (if mobile? (spawn-migrators round handles deadline) '())))))))
+
+(define (record-extra-reports! actor)
+  (recv (report (record-event! actor 'extra-report 'report report))
+        (after 0.3 #t)))
+
+;; Monitors or links to `target` until it exits, and again after each node-down report.
+(define (watch-process actor target deadline)
+  (let ((pid (handle-pid target)))
+    (define (await-down)
+      (let ((expected-ref (monitor pid)))
+        (recv (('down ref _ reason) (where (eqv? ref expected-ref)) reason))))
+    (define (await-exit)
+      (link pid)
+      (recv (('exit _ reason) reason)))
+    (trap-exits! #t)
+    (repeat-until actor deadline 0
+                  (lambda (index)
+                    (if (zero? (draw-integer actor 2))
+                        (record-operation! actor 'monitor (describe-target target) await-down)
+                        (record-operation! actor 'link (describe-target target) await-exit))
+                    (record-extra-reports! actor)))))
+
+(define (watch-node actor)
+  (let ((node (draw-element actor servers)))
+    (when (record-operation! actor 'monitor-node (list 'peer node)
+                             (lambda ()
+                               (monitor-node node)
+                               (recv (('down _ _ reason) reason)
+                                     (after (* 2 round-duration) #f))))
+      (record-extra-reports! actor))))
+
+(define (run-membership-round round)
+  (await-actors (spawn-actors round 'watcher 8 all-nodes #f
+                              (lambda (actor)
+                                (record-operation! actor 'nodes (list 'expected servers) nodes)
+                                (watch-node actor)))))

@@ -1,0 +1,85 @@
+;;; Rounds of concurrent operations on one cell, port or weak table. Every written value is unique.
+;;; A constructor returns methods (operation procedure); the first one only reads. A procedure takes
+;;; the value to write.
+
+(define (make-counter-methods)
+  (let ((cell (box 0)))
+    `((counter-read ,(lambda (value) (unbox cell)))
+      (counter-add ,(lambda (value) (box-add! cell 1)))
+      (counter-add ,(lambda (value) (box-add! cell 1)))
+      (counter-add ,(lambda (value) (box-update! cell (lambda (count) (+ count 1))))))))
+
+;; The characters are consecutive, so the position of the port is a counter.
+(define (make-input-port-methods)
+  (let* ((first-code #x10000)
+         (port (open-input-string (list->string (map integer->char (iota 100000 first-code))))))
+    `((counter-read ,(lambda (value) (- (char->integer (peek-char port)) first-code)))
+      (counter-add ,(lambda (value) (- (char->integer (read-char port)) first-code -1))))))
+
+(define (make-list-cell-methods)
+  (let ((cell (box '())))
+    `((log-read ,(lambda (value) (reverse (unbox cell))))
+      (log-append ,(lambda (value)
+                     (let ((entries (unbox cell))) (box-cas! cell entries (cons value entries)))))
+      ,@(make-list 8 `(log-append ,(lambda (value) (set-box! cell (cons value (unbox cell))) #t))))))
+
+(define (read-all port)
+  (unfold eof-object? values (lambda (datum) (read port)) (read port)))
+
+(define (make-output-port-methods)
+  (let ((port (open-output-string)))
+    `((log-read ,(lambda (value) (read-all (open-input-string (get-output-string port)))))
+      ,@(make-list 9 `(log-append ,(lambda (value) (write-string (format "~a\n" value) port) #t))))))
+
+(define (make-register-methods)
+  (let ((cell (box 0)))
+    `((register-read ,(lambda (value) (unbox cell)))
+      (register-write ,(lambda (value) (set-box! cell value) #t))
+      (register-swap ,(lambda (value) (box-swap! cell value))))))
+
+;; The content is a vector, which takes the path of large values: segments and version checks.
+(define (make-variable-methods)
+  (let ((variable (vector 0)))
+    `((register-read ,(lambda (value) (vector-ref variable 0)))
+      (register-read ,(lambda (value)
+                        (let ((content variable))
+                          (vector-ref content (- (vector-length content) 1)))))
+      (register-write ,(lambda (value)
+                         (set! variable (make-vector (if (zero? (remainder value 7)) 20000 2) value))
+                         #t)))))
+
+(define (make-weak-table-methods)
+  (let ((table (make-weak-table))
+        (key (make-ref)))
+    `((register-read ,(lambda (value) (weak-table-ref table key 0)))
+      (register-write ,(lambda (value) (weak-table-set! table key value) #t)))))
+
+(define object-constructors
+  `((counter ,make-counter-methods) (input-port ,make-input-port-methods)
+    (list-cell ,make-list-cell-methods) (output-port ,make-output-port-methods)
+    (register ,make-register-methods) (variable ,make-variable-methods)
+    (weak-table ,make-weak-table-methods)))
+
+;; The process that creates the object exits, and the proxies reach the workers through the client.
+(define (run-object-round round make-methods worker-count mean-interval)
+  (let* ((home (draw-element round all-nodes))
+         (worker-nodes (cons home (list-tabulate 3 (lambda (index) (draw-element round all-nodes)))))
+         (deadline (draw-deadline round))
+         (fields (list 'object (actor-name round) 'peer home))
+         (created (list #f)))
+    (record-operation! round 'create-object (list 'peer home)
+                       (lambda () (set-car! created (await (async home make-methods))) #t))
+    (let ((methods (car created)))
+      (define (apply-method! actor method value)
+        (record-operation! actor (car method) (cons* 'value value fields)
+                           (lambda () ((cadr method) value))))
+      (define (spawn-worker number)
+        (spawn-actor round (format "worker~a" number) (draw-element round worker-nodes) #f
+                     (lambda (actor)
+                       (repeat-until actor deadline mean-interval
+                                     (lambda (index)
+                                       (apply-method! actor (draw-element actor methods)
+                                                      (+ number (* index worker-count))))))))
+      (when methods
+        (await-actors (filter-map spawn-worker (iota worker-count 1)))
+        (apply-method! round (car methods) #f)))))

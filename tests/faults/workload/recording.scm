@@ -1,0 +1,140 @@
+;;; Actors: processes that append their events, as JSON lines, to a file of the node that they are
+;;; running on. Each line is flushed, so the history survives SIGKILL and needs no network.
+
+(define-record-type actor
+  (construct-actor name generator event-count port)
+  actor?
+  (name actor-name)
+  (generator actor-generator)
+  (event-count actor-event-count set-actor-event-count!)
+  (port actor-port set-actor-port!))
+
+(define (make-actor name) (construct-actor name (make-rng seed (string-hash name)) 0 #f))
+(define (make-child-name parent role) (format "~a/~a" (actor-name parent) role))
+
+(define (draw-integer actor limit) (rng-integer! (actor-generator actor) limit))
+(define (draw-element actor elements) (list-ref elements (draw-integer actor (length elements))))
+(define (draw-duration actor mean) (* 2 mean (rng-uniform! (actor-generator actor))))
+
+(define (write-json value port)
+  (cond ((boolean? value) (write-string (if value "true" "false") port))
+        ((symbol? value) (write (symbol->string value) port))
+        ((list? value)
+         (write-char #\[ port)
+         (pair-for-each (lambda (tail)
+                          (write-json (car tail) port)
+                          (when (pair? (cdr tail)) (write-char #\, port)))
+                        value)
+         (write-char #\] port))
+        ((or (number? value) (string? value)) (write value port))
+        (else (write (format "~s" value) port))))
+
+;; `fields` alternates keys and values.
+(define (format-event fields)
+  (call-with-output-string
+   (lambda (port)
+     (do ((fields fields (cddr fields))
+          (separator #\{ #\,))
+         ((null? fields) (write-string "}\n" port))
+       (write-char separator port)
+       (write-json (car fields) port)
+       (write-char #\: port)
+       (write-json (cadr fields) port)))))
+
+(define port-server-name (string->symbol (format "history-~a-~a" run-id client-name)))
+
+(define (serve-history-port)
+  (when (guard (raised (#t #f)) (register! port-server-name (self)) #t)
+    (let ((port (open-output-file (format "~a/~a-~a-~a.events" history-directory client-name
+                                          (current-node) (current-second)))))
+      (let loop ()
+        (recv (('call from 'get-port) (reply from port) (loop)))))))
+
+(define (get-history-port actor)
+  (let ((port (actor-port actor)))
+    (if (and port (eq? (node-of port) (current-node)))
+        port
+        (let ((server (whereis port-server-name)))
+          (if server
+              (set-actor-port! actor (call server 'get-port))
+              (begin (spawn serve-history-port) (sleep 0.001)))
+          (get-history-port actor)))))
+
+;; A migration in mid-call turns the port into a proxy, which can fail. The retry may then repeat
+;; the line, and the reader drops identical lines.
+(define (record-event! actor type . fields)
+  (let ((line (format-event (cons* 'actor (actor-name actor) 'index (actor-event-count actor)
+                                   'node (current-node) 'time (current-second) 'type type fields))))
+    (set-actor-event-count! actor (+ (actor-event-count actor) 1))
+    (let retry ()
+      (guard (raised ((node-down-error? raised) (set-actor-port! actor #f) (retry)))
+        (let ((port (get-history-port actor)))
+          (write-string line port)
+          (flush-output-port port))))))
+
+(define (describe-error raised)
+  (list 'error (cond ((dataset-error? raised) 'dataset)
+                     ((node-down-error? raised) 'node-down)
+                     ((no-process-error? raised) 'no-process)
+                     (else 'unexpected))
+        'outcome (and (node-down-error? raised) (error-outcome raised))
+        'message (if (error-object? raised)
+                     (format "~a ~s" (error-object-message raised) (error-object-irritants raised))
+                     (format "~s" raised))))
+
+;; Records the invocation of `thunk`, then its result or error. Returns the result, or #f.
+(define (record-operation! actor operation fields thunk)
+  (apply record-event! actor 'invoke 'operation operation fields)
+  (let ((completion (guard (raised (#t (describe-error raised))) (list 'result (thunk)))))
+    (apply record-event! actor 'complete completion)
+    (and (eq? (car completion) 'result) (cadr completion))))
+
+(define (run-actor name fields body)
+  (let ((actor (make-actor name)))
+    (apply record-event! actor 'start fields)
+    (guard (raised (#t (apply record-event! actor 'crash (describe-error raised))))
+      (body actor))
+    (record-event! actor 'end)))
+
+;; What other actors know of an actor. `node` is #f if it migrates.
+(define-record-type handle
+  (make-handle name pid node)
+  handle?
+  (name handle-name)
+  (pid handle-pid)
+  (node handle-node))
+
+(define (describe-target handle) (list 'target (handle-name handle) 'peer (handle-node handle)))
+
+;; Runs (body actor) on `node`, monitored by `parent`. Returns a handle, or #f if the spawn raised.
+(define (spawn-actor parent role node mobile? body)
+  (let ((name (make-child-name parent role)))
+    (define (run-child) (run-actor name (list 'mobile mobile?) body))
+    (let ((pid (record-operation! parent 'spawn (list 'child name 'peer node)
+                                  (lambda ()
+                                    (let-values (((pid ref) (spawn-monitor node run-child)))
+                                      pid)))))
+      (and pid (make-handle name pid (and (not mobile?) node))))))
+
+;; Spawns `count` actors, each on a random one of `candidate-nodes`.
+(define (spawn-actors parent role count candidate-nodes mobile? body)
+  (filter-map (lambda (index)
+                (spawn-actor parent (format "~a~a" role index) (draw-element parent candidate-nodes)
+                             mobile? body))
+              (iota count)))
+
+(define (await-actors handles)
+  (for-each (lambda (handle)
+              (recv (('down _ pid _) (where (eqv? pid (handle-pid handle))) #t)))
+            handles))
+
+;; Calls (body index) at least once, then at random intervals until the time `deadline`. Returns
+;; the number of calls.
+(define (repeat-until actor deadline mean-interval body)
+  (let loop ((index 0))
+    (sleep (draw-duration actor mean-interval))
+    (body index)
+    (if (< (current-second) deadline) (loop (+ index 1)) (+ index 1))))
+
+(define (draw-deadline actor)
+  (+ (current-second) (/ round-duration 2) (draw-duration actor (/ round-duration 2))))
