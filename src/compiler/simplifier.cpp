@@ -12,7 +12,8 @@ using Arguments = std::span<Expression* const>;
 constexpr size_t kMaxInlinedSize = 16;
 constexpr size_t kMaxSpecializedSize = 120;
 constexpr size_t kMaxInlineDepth = 16;
-constexpr size_t kMaxConsChainLength = 8;
+/// A call with more arguments is not rewritten as nested binary calls.
+constexpr size_t kMaxChainLength = 16;
 
 /// Returns whether `expression` is a literal that `eq?` compares as `equal?` does.
 bool is_atomic_literal(const Expression* expression) {
@@ -234,13 +235,14 @@ class Simplifier {
     const std::string_view name = get_called_builtin_name(*call);
     const ExpressionBuilder builder = get_builder(call);
     const Arguments arguments = call->get_arguments();
+    if (arguments.size() > kMaxChainLength) return call;
     Expression* result = call;
     if (arguments.size() > 2 && (name == "+" || name == "-" || name == "*" || name == "/")) {
       result = arguments[0];
       for (Expression* argument : arguments.subspan(1)) {
         result = builder.make_builtin_call(name, {result, argument});
       }
-    } else if (name == "list" && arguments.size() <= kMaxConsChainLength) {
+    } else if (name == "list") {
       result = builder.make_constant(kNull);
       for (size_t index = arguments.size(); index-- > 0;) {
         result = builder.make_builtin_call("cons", {arguments[index], result});
