@@ -27,6 +27,15 @@ class Account : public std::enable_shared_from_this<Account> {
 
   /// Exponentially decayed CPU time. The account with the least runs first.
   Duration get_recent_usage() const { return Duration(recent_usage_.load(kOrder)); }
+  /// The usage by which the account competes for core tokens with the machine's other nodes. One
+  /// node sees too little of a batch job to tell it from a steady stream of short activations by
+  /// recent usage alone, so an account counts as light until it has been runnable for a while.
+  Duration get_token_usage() const {
+    return std::min(get_recent_usage(),
+                    kBacklogWeight * (get_cpu_time() - idle_cpu_time_.load(kOrder)));
+  }
+  /// Call when a worker has run out of the account's processes.
+  void record_idle() { idle_cpu_time_.store(get_cpu_time(), kOrder); }
   Duration get_cpu_time() const { return Duration(cpu_time_.load(kOrder)); }
   uint64_t get_messages_sent() const { return messages_sent_.load(kOrder); }
   size_t get_memory_bytes() const { return std::max<int64_t>(memory_bytes_.load(kOrder), 0); }
@@ -73,6 +82,7 @@ class Account : public std::enable_shared_from_this<Account> {
   std::atomic<Instant> next_memory_scan = Instant();
 
  private:
+  static constexpr int kBacklogWeight = 8;
   static constexpr std::memory_order kOrder = std::memory_order_relaxed;
   static constexpr double kSharedDecayRatio = 1.0 / 16;
 
@@ -80,6 +90,7 @@ class Account : public std::enable_shared_from_this<Account> {
   std::atomic<int64_t> recent_usage_ = 0;
   std::atomic<int64_t> recent_shared_bytes_ = 0;
   std::atomic<int64_t> cpu_time_ = 0;
+  std::atomic<Duration> idle_cpu_time_{};
   std::atomic<int64_t> memory_bytes_ = 0;
   std::atomic<uint64_t> messages_sent_ = 0;
 };

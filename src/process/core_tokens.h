@@ -42,8 +42,10 @@ class CoreLease {
 
   /// Renews the lease, or takes a free token, or that of the holder with the most recent usage.
   /// Returns whether the worker holds a token. Always true if the table has no tokens.
-  bool acquire_token(Duration recent_usage, Instant now);
+  bool acquire_token(Duration recent_usage, Instant now, bool may_take_over = true);
   void release_token();
+  /// Moves the calling thread if it shares its CPU with another holder while some CPU has none.
+  void move_to_unshared_cpu(Instant now);
 
  private:
   bool replace_token(std::atomic<uint64_t>& token, uint64_t expected, uint64_t desired);
@@ -52,6 +54,7 @@ class CoreLease {
   uint16_t holder_id_;
   std::atomic<uint64_t>* held_token_ = nullptr;
   uint64_t held_word_ = 0;
+  Instant next_cpu_check_;
 };
 
 }  // namespace alate

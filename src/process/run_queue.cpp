@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <span>
 
 namespace alate {
 namespace {
@@ -60,7 +61,8 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(Duration usage_limit)
   for (size_t index = 0; index < active_count_; ++index) {
     AccountQueue& queue = queues_[index];
     const Duration usage = queue.account->get_recent_usage();
-    if (usage < best_usage && (usage <= usage_limit || queue.lists[kWokenIndex].length != 0)) {
+    if (usage < best_usage &&
+        (queue.account->get_token_usage() <= usage_limit || queue.lists[kWokenIndex].length != 0)) {
       best = &queue;
       best_usage = usage;
     }
@@ -79,7 +81,7 @@ RunQueueNode* RunQueue::pop_node(const Policy& policy) {
   AccountQueue* queue = find_least_served(policy.usage_limit);
   if (queue == nullptr) return nullptr;
   const bool is_limited = policy.usage_limit != Duration::max() &&
-                          queue->account->get_recent_usage() > policy.usage_limit;
+                          queue->account->get_token_usage() > policy.usage_limit;
   auto class_index = static_cast<size_t>(policy.preferred_class);
   if (is_limited || queue->lists[class_index].length == 0) {
     class_index = 0;
@@ -115,6 +117,21 @@ bool RunQueue::steal_from(RunQueue& victim, Duration usage_limit) {
 size_t RunQueue::get_size_synchronized() {
   const std::lock_guard guard(lock_);
   return get_size();
+}
+
+bool RunQueue::has_account(const Account& account) {
+  if (get_size() == 0) return false;
+  const std::lock_guard guard(lock_);
+  return std::ranges::count(std::span(queues_).first(active_count_), &account,
+                            &AccountQueue::account) > 0;
+}
+
+Duration RunQueue::get_least_token_usage() {
+  const std::lock_guard guard(lock_);
+  Duration usage = Duration::max();
+  for (const AccountQueue& queue : std::span(queues_).first(active_count_))
+    usage = std::min(usage, queue.account->get_token_usage());
+  return usage;
 }
 
 Duration RunQueue::get_least_usage() {

@@ -26,7 +26,7 @@ class RunQueue {
   struct Policy {
     /// Served first. The worker rotates it, so that no class starves.
     RunClass preferred_class = RunClass::kWoken;
-    /// Of an account with more recent usage than this, only woken processes are served.
+    /// Of an account with more token usage than this, only woken processes are served.
     Duration usage_limit = Duration::max();
   };
 
@@ -44,6 +44,9 @@ class RunQueue {
   size_t get_size_synchronized();
   /// The least recent usage of a queued account, or Duration::max() if the queue is empty.
   Duration get_least_usage();
+  /// Likewise for Account::get_token_usage.
+  Duration get_least_token_usage();
+  bool has_account(const Account& account);
 
  private:
   struct List {

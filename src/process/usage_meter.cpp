@@ -1,5 +1,6 @@
 #include "process/usage_meter.h"
 
+#include <ctime>
 #include <utility>
 
 namespace alate {
@@ -13,10 +14,25 @@ void UsageMeter::switch_account(Account* account, Instant now) {
 void UsageMeter::flush_usage(Instant now) {
   const Duration elapsed = now - std::exchange(last_flush_, now);
   if (!account_) return;
-  account_->charge_cpu(elapsed);
+  account_->charge_cpu(exclude_preempted_time(elapsed));
   account_->count_messages(get_message_count() - flushed_message_count_);
   flushed_message_count_ = get_message_count();
   flush_memory();
+}
+
+// A worker flushes about every 100 us, so a much longer interval is a long builtin or a preemption
+// by the OS. Only then is the thread's CPU clock worth its system call.
+Duration UsageMeter::exclude_preempted_time(Duration elapsed) {
+  if (elapsed < std::chrono::microseconds(500)) {
+    estimated_thread_time_ += elapsed;
+    return elapsed;
+  }
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  const Duration thread_time =
+      std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  return std::clamp(thread_time - std::exchange(estimated_thread_time_, thread_time),
+                    Duration::zero(), elapsed);
 }
 
 void UsageMeter::flush_memory() {

@@ -37,7 +37,10 @@ class UsageMeter {
     count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   }
 
+  Duration exclude_preempted_time(Duration elapsed);
+
   std::shared_ptr<Account> account_;
+  Duration estimated_thread_time_{};
   Instant last_flush_;
   int64_t pending_bytes_ = 0;
   double memory_pressure_ = 0;

@@ -38,6 +38,7 @@ void Watchdog::check_workers(Instant now) {
     WorkerSlot& slot = worker->get_slot();
     if (slot.state != WorkerSlot::State::kRunning || now - slot.last_service.load() < kBusyInterval)
       continue;
+    worker->get_priority().restore_normal_class(now);
     worker->get_machine().interrupt();
     worker->cancel_handoff();
     pool.get_poller().flush_output();

@@ -13,8 +13,10 @@ constexpr Duration kTimeSlice = 1ms;
 constexpr RunClass kClassRotation[] = {RunClass::kWoken, RunClass::kPreempted, RunClass::kWoken,
                                        RunClass::kUnstarted};
 
-/// An account with less recent usage runs even without a core token.
+/// An account with less token usage runs even without a core token.
 constexpr Duration kInteractiveUsage = 20ms;
+constexpr Duration kBatchUsage = 40ms;
+constexpr Duration kBriefWorkDuration = 700us;
 constexpr Duration kTokenRetryInterval = 4ms;
 
 constexpr Duration kSpinDuration = 100us;
@@ -55,7 +57,7 @@ bool Worker::is_preemption_due(Instant now) {
   may_hand_off_ = true;
   if (runtime_.pool.is_stopping() || slot_.is_safepoint_requested) return true;
   const Duration usage = meter_.get_account()->get_recent_usage();
-  if (usage > policy_.usage_limit) return true;
+  if (meter_.get_account()->get_token_usage() > policy_.usage_limit) return true;
   return slot_.queue.get_size() > 0 &&
          (has_slice_ended || slot_.queue.get_least_usage() < usage - kTimeSlice);
 }
@@ -81,9 +83,8 @@ void Worker::serve_node(Instant now) {
   if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_recent_usage());
   if (usage == Duration::max()) return;
   if (meter_.get_account() != nullptr) update_allocation_limit();
-  if (pool.steal_work(slot_, usage / 2 - kTimeSlice))
-    usage = std::min(usage, slot_.queue.get_least_usage());
-  renew_core_lease(usage, now);
+  pool.steal_work(slot_, usage / 2 - kTimeSlice);
+  renew_core_lease(now);
   const bool is_long_activation =
       std::exchange(served_activation_, activation_count_) == activation_count_;
   if (slot_.queue.get_size() > (is_long_activation ? 0 : 1)) {
@@ -93,8 +94,22 @@ void Worker::serve_node(Instant now) {
   }
 }
 
-void Worker::renew_core_lease(Duration recent_usage, Instant now) {
-  const bool has_token = core_lease_.acquire_token(recent_usage, now);
+void Worker::change_metered_account(Account* account, Instant now) {
+  meter_.flush_usage(now);
+  if (Account* previous = meter_.get_account(); previous && !slot_.queue.has_account(*previous))
+    previous->record_idle();
+  meter_.switch_account(account, now);
+}
+
+void Worker::renew_core_lease(Instant now) {
+  Duration usage = slot_.queue.get_least_token_usage();
+  if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_token_usage());
+  // Brief work ends before a displaced holder would notice, and would leave the token unused.
+  const bool is_long_work = usage > kInteractiveUsage || now - busy_since_ >= kBriefWorkDuration;
+  const bool has_token = core_lease_.acquire_token(usage, now, is_long_work);
+  if (is_long_work) core_lease_.move_to_unshared_cpu(now);
+  const bool shares_machine = !runtime_.core_tokens.get_tokens().empty();
+  priority_.set_idle_class(shares_machine && has_token && usage > kBatchUsage, now);
   policy_.usage_limit = has_token ? Duration::max() : kInteractiveUsage;
 }
 
@@ -102,8 +117,9 @@ void Worker::wait_for_work() {
   WorkerPool& pool = runtime_.pool;
   pool.get_poller().flush_output();
   Instant now = Clock::now();
-  meter_.switch_account(nullptr, now);
+  change_metered_account(nullptr, now);
   core_lease_.release_token();
+  priority_.set_idle_class(false, now);
   pool.begin_search(slot_);
   if (!find_work(now) && !spin_for_work(now)) {
     do {
@@ -118,6 +134,7 @@ void Worker::wait_for_work() {
   next_service_ = now + kServiceInterval;
   slice_end_ = now + kTimeSlice;
   slot_.last_service.store(now, std::memory_order_relaxed);
+  busy_since_ = now;
   pool.end_search(slot_);
 }
 
@@ -132,7 +149,7 @@ bool Worker::find_work(Instant now) {
   waiting_count_ = slot_.queue.get_size();
   if (waiting_count_ == 0) return false;
   if (policy_.usage_limit != Duration::max() && !slot_.queue.has_eligible_node(policy_)) {
-    renew_core_lease(slot_.queue.get_least_usage(), now);
+    renew_core_lease(now);
     if (policy_.usage_limit != Duration::max()) return false;
   }
   waiting_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include "codec/message_allocator.h"
 #include "process/runtime.h"
+#include "process/thread_priority.h"
 #include "process/usage_meter.h"
 #include "vm/machine.h"
 
@@ -20,6 +21,7 @@ class Worker final : public MachineHost {
   void run_until_stopped();
 
   Runtime& get_runtime() { return runtime_; }
+  ThreadPriority& get_priority() { return priority_; }
   WorkerSlot& get_slot() { return slot_; }
   Machine& get_machine() { return machine_; }
   Heap& get_heap() { return machine_.get_heap(); }
@@ -102,7 +104,8 @@ class Worker final : public MachineHost {
   bool is_preemption_due(Instant now);
   /// The periodic work of a busy worker: accounting, timers, the network and load balancing.
   void serve_node(Instant now);
-  void renew_core_lease(Duration recent_usage, Instant now);
+  void change_metered_account(Account* account, Instant now);
+  void renew_core_lease(Instant now);
   void wait_for_work();
   bool find_work(Instant now);
   /// Advances `now`.
@@ -125,12 +128,14 @@ class Worker final : public MachineHost {
   MessageAllocator message_allocator_;
   ProcessTable::Cache table_cache_;
   CoreLease core_lease_;
+  ThreadPriority priority_;
   RunQueue::Policy policy_;
 
   uint64_t activation_count_ = 0;
   uint64_t served_activation_ = 0;  // `activation_count_` at the last serve_node.
   Instant next_service_;
   Instant slice_end_;
+  Instant busy_since_;
   uint64_t slice_count_ = 0;
   size_t waiting_count_ = 0;  // Queued processes that wait for a core token.
   int spin_failure_count_ = 0;

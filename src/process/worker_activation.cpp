@@ -183,7 +183,7 @@ bool Worker::update_memory_charge() {
 void Worker::switch_account() {
   runtime_.watchdog->end_dormancy();
   uncharged_shared_bytes = 0;
-  meter_.switch_account(&process_->get_account(), Clock::now());
+  change_metered_account(&process_->get_account(), Clock::now());
   update_allocation_limit();
 }
 
