@@ -129,7 +129,9 @@ void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& r
 
   if (lasting_holders.size() < std::min(description.required_holder_count, available_count)) {
     dataset.review_time = {};
-    if (self == std::ranges::min(all_holders)) add_holder(dataset, lasting_holders, false);
+    const NodeId leader = std::ranges::min(
+        all_holders, {}, [&](NodeId node) { return std::pair(!servers_.is_draining(node), node); });
+    if (self == leader) add_holder(dataset, lasting_holders, false);
   } else if (servers_.is_draining(self) ||
              (description.is_temporary &&
               services_.endpoint.get_now() - dataset.last_use_time > kUnusedCopyLifetime)) {

@@ -150,7 +150,8 @@ void DatasetStore::handle_store(ReplyAddress address, ByteView request) {
   if (is_new || !description.is_temporary) dataset.description = description;
   if (is_new) dataset.value = std::move(value);
   dataset.last_use_time = services_.endpoint.get_now();
-  dataset.review_time = services_.endpoint.get_now() + kFirstReviewDelay;
+  dataset.review_time =
+      std::min(dataset.review_time, services_.endpoint.get_now() + kFirstReviewDelay);
   cached_.erase(name);
   schedule_maintenance();
   services_.directory.announce_entry(

@@ -14,7 +14,8 @@ namespace alate {
 /// The datasets that this node holds or has cached, and the operations of its processes on any.
 ///
 /// Holders maintain a dataset themselves (dataset_maintenance.cpp): the one with the lowest id
-/// replaces a lost or draining holder, and one that is overloaded adds a temporary holder.
+/// replaces a lost holder, a draining one replaces itself, and one that is overloaded adds a
+/// temporary holder.
 class DatasetStore final : public Service {
  public:
   using FetchResult = std::variant<Payload, Failure>;
