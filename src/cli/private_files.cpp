@@ -55,6 +55,9 @@ FileDescriptor open_private_file(const fs::path& path, int flags) {
 void create_private_directory(const fs::path& path) {
   fs::create_directories(path.parent_path());
   if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) throw_file_error("create", path);
+  if ((fs::status(path).permissions() & fs::perms::others_write) != fs::perms::none) {
+    log_warning("directory_not_private", {{"path", path.string()}, {"fix", "chmod 700"}});
+  }
 }
 
 Bytes read_private_file(const fs::path& path) {

@@ -10,12 +10,20 @@ namespace {
 constexpr Duration kMinReattachDelay = std::chrono::milliseconds(5);
 constexpr Duration kMaxReattachDelay = std::chrono::seconds(1);
 constexpr Duration kProgressCheckInterval = std::chrono::milliseconds(250);
+constexpr Duration kIdleProbeInterval = std::chrono::seconds(1);
+
+/// About `interval`, ending at a multiple of it. Heartbeats are sent at such times too, so the
+/// timer adds no wake-up.
+Duration compute_aligned_delay(Duration interval) {
+  return interval * 3 / 2 - (Clock::now().time_since_epoch() + interval / 2) % interval;
+}
 
 class AttachedTransport final : public ReactorTransport {
  public:
   explicit AttachedTransport(const AttachedTransportOptions& options)
       : ReactorTransport(options.node_id, options.advertised_address), options_(options) {
     attach_to_router();
+    probe_router_if_idle(0);
   }
   ~AttachedTransport() override {
     options_.on_router_missing = nullptr;
@@ -81,15 +89,20 @@ class AttachedTransport final : public ReactorTransport {
     return connection_ != nullptr ? connection_->get_ring() : nullptr;
   }
 
+  // A stall shows only as unread output, so a node with no traffic writes a frame with no effect.
+  void probe_router_if_idle(uint64_t previous_written_size) {
+    const uint64_t written_size = get_ring() != nullptr ? get_ring()->get_written_size() : 0;
+    if (written_size == previous_written_size) send_to_router({.kind = RoutedKind::kProbe});
+    get_reactor().start_timer(compute_aligned_delay(kIdleProbeInterval),
+                              [=, this] { probe_router_if_idle(written_size); });
+  }
+
   // The stall time is a count of checks, so a pause of the whole machine does not add to it.
   void schedule_progress_check(Duration stall_time) {
     if (get_ring() == nullptr || !options_.on_router_stalled) return;
     is_progress_check_scheduled_ = true;
     const uint64_t delivered_size = get_ring()->get_delivered_size();
-    // Heartbeats are sent at multiples of the same interval, so the check adds no wake-up.
-    const Duration phase =
-        (Clock::now().time_since_epoch() + kProgressCheckInterval / 2) % kProgressCheckInterval;
-    get_reactor().start_timer(kProgressCheckInterval * 3 / 2 - phase, [=, this] {
+    get_reactor().start_timer(compute_aligned_delay(kProgressCheckInterval), [=, this] {
       check_progress(delivered_size, stall_time + kProgressCheckInterval);
     });
   }

@@ -30,6 +30,8 @@ void Router::handle_local_frame(const RoutedFrame& frame) {
     case RoutedKind::kData:
     case RoutedKind::kNodeExit:
       return route_frame(frame);
+    case RoutedKind::kProbe:
+      return;
     case RoutedKind::kSetAddress:
       return set_peer_address(get_router_id(frame.destination), std::string(frame.payload));
     case RoutedKind::kResolveAddress:

@@ -90,3 +90,11 @@ def test_flooded_and_paused_node_stalls_no_neighbor(cluster):
       (await (async 'n0 (lambda ()
         (count (lambda (index) (= index (await (async 'n1 (lambda () index))))) (iota 200)))))
       """) == "200", repl.get_errors()
+
+
+def test_node_without_traffic_replaces_a_paused_router(alate):
+    cluster = alate.start_cluster(1)
+    router_pid = cluster.get_router_pid()
+    os.kill(router_pid, signal.SIGSTOP)
+    wait_until(lambda: not is_process_running(router_pid))
+    assert cluster.evaluate("(nodes)") == "(n0)"
