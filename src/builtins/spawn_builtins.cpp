@@ -135,10 +135,19 @@ void check_daemon_placement(Heap& heap, NodeNameRef node, Value thunk) {
 
 Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
   if (!acquire_effect_permission()) return call.suspend();
-  check_daemon_placement(call.get_heap(), node, thunk);
+  // A daemon writes to its node's log, so it inherits no binding of a port.
+  std::vector<Value> bindings;
+  for (Value rest = call.get_dynamic(DynamicRegister::kParameters); rest.is_pair();
+       rest = get_cdr(rest)) {
+    const Value binding = get_car(rest);
+    if (binding.is_pair() && !has_type(get_cdr(binding), ObjectType::kPort))
+      bindings.push_back(binding);
+  }
+  const Value start = call.get_heap().make_list({thunk, call.get_heap().make_list(bindings)});
+  check_daemon_placement(call.get_heap(), node, start);
   const OwnerId owner{.user = get_current_owner().get_id().user};
-  if (!node.is_local()) return spawn_remotely(call, node, thunk, owner, nullptr);
-  return get_scheduler().spawn_process(copy_to_message(call.get_heap(), thunk),
+  if (!node.is_local()) return spawn_remotely(call, node, start, owner, nullptr);
+  return get_scheduler().spawn_process(copy_to_message(call.get_heap(), start),
                                        {.owner = get_scheduler().intern_owner(owner)});
 }
 
@@ -170,8 +179,7 @@ constexpr Builtin kSpawnBuiltins[] = {
     {"(spawn-monitor [node] thunk)",
      "As `spawn`, and monitors the process before it runs. Returns its pid and the ref.",
      invoke_builtin<spawn_monitored>},
-    {"(%spawn-daemon node thunk)", "As `spawn`, with no client and no parameter bindings.",
-     invoke_builtin<spawn_daemon>},
+    {"(%spawn-daemon node thunk)", "As `spawn`, with no client.", invoke_builtin<spawn_daemon>},
     {"(self)", "Returns the pid of the calling process.", invoke_builtin<get_own_pid>},
     {"(pid? value)", "Returns whether `value` is a pid.", invoke_builtin<is_pid>},
     {"(make-ref)", "Returns a ref that differs from every other in the cluster.",

@@ -5,6 +5,7 @@
 #include "cli/private_files.h"
 #include "cli/router_process.h"
 #include "cli/shared_options.h"
+#include "cli/termination_watcher.h"
 #include "net/socket.h"
 #include "net/standalone_transport.h"
 #include "node/admin_component.h"
@@ -71,9 +72,16 @@ ClientSession::ClientSession(const ClientOptions& options) {
   node_->start();
   if (is_connecting) node_->wait_until_joined(1, kConnectTimeout);
   if (node_count > 0) node_->wait_until_joined(node_count, kTemporaryJoinTimeout);
+  if (is_connecting) {
+    termination_watcher_ = std::make_unique<TerminationWatcher>([this] {
+      node_->get_component<AdminComponent>().kill_scope(std::nullopt);
+      node_->wait_for_acknowledgements();
+    });
+  }
 }
 
 ClientSession::~ClientSession() {
+  termination_watcher_.reset();
   node_->get_component<AdminComponent>().kill_scope(std::nullopt);
   node_->stop();
 }

@@ -11,6 +11,7 @@ namespace alate {
 
 class Node;
 class TemporaryCluster;
+class TerminationWatcher;
 
 /// The options that every client command has.
 struct ClientOptions {
@@ -38,6 +39,7 @@ class ClientSession {
  private:
   std::unique_ptr<TemporaryCluster> temporary_cluster_;
   std::unique_ptr<Node> node_;
+  std::unique_ptr<TerminationWatcher> termination_watcher_;
 };
 
 }  // namespace alate

@@ -19,8 +19,11 @@ void register_kill_method(RequestService& requests, std::string_view method,
                           std::string OwnerId::*field) {
   requests.register_method(
       std::string(method), [&requests, field](ReplyAddress address, ByteView name) {
-        const size_t process_count = get_scheduler().kill_owners(
-            [&](const OwnerId& owner) { return !name.empty() && owner.*field == name; });
+        const std::string quoted_name =
+            '"' + std::string(name) + '"';  // A job may be named by a string.
+        const size_t process_count = get_scheduler().kill_owners([&](const OwnerId& owner) {
+          return !name.empty() && (owner.*field == name || owner.*field == quoted_name);
+        });
         requests.send_reply(address, std::to_string(process_count));
       });
 }

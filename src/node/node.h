@@ -56,6 +56,8 @@ class Node {
   /// Waits briefly until sent frames are acknowledged, stops the workers and announces the exit.
   /// Idempotent. Not for a worker thread.
   void stop();
+  /// The first step of stop().
+  void wait_for_acknowledgements();
 
   // These need no lock.
   const NodeOptions& get_options() const { return options_; }
@@ -92,7 +94,7 @@ class Node {
   template <typename Component>
   static inline Component* component_instance = nullptr;
 
-  void wait_for_acknowledgements();
+  void redirect_senders();
 
   NodeOptions options_;
   NodeId id_;

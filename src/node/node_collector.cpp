@@ -4,7 +4,8 @@
 #include <pthread.h>
 
 #include <algorithm>
-#include <ctime>
+
+#include "base/resource_usage.h"
 
 #include "codec/segment_instance.h"
 #include "codec/segment_memory.h"
@@ -31,12 +32,6 @@ constexpr Duration kMaxUrgentPeriod = milliseconds(3500);  // A proxy in garbage
 constexpr size_t kCostlyGarbageSize = size_t{1} << 20;
 constexpr size_t kLargeHeapSize = size_t{64} << 10;
 constexpr size_t kStepSize = 64;
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 /// Decides when the next cycle starts.
 class CycleSchedule {

@@ -4,7 +4,7 @@
 
 #include <ctime>
 
-#include "base/resident_memory.h"
+#include "base/resource_usage.h"
 
 #include "bytecode/code.h"
 #include "cluster/membership.h"

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/resident_memory.h"
+#include "base/resource_usage.h"
 #include "process/symbols.h"
 #include "value/allocation_count.h"
 

@@ -1,5 +1,6 @@
 #include "process/process.h"
 
+#include "process/symbols.h"
 #include "value/error.h"
 
 namespace alate {
@@ -46,6 +47,15 @@ void Process::change_owner(Owner& new_owner) {
   get_account().charge_memory(-byte_count);
   owner = &new_owner;
   get_account().charge_memory(byte_count);
+}
+
+Value Process::unpack_exit_reason(Heap& heap) const {
+  const MessagePtr& reason = find_extension()->exit_reason;
+  try {
+    return reason ? unpack_message(heap, *reason) : get_process_symbols().killed;
+  } catch (const SchemeError&) {
+    return get_process_symbols().memory_limit;
+  }
 }
 
 void Process::reset_state() {

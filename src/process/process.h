@@ -71,7 +71,7 @@ enum class MigrationPhase : uint8_t { kNone, kPauseRequested, kPaused, kSnapshot
 struct ProcessExtension {
   std::vector<ProcessAction> actions;
   ExitKind exit_kind = ExitKind::kKilled;
-  MessagePtr exit_reason;  ///< Set with ProcessFlags::must_exit.
+  MessagePtr exit_reason;  ///< With ProcessFlags::must_exit. Null means `killed`.
   std::function<void(PauseStatus)> on_paused;
   std::vector<Loss> losses;
   std::vector<std::pair<Signal, MessagePtr>> early_signals;
@@ -194,6 +194,8 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
     return find_extension() != nullptr && find_extension()->critical_section;
   }
   void change_owner(Owner& new_owner);
+  /// For a process with ProcessFlags::must_exit and an extension.
+  Value unpack_exit_reason(Heap& heap) const;
   /// Frees all state, once no lookup can find the process.
   void reset_state();
 

@@ -97,6 +97,7 @@ bool try_recover_process(Worker& worker, Value reason) {
   {
     const std::lock_guard guard(process.lock);
     process.flags.must_exit = false;
+    extension->exit_kind = ExitKind::kKilled;
     extension->exit_reason.reset();
   }
   if (reason == get_process_symbols().memory_limit) machine.collect(CollectionKind::kMajor);
@@ -129,10 +130,9 @@ void exit_process(Worker& worker, ExitKind kind, Value value) {
     process.flags.is_exiting = true;
   }
   // No other thread can reach the process now.
-  if (ProcessExtension* extension = process.find_extension();
-      extension != nullptr && extension->exit_reason) {
-    kind = extension->exit_kind;
-    value = unpack_message(worker.get_heap(), *extension->exit_reason);
+  if (process.flags.must_exit && (kind == ExitKind::kReturned || kind == ExitKind::kRaised)) {
+    kind = process.get_extension().exit_kind;
+    value = process.unpack_exit_reason(worker.get_heap());
   }
   worker.get_meter().count_exit();
   if (process.flags.has_name) runtime.names.unregister_process(process.get_pid());

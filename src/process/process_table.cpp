@@ -8,7 +8,9 @@
 namespace alate {
 namespace {
 
-constexpr size_t kRecordBatchSize = 128;
+constexpr size_t kRecordBatchSize = 256;
+static_assert(kRecordBatchSize * sizeof(Process) % (64 << 10) == 0, "a batch must be whole pages");
+constexpr size_t kRetainedRecordCount = 4096;
 
 void move_batch(std::vector<Process*>& source, std::vector<Process*>& destination) {
   destination.insert(destination.end(), source.end() - kRecordBatchSize, source.end());
@@ -41,19 +43,58 @@ Value ProcessTable::generate_pid(Cache& cache) {
 Process& ProcessTable::allocate_record(Cache& cache) {
   if (cache.free_records.empty()) {
     const std::lock_guard guard(free_mutex_);
-    if (free_records_.empty()) {
-      const size_t end = record_count_ + kRecordBatchSize;
-      ALATE_CHECK(end <= kMaxRecordCount);
-      for (size_t index = end; index-- > end - kRecordBatchSize;) {
-        free_records_.push_back(new (&records_[index]) Process);
-      }
-      record_count_ = end;
-    }
+    if (free_records_.empty()) add_batch();
     move_batch(free_records_, cache.free_records);
   }
   Process& process = *cache.free_records.back();
   cache.free_records.pop_back();
   return process;
+}
+
+void ProcessTable::add_batch() {
+  if (unused_batches_.empty()) {
+    const size_t first_index = std::max(record_count_.load(), kRecordBatchSize);
+    ALATE_CHECK(first_index < kMaxRecordCount);
+    std::uninitialized_default_construct_n(&records_[first_index], kRecordBatchSize);
+    unused_batches_.push_back(&records_[first_index]);
+    record_count_ = first_index + kRecordBatchSize;
+  }
+  for (size_t index = kRecordBatchSize; index-- > 0;) {
+    // Not the constructor, which would write `lock` while a stale lookup may hold it.
+    free_records_.emplace_back(unused_batches_.back() + index)->reset_state();
+  }
+  unused_batches_.pop_back();
+}
+
+void ProcessTable::release_free_memory() {
+  std::vector<Process*> batches;
+  {
+    const std::lock_guard guard(free_mutex_);
+    if (free_records_.size() <= kRetainedRecordCount) return;
+    std::vector<size_t> free_counts(record_count_ / kRecordBatchSize);
+    const auto get_batch_index = [this](const Process* process) {
+      return (process - records_) / kRecordBatchSize;
+    };
+    for (const Process* process : free_records_) {
+      const size_t index = get_batch_index(process);
+      if (++free_counts[index] == kRecordBatchSize) {
+        batches.push_back(&records_[index * kRecordBatchSize]);
+      }
+    }
+    std::erase_if(free_records_, [&](const Process* process) {
+      return free_counts[get_batch_index(process)] == kRecordBatchSize;
+    });
+    free_records_.shrink_to_fit();
+  }
+  for (Process* batch : batches) {
+    // A zeroed record is free and unlocked.
+    for (Process& process : std::span(batch, kRecordBatchSize)) process.lock.lock();
+    if (madvise(batch, kRecordBatchSize * sizeof(Process), MADV_DONTNEED) != 0) {
+      for (Process& process : std::span(batch, kRecordBatchSize)) process.lock.unlock();
+    }
+    const std::lock_guard guard(free_mutex_);
+    unused_batches_.push_back(batch);
+  }
 }
 
 void ProcessTable::free_record(Process& process, Cache& cache) {

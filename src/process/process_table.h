@@ -35,6 +35,9 @@ class ProcessTable {
   Process& allocate_record(Cache& cache);
   void free_record(Process& process, Cache& cache);
 
+  /// Returns the pages of free records to the OS, if there are many.
+  void release_free_memory();
+
   void insert_process(Process& process, Value pid);
   void remove_process(Process& process);
 
@@ -77,6 +80,7 @@ class ProcessTable {
     return bucket_locks_[bucket_index / kSerialBlockSize % bucket_locks_.size()];
   }
   LockedProcess search_bucket(Value pid);
+  void add_batch();
 
   Process* const records_;  // Record 0 is always free, and ends each chain.
   std::atomic<uint32_t>* const buckets_;
@@ -86,6 +90,7 @@ class ProcessTable {
   std::atomic<size_t> record_count_ = 1;
   std::mutex free_mutex_;
   std::vector<Process*> free_records_;
+  std::vector<Process*> unused_batches_;
 };
 
 }  // namespace alate

@@ -1,6 +1,5 @@
 #include "process/runtime.h"
 
-#include "process/symbols.h"
 #include "process/watchdog.h"
 #include "process/worker.h"
 
@@ -83,7 +82,7 @@ void Runtime::request_exit(Process& process, ExitKind kind, MessagePtr reason) {
 }
 
 void Runtime::request_kill(Process& process) {
-  request_exit(process, ExitKind::kKilled, make_message(get_process_symbols().killed));
+  if (!std::exchange(process.flags.must_exit, true)) interrupt_process(process);
 }
 
 void Runtime::wake_process(Value pid) {

@@ -114,6 +114,7 @@ bool Scheduler::has_process(Value pid) const {
 std::vector<Scheduler::ListedProcess> Scheduler::list_processes() const {
   std::vector<ListedProcess> listed;
   for (Process& process : runtime_->processes.get_records()) {
+    if (!process.get_pid().is_pid()) continue;
     const std::lock_guard guard(process.lock);
     if (process.get_pid().is_pid() && !process.flags.is_exiting) {
       listed.push_back(

@@ -42,6 +42,7 @@ bool claim_process(Process& process, std::unique_lock<SpinLock>& guard) {
 
 void Scheduler::visit_roots(const RootVisitor& visitor) {
   for (Process& process : runtime_->processes.get_records()) {
+    if (!process.get_pid().is_pid()) continue;
     std::unique_lock guard(process.lock);
     if (!claim_process(process, guard)) continue;
     visit_locked_state(process, visitor);
@@ -55,6 +56,7 @@ void Scheduler::visit_roots(const RootVisitor& visitor) {
     process.flags.is_ready |= needs_collection;
     runtime_->release_claim(process);
   }
+  runtime_->processes.release_free_memory();
 }
 
 void Scheduler::await_safepoints() {

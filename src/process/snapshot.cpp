@@ -60,7 +60,7 @@ Value export_process(Machine& machine, Process& process) {
                   .traps_exits = process.flags.traps_exits,
                   .must_exit = process.flags.must_exit,
                   .exit_kind = extension.exit_kind};
-  if (process.flags.must_exit) slots[kExitReason] = unpack_message(heap, *extension.exit_reason);
+  if (process.flags.must_exit) slots[kExitReason] = process.unpack_exit_reason(heap);
 
   std::vector<Value> fields;
   if (process.watches) {

@@ -117,15 +117,15 @@ bool Worker::handle_interrupts(Process& process) {
 
   const MigrationPhase phase = process.flags.migration_phase;
   const bool is_stopped = is_paused(process);
-  MessagePtr exit_reason = is_stopped ? nullptr : std::move(extension.exit_reason);
+  const bool must_exit = process.flags.must_exit;
   process.has_interrupt.store(phase != MigrationPhase::kNone, std::memory_order_relaxed);
   guard.unlock();
   if (phase == MigrationPhase::kCommitted) {
     discard_migrated_process(*this);
   } else if (is_stopped) {
     detach_process(process, false);
-  } else if (exit_reason) {
-    exit_process(*this, extension.exit_kind, unpack_message(get_heap(), *exit_reason));
+  } else if (must_exit) {
+    exit_process(*this, extension.exit_kind, process.unpack_exit_reason(get_heap()));
   } else {
     return true;
   }

@@ -31,6 +31,14 @@ def test_exit_kills_processes_but_not_daemons(cluster):
     assert count_sleepers(cluster, "permanent") == 3
 
 
+def test_termination_kills_processes(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate(START_SLEEPERS + "(start-sleepers 'temporary)")
+    repl.process.send_signal(signal.SIGTERM)
+    wait_until(lambda: count_sleepers(cluster, "temporary") == 0)
+    assert repl.process.wait() == -signal.SIGTERM
+
+
 def test_daemon_may_not_capture_a_cell_of_the_client(cluster):
     result = cluster.run_program(
         "(define total 0) (spawn-daemon (lambda () (set! total 1)))", check=False)

@@ -44,3 +44,8 @@
 (do ((index 0 (+ index 1))) ((= index 5000))
   (check-true (memq (await-down (monitor (spawn (lambda () #t)))) '(normal no-process))))
 (check-equal (drain-mailbox) '())
+
+;; Process records work again after their memory has been returned to the OS.
+(do ((round 0 (+ round 1))) ((= round 2))
+  (check-equal (get-exit-reason (lambda () (link-chain 10000))) 'failed)
+  (collect-garbage))
