@@ -176,6 +176,8 @@ bool NodeCollector::visit_fiber(const Fiber& fiber) {
 void NodeCollector::run_cycle() {
   CollectionCycle cycle;
   await_safepoints();
+  cycle.mark_new_objects();
+  await_safepoints();
   while (!cycle.mark_pinned_objects(kStepSize)) continue;
   ++cycle_count_;
   heap_bytes_ = 0;

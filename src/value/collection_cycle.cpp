@@ -13,6 +13,8 @@ struct MarkQueue {
   std::vector<const NodeObject*> objects;
 };
 
+std::atomic<uint32_t> birth_mark = 1;
+
 MarkQueue& get_mark_queue() {
   static auto* queue = new MarkQueue;
   return *queue;
@@ -20,7 +22,7 @@ MarkQueue& get_mark_queue() {
 
 }  // namespace
 
-NodeObject::NodeObject(ObjectType type) : header_(type, 0) { mark_.store(current_mark_.load()); }
+NodeObject::NodeObject(ObjectType type) : header_(type, 0) { mark_.store(birth_mark.load()); }
 
 // The collector also calls this on pinned objects whose constructor is still running.
 [[gnu::no_sanitize("vptr")]] bool NodeObject::mark_for_tracing() const {
@@ -38,6 +40,8 @@ CollectionCycle::CollectionCycle() {
   NodeObject::is_marking_ = true;
   NodeObject::current_mark_ += 2;  // Stays odd: zero means a free block.
 }
+
+void CollectionCycle::mark_new_objects() { birth_mark = NodeObject::current_mark_.load(); }
 
 bool CollectionCycle::mark_pinned_objects(size_t page_count) {
   const auto mark_if_pinned = [](void* block) __attribute__((no_sanitize("vptr"))) {

@@ -8,13 +8,18 @@ namespace alate {
 /// it must run to the end, and one thread at a time may call it. The node collector:
 ///
 /// 1. constructs it, which turns mark_if_collecting on;
-/// 2. waits until every thread that uses Values has passed a safepoint;
+/// 2. waits until every thread that uses Values has passed a safepoint, calls mark_new_objects,
+///    and waits again;
 /// 3. calls mark_pinned_objects, and marks what each process and message refers to;
 /// 4. waits for another safepoint on every thread, so that no C++ local is the only reference;
 /// 5. calls trace_objects until try_finish_marking succeeds, then sweep_pages until it is done.
 class CollectionCycle {
  public:
   CollectionCycle();
+
+  /// Makes new objects be born marked, and so untraced. Before the first safepoint that would lose
+  /// the contents that a thread had gathered while mark_if_collecting was still off.
+  void mark_new_objects();
 
   /// Each of these does a bounded amount of work, and returns true when none is left.
   bool mark_pinned_objects(size_t page_count);

@@ -53,6 +53,7 @@ class TestProcess final : private RootScanner {
   /// Runs a whole cycle of the node collector, with `processes` as the only ones.
   static void collect_node(std::initializer_list<TestProcess*> processes) {
     CollectionCycle cycle;
+    cycle.mark_new_objects();
     while (!cycle.mark_pinned_objects(64)) continue;
     for (TestProcess* process : processes) {
       process->collect_heap();
