@@ -94,8 +94,6 @@ class Node {
   template <typename Component>
   static inline Component* component_instance = nullptr;
 
-  void redirect_senders();
-
   NodeOptions options_;
   NodeId id_;
   std::unique_ptr<EventLoop> event_loop_;
