@@ -1,0 +1,244 @@
+"""Each checker of tests/faults accepts a valid history, and rejects it after one change."""
+
+import pytest
+
+import check
+from checkers import failures, messages, objects, processes, tasks
+from history import Fault, History
+
+UNKNOWN = {"error": "node-down", "outcome": "unknown"}
+NOT_APPLIED = {"error": "node-down", "outcome": "not-applied"}
+CASES = []
+
+
+def make_event(event_type, time, **fields):
+    return [{"type": event_type, "time": time, **fields}]
+
+
+def make_operation(name, start, end, completion=True, **arguments):
+    fields = completion if isinstance(completion, dict) else {"result": completion}
+    return (make_event("invoke", start, operation=name, **arguments)
+            + make_event("complete", end, **fields))
+
+
+def make_actor(name, *steps, node="a", end_time=100, **start_fields):
+    events = sum(steps, make_event("start", 0, **start_fields))
+    events += make_event("end", end_time) if end_time else []
+    return [{"actor": f"c/w/0/{name}".rstrip("/"), "index": index, "node": node, **event}
+            for index, event in enumerate(events)]
+
+
+def add_cases(checker, valid, *invalid):
+    """Registers a function that builds a history from the parameter `valid` or from `invalid`."""
+    def register_builder(build_history):
+        CASES.extend(pytest.param(checker, build_history, valid, parameter,
+                                  id=f"{build_history.__name__}-{index}")
+                     for index, parameter in enumerate(invalid))
+        return build_history
+    return register_builder
+
+
+def make_send(sequence, completion=True, method="send"):
+    return make_operation(method, sequence + 1, sequence + 1.1, completion, sequence=sequence,
+                          fingerprint=7, target="c/w/0/receiver", peer="b")
+
+
+def make_stream(sends, received_sequences, **receipt_fields):
+    fields = {"sender": "c/w/0/sender", "fingerprint": 7, "empty_time": 0, **receipt_fields}
+    receipts = [make_event("receive", 10, sequence=sequence, **fields)
+                for sequence in received_sequences]
+    return History(make_actor("sender", *sends) + make_actor(
+        "receiver", *receipts, make_event("close", 50, empty_time=50), node="b"))
+
+
+@add_cases(messages.check_order, [0, 1, 2], [0, 2, 1], [0, 1, 1, 2])
+@add_cases(messages.check_failed_sends, [0, 1, 2], [0, 1, 2, 3])
+@add_cases(messages.check_gaps, [0, 1], [0, 2], [1, 2])
+def build_receipts(sequences):
+    return make_stream(map(make_send, range(3)), sequences)
+
+
+@add_cases(messages.check_failed_sends, (UNKNOWN, "send/ack"), (NOT_APPLIED, "send/ack"),
+           (UNKNOWN, "send"), (False, "try-send"))
+def build_delivered_failure(arguments):
+    return make_stream([make_send(0, *arguments)], [0])
+
+
+@add_cases(messages.check_gaps, 2, 1, 4)
+def build_reported_gap(failed_sequence):
+    return make_stream([make_send(sequence, UNKNOWN if sequence == failed_sequence else True)
+                        for sequence in range(5)], [0, 3])
+
+
+@add_cases(messages.check_silent_losses, UNKNOWN, True)
+def build_lost_last_message(completion):
+    return make_stream([make_send(0), make_operation("await-loss", 2, 8, completion)], [])
+
+
+@add_cases(messages.check_silent_losses, 1.5, 0.5)
+def build_killed_receiver(kill_time):
+    return History(make_actor("sender", make_send(0), make_operation("await-loss", 2, 8))
+                   + make_actor("receiver", node="b", end_time=None),
+                   [Fault("kill", kill_time, 9, ["b"])])
+
+
+@add_cases(messages.check_acknowledgements, ([0], 1), ([], 1), ([0], 2))
+def build_acknowledgement(arguments):
+    return make_stream([make_send(0, method="send/ack")], arguments[0], empty_time=arguments[1])
+
+
+@add_cases(messages.check_acknowledgements, 0, 1)
+def build_reply(result):
+    return make_stream([make_send(0, result, "call")], [0])
+
+
+@add_cases(messages.check_equality, 7, 8)
+def build_fingerprint(fingerprint):
+    return make_stream([make_send(0)], [0], fingerprint=fingerprint)
+
+
+def make_object_history(*rows):
+    """A row is (operation, start, end, completion, written value), and has its own actor."""
+    return History([event for index, (*arguments, value) in enumerate(rows) for event in
+                    make_actor(index, make_operation(*arguments, value=value, object="x"))])
+
+
+@add_cases(objects.check_counters, (1, 2, 2), (1, 1, 2), (2, 1, 2), (1, 2, 1), (1, 2, 3))
+@add_cases(objects.check_counters, (UNKNOWN, 1, 2), (NOT_APPLIED, 1, 2))
+def build_counter(results):
+    return make_object_history(("counter-add", 1, 2, results[0], 0),
+                               ("counter-add", 3, 4, results[1], 0),
+                               ("counter-read", 5, 6, results[2], 0))
+
+
+@add_cases(objects.check_counters, 1, 0)
+def build_read_of_own_write_with_clock_error(result):
+    return History(make_actor("worker", make_operation("counter-add", 1, 2, 1, object="x"),
+                              make_operation("counter-read", 3, 4, result, object="x")),
+                   clock_error=10)
+
+
+@add_cases(objects.check_logs, (True, [1, 2]), (True, [2, 1]), (True, [1]), (True, [2]),
+           (True, [1, 2, 2]), (True, [1, 2, 3]))
+@add_cases(objects.check_logs, (UNKNOWN, [2, 1]), (NOT_APPLIED, [2, 1]), (False, [1, 2]))
+def build_log(arguments):
+    return make_object_history(("log-append", 1, 2, arguments[0], 1), ("log-append", 3, 4, True, 2),
+                               ("log-read", 5, 6, arguments[1], 0))
+
+
+@add_cases(objects.check_logs, [1], [2])
+def build_concurrent_log_reads(result):
+    return make_object_history(("log-append", 1, 9, True, 1), ("log-append", 1, 9, True, 2),
+                               ("log-read", 1, 9, result, 0), ("log-read", 1, 9, [1, 2], 0))
+
+
+@add_cases(objects.check_registers, (1, 2), (2, 1), (0, 2), (1, 3), (1, 4))
+def build_register(results):
+    return make_object_history(
+        ("register-write", 1, 2, True, 1), ("register-write", 3, 4, UNKNOWN, 2),
+        ("register-read", 5, 6, results[0], 0), ("register-read", 7, 8, results[1], 0),
+        ("register-write", 9, 10, True, 3))
+
+
+@add_cases(objects.check_registers, 1, 0)
+def build_concurrent_swaps(result):
+    return make_object_history(("register-swap", 1, 2, 0, 1), ("register-swap", 1, 2, result, 2))
+
+
+@add_cases(processes.check_single_runner, {}, {"node": "b"}, {"index": 3})
+def build_repeated_event(changes):
+    events = make_actor("process")
+    return History([*events, {**events[-1], **changes}])
+
+
+@add_cases(processes.check_lost_processes, ("kill", "a"), ("kill", "b"), ("pause", "a"))
+def build_unfinished_process(fault):
+    return History(make_actor("process", end_time=None), [Fault(fault[0], 1, 2, [fault[1]])])
+
+
+@add_cases(processes.check_lost_processes, "b", "c")
+def build_lost_spawn(paused_node):
+    return History(make_actor("", make_operation("spawn", 1, 1, child="c/w/0/child", peer="b")),
+                   [Fault("pause", 0, 9, [paused_node])])
+
+
+@add_cases(processes.check_exit_reports, (6, "normal"), (4, "normal"), (4, "no-process"),
+           (6, "killed"))
+def build_exit_report(report):
+    return History(make_actor("watcher", make_operation("monitor", 1, *report, target="c/w/0/t"))
+                   + make_actor("t", end_time=5))
+
+
+@add_cases(processes.check_exit_reports, [], make_event("extra-report", 1))
+@add_cases(processes.check_unexpected_errors, make_operation("map", 1, 2, UNKNOWN),
+           make_operation("map", 1, 2, {"error": "unexpected"}), make_event("crash", 1))
+@add_cases(processes.check_progress, make_operation("map", 1, 2),
+           make_operation("map", 1, 2, UNKNOWN), [])
+@add_cases(failures.check_false_failures, make_operation("nodes", 1, 2, ["b"], expected=["b"]),
+           make_operation("nodes", 1, 2, [], expected=["b"]), make_operation("map", 1, 2, UNKNOWN))
+@add_cases(tasks.check_answers, make_operation("job", 1, 2, [4, 15], inputs=[2, 32]),
+           make_operation("job", 1, 2, [15, 4], inputs=[2, 32]))
+def build_final_round(events):
+    return History(make_actor("", events, final=True))
+
+
+def make_failed_monitor(end, *faults):
+    return History(make_actor("", make_operation("monitor", 20, end, "node-down", peer="b")),
+                   faults)
+
+
+@add_cases(failures.check_false_failures, Fault("partial-partition", 21, 30, ["b"], ["a"]),
+           Fault("partial-partition", 21, 30, ["b"], ["c"]), Fault("masked", 21, 30, ["b"]),
+           Fault("pause", 1, 9, ["b"]), Fault("kill", 26, 30, ["b"]))
+def build_node_down(fault):
+    return make_failed_monitor(25, fault)
+
+
+@add_cases(failures.check_report_delays, (25.9, "pause", 30), (26.1, "pause", 30))
+@add_cases(failures.check_report_delays, (40, "pause", 22), (40, "kill", 22))
+def build_late_report(arguments):
+    end, kind, fault_end = arguments
+    return make_failed_monitor(end, Fault(kind, 21, fault_end, ["b"]))
+
+
+@add_cases(failures.check_task_availability, ("map", ["a"]), ("map", ["b", "c"]))
+@add_cases(failures.check_task_availability, ("dataset-map", ["b", "c"]), ("dataset-map", ["b"]))
+def build_failed_map(arguments):
+    name, paused_nodes = arguments
+    return History(make_actor("", make_operation(name, 1, 5, UNKNOWN, holders=["b", "c"])),
+                   [Fault("pause", 1, 9, paused_nodes)])
+
+
+@add_cases(tasks.check_effects, 1, 0, 2)
+def build_effects(count):
+    return History(make_actor("", make_operation("effect-map", 1, 2, [4], inputs=[2]),
+                              make_event("effect", 3, owner="c/w/0", input=2) * count))
+
+
+LINES = ["c/w/0 2 before", "c/w/0 2 after"]
+
+
+@add_cases(tasks.check_console_output, LINES, LINES[:1], LINES * 2)
+def build_console(lines):
+    return History(make_actor("", make_operation("map", 1, 2, [4], inputs=[2])), [], lines)
+
+
+@add_cases(tasks.check_console_output, LINES, LINES[:1], LINES * 2)
+def build_job_log(lines):
+    return History(make_actor("", make_operation("job-log", 1, 2, "\n".join(lines), inputs=[2])))
+
+
+@add_cases(tasks.check_dataset_names, ("name-read", 1), ("name-read", 2), ("name-put", 2))
+def build_dataset_name(arguments):
+    steps = [make_operation("name-put", 1, 2, 1), make_operation(arguments[0], 3, 4, arguments[1])]
+    return History([{**event, "name": "prices"} for event in make_actor("", *steps)])
+
+
+@pytest.mark.parametrize("checker, build_history, valid, invalid", CASES)
+def test_checker_rejects_only_the_invalid_history(checker, build_history, valid, invalid):
+    assert list(checker(build_history(valid))) == []
+    assert list(checker(build_history(invalid))) != []
+
+
+def test_every_checker_has_a_case():
+    assert {case.values[0] for case in CASES} == {*check.SAFETY_CHECKERS, *check.TIMING_CHECKERS}
