@@ -1,10 +1,14 @@
 #include "cluster/stream.h"
 
 #include <algorithm>
-
-#include "cluster/header_buffer.h"
+#include <utility>
 
 namespace alate {
+namespace {
+
+constexpr size_t kSpareCapacity = 128;
+
+}  // namespace
 
 std::optional<StreamFrame> parse_stream_frame(ByteView bytes) {
   constexpr size_t kMaxSizeLength = 5;
@@ -36,16 +40,35 @@ void check_frame_boundary(ByteView frames, uint64_t offset) {
 }  // namespace
 
 void SendStream::append_frame(ServiceId service, ByteView payload, ByteView payload_suffix) {
-  HeaderBuffer header;
-  header.write_varint(payload.size() + payload_suffix.size());
-  header.write_fixed(service);
-  buffer_.append(header.get_bytes()).append(payload).append(payload_suffix);
+  constexpr size_t kMaxPrefixSize = 11;
+  size_t size = payload.size() + payload_suffix.size();
+  if (end_offset_ - buffer_offset_ + kMaxPrefixSize + size > capacity_) [[unlikely]] {
+    reallocate_buffer(
+        std::max(capacity_, 2 * get_retained_size() + kMaxPrefixSize + size + kSpareCapacity));
+  }
+  char* end = buffer_.get() + (end_offset_ - buffer_offset_);
+  for (; size >= 0x80; size >>= 7) *end++ = static_cast<char>(size | 0x80);
+  *end++ = static_cast<char>(size);
+  *end++ = static_cast<char>(service);
+  end = std::ranges::copy(payload, end).out;
+  end = std::ranges::copy(payload_suffix, end).out;
+  end_offset_ = buffer_offset_ + (end - buffer_.get());
+}
+
+void SendStream::reallocate_buffer(size_t capacity) {
+  const ByteView retained = get_retained_bytes();
+  std::unique_ptr<char[]> old_buffer;
+  if (std::exchange(capacity_, capacity) != capacity) {
+    old_buffer = std::exchange(buffer_, std::make_unique_for_overwrite<char[]>(capacity));
+  }
+  std::ranges::copy(retained, buffer_.get());
+  buffer_offset_ = released_offset_;
 }
 
 ByteView SendStream::take_packet_body() {
   const size_t window_space = kWindowSize - (sent_offset_ - received_offset_);
-  const ByteView body = ByteView(buffer_).substr(sent_offset_ - buffer_offset_,
-                                                 std::min(window_space, kMaxPacketBodySize));
+  const ByteView body(get_address(sent_offset_),
+                      std::min({end_offset_ - sent_offset_, window_space, kMaxPacketBodySize}));
   sent_offset_ += body.size();
   return body;
 }
@@ -61,23 +84,20 @@ void SendStream::release_frames(uint64_t offset) {
   if (offset != get_end_offset())
     check_frame_boundary(get_retained_bytes(), offset - released_offset_);
   released_offset_ = offset;
-  const size_t released_size = released_offset_ - buffer_offset_;
-  // At most one byte moves per four released, or per one if the buffer would exceed the window.
-  if (released_size >= (released_size < kWindowSize ? 4 : 1) * get_retained_size()) {
-    buffer_.erase(0, released_size);
-    buffer_offset_ = released_offset_;
-    if (buffer_.empty() && buffer_.capacity() > 2 * kWindowSize) buffer_.shrink_to_fit();
-  }
+  if (released_offset_ != end_offset_) return;
+  buffer_offset_ = end_offset_;
+  if (capacity_ > 2 * kWindowSize) shrink_buffer();
 }
 
 void SendStream::shrink_buffer() {
   constexpr size_t kRetainedCapacity = 4 << 10;
-  if (buffer_.capacity() > 4 * buffer_.size() + kRetainedCapacity) buffer_.shrink_to_fit();
+  if (capacity_ > 4 * get_retained_size() + kRetainedCapacity) {
+    reallocate_buffer(get_retained_size() + kSpareCapacity);
+  }
 }
 
 void SendStream::reset(uint64_t offset) {
-  Bytes().swap(buffer_);
-  buffer_offset_ = released_offset_ = received_offset_ = sent_offset_ = offset;
+  buffer_offset_ = released_offset_ = received_offset_ = sent_offset_ = end_offset_ = offset;
 }
 
 }  // namespace alate

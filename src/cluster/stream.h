@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "base/bytes.h"
@@ -44,26 +45,34 @@ class SendStream {
   /// Sends again everything that is not known to be received.
   void rewind() { sent_offset_ = received_offset_; }
 
-  /// Makes the stream empty, with every offset equal to `offset`, and frees its buffer.
+  /// Makes the stream empty, with every offset equal to `offset`.
   void reset(uint64_t offset);
   /// Frees the buffer space that a past burst left unused.
   void shrink_buffer();
 
   uint64_t get_released_offset() const { return released_offset_; }
   uint64_t get_sent_offset() const { return sent_offset_; }
-  uint64_t get_end_offset() const { return buffer_offset_ + buffer_.size(); }
+  uint64_t get_end_offset() const { return end_offset_; }
   size_t get_retained_size() const { return get_end_offset() - released_offset_; }
   /// The frames from get_released_offset() on. Valid until the stream changes.
   ByteView get_retained_bytes() const {
-    return ByteView(buffer_).substr(released_offset_ - buffer_offset_);
+    return {get_address(released_offset_), get_retained_size()};
   }
 
  private:
-  Bytes buffer_;
+  const char* get_address(uint64_t offset) const {
+    return buffer_.get() + (offset - buffer_offset_);
+  }
+  void reallocate_buffer(size_t capacity);
+
+  // Not a string, whose three appends per frame cost more than the copy.
+  std::unique_ptr<char[]> buffer_;
+  size_t capacity_ = 0;
   uint64_t buffer_offset_ = 0;  // The stream offset of buffer_[0].
   uint64_t released_offset_ = 0;
   uint64_t received_offset_ = 0;
   uint64_t sent_offset_ = 0;
+  uint64_t end_offset_ = 0;
 };
 
 }  // namespace alate
