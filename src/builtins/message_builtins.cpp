@@ -7,6 +7,8 @@
 namespace alate {
 namespace {
 
+constexpr size_t kFuelPerSend = 16;
+
 /// A send that the transport refuses reports any loss for `target`.
 void remove_losses(Process& process, Value target) {
   const std::lock_guard guard(process.lock);
@@ -27,18 +29,35 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
   }
   const SendStatus status = route_signal(worker.get_runtime(), signal, payload, &call.get_heap());
   if (status == SendStatus::kSent) worker.get_meter().count_message();
-  constexpr size_t kFuelPerSend = 16;
   call.get_heap().charge_fuel(kFuelPerSend);
   return status;
 }
 
-Value send_message(CallContext& call, PidRef target, Value message) {
+[[gnu::noinline]] Value send_by_any_route(CallContext& call, PidRef target, Value message) {
   if (!acquire_signal_permission(call, target)) return call.suspend();
   Process& process = get_process(call);
   const SendStatus status =
       send_payload(call, {.sender = process.get_pid(), .target = target}, message);
   if (status == SendStatus::kNodeDown) throw_send_failure(process, target);
   return status == SendStatus::kSent ? kUnspecified : call.suspend();
+}
+
+[[gnu::flatten]] Value send_message(CallContext& call, PidRef target, Value value) {
+  Worker& worker = get_worker(call);
+  const Process& sender = worker.get_process();
+  Process* record = worker.get_runtime().processes.find_likely_record(target);
+  if (record == nullptr || sender.is_throttled || !sender.owner->may_cause_effects()) {
+    return send_by_any_route(call, target, value);
+  }
+  MessagePtr message = copy_to_message(call.get_heap(), value);
+  if (!worker.try_hand_off_message(*record, target, message) &&
+      deliver_signal(worker.get_runtime(), {.sender = sender.get_pid(), .target = target},
+                     std::move(message), true) != DeliveryStatus::kDelivered) {
+    return send_by_any_route(call, target, value);
+  }
+  worker.get_meter().count_message();
+  call.get_heap().charge_fuel(kFuelPerSend);
+  return kUnspecified;
 }
 
 Value try_send_message(CallContext& call, PidRef target, Value message) {

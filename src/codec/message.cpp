@@ -37,6 +37,32 @@ Value* copy_fresh_words(std::span<const Value> words, Value* destination) {
   return destination;
 }
 
+/// The commonest message, a short list of atoms, can have no sharing. Returns null for any other.
+MessagePtr try_copy_atom_list(Value list) {
+  constexpr size_t kMaxWordCount = 16;
+  const auto is_atom = [](Value value) { return !value.is_pointer() || is_node_object(value); };
+  Value words[kMaxWordCount];
+  size_t count = 0;
+  for (; list.is_pair(); list = get_cdr(list), count += 2) {
+    if (count == kMaxWordCount || is_in_shared_space(list) || !is_atom(get_car(list)))
+      return nullptr;
+    words[count] = get_car(list);
+    words[count + 1] = Value::from_bits((count + 2) * sizeof(Value) + Value::kPairTag);
+  }
+  if (count == 0 || !is_atom(list) || NodeObject::is_collecting()) return nullptr;
+  words[count - 1] = list;
+  return Message::create({Value::from_bits(Value::kPairTag), {words, count}}, {});
+}
+
+[[gnu::flatten, gnu::noinline]] MessagePtr copy_graph(Heap& heap, Value value,
+                                                      SendOptions options) {
+  GraphCopy copy(make_send_policy(options));
+  const Value root = flatten_value(heap, copy, value, options.moves_large_graphs);
+  heap.charge_fuel(copy.get_words().size());
+  if (!copy.has_findings()) return Message::create({root, copy.get_words()}, {});
+  return Message::create({root, copy.get_words()}, copy.get_findings().large_segments);
+}
+
 }  // namespace
 
 void Message::Deleter::operator()(Message* message) const {
@@ -65,14 +91,11 @@ void Message::trace() const {
 
 [[gnu::flatten]] MessagePtr copy_to_message(Heap& heap, Value value, SendOptions options) {
   if (!value.is_pointer()) return make_message(value);
-  GraphCopy copy(make_send_policy(options));
-  const Value root = flatten_value(heap, copy, value, options.moves_large_graphs);
-  heap.charge_fuel(copy.get_words().size());
-  if (!copy.has_findings()) return Message::create({root, copy.get_words()}, {});
-  return Message::create({root, copy.get_words()}, copy.get_findings().large_segments);
+  if (MessagePtr message = try_copy_atom_list(value)) return message;
+  return copy_graph(heap, value, options);
 }
 
-MessagePtr make_message(Value value) {
+[[gnu::flatten]] MessagePtr make_message(Value value) {
   mark_if_collecting(value);
   return Message::create({.root = value}, {});
 }

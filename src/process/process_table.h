@@ -47,6 +47,12 @@ class ProcessTable {
     return process ? std::move(process) : search_bucket(pid);
   }
 
+  /// The record of `pid`, unlocked, if it is the first in its bucket; otherwise null.
+  Process* find_likely_record(Value pid) {
+    Process& record = get_first_record(pid);
+    return record.get_pid() == pid ? &record : nullptr;
+  }
+
   /// A cheaper test than find_process, which may also be true for an exiting process.
   bool may_contain(Value pid) {
     return get_first_record(pid).get_pid() == pid || search_bucket(pid) != nullptr;

@@ -107,19 +107,6 @@ void wake_receiver(Runtime& runtime, Process& process) {
   if (worker == nullptr || !worker->try_hand_off(process)) runtime.make_ready(process);
 }
 
-/// The common case of `send`: the target waits in `recv`, so its mailbox has no unexamined message.
-bool try_hand_off_message(Runtime& runtime, Value target, MessagePtr& message) {
-  Worker& worker = Worker::get_current();
-  if (!worker.may_hand_off()) return false;
-  const LockedProcess process = runtime.processes.find_process(target);
-  if (!process || !process->flags.wakes_on_message || !process->accepts_signal(true) ||
-      process->mailbox.get_examined_bytes() > kMinBacklogBytes || !worker.try_hand_off(*process)) {
-    return false;
-  }
-  process->mailbox.push_taken(std::move(message));
-  return true;
-}
-
 bool has_payload(const Signal& signal) {
   return signal.kind <= kCall ||
          ((signal.kind == kReply || signal.kind == kExit || signal.kind == kDown) &&
@@ -174,10 +161,6 @@ SendStatus route_signal(Runtime& runtime, const Signal& signal, Value payload, H
     MessagePtr message;
     if (has_payload(signal)) {
       message = heap != nullptr ? copy_to_message(*heap, payload) : make_message(payload);
-    }
-    if (signal.kind == kMessage && heap != nullptr &&
-        try_hand_off_message(runtime, signal.target, message)) {
-      return SendStatus::kSent;
     }
     if (deliver_signal(runtime, signal, std::move(message), true) == DeliveryStatus::kDelivered) {
       return SendStatus::kSent;

@@ -8,7 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kServiceInterval = 100us;
-constexpr uint64_t kActivationsPerClockRead = 16;
+constexpr int64_t kFuelPerActivation = 32;
+constexpr int64_t kFuelPerClockRead = 4096;
 constexpr Duration kTimeSlice = 1ms;
 constexpr RunClass kClassRotation[] = {RunClass::kWoken, RunClass::kPreempted, RunClass::kWoken,
                                        RunClass::kUnstarted};
@@ -40,8 +41,10 @@ void Worker::run_until_stopped() {
     }
     run_process(*process);
     process_ = nullptr;
-    // A builtin that charged much fuel may have ended the activation without a poll.
-    if (++activation_count_ % kActivationsPerClockRead == 0 || get_heap().registers.fuel < 0) {
+    ++activation_count_;
+    unclocked_fuel_ += kFuelPerActivation + machine_.get_used_fuel();
+    if (unclocked_fuel_ >= kFuelPerClockRead) {
+      unclocked_fuel_ = 0;
       if (const Instant now = Clock::now(); now >= next_service_) serve_node(now);
     }
   }

@@ -45,7 +45,19 @@ class Worker final : public MachineHost {
   /// Ends the activation and releases the claim.
   void detach_process(Process& process, bool is_preempted);
 
-  bool may_hand_off() const { return may_hand_off_; }
+  /// The common case of `send`: `target` waits in `recv`, so it has no unexamined message. Consumes
+  /// `message` and returns true if it has handed off. `record` is from find_likely_record.
+  bool try_hand_off_message(Process& record, Value target, MessagePtr& message) {
+    if (!may_hand_off_) return false;
+    const std::lock_guard guard(record.lock);
+    if (record.get_pid() != target || !record.flags.wakes_on_message ||
+        !record.accepts_signal(true) || record.mailbox.get_examined_bytes() != 0 ||
+        !try_hand_off(record)) {
+      return false;
+    }
+    record.mailbox.push_taken(std::move(message));
+    return true;
+  }
   /// Claims the locked `receiver`, which the running process has woken, to run it next without a
   /// pass through the queue. Returns false if it must be made ready instead.
   bool try_hand_off(Process& receiver) {
@@ -131,6 +143,7 @@ class Worker final : public MachineHost {
   ThreadPriority priority_;
   RunQueue::Policy policy_;
 
+  int64_t unclocked_fuel_ = 0;
   uint64_t activation_count_ = 0;
   uint64_t served_activation_ = 0;  // `activation_count_` at the last serve_node.
   Instant next_service_;

@@ -9,10 +9,9 @@
 namespace alate {
 namespace {
 
-/// Roughly 10 to 50 microseconds.
-constexpr int64_t kFuelPerPoll = 4096;
 /// A deeper stack moves to the heap on detach, so that each later activation copies only its top.
 constexpr ptrdiff_t kMaxSavedCallerWords = 96;
+constexpr size_t kMaxSmallStateWords = 48;
 constexpr size_t kMaxBacktraceLength = 24;
 constexpr size_t kMaxBacktraceSearch = 256;
 
@@ -84,12 +83,25 @@ void Machine::attach(Fiber& fiber) {
   heap_.resume_overlay(*this);
 }
 
+[[gnu::always_inline]] inline bool Machine::try_save_small_state() {
+  Fiber& fiber = *fiber_;
+  if (fiber.capacity_ == 0 || fiber.capacity_ > kMaxSmallStateWords) return false;
+  for (int index = 0; index < kDynamicRegisterCount; ++index) {
+    if (heap_.is_young(fiber.words_[index] = dynamic_[index])) return false;
+  }
+  const size_t slot_count = stack_.try_save_only_frame(
+      std::span(fiber.words_.get(), fiber.capacity_).subspan(kDynamicRegisterCount), heap_);
+  fiber.word_count_ = kDynamicRegisterCount + slot_count;
+  return slot_count != 0;
+}
+
 void Machine::detach() {
   if (stack_.frame - stack_.bottom > kMaxSavedCallerWords) stack_.spill_callers(heap_);
   stack_.release_extension();
   operand_ = kFalse;
   // A process that has handled a message usually keeps nothing of it, and needs no collection.
-  if (save_state() || host_.may_hold_young_root() || !heap_.try_detach_without_survivors()) {
+  const bool has_young_word = !try_save_small_state() && save_state();
+  if (has_young_word || host_.may_hold_young_root() || !heap_.try_detach_without_survivors()) {
     heap_.detach(*this);
     save_state();
   }

@@ -44,6 +44,9 @@ class Machine final : public CallContext, private RootScanner {
   /// Makes the next run raise `object` in place of the instruction where the fiber stopped.
   void inject_raise(Value object);
 
+  /// Since the last attach or poll.
+  int64_t get_used_fuel() const { return kFuelPerPoll - heap_.registers.fuel; }
+
   /// Only between runs.
   void collect(CollectionKind kind) { heap_.collect(kind, *this); }
   void make_segment_writable(const Segment& segment) {
@@ -68,6 +71,9 @@ class Machine final : public CallContext, private RootScanner {
   const std::atomic<bool>& get_interrupt_flag() const { return is_interrupted_; }
 
  private:
+  /// Roughly 10 to 50 microseconds.
+  static constexpr int64_t kFuelPerPoll = 4096;
+
   friend struct MachineLayout;
 
   /// What to do next with the current frame.
@@ -92,6 +98,7 @@ class Machine final : public CallContext, private RootScanner {
   void scan_roots(Collector& collector) override;
   /// Writes the fiber's words, and returns whether one of them may point into the nursery.
   bool save_state();
+  bool try_save_small_state();
   Step resume_frame();
   Step convert_exit(NativeTier::Result result);
   Step return_from_frame();

@@ -75,6 +75,29 @@ class Stack {
   /// Writes the slots of a FramesRef whose last frame is the current one, stopped before `pc`.
   /// Returns whether one of them may point into the nursery of `heap`.
   bool save_frames(std::span<Value> slots, const Heap& heap) const;
+  /// The common case of save_frames: one small frame with no young word. Returns the number of
+  /// slots
+  /// that it has written, or 0 if the general case is needed.
+  size_t try_save_only_frame(std::span<Value> slots, const Heap& heap) const {
+    if (frame != bottom || pc == nullptr || heap.is_young(parent_)) return 0;
+    const Code& code = get_code(frame);
+    if (code.register_count > 64) return 0;
+    const size_t instruction_index = pc - code.instructions;
+    uint64_t live_bits = code.get_live_registers(0).data()[instruction_index];
+    const size_t frame_size = std::bit_width(live_bits) + kLinkWords;
+    if (FramesRef::kFirstFrameSlot + frame_size > slots.size()) return 0;
+    Value* __restrict word = slots.data() + FramesRef::kFirstFrameSlot;
+    for (const Value* source = frame; live_bits != 0; live_bits >>= 1, ++source) {
+      const Value content = (live_bits & 1) != 0 ? *source : Value{};
+      if (heap.is_young(content)) return 0;
+      *word++ = content;
+    }
+    word[0] = Value::from_fixnum(instruction_index);
+    word[1] = Value::from_fixnum(frame_size);
+    slots[FramesRef::kParentSlot] = parent_;
+    slots[FramesRef::kParentEndSlot] = Value::from_fixnum(parent_end_);
+    return FramesRef::kFirstFrameSlot + frame_size;
+  }
   /// The inverse of save_frames, for trusted `slots`.
   void load_frames(std::span<const Value> slots);
   /// Throws SchemeError unless load_frames may be called on `slots`.
