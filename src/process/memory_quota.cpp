@@ -16,6 +16,14 @@ constexpr double kHardPressure = 1.25;
 constexpr std::chrono::milliseconds kScanInterval{50};
 constexpr std::chrono::milliseconds kLimitErrorInterval{200};
 
+bool is_node_full(size_t max_bytes) {
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  // Shadow memory stays resident.
+  if (get_shared_space_usage().live_bytes < max_bytes / 4) return false;
+#endif
+  return read_resident_bytes() > max_bytes;
+}
+
 void reclaim_memory(Machine* machine) {
   if (machine == nullptr) return;
   Worker& worker = Worker::get_current();
@@ -111,7 +119,7 @@ void enforce_shared_quota(Worker& worker) {
   Process& process = worker.get_process();
   Account& account = process.get_account();
   if (!account.charge_shared_allocation(std::exchange(uncharged_shared_bytes, 0)) ||
-      read_resident_bytes() <= account.get_node_memory_limit())
+      !is_node_full(account.get_node_memory_limit()))
     return;
   const std::lock_guard guard(process.lock);
   stop_process(

@@ -1,7 +1,8 @@
 #include "process/usage_meter.h"
 
-#include <ctime>
 #include <utility>
+
+#include "base/resource_usage.h"
 
 namespace alate {
 
@@ -27,10 +28,7 @@ Duration UsageMeter::exclude_preempted_time(Duration elapsed) {
     estimated_thread_time_ += elapsed;
     return elapsed;
   }
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  const Duration thread_time =
-      std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  const Duration thread_time = get_thread_cpu_time();
   return std::clamp(thread_time - std::exchange(estimated_thread_time_, thread_time),
                     Duration::zero(), elapsed);
 }

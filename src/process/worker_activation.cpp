@@ -132,7 +132,7 @@ bool Worker::handle_interrupts(Process& process) {
   return false;
 }
 
-[[gnu::flatten]] inline void Worker::check_quotas() {
+[[gnu::flatten, gnu::always_inline]] inline void Worker::check_quotas() {
   if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
   if (uncharged_shared_bytes > kMaxUnchargedSharedBytes) enforce_shared_quota(*this);
 }

@@ -30,7 +30,8 @@ class Fiber {
   /// The dynamic registers, then the slots of a FramesRef.
   std::unique_ptr<Value[]> words_;
   uint32_t word_count_ = 0;
-  uint32_t capacity_ = 0;
+  uint16_t capacity_ = 0;  ///< A few callers and one frame of at most kMaxRegisterCount.
+  uint16_t deep_detach_count_ = 0;
 };
 
 }  // namespace alate

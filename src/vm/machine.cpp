@@ -11,6 +11,7 @@ namespace {
 
 /// A deeper stack moves to the heap on detach, so that each later activation copies only its top.
 constexpr ptrdiff_t kMaxSavedCallerWords = 96;
+constexpr int kDetachesPerSpill = 64;
 constexpr size_t kMaxSmallStateWords = 48;
 constexpr size_t kMaxBacktraceLength = 24;
 constexpr size_t kMaxBacktraceSearch = 256;
@@ -96,7 +97,12 @@ void Machine::attach(Fiber& fiber) {
 }
 
 void Machine::detach() {
-  if (stack_.frame - stack_.bottom > kMaxSavedCallerWords) stack_.spill_callers(heap_);
+  // The callers of a server's loop never resume, so an occasional spill saves copying them each
+  // time.
+  if (stack_.frame != stack_.bottom && (stack_.frame - stack_.bottom > kMaxSavedCallerWords ||
+                                        ++fiber_->deep_detach_count_ % kDetachesPerSpill == 0)) {
+    stack_.spill_callers(heap_);
+  }
   stack_.release_extension();
   operand_ = kFalse;
   // A process that has handled a message usually keeps nothing of it, and needs no collection.
