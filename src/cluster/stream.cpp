@@ -50,8 +50,8 @@ void SendStream::append_frame(ServiceId service, ByteView payload, ByteView payl
   for (; size >= 0x80; size >>= 7) *end++ = static_cast<char>(size | 0x80);
   *end++ = static_cast<char>(size);
   *end++ = static_cast<char>(service);
-  end = std::ranges::copy(payload, end).out;
-  end = std::ranges::copy(payload_suffix, end).out;
+  end += payload.copy(end, payload.size());
+  end += payload_suffix.copy(end, payload_suffix.size());
   end_offset_ = buffer_offset_ + (end - buffer_.get());
 }
 
@@ -61,7 +61,7 @@ void SendStream::reallocate_buffer(size_t capacity) {
   if (std::exchange(capacity_, capacity) != capacity) {
     old_buffer = std::exchange(buffer_, std::make_unique_for_overwrite<char[]>(capacity));
   }
-  std::ranges::copy(retained, buffer_.get());
+  std::copy(retained.begin(), retained.end(), buffer_.get());
   buffer_offset_ = released_offset_;
 }
 
