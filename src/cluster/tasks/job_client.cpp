@@ -36,7 +36,7 @@ void JobClient::send_to_keepers(JobRecord job, int retry_count, const Completion
   job.binding.state = BindingState::kStored;
   job.runner = keepers.front();
   services_.payload_requests.send_request(
-      keepers.back(), "job.update", job.value, encode_job_update(job, job.runner, 0),
+      keepers.back(), "job.update", job.value, encode_job_update(job, kNoNode, 0),
       [=, this](std::optional<ByteView> reply) {
         reply ? on_done(std::nullopt) : send_to_keepers(job, retry_count - 1, on_done);
       });

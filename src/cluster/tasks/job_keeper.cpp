@@ -75,6 +75,8 @@ void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
     job.record.log.resize(std::min(log_offset, job.record.log.size()));
     record.log = std::move(job.record.log.append(record.log));
     job.record = std::move(record);
+    // A submission names no partner, because the runner lacks the job even if its node sent it.
+    if (job.record.state == JobState::kRunning) job.partner = job.record.runner;
     if (partner != kNoNode) job.partner = partner;
     job.replicated_log_size = 0;
     job.has_unsent_change = address.node != partner;
