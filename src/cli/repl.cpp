@@ -8,6 +8,9 @@
 #include "cli/line_editor.h"
 #include "cli/progress_bar.h"
 #include "compiler/reader.h"
+#include "objects/input_port.h"
+#include "objects/standard_ports.h"
+#include "value/identity.h"
 
 namespace alate {
 namespace {
@@ -44,28 +47,61 @@ class Repl {
   std::optional<EvaluationResult> evaluate_next_form(bool is_at_end) {
     if (auto pending = evaluator_.take_pending_result()) return pending;
     const auto arena = std::make_shared<Arena>();
-    std::string_view text = std::string_view(transcript_).substr(offset_);
+    std::string_view text = get_unread_input();
     if (!is_at_end) text = text.substr(0, text.rfind('\n') + 1);
     Reader reader(*arena, text, position_, folds_case_);
-    std::optional<EvaluationResult> result;
+    std::optional<EvaluationResult> read_failure;
+    const Syntax* form = nullptr;
     try {
-      if (const Syntax* form = reader.read_datum()) {
-        result = evaluator_.evaluate_forms(
-            {.arena = arena,
-             .forms = {form},
-             .print_options = is_interactive_ ? kTerminalPrintOptions : PrintOptions(),
-             .style = is_interactive_ ? PresentationStyle::kTerminal : PresentationStyle::kPlain});
-        if (is_interactive_ && evaluator_.was_interrupted()) reader.skip_remaining_text();
-      }
+      form = reader.read_datum();
     } catch (const SchemeError& error) {
       if (reader.get_unterminated_start() && !is_at_end) return std::nullopt;
-      result = make_failure(error);
+      read_failure = make_failure(error);
       is_interactive_ ? reader.skip_remaining_text() : reader.skip_malformed_datum();
     }
     offset_ += reader.get_offset();
     position_ = reader.get_position();
     folds_case_ = reader.is_folding_case();
+    if (!form) return read_failure;
+    const EvaluationRequest request{.arena = arena, .forms = {form}};
+    return is_interactive_ ? evaluate_typed_form(request) : evaluate_piped_form(request);
+  }
+
+  EvaluationResult evaluate_typed_form(EvaluationRequest request) {
+    request.print_options = kTerminalPrintOptions;
+    request.style = PresentationStyle::kTerminal;
+    EvaluationResult result = evaluator_.evaluate_forms(std::move(request));
+    if (evaluator_.was_interrupted()) skip_input(get_unread_input().size());
     return result;
+  }
+
+  /// The form can read the input that follows it, less the rest of its line if that is blank.
+  EvaluationResult evaluate_piped_form(EvaluationRequest request) {
+    const size_t blank_size = get_unread_input().find_first_not_of(" \t\r");
+    if (blank_size != std::string_view::npos && get_unread_input()[blank_size] == '\n')
+      skip_input(blank_size + 1);
+    auto& port =
+        static_cast<InputPort&>(get_standard_port(StandardStream::kInput, get_local_node_id()));
+    port.exchange_unread(Bytes(get_unread_input()));
+    request.print_options = PrintOptions();
+    EvaluationResult result = evaluator_.evaluate_forms(std::move(request));
+    const Bytes remainder = port.exchange_unread({});
+    const std::string_view offered = get_unread_input();
+    skip_input(offered.size() - (offered.ends_with(remainder) ? remainder.size() : 0));
+    transcript_.replace(offset_, std::string::npos, remainder);
+    return result;
+  }
+
+  std::string_view get_unread_input() const {
+    return std::string_view(transcript_).substr(offset_);
+  }
+
+  void skip_input(size_t size) {
+    Arena arena;
+    Reader reader(arena, get_unread_input().substr(0, size), position_);
+    reader.skip_remaining_text();
+    position_ = reader.get_position();
+    offset_ += size;
   }
 
   void discard_evaluated_lines() {

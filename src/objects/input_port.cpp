@@ -166,6 +166,12 @@ bool InputPort::fill_buffer(const Heap& heap) {
   return read_size != 0;
 }
 
+Bytes InputPort::exchange_unread(Bytes text) {
+  const std::lock_guard lock(mutex_);
+  buffer_.erase(0, std::exchange(offset_, 0));
+  return std::exchange(buffer_, std::move(text));
+}
+
 void InputPort::call_when_ready(std::function<void()> callback) {
   const std::lock_guard lock(mutex_);
   ready_callbacks_.push_back(std::move(callback));

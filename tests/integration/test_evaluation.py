@@ -145,3 +145,9 @@ def test_endless_macro_definitions_reach_a_limit(alate):
           (let loop ()
             (eval `(define-syntax ,(gensym) (syntax-rules () ((_) ,(iota 100)))))
             (loop)))""", "--max-memory", "64M") == "#t"
+
+
+def test_piped_form_reads_the_input_that_follows_it(alate):
+    long_line = "x" * 200_000
+    source = f"(read-line)\nfirst )\n(string-length (read-line))\n{long_line}\n(read) datum (+ 1 2)"
+    assert alate.run_command("repl", input=source).stdout == '"first )"\n200000\ndatum\n3\n'
