@@ -103,6 +103,13 @@ bool CsvColumn::looks_numeric(char delimiter) const {
          !is_dotted_identifier;
 }
 
+bool CsvColumn::has_stray_text() const {
+  constexpr size_t kMinNumbersPerText = 4;
+  return text_count > 0 && text_count <= kMaxStrayTextCount &&
+         number_count >= kMinNumbersPerText * text_count && has_trait(kCellFractional) &&
+         has_trait(kCellNeedsDecimalPoint | kCellNeedsDecimalComma) && !has_trait(kCellZeroPadded);
+}
+
 Value CsvColumn::convert_cell(Heap& heap, const CsvField& field) {
   if (type == CsvColumnType::kString && !field.has_doubled_quotes &&
       !field.text.starts_with('\'')) {

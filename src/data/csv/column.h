@@ -26,11 +26,16 @@ CsvColumnType parse_column_type(Value name);
 /// What the first pass learns about one column. It is trivially copyable, so it can be stored in a
 /// bytevector between steps.
 struct CsvColumn {
+  /// With more cells of text than this, a column is text whatever its other cells are.
+  static constexpr size_t kMaxStrayTextCount = 16;
+
   CsvColumnType type = CsvColumnType::kInferred;
   char decimal_separator = '.';
   bool has_values = false;
   bool has_unquoted_value = false;
   uint32_t traits = 0;
+  size_t text_count = 0;
+  size_t number_count = 0;
   /// For each CellTrait up to kCellAmbiguousComma, the first row that has it.
   CsvCursor first_rows[std::bit_width(uint32_t{kCellAmbiguousComma})];
   /// Of the numbers converted so far, to recognize a row of totals.
@@ -51,9 +56,11 @@ struct CsvColumn {
   }
   void observe_cell(const CsvField& field, CsvCursor row) {
     observe_presence(field);
-    if (type == CsvColumnType::kInferred ? has_trait(kCellText) : !is_numeric()) return;
-    const uint32_t new_traits = classify_cell(field.text) & ~traits;
-    if (new_traits != 0) record_traits(new_traits, row);
+    if (type == CsvColumnType::kInferred ? text_count > kMaxStrayTextCount : !is_numeric()) return;
+    const uint32_t cell_traits = classify_cell(field.text);
+    text_count += (cell_traits & kCellText) != 0;
+    number_count += (cell_traits & kCellNumber) != 0;
+    if ((cell_traits & ~traits) != 0) record_traits(cell_traits & ~traits, row);
   }
   void record_traits(uint32_t new_traits, CsvCursor row);
 
@@ -62,6 +69,9 @@ struct CsvColumn {
 
   /// Whether the cells are all numbers or missing, and lose nothing as numbers.
   bool looks_numeric(char delimiter) const;
+
+  /// Whether a few cells of text are among numbers with fractions, which are no identifiers.
+  bool has_stray_text() const;
 
   /// Converts a cell to the resolved `type`. A missing value becomes #f, or "" in a string column.
   /// Returns kAbsent if the cell does not have that type, or is not UTF-8. A numeric column

@@ -257,10 +257,19 @@ class CsvReader {
         const bool is_padding = layout_.has_header && names_.load_slot(index).is_false();
         column.type = is_padding ? CsvColumnType::kSkip : CsvColumnType::kNumber;
       } else {
+        if (column.has_stray_text() && !is_quoted_text) reject_stray_text(index);
         const bool is_numeric = column.looks_numeric(layout_.delimiter) && !is_quoted_text;
         column.type = is_numeric ? CsvColumnType::kNumber : CsvColumnType::kString;
       }
     }
+  }
+
+  [[noreturn]] void reject_stray_text(size_t index) {
+    throw_cell_error(columns_[index].get_first_row(kCellText), index,
+                     fmt::format("\"{:.60}\" is not a number, unlike {} other cells of the column; "
+                                 "correct it, or pass the column type ({} . string)",
+                                 load_first_cell(index, kCellText), columns_[index].number_count,
+                                 format_value(get_name(index))));
   }
 
   std::string_view load_first_cell(size_t index, CellTrait trait) {

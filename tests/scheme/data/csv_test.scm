@@ -100,3 +100,9 @@
 (check-equal (parse-long-csv "a;b\n" "1.200;1\n" "2;0,5\n") '((1200 1.0) (2 0.5)))
 (check-error-message (parse-long-csv "a,b\n" "10,x\n" "2\n") "row 80002, column 2")
 (check-error-message (parse-long-csv "a,b\n" "x,10\n" "Total,800000\n\n") "row 80002, column 2")
+
+;; A word among decimals is an error. Among integers it may be an identifier.
+(check-error-message (parse-csv "a,b\n1,1.5\n2,2\n3,halted\n4,3\n5,4\n") "row 4, column 2 (b)")
+(check-error-message (parse-long-csv "a,b\n" "x,1.5\n" "y,halted\n") "row 80002, column 2 (b)")
+(check-equal (last (parse-csv "a,b\n1,1.5\n2,2\n3,halted\n4,3\n5,4\n" '((b . string)))) '(5 "4"))
+(check-equal (last (parse-csv "a,b\n1,7203\n2,6758\n3,IBM\n4,9984\n5,8306\n")) '(5 "8306"))
