@@ -59,6 +59,14 @@ class UnlimitedAllocation {
   size_t limit_;
 };
 
+/// A private builtin %NAME reports as the library procedure NAME, if there is one.
+void add_procedure_name(std::string& message, std::string_view name) {
+  if (name.starts_with('%')) name = find_named_procedure(name.substr(1)) ? name.substr(1) : "";
+  const std::string prefix = std::string(name) + ": ";
+  if (name.empty() || message.starts_with(prefix) || message.starts_with("apply: ")) return;
+  message.insert(0, prefix);
+}
+
 }  // namespace
 
 Machine::Machine(MachineHost& host)
@@ -345,8 +353,7 @@ Machine::Step Machine::handle_request() {
 
 void Machine::raise_error() {
   const UnlimitedAllocation unlimited(heap_);
-  const std::string_view name = get_current_builtin_name();
-  if (!name.empty() && name[0] != '%') error_->message = std::string(name) + ": " + error_->message;
+  add_procedure_name(error_->message, get_current_builtin_name());
   inject_raise(make_condition(heap_, *error_, capture_backtrace()));
   error_.reset();
 }

@@ -75,3 +75,7 @@
   (let ((child-refs (recv)))
     (check-true (eq? (first child-refs) (second child-refs)))
     (check-true (not (eq? (first child-refs) ref)))))
+
+(check-error-message (hash-table-ref 1 2) "hash-table-ref: expected a hash table")
+(check-error-message (hash-table-set! 1 2 3) "hash-table-set!: expected a hash table")
+(check-error-message (hash-table-delete! 1 2) "hash-table-delete!: expected a hash table")
