@@ -139,10 +139,24 @@
 (define-library (srfi 8)
   (export receive))
 
+;; These SRFIs are part of R7RS.
+(define-library (srfi 0) (export cond-expand))
+(define-library (srfi 6) (export open-input-string open-output-string get-output-string))
+(define-library (srfi 9) (export define-record-type))
+(define-library (srfi 11) (export let-values let*-values))
+(define-library (srfi 16) (export case-lambda))
+(define-library (srfi 23) (export error))
+(define-library (srfi 34) (export with-exception-handler guard raise))
+(define-library (srfi 39) (export make-parameter parameterize))
+(define-library (srfi 98) (export get-environment-variable get-environment-variables))
+
 (define-library (srfi 27)
   (export random-integer random-real default-random-source make-random-source random-source?
           random-source-state-ref random-source-state-set! random-source-randomize!
           random-source-pseudo-randomize! random-source-make-integers random-source-make-reals))
+
+(define-library (srfi 28)
+  (export format))
 
 (define-library (srfi 48)
   (export format))

@@ -29,3 +29,7 @@
             (import (only (scheme base) iota))
             (define-library (test incomplete) (export absent))
             (define-library (test closed) (import (scheme base)) (begin (iota 1)))))
+
+(check-equal (eval '((case-lambda ((value) (format "~a" value))) 1)
+                   (environment '(srfi 9) '(srfi 16) '(srfi 28)))
+             "1")
