@@ -32,6 +32,35 @@
        (%start-task-group! task)
        task))))
 
+;; Returns the result of `task`, or raises what it raised. After `timeout` seconds it raises a
+;; timeout error and leaves the task running.
+(define (await task #!optional timeout)
+  (%call-at-task-home task (lambda (proxy-marker) (%await task timeout proxy-marker))))
+
+;; Kills `task` and the processes and tasks that it started, unless it has finished. `await` then
+;; raises an error.
+(define (task-cancel! task)
+  (%call-at-task-home task (lambda (proxy-marker) (%task-cancel! task proxy-marker))))
+
+(define (%task-proxy-marker) #f)
+
+;; `operation` returns its argument if `task` is a proxy. A process at the home then repeats it.
+(define (%call-at-task-home task operation)
+  (let ((result (operation %task-proxy-marker)))
+    (if (eq? result %task-proxy-marker)
+        (match (call (spawn (node-of task) (%make-task-delegate (self) operation)) #f)
+          (('returned . value) value)
+          (('raised . object) (raise object)))
+        result)))
+
+(define (%make-task-delegate caller operation)
+  (lambda ()
+    (monitor caller)
+    (recv (('call from _)
+           (reply from (guard (object (#t (cons 'raised object)))
+                         (cons 'returned (operation #f)))))
+          (('down . _) #f))))
+
 ;; Runs one task per position of `lists`, up to the end of the shortest. (add-task! group elements)
 ;; adds the task for the elements at one position.
 (define (%map-tasks caller proc lists add-task!)

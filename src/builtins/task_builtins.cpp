@@ -6,6 +6,8 @@
 #include "bytecode/closure.h"
 #include "codec/wire.h"
 #include "heap/condition.h"
+#include "objects/bound_object.h"
+#include "process/snapshot.h"
 
 namespace alate {
 namespace {
@@ -14,17 +16,19 @@ struct AwaitedGroup : TaskGroup {
   std::vector<RequestToken> waiters;  // Guarded by the NodeLock.
 };
 
-class TaskHandle final : public NodeObject {
+bool is_task(Value value) { return has_type(value, ObjectType::kTask); }
+bool is_task_proxy(Value value) {
+  return is_task(value) && BoundObject::from_value(value).is_proxy();
+}
+
+/// A group at its home, which is the node that submits it.
+class TaskHandle final : public BoundObject {
  public:
   static constexpr std::string_view kTypeName = "a task";
-  static bool matches(Value value) {
-    return has_type(value, ObjectType::kHandle) &&
-           dynamic_cast<TaskHandle*>(&from_value(value)) != nullptr;
-  }
+  static bool matches(Value value) { return is_task(value) && !is_task_proxy(value); }
 
   explicit TaskHandle(std::shared_ptr<AwaitedGroup> tasks)
-      : NodeObject(ObjectType::kHandle), group(std::move(tasks)) {}
-  std::string describe() const override { return "task"; }
+      : BoundObject(ObjectType::kTask, 0, {}), group(std::move(tasks)) {}
 
   std::shared_ptr<AwaitedGroup> group;
 };
@@ -46,12 +50,18 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
       count_external_allocation(sizeof(done) + done.tasks[0].result.bytes.size());
     for (const RequestToken& waiter : std::exchange(done.waiters, {})) waiter.complete();
   };
+  set_migration_deferred(true);
   return (new TaskHandle(group))->get_value();
 }
 
 void add_task(Heap& heap, TaskHandle& handle, Value arguments, std::optional<Value> dataset_name) {
-  handle.group->add_task(arguments.is_null() ? Payload() : encode_value(heap, arguments),
-                         dataset_name ? format_datum_name(*dataset_name) : "");
+  try {
+    handle.group->add_task(arguments.is_null() ? Payload() : encode_value(heap, arguments),
+                           dataset_name ? format_datum_name(*dataset_name) : "");
+  } catch (const SchemeError&) {
+    set_migration_deferred(false);
+    throw;
+  }
 }
 
 void submit_group(TaskHandle& handle) {
@@ -59,12 +69,28 @@ void submit_group(TaskHandle& handle) {
   get_task_component().submit_group(handle.group, get_current_owner().shared_from_this());
 }
 
+void start_group(TaskHandle& handle) {
+  set_migration_deferred(false);
+  submit_group(handle);
+}
+
 void cancel_group(const TaskGroupPtr& group) {
   const NodeLock lock;
   get_task_component().get_dispatcher().cancel_group(group);
 }
 
-void cancel_task(TaskHandle& handle) { cancel_group(handle.group); }
+/// `marker` is #f on the node that has the name of the proxy's home, which has then restarted.
+Value report_proxy(Value task, Value marker) {
+  if (!marker.is_false()) return marker;
+  throw_node_down_error(get_node().get_node_name(BoundObject::from_value(task).get_id().node),
+                        ErrorOutcome::kUnknown);
+}
+
+Value cancel_task(Value task, Value proxy_marker) {
+  if (is_task_proxy(task)) return report_proxy(task, proxy_marker);
+  cancel_group(convert_argument<TaskHandle&>(task).group);
+  return kUnspecified;
+}
 
 void add_waiter(AwaitedGroup& group, RequestToken token) {
   const NodeLock lock;
@@ -83,15 +109,16 @@ Value get_raised_object(CallContext& call, const TaskGroup& group) {
   return make_condition(heap, make_failure_error(*group.failure), call.capture_backtrace());
 }
 
-Value await_task(CallContext& call, TaskHandle& handle, std::optional<Value> timeout) {
+Value await_task(CallContext& call, Value task, Value timeout, Value proxy_marker) {
+  if (is_task_proxy(task)) return report_proxy(task, proxy_marker);
   RequestOptions options;
-  if (timeout && !timeout->is_false()) options.timeout = convert_seconds(*timeout);
-  AwaitedGroup& group = *handle.group;
+  if (!timeout.is_false()) options.timeout = convert_seconds(timeout);
+  AwaitedGroup& group = *convert_argument<TaskHandle&>(task).group;
   const auto answer = await_request([&](RequestToken token) { add_waiter(group, token); }, options);
   if (!answer) return call.suspend();
   if (answer->has_timed_out) {
     throw SchemeError(ErrorKind::kTimeout, "the task is still running after the timeout",
-                      {*timeout});
+                      {timeout});
   }
   if (group.failed_index) return call.raise(get_raised_object(call, group));
   return decode_value(call.get_heap(), group.tasks[0].result);
@@ -106,6 +133,7 @@ Value run_group(CallContext& call, TaskHandle& handle) {
   });
   if (!answer) return call.suspend();
   const std::optional<size_t> failed_index = handle.group->failed_index;
+  set_migration_deferred(!failed_index && !handle.group->tasks.empty());
   if (!failed_index) return kUnspecified;
   const Value raised = get_raised_object(call, *handle.group);
   handle.group.reset();
@@ -118,7 +146,9 @@ Value run_group(CallContext& call, TaskHandle& handle) {
 // A map frees each result as it goes, because a handle lives until the next node collection.
 Value take_last_result(Heap& heap, TaskHandle& handle) {
   std::vector<Task>& tasks = handle.group->tasks;
+  set_migration_deferred(false);  // In case decoding raises.
   const Value result = decode_value(heap, tasks.back().result);
+  if (tasks.size() > 1) set_migration_deferred(true);
   const NodeLock lock;
   tasks.pop_back();
   if (tasks.empty()) handle.group.reset();
@@ -166,23 +196,17 @@ bool have_same_code(Value first, Value second) {
          &ClosureRef(first).get_code() == &ClosureRef(second).get_code();
 }
 
-bool is_task(Value value) { return TaskHandle::matches(value); }
-
 constexpr Builtin kTaskBuiltins[] = {
-    {"(await task [timeout])",
-     "Returns the result of `task`, or raises what it raised. After `timeout` seconds it raises a "
-     "timeout error and leaves the task running.",
+    {"(%await task timeout proxy-marker)", "Returns `proxy-marker` away from the task's home.",
      invoke_builtin<await_task>},
-    {"(task-cancel! task)",
-     "Kills `task` and the processes and tasks that it started, unless it has finished. `await` "
-     "then raises an error.",
+    {"(%task-cancel! task proxy-marker)", "Returns `proxy-marker` away from the task's home.",
      invoke_builtin<cancel_task>},
     {"(task? value)", "Returns whether `value` is a result of `async`.", invoke_builtin<is_task>},
     {"(%make-task-group proc node idempotent?)", "Returns an empty group. `node` may be #f.",
      invoke_builtin<create_group>},
     {"(%add-task! group arguments [dataset-name])", "Adds a task to a group before it is started.",
      invoke_builtin<add_task>},
-    {"(%start-task-group! group)", "Starts the tasks.", invoke_builtin<submit_group>},
+    {"(%start-task-group! group)", "Starts the tasks.", invoke_builtin<start_group>},
     {"(%run-task-group! group)", "Starts the tasks, waits for them and raises the first error.",
      invoke_builtin<run_group>},
     {"(%take-last-task-result! group)", "Removes the last task of a group and returns its result.",

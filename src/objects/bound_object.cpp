@@ -85,6 +85,7 @@ std::string BoundObject::describe() const {
   std::string text = get_type() == ObjectType::kSharedBox        ? "box"
                      : get_type() == ObjectType::kSharedVariable ? "variable"
                      : get_type() == ObjectType::kWeakTable      ? "weak-table"
+                     : get_type() == ObjectType::kTask           ? "task"
                      : has_flag(kInput)                          ? "input-port"
                                                                  : "output-port";
   if (!get_name().empty()) text.append(" ").append(get_name());

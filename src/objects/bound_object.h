@@ -18,15 +18,15 @@ struct OperationContext {
   Value (*freeze)(Heap& heap, Value value, const BoundObject& container);
 };
 
-/// A mutable object with one identity in the cluster: a shared cell, a port or a weak table. At its
-/// home it is the object itself, and on any other node it is the one Proxy for it. Thread-safe.
+/// A mutable object with one identity in the cluster: a shared cell, port, weak table or task. At
+/// its home it is the object itself, and on any other node it is the one Proxy for it. Thread-safe.
 class BoundObject : public NodeObject, public BoundHandle {
  public:
   /// Properties of a port that its proxies know too.
   enum Flag : uint8_t { kInput = 1, kOutput = 2, kBinary = 4, kConsole = 8 };
 
   static bool is_bound_type(ObjectType type) {
-    return type >= ObjectType::kSharedBox && type <= ObjectType::kWeakTable;
+    return type >= ObjectType::kSharedBox && type <= ObjectType::kTask;
   }
   static bool matches(Value value) {
     return value.is_object() && is_bound_type(get_header(value).get_type());

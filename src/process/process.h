@@ -112,6 +112,7 @@ struct ProcessFlags {
   bool has_memory_warning : 1 = false;  ///< It got a limit error, and has not shrunk since.
   bool has_used_transport : 1 = false;
   bool has_used_timer : 1 = false;
+  bool defers_migration : 1 = false;
   bool has_collected_for_spawn : 1 = false;
   bool needs_collection : 1 = false;  ///< Its next activation ends with a major collection.
   bool is_collected : 1 = false;      ///< Its last activation did.

@@ -190,6 +190,16 @@ void pause_process(Value pid, std::function<void(PauseStatus)> on_done) {
   on_done(status);
 }
 
+void set_migration_deferred(bool is_deferred) {
+  Worker& worker = Worker::get_current();
+  Process& process = worker.get_process();
+  process.flags.defers_migration = is_deferred;
+  if (is_deferred || !process.has_interrupt.load(std::memory_order_relaxed)) return;
+  const std::lock_guard guard(process.lock);
+  process.flags.is_ready = true;
+  worker.get_machine().request_poll();
+}
+
 void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_snapshot) {
   get_scheduler().run_on_process(pid, [on_snapshot = std::move(on_snapshot)](Machine* machine) {
     if (machine == nullptr) return;

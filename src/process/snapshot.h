@@ -23,6 +23,10 @@ enum class PauseStatus : uint8_t {
 /// A process that migrates itself must wait in begin_portable_request.
 void pause_process(Value pid, std::function<void(PauseStatus)> on_done);
 
+/// While `is_deferred`, a pause of the running process waits, because it is between builtin calls
+/// that share state on this node.
+void set_migration_deferred(bool is_deferred);
+
 /// As begin_request, but the pending request moves with the process, so that the token can be
 /// completed at the destination, or at the source after an abort.
 RequestToken begin_portable_request();

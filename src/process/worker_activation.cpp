@@ -17,6 +17,7 @@ bool is_paused(const Process& process) {
 bool can_pause(const Process& process) {
   return process.flags.migration_phase == MigrationPhase::kPauseRequested &&
          !process.flags.must_exit && !process.is_in_critical_section() &&
+         !process.flags.defers_migration &&
          (!process.request || process.request->mobility != Request::Mobility::kFixed);
 }
 
@@ -164,6 +165,7 @@ void Worker::scan_roots(Collector& collector) {
 
 void Worker::inject_error(ErrorKind kind, std::string message, std::vector<Value> irritants) {
   cancel_request();
+  process_->flags.defers_migration = false;
   const SchemeError error(kind, std::move(message), std::move(irritants));
   machine_.inject_raise(make_condition(get_heap(), error, machine_.capture_backtrace()));
 }

@@ -48,6 +48,7 @@ enum class ObjectType : uint8_t {
   kSharedVariable,  ///< An assigned variable that has been sent, or its proxy
   kPort,
   kWeakTable,
+  kTask,
   kHandle,  ///< Any other NodeObject. It is valid on its own node only.
 };
 

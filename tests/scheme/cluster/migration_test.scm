@@ -120,3 +120,24 @@
                     (when (zero? (modulo index 20)) (migrate! (select-node (+ sender index))))
                     (send receiver (cons sender index))))))
   (check-equal (receive-message) 'complete))
+
+;; Holding a task.
+(spawn-link 'n0 (lambda ()
+                  (let ((task (async (lambda () 'result))))
+                    (migrate! 'n1)
+                    (send main (await task)))))
+(check-equal (receive-message) 'result)
+
+;; In a loop of maps, which succeed, are empty, fail in a task or fail before they start.
+(let ((pid (spawn-link 'n0 (lambda ()
+                             (let loop ()
+                               (check-equal (parallel-map - (iota 500)) (iota 500 0 -1))
+                               (check-equal (parallel-map - '()) '())
+                               (check-raises error-object? (parallel-map car '(1)))
+                               (check-raises error-object? (with-dataset car car))
+                               (recv ('stop (serve-thunks)) (after 0 (loop))))))))
+  (do ((index 1 (+ index 1))) ((> index 21)) (migrate! pid (select-node index)))
+  (send pid 'stop)
+  (check-equal (call pid current-node) 'n0)
+  (migrate! pid 'n1)
+  (check-equal (call pid current-node) 'n1))
