@@ -61,7 +61,7 @@ void add_parent_watch(Process& parent, const Signal* watch, Value child) {
 Value spawn_locally(CallContext& call, Value start, Owner& owner, const Signal* watch) {
   Worker& worker = get_worker(call);
   Runtime& runtime = worker.get_runtime();
-  MessagePtr message = copy_to_message(call.get_heap(), start);
+  MessagePtr message = copy_to_message(call.get_heap(), start, kSpawnOptions);
   const Value pid = runtime.processes.generate_pid(worker.get_table_cache());
   Process& child = runtime.create_process(std::move(message), owner, watch);
   child.lineage = take_child_lineage();
@@ -115,7 +115,7 @@ Value spawn_monitored(CallContext& call, Value first, std::optional<Value> secon
 }
 
 void check_daemon_placement(Heap& heap, NodeNameRef node, Value thunk) {
-  const Payload payload = encode_value(heap, thunk);
+  const Payload payload = encode_value(heap, thunk, kSpawnOptions);
   const NodeLock lock;
   const Membership& membership = get_node().get_membership();
   if (membership.get_servers().empty()) return;  // A client that is alone is the whole cluster.
@@ -147,7 +147,7 @@ Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
   check_daemon_placement(call.get_heap(), node, start);
   const OwnerId owner{.user = get_current_owner().get_id().user};
   if (!node.is_local()) return spawn_remotely(call, node, start, owner, nullptr);
-  return get_scheduler().spawn_process(copy_to_message(call.get_heap(), start),
+  return get_scheduler().spawn_process(copy_to_message(call.get_heap(), start, kSpawnOptions),
                                        {.owner = get_scheduler().intern_owner(owner)});
 }
 

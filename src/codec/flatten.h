@@ -12,6 +12,9 @@ inline constexpr size_t kMinMovedSize = size_t{64} << 10;
 constexpr CopyPolicy make_send_policy(SendOptions options) {
   using enum SegmentKind;
   if (options.is_migration) return {.copies_process_state = true};
+  if (options.shares_datasets) {
+    return {.referenced_kinds = {kFrozen, kSnapshot, kDataset}, .uses_snapshots = true};
+  }
   return {.referenced_kinds = options.keeps_read_only ? SegmentKindSet::all_except({kCopyOnWrite})
                                                       : SegmentKindSet{kFrozen, kSnapshot},
           .uses_snapshots = true};

@@ -17,7 +17,12 @@ struct alignas(4) SendOptions {
   bool moves_large_graphs = true;
   /// Unshared cells and top-level bindings are copied, and the heap is left unchanged.
   bool is_migration = false;
+  /// Parts of datasets stay read-only and are shared.
+  bool shares_datasets = false;
 };
+
+/// A task fans out into processes that read its dataset, which must cost no copy of it.
+inline constexpr SendOptions kSpawnOptions = {.shares_datasets = true};
 
 inline constexpr SendOptions kMigrationOptions = {
     .keeps_read_only = true, .moves_large_graphs = false, .is_migration = true};

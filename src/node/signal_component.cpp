@@ -81,7 +81,8 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
   ByteWriter writer(buffer);
   writer.write_bytes(encoded_owner);
   if (owner.is_task()) writer.write_fixed(peek_child_lineage());
-  const Dependencies dependencies = encode_value(Worker::get_current().get_heap(), start, buffer);
+  const Dependencies dependencies =
+      encode_value(Worker::get_current().get_heap(), start, buffer, kSpawnOptions);
 
   RoutedSignal signal{.kind = SignalKind::kSpawn, .sender = get_global_id(parent)};
   if (watch != nullptr && watch->kind == SignalKind::kLink) {

@@ -113,6 +113,13 @@
 (dataset-put! 'large (make-f64vector 1000000 0.5))
 (check-equal (with-dataset 'large mean) 0.5)
 (check-equal (f64vector-length (dataset-ref 'large)) 1000000)
+(for-each (lambda (node)
+            (check-true (with-dataset 'large
+                          (lambda (value)
+                            (let ((parent (self)))
+                              (spawn node (lambda () (send parent (eq? value (dataset-ref 'large)))))
+                              (recv))))))
+          (nodes))
 
 ;;; Jobs
 
