@@ -192,11 +192,14 @@ class Benchmark:
         self.report.figures["server MB after"] = final_bytes / 1e6
 
         allows_loss = self.failure_start < self.failure_end
-        for kind, request in background_requests.items():
-            self.report.add_background(kind, pool.wait_for_numbers(request), allows_loss)
-        if options.live_positions:
-            numbers = pool.evaluate(controller, "(collect-tick-reports)")
-            self.report.add_ticks(numbers, options.duration, allows_loss)
+        try:
+            if options.live_positions:
+                numbers = pool.evaluate(controller, "(collect-tick-reports)")
+                self.report.add_ticks(numbers, options.duration, allows_loss)
+            for kind, request in background_requests.items():
+                self.report.add_background(kind, pool.wait_for_numbers(request), allows_loss)
+        except RuntimeError as error:
+            self.report.problems.append(str(error))
         return cpu_seconds
 
     def check_jobs(self, cpu_seconds: float) -> None:
