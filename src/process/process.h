@@ -126,7 +126,7 @@ struct ProcessFlags {
 /// compare `pid`.
 class alignas(64) Process : public RunQueueNode, public TimerNode {
  public:
-  Value get_pid() const { return pid.load(std::memory_order_relaxed); }
+  Value get_pid() const { return pid.load(std::memory_order_acquire); }
   Account& get_account() const { return owner->get_account(); }
 
   /// The get_memory_size that the account was last charged for.

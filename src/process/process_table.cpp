@@ -108,9 +108,8 @@ void ProcessTable::free_record(Process& process, Cache& cache) {
 void ProcessTable::insert_process(Process& process, Value pid) {
   const size_t bucket_index = get_bucket_index(pid);
   const std::lock_guard bucket_guard(get_bucket_lock(bucket_index));
-  const std::lock_guard process_guard(process.lock);
   std::atomic<uint32_t>& bucket = buckets_[bucket_index];
-  process.pid.store(pid, std::memory_order_relaxed);
+  process.pid.store(pid, std::memory_order_release);
   process.next_in_bucket.store(bucket.load(std::memory_order_relaxed), std::memory_order_relaxed);
   bucket.store(&process - records_, std::memory_order_release);
 }

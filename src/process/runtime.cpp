@@ -46,14 +46,17 @@ Value Runtime::publish_process(Process& process, std::optional<Value> pid, RunCl
     pid = use_table_cache(
         *this, [&](ProcessTable::Cache& cache) { return processes.generate_pid(cache); });
   }
+  // Marked as queued, it cannot run or exit before the push, so the usual case needs no process
+  // lock.
+  process.flags.is_claimed = false;
+  process.flags.is_queued = process.flags.is_ready = true;
   processes.insert_process(process, *pid);
   process.owner->add_process(process);
-  const std::lock_guard guard(process.lock);
   if (process.owner->is_killed()) {
+    const std::lock_guard guard(process.lock);
     request_kill(process);
   }
-  process.flags.is_ready = true;
-  release_claim(process, process.flags.must_exit ? RunClass::kWoken : run_class);
+  push_process(process, process.has_interrupt ? RunClass::kWoken : run_class);
   return *pid;
 }
 
@@ -61,6 +64,10 @@ void Runtime::make_ready(Process& process, RunClass run_class) {
   process.flags.is_ready = true;
   if (process.flags.is_claimed || process.flags.is_queued) return;
   process.flags.is_queued = true;
+  push_process(process, run_class);
+}
+
+void Runtime::push_process(Process& process, RunClass run_class) {
   Worker* worker = Worker::find_current();
   if (worker == nullptr) return pool.push_external(process, process.get_account(), run_class);
   // A single queued process is not offered: its waker usually blocks at once, and this worker then

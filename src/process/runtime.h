@@ -25,6 +25,9 @@ struct Runtime {
   /// Inserts it under `pid`, or a new pid, and releases the claim. Returns the pid.
   Value publish_process(Process& process, std::optional<Value> pid, RunClass run_class);
 
+  /// For a process that has just been marked as queued.
+  void push_process(Process& process, RunClass run_class);
+
   // These need the process lock.
 
   void make_ready(Process& process, RunClass run_class = RunClass::kWoken);
