@@ -93,8 +93,18 @@ x86::Xmm copy_double(Compiler& compiler, int slot) {
 
 template <Inst::Id kInstruction, typename Function>
 void emit_float_arithmetic(Compiler& compiler, const Operation& operation) {
-  const x86::Xmm result = copy_double(compiler, operation[0]);
-  compiler.code.emit(kInstruction, result, load_double(compiler, operation[1]));
+  // An intermediate result of a fold must leave the arguments intact for later guards.
+  const auto can_overwrite = [&](int slot) {
+    return operation.result != compiler.get_temporary() &&
+           compiler.is_last_xmm_use(slot, operation.result);
+  };
+  const bool is_commutative = kInstruction == Inst::kIdAddsd || kInstruction == Inst::kIdMulsd;
+  const bool is_swapped =
+      is_commutative && !can_overwrite(operation[0]) && can_overwrite(operation[1]);
+  const int left = operation[is_swapped];
+  const x86::Xmm result =
+      can_overwrite(left) ? compiler.state.load_xmm(left) : copy_double(compiler, left);
+  compiler.code.emit(kInstruction, result, load_double(compiler, operation[!is_swapped]));
   compiler.define_xmm(operation.result, result, evaluate_samples(compiler, operation, Function()));
 }
 

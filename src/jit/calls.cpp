@@ -26,6 +26,7 @@ constexpr size_t kMaxRecursiveSize = 32;
 constexpr size_t kMaxCalleeSize = 160;
 constexpr size_t kMaxTotalSize = 1200;
 constexpr int kMaxDepth = 8;
+constexpr int kMaxRecursiveDepth = 2;
 constexpr int kMaxBaseSlot = 160;
 
 bool should_inline(Scope& parent, int index, CodeInfo& callee) {
@@ -38,7 +39,8 @@ bool should_inline(Scope& parent, int index, CodeInfo& callee) {
   }
   if (depth > kMaxDepth || parent.base > kMaxBaseSlot) return false;
   if (size <= kTinySize && !callee.has_calls) return true;
-  if (recursion_count > 0 && (depth > 1 || size > kMaxRecursiveSize || callee.has_loops)) {
+  if (recursion_count > 0 &&
+      (depth > kMaxRecursiveDepth || size > kMaxRecursiveSize || callee.has_loops)) {
     return false;
   }
   return size <= kMaxCalleeSize && parent.get_root().inlined_size + size <= kMaxTotalSize;

@@ -76,15 +76,28 @@ const uint8_t* Compiler::compile_path() {
   return start_;
 }
 
-void Compiler::release_dead_slots(int index) {
+/// Whether `slot` may be read at or after instruction `index` of the current scope.
+bool Compiler::is_slot_live(int slot, int index) const {
+  if (slot < scope_->base) return true;
   const Code& source = scope_->get_code();
+  const size_t register_index = slot - scope_->base;
+  return register_index < source.register_count && source.is_register_live(index, register_index);
+}
+
+void Compiler::release_dead_slots(int index) {
   for (int slot = scope_->base; slot < state.get_slot_count(); ++slot) {
-    const size_t register_index = slot - scope_->base;
-    if (register_index >= source.register_count ||
-        !source.is_register_live(index, register_index)) {
-      state[slot] = {};
+    if (!is_slot_live(slot, index)) state[slot] = {};
+  }
+}
+
+bool Compiler::is_last_xmm_use(int slot, int result) {
+  if (!state[slot].has_xmm() || !can_fall_through(get_instruction().get_opcode())) return false;
+  for (int other = 0; other < state.get_slot_count(); ++other) {
+    if (state[other].xmm == state[slot].xmm && other != result && is_slot_live(other, index_ + 1)) {
+      return false;
     }
   }
+  return true;
 }
 
 int Compiler::append_slots(int count) {

@@ -93,6 +93,8 @@ class Compiler {
   void compile_loop_head();
   /// Frees the slots that are dead after this instruction, which must not fail afterwards.
   void release_operands();
+  /// Whether `slot` is in an XMM register that no slot needs once this instruction sets `result`.
+  bool is_last_xmm_use(int slot, int result);
   /// Stores every frame, and the position, where C++ code expects them.
   void publish_frames();
   /// Leaves native code at the current instruction, and ends the fragment.
@@ -107,6 +109,7 @@ class Compiler {
 
  private:
   const uint8_t* compile_path();
+  bool is_slot_live(int slot, int index) const;
   void release_dead_slots(int index);
   bool is_trivial_instruction();
   void merge_paths(Block& block, size_t precise_count);

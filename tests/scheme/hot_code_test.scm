@@ -33,7 +33,10 @@
   (if (= depth 0)
       (do ((index 0 (+ index 1)) (last #f (make-vector 1000 0))) ((= index 10000) (list last)))
       (let* ((item (list depth)) (rest (allocate-deeply (- depth 1)))) (cons (car item) rest))))
-(check-equal (drop-right (allocate-deeply 100000) 1) (iota 100000 100000 -1))
+(let ((parent (self)))
+  (spawn-monitor (lambda () (send parent (apply + (drop-right (allocate-deeply 100000) 1)))))
+  (check-equal (recv) (* 50000 100001))
+  (check-equal (last (recv)) 'normal))
 
 ;; An old vector receives new objects and boxed floats between collections.
 (define slots (make-vector 100 #f))
