@@ -2,6 +2,8 @@
 // in signal_router_losses.cpp.
 #include "cluster/signal_router.h"
 
+#include <algorithm>
+
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -72,6 +74,29 @@ SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
   }
   hold_signal(signal, bytes, dependencies);
   return {};
+}
+
+void SignalRouter::end_burst(const RoutedSignal& signal, ByteView payloads) {
+  ByteReader reader(payloads);
+  if (const LossMark* mark = losses_.find_mark(signal.sender, signal.target)) {
+    // The messages follow a gap that the sender has not been told of, so they are lost too.
+    if (!payloads.empty())
+      add_loss_mark(signal.sender, signal.target, {mark->node, signal.is_loss_silent});
+  } else if (const Route route = get_route(signal.target); route.node == self_ ||
+                                                           needs_lookup(route.node) ||
+                                                           find_hold(signal.target) != nullptr) {
+    while (!reader.is_at_end()) route_signal(signal, reader.read_bytes());
+  } else {
+    send_fences(route.node);
+    HeaderBuffer header;
+    write_header(header, signal, route, /*has_dependencies=*/false);
+    while (!reader.is_at_end()) {
+      endpoint_.send_frame(route.node, ServiceId::kSignals, header.get_bytes(), Lane::kNormal,
+                           reader.read_bytes());
+    }
+  }
+  burst_targets_.erase(std::ranges::find(burst_targets_, signal.target));
+  update_direct_delivery(signal.target);
 }
 
 SendResult SignalRouter::send_spawn(NodeId node, RoutedSignal& signal, ByteView bytes,
@@ -164,11 +189,8 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
     watches_.remove_ended_watch(signal, /*is_outgoing=*/true);
   }
 
-  const Route sender_route = get_route(signal.sender);
-  const uint64_t sender_version = sender_route.node == self_ ? sender_route.version : 0;
   HeaderBuffer header;
-  SignalHeader{signal, route.version, sender_version, has_dependencies}.write(header, self_,
-                                                                              route.node);
+  write_header(header, signal, route, has_dependencies);
   if (!has_dependencies) {
     endpoint_.send_frame(route.node, ServiceId::kSignals, header.get_bytes(), Lane::kNormal, bytes);
     return true;
@@ -178,6 +200,14 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
   endpoint_.send_frame(route.node, ServiceId::kSignals, prefix, Lane::kNormal, bytes);
   endpoint_.retain_until_acknowledged(route.node, std::make_shared<Dependencies>(dependencies));
   return true;
+}
+
+void SignalRouter::write_header(HeaderBuffer& header, const RoutedSignal& signal, Route route,
+                                bool has_dependencies) {
+  const Route sender_route = get_route(signal.sender);
+  const uint64_t sender_version = sender_route.node == self_ ? sender_route.version : 0;
+  SignalHeader{signal, route.version, sender_version, has_dependencies}.write(header, self_,
+                                                                              route.node);
 }
 
 void SignalRouter::send_fences(NodeId peer) {

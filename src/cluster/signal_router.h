@@ -59,6 +59,12 @@ class SignalRouter final : public Service {
   SendResult send_signal(const RoutedSignal& signal, ByteView bytes = {},
                          const Dependencies& dependencies = {});
 
+  /// After a kMessage has been sent, lets its sender buffer further ones to `target` without
+  /// consulting the router. The sender must call end_burst() before it does anything else here.
+  void begin_burst(GlobalId target) { burst_targets_.push_back(target); }
+  /// Sends `signal` once for each length-prefixed payload in `payloads`. They have no dependencies.
+  void end_burst(const RoutedSignal& signal, ByteView payloads);
+
   /// Sets the target of `signal`, which has an is_spawn() kind, to a fresh pid on `node`, and sends
   /// it.
   SendResult send_spawn(NodeId node, RoutedSignal& signal, ByteView bytes,
@@ -164,6 +170,8 @@ class SignalRouter final : public Service {
                     const Dependencies& dependencies = {});
   bool transmit_signal(const RoutedSignal& signal, Route route, ByteView bytes,
                        const Dependencies& dependencies);
+  void write_header(HeaderBuffer& header, const RoutedSignal& signal, Route route,
+                    bool has_dependencies);
   void send_fences(NodeId peer);
   void accept_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
                      const Dependencies& dependencies);
@@ -224,6 +232,7 @@ class SignalRouter final : public Service {
 
   boost::unordered_flat_map<GlobalId, std::unique_ptr<Hold>> holds_;
   std::vector<GlobalId> scheduled_holds_;
+  std::vector<GlobalId> burst_targets_;  // At most one per worker.
   std::vector<GlobalId> holds_awaiting_lookup_;
   /// Senders that wait for a congested channel, or under kNoNode for a lookup.
   boost::unordered_flat_map<NodeId, std::vector<GlobalId>> blocked_senders_;

@@ -117,7 +117,8 @@ void SignalRouter::unfreeze_process(GlobalId pid, Route route) {
 
 void SignalRouter::update_direct_delivery(GlobalId pid) {
   if (get_route(pid).node != self_ || is_frozen(pid)) return;
-  host_.set_direct_delivery(pid, find_hold(pid) == nullptr && !losses_.has_marks_for(pid));
+  host_.set_direct_delivery(pid, find_hold(pid) == nullptr && !losses_.has_marks_for(pid) &&
+                                     std::ranges::count(burst_targets_, pid) == 0);
 }
 
 void SignalRouter::set_route_retained(GlobalId pid, bool is_retained) {

@@ -26,6 +26,26 @@ Bytes& get_encoding_buffer() {
   return buffer;
 }
 
+/// Consecutive plain messages from the running process to one target. From the third on, a worker
+/// collects them here and takes the node's lock once for all, while Worker::has_buffered_signals.
+struct MessageBurst {
+  static constexpr size_t kMaxSize = 4 << 10;
+
+  bool is_continued_by(const Signal& next) const {
+    return next.kind == SignalKind::kMessage && next.target == signal.target &&
+           next.sender == signal.sender && next.is_loss_silent == signal.is_loss_silent;
+  }
+
+  Signal signal{.sender = kFalse, .target = kFalse};
+  uint64_t activation = 0;
+  Bytes payloads;
+};
+
+MessageBurst& get_message_burst() {
+  thread_local MessageBurst burst;
+  return burst;
+}
+
 SendStatus convert_to_send_status(SendResult result) {
   if (result.status == SendResult::kSent) return SendStatus::kSent;
   return result.status == SendResult::kBlocked ? SendStatus::kBufferFull : SendStatus::kNodeDown;
@@ -65,9 +85,37 @@ SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
     dependencies = encode_value(Worker::get_current().get_heap(), payload, buffer);
     bytes = buffer;
   }
+  Worker* worker = Worker::find_current();
+  MessageBurst& burst = get_message_burst();
+  const bool is_repeated = burst.is_continued_by(signal) && dependencies.is_empty();
+  if (is_repeated && worker->has_buffered_signals &&
+      burst.payloads.size() + bytes.size() <= MessageBurst::kMaxSize) {
+    ByteWriter(burst.payloads).write_bytes(bytes);
+    return SendStatus::kSent;
+  }
+
   const RoutedSignal routed = convert_to_routed_signal(signal);
   const std::lock_guard lock(event_loop_);
-  return convert_to_send_status(router_.send_signal(routed, bytes, dependencies));
+  flush_signals();
+  const SendStatus status =
+      convert_to_send_status(router_.send_signal(routed, bytes, dependencies));
+  if (status != SendStatus::kSent || signal.kind != SignalKind::kMessage) return status;
+  burst.signal = signal;
+  const uint64_t activation = worker->get_activation_count();
+  if (std::exchange(burst.activation, activation) == activation && is_repeated) {
+    router_.begin_burst(routed.target);
+    worker->has_buffered_signals = true;
+  }
+  return status;
+}
+
+void SignalComponent::flush_signals() {
+  Worker* worker = Worker::find_current();
+  if (worker == nullptr || !std::exchange(worker->has_buffered_signals, false)) return;
+  MessageBurst& burst = get_message_burst();
+  const std::lock_guard lock(event_loop_);
+  router_.end_burst(convert_to_routed_signal(burst.signal), burst.payloads);
+  burst.payloads.clear();
 }
 
 RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Value parent,
@@ -132,6 +180,7 @@ std::string SignalComponent::find_node_name(Value pid) {
 
 void SignalComponent::clear_loss_mark(Value sender, Value target) {
   const NodeLock lock;
+  flush_signals();
   router_.clear_loss_mark(get_global_id(sender), get_global_id(target));
 }
 

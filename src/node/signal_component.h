@@ -26,6 +26,7 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   }
 
   SendStatus send_signal(const Signal& signal, Value payload) override;
+  void flush_signals() override;
   SpawnResult spawn_remote(Value node_name, Value parent, const OwnerId& owner, Value start,
                            const Signal* watch) override;
   void monitor_node(Value watcher, Value ref, Value node_name) override;

@@ -50,6 +50,10 @@ class RemoteTransport {
   /// kNodeDown the scheduler fails the monitor, link or request itself. May throw SchemeError.
   virtual SendStatus send_signal(const Signal& signal, Value payload) = 0;
 
+  /// Sends the messages that send_signal has buffered on this worker. Due, if it has set
+  /// Worker::has_buffered_signals, at the next service and before the process is descheduled.
+  virtual void flush_signals() = 0;
+
   struct SpawnResult {
     SendStatus status;
     Value pid;

@@ -79,6 +79,7 @@ void Worker::serve_node(Instant now) {
   runtime_.owners.decay_usage(now);
   runtime_.expire_timers(now);
   WorkerPool& pool = runtime_.pool;
+  if (has_buffered_signals) runtime_.transport->flush_signals();
   pool.get_poller().flush_output();
   if (pool.is_poll_overdue(now, kServiceInterval)) pool.poll_once(now);
 

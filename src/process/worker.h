@@ -25,6 +25,7 @@ class Worker final : public MachineHost {
   WorkerSlot& get_slot() { return slot_; }
   Machine& get_machine() { return machine_; }
   Heap& get_heap() { return machine_.get_heap(); }
+  uint64_t get_activation_count() const { return activation_count_; }
   UsageMeter& get_meter() { return meter_; }
   ProcessTable::Cache& get_table_cache() { return table_cache_; }
 
@@ -91,6 +92,8 @@ class Worker final : public MachineHost {
 
   /// A collector root for the value that retry_after_collection copies.
   Value rooted_value = kFalse;
+  /// See RemoteTransport::flush_signals.
+  bool has_buffered_signals = false;
 
  private:
   bool should_yield() override;

@@ -67,6 +67,7 @@ void Worker::run_process(Process& process) {
   may_hand_off_ = true;
   const RunStatus status = machine_.run();
   may_hand_off_ = false;
+  if (has_buffered_signals) runtime_.transport->flush_signals();
   if (status == RunStatus::kFinished || status == RunStatus::kFailed) {
     // Until the next service, its siblings run first, so that a parent takes their results in a
     // batch.

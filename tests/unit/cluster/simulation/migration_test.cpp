@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "cluster/wire_format.h"
 #include "unit/cluster/simulation/simulation.h"
 
 namespace alate {
@@ -37,6 +38,46 @@ TEST_F(MigrationPauseTest, UnacknowledgedMessageAddsOneRoundTrip) {
   ModelProcess& process = get_node(0).create_process();
   get_node(0).send_message(process, SignalKind::kMessage, get_node(2).create_process().pid);
   EXPECT_NEAR(count_paused_round_trips(process.pid), 2.5, 0.02);
+}
+
+/// A sender that has sent one message and buffered a second.
+class BurstTest : public MigrationPauseTest {
+ protected:
+  void begin_burst() {
+    get_node(1).send_message(sender_, SignalKind::kMessage, target_);
+    get_node(1).get_router().begin_burst(target_);
+    ByteWriter(payloads_).write_bytes(encode_fields(history_.record_send({sender_.pid, target_})));
+  }
+  void end_burst() {
+    get_node(1).get_router().end_burst({SignalKind::kMessage, sender_.pid, target_}, payloads_);
+    network_.run_for(1s);
+  }
+
+  History& history_ = simulation_.get_world().history;
+  ModelProcess& sender_ = get_node(1).create_process();
+  GlobalId target_ = get_node(0).create_process().pid;
+  Bytes payloads_;
+};
+
+TEST_F(BurstTest, DisablesDirectDeliveryToAnArrivingTarget) {
+  begin_burst();
+  count_paused_round_trips(target_);
+  network_.run_for(1s);
+  EXPECT_FALSE(get_node(1).find_process(target_)->accepts_direct_delivery);
+  end_burst();
+  EXPECT_TRUE(get_node(1).find_process(target_)->accepts_direct_delivery);
+  EXPECT_EQ(simulation_.get_world().delivery_count, 2);
+}
+
+TEST_F(BurstTest, IsDroppedAfterAnUnreportedLoss) {
+  network_.partition_pair(sender_.pid.node, target_.node);
+  begin_burst();
+  network_.run_for(5s);
+  network_.heal_partitions();
+  network_.run_for(1s);
+  end_burst();
+  EXPECT_EQ(simulation_.get_world().delivery_count, 0);
+  EXPECT_TRUE(sender_.unraised_losses.contains(target_));
 }
 
 }  // namespace
