@@ -60,7 +60,8 @@ def test_top_shows_each_view(server):
 
 def test_kill_stops_one_job_or_user(server):
     other = server.start_repl("--user", "bob")
-    other.evaluate("(define pid (spawn 'server (lambda () (recv (('call from x) (reply from x))))))")
+    other.evaluate(
+        "(define pid (spawn 'server (lambda () (recv (('call from x) (reply from x))))))")
     assert server.run_client("kill", "--job", "<b>nightly</b>").stdout.startswith("killed")
     wait_until(lambda: read_top(server, "job") == [])
     assert server.run_client("kill", "--user", 'a"lice').stdout == "killed 1 process\n"

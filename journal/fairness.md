@@ -1,0 +1,48 @@
+# Sharing CPU and memory between clients
+
+## CPU within a node
+
+One FIFO queue would make a short request wait 200 s behind 200,000 processes with 1 ms slices. Each worker
+therefore has a queue per account, and serves the account with the least decayed CPU time. It checks every
+100 µs. `bench/local/fairness.scm` with 200,000 busy processes on 2 workers gave a p99 of 0.49-0.50 ms for
+the whole request on a quiet machine, and 3.3 ms on the shared one.
+
+## CPU between the nodes of a machine
+
+The OS shares a core equally between nodes, so priority inside a node cannot displace a neighbor's batch work.
+
+| Option | Assessment |
+| --- | --- |
+| A second worker pool at idle OS priority | Not built. A starved thread may hold a process lock or the node's lock, and any other program on the machine would stop batch work entirely. |
+| `sched_yield` in batch work | Not built. Its effect depends on the kernel version. |
+| One token per core in a shared file | Built. A token is a 20 ms lease in one word, so a killed or paused node cannot keep it. |
+
+A token records its holder's recent usage, and a worker with less takes it over. 19 nodes on 4 cores of the
+shared machine, 10 busy processes on each, a short request to 4 nodes, three alternating runs:
+
+| | p50, ms | p99, ms |
+| --- | --- | --- |
+| No tokens | 14.0-18.7 | 34-56 |
+| Tokens | 1.8-2.3 | 19-21 |
+
+Wrong guesses: the first policy treated any process that ran for 100 µs as batch work, which stalled the tick
+feeders for over a second under the fleet load. It also charged wall time, so `alate top` showed 1,599% for a
+user whose nodes used 650%. The table was measured after both were corrected.
+
+## Memory
+
+An account's share is half of `--max-memory`, because a major collection copies a heap. A share of
+(limit - others) / 2 was rejected: a runaway client would push an innocent large one over its share long
+before reaching its own.
+
+Runaway programs were tried with `--max-memory 256M`. Each row failed at first:
+
+| Program | First result | Change | Result |
+| --- | --- | --- | --- |
+| Retaining frozen values, symbols, ports, datasets, task handles or names; growing a shared cell | 0.4-2.7 GB after 5 s | These have no single owner, so allocation is charged with a 64 s half-life. The main allocator is stopped while resident memory exceeds the limit. | `memory-limit` at 262-282 MB |
+| Nested `async` | 1.1 GB | A task is charged 3 KB, its measured cost outside the heap. | limit error at 136 MB |
+| Flooding another client's process that rejects the messages (64M) | the receiver was killed | Rejected messages count as backlog, and the sender is stopped at half of the share, which leaves room for messages in transit. | the sender ends |
+| `spawn` after a caught stack overflow | refused, because of garbage | The heap is collected after the handler, and before a refusal. | works |
+
+A sender is throttled only while the receiver's backlog is shrinking. Throttling on length alone would slow a
+program that queues a million messages on purpose, and would make a flood take minutes to reach its error.
