@@ -120,10 +120,20 @@
   (syntax-rules ()
     ((_ ((parameter value) ...) . body)
      (let ((outer (%get-parameters)))
-       (%set-parameters! (cons* (%make-parameter-binding parameter value) ... outer))
+       (%set-parameters!
+        (%add-parameter-bindings (list (%make-parameter-binding parameter value) ...) outer))
        (let ((results (let () . body)))
          (%set-parameters! outer)
          results)))))
+
+;;; Drops shadowed bindings, which would lengthen every look-up and travel with every spawn.
+(define (%add-parameter-bindings bindings outer)
+  (if (null? bindings)
+      outer
+      (let ((shadowed (assq (caar bindings) outer)))
+        (%add-parameter-bindings
+         (cdr bindings)
+         (cons (car bindings) (if shadowed (delete shadowed outer eq?) outer))))))
 
 (define (%make-parameter-binding parameter value)
   (if (or (eq? parameter current-output-port)

@@ -75,3 +75,12 @@
 ;; Code does not depend on whether its source has a file.
 (check-equal (procedure-hash (eval '(lambda (items) (delete-duplicates items))))
              (procedure-hash (lambda (items) (delete-duplicates items))))
+
+;; A binding replaces the one that it shadows, so a spawned process does not receive that value.
+(let ((parameter (make-parameter #f))
+      (content (vector 0)))
+  (parameterize ((parameter (box content)))
+    (parameterize ((parameter 1))
+      (check-equal (await (async parameter)) 1))
+    (check-true (box? (parameter))))
+  (check-equal (frozen? content) #f))
