@@ -35,7 +35,7 @@
         (environment (error "expected an environment, but got" environment))
         (else #f)))
 
-;;; `program` is a thunk, or a handle whose car is its number of forms. The handle does not point
+;;; `program` is a thunk, or a handle: a pair of its form count and a ref. The handle does not point
 ;;; to the forms, so sending a top-level continuation does not send the rest of the program.
 (define (%run-program program)
   (if (procedure? program)

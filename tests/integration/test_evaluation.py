@@ -151,3 +151,12 @@ def test_piped_form_reads_the_input_that_follows_it(alate):
     long_line = "x" * 200_000
     source = f"(read-line)\nfirst )\n(string-length (read-line))\n{long_line}\n(read) datum (+ 1 2)"
     assert alate.run_command("repl", input=source).stdout == '"first )"\n200000\ndatum\n3\n'
+
+
+def test_copy_of_a_top_level_continuation_finishes_the_program(alate):
+    source = """(define cell (box #f))
+                (send (self) cell)
+                (call/cc (lambda (continuation) (set-box! cell continuation) ((unbox cell) 1)))
+                (collect-garbage)
+                (display "finished")"""
+    assert alate.run_program(source).stdout == "finished"

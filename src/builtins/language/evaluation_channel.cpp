@@ -72,7 +72,7 @@ Value compile_evaluation(CallContext& call) {
   if (scope.get_binding_count() != name_count) {
     get_main_channel()->set_defined_names(scope.list_bound_names());
   }
-  return program;
+  return top_level.retain_program(ProgramOrigin::kEvaluation, program);
 }
 
 /// `table` is the row count followed by lists of strings.

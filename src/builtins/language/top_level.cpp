@@ -52,8 +52,10 @@ Value compile_datum(CallContext& call, Value datum, Value import_sets) {
 
 Value compile_file(CallContext& call, const std::string& path, Value import_sets) {
   const auto arena = make_limited_arena(call.get_heap());
-  return ProcessTopLevel(call).compile_program(*arena, read_source_file(*arena, path),
-                                               convert_import_sets(*arena, import_sets));
+  const ProcessTopLevel top_level(call);
+  const Value program = top_level.compile_program(*arena, read_source_file(*arena, path),
+                                                  convert_import_sets(*arena, import_sets));
+  return top_level.retain_program(ProgramOrigin::kLoadedFile, program);
 }
 
 /// Expands the program `path`, and returns (path . text) for each file that this reads.
@@ -113,7 +115,8 @@ ProcessTopLevel::ProcessTopLevel(CallContext& call) : heap_(call.get_heap()) {
   state_ = call.get_process_local(key);
   if (state_.is_false()) {
     state_ = heap_.make_object(
-        ObjectType::kVector, {make_ref(generate_global_id()), BindingTable::create(heap_), kNull});
+        ObjectType::kVector,
+        {make_ref(generate_global_id()), BindingTable::create(heap_), kNull, kFalse, kFalse});
     call.set_process_local(key, state_);
   }
   namespace_ = &find_or_create_namespace(get_id(), get_bindings());
@@ -124,7 +127,8 @@ Value ProcessTopLevel::compile_program(Arena& arena, SyntaxSpan forms,
   const VectorRef thunks =
       namespace_->compile_forms(heap_, get_bindings(), arena, forms, import_sets);
   if (thunks.get_length() == 1) return thunks.load_slot(0);
-  const Value program = heap_.make_pair(Value::from_fixnum(std::ssize(thunks.get_slots())), kNull);
+  const Value program = heap_.make_pair(Value::from_fixnum(std::ssize(thunks.get_slots())),
+                                        make_ref(generate_global_id()));
   ListBuilder programs(heap_);
   programs.append_element(heap_.make_object(ObjectType::kEphemeron, {program, thunks}));
   for (const Value entry : ListElements(load_slot(state_, kPrograms))) {
@@ -134,9 +138,18 @@ Value ProcessTopLevel::compile_program(Arena& arena, SyntaxSpan forms,
   return program;
 }
 
+Value ProcessTopLevel::retain_program(ProgramOrigin origin, Value program) const {
+  heap_.store_slot(state_,
+                   origin == ProgramOrigin::kEvaluation ? kLatestEvaluation : kLatestLoadedFile,
+                   program.is_pair() ? program : kFalse);
+  return program;
+}
+
 Value ProcessTopLevel::get_program_form(Value program, size_t index) const {
   for (const Value entry : ListElements(load_slot(state_, kPrograms))) {
-    if (load_slot(entry, 0) != program) continue;
+    const Value handle = load_slot(entry, 0);
+    if (handle == kAbsent || get_cdr(handle) != convert_argument<PairRef>(program).get_cdr())
+      continue;
     const VectorRef thunks(load_slot(entry, 1));
     return index < thunks.get_length() ? thunks.load_slot(index) : kFalse;
   }

@@ -5,6 +5,8 @@
 
 namespace alate {
 
+enum class ProgramOrigin : uint8_t { kEvaluation, kLoadedFile };
+
 /// The top level of the running process, which is created on first use and freed when the process
 /// exits. Valid during one built-in call.
 class ProcessTopLevel {
@@ -17,6 +19,9 @@ class ProcessTopLevel {
 
   /// Returns a program for %run-program in lib/evaluation.scm. See Namespace::compile_forms.
   Value compile_program(Arena& arena, SyntaxSpan forms, const Syntax* import_sets = nullptr) const;
+  /// Keeps the forms of `program` until the next call with the same `origin`, so that a copy of a
+  /// continuation can finish it even if the original continuation has been collected.
+  Value retain_program(ProgramOrigin origin, Value program) const;
   /// Returns #f if `index` is past the end, or if another process compiled `program`.
   Value get_program_form(Value program, size_t index) const;
 
@@ -25,6 +30,8 @@ class ProcessTopLevel {
     kId,
     kBindings,
     kPrograms,  ///< A list of ephemerons from a program's handle to the vector of its forms.
+    kLatestEvaluation,
+    kLatestLoadedFile,
   };
 
   Heap& heap_;
