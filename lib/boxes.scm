@@ -1,6 +1,14 @@
 ;; Atomically replaces the content of `box` with (procedure content), and returns the new content.
 ;; On a shared box, `procedure` runs once, at the home node, and may not block or use another proxy.
 (define (box-update! box procedure)
+  (%update-box! box procedure box-update!))
+
+(define (%update-box-without-result! box procedure)
+  (%update-box! box procedure %update-box-without-result!)
+  #f)
+
+;;; The home of a proxy runs (update! box procedure).
+(define (%update-box! box procedure update!)
   (cond ((%begin-update! box)
          (dynamic-wind
           (lambda () #f)
@@ -10,7 +18,7 @@
              (lambda (raised) (%end-update!) (raise raised))
              (lambda () (%commit-update! box (procedure (unbox box))))))
           %end-update!))
-        ((%shared-cell? box) (%update-proxy-box! box procedure))
+        ((%shared-cell? box) (%update-proxy-box! box procedure update!))
         (else (let ((content (procedure (unbox box))))
                 (set-box! box content)
                 content))))

@@ -72,9 +72,9 @@ bool is_proxy_box(BoxRef box) {
   return is_shared_cell(box) && BoundObject::from_value(box).is_proxy();
 }
 
-Value update_proxy_box(CallContext& call, BoxRef box, ProcedureRef procedure) {
+Value update_proxy_box(CallContext& call, BoxRef box, ProcedureRef procedure, ProcedureRef update) {
   if (!is_shared_cell(box)) throw_type_error("a shared box", box);
-  return update_remote_box(call, BoundObject::from_value(box), procedure);
+  return update_remote_box(call, BoundObject::from_value(box), procedure, update);
 }
 
 SharedCell& get_home_cell(BoxRef box) {
@@ -131,7 +131,7 @@ constexpr Builtin kCellBuiltins[] = {
      "Atomically applies `operator`, with the content as operand `position`, and stores the "
      "result.",
      invoke_builtin<combine_cell>},
-    {"(%update-proxy-box! box procedure)", "Runs `box-update!` at the home of `box`.",
+    {"(%update-proxy-box! box procedure update!)", "Runs `box-update!` at the home of `box`.",
      invoke_builtin<update_proxy_box>},
     {"(%begin-update! box)",
      "Excludes other writers if `box` is shared and at home; else returns #f.",

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "bytecode/named_procedure.h"
 #include "codec/wire.h"
 #include "node/proxy/cell_combiner.h"
 #include "node/proxy/proxy_component.h"
@@ -132,10 +131,9 @@ Value write_to_port(CallContext& call, BoundObject& port, ByteView bytes) {
   return kUnspecified;
 }
 
-Value update_remote_box(CallContext& call, BoundObject& box, Value procedure) {
+Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value update) {
   if (!may_change(box)) return call.suspend();
   const auto answer = await_request([&](RequestToken token) {
-    static const Value update = find_named_procedure("box-update!").value_or(kFalse);
     Heap& heap = call.get_heap();
     const Value parameters = call.get_dynamic(DynamicRegister::kParameters);
     const Payload start =

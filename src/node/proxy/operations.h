@@ -19,8 +19,8 @@ Value wait_until_ready(CallContext& call, BoundObject& object);
 /// Writes to an output port, as one operation.
 Value write_to_port(CallContext& call, BoundObject& port, ByteView bytes);
 
-/// Runs `(box-update! box procedure)` in a process at the home of `box`.
-Value update_remote_box(CallContext& call, BoundObject& box, Value procedure);
+/// Runs `(update box procedure)` in a process at the home of `box`.
+Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value update);
 
 /// The port for `stream` of the running process's client, or of this node if it has no client.
 BoundObject& get_console_port(StandardStream stream);

@@ -94,3 +94,20 @@
               (check-raises (lambda (raised) (has-text? raised "cluster-wide identity"))
                             (run-on node (lambda () (weak-table-ref table (list 1) #f)))))
             (list 'n0 (current-node))))
+
+;; An update is atomic however its box is named, and only if it reads the box that it writes.
+(let ((boxes (vector (box 0) (box 0))))
+  (define (add! target source)
+    (set-box! (vector-ref boxes target) (+ (unbox (vector-ref boxes source)) 1)))
+  (parallel-map (lambda (index) (add! 0 0)) (iota 500))
+  (add! 1 0)
+  (check-equal (vector-map unbox boxes) #(500 501)))
+
+;; The unused result of `box-update!` does not cross the network.
+(let ((items (box (iota 2000))))
+  (define (count-sent-bytes) (cdr (assq 'bytes-sent (node-stats))))
+  (let ((start (count-sent-bytes)))
+    (parallel-map (lambda (index) (box-update! items (lambda (tail) (cons index tail))) #t)
+                  (iota 200))
+    (check-true (< (- (count-sent-bytes) start) 300000))
+    (check-equal (length (unbox items)) 2200)))
