@@ -106,7 +106,9 @@ bool is_record_of_type(Value value, RecordType& type) {
 }
 
 std::string describe_record_type(const RecordType& type) {
-  return fmt::format("{} with the fields ({})", type.get_name(),
+  const std::string_view scope = ByteReader(type.get_key()).read_bytes();
+  return fmt::format("{}{} with the fields ({})", type.get_name(),
+                     scope.starts_with('(') ? fmt::format(" of the library {}", scope) : "",
                      fmt::join(type.get_field_names(), " "));
 }
 

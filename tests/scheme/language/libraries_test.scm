@@ -33,3 +33,11 @@
 (check-equal (eval '((case-lambda ((value) (format "~a" value))) 1)
                    (environment '(srfi 9) '(srfi 16) '(srfi 28)))
              "1")
+
+(define-library (test orders)
+  (export make-order)
+  (import (scheme base))
+  (begin (define-record-type order (make-order size) order? (size order-size))))
+(import (prefix (test orders) library:))
+(define-record-type order (make-order size) order? (size order-size))
+(check-error-message (order-size (library:make-order 1)) "order of the library (test orders)")
