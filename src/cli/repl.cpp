@@ -1,5 +1,6 @@
 #include "cli/repl.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -21,6 +22,7 @@ constexpr std::string_view kInputName = "<repl>";
 constexpr PrintOptions kTerminalPrintOptions = {
     .max_depth = 20, .max_length = 200, .max_size = 8000};
 constexpr size_t kReadSize = size_t{1} << 16;
+constexpr int kReadAheadTimeoutMs = 10;
 constexpr size_t kMaxTranscriptSize = size_t{1} << 20;
 
 /// Splits the input into forms and evaluates each as soon as it is complete.
@@ -40,7 +42,7 @@ class Repl {
     return is_at_end ? std::optional(0) : std::nullopt;
   }
 
-  bool has_incomplete_form() const { return offset_ < transcript_.size(); }
+  size_t get_incomplete_size() const { return transcript_.size() - offset_; }
   void discard_unread_input() { transcript_.resize(offset_); }
 
  private:
@@ -123,12 +125,20 @@ class Repl {
 
 /// Reads from a pipe, or from a terminal that edits lines itself, as Emacs does. The result is that
 /// of LineEditor::read_input.
-std::optional<std::string> read_plain_input(bool shows_prompt) {
-  if (shows_prompt) std::cout << kPrompt << std::flush;
-  std::string text(kReadSize, '\0');
-  const ssize_t size = read(STDIN_FILENO, text.data(), text.size());
-  if (size == 0 || (size < 0 && errno != EINTR)) return std::nullopt;
-  return text.substr(0, std::max<ssize_t>(size, 0));
+std::optional<std::string> read_plain_input(bool is_interactive, size_t incomplete_size) {
+  if (is_interactive && incomplete_size == 0) std::cout << kPrompt << std::flush;
+  // An incomplete form is parsed again after each call. Doubling it keeps the total time linear.
+  std::string text(std::max(kReadSize, incomplete_size), '\0');
+  pollfd request = {.fd = STDIN_FILENO, .events = POLLIN};
+  size_t size = 0;
+  do {
+    const ssize_t read_size = read(STDIN_FILENO, text.data() + size, text.size() - size);
+    if (size == 0 && (read_size == 0 || (read_size < 0 && errno != EINTR))) return std::nullopt;
+    if (read_size <= 0) break;
+    size += read_size;
+  } while (incomplete_size > kReadSize && size < text.size() &&
+           poll(&request, 1, kReadAheadTimeoutMs) > 0);
+  return text.substr(0, size);
 }
 
 }  // namespace
@@ -150,7 +160,7 @@ int run_repl(Evaluator& evaluator) {
   for (Repl repl(evaluator, is_interactive);;) {
     const std::optional<std::string> text =
         editor ? editor->read_input()
-               : read_plain_input(is_interactive && !repl.has_incomplete_form());
+               : read_plain_input(is_interactive, repl.get_incomplete_size());
     if (is_interactive && text == "") repl.discard_unread_input();
     if (const std::optional<int> status = repl.evaluate_input(text.value_or(""), !text))
       return *status;

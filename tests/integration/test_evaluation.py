@@ -160,3 +160,8 @@ def test_copy_of_a_top_level_continuation_finishes_the_program(alate):
                 (collect-garbage)
                 (display "finished")"""
     assert alate.run_program(source).stdout == "finished"
+
+
+def test_piped_form_of_many_reads(alate):
+    source = "(length '(" + "1.5\n" * 200_000 + "))\n(+ 1 2)\n"
+    assert alate.run_command("repl", input=source).stdout == "200000\n3\n"
