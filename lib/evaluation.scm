@@ -27,7 +27,7 @@
 
 ;; (load path [environment]) expands the whole file `path`, then evaluates its forms.
 (define (load path #!optional environment)
-  (%run-program (%compile-file path (%get-import-sets environment)))
+  (%run-program (%compile-file path (%get-import-sets environment) '()))
   (if #f #f))
 
 (define (%get-import-sets environment)

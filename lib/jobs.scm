@@ -19,7 +19,7 @@
     (job-submit name
                 (lambda ()
                   (%set-parameters! (cons (cons* '%command-line path arguments) (%get-parameters)))
-                  (%run-program (%compile-bundle path files))))))
+                  (%run-program (%compile-file path #f files))))))
 
 ;; Returns the names of all jobs, finished ones included.
 (define (jobs)

@@ -74,9 +74,9 @@ BindingRef BindingTable::get_binding(Heap& heap, size_t index) const {
     heap.store_car(value_, bindings = grown);
   }
   if (bindings.load_slot(index).is_false()) {
-    const Value binding =
-        heap.make_object(ObjectType::kVector,
-                         {kFalse, kUnbound, kFalse, kNull, Value::from_fixnum(kMinPruneInterval)});
+    const Value binding = heap.make_object(
+        ObjectType::kVector,
+        {kFalse, kUnbound, kFalse, kNull, Value::from_fixnum(kMinPruneInterval), kFalse});
     heap.store_slot(bindings, index, binding);
   }
   return BindingRef(bindings.load_slot(index));

@@ -14,6 +14,9 @@ class BindingRef : public VectorRef {
   /// The value, the cell if the variable is assigned, or kUnbound.
   Value get_content() const { return load_slot(kContent); }
   bool is_cell() const;
+  /// True once a procedure or file assigns it, because that code may run after a redefinition.
+  bool is_always_cell() const { return !load_slot(kIsAlwaysCell).is_false(); }
+  void set_always_cell(Heap& heap) const { heap.store_slot(*this, kIsAlwaysCell, kTrue); }
   /// Whether another process may hold a copy of the current content.
   bool is_sent() const { return !load_slot(kIsSent).is_false(); }
 
@@ -35,6 +38,7 @@ class BindingRef : public VectorRef {
     kName,
     kDependents,      ///< A list of ephemerons from an environment to a slot index.
     kPruneCountdown,  ///< The additions until collected dependents are next removed.
+    kIsAlwaysCell,
   };
 
   void prune_dependents(Heap& heap) const;

@@ -15,8 +15,8 @@ namespace {
 
 using enum ExpressionKind;
 
-Value make_cell(Heap& heap, const GlobalVariable& variable, Value content) {
-  return heap.make_object(ObjectType::kVariable, {content, intern_symbol(variable.name)});
+Value make_cell(Heap& heap, std::string_view name, Value content) {
+  return heap.make_object(ObjectType::kVariable, {content, intern_symbol(name)});
 }
 
 /// Returns whether `datum` has an object of the process heap, which freezing would copy.
@@ -50,11 +50,10 @@ class Namespace::Linker {
  private:
   size_t get_binding_index(GlobalVariable& variable) {
     if (!variable.binding_index) {
-      variable.binding_index = names_.variables_.size();
-      names_.variables_.push_back(&variable);
-      if (&names_.main_scope_.get_variable(make_identifier(variable.name)) == &variable) {
-        get_binding(variable).set_name(heap_, intern_symbol(variable.name));
-      }
+      const bool is_named =
+          &names_.main_scope_.get_variable(make_identifier(variable.name)) == &variable;
+      variable.binding_index = names_.allocate_binding_index(variable, is_named);
+      get_binding(variable).set_name(heap_, is_named ? intern_symbol(variable.name) : kFalse);
     }
     return *variable.binding_index;
   }
@@ -76,11 +75,11 @@ class Namespace::Linker {
 
   /// Converts an existing binding to a cell, unless it has been sent as a constant.
   void add_assignment(GlobalVariable& variable, bool may_run_later) {
-    variable.is_always_cell |= may_run_later;
     assigned_variables_.insert(&variable);
     const BindingRef binding = get_binding(variable);
+    if (may_run_later) binding.set_always_cell(heap_);
     if (is_constant(binding) && !binding.is_sent()) {
-      binding.set_content(heap_, make_cell(heap_, variable, binding.get_content()));
+      binding.set_content(heap_, make_cell(heap_, variable.name, binding.get_content()));
     }
   }
 
@@ -178,21 +177,49 @@ class Namespace::Linker {
 
 Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
   for (const Value binding : bindings.get_elements()) {
-    const Value name = binding.is_false() ? kFalse : BindingRef(binding).get_name();
-    const Syntax identifier =
-        make_identifier(name.is_false() ? "" : Symbol::from_value(name).get_key());
-    GlobalVariable& variable = main_scope_.get_variable(identifier);
-    if (!name.is_false()) {
-      variable.binding_index = variables_.size();
-      variable.is_always_cell = BindingRef(binding).is_cell();
-      main_scope_.bind_identifier(identifier, &variable);
+    if (binding.is_false()) break;
+    GlobalVariable* variable = nullptr;
+    if (const Value name = BindingRef(binding).get_name(); !name.is_false()) {
+      variable = &main_scope_.get_variable(make_identifier(Symbol::from_value(name).get_key()));
+      variable->binding_index = variables_.size();
     }
-    variables_.push_back(&variable);
+    variables_.push_back(variable);
   }
 }
 
-VectorRef Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& arena,
-                                   SyntaxSpan forms, const Syntax* import_sets) {
+void Namespace::finish_replay() {
+  for (const GlobalVariable* variable : variables_) {
+    if (variable == nullptr) continue;
+    const Syntax identifier = make_identifier(variable->name);
+    GlobalVariable* named_variable = &main_scope_.get_variable(identifier);
+    if (named_variable == variable &&
+        main_scope_.find_denotation(identifier) == find_builtin_denotation(identifier.text)) {
+      main_scope_.bind_identifier(identifier, named_variable);
+    }
+  }
+  needs_replay_ = false;
+}
+
+size_t Namespace::allocate_binding_index(const GlobalVariable& variable, bool is_named) {
+  size_t index = variables_.size();
+  if (!is_named && replay_index_) {
+    index = std::min(*replay_index_, index);
+    while (index < variables_.size() && variables_[index] != nullptr) ++index;
+    replay_index_ = index;
+  }
+  unnamed_variable_count_ += !is_named;
+  variables_.resize(std::max(variables_.size(), index + 1));
+  variables_[index] = &variable;
+  return index;
+}
+
+CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& arena,
+                                       SyntaxSpan forms, const Syntax* import_sets,
+                                       std::optional<size_t> replay_index) {
+  replay_index_ = replay_index;
+  const size_t first_index = variables_.size();
+  auto count_hidden_state = [&] { return unnamed_variable_count_ + libraries_.scopes.size(); };
+  const size_t old_hidden_count = count_hidden_state();
   arena.set_memory_quota(std::max(heap.get_allocation_limit(), retained_bytes_) - retained_bytes_);
   libraries_.loading_names.clear();
   TopLevelScope* scope = &main_scope_;
@@ -220,7 +247,8 @@ VectorRef Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& are
   environment_scopes_[key] = scope;
   if (count_names() > old_name_count) retained_bytes_ += arena.get_allocated_bytes();
   heap.charge_fuel(arena.get_allocated_bytes());
-  return thunks;
+  const bool must_replay = context.has_changed_syntax() || count_hidden_state() != old_hidden_count;
+  return {thunks, must_replay ? std::optional(first_index) : std::nullopt};
 }
 
 void Namespace::record_procedure_source(const TopLevelContext& context, Expression& form) {
@@ -256,9 +284,11 @@ std::vector<Expression*> Namespace::expand_dependent_procedures(
 
 void Namespace::define_variable(Heap& heap, BindingTable bindings, size_t binding_index,
                                 Value value, bool is_assigned) const {
-  const GlobalVariable& variable = *variables_.at(binding_index);
-  if (is_assigned || variable.is_always_cell) value = make_cell(heap, variable, value);
-  bindings.get_binding(heap, binding_index).set_content(heap, value);
+  const GlobalVariable* variable = variables_.at(binding_index);
+  const BindingRef binding = bindings.get_binding(heap, binding_index);
+  if (is_assigned || binding.is_always_cell())
+    value = make_cell(heap, variable ? variable->name : "", value);
+  binding.set_content(heap, value);
 }
 
 }  // namespace alate

@@ -6,26 +6,37 @@
 
 namespace alate {
 
+struct CompiledForms {
+  VectorRef thunks;  ///< To be called in order.
+  /// Set if the forms changed macros, imports or libraries, which the BindingTable does not hold.
+  std::optional<size_t> replay_index;
+};
+
 /// The compile-time state of one process's top level: its names, macros and libraries. The values
 /// are in the process's BindingTable. Not thread-safe.
 class Namespace {
  public:
   /// `id` is a ref. Compiled definitions pass it to %define!, so that they affect only this
-  /// namespace even if a continuation carries them to another process. The named variables of
-  /// `bindings`, which a migrated process has brought along, are in the main scope.
+  /// namespace even if a continuation carries them to another process.
+  ///
+  /// A process that has migrated passes its existing `bindings`. Before it compiles anything new,
+  /// it repeats each compilation that had a CompiledForms::replay_index, and calls finish_replay.
   Namespace(Value id, BindingTable bindings);
 
   /// The scope of the program or REPL, and of (interaction-environment).
   TopLevelScope& get_main_scope() { return main_scope_; }
 
-  /// Expands all of `forms`, which are in `arena`, and then compiles each. Returns a vector of
-  /// thunks to call in order. `import_sets` is the list of an `environment`, or null for the main
-  /// scope.
-  VectorRef compile_forms(Heap& heap, BindingTable bindings, Arena& arena, SyntaxSpan forms,
-                          const Syntax* import_sets = nullptr);
+  /// Expands all of `forms`, which are in `arena`, and then compiles each. `import_sets` is the
+  /// list of an `environment`, or null for the main scope.
+  CompiledForms compile_forms(Heap& heap, BindingTable bindings, Arena& arena, SyntaxSpan forms,
+                              const Syntax* import_sets = nullptr,
+                              std::optional<size_t> replay_index = std::nullopt);
+
+  bool needs_replay() const { return needs_replay_; }
+  void finish_replay();
 
   /// Executes a compiled definition. The binding is a cell if `is_assigned` or
-  /// GlobalVariable::is_always_cell.
+  /// BindingRef::is_always_cell.
   void define_variable(Heap& heap, BindingTable bindings, size_t binding_index, Value value,
                        bool is_assigned) const;
 
@@ -42,6 +53,7 @@ class Namespace {
     Pinned code;  ///< The source is obsolete once the variable holds other code.
   };
 
+  size_t allocate_binding_index(const GlobalVariable& variable, bool is_named);
   void record_procedure_source(const TopLevelContext& context, Expression& form);
   /// Returns fresh definitions of the procedures that name any of `builtins`.
   std::vector<Expression*> expand_dependent_procedures(
@@ -52,7 +64,12 @@ class Namespace {
   TopLevelScope main_scope_{libraries_, "", true};
   std::map<std::string, TopLevelScope*> environment_scopes_;
   std::map<const GlobalVariable*, ProcedureSource> procedure_sources_;
-  std::vector<const GlobalVariable*> variables_;  // By binding index.
+  /// By binding index. After a migration, one with no name in the main scope is null until the
+  /// compilation that made it is replayed.
+  std::vector<const GlobalVariable*> variables_;
+  size_t unnamed_variable_count_ = 0;
+  std::optional<size_t> replay_index_;  ///< Where the search for the next null variable starts.
+  bool needs_replay_ = true;
   /// An estimate of the memory that names and macros hold outside the heap. It reduces the quota
   /// of later compilations.
   size_t retained_bytes_ = 0;

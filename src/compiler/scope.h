@@ -23,8 +23,6 @@ struct GlobalVariable {
   std::string name;
   /// Its index in the BindingTable, from the first time that compiled code names it.
   std::optional<size_t> binding_index;
-  /// Set once a procedure or file assigns it, because that code may run after a redefinition.
-  bool is_always_cell = false;
   /// The built-in that the name meant before it was defined. It is the variable's initial value.
   BuiltinDefinition* shadowed_builtin = nullptr;
 };

@@ -40,6 +40,8 @@ void TopLevelContext::add_keyword(const Syntax& identifier, Denotation denotatio
   const bool shadows_builtin = get_denoted<GlobalVariable>(denotation) &&
                                previous == find_builtin_denotation(identifier.text);
   const bool is_sequential = is_bound(previous) && !shadows_builtin;
+  const auto* variable = get_denoted<GlobalVariable>(denotation);
+  has_changed_syntax_ |= is_sequential || !variable || variable != &scope_.get_variable(identifier);
   rebindings_.push_back({&identifier, TopLevelEntry(previous), is_sequential});
   scope_.bind_identifier(identifier, denotation);
   steps_.emplace_back([this, &identifier, denotation] {

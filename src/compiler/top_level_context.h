@@ -31,6 +31,8 @@ class TopLevelContext final : public DefinitionContext {
   const std::vector<BuiltinDefinition*>& get_shadowed_builtins() const {
     return shadowed_builtins_;
   }
+  /// Whether a macro or an imported name has been bound or replaced.
+  bool has_changed_syntax() const { return has_changed_syntax_; }
 
   TopLevelContext* get_top_level() override { return this; }
   const std::string* get_library_name() const override { return &scope_.get_library_name(); }
@@ -53,6 +55,7 @@ class TopLevelContext final : public DefinitionContext {
   std::vector<BuiltinDefinition*> shadowed_builtins_;
   std::vector<Rebinding> rebindings_;
   std::vector<std::string> open_files_;
+  bool has_changed_syntax_ = false;
 };
 
 }  // namespace alate

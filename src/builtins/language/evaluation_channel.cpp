@@ -68,7 +68,7 @@ Value compile_evaluation(CallContext& call) {
     scope.hide_builtins();
   }
   const size_t name_count = scope.get_binding_count();
-  const Value program = top_level.compile_program(*request->arena, request->forms);
+  const Value program = top_level.compile_forms(*request->arena, request->forms);
   if (scope.get_binding_count() != name_count) {
     get_main_channel()->set_defined_names(scope.list_bound_names());
   }

@@ -7,9 +7,10 @@
 #include "compiler/datum.h"
 #include "compiler/reader.h"
 #include "compiler/source_files.h"
+#include "data/equality.h"
 #include "data/lists.h"
 #include "objects/input_port.h"
-#include "process/scheduler.h"
+#include "process/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"
@@ -17,21 +18,30 @@
 namespace alate {
 namespace {
 
-/// The heap holds only `id`, so the process can migrate. It then keeps its variables, and loses
-/// its macros and imports.
-Namespace& find_or_create_namespace(Value id, BindingTable bindings) {
-  static std::mutex mutex;
-  static auto* namespaces = new std::unordered_map<uint64_t, Namespace>;
-  const std::lock_guard lock(mutex);
-  const auto [entry, is_new] = namespaces->try_emplace(id.get_bits(), id, bindings);
-  if (is_new) {
-    add_exit_handler([id] {
-      const std::lock_guard exit_lock(mutex);
-      namespaces->erase(id.get_bits());
-    });
+/// A heap holds only the id of its namespace, so the process can migrate.
+class NamespaceTable {
+ public:
+  static NamespaceTable& get_instance() {
+    static auto* table = new NamespaceTable;
+    return *table;
   }
-  return entry->second;
-}
+
+  Namespace& find_or_create(Value id, BindingTable bindings) {
+    const std::lock_guard lock(mutex_);
+    const auto [entry, is_new] = namespaces_.try_emplace(id.get_bits(), id, bindings);
+    if (is_new) add_exit_handler([this, id] { erase_namespace(id); });
+    return entry->second;
+  }
+
+  void erase_namespace(Value id) {
+    const std::lock_guard lock(mutex_);
+    namespaces_.erase(id.get_bits());
+  }
+
+ private:
+  std::mutex mutex_;
+  std::unordered_map<uint64_t, Namespace> namespaces_;
+};
 
 std::shared_ptr<Arena> make_limited_arena(const Heap& heap) {
   auto arena = std::make_shared<Arena>();
@@ -39,23 +49,23 @@ std::shared_ptr<Arena> make_limited_arena(const Heap& heap) {
   return arena;
 }
 
-const Syntax* convert_import_sets(Arena& arena, Value import_sets) {
-  return import_sets.is_false() ? nullptr : &convert_datum_to_syntax(arena, import_sets);
-}
-
 Value compile_datum(CallContext& call, Value datum, Value import_sets) {
-  const auto arena = make_limited_arena(call.get_heap());
-  const Syntax* form = &convert_datum_to_syntax(*arena, datum);
-  return ProcessTopLevel(call).compile_program(*arena, {&form, 1},
-                                               convert_import_sets(*arena, import_sets));
+  return ProcessTopLevel(call).compile_source({.datum = datum, .import_sets = import_sets});
 }
 
-Value compile_file(CallContext& call, const std::string& path, Value import_sets) {
-  const auto arena = make_limited_arena(call.get_heap());
+Value compile_file(CallContext& call, StringRef path, Value import_sets, Value files) {
   const ProcessTopLevel top_level(call);
-  const Value program = top_level.compile_program(*arena, read_source_file(*arena, path),
-                                                  convert_import_sets(*arena, import_sets));
+  const Value program =
+      top_level.compile_source({.path = path, .import_sets = import_sets, .files = files});
   return top_level.retain_program(ProgramOrigin::kLoadedFile, program);
+}
+
+Value list_bundled_files(Heap& heap, const SourceBundle& bundle) {
+  ListBuilder files(heap);
+  for (const auto& [name, text] : bundle.texts) {
+    files.append_element(heap.make_pair(heap.make_string(name), heap.make_string(text)));
+  }
+  return files.finish_list();
 }
 
 /// Expands the program `path`, and returns (path . text) for each file that this reads.
@@ -64,21 +74,7 @@ Value bundle_source_files(Heap& heap, const std::string& path) {
   const auto arena = make_limited_arena(heap);
   const BindingTable bindings = BindingTable::create(heap);
   Namespace(kFalse, bindings).compile_forms(heap, bindings, *arena, read_source_file(*arena, path));
-  ListBuilder files(heap);
-  for (const auto& [name, text] : bundle.texts) {
-    files.append_element(heap.make_pair(heap.make_string(name), heap.make_string(text)));
-  }
-  return files.finish_list();
-}
-
-Value compile_bundle(CallContext& call, const std::string& path, Value files) {
-  SourceBundle bundle;
-  for (const Value file : ListElements(files)) {
-    const auto entry = convert_argument<PairRef>(file);
-    bundle.texts[convert_argument<std::string>(entry.get_car())] =
-        convert_argument<std::string>(entry.get_cdr());
-  }
-  return compile_file(call, path, kFalse);
+  return list_bundled_files(heap, bundle);
 }
 
 Value get_program_form(CallContext& call, Value program, size_t index) {
@@ -95,8 +91,7 @@ void define_variable(CallContext& call, Value id, size_t index, Value value, boo
 constexpr Builtin kTopLevelBuiltins[] = {
     {"(%compile-datum datum import-sets)", "", invoke_builtin<compile_datum>},
     {"(%bundle-source-files path)", "", invoke_builtin<bundle_source_files>},
-    {"(%compile-bundle path files)", "", invoke_builtin<compile_bundle>},
-    {"(%compile-file path import-sets)", "", invoke_builtin<compile_file>},
+    {"(%compile-file path import-sets files)", "", invoke_builtin<compile_file>},
     {"(%get-program-form program index)", "", invoke_builtin<get_program_form>},
     {"(%define! top-level-id index value assigned?)", "", invoke_builtin<define_variable>},
 };
@@ -114,18 +109,78 @@ ProcessTopLevel::ProcessTopLevel(CallContext& call) : heap_(call.get_heap()) {
   static const Value key = intern_permanent_symbol("%top-level");
   state_ = call.get_process_local(key);
   if (state_.is_false()) {
-    state_ = heap_.make_object(
-        ObjectType::kVector,
-        {make_ref(generate_global_id()), BindingTable::create(heap_), kNull, kFalse, kFalse});
+    state_ = heap_.make_object(ObjectType::kVector,
+                               {make_ref(generate_global_id()), BindingTable::create(heap_), kNull,
+                                kFalse, kFalse, kNull});
     call.set_process_local(key, state_);
   }
-  namespace_ = &find_or_create_namespace(get_id(), get_bindings());
+  namespace_ = &NamespaceTable::get_instance().find_or_create(get_id(), get_bindings());
 }
 
-Value ProcessTopLevel::compile_program(Arena& arena, SyntaxSpan forms,
-                                       const Syntax* import_sets) const {
-  const VectorRef thunks =
-      namespace_->compile_forms(heap_, get_bindings(), arena, forms, import_sets);
+Value ProcessTopLevel::compile_forms(Arena& arena, SyntaxSpan forms) const {
+  replay_compilations();
+  return make_program(namespace_->compile_forms(heap_, get_bindings(), arena, forms).thunks);
+}
+
+Value ProcessTopLevel::compile_source(ProgramSource source) const {
+  replay_compilations();
+  const CompiledForms compiled = run_compiler(source, std::nullopt);
+  if (compiled.replay_index) log_compilation(source, *compiled.replay_index);
+  return make_program(compiled.thunks);
+}
+
+CompiledForms ProcessTopLevel::run_compiler(ProgramSource& source,
+                                            std::optional<size_t> replay_index) const {
+  SourceBundle bundle;
+  for (const Value file : ListElements(source.files)) {
+    const auto entry = convert_argument<PairRef>(file);
+    bundle.texts[convert_argument<std::string>(entry.get_car())] =
+        convert_argument<std::string>(entry.get_cdr());
+  }
+  const auto arena = make_limited_arena(heap_);
+  const std::vector<const Syntax*> forms =
+      source.path.is_false() ? std::vector{&convert_datum_to_syntax(*arena, source.datum)}
+                             : read_source_file(*arena, convert_argument<std::string>(source.path));
+  const Syntax* import_sets = source.import_sets.is_false()
+                                  ? nullptr
+                                  : &convert_datum_to_syntax(*arena, source.import_sets);
+  CompiledForms compiled =
+      namespace_->compile_forms(heap_, get_bindings(), *arena, forms, import_sets, replay_index);
+  // A root process does not migrate.
+  if (Worker::get_current().get_process().is_root()) compiled.replay_index.reset();
+  if (compiled.replay_index) source.files = list_bundled_files(heap_, bundle);
+  return compiled;
+}
+
+void ProcessTopLevel::log_compilation(const ProgramSource& source, size_t replay_index) const {
+  const Value fields = heap_.make_object(
+      ObjectType::kVector, {source.datum, source.path, source.import_sets, source.files});
+  Value log = load_slot(state_, kReplayLog);
+  // Loading one file repeatedly does not lengthen the log.
+  if (log.is_pair() && is_equal(convert_argument<PairRef>(get_car(log)).get_cdr(), fields))
+    log = get_cdr(log);
+  const Value entry = heap_.make_pair(convert_result(heap_, replay_index), fields);
+  heap_.store_slot(state_, kReplayLog, heap_.make_pair(entry, log));
+}
+
+void ProcessTopLevel::replay_compilations() const {
+  if (!namespace_->needs_replay()) return;
+  std::vector<Value> log = get_list_elements(load_slot(state_, kReplayLog));
+  try {
+    for (; !log.empty(); log.pop_back()) {
+      const auto entry = convert_argument<PairRef>(log.back());
+      const auto fields = convert_argument<VectorRef>(entry.get_cdr()).get_slots();
+      ProgramSource source{fields[0], fields[1], fields[2], fields[3]};
+      run_compiler(source, convert_argument<size_t>(entry.get_car()));
+    }
+  } catch (...) {
+    NamespaceTable::get_instance().erase_namespace(get_id());  // The next call starts again.
+    throw;
+  }
+  namespace_->finish_replay();
+}
+
+Value ProcessTopLevel::make_program(VectorRef thunks) const {
   if (thunks.get_length() == 1) return thunks.load_slot(0);
   const Value program = heap_.make_pair(Value::from_fixnum(std::ssize(thunks.get_slots())),
                                         make_ref(generate_global_id()));

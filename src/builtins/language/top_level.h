@@ -7,6 +7,14 @@ namespace alate {
 
 enum class ProgramOrigin : uint8_t { kEvaluation, kLoadedFile };
 
+/// The arguments of `eval` or `load`.
+struct ProgramSource {
+  Value datum = kFalse;
+  Value path = kFalse;  ///< A string to load that file in place of `datum`.
+  Value import_sets = kFalse;
+  Value files = kNull;  ///< A list of (path . text), which take precedence over the file system.
+};
+
 /// The top level of the running process, which is created on first use and freed when the process
 /// exits. Valid during one built-in call.
 class ProcessTopLevel {
@@ -17,8 +25,12 @@ class ProcessTopLevel {
   BindingTable get_bindings() const { return BindingTable(load_slot(state_, kBindings)); }
   Value get_id() const { return load_slot(state_, kId); }
 
-  /// Returns a program for %run-program in lib/evaluation.scm. See Namespace::compile_forms.
-  Value compile_program(Arena& arena, SyntaxSpan forms, const Syntax* import_sets = nullptr) const;
+  // These return a program for %run-program in lib/evaluation.scm.
+
+  /// For the main process, which does not migrate.
+  Value compile_forms(Arena& arena, SyntaxSpan forms) const;
+  Value compile_source(ProgramSource source) const;
+
   /// Keeps the forms of `program` until the next call with the same `origin`, so that a copy of a
   /// continuation can finish it even if the original continuation has been collected.
   Value retain_program(ProgramOrigin origin, Value program) const;
@@ -32,7 +44,16 @@ class ProcessTopLevel {
     kPrograms,  ///< A list of ephemerons from a program's handle to the vector of its forms.
     kLatestEvaluation,
     kLatestLoadedFile,
+    /// What rebuilds the namespace after a migration, newest first: a list of pairs of a replay
+    /// index and the vector of a ProgramSource.
+    kReplayLog,
   };
+
+  /// Adds the files that it reads to `source`.
+  CompiledForms run_compiler(ProgramSource& source, std::optional<size_t> replay_index) const;
+  void log_compilation(const ProgramSource& source, size_t replay_index) const;
+  void replay_compilations() const;
+  Value make_program(VectorRef thunks) const;
 
   Heap& heap_;
   Value state_;
