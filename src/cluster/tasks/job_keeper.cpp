@@ -167,9 +167,10 @@ void JobKeeper::review_job(Job& job) {
   select_partner(job);
   replicate_job(job);
 
-  // The end of a job is disclosed only once both keepers have it.
+  // The end of a job is disclosed only once both keepers have it. The partner of a node that is
+  // leaving has already started another run.
   const bool is_running = record.state == JobState::kRunning;
-  const bool is_replicated = !job.is_request_in_flight;
+  const bool is_replicated = !job.is_request_in_flight && services_.membership.get_self().is_live();
   std::erase_if(job.waiters, [&](const Waiter& waiter) {
     if (is_running ? services_.endpoint.get_now() < waiter.deadline : !is_replicated) return false;
     answer_query(job, waiter.address, waiter.query);
@@ -221,6 +222,8 @@ void JobKeeper::replicate_job(Job& job) {
   if (job.partner == kNoNode || job.is_request_in_flight || !job.has_unsent_change) return;
   job.has_unsent_change = false;
   job.is_request_in_flight = true;
+  // A partner that has taken over has the log of another run, which the final record replaces.
+  if (job.record.state != JobState::kRunning) job.replicated_log_size = 0;
   const size_t log_size = job.record.log.size();
   const size_t log_offset = std::min(std::exchange(job.replicated_log_size, log_size), log_size);
   const auto handle_reply = [this, name = job.record.name](std::optional<ByteView> reply) {

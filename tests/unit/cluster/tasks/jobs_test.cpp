@@ -72,6 +72,20 @@ TEST_F(Jobs, CauseTheirEffectOnceWhenBothSidesOfAPartitionRunThem) {
   EXPECT_EQ(get_job().state, JobState::kReturned);
 }
 
+TEST_F(Jobs, KeepTheWholeLogOfARunThatEndsAfterATakeover) {
+  ASSERT_FALSE(submit_job({1500ms}));
+  TaskNode& runner = get_runner();
+  runner.job_keeper.set_log_source(
+      "nightly", [text = Bytes("first run")]() mutable { return std::exchange(text, {}); });
+  network_.run_for(500ms);
+  runner.node.membership.leave_cluster();
+  network_.run_for(1200ms);
+  network_.stop_node(runner.node);
+  network_.run_for(5s);
+  EXPECT_EQ(get_job().run_number, 1);
+  EXPECT_EQ(get_job(JobQuery::kLog).log, "first run");
+}
+
 TEST_F(Jobs, StopWhenCancelled) {
   ASSERT_FALSE(submit_job({.time_before_effect = 2s, .has_effect = 1}));
   EXPECT_EQ(get_job(JobQuery::kCancel).state, JobState::kCancelled);
