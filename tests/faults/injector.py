@@ -32,9 +32,14 @@ def pause_processes(pids, node_names):
 
 
 class FaultInjector:
-    """Each fault is a context manager that yields the `nodes` and `peers` of its Fault."""
+    """Each fault is a context manager that yields the `nodes` and `peers` of its Fault.
 
-    def __init__(self, cluster, client_processes, directory, seed):
+    Concurrent injectors need disjoint `targets`, a slice of the machines and of the clients.
+    """
+
+    def __init__(self, cluster, client_processes, targets, directory, seed):
+        self._machines = cluster.machines[targets]
+        self._client_names = list(client_processes)[targets]
         self._cluster = cluster
         self._client_processes = client_processes
         self._path = directory / FAULT_FILE_NAME
@@ -43,7 +48,7 @@ class FaultInjector:
         self._nodes_by_host.update({name: [name] for name in client_processes})
 
     def _draw_machine(self):
-        return self._random.choice(self._cluster.machines)
+        return self._random.choice(self._machines)
 
     def _draw_node(self):
         machine = self._draw_machine()
@@ -83,7 +88,7 @@ class FaultInjector:
         return pause_processes(machine.get_pids().values(), machine.node_names)
 
     def pause_client(self):
-        name = self._random.choice(list(self._client_processes))
+        name = self._random.choice(self._client_names)
         return pause_processes([self._client_processes[name].pid], [name])
 
     @contextmanager
@@ -104,10 +109,9 @@ class FaultInjector:
         directions = [list(itertools.product(hosts, other_hosts)),
                       list(itertools.product(other_hosts, hosts))]
         pairs = self._random.choice(directions) if is_one_way else sum(directions, [])
-        self._cluster.network.set_blocked(pairs, True)
-        yield tuple([node for host in side for node in self._nodes_by_host[host]]
-                    for side in (hosts, other_hosts))
-        self._cluster.network.set_blocked(pairs, False)
+        with self._cluster.network.drop_packets(pairs):
+            yield tuple([node for host in side for node in self._nodes_by_host[host]]
+                        for side in (hosts, other_hosts))
 
     def partition_machine(self, is_one_way=False):
         """Separates one machine, and a quarter of the clients, from the other hosts."""
@@ -137,7 +141,7 @@ class FaultInjector:
             print(json.dumps(dataclasses.asdict(fault)), file=file)
 
     def find_crashed_nodes(self):
-        return [name for machine in self._cluster.machines
+        return [name for machine in self._machines
                 for name in set(machine.node_names) - set(machine.get_pids())]
 
     def inject_faults(self, names, duration, mean_gap):

@@ -1,6 +1,8 @@
 """The networks between simulated hosts."""
 
+import itertools
 import subprocess
+from contextlib import contextmanager
 
 UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--net"]
 # iproute2 is in sbin, which is not in an unprivileged user's PATH.
@@ -33,6 +35,7 @@ class NamespaceNetwork:
         self._holders = []
         self._addresses = {}
         self._prefixes = {}
+        self._rule_priorities = itertools.count(1)
         self._gateway_prefix = self._create_namespace(UNSHARE_COMMAND)
         self._run_script(self._gateway_prefix, "echo 1 > /proc/sys/net/ipv4/ip_forward")
 
@@ -65,12 +68,16 @@ class NamespaceNetwork:
         self._addresses[name], self._prefixes[name] = address, prefix
         return address, prefix
 
-    def set_blocked(self, host_pairs, is_blocked):
-        """Silently drops, or forwards again, the packets of each (source, destination)."""
-        action = "add" if is_blocked else "delete"
-        self._run_script(self._gateway_prefix, "\n".join(
-            f"ip rule {action} from {self._addresses[source]} to {self._addresses[destination]} "
-            "blackhole" for source, destination in host_pairs))
+    @contextmanager
+    def drop_packets(self, host_pairs):
+        """Silently drops the packets of each (source, destination) in `host_pairs`."""
+        priority = next(self._rule_priorities)
+        script = "\n".join(
+            f"ip rule $action priority {priority} from {self._addresses[source]} "
+            f"to {self._addresses[destination]} blackhole" for source, destination in host_pairs)
+        self._run_script(self._gateway_prefix, f"action=add\n{script}")
+        yield
+        self._run_script(self._gateway_prefix, f"action=delete\n{script}")
 
     def reset_connections(self, name):
         """Aborts the TCP connections of the host `name`, and returns their number."""

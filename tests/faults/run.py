@@ -12,6 +12,7 @@ import signal
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -35,6 +36,7 @@ NUMERIC_OPTIONS = (
     ("operation-interval", float, 0.02, "mean seconds between two messages of one sender"),
     ("hot-cell-processes", int, 200, "processes that share the hot cell"),
     ("fault-gap", float, 3, "mean seconds between two faults"),
+    ("concurrent-faults", int, 1, "faults that may overlap; at most --machines and --clients"),
     ("recovery-time", float, RECOVERY_TIMEOUT, "seconds from the last fault to the final rounds"),
     ("timeout", float, 60, "seconds for a client to start, and to finish"),
 )
@@ -59,6 +61,8 @@ def parse_options():
         parser.error("--connect requires --history-directory")
     if options.history_directory and any(options.history_directory.glob("*")):
         parser.error(f"--history-directory {options.history_directory} is not empty")
+    if options.concurrent_faults > min(options.machines, options.clients):
+        parser.error("--concurrent-faults exceeds --machines or --clients")
     return options
 
 
@@ -91,11 +95,17 @@ def record_simulated_cluster(options, stack):
         cluster.start_machine(
             Machine(f"m{index}", options.nodes_per_machine, options.alate, directory, network))
     clients = start_clients(options, stack, network, cluster.get_addresses(), secret_file)
-    injector = FaultInjector(cluster, clients.processes, directory, options.seed)
-    injector.inject_faults(options.faults, options.duration, options.fault_gap)
+    count = options.concurrent_faults
+    injectors = [FaultInjector(cluster, clients.processes, slice(index, None, count), directory,
+                               options.seed * count + index) for index in range(count)]
+    with ThreadPoolExecutor(count) as executor:
+        for future in [executor.submit(injector.inject_faults, options.faults, options.duration,
+                                       options.fault_gap) for injector in injectors]:
+            future.result()
     time.sleep(options.recovery_time)
     failures = clients.finish_workloads()
-    return failures + [f"the node {name} crashed" for name in injector.find_crashed_nodes()]
+    return failures + [f"the node {name} crashed" for injector in injectors
+                       for name in injector.find_crashed_nodes()]
 
 
 def main():

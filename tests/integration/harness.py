@@ -15,6 +15,7 @@ from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 EXECUTABLE = str(Path(os.environ.get("ALATE", REPOSITORY_ROOT / "build/alate")).resolve())
+IS_SANITIZED = any(name in Path(EXECUTABLE).read_bytes() for name in (b"libasan", b"libtsan"))
 DEFAULT_TIMEOUT = 120
 PORT_BLOCK_SIZE = 200
 PORT_BLOCKS = range(12000, 32000, PORT_BLOCK_SIZE)  # Below the kernel's ephemeral range.

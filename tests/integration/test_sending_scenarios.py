@@ -1,12 +1,8 @@
 """Runs smaller versions of the S2 and S3 commands in bench/sending, which check their results."""
 
-from pathlib import Path
-
 import pytest
 
-from harness import EXECUTABLE
-
-IS_SANITIZED = any(name in Path(EXECUTABLE).read_bytes() for name in (b"libasan", b"libtsan"))
+from harness import IS_SANITIZED
 
 
 def run_scenario(cluster, program, *arguments):

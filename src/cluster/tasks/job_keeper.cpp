@@ -75,9 +75,14 @@ void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
     job.record.log.resize(std::min(log_offset, job.record.log.size()));
     record.log = std::move(job.record.log.append(record.log));
     job.record = std::move(record);
+    const NodeId previous_partner = job.partner;
     // A submission names no partner, because the runner lacks the job even if its node sent it.
     if (job.record.state == JobState::kRunning) job.partner = job.record.runner;
     if (partner != kNoNode) job.partner = partner;
+    // A displaced partner still answers queries, so it must learn the end of the job.
+    if (previous_partner != kNoNode && previous_partner != job.partner) {
+      job.lost_partners.push_back(previous_partner);
+    }
     job.replicated_log_size = 0;
     job.has_unsent_change = address.node != partner;
   }

@@ -21,7 +21,9 @@
     `((log-read ,(lambda (value) (reverse (unbox cell))))
       (log-append ,(lambda (value)
                      (let ((entries (unbox cell))) (box-cas! cell entries (cons value entries)))))
-      ,@(make-list 8 `(log-append ,(lambda (value) (set-box! cell (cons value (unbox cell))) #t))))))
+      ,@(make-list 8 `(log-append ,(lambda (value)
+                                     (set-box! cell (cons value (unbox cell)))
+                                     #t))))))
 
 (define (read-all port)
   (unfold eof-object? values (lambda (datum) (read port)) (read port)))
@@ -29,7 +31,9 @@
 (define (make-output-port-methods)
   (let ((port (open-output-string)))
     `((log-read ,(lambda (value) (read-all (open-input-string (get-output-string port)))))
-      ,@(make-list 9 `(log-append ,(lambda (value) (write-string (format "~a\n" value) port) #t))))))
+      ,@(make-list 9 `(log-append ,(lambda (value)
+                                     (write-string (format "~a\n" value) port)
+                                     #t))))))
 
 (define (make-register-methods)
   (let ((cell (box 0)))
@@ -45,7 +49,8 @@
                         (let ((content variable))
                           (vector-ref content (- (vector-length content) 1)))))
       (register-write ,(lambda (value)
-                         (set! variable (make-vector (if (zero? (remainder value 7)) 20000 2) value))
+                         (set! variable
+                               (make-vector (if (zero? (remainder value 7)) 20000 2) value))
                          #t)))))
 
 (define (make-weak-table-methods)
@@ -63,7 +68,8 @@
 ;; The process that creates the object exits, and the proxies reach the workers through the client.
 (define (run-object-round round make-methods worker-count mean-interval)
   (let* ((home (draw-element round all-nodes))
-         (worker-nodes (cons home (list-tabulate 3 (lambda (index) (draw-element round all-nodes)))))
+         (worker-nodes (cons home
+                             (list-tabulate 3 (lambda (index) (draw-element round all-nodes)))))
          (deadline (draw-deadline round))
          (fields (list 'object (actor-name round) 'peer home))
          (created (list #f)))

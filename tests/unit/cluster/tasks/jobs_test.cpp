@@ -72,7 +72,7 @@ TEST_F(Jobs, CauseTheirEffectOnceWhenBothSidesOfAPartitionRunThem) {
   EXPECT_EQ(get_job().state, JobState::kReturned);
 }
 
-TEST_F(Jobs, KeepTheWholeLogOfARunThatEndsAfterATakeover) {
+TEST_F(Jobs, KeepTheResultAndLogOfARunThatEndsAfterATakeover) {
   ASSERT_FALSE(submit_job({1500ms}));
   TaskNode& runner = get_runner();
   runner.job_keeper.set_log_source(
@@ -82,7 +82,7 @@ TEST_F(Jobs, KeepTheWholeLogOfARunThatEndsAfterATakeover) {
   network_.run_for(1200ms);
   network_.stop_node(runner.node);
   network_.run_for(5s);
-  EXPECT_EQ(get_job().run_number, 1);
+  EXPECT_EQ(get_job().state, JobState::kReturned);
   EXPECT_EQ(get_job(JobQuery::kLog).log, "first run");
 }
 

@@ -1,0 +1,46 @@
+"""Short runs of tests/faults/run.py."""
+
+import subprocess
+import sys
+
+import pytest
+
+from harness import EXECUTABLE, REPOSITORY_ROOT
+from network import are_namespaces_available
+
+requires_namespaces = pytest.mark.skipif(not are_namespaces_available(),
+                                         reason="this user cannot create network namespaces")
+SMALL_LOAD_OPTIONS = ["--nodes-per-machine=1", "--clients=1", "--round-duration=4",
+                      "--operation-interval=0.2", "--hot-cell-processes=10", "--timeout=200"]
+
+
+def run_fault_test(alate, *options):
+    result = subprocess.run(
+        [sys.executable, REPOSITORY_ROOT / "tests/faults/run.py", f"--alate={EXECUTABLE}",
+         f"--history-directory={alate.create_path('history')}",
+         f"--base-port={alate.allocate_ports(3)}", *SMALL_LOAD_OPTIONS, *options],
+        env=alate.environment, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_kills_and_pauses_break_no_guarantee(alate):
+    run_fault_test(alate, "--duration=12", "--fault-gap=1", "--skip-timing-checks",
+                   "--faults", "kill-node", "pause-node", "pause-client")
+
+
+@requires_namespaces
+def test_partitions_break_no_guarantee(alate):
+    run_fault_test(alate, "--duration=12", "--fault-gap=1", "--skip-timing-checks",
+                   "--faults", "partition", "partition-one-way")
+
+
+@requires_namespaces
+def test_reset_connections_lose_nothing_and_fire_no_monitor(alate):
+    run_fault_test(alate, "--duration=6", "--fault-gap=0.2", "--recovery-time=0",
+                   "--faults", "reset", "--workloads", "messages", "membership", "list-cell")
+
+
+@requires_namespaces
+def test_partition_of_one_pair_is_reported_and_disturbs_no_other_pair(alate):
+    run_fault_test(alate, "--duration=12", "--fault-gap=1", "--faults", "partition-pair",
+                   "--workloads", "messages", "membership", "counter")
