@@ -171,7 +171,8 @@ def build_exit_report(report):
 
 @add_cases(processes.check_exit_reports, [], make_event("extra-report", 1))
 @add_cases(processes.check_unexpected_errors, make_operation("map", 1, 2, UNKNOWN),
-           make_operation("map", 1, 2, {"error": "unexpected"}), make_event("crash", 1))
+           make_operation("map", 1, 2, {"error": "unexpected"}), make_event("crash", 1),
+           make_operation("dataset-map", 1, 2, {"error": "dataset"}))
 @add_cases(processes.check_progress, make_operation("map", 1, 2),
            make_operation("map", 1, 2, UNKNOWN), [])
 @add_cases(failures.check_false_failures, make_operation("nodes", 1, 2, ["b"], expected=["b"]),
@@ -228,7 +229,8 @@ def build_job_log(lines):
     return History(make_actor("", make_operation("job-log", 1, 2, "\n".join(lines), inputs=[2])))
 
 
-@add_cases(tasks.check_dataset_names, ("name-read", 1), ("name-read", 2), ("name-put", 2))
+@add_cases(tasks.check_dataset_names, ("name-read", 1), ("name-read", 2), ("name-put", 2),
+           ("name-read", {"error": "dataset"}))
 def build_dataset_name(arguments):
     steps = [make_operation("name-put", 1, 2, 1), make_operation(arguments[0], 3, 4, arguments[1])]
     return History([{**event, "name": "prices"} for event in make_actor("", *steps)])

@@ -1,5 +1,7 @@
 """Compares the reported failures with the injected faults."""
 
+import itertools
+
 REPORT_TIMEOUT = 5
 # How long after the end of a fault a node may still be reported as down.
 RECOVERY_TIMEOUT = 5
@@ -57,9 +59,7 @@ def is_failure_justified(history, operation):
 def check_false_failures(history):
     """A node-down needs a fault between the two nodes, or any fault if the nodes are unknown."""
     for operation in history.operations:
-        is_failure = operation.error == "node-down" or (
-            operation.error == "dataset" and not operation.name.startswith("name-"))
-        if is_failure and not is_failure_justified(history, operation):
+        if operation.error == "node-down" and not is_failure_justified(history, operation):
             yield f"no fault explains {operation}"
     for operation in history.select_operations("nodes"):
         if not operation.error:
@@ -103,12 +103,16 @@ def check_report_delays(history):
 
 
 def check_task_availability(history):
-    """Work without effects fails only if its client is isolated or its dataset has no holder."""
+    """Work without effects fails only if its client is isolated, or every copy is unreachable."""
     for operation in history.select_operations("map", "job", "dataset-map"):
         if not operation.error:
             continue
-        if any(operation.node in fault.nodes for fault in find_recent_faults(history, operation)):
+        faults = find_recent_faults(history, operation)
+        if any(operation.node in fault.nodes for fault in faults):
             continue
+        if operation.name == "job" and any(first.overlaps_interval(second.start, second.end)
+                                           for first, second in itertools.combinations(faults, 2)):
+            continue  # Two nodes keep a job.
         if operation.name == "dataset-map" and all(
                 was_peer_unreachable(history, operation, holder)
                 or was_killed_in_round(history, operation, holder)

@@ -41,7 +41,8 @@ def check_unexpected_errors(history):
     for event in history.select_events("crash"):
         yield f"uncaught error: {event}"
     for operation in history.operations:
-        if operation.error == "unexpected":
+        if operation.error == "unexpected" or (operation.error == "dataset"
+                                               and not operation.name.startswith("name-")):
             yield f"undocumented error: {operation}"
 
 
@@ -53,6 +54,5 @@ def check_progress(history):
     if not operations:
         yield "the history has no final round"
     for operation in operations:
-        is_name_conflict = operation.name.startswith("name-") and operation.error == "dataset"
-        if operation.error not in (None, "no-process") and not is_name_conflict:
+        if operation.error not in (None, "no-process", "dataset"):
             yield f"failed after the faults had stopped: {operation}"

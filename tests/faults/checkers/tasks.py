@@ -1,5 +1,6 @@
 """Answers, effects and console output of tasks and jobs, and write-once dataset names."""
 
+import math
 from collections import Counter
 
 from history import group_by
@@ -51,8 +52,15 @@ def check_console_output(history):
 
 
 def check_dataset_names(history):
-    operations = select_successes(history, "name-put", "name-read")
+    """A name has one value, and is never reported as unknown after a put has returned."""
+    operations = history.select_operations("name-put", "name-read")
     for name, group in group_by(operations, lambda operation: operation.arguments["name"]).items():
-        examples = {operation.result: str(operation) for operation in group}
+        successes = [operation for operation in group if not operation.error]
+        examples = {operation.result: str(operation) for operation in successes}
         if len(examples) > 1:
             yield f"the name {name} had several values: {list(examples.values())}"
+        bind_time = min((operation.end for operation in successes), default=math.inf)
+        for operation in group:
+            if (operation.name == "name-read" and operation.error == "dataset"
+                    and bind_time + history.clock_error < operation.start):
+                yield f"a bound name was rejected: {operation}"

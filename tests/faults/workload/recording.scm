@@ -16,30 +16,17 @@
 (define (draw-element actor elements) (list-ref elements (draw-integer actor (length elements))))
 (define (draw-duration actor mean) (* 2 mean (rng-uniform! (actor-generator actor))))
 
-(define (write-json value port)
-  (cond ((boolean? value) (write-string (if value "true" "false") port))
-        ((symbol? value) (write (symbol->string value) port))
-        ((list? value)
-         (write-char #\[ port)
-         (pair-for-each (lambda (tail)
-                          (write-json (car tail) port)
-                          (when (pair? (cdr tail)) (write-char #\, port)))
-                        value)
-         (write-char #\] port))
-        ((or (number? value) (string? value)) (write value port))
-        (else (write (format "~s" value) port))))
+(define (format-json value)
+  (cond ((boolean? value) (if value "true" "false"))
+        ((symbol? value) (format "~s" (symbol->string value)))
+        ((list? value) (format "[~a]" (string-join (map format-json value) ",")))
+        ((or (number? value) (string? value)) (format "~s" value))
+        (else (format-json (format "~s" value)))))
 
-;; `fields` alternates keys and values.
+;; `fields` alternates keys and values. A string port would stay behind when the actor migrates.
 (define (format-event fields)
-  (call-with-output-string
-   (lambda (port)
-     (do ((fields fields (cddr fields))
-          (separator #\{ #\,))
-         ((null? fields) (write-string "}\n" port))
-       (write-char separator port)
-       (write-json (car fields) port)
-       (write-char #\: port)
-       (write-json (cadr fields) port)))))
+  (define (format-field tail) (format "\"~a\":~a" (car tail) (format-json (cadr tail))))
+  (format "{~a}\n" (string-join (unfold null? format-field cddr fields) ",")))
 
 (define port-server-name (string->symbol (format "history-~a-~a" run-id client-name)))
 
@@ -73,8 +60,8 @@
           (flush-output-port port))))))
 
 (define (describe-error raised)
-  (list 'error (cond ((dataset-error? raised) 'dataset)
-                     ((node-down-error? raised) 'node-down)
+  (list 'error (cond ((node-down-error? raised) 'node-down)
+                     ((dataset-error? raised) 'dataset)
                      ((no-process-error? raised) 'no-process)
                      (else 'unexpected))
         'outcome (and (node-down-error? raised) (error-outcome raised))

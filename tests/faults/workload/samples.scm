@@ -61,4 +61,4 @@
               (list key (interned? key) (eq? key (quotation-symbol entry))
                     (quotation-price entry))))
            ((_ graph) graph))))
-    (string-hash (call-with-output-string (lambda (port) (write-shared observation port))))))
+    (string-hash (format "~w" observation))))
