@@ -311,20 +311,47 @@ bool compile_square_root(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
-/// Calls a function of one or two doubles. It cannot see the stack, so floats are spilled raw.
+/// Calls a function that returns a double. It cannot see the stack, so floats are spilled raw.
+/// `pointer_argument` must be rdx, if there is one.
+template <typename Function>
+x86::Xmm emit_double_call(Compiler& compiler, int result_slot, Function* function,
+                          std::optional<x86::Gp> pointer_argument = std::nullopt) {
+  compiler.release_operands();
+  compiler.state[result_slot] = {};
+  compiler.state.spill_caller_saved();
+  if (pointer_argument) compiler.code.mov(rdi, *pointer_argument);
+  compiler.code.load_address(rax, function);
+  compiler.code.call(rax);
+  const x86::Xmm result = compiler.state.allocate_xmm();
+  compiler.code.movaps(result, xmm0);
+  return result;
+}
+
+template <double (math::RandomGenerator::*kDraw)()>
+bool compile_draw(Compiler& compiler, const Operation& operation) {
+  Assembler& code = compiler.code;
+  const x86::Gp generator = compiler.state.load_gpr(operation[0]);
+  emit_object_test(code, generator, ObjectType::kRng);
+  compiler.generalize_if(Condition::kNZ);
+  code.mov(rax, address_word(generator, Value::kObjectTag, 0));
+  code.shr(rax, Header::kLengthShift);
+  code.cmp(rax, sizeof(math::RandomGenerator));
+  compiler.generalize_if(Condition::kNE);
+  guard_private(compiler, operation[0]);
+  code.lea(rdx, address_word(generator, Value::kObjectTag, 1));
+  const auto draw = +[](math::RandomGenerator& state) { return (state.*kDraw)(); };
+  compiler.define_xmm(operation.result, emit_double_call(compiler, operation.result, draw, rdx),
+                      std::nullopt);
+  return true;
+}
+
 template <auto kFunction>
 bool compile_math_call(Compiler& compiler, const Operation& operation) {
   if (specialize_numbers(compiler, operation) != Type::kFloat) return false;
   for (uint32_t index = 0; index < operation.arguments.size(); ++index) {
     emit_double_move(compiler.code, x86::xmm(index), load_double(compiler, operation[index]));
   }
-  compiler.release_operands();
-  compiler.state[operation.result] = {};
-  compiler.state.spill_caller_saved();
-  compiler.code.load_address(rax, kFunction);
-  compiler.code.call(rax);
-  const x86::Xmm result = compiler.state.allocate_xmm();
-  compiler.code.movaps(result, xmm0);
+  const x86::Xmm result = emit_double_call(compiler, operation.result, kFunction);
   compiler.define_xmm(operation.result, result, evaluate_samples(compiler, operation, kFunction));
   return true;
 }
@@ -372,6 +399,8 @@ constexpr Intrinsic kIntrinsics[] = {
     {"atan", 1, compile_math_call<math::atan>},
     {"atan", 2, compile_math_call<math::atan2>},
     {"expt", 2, compile_power},
+    {"rng-uniform!", 1, compile_draw<&math::RandomGenerator::draw_uniform>},
+    {"rng-normal!", 1, compile_draw<&math::RandomGenerator::draw_normal>},
     {"normal-cdf", 1, compile_math_call<math::normal_cdf>},
 };
 

@@ -34,15 +34,6 @@ void emit_allocation(Compiler& compiler, int result, uint64_t tag, std::optional
   compiler.state[result].is_private = true;
 }
 
-void guard_private(Compiler& compiler, int object) {
-  if (compiler.state[object].is_private) return;
-  compiler.code.mov(rax, compiler.state.load_gpr(object));
-  compiler.code.sub(rax, compiler.cache.intern_constant(shared_space_base));
-  compiler.code.shr(rax, std::countr_zero(kSharedSpaceSize));
-  compiler.generalize_if(Condition::kZ);
-  compiler.state.update_aliases(object, [](Slot& alias) { alias.is_private = true; });
-}
-
 bool may_be_young(const Slot& slot) {
   return !slot.is_constant() && slot.type != Type::kFixnum && slot.type != Type::kNull &&
          slot.type != Type::kBoolean && slot.type != Type::kCharacter && slot.type != Type::kSymbol;
@@ -342,6 +333,15 @@ void compile_word_load(Compiler& compiler, int result, int object, uint64_t tag,
 void compile_word_store(Compiler& compiler, int object, uint64_t tag, size_t index, int content) {
   guard_private(compiler, object);
   emit_barrier_store(compiler, address_word(compiler.state.load_gpr(object), tag, index), content);
+}
+
+void guard_private(Compiler& compiler, int object) {
+  if (compiler.state[object].is_private) return;
+  compiler.code.mov(rax, compiler.state.load_gpr(object));
+  compiler.code.sub(rax, compiler.cache.intern_constant(shared_space_base));
+  compiler.code.shr(rax, std::countr_zero(kSharedSpaceSize));
+  compiler.generalize_if(Condition::kZ);
+  compiler.state.update_aliases(object, [](Slot& alias) { alias.is_private = true; });
 }
 
 void guard_bound(Compiler& compiler, int slot) {

@@ -51,6 +51,8 @@ void compile_word_load(Compiler& compiler, int result, int object, uint64_t tag,
 void compile_word_store(Compiler& compiler, int object, uint64_t tag, size_t index, int content);
 /// Executes the general case if `slot` holds kUnbound.
 void guard_bound(Compiler& compiler, int slot);
+/// Executes the general case if the pointer in `object` is in the shared space.
+void guard_private(Compiler& compiler, int object);
 
 inline constexpr int kCharacterShift = 8;
 /// Turns the code point in `gpr` into a character.

@@ -14,6 +14,7 @@ PRELUDE = """
 (define-record-type point (make-point x y) point? (x point-x set-point-x!) (y point-y))
 (define-record-type label (make-label text) label? (text label-text))
 (define counter 0)
+(define generator (make-rng 1))
 (define scale 1.25)
 (define elements (make-vector 4 1))
 (define floats (make-f64vector 4 1.0))
@@ -76,6 +77,7 @@ NUMBER_TEMPLATES = [
     "(sum-continuing 3 N (lambda (V) (let ((W N)) M)))",
     "(apply (if T select +) (make-list (+ 1 (modulo I 10)) N))", "(/ I I)",
     "(call-with-values (lambda () (if T N (values N N))) select)",
+    "(+ N (rng-normal! generator))", "(* (rng-uniform! generator) N)",
     "(select N)", "(select N N N)",
     "(do ((i 0 (+ i 1)) (V N (limit M)) (W N V))\n ((= i 5) M))",
     "(do ((i 0 (+ i 1)) (V 0.5 (+ 0.25 M)) (W 1 V)) ((= i 4) M))",
