@@ -3,6 +3,7 @@
 
 #include "jit/operations.h"
 #include "math/functions.h"
+#include "math/random_generator.h"
 #include "value/object.h"
 
 namespace alate::jit {
