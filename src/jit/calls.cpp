@@ -29,16 +29,21 @@ constexpr int kMaxDepth = 8;
 constexpr int kMaxRecursiveDepth = 2;
 constexpr int kMaxBaseSlot = 160;
 
+/// A tiny procedure is no larger than a call of it.
+size_t get_inlining_cost(const CodeInfo& callee) {
+  return callee.get_size() <= kTinySize && !callee.has_calls ? 0 : callee.get_size();
+}
+
 bool should_inline(Scope& parent, int index, CodeInfo& callee) {
   if (parent.children.contains({index, &callee})) return true;
-  const size_t size = callee.merge_points.size();
+  const size_t size = get_inlining_cost(callee);
   int depth = 0;
   int recursion_count = 0;
   for (const Scope* scope = &parent; scope != nullptr; scope = scope->parent, ++depth) {
     recursion_count += scope->info == &callee;
   }
   if (depth > kMaxDepth || parent.base > kMaxBaseSlot) return false;
-  if (size <= kTinySize && !callee.has_calls) return true;
+  if (size == 0) return true;
   if (recursion_count > 0 &&
       (depth > kMaxRecursiveDepth || size > kMaxRecursiveSize || callee.has_loops)) {
     return false;
@@ -72,6 +77,7 @@ class CallCompiler {
       return;
     }
     CodeInfo* info = state_[callee_].get_code_info();
+    if (info == nullptr && compiler_.get_attempt() == kMaxKnownCalleeCount) extend_search_tree();
     if (info == nullptr && compiler_.get_attempt() < kMaxKnownCalleeCount) {
       if (!compiler_.require_sample(callee_)) return;
       info = specialize_code(compiler_, callee_);
@@ -80,6 +86,27 @@ class CallCompiler {
   }
 
  private:
+  /// An indirect call tags every live float. A site that passes floats, such as a pricer's call of
+  /// a helper that many clients redefine, therefore keeps specializing, and branches on a hash of
+  /// the callee's code to find its guard.
+  void extend_search_tree() {
+    const Value sample = compiler_.samples[callee_];
+    const bool has_float =
+        std::ranges::any_of(list_slots(callee_ + 1, argument_count_),
+                            [&](int slot) { return is_float(compiler_.samples[slot]); });
+    if (!has_float || !sample.is_closure() || state_[callee_].type != Type::kClosure) return;
+    const std::optional<int> level = compiler_.add_dispatch_level();
+    if (!level) return;
+    constexpr uint32_t kMultiplier = 0x61C88647;
+    const int bit_index = 31 - *level;
+    const uint64_t hash = load_slot(sample, ClosureRef::kCodeSlot).get_bits() * kMultiplier;
+    const x86::Gp closure = state_.load_gpr(callee_);
+    code_.imul(rax, address_word(closure, Value::kClosureTag, 1 + ClosureRef::kCodeSlot),
+               kMultiplier);
+    code_.bt(eax, bit_index);
+    compiler_.retry_if((hash >> bit_index & 1) != 0 ? Condition::kNC : Condition::kC);
+  }
+
   /// Turns a kTailApply into a call with as many arguments as the sample list has.
   bool spread_arguments() {
     const int list = compiler_.get_slot(instruction_.get_b());
@@ -144,7 +171,8 @@ class CallCompiler {
     if (code.get_definition().has_rest) collect_rest(code.get_definition().required_count);
     build_frame();
     if (is_inlined) {
-      enter_inlined_scope(return_scope_->ensure_child(return_index_, *info));
+      enter_inlined_scope(
+          return_scope_->ensure_child(return_index_, *info, get_inlining_cost(*info)));
     } else if (return_scope_ == nullptr) {
       enter_scope(info->ensure_root(get_signature()));
     } else {
@@ -219,7 +247,7 @@ class CallCompiler {
     if (is_tail_ && scope.info->has_calls) {
       scope.loop_heads[0].is_peeled |= is_iteration;
       if (compiler_.get_instruction().get_opcode() != Opcode::kLoop) compiler_.compile_loop_head();
-    } else if (scope.parent == nullptr && scope.info->merge_points.size() > kTinySize) {
+    } else if (scope.parent == nullptr && scope.info->get_size() > kTinySize) {
       compiler_.request_merge();
     }
   }

@@ -28,6 +28,7 @@ struct Stub {
   Version* callee = nullptr;
   /// Also applies to the other kinds, when the cache has been discarded.
   NativeTier::Exit exit = NativeTier::Exit::kPoll;
+  int dispatch_depth = 0;             ///< See Compiler::add_dispatch_level.
   const uint8_t* jump_end = nullptr;  ///< The address just after the displacement.
   const uint8_t* target = nullptr;    ///< Where execution continues; null until resolved.
 };

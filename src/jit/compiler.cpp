@@ -51,6 +51,7 @@ const uint8_t* Compiler::compile_stub(const Stub& stub) {
   if (stub.kind == Stub::Kind::kExit) exit_native_code(stub.exit);
   if (stub.kind == Stub::Kind::kBranch) continue_at(index_);
   attempt_ = stub.attempt;
+  dispatch_depth_ = stub.dispatch_depth;
   return compile_path();
 }
 
@@ -115,7 +116,7 @@ void Compiler::continue_at(int index) {
   state.get_slots().resize(count_slots(*scope_));
   samples.resize(count_slots(*scope_));
   index_ = index;
-  attempt_ = 0;
+  attempt_ = dispatch_depth_ = 0;
   needs_merge_ |= scope_->info->merge_points[index];
   release_dead_slots(index);
 }
@@ -186,7 +187,14 @@ void Compiler::emit_poll(Condition condition) {
 }
 
 void Compiler::retry_if(Condition condition) {
-  emit_stub(Stub::Kind::kRetry, condition, index_, attempt_ + 1);
+  emit_stub(Stub::Kind::kRetry, condition, index_, attempt_ + 1).dispatch_depth = dispatch_depth_;
+}
+
+std::optional<int> Compiler::add_dispatch_level() {
+  constexpr int kMaxDispatchDepth = 14;
+  if (attempt_ == 0 || dispatch_depth_ == kMaxDispatchDepth) return std::nullopt;
+  --attempt_;
+  return dispatch_depth_++;
 }
 
 void Compiler::generalize_if(Condition condition) {

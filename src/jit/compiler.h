@@ -75,6 +75,9 @@ class Compiler {
 
   /// If the flags satisfy `condition`, specializes the instruction again for the actual values.
   void retry_if(Condition condition);
+  /// Makes the following guards of this instruction one level of a search tree, whose failure does
+  /// not count as an attempt. Returns the level, or nothing if the tree is too deep.
+  std::optional<int> add_dispatch_level();
   /// If the flags satisfy `condition`, executes the general case of the instruction.
   void generalize_if(Condition condition);
   /// If the flags satisfy `condition`, leaves native code at the current instruction.
@@ -119,6 +122,7 @@ class Compiler {
   Scope* scope_;
   int index_;
   int attempt_ = 0;
+  int dispatch_depth_ = 0;
   bool needs_merge_ = false;
   bool is_finished_ = false;
   const uint8_t* start_;

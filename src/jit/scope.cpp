@@ -18,12 +18,12 @@ bool is_compilable(const Code& code) {
          code.register_count <= kMaxCompiledRegisterCount;
 }
 
-Scope& Scope::ensure_child(int index, CodeInfo& callee) {
+Scope& Scope::ensure_child(int index, CodeInfo& callee, size_t cost) {
   std::unique_ptr<Scope>& child = children[{index, &callee}];
   if (child == nullptr) {
     child = std::make_unique<Scope>(
         Scope{&callee, this, index, base + get_code().instructions[index].get_b()});
-    get_root().inlined_size += callee.merge_points.size();
+    get_root().inlined_size += cost;
   }
   return *child;
 }

@@ -27,8 +27,9 @@ struct Block {
 struct Scope {
   const Code& get_code() const;
   Scope& get_root() { return parent == nullptr ? *this : parent->get_root(); }
-  /// Returns the scope of `callee` when it is inlined at instruction `index` of this one.
-  Scope& ensure_child(int index, CodeInfo& callee);
+  /// Returns the scope of `callee` when it is inlined at instruction `index` of this one. A new
+  /// scope adds `cost` to the root's `inlined_size`.
+  Scope& ensure_child(int index, CodeInfo& callee, size_t cost);
 
   CodeInfo* info = nullptr;
   Scope* parent = nullptr;
@@ -51,6 +52,8 @@ struct CodeInfo {
 
   CodeInfo(const Code& source, const uint8_t* cell);
 
+  /// In instructions.
+  size_t get_size() const { return merge_points.size(); }
   /// Returns the root scope for calls with `signature`, or the general one if there are too many.
   Scope& ensure_root(const Signature& signature = {});
 
@@ -58,7 +61,7 @@ struct CodeInfo {
   /// Holds the Code's Value while it lives and 0 afterwards, so that no guard accepts another Code
   /// at the same address.
   const uint8_t* guard_cell;
-  /// For each instruction, whether it has several predecessors or is a kLoop.
+  /// For each instruction, whether it has several predecessors.
   std::vector<bool> merge_points;
   /// The sample at the last kReturn that was compiled, if it was a number.
   Value result_sample = kAbsent;

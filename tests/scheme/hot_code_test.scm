@@ -20,6 +20,11 @@
 (define (get-rate) 2.5)
 (check-equal (repeat-call sum-rates) 5.0)
 
+;; One call site passes a float to hundreds of different procedures.
+(let ((adders (list-tabulate 300 (lambda (addend)
+                                   (eval `(lambda (x) (+ x ,addend)) (interaction-environment))))))
+  (check-equal (repeat-call (lambda () (fold (lambda (add sum) (add sum)) 0.5 adders))) 44850.5))
+
 ;; The stack overflows, and collections run, while frames hold floats and new pairs.
 (define (sum-deeply depth)
   (if (= depth 0)
