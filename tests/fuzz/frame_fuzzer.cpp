@@ -25,10 +25,13 @@ class ProcessServices final : private SignalHost, private MigrationHost, private
  private:
   bool has_process(GlobalId pid) override { return pid.serial % 2 == 0; }
   bool deliver_signal(const RoutedSignal& signal, ByteView, const Dependencies&) override {
+    if (signal.kind == SignalKind::kExit) broken_links_.emplace(signal.target, signal.sender);
     return has_process(signal.target);
   }
   void spawn_process(const RoutedSignal&, ByteView, const Dependencies&, bool) override {}
-  bool is_watch_held(const RoutedSignal&) override { return true; }
+  bool is_watch_held(const RoutedSignal& watch) override {
+    return !broken_links_.contains({watch.sender, watch.target});
+  }
   void wake_sender(GlobalId) override {}
   void report_loss(GlobalId, GlobalId, NodeId) override {}
   void set_direct_delivery(GlobalId, bool) override {}
@@ -50,6 +53,7 @@ class ProcessServices final : private SignalHost, private MigrationHost, private
   }
 
   std::map<GlobalId, CountedHandle> handles_;
+  std::set<std::pair<GlobalId, GlobalId>> broken_links_;
   SignalRouter router_;
   Migration migration_;
   ReferenceService references_;
