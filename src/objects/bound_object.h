@@ -54,7 +54,7 @@ class BoundObject : public NodeObject, public BoundHandle {
   virtual std::optional<Value> apply(const OperationContext& context, const Operation& operation);
   /// After apply has returned nothing: calls `callback` once, on any thread and with no lock of
   /// this object held, when it is worth trying again.
-  virtual void call_when_ready(std::function<void()> callback) { callback(); }
+  virtual void call_when_ready(std::function<void()>&& callback) { callback(); }
 
   GlobalId get_id() const final { return id_; }
   GlobalId get_key() const { return id_; }

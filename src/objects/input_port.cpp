@@ -172,7 +172,7 @@ Bytes InputPort::exchange_unread(Bytes text) {
   return std::exchange(buffer_, std::move(text));
 }
 
-void InputPort::call_when_ready(std::function<void()> callback) {
+void InputPort::call_when_ready(std::function<void()>&& callback) {
   const std::lock_guard lock(mutex_);
   ready_callbacks_.push_back(std::move(callback));
   if (ready_callbacks_.size() > 1) return;

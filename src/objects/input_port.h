@@ -18,7 +18,7 @@ class InputPort final : public Port {
   static InputPort& open(const std::string& path, bool is_binary);
   ~InputPort() override;
 
-  void call_when_ready(std::function<void()> callback) override;
+  void call_when_ready(std::function<void()>&& callback) override;
   /// Replaces the buffered input with `text` and returns it, for another reader of the descriptor.
   Bytes exchange_unread(Bytes text);
 

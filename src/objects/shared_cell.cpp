@@ -73,7 +73,7 @@ std::optional<Value> SharedCell::apply(const OperationContext& context,
   return result;
 }
 
-void SharedCell::call_when_ready(std::function<void()> callback) {
+void SharedCell::call_when_ready(std::function<void()>&& callback) {
   {
     const std::lock_guard lock(mutex_);
     if (is_updating_) return ready_callbacks_.push_back(std::move(callback));

@@ -53,7 +53,7 @@ class SharedCell final : public BoundObject {
   void end_update();
 
   std::optional<Value> apply(const OperationContext& context, const Operation& operation) override;
-  void call_when_ready(std::function<void()> callback) override;
+  void call_when_ready(std::function<void()>&& callback) override;
   void trace() const override { get_content(); }
 
  private:
