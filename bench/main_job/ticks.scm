@@ -111,4 +111,6 @@
 
 ;; Stops the positions and returns the sum of the feeders' reports.
 (define (collect-tick-reports)
-  (apply map + (map-in-processes (lambda (feeder) (call feeder 'report)) (get-feeders))))
+  (let ((tasks (map (lambda (feeder) (async (current-node) (lambda () (call feeder 'report))))
+                    (get-feeders))))
+    (apply map + (map await tasks))))

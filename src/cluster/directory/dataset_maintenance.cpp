@@ -43,6 +43,11 @@ void DatasetStore::handle_member_change(const Member& /*member*/) {
     entry.second.review_time = services_.endpoint.get_now() + kSettlingDelay;
 }
 
+void DatasetStore::handle_peer_reachable(NodeId peer) {
+  const Member* member = services_.membership.find_member(peer);
+  if (member != nullptr && !member->is_client) handle_member_change(*member);
+}
+
 void DatasetStore::continue_drain(std::vector<std::string>& remaining) {
   for (auto& [name, dataset] : held_) review_holders(dataset);
   if (held_.empty()) return;
@@ -131,14 +136,35 @@ void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& r
     dataset.review_time = {};
     const NodeId leader = std::ranges::min(
         all_holders, {}, [&](NodeId node) { return std::pair(!servers_.is_draining(node), node); });
-    if (self == leader) add_holder(dataset, lasting_holders, false);
+    // A machine that is cut off would otherwise fill its memory with second copies of its own.
+    if (self == leader && servers_.reaches_majority()) add_holder(dataset, lasting_holders, false);
   } else if (servers_.is_draining(self) ||
              (description.is_temporary &&
               services_.endpoint.get_now() - dataset.last_use_time > kUnusedCopyLifetime)) {
     if (!lasting_holders.empty()) release_dataset(description.name);
+  } else if (is_surplus_holder(description, lasting_holders)) {
+    release_dataset(description.name);
   } else if (is_hot && all_holders.size() < kMaxHolderCount) {
     add_holder(dataset, all_holders, true);
   }
+}
+
+// A healed partition brings back holders that were replaced. Only nodes with lower ids make this
+// one unnecessary, so the holders cannot all leave.
+bool DatasetStore::is_surplus_holder(const Description& description,
+                                     const std::vector<NodeId>& lasting_holders) const {
+  if (description.has_fixed_holders || description.is_temporary) return false;
+  const Member& self = services_.membership.get_self();
+  std::set<std::string> machines;
+  size_t lower_count = 0;
+  for (const NodeId node : lasting_holders) {
+    const Member* member = services_.membership.find_member(node);
+    if (node >= self.id || member == nullptr) continue;
+    machines.insert(member->machine);
+    ++lower_count;
+  }
+  return lower_count >= description.required_holder_count &&
+         (machines.size() >= description.required_holder_count || machines.contains(self.machine));
 }
 
 void DatasetStore::add_holder(HeldDataset& dataset, const std::vector<NodeId>& existing,

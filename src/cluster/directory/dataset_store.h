@@ -39,6 +39,7 @@ class DatasetStore final : public Service {
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_peer_exit(NodeId peer) override;
+  void handle_peer_reachable(NodeId peer) override;
   void handle_member_change(const Member& member) override;
   void continue_drain(std::vector<std::string>& remaining) override;
 
@@ -91,6 +92,8 @@ class DatasetStore final : public Service {
   void evict_cached_datasets();
   void review_holders(HeldDataset& dataset);
   void adjust_holders(HeldDataset& dataset, const DirectoryRecord& record);
+  bool is_surplus_holder(const Description& description,
+                         const std::vector<NodeId>& lasting_holders) const;
   void add_holder(HeldDataset& dataset, const std::vector<NodeId>& existing, bool is_temporary);
 
   ClusterServices services_;

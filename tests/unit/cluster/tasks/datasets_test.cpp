@@ -39,6 +39,32 @@ TEST(Datasets, HaveHoldersOnTwoMachinesAlsoAfterOneIsLost) {
   }
 }
 
+TEST(Datasets, AreNotCopiedWithinAMinorityAndLoseSurplusHoldersAfterAPartition) {
+  TaskCluster cluster(9, 3);
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, std::to_string(index), "value"));
+  }
+  const auto is_in_minority = [&](const TaskNode* server) {
+    return server->node.membership.get_self().machine ==
+           cluster.servers[0]->node.membership.get_self().machine;
+  };
+  for (const TaskNode* first : cluster.servers) {
+    for (const TaskNode* second : cluster.servers) {
+      if (is_in_minority(first) != is_in_minority(second))
+        cluster.network.block_link(first->get_id(), second->get_id());
+    }
+  }
+  cluster.network.crash_node(cluster.client->node);
+  cluster.network.run_for(30s);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_LE(std::ranges::count_if(cluster.list_holders(std::to_string(index)), is_in_minority),
+              1);
+  }
+  cluster.network.heal_partitions();
+  cluster.network.run_for(30s);
+  for (int index = 0; index < 20; ++index) expect_two_machines(cluster, std::to_string(index));
+}
+
 TEST(Datasets, KeepTheirValueAfterADropAndAreDroppedOnlyByTheirOwner) {
   TaskCluster cluster(5);
   EXPECT_THAT(cluster.fetch_dataset(*cluster.client, "a"), HasSubstr("does not exist"));
