@@ -2,7 +2,7 @@
 # Usage: fuzz.sh [SECONDS [TARGET...]]
 # Runs each libFuzzer target of tests/fuzz (reader, value, verifier, frame) for SECONDS, by default
 # 10, under AddressSanitizer and UndefinedBehaviorSanitizer. Corpora and failing inputs are kept in
-# build-fuzz.
+# build-fuzz. SEED selects the random seed.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 seconds=${1:-10}
@@ -22,5 +22,5 @@ cat ../tests/scheme/*/*.scm | split --lines=20 --suffix-length=4 - corpus/reader
 export ASAN_OPTIONS=detect_leaks=0
 for target in "${targets[@]}"; do
   tests/fuzz/"$target"_fuzzer -max_total_time="$seconds" -max_len=2048 -timeout=30 -verbosity=0 \
-    -print_final_stats=1 -artifact_prefix="$target-" corpus/"$target"
+    -seed="${SEED:-1}" -print_final_stats=1 -artifact_prefix="$target-" corpus/"$target"
 done
