@@ -41,22 +41,41 @@ const DatasetLocation* DatasetLocator::find_location(const std::string& name) {
 void DatasetLocator::refresh_location(const std::string& name, CompletionCallback on_done) {
   std::vector<CompletionCallback>& waiting_callbacks = entries_[name].waiting_callbacks;
   waiting_callbacks.push_back(std::move(on_done));
-  if (waiting_callbacks.size() > 1) return;
-  const auto handle_record = [this, name](const std::optional<DirectoryRecord>& record) {
+  if (waiting_callbacks.size() == 1) start_lookup(name);
+}
+
+void DatasetLocator::start_lookup(const std::string& name) {
+  const auto initial_count = std::ssize(entries_[name].waiting_callbacks);
+  const auto handle_record = [=, this](const std::optional<DirectoryRecord>& record) {
     const std::optional<Failure> failure = apply_record(name, record);
     if (failure) invalidate_location(name);
-    const auto callbacks = std::exchange(entries_[name].waiting_callbacks, {});
-    if (!entries_[name].location) entries_.erase(name);
+    Entry& entry = entries_[name];
+    auto callbacks = std::exchange(entry.waiting_callbacks, {});
+    const bool is_invalid_name = failure && failure->kind == FailureKind::kInvalidName;
+    if (is_invalid_name && std::ssize(callbacks) > initial_count) {
+      // A put may have returned between the registrars' answers and the later calls.
+      entry.waiting_callbacks.assign(callbacks.begin() + initial_count, callbacks.end());
+      callbacks.resize(initial_count);
+      start_lookup(name);
+    } else if (!entry.location) {
+      entries_.erase(name);
+    }
     for (const CompletionCallback& callback : callbacks) callback(failure);
   };
-  directory_.look_up_key(kDatasetKeyPrefix + name, handle_record, Duration::zero());
+  directory_.look_up_name(kDatasetKeyPrefix + name, handle_record, Duration::zero());
 }
 
 std::optional<Failure> DatasetLocator::apply_record(const std::string& name,
                                                     const std::optional<DirectoryRecord>& record) {
   const std::optional<DatasetLocation>& previous = entries_[name].location;
   const NodeId old_holder = previous && !previous->holders.empty() ? previous->holders[0] : kNoNode;
-  if (!record || (previous && record->binding.state < BindingState::kStored)) {
+  // Becoming a holder during the lookup also sets `previous`.
+  const bool was_located = entries_[name].refresh_time != Instant();
+  if (!record && !previous) {
+    return Failure{FailureKind::kHoldersLost,
+                   "cannot look up dataset " + name + ": too few servers are reachable"};
+  }
+  if (!record || (was_located && record->binding.state < BindingState::kStored)) {
     return make_holders_lost_failure(name, old_holder);
   }
   if (auto failure = check_dataset_state(name, record->binding.state)) return failure;

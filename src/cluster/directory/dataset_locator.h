@@ -44,6 +44,7 @@ class DatasetLocator {
     std::vector<CompletionCallback> waiting_callbacks;  // Not empty while a lookup is in flight.
   };
 
+  void start_lookup(const std::string& name);
   std::optional<Failure> apply_record(const std::string& name,
                                       const std::optional<DirectoryRecord>& record);
 

@@ -168,14 +168,20 @@ const Payload* DatasetStore::find_held_value(const std::string& name) const {
 void DatasetStore::fetch_dataset(const std::string& name, FetchCallback on_done) {
   if (const Payload* value = find_held_value(name)) return on_done(*value);
   const DatasetLocation* location = services_.locator.find_location(name);
-  if (const auto cached = cached_.find(name); cached != cached_.end() && location != nullptr) {
+  if (location == nullptr) {
+    return services_.locator.refresh_location(name, [=, this](const auto& failure) {
+      if (!failure) return fetch_dataset(name, on_done);
+      cached_.erase(name);
+      on_done(*failure);
+    });
+  }
+  if (const auto cached = cached_.find(name); cached != cached_.end()) {
     cached->second.last_use_time = services_.endpoint.get_now();
     return on_done(cached->second.value);
   }
   std::vector<FetchCallback>& callbacks = fetches_[name];
   callbacks.push_back(std::move(on_done));
   if (callbacks.size() > 1) return;
-  if (location == nullptr) return locate_and_fetch(name);
   fetch_from_holders(name, *location, false);
 }
 

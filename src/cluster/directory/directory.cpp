@@ -230,6 +230,16 @@ void Directory::look_up_key(const std::string& key, LookupCallback on_done, Dura
   }
 }
 
+void Directory::look_up_name(const std::string& key, const LookupCallback& on_done,
+                             Duration grace_period) {
+  const bool had_majority = servers_.reaches_majority();
+  const auto handle_record = [=, this](const std::optional<DirectoryRecord>& record) {
+    const bool is_stored = record && record->binding.state >= BindingState::kStored;
+    on_done(is_stored || (had_majority && servers_.reaches_majority()) ? record : std::nullopt);
+  };
+  look_up_key(key, handle_record, grace_period);
+}
+
 void Directory::handle_lookup(ReplyAddress address, ByteView request) {
   const std::string key(request);
   const DirectoryRecord record = get_live_record(key);

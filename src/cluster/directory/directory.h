@@ -44,6 +44,10 @@ class Directory final : public Service {
   /// the first answer with an entry, the others get `grace_period` to arrive.
   void look_up_key(const std::string& key, LookupCallback on_done,
                    Duration grace_period = kLookupGracePeriod);
+  /// As look_up_key(), but reports a name as not stored only with a majority of the servers: the
+  /// registrars that a minority selects may never have seen it.
+  void look_up_name(const std::string& key, const LookupCallback& on_done,
+                    Duration grace_period = kLookupGracePeriod);
   /// Asks every server for the keys with `prefix` that it announces. The prefix is removed.
   void list_keys(const std::string& prefix, std::function<void(std::set<std::string>)> on_done);
 

@@ -70,7 +70,7 @@ void JobClient::query_job(const std::string& name, JobQuery query, const QueryCa
                                       on_done(JobRecord::read(reader, std::move(value)));
                                     });
   };
-  services_.directory.look_up_key(kJobKeyPrefix + name, ask_keeper);
+  services_.directory.look_up_name(kJobKeyPrefix + name, ask_keeper);
 }
 
 }  // namespace alate

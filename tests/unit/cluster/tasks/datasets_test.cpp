@@ -116,9 +116,23 @@ TEST(Datasets, AreNotBoundByAMinority) {
   EXPECT_THAT(cluster.put_dataset(*cluster.servers[4], "a", "minority").value().message,
               HasSubstr("majority"));
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "first"));
+  EXPECT_THAT(cluster.fetch_dataset(*cluster.servers[4], "a"), HasSubstr("too few servers"));
   cluster.network.heal_partitions();
   ASSERT_TRUE(cluster.network.run_until_converged());
   EXPECT_EQ(cluster.fetch_dataset(*cluster.servers[4], "a"), "first");
+}
+
+TEST(Datasets, AreFoundByAReadThatJoinsALookupFromBeforeThePut) {
+  TaskCluster cluster(3);
+  TaskNode& reader = cluster.add_client();
+  ASSERT_THAT(cluster.fetch_dataset(reader, "a"), HasSubstr("does not exist"));
+  reader.datasets.fetch_dataset("a", [](const auto&) {});
+  cluster.network.run_for(50us);
+  cluster.network.pause_node(reader.node);
+  cluster.network.run_for(100ms);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  cluster.network.schedule_event(1ms, [&] { cluster.network.resume_node(reader.node); });
+  EXPECT_EQ(cluster.fetch_dataset(reader, "a"), "value");
 }
 
 TEST(Datasets, ReportTheLossOfEveryHolderAndCanBeRestored) {
