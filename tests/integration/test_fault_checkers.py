@@ -179,6 +179,8 @@ def build_exit_report(report):
            make_operation("nodes", 1, 2, [], expected=["b"]), make_operation("map", 1, 2, UNKNOWN))
 @add_cases(tasks.check_answers, make_operation("job", 1, 2, [4, 15], inputs=[2, 32]),
            make_operation("job", 1, 2, [15, 4], inputs=[2, 32]))
+@add_cases(failures.check_groups, make_operation("group-change", 1, 2),
+           make_operation("group-change", 1, 2, False))
 def build_final_round(events):
     return History(make_actor("", events, final=True))
 

@@ -68,6 +68,12 @@ def check_false_failures(history):
                     yield f"no fault explains the absence of {node} from {operation}"
 
 
+def check_groups(history):
+    for operation in history.select_operations("group-change"):
+        if operation.result is False and not find_recent_faults(history, operation):
+            yield f"another node did not see {operation}"
+
+
 def find_report_deadline(history, operation, fault):
     """Returns the time by which `operation` must have completed because of `fault`, or None."""
     nodes = (operation.node, operation.arguments["peer"])

@@ -20,6 +20,7 @@
   `((messages 3 ,(lambda (round) (run-message-round round #f)))
     (migration 3 ,(lambda (round) (run-message-round round #t)))
     (membership 1 ,run-membership-round)
+    (groups 1 ,run-group-round)
     ,@(map (lambda (entry)
              (list (car entry) 1
                    (lambda (round)

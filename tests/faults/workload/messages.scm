@@ -126,3 +126,21 @@
                               (lambda (actor)
                                 (record-operation! actor 'nodes (list 'expected servers) nodes)
                                 (watch-node actor)))))
+
+;; Each result says whether another node saw the change once it had returned.
+(define (change-group-membership! actor group joins?)
+  (let ((pid (self))
+        (observer (draw-element actor servers)))
+    (record-operation! actor 'group-change (list 'joins joins? 'observer observer)
+                       (lambda ()
+                         (if joins? (group-join! group) (group-leave! group))
+                         (let ((members (await (async observer (lambda () (group-members group))))))
+                           (eq? joins? (pair? (memv pid members))))))))
+
+(define (run-group-round round)
+  (let ((group (list run-id (actor-name round)))
+        (deadline (draw-deadline round)))
+    (define (run-member actor)
+      (repeat-until actor deadline (* 10 operation-interval)
+                    (lambda (index) (change-group-membership! actor group (even? index)))))
+    (await-actors (spawn-actors round 'member 4 all-nodes #f run-member))))
