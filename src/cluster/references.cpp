@@ -198,6 +198,14 @@ std::vector<BoundReference> ReferenceService::list_exports() const {
   return exports;
 }
 
+std::vector<NodeId> ReferenceService::list_holders() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [peer, holder] : holders_) {
+    if (!holder.grants.empty()) nodes.push_back(peer);
+  }
+  return nodes;
+}
+
 void ReferenceService::continue_drain(std::vector<std::string>& remaining) {
   const std::vector<BoundReference> exports = list_exports();
   for (size_t index = 0; index < std::min(exports.size(), kMaxListedExports); ++index) {

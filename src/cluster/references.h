@@ -36,6 +36,8 @@ class ReferenceService final : public Service {
 
   /// The objects of this node that another node holds.
   std::vector<BoundReference> list_exports() const;
+  /// The nodes that have a grant from this one.
+  std::vector<NodeId> list_holders() const;
 
   void handle_frame(NodeId source, ByteView frame) override;
   void handle_epoch_end(NodeId peer) override;

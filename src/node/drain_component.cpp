@@ -4,6 +4,8 @@
 
 #include "cluster/wire_format.h"
 #include "node/migration_component.h"
+#include "node/node_collector.h"
+#include "node/proxy/reference_component.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
 
@@ -13,12 +15,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::string_view kDrainMethod = "drain";
+constexpr std::string_view kCollectMethod = "drain.collect";
 constexpr Duration kActiveInterval = 10ms;
 constexpr Duration kFinalInterval = 250ms;
 /// Bounds the memory of snapshots, and how long each process stays paused.
 constexpr size_t kMaxDepartureCount = 4096;
 /// Exports that only the departed processes used are released within this time.
 constexpr Duration kExportReleaseTimeout = 3s;
+constexpr Duration kCollectionInterval = 100ms;
 constexpr Duration kLeavingDuration = 300ms;
 constexpr Duration kLateArrivalTimeout = 2s;
 
@@ -42,6 +46,11 @@ DrainComponent::DrainComponent(Node& node) : node_(node) {
       std::string(kDrainMethod), [this](ReplyAddress address, ByteView request) {
         set_draining(ByteReader(request).read_byte() != 0);
         node_.get_requests().send_reply(address, encode_status(status_));
+      });
+  node.get_requests().register_method(
+      std::string(kCollectMethod), [this](ReplyAddress address, ByteView) {
+        node_.get_component<NodeCollector>().request_cycle(
+            [this, address] { node_.get_requests().send_reply(address, {}); });
       });
 }
 
@@ -86,8 +95,23 @@ void DrainComponent::continue_drain() {
   if (!was_complete && status_.remaining.empty()) node_.get_membership().publish_self();
   status_.is_blocked =
       destinations.empty() || endpoint.get_now() - last_progress_time_ > kExportReleaseTimeout;
+  if (!immovable.empty() && immovable.size() == status_.remaining.size() && !status_.is_blocked)
+    collect_remote_proxies();
   timer_ = endpoint.start_timer(status_.is_final() ? kFinalInterval : kActiveInterval,
                                 [this] { continue_drain(); });
+}
+
+/// The holders' periodic collections can take longer than kExportReleaseTimeout.
+void DrainComponent::collect_remote_proxies() {
+  for (const NodeId holder :
+       node_.get_component<ReferenceComponent>().get_service().list_holders()) {
+    if (!collecting_holders_.insert(holder).second) continue;
+    node_.get_requests().send_request(
+        holder, kCollectMethod, {}, [this, holder](std::optional<ByteView>) {
+          node_.get_endpoint().start_timer(kCollectionInterval,
+                                           [this, holder] { collecting_holders_.erase(holder); });
+        });
+  }
 }
 
 std::vector<NodeId> DrainComponent::list_destinations() {

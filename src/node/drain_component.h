@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,11 +36,13 @@ class DrainComponent {
 
  private:
   void continue_drain();
+  void collect_remote_proxies();
   std::vector<NodeId> list_destinations();
   void evict_processes(const std::vector<NodeId>& destinations);
 
   Node& node_;
   DrainStatus status_;
+  std::set<NodeId> collecting_holders_;
   TimerId timer_;
   Instant last_progress_time_;
   std::vector<GlobalId> unvisited_pids_;

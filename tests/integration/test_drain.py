@@ -48,6 +48,14 @@ def test_drain_lists_a_referenced_cell(cluster):
     assert repl.evaluate("(box-add! total 1)") == "1"
 
 
+def test_drain_does_not_list_a_cell_that_only_garbage_refers_to(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("(define large-heap (iota 2000000))")  # It is collected rarely.
+    repl.evaluate("(define total (await (async 'n1 (lambda () (box 0)))))")
+    repl.evaluate("(collect-garbage) (define total #f)")
+    assert cluster.run_client("drain", "n1").stdout == "n1 is drained\n"
+
+
 def test_drain_rejects_an_unknown_name(cluster):
     result = cluster.run_client("drain", "n0", "absent", check=False)
     assert (result.returncode, result.stderr) == (1, "alate: no live server is named absent\n")
