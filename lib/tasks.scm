@@ -48,17 +48,18 @@
 (define (%call-at-task-home task operation)
   (let ((result (operation %task-proxy-marker)))
     (if (eq? result %task-proxy-marker)
-        (match (call (spawn (node-of task) (%make-task-delegate (self) operation)) #f)
+        (match (call (spawn (node-of task) (%make-task-delegate (self) task operation)) #f)
           (('returned . value) value)
           (('raised . object) (raise object)))
         result)))
 
-(define (%make-task-delegate caller operation)
+;; A drain may move the delegate away from the home before it runs.
+(define (%make-task-delegate caller task operation)
   (lambda ()
     (monitor caller)
     (recv (('call from _)
            (reply from (guard (object (#t (cons 'raised object)))
-                         (cons 'returned (operation #f)))))
+                         (cons 'returned (%call-at-task-home task operation)))))
           (('down . _) #f))))
 
 ;; Runs one task per position of `lists`, up to the end of the shortest. (add-task! group elements)

@@ -8,6 +8,7 @@
 #include "heap/condition.h"
 #include "objects/bound_object.h"
 #include "process/snapshot.h"
+#include "value/identity.h"
 
 namespace alate {
 namespace {
@@ -79,11 +80,12 @@ void cancel_group(const TaskGroupPtr& group) {
   get_task_component().get_dispatcher().cancel_group(group);
 }
 
-/// `marker` is #f on the node that has the name of the proxy's home, which has then restarted.
+/// Returns `marker`, unless this node is a later incarnation of the home of `task`.
 Value report_proxy(Value task, Value marker) {
-  if (!marker.is_false()) return marker;
-  throw_node_down_error(get_node().get_node_name(BoundObject::from_value(task).get_id().node),
-                        ErrorOutcome::kUnknown);
+  const std::string home(get_node().get_node_name(BoundObject::from_value(task).get_id().node));
+  if (home == get_symbol_name(get_local_node_name()))
+    throw_node_down_error(home, ErrorOutcome::kUnknown);
+  return marker;
 }
 
 Value cancel_task(Value task, Value proxy_marker) {

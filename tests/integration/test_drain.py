@@ -56,6 +56,15 @@ def test_drain_does_not_list_a_cell_that_only_garbage_refers_to(cluster):
     assert cluster.run_client("drain", "n1").stdout == "n1 is drained\n"
 
 
+def test_task_is_awaited_while_its_home_drains(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("(define task (await (async 'n1 (lambda () (async (lambda () 1))))))")
+    drain = cluster.alate.start_process("drain", *cluster.client_options, "--timeout", 2, "n1")
+    while drain.poll() is None:
+        assert repl.evaluate("(apply + (parallel-map await (make-list 2000 task)))") == "2000"
+    assert "task" in cluster.run_client("drain", "n1", check=False).stderr
+
+
 def test_drain_rejects_an_unknown_name(cluster):
     result = cluster.run_client("drain", "n0", "absent", check=False)
     assert (result.returncode, result.stderr) == (1, "alate: no live server is named absent\n")
