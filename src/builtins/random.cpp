@@ -1,6 +1,7 @@
 #include <xxhash.h>
 
 #include "data/arithmetic.h"
+#include "data/number_text.h"
 #include "math/functions.h"
 #include "math/random_generator.h"
 #include "process/scheduler.h"
@@ -25,10 +26,10 @@ uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text
 
 uint64_t convert_key_atom(Value atom) {
   if (atom.is_fixnum()) return atom.get_fixnum();
+  if (is_exact_integer(atom)) return hash_text("#x" + format_number(atom, 16));
   if (is_symbol(atom)) return hash_text(get_symbol_name(atom));
   if (StringRef::matches(atom)) return hash_text(encode_utf8(StringRef(atom)));
-  throw_type_error("an exact integer of at most 62 bits, a symbol, a string or a list of them",
-                   atom);
+  throw_type_error("an exact integer, a symbol, a string or a list of them", atom);
 }
 
 /// Converts a seed or a stream to half of a Philox key. The mapping is fixed for all releases.

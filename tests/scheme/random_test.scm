@@ -50,3 +50,6 @@
 (let ((parent (self)))
   (for-each (lambda (index) (spawn (lambda () (send parent (random-real))))) (iota 20))
   (check-equal (length (delete-duplicates (draw-list 20 (lambda () (recv))))) 20))
+
+(check-equal (draw-first #x9E3779B97F4A7C15) (draw-first (+ #x9E3779B97F4A7C14 1)))
+(check-equal (length (delete-duplicates (map draw-first (list 0 (expt 2 64) (- (expt 2 64)))))) 3)
