@@ -30,6 +30,12 @@
   (%run-program (%compile-file path (%get-import-sets environment) '()))
   (if #f #f))
 
+(define (%warn-of-stale-closure closure-name name)
+  (write-string
+   (format "warning: the closure ~a keeps the previous meaning of ~a; define ~a again~%"
+           closure-name name closure-name)
+   (current-error-port)))
+
 (define (%get-import-sets environment)
   (cond ((%environment? environment) (%environment-import-sets environment))
         (environment (error "expected an environment, but got" environment))

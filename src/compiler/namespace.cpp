@@ -28,6 +28,25 @@ bool contains_private_object(const Syntax& datum, std::unordered_set<const Synta
   return std::ranges::any_of(datum.items, has_object) || (datum.tail && has_object(datum.tail));
 }
 
+void add_references(Expression& expression, std::set<Denotation>& references) {
+  visit_expressions(expression, [&](const Expression& part) {
+    if (part.builtin) references.insert(part.builtin);
+    if (part.global) references.insert(part.global);
+  });
+}
+
+/// Adds the built-ins and top-level variables that the lambdas inside `expression` use.
+void add_lambda_references(Expression& expression, std::set<Denotation>& references) {
+  check_stack_depth(expression.position);
+  if (expression.is_lambda()) return add_references(expression, references);
+  for (Expression* operand : expression.operands) add_lambda_references(*operand, references);
+}
+
+Value get_variable_content(BindingTable bindings, const GlobalVariable& variable) {
+  if (!variable.binding_index) return kUnbound;
+  return BindingRef(bindings.get_elements()[*variable.binding_index]).get_content();
+}
+
 }  // namespace
 
 /// Turns the expanded forms of one file or REPL input into closures in the heap.
@@ -239,9 +258,15 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   for (const Syntax* import_set : new_imports) import_library(context, *import_set);
   context.scan_forms(forms);
   const std::vector<Expression*> new_forms = context.expand_deferred_forms();
-  for (Expression* form : new_forms) record_procedure_source(context, *form);
+  for (const Expression* form : new_forms) {
+    if (form->kind != kGlobalDefinition) continue;
+    procedure_sources_.erase(form->global);
+    closure_references_.erase(form->global);
+  }
   std::vector<Expression*> all_forms =
-      expand_dependent_procedures(bindings, context.get_shadowed_builtins());
+      expand_dependent_procedures(bindings, context.get_replaced_variables());
+  add_stale_closure_warnings(arena, bindings, context.get_replaced_variables(), all_forms);
+  for (Expression* form : new_forms) record_procedure_source(context, *form);
   all_forms.insert(all_forms.end(), new_forms.begin(), new_forms.end());
   const VectorRef thunks = Linker(*this, heap, bindings, arena).link_forms(std::move(all_forms));
   environment_scopes_[key] = scope;
@@ -253,29 +278,50 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
 
 void Namespace::record_procedure_source(const TopLevelContext& context, Expression& form) {
   if (form.kind != kGlobalDefinition) return;
-  procedure_sources_.erase(form.global);
   const auto* expand_definition = context.find_definition_source(&form);
+  std::set<Denotation> references;
+  if (expand_definition) add_lambda_references(form, references);
+  if (references.empty()) return;
   const ExpressionKind kind = form.operands[0]->kind;
   // A form from `eval` has no file, and may point into the heap.
-  if (!expand_definition || !form.position.file || (kind != kLambda && kind != kCaseLambda)) return;
-  ProcedureSource& source = procedure_sources_[form.global] = {
-      context.get_expander().get_arena().shared_from_this(), expand_definition, &form};
-  visit_expressions(form, [&](const Expression& part) { source.builtins.insert(part.builtin); });
+  if (form.position.file && (kind == kLambda || kind == kCaseLambda)) {
+    procedure_sources_[form.global] = {context.get_expander().get_arena().shared_from_this(),
+                                       expand_definition, &form, std::move(references)};
+  } else if (&context.get_expander().get_scope() == &main_scope_) {
+    closure_references_[form.global] = std::move(references);
+  }
+}
+
+void Namespace::add_stale_closure_warnings(Arena& arena, BindingTable bindings,
+                                           const std::vector<Denotation>& replaced,
+                                           std::vector<Expression*>& forms) const {
+  const ExpressionBuilder builder(arena, {});
+  for (const Denotation& denotation : replaced) {
+    for (const auto& [variable, references] : closure_references_) {
+      if (!references.contains(denotation) ||
+          !get_variable_content(bindings, *variable).is_closure())
+        continue;
+      const auto* builtin = get_denoted<BuiltinDefinition>(denotation);
+      const std::string& name =
+          builtin ? builtin->name : std::get<GlobalVariable*>(denotation)->name;
+      forms.push_back(builder.make_builtin_call(
+          "%warn-of-stale-closure",
+          {builder.make_symbol(variable->name), builder.make_symbol(name)}));
+    }
+  }
 }
 
 std::vector<Expression*> Namespace::expand_dependent_procedures(
-    BindingTable bindings, const std::vector<BuiltinDefinition*>& builtins) {
+    BindingTable bindings, const std::vector<Denotation>& replaced) {
   std::vector<Expression*> definitions;
-  if (builtins.empty()) return definitions;
+  if (replaced.empty()) return definitions;
   for (auto& [variable, source] : procedure_sources_) {
-    if (source.code.get_value().is_false() ||
-        std::ranges::find_first_of(builtins, source.builtins) == builtins.end())
-      continue;
-    const Value content =
-        BindingRef(bindings.get_elements()[variable->binding_index.value_or(0)]).get_content();
+    if (std::ranges::find_first_of(replaced, source.references) == replaced.end()) continue;
+    const Value content = get_variable_content(bindings, *variable);
     if (content.is_closure() &&
         ClosureRef(content).get_code().get_value() == source.code.get_value()) {
       source.definition = (*source.expand_definition)();
+      add_references(*source.definition, source.references);
       definitions.push_back(source.definition);
     }
   }

@@ -43,27 +43,33 @@ class Namespace {
  private:
   class Linker;
 
-  /// Built-ins are constants in compiled code. So that a top-level procedure still sees a later
-  /// definition of a built-in's name, it is compiled again from this.
+  /// Compiled code refers directly to a built-in or a library's variable. When its name is defined
+  /// or imported again, each top-level procedure that uses it is compiled again from this.
   struct ProcedureSource {
     std::shared_ptr<Arena> arena;
     const DefinitionContext::DeferredExpression* expand_definition;
     Expression* definition;  ///< Its latest result.
-    std::set<const BuiltinDefinition*> builtins;
+    std::set<Denotation> references;
     Pinned code;  ///< The source is obsolete once the variable holds other code.
   };
 
   size_t allocate_binding_index(const GlobalVariable& variable, bool is_named);
   void record_procedure_source(const TopLevelContext& context, Expression& form);
-  /// Returns fresh definitions of the procedures that name any of `builtins`.
-  std::vector<Expression*> expand_dependent_procedures(
-      BindingTable bindings, const std::vector<BuiltinDefinition*>& builtins);
+  /// Returns fresh definitions of the procedures that use any of `replaced`.
+  std::vector<Expression*> expand_dependent_procedures(BindingTable bindings,
+                                                       const std::vector<Denotation>& replaced);
+  /// Adds to `forms` a warning for each closure that keeps using one of `replaced`.
+  void add_stale_closure_warnings(Arena& arena, BindingTable bindings,
+                                  const std::vector<Denotation>& replaced,
+                                  std::vector<Expression*>& forms) const;
 
   Value id_;
   LibraryRegistry libraries_;
   TopLevelScope main_scope_{libraries_, "", true};
   std::map<std::string, TopLevelScope*> environment_scopes_;
   std::map<const GlobalVariable*, ProcedureSource> procedure_sources_;
+  /// What the lambdas inside any other definition use. Evaluating it again could repeat an effect.
+  std::map<const GlobalVariable*, std::set<Denotation>> closure_references_;
   /// By binding index. After a migration, one with no name in the main scope is null until the
   /// compilation that made it is replayed.
   std::vector<const GlobalVariable*> variables_;

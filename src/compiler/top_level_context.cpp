@@ -18,7 +18,6 @@ void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpressio
   GlobalVariable* variable = &scope_.get_variable(identifier);
   if (auto* builtin = get_denoted<BuiltinDefinition>(scope_.find_denotation(identifier))) {
     variable->shadowed_builtin = builtin;
-    shadowed_builtins_.push_back(builtin);
   }
   add_keyword(identifier, variable);
   const ExpressionBuilder builder = get_expander().get_builder(identifier);
@@ -40,8 +39,11 @@ void TopLevelContext::add_keyword(const Syntax& identifier, Denotation denotatio
   const bool shadows_builtin = get_denoted<GlobalVariable>(denotation) &&
                                previous == find_builtin_denotation(identifier.text);
   const bool is_sequential = is_bound(previous) && !shadows_builtin;
-  const auto* variable = get_denoted<GlobalVariable>(denotation);
-  has_changed_syntax_ |= is_sequential || !variable || variable != &scope_.get_variable(identifier);
+  const Denotation own_variable = &scope_.get_variable(identifier);
+  has_changed_syntax_ |= is_sequential || denotation != own_variable;
+  const Denotation replaced = is_bound(previous) ? previous : own_variable;
+  if (replaced != denotation && !is_keyword_denotation(denotation))
+    replaced_variables_.push_back(replaced);
   rebindings_.push_back({&identifier, TopLevelEntry(previous), is_sequential});
   scope_.bind_identifier(identifier, denotation);
   steps_.emplace_back([this, &identifier, denotation] {

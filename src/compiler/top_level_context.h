@@ -28,9 +28,8 @@ class TopLevelContext final : public DefinitionContext {
     const auto found = definition_sources_.find(definition);
     return found == definition_sources_.end() ? nullptr : found->second;
   }
-  const std::vector<BuiltinDefinition*>& get_shadowed_builtins() const {
-    return shadowed_builtins_;
-  }
+  /// The built-ins and variables whose names now mean another variable.
+  const std::vector<Denotation>& get_replaced_variables() const { return replaced_variables_; }
   /// Whether a macro or an imported name has been bound or replaced.
   bool has_changed_syntax() const { return has_changed_syntax_; }
 
@@ -52,7 +51,7 @@ class TopLevelContext final : public DefinitionContext {
   TopLevelScope& scope_;
   std::vector<DeferredExpression> steps_;  // One that only rebinds an identifier returns null.
   std::map<const Expression*, const DeferredExpression*> definition_sources_;
-  std::vector<BuiltinDefinition*> shadowed_builtins_;
+  std::vector<Denotation> replaced_variables_;
   std::vector<Rebinding> rebindings_;
   std::vector<std::string> open_files_;
   bool has_changed_syntax_ = false;

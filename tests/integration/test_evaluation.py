@@ -165,3 +165,21 @@ def test_copy_of_a_top_level_continuation_finishes_the_program(alate):
 def test_piped_form_of_many_reads(alate):
     source = "(length '(" + "1.5\n" * 200_000 + "))\n(+ 1 2)\n"
     assert alate.run_command("repl", input=source).stdout == "200000\n3\n"
+
+
+def test_existing_procedure_follows_imports_and_definitions(alate):
+    library = """(define-library (rates) (export rate) (import (scheme base))
+                   (begin (define rate {})))
+                 (import (rates)) (get-rate)"""
+    source = ("(define (get-rate) rate)" + library.format(1) + library.format(2)
+              + "(define rate 3) (get-rate)")
+    assert alate.run_command("repl", input=source).stdout == "1\n2\n3\n"
+
+
+def test_closure_that_keeps_a_redefined_builtin_is_reported(alate):
+    source = """(define cached (memoize (lambda (xs) (mean xs))))
+                (define means (map (lambda (xs) (mean xs)) '((1))))
+                (define (mean xs) 0)"""
+    assert alate.run_command("repl", input=source).stderr == (
+        "warning: the closure cached keeps the previous meaning of mean; define cached again\n")
+    assert alate.run_program(source).stderr == ""
