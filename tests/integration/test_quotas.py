@@ -80,7 +80,9 @@ def test_short_request_does_not_wait_for_runnable_processes_of_another_client(al
     # One queue for all clients would need 20 s of time slices for each request.
     assert server.evaluate("""
         (let ((parent (self)))
-          (fold (lambda (index total) (spawn 'server (lambda () (send parent index))) (+ total (recv)))
+          (fold (lambda (index total)
+                  (spawn 'server (lambda () (send parent index)))
+                  (+ total (recv)))
                 0 (iota 100)))""") == "4950"
 
 
