@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLoadDuration = 12s;
-constexpr Duration kSettlingDuration = 30s;
+constexpr Duration kSettlingDuration = 29s;
 
 enum class Action : uint8_t {
   kSend,
@@ -65,6 +65,7 @@ class RandomScenario {
     is_load_running_ = false;
     network_.conditions.loss_probability = 0;
     simulation_.run_receivers(kSettlingDuration);
+    finish_queued_migrations();
 
     simulation_.check_quiescent_state();
     world_.history.check(profile != FaultProfile::kBrokenConnections || world_.node_down_count == 0,
@@ -74,15 +75,28 @@ class RandomScenario {
     simulation_.check_progress();
     simulation_.check_cleanup();
 
-    ScenarioResult result{world_.history.get_violation(), network_.get_trace_hash(),
-                          world_.delivery_count, 0, world_.node_down_count};
-    for (const auto& node : simulation_.get_nodes()) {
-      result.migration_count += node->get_migration().get_arrival_count();
-    }
-    return result;
+    return {world_.history.get_violation(), network_.get_trace_hash(), world_.delivery_count,
+            count_migrations(), world_.node_down_count};
   }
 
  private:
+  uint64_t count_migrations() const {
+    uint64_t count = 0;
+    for (const auto& node : simulation_.get_nodes())
+      count += node->get_migration().get_arrival_count();
+    return count;
+  }
+
+  /// In a large cluster, one process may still be serving hundreds of `migrate!` requests in turn.
+  /// Runs on only while each second completes a migration, and for no more than were requested.
+  void finish_queued_migrations() {
+    const uint64_t max_count = count_migrations() + world_.pids.size();
+    for (uint64_t count = 0; count != count_migrations() && count <= max_count;) {
+      count = count_migrations();
+      simulation_.run_receivers(1s);
+    }
+  }
+
   template <typename Range>
   auto& draw_element(Range& elements) {
     return elements[network_.draw_integer(elements.size())];

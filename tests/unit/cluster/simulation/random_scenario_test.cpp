@@ -17,6 +17,12 @@ TEST(RandomScenarioTest, FixedSeedsKeepEveryPromise) {
   EXPECT_GT(total.node_down_count, 1'000);
 }
 
+TEST(RandomScenarioTest, SeedsThatFoundRareBugsKeepEveryPromise) {
+  for (const uint64_t seed : {208495, 1060677, 1110804}) {
+    EXPECT_EQ(run_random_scenario({.seed = seed}).violation, "") << seed;
+  }
+}
+
 TEST(RandomScenarioTest, LargerClusterKeepsEveryPromise) {
   for (uint64_t seed = 0; seed < 3; ++seed) {
     EXPECT_EQ(run_random_scenario({.seed = seed, .node_count = 50}).violation, "") << seed;
