@@ -9,7 +9,8 @@ namespace alate {
 void NameBinding::merge(const NameBinding& other) {
   using enum BindingState;
   if (other.state == kUnbound || state == kConflicting) return;
-  if (state != kUnbound && (hash != other.hash || other.state == kConflicting)) {
+  if (other.state == kReserved && state != kUnbound) return;
+  if (state >= kStored && (hash != other.hash || other.state == kConflicting)) {
     state = kConflicting;
   } else if (std::pair(generation, state) < std::pair(other.generation, other.state)) {
     *this = other;

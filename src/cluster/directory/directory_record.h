@@ -20,7 +20,8 @@ struct NameBinding {
   std::string user;
   uint64_t generation = 0;  ///< Incremented when the same value is stored again after a drop.
 
-  /// Takes the later state of the two, or kConflicting if their hashes differ.
+  /// Takes the later state of the two, or kConflicting if two different values were stored. A
+  /// reservation conflicts with nothing, because it may be left from a put that failed.
   void merge(const NameBinding& other);
   void write(ByteWriter& writer) const;
   static NameBinding read(ByteReader& reader);

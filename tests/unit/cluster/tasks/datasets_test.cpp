@@ -109,6 +109,25 @@ TEST(Datasets, StayBoundWhenEveryRegistrarIsNew) {
   expect_two_machines(cluster, "a");
 }
 
+TEST(Datasets, StayReadableAfterAFailedPutOfAnotherValue) {
+  TaskCluster cluster(3);
+  TaskNode& isolated = *cluster.servers[2];
+  const std::vector<std::string> names = {"a", "b", "c", "d", "e", "f", "g", "h"};
+  ASSERT_FALSE(cluster.put_dataset(isolated, "earlier", "value"));
+  cluster.network.isolate_node(isolated.get_id());
+  for (const std::string& name : names) {
+    isolated.directory.bind_key(kDatasetKeyPrefix + name, {BindingState::kReserved},
+                                [](const auto& binding) { EXPECT_FALSE(binding); });
+  }
+  cluster.network.run_for(20s);
+  for (const std::string& name : names) {
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, name, "value"));
+  }
+  cluster.network.heal_partitions();
+  cluster.network.run_for(20s);
+  for (const std::string& name : names) EXPECT_EQ(cluster.fetch_dataset(isolated, name), "value");
+}
+
 TEST(Datasets, AreNotBoundByAMinority) {
   TaskCluster cluster(5);
   cluster.network.isolate_node(cluster.servers[4]->get_id());
