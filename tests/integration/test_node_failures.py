@@ -183,3 +183,16 @@ def test_constant_migration_across_pauses_keeps_order_and_every_process(alate):
     wait_until(lambda: repl.evaluate("(define reports (collect-reports)) (list? reports)") == "#t")
     assert repl.evaluate("(append-map cdr reports)") == "()"
     assert repl.evaluate("(every positive? (map car reports))") == "#t"
+
+
+def test_seed_that_restarts_alone_merges_with_the_cluster_again(alate):
+    port = alate.allocate_ports()
+    seed = alate.start_node("seed", port=port)
+    alate.start_node("other", "--join", seed.address)
+    repl = seed.start_repl()
+    wait_for_nodes(repl, "(other seed)")
+    seed.process.kill()
+    seed.process.wait()
+    alate.start_node("seed", port=port)
+    query = "(guard (error ((node-down-error? error) #f)) (await (async 'seed nodes)))"
+    wait_until(lambda: repl.evaluate(query) == "(other seed)")
