@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kSettlingDelay = 300ms;  // New registrars get their entries meanwhile.
 constexpr Duration kUnusedCopyLifetime = 60s;
+// 20 MB/s per machine. Unpaced copies stall the survivors; see journal/fleet-load.md.
+constexpr Duration kReplacementTimePerByte = 50ns;
 constexpr uint64_t kCacheByteLimit = 1 << 30;
 
 // A dataset is hot on a holder if, in this many consecutive intervals, this many of its tasks
@@ -137,7 +139,10 @@ void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& r
     const NodeId leader = std::ranges::min(
         all_holders, {}, [&](NodeId node) { return std::pair(!servers_.is_draining(node), node); });
     // A machine that is cut off would otherwise fill its memory with second copies of its own.
-    if (self == leader && servers_.reaches_majority()) add_holder(dataset, lasting_holders, false);
+    if (self != leader || !servers_.reaches_majority()) return;
+    if (servers_.is_draining(self) || reserve_copy_time(dataset.value)) {
+      add_holder(dataset, lasting_holders, false);
+    }
   } else if (servers_.is_draining(self) ||
              (description.is_temporary &&
               services_.endpoint.get_now() - dataset.last_use_time > kUnusedCopyLifetime)) {
@@ -147,6 +152,23 @@ void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& r
   } else if (is_hot && all_holders.size() < kMaxHolderCount) {
     add_holder(dataset, all_holders, true);
   }
+}
+
+// The nodes of a machine do not coordinate: each takes an equal share of the rate, and starts at a
+// random phase.
+bool DatasetStore::reserve_copy_time(const Payload& value) {
+  const Membership& membership = services_.membership;
+  const int64_t node_count =
+      std::ranges::count(membership.get_servers(), membership.get_self().machine, &Member::machine);
+  const Duration copy_time =
+      kReplacementTimePerByte * node_count * compute_payload_size(value) + 1ns;
+  const Instant now = services_.endpoint.get_now();
+  if (next_copy_time_ + 2 * kMaintenanceInterval < now) {
+    next_copy_time_ = now + Duration(services_.endpoint.generate_random() % copy_time.count());
+  }
+  if (next_copy_time_ > now + kMaintenanceInterval) return false;
+  next_copy_time_ += copy_time;
+  return true;
 }
 
 // A healed partition brings back holders that were replaced. Only nodes with lower ids make this

@@ -94,6 +94,7 @@ class DatasetStore final : public Service {
   void adjust_holders(HeldDataset& dataset, const DirectoryRecord& record);
   bool is_surplus_holder(const Description& description,
                          const std::vector<NodeId>& lasting_holders) const;
+  bool reserve_copy_time(const Payload& value);
   void add_holder(HeldDataset& dataset, const std::vector<NodeId>& existing, bool is_temporary);
 
   ClusterServices services_;
@@ -102,6 +103,7 @@ class DatasetStore final : public Service {
   std::map<std::string, CachedDataset> cached_;
   std::map<std::string, std::vector<FetchCallback>> fetches_;
   std::map<NodeId, uint32_t> placement_counts_;  // The copies that this node has placed.
+  Instant next_copy_time_;
   bool is_maintenance_scheduled_ = false;
 };
 
