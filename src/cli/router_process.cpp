@@ -9,6 +9,7 @@
 #include "cli/child_process.h"
 #include "cli/private_files.h"
 #include "net/attached_transport.h"
+#include "net/cpu_meter.h"
 #include "net/node_id.h"
 #include "net/router_server.h"
 
@@ -30,7 +31,8 @@ RouterServerOptions make_server_options(const ClusterDirectory& directory,
       .router = {.id = configuration.router_id},
       .socket_path = directory.get_router_socket_path(),
       .slot_count = configuration.node_count + size_t{1},
-      .batch_interval = std::chrono::microseconds(configuration.batch_microseconds)};
+      .max_batch_interval = std::chrono::microseconds(configuration.batch_microseconds),
+      .read_cpu_utilization = std::bind_front(&CpuMeter::read_utilization, CpuMeter())};
   const bool uses_tcp = configuration.client_pid == 0;
   if (uses_tcp) options.router.secret = read_private_file(directory.get_secret_path());
   for (int index = 0; index < configuration.node_count; ++index) {

@@ -30,7 +30,7 @@ std::unique_ptr<Stream> create_node_stream(FileDescriptor socket,
 RouterServer::RouterServer(const RouterServerOptions& options)
     : router_(reactor_, *this, options.router),
       id_(options.router.id),
-      batch_interval_(options.batch_interval),
+      batch_policy_(options.max_batch_interval, options.read_cpu_utilization),
       slots_(options.slot_count) {
   reactor_.add_listener(listen_unix(options.socket_path),
                         std::bind_front(&RouterServer::accept_socket, this));
@@ -38,8 +38,9 @@ RouterServer::RouterServer(const RouterServerOptions& options)
 
 void RouterServer::run() {
   while (!is_stopped_) {
-    if (batch_interval_ > Duration::zero() && batch_policy_.should_batch(Clock::now())) {
-      forward_batch();
+    const Duration interval = batch_policy_.select_interval(Clock::now());
+    if (interval > Duration::zero()) {
+      forward_batch(interval);
     } else if (!spin_for_frames()) {
       forward_frames(Duration::max());
     }
@@ -68,10 +69,10 @@ bool RouterServer::spin_for_frames() {
 
 // Delivering first and transmitting a little later lets most replies leave in the same interval.
 // No notification is requested, so the nodes' writes cost no system call.
-void RouterServer::forward_batch() {
+void RouterServer::forward_batch(Duration interval) {
   const Instant start_time = Clock::now();
   forward_frames(Duration::zero(), [](const Connection&) { return false; });
-  const Instant next_batch_deadline = start_time + 2 * batch_interval_;
+  const Instant next_batch_deadline = start_time + 2 * interval;
   for (const Slot& slot : slots_) {
     if (slot.connection == nullptr || !slot.connection->has_unsent_output()) continue;
     slot.connection->send_frame(
@@ -80,10 +81,10 @@ void RouterServer::forward_batch() {
   }
   reactor_.flush_connections(
       [](const Connection& connection) { return connection.is_attached_node; });
-  std::this_thread::sleep_until(start_time + batch_interval_ * 2 / 5);
+  std::this_thread::sleep_until(start_time + interval * 2 / 5);
   forward_frames(Duration::zero(),
                  [](const Connection& connection) { return !connection.is_attached_node; });
-  std::this_thread::sleep_until(start_time + batch_interval_);
+  std::this_thread::sleep_until(start_time + interval);
 }
 
 void RouterServer::stop() {

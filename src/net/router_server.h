@@ -14,8 +14,9 @@ struct RouterServerOptions {
   RouterOptions router;  ///< The address at index i belongs to the node in slot i.
   std::string socket_path;
   size_t slot_count = 0;
-  /// How long frames collect while BatchPolicy selects batching. Zero never batches.
-  Duration batch_interval{};
+  // See BatchPolicy. An interval of zero never batches.
+  Duration max_batch_interval{};
+  std::function<double()> read_cpu_utilization;
 };
 
 /// The body of a machine's router process: a Router whose nodes attach through a Unix socket.
@@ -45,7 +46,7 @@ class RouterServer final : private LocalNodes {
   /// Runs one iteration of the reactor. Returns whether it had events.
   bool forward_frames(Duration timeout, bool (*is_flushed)(const Connection&) = nullptr);
   bool spin_for_frames();
-  void forward_batch();
+  void forward_batch(Duration interval);
 
   void accept_socket(FileDescriptor socket);
   void read_attach_request(int descriptor);
@@ -54,7 +55,6 @@ class RouterServer final : private LocalNodes {
   Reactor reactor_;
   Router router_;
   const RouterId id_;
-  const Duration batch_interval_;
   BatchPolicy batch_policy_;
   int spin_backoff_ = 0;
   int skipped_spin_count_ = 0;
