@@ -32,13 +32,14 @@ COLLECT_REPORTS = """
 (define reports (map (lambda (adder) (recv)) adders))
 (define results (sort (append-map cdr reports) <))
 (define (count-outcome outcome) (count (lambda (report) (eq? (car report) outcome)) reports))
+(define (possible-total? total) (<= 0 (- total (length results)) (count-outcome 'unknown)))
 """
 
 
 def check_history(repl):
     """No position is given twice, and only additions with an unknown outcome leave gaps."""
     assert repl.evaluate("(apply < results)") == "#t"
-    assert repl.evaluate("(<= (- (last results) (length results)) (count-outcome 'unknown))") == "#t"
+    assert repl.evaluate("(possible-total? (last results))") == "#t"
 
 
 def test_a_short_pause_of_the_home_loses_no_addition(cluster):
@@ -62,7 +63,7 @@ def test_a_long_pause_raises_and_the_proxy_works_afterwards(cluster):
     cluster.resume_node("n0")
     check_history(repl)
     wait_until(lambda: repl.evaluate("(unbox cell)"))
-    assert repl.evaluate("(<= 0 (- (unbox cell) (length results)) (count-outcome 'unknown))") == "#t"
+    assert repl.evaluate("(possible-total? (unbox cell))") == "#t"
 
 
 def test_a_restarted_home_does_not_revive_the_cell(cluster):
@@ -98,8 +99,8 @@ def test_exports_are_released_after_the_last_holder(cluster):
           (recv (('call from 'sum) (reply from (apply + (map unbox cells))) (hold cells))
                 (('call from cells) (reply from #t) (hold cells))))
         (define holder (spawn 'n2 (lambda () (hold '()))))
-        (await (async 'n1 (lambda ()
-                            (call holder (await (async 'n0 (lambda () (map box (iota 100))))))))) """)
+        (define (make-cells) (map box (iota 100)))
+        (await (async 'n1 (lambda () (call holder (await (async 'n0 make-cells))))))""")
     collect_everywhere = "(for-each (lambda (node) (await (async node collect-garbage))) (nodes))"
     for _ in range(3):
         repl.evaluate(collect_everywhere)
