@@ -69,6 +69,12 @@ and 49% busy on average (62% on the busiest machine).
 A threshold on the frame rate was rejected without a trial: one pair in ping-pong exceeds any useful threshold,
 and batching would slow it 400 times. `BatchPolicy` counts distinct pairs instead.
 
+That alone batched too eagerly: 150 nodes reading one hot cell on an idle 32-core machine had a 7.5 ms round trip. I
+first scaled the interval by the machine's CPU utilization (commit d1fc466). But a batch job keeps every core busy
+without making frames expensive: on a saturated 32-core machine, 20,000 messages/s had a p50 of 4.4 ms batched and
+1.1 ms unbatched (p99 11.6 and 9.0 ms), and 200,000/s had 6.0 and 2.8 ms (p99 13.1 and 17.7 ms). The interval now
+follows the frame rate per core, which estimates the share of the machine that batching can save.
+
 ### What is left
 
 At 3 million messages/s the router takes 12% of Alate's CPU time and the workers 84%, in a flat profile: context

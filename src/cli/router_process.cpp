@@ -9,9 +9,9 @@
 #include "cli/child_process.h"
 #include "cli/private_files.h"
 #include "net/attached_transport.h"
-#include "net/cpu_meter.h"
 #include "net/node_id.h"
 #include "net/router_server.h"
+#include "process/core_tokens.h"
 
 namespace alate {
 namespace {
@@ -32,7 +32,7 @@ RouterServerOptions make_server_options(const ClusterDirectory& directory,
       .socket_path = directory.get_router_socket_path(),
       .slot_count = configuration.node_count + size_t{1},
       .max_batch_interval = std::chrono::microseconds(configuration.batch_microseconds),
-      .read_cpu_utilization = std::bind_front(&CpuMeter::read_utilization, CpuMeter())};
+      .core_count = count_available_cores()};
   const bool uses_tcp = configuration.client_pid == 0;
   if (uses_tcp) options.router.secret = read_private_file(directory.get_secret_path());
   for (int index = 0; index < configuration.node_count; ++index) {

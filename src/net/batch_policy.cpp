@@ -7,34 +7,31 @@ namespace {
 
 constexpr size_t kMinPairCount = 80;
 constexpr int kMinWindowCount = 4;
-constexpr Duration kSampleInterval = std::chrono::milliseconds(100);
-/// Batching lowers the utilization that selects it, so an unsmoothed sample would oscillate.
-constexpr double kSampleWeight = 0.25;
-// The interval grows from zero to its maximum between these utilizations.
-constexpr double kLowUtilization = 0.2;
-constexpr double kHighUtilization = 0.4;
+/// Batching lowers the rate that selects it, so an unsmoothed rate would oscillate.
+constexpr double kWindowWeight = 0.2;
+// The interval grows from zero to its maximum between these frame rates per core. An unbatched
+// frame costs about 25 microseconds, so they correspond to 5% and 30% of the machine.
+constexpr double kLowFrameRate = 2'000;
+constexpr double kHighFrameRate = 12'000;
 
 }  // namespace
 
-bool BatchPolicy::is_traffic_diffuse(Instant now) {
-  if (now >= window_end_) {
-    const bool is_diffuse = pair_hashes_.count() >= kMinPairCount;
-    const bool was_idle = now > window_end_ + kMinWindowCount * kWindow;
-    diffuse_window_count_ =
-        is_diffuse && !was_idle ? std::min(diffuse_window_count_ + 1, kMinWindowCount) : 0;
-    pair_hashes_.reset();
-    window_end_ = now + kWindow;
-  }
-  return diffuse_window_count_ == kMinWindowCount;
+void BatchPolicy::finish_window(Instant now) {
+  const std::chrono::duration<double> elapsed = now - window_start_;
+  const bool is_diffuse =
+      pair_hashes_.count() >= kMinPairCount && elapsed < kMinWindowCount * kWindow;
+  diffuse_window_count_ = is_diffuse ? std::min(diffuse_window_count_ + 1, kMinWindowCount) : 0;
+  const double frame_rate_per_core = frame_count_ / elapsed.count() / core_count_;
+  frame_rate_per_core_ += kWindowWeight * (frame_rate_per_core - frame_rate_per_core_);
+  pair_hashes_.reset();
+  frame_count_ = 0;
+  window_start_ = now;
 }
 
 Duration BatchPolicy::select_interval(Instant now) {
-  if (max_interval_ == Duration::zero() || !is_traffic_diffuse(now)) return Duration::zero();
-  if (now >= next_sample_time_) {
-    next_sample_time_ = now + kSampleInterval;
-    cpu_utilization_ += kSampleWeight * (read_cpu_utilization_() - cpu_utilization_);
-  }
-  const double scale = (cpu_utilization_ - kLowUtilization) / (kHighUtilization - kLowUtilization);
+  if (now >= window_start_ + kWindow) finish_window(now);
+  if (diffuse_window_count_ < kMinWindowCount) return Duration::zero();
+  const double scale = (frame_rate_per_core_ - kLowFrameRate) / (kHighFrameRate - kLowFrameRate);
   return std::chrono::round<Duration>(max_interval_ * std::clamp(scale, 0.0, 1.0));
 }
 

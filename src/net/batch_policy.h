@@ -1,7 +1,6 @@
 #pragma once
 
 #include <bitset>
-#include <functional>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -14,18 +13,18 @@ namespace alate {
 /// saves a packet and a wake-up per frame. The frame rate alone cannot tell, because one pair in
 /// ping-pong has a high rate and would only be slowed. So the policy counts distinct pairs, and
 /// requires several windows in a row, which a single job's fan-out does not fill. What it saves is
-/// CPU time, so the interval shrinks to zero on a machine that is mostly idle.
+/// CPU time, so the interval grows with the frame rate per core.
 class BatchPolicy {
  public:
   static constexpr Duration kWindow = std::chrono::milliseconds(10);
 
-  /// `read_cpu_utilization` returns the busy fraction of the cores since its previous call.
-  BatchPolicy(Duration max_interval, std::function<double()> read_cpu_utilization)
-      : max_interval_(max_interval), read_cpu_utilization_(std::move(read_cpu_utilization)) {}
+  BatchPolicy(Duration max_interval, size_t core_count)
+      : max_interval_(max_interval), core_count_(core_count) {}
 
   void record_frame(NodeId source, NodeId destination) {
     constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
     pair_hashes_[(source * kMultiplier + destination) * kMultiplier >> (64 - kHashBits)] = true;
+    ++frame_count_;
   }
 
   /// Zero means to forward at once.
@@ -34,15 +33,15 @@ class BatchPolicy {
  private:
   static constexpr int kHashBits = 10;
 
-  bool is_traffic_diffuse(Instant now);
+  void finish_window(Instant now);
 
   Duration max_interval_;
-  std::function<double()> read_cpu_utilization_;
+  size_t core_count_;
   std::bitset<size_t{1} << kHashBits> pair_hashes_;
-  Instant window_end_;
+  size_t frame_count_ = 0;
+  Instant window_start_;
   int diffuse_window_count_ = 0;
-  Instant next_sample_time_;
-  double cpu_utilization_ = 0;  // A moving average.
+  double frame_rate_per_core_ = 0;  // Per second; a moving average.
 };
 
 }  // namespace alate

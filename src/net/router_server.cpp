@@ -30,7 +30,7 @@ std::unique_ptr<Stream> create_node_stream(FileDescriptor socket,
 RouterServer::RouterServer(const RouterServerOptions& options)
     : router_(reactor_, *this, options.router),
       id_(options.router.id),
-      batch_policy_(options.max_batch_interval, options.read_cpu_utilization),
+      batch_policy_(options.max_batch_interval, options.core_count),
       slots_(options.slot_count) {
   reactor_.add_listener(listen_unix(options.socket_path),
                         std::bind_front(&RouterServer::accept_socket, this));

@@ -16,7 +16,7 @@ struct RouterServerOptions {
   size_t slot_count = 0;
   // See BatchPolicy. An interval of zero never batches.
   Duration max_batch_interval{};
-  std::function<double()> read_cpu_utilization;
+  size_t core_count = 1;
 };
 
 /// The body of a machine's router process: a Router whose nodes attach through a Unix socket.

@@ -98,7 +98,6 @@ TEST_F(NetworkTest, RoutersCarryFramesWithinAndBetweenMachines) {
 TEST_F(NetworkTest, BatchingKeepsEveryFrameInOrder) {
   RouterServerOptions options = make_router_options(1);
   options.max_batch_interval = 2ms;
-  options.read_cpu_utilization = [] { return 1.0; };
   options.slot_count = 14;
   options.router.advertised_addresses.resize(options.slot_count, "unused:1");
   const TestRouter router(options);
