@@ -14,12 +14,12 @@ cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 \
   -DALATE_SANITIZE=address,undefined,fuzzer-no-link >/dev/null
 cmake --build build-fuzz -j "${JOBS:-$(nproc)}" --target write_value_seeds "${targets[@]/%/_fuzzer}"
 
+# LeakSanitizer does not scan the shared space, and so misses the pointers in node objects.
+export ASAN_OPTIONS=detect_leaks=0
 cd build-fuzz
 mkdir -p corpus/{reader,value,verifier,frame}
 tests/fuzz/write_value_seeds corpus/value
 cat ../tests/scheme/*/*.scm | split --lines=20 --suffix-length=4 - corpus/reader/seed-
-# LeakSanitizer does not scan the shared space, and so misses the pointers in node objects.
-export ASAN_OPTIONS=detect_leaks=0
 for target in "${targets[@]}"; do
   tests/fuzz/"$target"_fuzzer -max_total_time="$seconds" -max_len=2048 -timeout=30 -verbosity=0 \
     -seed="${SEED:-1}" -print_final_stats=1 -artifact_prefix="$target-" corpus/"$target"
