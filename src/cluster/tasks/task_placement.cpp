@@ -147,12 +147,14 @@ void TaskDispatcher::hedge_tasks(TaskGroup& group, bool checks_stragglers) {
   };
   std::map<const void*, std::vector<NodeId>> candidates_by_target;
   std::vector<NodeId> candidates;
+  // About as many as can finish before the next check.
+  size_t straggler_budget = checks_stragglers ? std::max<size_t>(group.tasks.size() / 16, 16) : 0;
   for (size_t index = group.tasks.size(); index-- > 0;) {
     const Task& task = group.tasks[index];
     const auto& attempts = task.live_attempts;
     if (attempts.empty() || attempts.size() >= kMaxLiveAttemptCount || task.is_claimed) continue;
     const bool is_stalled = std::ranges::all_of(attempts, is_silent);
-    if (!is_stalled && !(checks_stragglers && attempts.size() == 1)) continue;
+    if (!is_stalled && !(straggler_budget > 0 && attempts.size() == 1)) continue;
 
     const auto [entry, is_new] = candidates_by_target.try_emplace(task.target);
     if (is_new) entry->second = list_candidates(group, task.target->first);
@@ -165,6 +167,7 @@ void TaskDispatcher::hedge_tasks(TaskGroup& group, bool checks_stragglers) {
     if (executors_.is_suspect(node) || !(is_stalled || has_less_work)) continue;
     start_attempt(group, index, node);
     ++counters_.hedged_count;
+    if (!is_stalled) --straggler_budget;
   }
 }
 
