@@ -34,8 +34,11 @@ class Account : public std::enable_shared_from_this<Account> {
     return std::min(get_recent_usage(),
                     kBacklogWeight * (get_cpu_time() - idle_cpu_time_.load(kOrder)));
   }
-  /// Call when a worker has run out of the account's processes.
-  void record_idle() { idle_cpu_time_.store(get_cpu_time(), kOrder); }
+  /// Call when a worker has run out of the account's processes. It only halves the backlog, so a
+  /// batch job is not light again at the start of its next map.
+  void record_idle() {
+    idle_cpu_time_.store((idle_cpu_time_.load(kOrder) + get_cpu_time()) / 2, kOrder);
+  }
   Duration get_cpu_time() const { return Duration(cpu_time_.load(kOrder)); }
   uint64_t get_messages_sent() const { return messages_sent_.load(kOrder); }
   size_t get_memory_bytes() const { return std::max<int64_t>(memory_bytes_.load(kOrder), 0); }
