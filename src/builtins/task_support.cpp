@@ -72,12 +72,15 @@ Payload encode_task_procedure(Heap& heap, Value procedure, Value parameters) {
 }
 
 Value list_directory_names(CallContext& call, const std::string& prefix) {
-  const auto names = await_result<std::set<std::string>>(
-      [&](auto on_done) { get_task_component().get_directory().list_keys(prefix, on_done); },
+  const auto records = await_result<Directory::RecordMap>(
+      [&](auto on_done) {
+        get_task_component().get_directory().list_records(prefix, SIZE_MAX, on_done);
+      },
       {.is_restartable = true});
-  if (!names) return call.suspend();
+  if (!records) return call.suspend();
   ListBuilder list(call.get_heap());
-  for (const std::string& name : *names) list.append_element(call.get_heap().make_string(name));
+  for (const auto& [name, record] : *records)
+    list.append_element(call.get_heap().make_string(name));
   return list.finish_list();
 }
 

@@ -7,6 +7,12 @@ namespace {
 
 constexpr std::chrono::seconds kRefreshAge{2};
 
+// A prefetch costs one request per server, so it waits until the current map is probably done.
+constexpr size_t kLookupCountBeforePrefetch = 3;
+constexpr std::chrono::milliseconds kPrefetchDelay{500};
+constexpr size_t kMaxPrefetchServerCount = 256;
+constexpr size_t kMaxPrefetchEntryCount = 16384;
+
 }  // namespace
 
 std::optional<Failure> check_dataset_state(const std::string& name, BindingState state) {
@@ -44,7 +50,23 @@ void DatasetLocator::refresh_location(const std::string& name, CompletionCallbac
   if (waiting_callbacks.size() == 1) start_lookup(name);
 }
 
+void DatasetLocator::prefetch_locations() {
+  const size_t server_count = directory_.get_server_view().list_reachable_servers().size();
+  if (server_count == 0 || server_count > kMaxPrefetchServerCount) return;
+  const auto store_records = [this](const Directory::RecordMap& records) {
+    for (const auto& [name, record] : records) {
+      if (record.binding.state == BindingState::kStored && !entries_.contains(name))
+        apply_record(name, record);
+    }
+  };
+  directory_.list_records(kDatasetKeyPrefix, kMaxPrefetchEntryCount / server_count, store_records);
+}
+
 void DatasetLocator::start_lookup(const std::string& name) {
+  if (++lookup_count_ == kLookupCountBeforePrefetch &&
+      directory_.get_server_view().is_on_client()) {
+    endpoint_.start_timer(kPrefetchDelay, [this] { prefetch_locations(); });
+  }
   const auto initial_count = std::ssize(entries_[name].waiting_callbacks);
   const auto handle_record = [=, this](const std::optional<DirectoryRecord>& record) {
     const std::optional<Failure> failure = apply_record(name, record);

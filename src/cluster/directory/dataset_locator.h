@@ -23,6 +23,9 @@ Failure make_holders_lost_failure(const std::string& name, NodeId holder);
 
 /// Resolves dataset names through the directory and caches the result. This node keeps the first
 /// hash that it saw for a name, so nothing that runs here reads two values under it.
+///
+/// A client that uses several datasets fetches the locations of all once, which saves its later
+/// maps a round trip.
 class DatasetLocator {
  public:
   DatasetLocator(Endpoint& endpoint, Directory& directory)
@@ -44,6 +47,7 @@ class DatasetLocator {
     std::vector<CompletionCallback> waiting_callbacks;  // Not empty while a lookup is in flight.
   };
 
+  void prefetch_locations();
   void start_lookup(const std::string& name);
   std::optional<Failure> apply_record(const std::string& name,
                                       const std::optional<DirectoryRecord>& record);
@@ -51,6 +55,7 @@ class DatasetLocator {
   Endpoint& endpoint_;
   Directory& directory_;
   boost::unordered_map<std::string, Entry> entries_;
+  size_t lookup_count_ = 0;
 };
 
 }  // namespace alate

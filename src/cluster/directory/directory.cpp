@@ -248,28 +248,41 @@ void Directory::handle_lookup(ReplyAddress address, ByteView request) {
       [=, this] { requests_.send_reply(address, encode_message(get_live_record(key))); });
 }
 
-void Directory::list_keys(const std::string& prefix,
-                          std::function<void(std::set<std::string>)> on_done) {
-  const auto names = std::make_shared<std::set<std::string>>();
+void Directory::list_records(const std::string& prefix, size_t max_count,
+                             std::function<void(const RecordMap&)> on_done) {
+  const auto records = std::make_shared<RecordMap>();
   const std::vector<const Member*> servers = servers_.list_reachable_servers();
   const auto arrive = make_completion_barrier(
-      servers.size(), [names, on_done = std::move(on_done)] { on_done(std::move(*names)); });
-  const auto handle_reply = [=](std::optional<ByteView> reply) {
+      servers.size(), [records, on_done = std::move(on_done)] { on_done(*records); });
+  const auto handle_reply = [=](NodeId node, std::optional<ByteView> reply) {
     for (ByteReader reader(reply.value_or("")); !reader.is_at_end();) {
-      names->emplace(reader.read_bytes());
+      const ByteView key = reader.read_bytes();
+      if (!key.starts_with(prefix)) throw DecodeError("a listed key lacks the requested prefix");
+      DirectoryRecord& record = (*records)[std::string(key.substr(prefix.size()))];
+      record.binding.merge(NameBinding::read(reader));
+      record.entries[node] = reader.read_bytes();
     }
     arrive();
   };
+  Bytes request;
+  ByteWriter(request).write_varint(max_count);
   for (const Member* server : servers) {
-    requests_.send_request(server->id, "directory.list", prefix, handle_reply);
+    requests_.send_request(server->id, "directory.list", request + prefix,
+                           std::bind_front(handle_reply, server->id));
   }
 }
 
-void Directory::handle_list(ReplyAddress address, ByteView prefix) {
+void Directory::handle_list(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const size_t max_count = reader.read_varint();
+  size_t count = 0;
   Bytes reply;
+  ByteWriter writer(reply);
   for (const auto& [key, state] : keys_) {
-    if (key.starts_with(prefix) && state.record.entries.contains(endpoint_.get_node_id())) {
-      ByteWriter(reply).write_bytes(key.substr(prefix.size()));
+    if (key.starts_with(reader.get_remaining()) &&
+        state.record.entries.contains(endpoint_.get_node_id())) {
+      if (++count > max_count) return requests_.send_reply(address, {});
+      write_update(writer, key, true);
     }
   }
   requests_.send_reply(address, reply);

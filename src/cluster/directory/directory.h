@@ -30,6 +30,8 @@ class Directory final : public Service {
   /// Gets nothing if no registrar answered. Entries of nodes that are down are left out.
   using LookupCallback = std::function<void(const std::optional<DirectoryRecord>&)>;
 
+  using RecordMap = std::map<std::string, DirectoryRecord>;
+
   Directory(Endpoint& endpoint, Membership& membership, RequestService& requests);
 
   ServerView& get_server_view() { return servers_; }
@@ -48,8 +50,10 @@ class Directory final : public Service {
   /// registrars that a minority selects may never have seen it.
   void look_up_name(const std::string& key, const LookupCallback& on_done,
                     Duration grace_period = kLookupGracePeriod);
-  /// Asks every server for the keys with `prefix` that it announces. The prefix is removed.
-  void list_keys(const std::string& prefix, std::function<void(std::set<std::string>)> on_done);
+  /// Asks every server for the keys with `prefix` that it announces, and removes the prefix. A
+  /// server with more than `max_count` of them reports none.
+  void list_records(const std::string& prefix, size_t max_count,
+                    std::function<void(const RecordMap&)> on_done);
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
@@ -80,7 +84,7 @@ class Directory final : public Service {
   void handle_bind(ReplyAddress address, ByteView request);
   void handle_lookup(ReplyAddress address, ByteView request);
   void handle_catch_up(ReplyAddress address);
-  void handle_list(ReplyAddress address, ByteView prefix);
+  void handle_list(ReplyAddress address, ByteView request);
   DirectoryRecord get_live_record(const std::string& key) const;
   void remove_down_entries(DirectoryRecord& record) const;
 

@@ -19,6 +19,7 @@ class ServerView {
 
   void record_member_change(const Member& member);
 
+  bool is_on_client() const { return membership_.get_self().is_client; }
   /// Whether `node` is neither down nor draining.
   bool is_available(NodeId node) const;
   bool is_draining(NodeId node) const;

@@ -182,6 +182,19 @@ TEST(Datasets, SurviveTheDrainOfEveryOriginalNode) {
   expect_two_machines(cluster, "a");
 }
 
+TEST(Datasets, AreLocatedInAdvanceByAClientThatUsesSeveral) {
+  TaskCluster cluster(5);
+  for (const char* name : {"a", "b", "c", "d"})
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, name, name));
+  TaskNode& analyst = cluster.add_client();
+  for (const char* name : {"b", "c", "d"}) EXPECT_EQ(cluster.fetch_dataset(analyst, name), name);
+  cluster.network.run_for(1s);
+  ASSERT_NE(analyst.locator.find_location("a"), nullptr);
+  EXPECT_EQ(analyst.locator.find_location("a")->holders.size(), 2);
+  ASSERT_FALSE(drop_dataset(cluster, "owner"));
+  EXPECT_THAT(cluster.fetch_dataset(analyst, "a"), HasSubstr("dropped"));
+}
+
 TEST(Datasets, GainHoldersWhileTheyAreHot) {
   TaskCluster cluster(6);
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
