@@ -43,6 +43,7 @@ bool is_small_datum(Value name) {
 SchemeError make_failure_error(const Failure& failure, ErrorKind invalid_name_kind) {
   if (failure.kind == FailureKind::kInvalidName) return {invalid_name_kind, failure.message};
   if (failure.kind == FailureKind::kCancelled) return SchemeError(failure.message);
+  if (failure.kind == FailureKind::kMemoryLimit) return {ErrorKind::kLimit, failure.message};
   SchemeError error(
       failure.kind == FailureKind::kHoldersLost ? ErrorKind::kDatasetLost : ErrorKind::kNodeDown,
       failure.message);

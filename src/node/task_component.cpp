@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "bytecode/named_procedure.h"
+#include "codec/segment_memory.h"
 #include "codec/wire.h"
 #include "heap/condition.h"
 #include "node/transfer_component.h"
@@ -66,6 +67,7 @@ TaskComponent::TaskComponent(Node& node)
       executor_(services_, dispatcher_, datasets_, *this),
       job_keeper_(services_, dispatcher_),
       job_client_(services_) {
+  datasets_.set_memory_limit(get_segment_memory_limit());
   scheduler_.set_claim_handler([this](const OwnerPtr& owner) {
     const NodeLock lock;
     join_attempt(owner);

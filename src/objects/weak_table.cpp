@@ -92,7 +92,8 @@ void WeakTable::insert_entry(Value key, Value value) {
   }
   mark_if_collecting(key);
   mark_if_collecting(value);
-  entries_.insert_or_assign(encode_key(key), entry);
+  const bool is_new = entries_.insert_or_assign(encode_key(key), entry).second;
+  if (is_new) count_external_allocation(sizeof(Bytes) + sizeof(Entry));
 }
 
 void WeakTable::remove_dead_entries() const {

@@ -18,6 +18,8 @@ RUNAWAYS = {
     "shared cell": """(let ((items '()))
                         (spawn (lambda () items))
                         (let loop () (set! items (cons (make-vector 100 0) items)) (loop)))""",
+    "weak table": """(let ((table (make-weak-table)))
+                       (do ((key 0 (+ key 1))) (#f) (weak-table-set! table key key)))""",
     "bignum": "(let loop ((number 3)) (loop (* number number)))",
 }
 
@@ -103,3 +105,15 @@ def test_slow_receiver_throttles_its_sender(server, sender_node):
                                       (when (= (modulo index 100) 0) (sleep 0.001))
                                       (send receiver (make-bytevector 4000 0)))))
         (recv)""") == "complete"
+
+
+def test_full_node_refuses_a_dataset_until_one_is_dropped(server, bystander):
+    repl = server.start_repl()
+    repl.evaluate("(define (put-shard! index) (dataset-put! index (make-vector 500000 index)))")
+    stored_count = int(repl.evaluate("""
+        (find (lambda (index) (guard (error ((limit-error? error) #t)) (put-shard! index) #f))
+              (iota 40))"""))
+    assert 4 <= stored_count <= 16
+    repl.evaluate(f"(for-each dataset-drop! '(0 1 2)) (put-shard! {stored_count})")
+    assert repl.evaluate(f"(with-dataset {stored_count} vector-length)") == "500000"
+    assert bystander.evaluate("(call bystander 'count)") == "10000"

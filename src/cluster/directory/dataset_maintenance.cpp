@@ -84,6 +84,17 @@ void DatasetStore::run_maintenance() {
   if (!held_.empty() || !cached_.empty()) schedule_maintenance();
 }
 
+bool DatasetStore::reserve_memory(const Payload& value) {
+  const uint64_t byte_count = held_byte_count_ + compute_payload_size(value);
+  if (byte_count > max_byte_count_) return false;
+  held_byte_count_ = byte_count;
+  return true;
+}
+
+void DatasetStore::release_memory(const Payload& value) {
+  held_byte_count_ -= compute_payload_size(value);
+}
+
 // The most recently used value stays even if it alone exceeds the limit.
 void DatasetStore::evict_cached_datasets() {
   std::vector<std::pair<Instant, std::string>> uses;
@@ -91,7 +102,8 @@ void DatasetStore::evict_cached_datasets() {
   std::ranges::sort(uses, std::greater());
   uint64_t byte_count = 0;
   for (const auto& [use_time, name] : uses) {
-    if (byte_count > kCacheByteLimit ||
+    if (byte_count >
+            std::min<uint64_t>(kCacheByteLimit, (max_byte_count_ - held_byte_count_) / 2) ||
         services_.endpoint.get_now() - use_time > kUnusedCopyLifetime) {
       cached_.erase(name);
     } else {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kDefaultHolderCount = 2;
 constexpr int kStoreRetryCount = 2;
+constexpr std::string_view kMemoryLimitReply = "memory-limit";
 // A put may fail before its other holders have the value. An earlier review would race with it.
 constexpr std::chrono::seconds kFirstReviewDelay{30};
 
@@ -111,7 +112,9 @@ void DatasetStore::store_on_default_holders(const Description& description, cons
     if (!failure || failure->kind == FailureKind::kInvalidName || retry_count == 0) {
       return on_done(failure);
     }
-    store_on_default_holders(description, value, holders, retry_count - 1, on_done);
+    std::vector<NodeId> remaining = holders;
+    if (failure->kind == FailureKind::kMemoryLimit) std::erase(remaining, failure->node);
+    store_on_default_holders(description, value, remaining, retry_count - 1, on_done);
   });
 }
 
@@ -126,6 +129,12 @@ void DatasetStore::store_on_holders(const Description& description, const Payloa
         *failure = Failure{FailureKind::kNodeDownUnknown,
                            "cannot store dataset " + name + ": node " +
                                services_.membership.get_name(node) + " is down",
+                           node};
+      } else if (*reply == kMemoryLimitReply) {
+        *failure = Failure{FailureKind::kMemoryLimit,
+                           "cannot store dataset " + name + ": the memory of node " +
+                               services_.membership.get_name(node) +
+                               " is full; drop other datasets, or raise --max-memory",
                            node};
       } else if (!reply->empty()) {
         *failure = Failure{FailureKind::kInvalidName, std::string(*reply)};
@@ -144,6 +153,9 @@ void DatasetStore::handle_store(ReplyAddress address, ByteView request) {
   const std::string& name = description.name;
   if (const auto failure = services_.locator.check_hash(name, description.binding.hash)) {
     return services_.requests.send_reply(address, failure->message);
+  }
+  if (!held_.contains(name) && !reserve_memory(value)) {
+    return services_.requests.send_reply(address, kMemoryLimitReply);
   }
   const auto [entry, is_new] = held_.try_emplace(name);
   HeldDataset& dataset = entry->second;
@@ -290,6 +302,7 @@ void DatasetStore::handle_frame(NodeId /*source*/, ByteView payload) {
 
 void DatasetStore::release_dataset(const std::string& name) {
   const auto dataset = held_.extract(name);
+  release_memory(dataset.mapped().value);
   services_.directory.announce_entry(kDatasetKeyPrefix + name, dataset.mapped().description.binding,
                                      {});
 }

@@ -23,6 +23,9 @@ class DatasetStore final : public Service {
 
   explicit DatasetStore(const ClusterServices& services);
 
+  /// Bounds the total size of the values that this node holds. Call it before the first store.
+  void set_memory_limit(uint64_t byte_count) { max_byte_count_ = byte_count; }
+
   /// Binds `name` to `hash` and stores `value` on `holders`, or on two nodes if that is empty.
   void put_dataset(const std::string& name, const ContentHash& hash, const Payload& value,
                    const std::string& user, const std::vector<NodeId>& holders,
@@ -89,6 +92,8 @@ class DatasetStore final : public Service {
   // In dataset_maintenance.cpp.
   void schedule_maintenance();
   void run_maintenance();
+  bool reserve_memory(const Payload& value);
+  void release_memory(const Payload& value);
   void evict_cached_datasets();
   void review_holders(HeldDataset& dataset);
   void adjust_holders(HeldDataset& dataset, const DirectoryRecord& record);
@@ -103,6 +108,8 @@ class DatasetStore final : public Service {
   std::map<std::string, CachedDataset> cached_;
   std::map<std::string, std::vector<FetchCallback>> fetches_;
   std::map<NodeId, uint32_t> placement_counts_;  // The copies that this node has placed.
+  uint64_t max_byte_count_ = UINT64_MAX;
+  uint64_t held_byte_count_ = 0;
   Instant next_copy_time_;
   bool is_maintenance_scheduled_ = false;
 };

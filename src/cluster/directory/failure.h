@@ -15,6 +15,7 @@ enum class FailureKind : uint8_t {
   kNodeDownNotApplied,
   kNodeDownUnknown,  ///< An effect may have been applied.
   kCancelled,
+  kMemoryLimit,
 };
 
 /// Why an operation on a task, dataset or job failed. `message` is for the user.
