@@ -25,6 +25,13 @@ constexpr size_t kReadSize = size_t{1} << 16;
 constexpr int kReadAheadTimeoutMs = 10;
 constexpr size_t kMaxTranscriptSize = size_t{1} << 20;
 
+/// Removes an unterminated last line if further input could continue its last token or comment.
+std::string_view remove_partial_line(std::string_view text) {
+  const size_t line_start = text.rfind('\n') + 1;
+  const bool has_comment = text.find(';', line_start) != std::string_view::npos;
+  return text.ends_with(')') && !has_comment ? text : text.substr(0, line_start);
+}
+
 /// Splits the input into forms and evaluates each as soon as it is complete.
 class Repl {
  public:
@@ -50,7 +57,7 @@ class Repl {
     if (auto pending = evaluator_.take_pending_result()) return pending;
     const auto arena = std::make_shared<Arena>();
     std::string_view text = get_unread_input();
-    if (!is_at_end) text = text.substr(0, text.rfind('\n') + 1);
+    if (!is_at_end) text = remove_partial_line(text);
     Reader reader(*arena, text, position_, folds_case_);
     std::optional<EvaluationResult> read_failure;
     const Syntax* form = nullptr;

@@ -183,3 +183,11 @@ def test_closure_that_keeps_a_redefined_builtin_is_reported(alate):
     assert alate.run_command("repl", input=source).stderr == (
         "warning: the closure cached keeps the previous meaning of mean; define cached again\n")
     assert alate.run_program(source).stderr == ""
+
+
+def test_piped_list_is_evaluated_without_a_newline(alate):
+    process = alate.start_process("repl")
+    process.stdin.write("(exit 7)")
+    process.stdin.flush()
+    wait_until(lambda: process.poll() is not None)
+    assert process.returncode == 7
