@@ -23,6 +23,7 @@ class ClientGroup:
                     (round-duration {options.round_duration}) (concurrency {options.concurrency})
                     (operation-interval {options.operation_interval})
                     (hot-cell-processes {options.hot_cell_processes})
+                    (graph-vertices {options.graph_vertices})
                     (workloads ({" ".join(options.workloads)})))"""
 
     def start_client(self, name, addresses, secret_file):

@@ -35,6 +35,7 @@ NUMERIC_OPTIONS = (
     ("round-duration", float, 8, "mean seconds for which a group of processes works"),
     ("operation-interval", float, 0.02, "mean seconds between two messages of one sender"),
     ("hot-cell-processes", int, 200, "processes that share the hot cell"),
+    ("graph-vertices", int, 4000, "size of the cyclic graph that is sent repeatedly"),
     ("fault-gap", float, 3, "mean seconds between two faults"),
     ("concurrent-faults", int, 1, "faults that may overlap; at most --machines and --clients"),
     ("recovery-time", float, RECOVERY_TIMEOUT, "seconds from the last fault to the final rounds"),

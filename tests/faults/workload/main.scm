@@ -29,6 +29,7 @@
     (hot-cell 1 ,(lambda (round)
                    (run-object-round round make-counter-methods (get-setting 'hot-cell-processes)
                                      (/ round-duration 4))))
+    (references 1 ,run-reference-round)
     (map 1 ,run-map-round)
     (effects 1 ,run-effect-round)
     (jobs 1 ,run-job-round)

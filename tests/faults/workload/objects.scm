@@ -65,27 +65,50 @@
     (register ,make-register-methods) (variable ,make-variable-methods)
     (weak-table ,make-weak-table-methods)))
 
-;; The process that creates the object exits, and the proxies reach the workers through the client.
+;; Returns the methods, or #f. The process that creates the object exits.
+(define (create-object! actor home make-methods)
+  (let ((result (vector #f)))
+    (record-operation! actor 'create-object (list 'peer home)
+                       (lambda () (vector-set! result 0 (await (async home make-methods))) #t))
+    (vector-ref result 0)))
+
+(define (apply-method! actor object-name home method value)
+  (record-operation! actor (car method) (list 'value value 'object object-name 'peer home)
+                     (lambda () ((cadr method) value))))
+
+;; The proxies reach the workers through the client.
 (define (run-object-round round make-methods worker-count mean-interval)
-  (let* ((home (draw-element round all-nodes))
-         (worker-nodes (cons home
-                             (list-tabulate 3 (lambda (index) (draw-element round all-nodes)))))
+  (let* ((name (actor-name round))
+         (worker-nodes (list-tabulate 4 (lambda (index) (draw-element round all-nodes))))
+         (home (car worker-nodes))
          (deadline (draw-deadline round))
-         (fields (list 'object (actor-name round) 'peer home))
-         (created (list #f)))
-    (record-operation! round 'create-object (list 'peer home)
-                       (lambda () (set-car! created (await (async home make-methods))) #t))
-    (let ((methods (car created)))
-      (define (apply-method! actor method value)
-        (record-operation! actor (car method) (cons* 'value value fields)
-                           (lambda () ((cadr method) value))))
-      (define (spawn-worker number)
-        (spawn-actor round (format "worker~a" number) (draw-element round worker-nodes) #f
-                     (lambda (actor)
-                       (repeat-until actor deadline mean-interval
-                                     (lambda (index)
-                                       (apply-method! actor (draw-element actor methods)
-                                                      (+ number (* index worker-count))))))))
-      (when methods
-        (await-actors (filter-map spawn-worker (iota worker-count 1)))
-        (apply-method! round (car methods) #f)))))
+         (methods (create-object! round home make-methods)))
+    (define (spawn-worker number)
+      (spawn-actor round (format "worker~a" number) (draw-element round worker-nodes) #f
+                   (lambda (actor)
+                     (repeat-until actor deadline mean-interval
+                                   (lambda (index)
+                                     (apply-method! actor name home (draw-element actor methods)
+                                                    (+ number (* index worker-count))))))))
+    (when methods
+      (await-actors (filter-map spawn-worker (iota worker-count 1)))
+      (apply-method! round name home (car methods) #f))))
+
+;; The only reference to a cell moves between nodes that collect garbage. An early release of the
+;; cell would appear as a node-down error that no fault explains.
+(define (run-reference-round round)
+  (let ((name (actor-name round))
+        (home (draw-element round servers))
+        (deadline (draw-deadline round)))
+    (define (move-and-use! actor methods)
+      (let ((previous-node (current-node)))
+        (record-migration! actor (actor-name actor) (self))
+        (record-operation! actor 'collect-garbage '()
+                           (lambda () (await (async previous-node collect-garbage)) #t))
+        (apply-method! actor name home (draw-element actor methods) #f)))
+    (define (run-holder actor)
+      (let ((methods (create-object! actor home make-counter-methods)))
+        (when methods
+          (repeat-until actor deadline (* 10 operation-interval)
+                        (lambda (index) (move-and-use! actor methods))))))
+    (await-actors (spawn-actors round 'holder 1 servers #t run-holder))))

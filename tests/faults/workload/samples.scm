@@ -29,7 +29,7 @@
                      vertices)
     vertices))
 
-(define large-vertex-count 4000)
+(define large-vertex-count (get-setting 'graph-vertices))
 
 ;; Returns (kind value). `large-graph` is sent repeatedly, and is sometimes written in between.
 (define (draw-sample actor large-graph)
