@@ -5,15 +5,14 @@
 ;;; The cell's home is the first node, which runs none of the processes. Its "p99 delay" is how late a
 ;;; process there wakes from a 1 ms sleep.
 
+(load "measurement.scm")
+
 (define (get-argument index default)
   (if (< index (length (command-line))) (string->number (list-ref (command-line) index)) default))
 
 (define process-count (get-argument 1 20000))
 (define loop-length (get-argument 2 500))
 (define home (car (nodes)))
-
-(define (get-seconds) (/ (current-jiffy) (inexact (jiffies-per-second))))
-(define (sum-messages count) (fold + 0 (map (lambda (index) (recv)) (iota count))))
 
 ;; Runs `thunk` in `process-count` processes, and returns the sum of their results.
 (define (sum-over-processes thunk)

@@ -1,8 +1,9 @@
 ;;; Runs cases.scm, and the cases that Chez Scheme lacks, from this directory. An argument selects
 ;;; one case.
 
+(load "../measurement.scm")
+
 (define (is-selected? name) (member (cdr (command-line)) (list '() (list name))))
-(define (get-seconds) (/ (current-jiffy) (inexact (jiffies-per-second))))
 (define (make-eqv-table) (make-hash-table eqv?))
 (define (make-equal-table) (make-hash-table equal?))
 (define (make-string-table) (make-hash-table string=?))

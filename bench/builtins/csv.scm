@@ -1,6 +1,8 @@
 ;;; Usage: alate run bench/builtins/csv.scm -- PATH MEGABYTES
 ;;; Writes a file of daily prices to PATH, times `read-csv` on it, checks the result and deletes it.
 
+(load "../measurement.scm")
+
 (define path (second (command-line)))
 (define target-size (* 1000000 (string->number (third (command-line)))))
 (define block-row-count 20000)
@@ -36,9 +38,7 @@
 
 (do ((run 0 (+ run 1))) ((= run 3))
   (collect-garbage)
-  (let* ((start (current-jiffy))
-         (table (read-csv path))
-         (seconds (/ (- (current-jiffy) start) (jiffies-per-second))))
+  (let-values (((seconds table) (time-thunk (lambda () (read-csv path)))))
     (check-table table)
     (format #t "~a rows in ~,2F s: ~,0F MB/s~%" (table-row-count table) seconds
             (/ (* block-count (bytevector-length block)) seconds 1000000))))

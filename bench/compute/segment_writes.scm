@@ -2,6 +2,8 @@
 ;; Usage: alate run bench/compute/segment_writes.scm -- WORKER-COUNT [copy]
 ;; With `copy`, each worker also passes the graph to a built-in procedure, which forces a private copy.
 
+(load "../measurement.scm")
+
 (define-record-type node
   (make-node weight next)
   node?
@@ -20,14 +22,14 @@
                     (set-node-weight! (node-next graph) index)
                     (when copy? (frozen? graph))
                     (send parent (node-weight (node-next graph))))))
-    (do ((index 0 (+ index 1)) (total 0 (+ total (recv)))) ((= index worker-count) total))))
+    (sum-messages worker-count)))
 
 (let* ((worker-count (string->number (cadr (command-line))))
        (graph (make-ring 1560000))
-       (start (current-jiffy))
+       (start (get-seconds))
        (total (run-workers graph worker-count (member "copy" (command-line))))
-       (milliseconds (quotient (* 1000 (- (current-jiffy) start)) (jiffies-per-second))))
+       (milliseconds (exact (round (* 1000 (- (get-seconds) start))))))
   (unless (and (= total (apply + (iota worker-count))) (= (node-weight (node-next graph)) 1559999))
     (error "wrong answer" total))
   (display (format "~a workers: ~a ms, ~a CPU seconds~%"
-                   worker-count milliseconds (cdr (assq 'cpu-seconds (node-stats))))))
+                   worker-count milliseconds (get-statistic 'cpu-seconds (current-node)))))

@@ -1,6 +1,8 @@
 ;; Measures how much longer 5,000 valuations take just after the whole pricer has been redefined.
 ;; Usage, from the repository root: alate run bench/compute/warm_up.scm
 
+(load "../measurement.scm")
+
 (define pricer-forms
   (call-with-input-file "bench/compute/programs/black_scholes.scm"
     (lambda (port) (unfold eof-object? values (lambda (form) (read port)) (read port)))))
@@ -12,17 +14,13 @@
         ((and (number? form) (inexact? form)) (+ form (* version 1e-9)))
         (else form)))
 
-(define (measure-microseconds thunk)
-  (let* ((start (current-jiffy)) (result (thunk)))
-    (values (/ (* 1e6 (- (current-jiffy) start)) (jiffies-per-second)) result)))
-
 (define (measure-warm-up version)
   (let ((kernel (eval `(begin ,@(perturb-constants pricer-forms version) run-kernel)
                       (interaction-environment))))
-    (let*-values (((cold-time cold-result) (measure-microseconds (lambda () (kernel 5))))
-                  ((warm-time warm-result) (measure-microseconds (lambda () (kernel 5)))))
+    (let*-values (((cold-time cold-result) (time-thunk (lambda () (kernel 5))))
+                  ((warm-time warm-result) (time-thunk (lambda () (kernel 5)))))
       (unless (eqv? cold-result warm-result) (error "the results differ" cold-result warm-result))
-      (exact (round (- cold-time warm-time))))))
+      (exact (round (* 1e6 (- cold-time warm-time)))))))
 
 (let ((times (map measure-warm-up (iota 500))))
   (display (format "extra microseconds: first ~a, p50 ~a, p99 ~a~%"

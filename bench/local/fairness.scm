@@ -3,6 +3,8 @@
 ;; Each server runs BUSY-COUNT endless loops as daemons, which have an account of their own. A
 ;; request runs a loop of ITERATIONS on each of FAN-OUT servers. Use temporary servers only.
 
+(load "../measurement.scm")
+
 (define request-count 1000)
 
 (define (sum-integers count)
@@ -18,14 +20,14 @@
               (nodes))))
 
 (define (measure-request servers iteration-count)
-  (let ((parent (self)) (start (current-jiffy)))
+  (let ((parent (self)) (start (get-seconds)))
     (for-each (lambda (node) (spawn node (lambda () (send parent (sum-integers iteration-count)))))
               servers)
     (for-each (lambda (_)
                 (unless (= (recv) (/ (* iteration-count (- iteration-count 1)) 2))
                   (error "wrong answer")))
               servers)
-    (quotient (* 1000000 (- (current-jiffy) start)) (jiffies-per-second))))
+    (exact (round (* 1e6 (- (get-seconds) start))))))
 
 (define (measure-requests fan-out iteration-count)
   (let ((servers (apply circular-list (nodes))))

@@ -1,6 +1,8 @@
 ;; Process benchmarks on one node. Each checks its answer and prints lines of "NAME VALUE UNIT".
 ;; Usage: alate run --threads N bench/local/messaging.scm -- BENCHMARK
 
+(load "../measurement.scm")
+
 (define (print-result name value unit)
   (display (format "~a ~a ~a~%" name (exact (round value)) unit)))
 
@@ -8,17 +10,9 @@
   (unless (= actual expected) (error "wrong answer" actual expected)))
 
 (define (measure-rate name count unit thunk)
-  (let ((start (current-jiffy)))
-    (thunk)
-    (print-result name (/ (* count (jiffies-per-second)) (- (current-jiffy) start)) unit)))
+  (print-result name (/ count (measure-seconds thunk)) unit))
 
-(define (repeat-times count procedure)
-  (do ((index 0 (+ index 1))) ((= index count)) (procedure index)))
-
-(define (read-resident-bytes) (cdr (assq 'resident-bytes (node-stats))))
-
-(define (sum-messages count total)
-  (if (= count 0) total (recv (value (sum-messages (- count 1) (+ total value))))))
+(define (read-resident-bytes) (get-statistic 'resident-bytes (current-node)))
 
 (define (forward-count next)
   (recv (count (send next (+ count 1)) (forward-count next))))
@@ -39,7 +33,7 @@
   (let ((parent (self)))
     (define (run-batch _)
       (repeat-times 100 (lambda (index) (spawn (lambda () (send parent (+ index 1))))))
-      (check-answer (sum-messages 100 0) 5050))
+      (check-answer (sum-messages 100) 5050))
     (measure-rate "spawn_exit" (* 100 batch-count) "processes/s"
                   (lambda () (repeat-times batch-count run-batch)))))
 
@@ -59,7 +53,7 @@
     (measure-rate name (* 2 pair-count round-trip-count) "messages/s"
                   (lambda ()
                     (repeat-times pair-count (lambda (_) (spawn-link run-pair)))
-                    (check-answer (sum-messages pair-count 0) pair-count)))))
+                    (check-answer (sum-messages pair-count) pair-count)))))
 
 (define (measure-ring cycle-count)
   (let ((first (spawn-chain 999 (self))))
@@ -76,7 +70,7 @@
     (measure-rate "fan_in" 5000000 "messages/s"
                   (lambda ()
                     (repeat-times 1000 (lambda (_) (spawn-link send-integers)))
-                    (check-answer (sum-messages 5000000 0) (* 1000 4999 2500))))))
+                    (check-answer (sum-messages 5000000) (* 1000 4999 2500))))))
 
 (define (serve-calls)
   (recv (('call from request) (reply from request) (serve-calls))))

@@ -30,7 +30,7 @@ class LocalCluster:
         self.directory = directory
         self.machine_directories: list[Path] = []
         self.addresses: list[str] = []
-        self.victim_pids: list[int] = []
+        self.last_machine_pids: list[int] = []
         self.secret_file = directory / "secret"
         self.secret_file.touch(mode=0o600)
         self.secret_file.write_text(secrets.token_hex(16))
@@ -57,10 +57,10 @@ class LocalCluster:
             self.run_command("start", self.machine_directories[-1], *options, cores=cores)
             self.addresses.append(f"127.0.0.1:{base_port}")
         status = json.loads(self.run_command("status", self.machine_directories[-1], "--json"))
-        self.victim_pids = [node["os_pid"] for node in status["nodes"]]
+        self.last_machine_pids = [node["os_pid"] for node in status["nodes"]]
 
     def set_last_machine_paused(self, is_paused: bool) -> None:
-        for pid in self.victim_pids:
+        for pid in self.last_machine_pids:
             os.kill(pid, signal.SIGSTOP if is_paused else signal.SIGCONT)
 
     def close(self) -> None:

@@ -1,11 +1,11 @@
 ;; The overhead of tasks. Run: alate run --nodes 4 --threads 1 bench/main_job/task_rates.scm
 
+(load "../measurement.scm")
+
 (define (report-cost title count expected thunk)
-  (let* ((start (current-jiffy))
-         (result (thunk))
-         (microseconds (/ (* 1e6 (- (current-jiffy) start)) (jiffies-per-second) count)))
+  (let-values (((seconds result) (time-thunk thunk)))
     (unless (= result expected) (error "wrong answer" title result expected))
-    (display (format "~a: ~0,2F us each~%" title microseconds))))
+    (display (format "~a: ~0,2F us each~%" title (/ (* 1e6 seconds) count)))))
 
 (define (sum-results count compute-result)
   (do ((index 0 (+ index 1)) (total 0 (+ total (compute-result))))

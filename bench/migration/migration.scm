@@ -1,13 +1,13 @@
 ;; The cost of migrating a small process, beside the round trip between the same two nodes:
 ;;   alate run --nodes 2 --threads 1 bench/migration/migration.scm
 
+(load "../measurement.scm")
+
 (define repeat-count 20000)
 
 ;; The mean duration of (action index). Keeping samples would make the process large.
 (define (measure-microseconds action)
-  (let ((start (current-jiffy)))
-    (do ((index 0 (+ index 1))) ((= index repeat-count)) (action index))
-    (/ (* 1e6 (- (current-jiffy) start)) (jiffies-per-second) repeat-count)))
+  (/ (* 1e6 (measure-seconds (lambda () (repeat-times repeat-count action)))) repeat-count))
 
 (define (measure-round-trip peer-node)
   (let* ((parent (self))

@@ -2,15 +2,7 @@
 ;;   alate run --connect HOST:PORT bench/network/node_pair.scm -- BENCHMARK
 ;; BENCHMARK is a name in `benchmarks`. Prints a name and a number per line, and checks every message.
 
-(define (read-clock) (/ (inexact (current-jiffy)) (jiffies-per-second)))
-
-(define (measure-seconds thunk)
-  (let ((start-time (read-clock)))
-    (thunk)
-    (- (read-clock) start-time)))
-
-(define (repeat-thunk count thunk)
-  (do ((index 0 (+ index 1))) ((= index count)) (thunk)))
+(load "../measurement.scm")
 
 (define batch-size 500)
 
@@ -37,8 +29,8 @@
       (send-quotes (spawn-link remote (lambda () (receive-quotes sender 1))) count)
       (send parent 'done)))
   (let ((seconds (measure-seconds (lambda ()
-                                    (repeat-thunk pair-count (lambda () (spawn-link run-pair)))
-                                    (repeat-thunk pair-count (lambda () (recv ('done #t))))))))
+                                    (repeat-times pair-count (lambda (_) (spawn-link run-pair)))
+                                    (repeat-times pair-count (lambda (_) (recv ('done #t))))))))
     `((message_count ,(* pair-count count))
       (messages_per_second ,(/ (* pair-count count) seconds)))))
 
@@ -59,11 +51,11 @@
 (define (measure-spawn-rate remote batch-count outstanding-count)
   (define parent (self))
   (define indexes (iota outstanding-count))
-  (define (run-batch)
+  (define (run-batch _)
     (for-each (lambda (index) (spawn remote (lambda () (send parent index)))) indexes)
     (unless (equal? (sort (map (lambda (_) (recv)) indexes) <) indexes) (error "wrong replies")))
   (/ (* batch-count outstanding-count)
-     (measure-seconds (lambda () (repeat-thunk batch-count run-batch)))))
+     (measure-seconds (lambda () (repeat-times batch-count run-batch)))))
 
 (define (measure-remote-spawn remote)
   `((sequential_spawns_per_second ,(measure-spawn-rate remote 20000 1))

@@ -6,6 +6,8 @@
 ;; check sequence numbers, so any loss, duplicate, reordering or node-down report fails the run.
 ;; A round trip is timed from the tick's scheduled time. Prints one line of JSON.
 
+(load "../measurement.scm")
+
 (define-values (process-count message-rate duration)
   (apply values (map string->number (cdr (command-line)))))
 (define warm-up-duration 2)
@@ -29,8 +31,6 @@
     (if (<= remaining (vector-ref histogram index))
         (/ (round (exp (/ index buckets-per-e-fold 1.0))) 1000)
         (loop (+ index 1) (- remaining (vector-ref histogram index))))))
-
-(define (read-clock) (/ (inexact (current-jiffy)) (jiffies-per-second)))
 
 (define (check-sequence actual expected)
   (unless (= actual expected) (error "wrong sequence number" actual 'expected: expected)))
@@ -56,10 +56,10 @@
          (histogram (make-histogram))
          (payload (make-bytevector payload-size 7))
          (tick-count (exact (round (* tick-rate (+ warm-up-duration duration)))))
-         (start-time (read-clock)))
+         (start-time (get-seconds)))
     (let loop ((sent-count 0) (echo-count 0))
       (let* ((next-time (+ start-time (/ sent-count tick-rate)))
-             (timeout (if (< sent-count tick-count) (- next-time (read-clock)) 30.0)))
+             (timeout (if (< sent-count tick-count) (- next-time (get-seconds)) 30.0)))
         (cond ((= echo-count tick-count) histogram)
               ((<= timeout 0.0)
                (let ((index (rng-integer! rng receiver-count)))
@@ -70,7 +70,7 @@
                (recv (('echo index sequence scheduled-time _)
                       (check-sequence sequence (increment-element! echo-counts index))
                       (when (> scheduled-time (+ start-time warm-up-duration))
-                        (record-latency! histogram (- (read-clock) scheduled-time)))
+                        (record-latency! histogram (- (get-seconds) scheduled-time)))
                       (loop sent-count (+ echo-count 1)))
                      (after timeout
                             (when (= sent-count tick-count)

@@ -1,5 +1,7 @@
 ;; Options, measurement and checks for the sending scenarios.
 
+(load "../measurement.scm")
+
 ;; Returns the number after `name` on the command line, or `default`.
 (define (get-option name default)
   (let ((tail (member name (command-line))))
@@ -14,15 +16,6 @@
 (define (report-figure name value unit)
   (display (format "~a: ~a ~a~%" name (/ (round (* 100. value)) 100) unit))
   (flush-output-port))
-
-(define (get-seconds) (/ (current-jiffy) (inexact (jiffies-per-second))))
-
-(define (measure-seconds thunk)
-  (let ((start (get-seconds)))
-    (thunk)
-    (- (get-seconds) start)))
-
-(define (get-statistic name node) (cdr (assq name (node-stats node))))
 
 ;; Returns a thunk that gives the largest increase of the statistic `name` on any of `node-list`.
 (define (track-growth name node-list)

@@ -1,4 +1,4 @@
-;; S2: a large mutable cyclic graph is sent again and again, with no annotation.
+;; A large mutable cyclic graph is sent again and again, with no annotation.
 ;;
 ;;   build/alate run --nodes 4 --threads 2 bench/sending/large_graph.scm -- [SCENARIO...]
 ;;       [--megabytes 50] [--closures 20000] [--servers 1000] [--kills 200] [--list-length 10000000]

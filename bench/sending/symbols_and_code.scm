@@ -1,4 +1,4 @@
-;; S3: every node interns overlapping symbols and loads conflicting code at the same time.
+;; Every node interns overlapping symbols and loads conflicting code at the same time.
 ;;
 ;;   build/alate run --nodes 150 bench/sending/symbols_and_code.scm -- [SCENARIO...] [--rounds 100]
 ;;       [--symbols 10000000] [--redefinitions 100000]

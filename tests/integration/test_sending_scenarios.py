@@ -1,4 +1,4 @@
-"""Runs smaller versions of the S2 and S3 commands in bench/sending, which check their results."""
+"""Runs smaller versions of the programs in bench/sending, which check their results."""
 
 import pytest
 

@@ -1,8 +1,7 @@
 ;; Sends seeded random graphs of every kind of value through three nodes, and checks that a
 ;; one-to-one mapping of objects takes each original to the result.
 
-(load "tests/scheme/check.scm")
-(load "tests/scheme/cluster/relay.scm")
+(load "tests/scheme/cluster/support.scm")
 
 (define-record-type branch (make-branch left right) branch?
   (left branch-left set-branch-left!)

@@ -1,7 +1,6 @@
 ;; `migrate!` of processes in every state, on a cluster without faults.
-(load "tests/scheme/check.scm")
+(load "tests/scheme/cluster/support.scm")
 
-(define (receive-message) (recv (message message) (after 60 (error "no message arrived"))))
 (define (select-node index) (list-ref (nodes) (modulo index 3)))
 (define (serve-thunks) (recv (('call from thunk) (reply from (thunk)) (serve-thunks))))
 (define main (self))

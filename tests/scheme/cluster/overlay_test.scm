@@ -1,8 +1,7 @@
 ;; Many processes apply seeded random writes to one shared large vector while they are preempted,
 ;; collected and migrated. Each must see exactly its own writes, which it also keeps in a table.
 
-(load "tests/scheme/check.scm")
-(load "tests/scheme/cluster/relay.scm")
+(load "tests/scheme/cluster/support.scm")
 
 (define element-count 50000)
 (define written-count 40)

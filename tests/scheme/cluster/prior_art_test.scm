@@ -1,10 +1,8 @@
 ;; Each check is a way in which another distributed runtime changes a value that it sends.
 
-(load "tests/scheme/check.scm")
-(load "tests/scheme/cluster/relay.scm")
+(load "tests/scheme/cluster/support.scm")
 
 (define server (get-server 0))
-(define (get-statistic name node) (cdr (assq name (node-stats node))))
 
 (define (count-sent-bytes thunk)
   (let ((initial-count (get-statistic 'bytes-sent (current-node))))

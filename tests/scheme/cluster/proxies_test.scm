@@ -1,11 +1,4 @@
-(load "tests/scheme/check.scm")
-
-;; Runs `thunk` in a new process on `node`, and returns or raises what it did.
-(define (run-on node thunk)
-  (let ((parent (self)) (tag (make-ref)))
-    (spawn node (lambda ()
-                  (send parent (guard (raised (#t (list tag #f raised))) (list tag #t (thunk))))))
-    (recv ((sender returned? value) (where (eq? sender tag)) (if returned? value (raise value))))))
+(load "tests/scheme/cluster/support.scm")
 
 ;; Runs (procedure index) in `count` processes on all nodes, the client included; returns the results.
 (define (run-everywhere count procedure)

@@ -1,7 +1,6 @@
 ;; The rules of docs/sending.md, which must be the same for a local and a remote receiver.
 
-(load "tests/scheme/check.scm")
-(load "tests/scheme/cluster/relay.scm")
+(load "tests/scheme/cluster/support.scm")
 
 (define (square x) (* x x))
 (define (sum-of-squares x y) (+ (square x) (square y)))

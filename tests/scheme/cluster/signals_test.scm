@@ -1,7 +1,6 @@
 ;; Messages, spawns, links, monitors and calls between nodes.
-(load "tests/scheme/check.scm")
+(load "tests/scheme/cluster/support.scm")
 
-(define (receive-message) (recv (message message) (after 60 (error "no message arrived"))))
 (define (serve-echo) (recv (('call from request) (reply from request) (serve-echo)) ('stop #t)))
 (define main (self))
 
