@@ -73,6 +73,7 @@ first profile was flat: about a third in the codec, a fifth in routing and chann
 | Spin before sleeping on the node's lock, 4 workers | 0.58-0.62 to 0.45-0.59 | no |
 | Buffer consecutive messages to one target on the worker, 1 worker | 1.21-1.30 to 1.39-1.48 | yes |
 | The same, 4 workers | 0.41-0.88 to 0.65-0.93 | yes |
+| Move a lane's queues out of line (100 nodes of `tick_load.scm` on 6 cores) | Channel code from 7.1-7.3% of the profile to 6.8-7.0% | yes |
 
 One recursive lock guards all protocols of a node. With four workers a quarter of the samples were in its system calls. It was
 kept because the fleet runs five nodes per core, where there is no contention, and because every service stays single-threaded

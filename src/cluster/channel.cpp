@@ -24,6 +24,21 @@ PacketHeader PacketHeader::read(ByteReader& reader) {
   return header;
 }
 
+void LaneState::release_waiters(uint64_t offset) {
+  auto& [attachments, callbacks] = *waiters;
+  while (!attachments.empty() && attachments.front().end_offset <= offset) {
+    // The destructor may call the endpoint, so it runs after the queue is updated.
+    const auto attachment = std::move(attachments.front().value);
+    attachments.pop_front();
+  }
+  while (!callbacks.empty() && callbacks.front().end_offset <= offset) {
+    const auto callback = std::move(callbacks.front().value);
+    callbacks.pop_front();
+    callback(true);
+  }
+  if (attachments.empty() && callbacks.empty()) waiters.reset();
+}
+
 Channel::Channel(NodeId peer_id, const DormantChannel& dormant)
     : peer(peer_id), epoch(dormant.epoch) {
   for (size_t index = 0; index < kLaneCount; ++index) {

@@ -1,11 +1,10 @@
 #pragma once
 
 #include <array>
+#include <boost/container/deque.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
-
-#include <boost/container/deque.hpp>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -47,9 +46,11 @@ struct LaneState {
     uint64_t end_offset;
     T value;
   };
-  // Unlike std::deque, this allocates nothing while it has never held an element.
-  template <typename T>
-  using PendingQueue = boost::container::deque<Pending<T>>;
+  struct Waiters {
+    // Unlike std::deque, these allocate nothing while empty.
+    boost::container::deque<Pending<std::shared_ptr<void>>> attachments;
+    boost::container::deque<Pending<std::function<void(bool)>>> callbacks;
+  };
 
   SendStream output;
   uint64_t received_offset = 0;
@@ -63,9 +64,16 @@ struct LaneState {
   bool needs_packet = false;  ///< The next flush sends a packet, even an empty one.
   bool has_blocked_writer = false;
   Bytes partial_frame;
-  PendingQueue<std::shared_ptr<void>> attachments;
-  PendingQueue<std::function<void(bool)>> callbacks;
+  /// Null until needed. A node's channels are seldom in the cache, so a plain message should touch
+  /// few lines.
+  std::unique_ptr<Waiters> waiters;
 
+  Waiters& get_waiters() {
+    if (waiters == nullptr) waiters = std::make_unique<Waiters>();
+    return *waiters;
+  }
+  /// Drops the attachments and calls the callbacks that waited for bytes below `offset`.
+  void release_waiters(uint64_t offset);
   bool is_idle() const {
     return output.get_retained_size() == 0 && reported_offset == received_offset;
   }
@@ -87,16 +95,16 @@ struct DormantChannel {
 ///
 /// The epoch is a counter that starts at zero for each pair of incarnations. Either side ends an
 /// epoch by incrementing it, adopts any higher value that it sees, and drops packets with a lower.
-struct Channel {
+struct alignas(64) Channel {
   Channel(NodeId peer_id, const DormantChannel& dormant);
   DormantChannel make_dormant() const;
 
   LaneState& get_lane(Lane lane) { return lanes[static_cast<size_t>(lane)]; }
-  bool is_idle() const { return lanes[0].is_idle() && lanes[1].is_idle(); }
+  bool is_idle() const { return lanes[0].is_idle() && (!has_used_bulk_lane || lanes[1].is_idle()); }
   /// Whether a failure of the peer must be detected.
   bool has_dependents() const {
     return watch_count > 0 || lanes[0].output.get_retained_size() > 0 ||
-           lanes[1].output.get_retained_size() > 0;
+           (has_used_bulk_lane && lanes[1].output.get_retained_size() > 0);
   }
 
   NodeId peer;

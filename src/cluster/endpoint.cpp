@@ -73,14 +73,14 @@ bool Endpoint::is_congested(NodeId peer, Lane lane) {
 
 void Endpoint::retain_until_acknowledged(NodeId peer, std::shared_ptr<void> attachment, Lane lane) {
   LaneState& state = get_channel(peer).get_lane(lane);
-  state.attachments.push_back({state.output.get_end_offset(), std::move(attachment)});
+  state.get_waiters().attachments.push_back({state.output.get_end_offset(), std::move(attachment)});
 }
 
 void Endpoint::call_when_acknowledged(NodeId peer, std::function<void(bool)> callback, Lane lane) {
   // A frame for no service makes the callback wait for the peer even if nothing is outstanding.
   send_frame(peer, ServiceId::kCount, {}, lane);
   LaneState& state = get_channel(peer).get_lane(lane);
-  state.callbacks.push_back({state.output.get_end_offset(), std::move(callback)});
+  state.get_waiters().callbacks.push_back({state.output.get_end_offset(), std::move(callback)});
 }
 
 void Endpoint::watch_peer(NodeId peer) {
@@ -117,12 +117,13 @@ std::optional<RetainedFrame> Endpoint::find_retained_frame(NodeId peer, uint64_t
   const auto frame = parse_stream_frame(lane.output.get_retained_bytes().substr(index));
   if (!frame) return std::nullopt;
 
+  if (lane.waiters == nullptr) return RetainedFrame{frame->payload};
+  const auto& attachments = lane.waiters->attachments;
   const uint64_t end_offset = offset + frame->encoded_size;
   const auto attachment =
-      std::partition_point(lane.attachments.begin(), lane.attachments.end(),
+      std::partition_point(attachments.begin(), attachments.end(),
                            [&](const auto& entry) { return entry.end_offset < end_offset; });
-  const bool is_attached =
-      attachment != lane.attachments.end() && attachment->end_offset == end_offset;
+  const bool is_attached = attachment != attachments.end() && attachment->end_offset == end_offset;
   return RetainedFrame{frame->payload, is_attached ? attachment->value : nullptr};
 }
 
@@ -169,7 +170,8 @@ void Endpoint::end_epoch(Channel& channel, uint64_t next_epoch) {
   for_each_service([&](Service& service) { service.handle_epoch_end(ended.peer); });
   ended_channel_ = nullptr;
   for (LaneState& lane : ended.lanes) {
-    for (auto& callback : lane.callbacks) callback.value(false);
+    if (lane.waiters == nullptr) continue;
+    for (auto& callback : lane.waiters->callbacks) callback.value(false);
   }
 }
 

@@ -106,16 +106,7 @@ void Endpoint::apply_acknowledgement(Channel& channel, LaneState& lane, const Pa
 
 void Endpoint::release_frames(Channel& channel, LaneState& lane, uint64_t offset) {
   lane.output.release_frames(offset);
-  while (!lane.attachments.empty() && lane.attachments.front().end_offset <= offset) {
-    // The destructor may call the endpoint, so it runs after the queue is updated.
-    const auto attachment = std::move(lane.attachments.front().value);
-    lane.attachments.pop_front();
-  }
-  while (!lane.callbacks.empty() && lane.callbacks.front().end_offset <= offset) {
-    const auto callback = std::move(lane.callbacks.front().value);
-    lane.callbacks.pop_front();
-    callback(true);
-  }
+  if (lane.waiters != nullptr) lane.release_waiters(offset);
   if (lane.has_blocked_writer && lane.output.get_retained_size() <= SendStream::kWindowSize / 2) {
     lane.has_blocked_writer = false;
     for_each_service([&](Service& service) { service.handle_writable(channel.peer); });
@@ -171,8 +162,8 @@ void Endpoint::flush_lane(Channel& channel, Lane lane_id) {
     const uint64_t end_offset = lane.output.get_sent_offset();
     if (lane_id == Lane::kBulk) header.flags |= PacketHeader::kBulk;
     if (end_offset >= lane.release_barrier) header.flags |= PacketHeader::kReleasesFrames;
-    const bool is_awaited =
-        !lane.callbacks.empty() && lane.callbacks.back().end_offset > header.body_offset;
+    const bool is_awaited = lane.waiters != nullptr && !lane.waiters->callbacks.empty() &&
+                            lane.waiters->callbacks.back().end_offset > header.body_offset;
     const bool ends_large_burst = end_offset == lane.output.get_end_offset() &&
                                   lane.output.get_retained_size() > SendStream::kWindowSize / 2;
     if (!body.empty() && (is_awaited || ends_large_burst)) {
