@@ -6,7 +6,8 @@
 
 ;; The submitting server is the runner of some of these jobs.
 (let ((names (map (lambda (index) (list 'from-server index)) (iota 30))))
-  (await (async 'n0 (lambda () (for-each (lambda (name) (job-submit name (lambda () name))) names))))
+  (await (async 'n0 (lambda ()
+                      (for-each (lambda (name) (job-submit name (lambda () name))) names))))
   (check-equal (map (lambda (name) (job-result name 60)) names) names))
 
 ;; A task is node-bound, so it can be awaited and cancelled from another node.

@@ -70,10 +70,14 @@ TEST_F(CompilerTest, RecognizesAtomicUpdates) {
   for (const char* source : {"(set! x (- 1 x 2))", "(set-box! b (cons 1 (unbox b)))"}) {
     EXPECT_THAT(optimize_source(source), HasSubstr("%cell-combine!"));
   }
-  for (const char* source : {"(set! x (+ x x))", "(set! x (/ x 2))", "(set-box! b (+ 1 (unbox c)))",
-                             "(let ((+ list)) (set! x (+ x 1)))"}) {
+  for (const char* source :
+       {"(set! x (+ x x))", "(set! x (/ x 2))", "(set-box! b (+ (unbox b) (unbox b)))",
+        "(let ((+ list)) (set! x (+ x 1)))"}) {
     EXPECT_THAT(optimize_source(source), Not(HasSubstr("%cell-combine!")));
   }
+  // Two expressions may name one box.
+  EXPECT_THAT(optimize_source("(set-box! b (+ 1 (unbox c)))"),
+              HasSubstr("(if (eq? operand operand) (%cell-combine!"));
 }
 
 TEST_F(CompilerTest, UpdatesLoopVariablesInTheirRegisters) {
