@@ -181,7 +181,11 @@ class Cluster(ClientRunner):
         wait_until(lambda: not self.get_nodes()[name]["up"])
 
     def pause_node(self, name):
+        """Returns once every thread has stopped, which on a busy machine is not at once."""
         self.signal_node(name, signal.SIGSTOP)
+        threads = Path(f"/proc/{self.get_nodes()[name]['os_pid']}/task")
+        wait_until(lambda: all(") T " in path.read_text() for path in threads.glob("*/stat")),
+                   interval=0.002)
 
     def resume_node(self, name):
         self.signal_node(name, signal.SIGCONT)
