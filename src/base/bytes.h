@@ -12,6 +12,13 @@ namespace alate {
 using Bytes = std::string;
 using ByteView = std::string_view;
 
+/// The object representations of `count` consecutive objects.
+template <typename T>
+ByteView view_as_bytes(const T* objects, size_t count = 1) {
+  static_assert(std::is_trivially_copyable_v<T>);
+  return {reinterpret_cast<const char*>(objects), count * sizeof(T)};
+}
+
 /// Thrown for truncated or malformed input from a peer.
 class DecodeError : public std::runtime_error {
  public:
@@ -30,8 +37,7 @@ class ByteWriter {
   }
   template <typename T>
   void write_fixed(const T& field) {
-    static_assert(std::is_trivially_copyable_v<T>);
-    output_.append(reinterpret_cast<const char*>(&field), sizeof(T));
+    output_.append(view_as_bytes(&field));
   }
   void write_raw(ByteView bytes) { output_.append(bytes); }
   /// Writes the length, then the bytes.

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/mix_bits.h"
+
 namespace alate {
 
 /// One incarnation of a node: random at each start, and never zero.
@@ -16,7 +18,7 @@ struct GlobalId {
   uint64_t serial = 0;
 
   friend auto operator<=>(const GlobalId&, const GlobalId&) = default;  // NOLINT(*-use-nullptr)
-  friend size_t hash_value(const GlobalId& id) { return id.node ^ id.serial * 0x9E3779B97F4A7C15; }
+  friend size_t hash_value(const GlobalId& id) { return id.node ^ id.serial * kGoldenRatio; }
 };
 
 }  // namespace alate

@@ -10,7 +10,6 @@
 namespace alate {
 
 Duration convert_seconds(Value seconds) {
-  using Seconds = std::chrono::duration<double>;
   const Seconds duration(is_number(seconds) ? convert_to_double(seconds) : NAN);
   if (std::isnan(duration.count())) throw_type_error("a number of seconds", seconds);
   return std::chrono::ceil<Duration>(std::clamp(duration, Seconds::zero(), Seconds(kMaxTimeout)));

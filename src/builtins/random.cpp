@@ -73,8 +73,7 @@ Value get_default_generator(CallContext& call) {
 }
 
 Value get_generator_state(Heap& heap, GeneratorRef generator) {
-  const auto* bytes = reinterpret_cast<const char*>(generator.get_elements().data());
-  return heap.make_bytevector({bytes, sizeof(RandomGenerator)});
+  return heap.make_bytevector(get_raw_bytes(generator));
 }
 
 void set_generator_state(GeneratorRef generator, Value state) {

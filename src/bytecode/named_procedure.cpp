@@ -41,6 +41,11 @@ void NamedProcedure::define(const Code& code, std::span<const Value> free_variab
   }
 }
 
+bool is_named_procedure(Value value) {
+  return value.is_closure() && is_in_shared_space(value) &&
+         find_owner(value).get_type() == ObjectType::kNamedProcedure;
+}
+
 void set_library_resolver(LibraryResolver resolver) { library_resolver = resolver; }
 
 std::optional<Value> find_named_procedure(std::string_view name) {

@@ -29,6 +29,8 @@ class alignas(16) NamedProcedure final
   std::string_view name_;  ///< Of a permanent symbol.
 };
 
+bool is_named_procedure(Value value);
+
 /// Returns the closure of the NamedProcedure that lib/ defines as `name`, compiling it on first
 /// use. Thread-safe.
 using LibraryResolver = std::optional<Value> (*)(std::string_view name);

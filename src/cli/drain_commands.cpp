@@ -59,7 +59,7 @@ int run_drain(const DrainOptions& options, bool is_draining) {
   if (options.client.connect_addresses.empty()) throw std::runtime_error("--connect is required");
   ClientSession session(options.client);
   const DrainTargets targets = find_targets(session.get_node(), options.names);
-  const std::chrono::duration<double> timeout(std::clamp(options.timeout_seconds, 0.0, 1e6));
+  const Seconds timeout(std::clamp(options.timeout_seconds, 0.0, 1e6));
   wait_until([&] { return poll_targets(session.get_node(), targets, is_draining); },
              std::chrono::ceil<Duration>(timeout));
 

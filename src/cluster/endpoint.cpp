@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/mix_bits.h"
 #include "cluster/channel.h"
-#include "cluster/mix_bits.h"
 
 namespace alate {
 
@@ -29,7 +29,7 @@ void Endpoint::for_each_service(const std::function<void(Service&)>& visit) {
   }
 }
 
-uint64_t Endpoint::generate_random() { return mix_bits(random_state_ += 0x9E3779B97F4A7C15); }
+uint64_t Endpoint::generate_random() { return mix_bits(random_state_ += kGoldenRatio); }
 
 Channel* Endpoint::find_channel(NodeId peer) const {
   const auto entry = channels_.find(peer);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/mix_bits.h"
+#include "base/mix_bits.h"
 #include "cluster/wire_format.h"
 
 namespace alate {

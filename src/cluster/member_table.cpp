@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "cluster/mix_bits.h"
+#include "base/mix_bits.h"
 
 namespace alate {
 namespace {

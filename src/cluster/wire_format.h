@@ -16,6 +16,14 @@ Bytes encode_fields(const Fields&... fields) {
   return bytes;
 }
 
+/// Reads an enumerator, and throws DecodeError if it is past `last`.
+template <typename Enum>
+Enum read_enum(ByteReader& reader, Enum last) {
+  const auto value = reader.read_fixed<Enum>();
+  if (value > last) throw DecodeError("enumerator is out of range");
+  return value;
+}
+
 /// Writes the count, then each element of `elements` with ByteWriter::write_fixed().
 template <typename Range>
 void write_fixed_list(ByteWriter& writer, const Range& elements) {

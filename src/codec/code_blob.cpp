@@ -43,7 +43,7 @@ Value check_name(Value name) {
 
 template <typename T>
 void write_array(ByteWriter& writer, const std::vector<T>& elements) {
-  writer.write_bytes({reinterpret_cast<const char*>(elements.data()), elements.size() * sizeof(T)});
+  writer.write_bytes(view_as_bytes(elements.data(), elements.size()));
 }
 
 template <typename T>

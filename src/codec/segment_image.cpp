@@ -60,7 +60,7 @@ void append_chunk(const SegmentInstance& segment, const SegmentLayout& layout,
         word = Marker::create(imports.indexes.at(word));
       }
     }
-    output.append(reinterpret_cast<const char*>(image), word_count * sizeof(Value));
+    output.append(view_as_bytes(image, word_count));
   }
   if (word_count < SegmentLayout::kChunkWordCount) {
     output.append(imports.encoding, (first_index + word_count - words.size()) * sizeof(Value),

@@ -55,8 +55,7 @@ ByteView resolve_encoding(ByteView bytes, const Dependencies& dependencies) {
                            ? static_cast<const SegmentInstance&>(owner).get_first_object()
                            : kFalse;
   if (!BytevectorRef::matches(object)) throw DecodeError("an indirect encoding has no bytevector");
-  const std::span<const uint8_t> elements = BytevectorRef(object).get_elements();
-  return {reinterpret_cast<const char*>(elements.data()), elements.size()};
+  return get_bytes(BytevectorRef(object));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "bytecode/closure.h"
+#include "bytecode/named_procedure.h"
 #include "data/hash_table.h"
 #include "data/hashing.h"
 #include "value/error.h"
@@ -35,11 +36,6 @@ constexpr int kMaxShortListLength = 8;
 bool have_same_shape(Value left, Value right) {
   return get_header(left).remove_flags(Header::kStorageFlags) ==
          get_header(right).remove_flags(Header::kStorageFlags);
-}
-
-bool is_named_procedure(Value closure) {
-  return is_in_shared_space(closure) &&
-         find_owner(closure).get_type() == ObjectType::kNamedProcedure;
 }
 
 struct HashedEntry {

@@ -26,9 +26,4 @@ inline bool is_compared_by_identity(Header header) {
          type == ObjectType::kEphemeron;
 }
 
-/// The content of an object that holds raw bytes.
-inline std::string_view get_raw_bytes(Value object) {
-  return {reinterpret_cast<const char*>(object.get_address() + 1), get_header(object).get_length()};
-}
-
 }  // namespace alate

@@ -32,7 +32,7 @@ struct Link {
 /// Rotates each aligned window of `mask` + 1 numbers by a pseudo-random amount. Numbers in one
 /// window never collide and stay adjacent, so dense keys get a bucket each and share cache lines.
 uint64_t reduce_to_mask(uint64_t number, uint64_t mask) {
-  return (number + mix_bits(number & ~mask)) & mask;
+  return (number + fold_multiply(number & ~mask)) & mask;
 }
 
 uint64_t hash_address(Value pointer) { return reduce_to_mask(pointer.get_bits() >> 4, kHashMask); }

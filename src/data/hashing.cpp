@@ -15,11 +15,11 @@ namespace {
 constexpr int kHashBudget = 1024;
 constexpr int kContainerCost = 8;
 
-uint64_t combine_hashes(uint64_t state, uint64_t hash) { return mix_bits(state + hash + 1); }
+uint64_t combine_hashes(uint64_t state, uint64_t hash) { return fold_multiply(state + hash + 1); }
 
 uint64_t hash_immediate(Value value) {
-  if (!value.is_pid() && !value.is_ref()) return mix_bits(value.get_bits());
-  return mix_bits(hash_value(get_global_id(value)));
+  if (!value.is_pid() && !value.is_ref()) return fold_multiply(value.get_bits());
+  return fold_multiply(hash_value(get_global_id(value)));
 }
 
 uint64_t hash_pointer(Value value, int& budget);
@@ -60,7 +60,7 @@ uint64_t hash_pointer(Value value, int& budget) {
   if (is_compared_by_identity(header)) return 0;
   if (!header.has_slots()) return compute_bytes_hash(get_raw_bytes(value));
   if (header.get_type() == ObjectType::kParameter) return hash_immediate(load_slot(value, 0));
-  if (HashTableRef::matches(value)) return mix_bits(HashTableRef(value).get_size());
+  if (HashTableRef::matches(value)) return fold_multiply(HashTableRef(value).get_size());
   return hash_slots(value, 0, budget);
 }
 

@@ -2,12 +2,14 @@
 
 #include <string_view>
 
+#include "base/mix_bits.h"
 #include "value/value.h"
 
 namespace alate {
 
-inline uint64_t mix_bits(uint64_t bits) {
-  const auto product = static_cast<unsigned __int128>(bits) * 0x9E3779B97F4A7C15;
+/// A cheaper mixer than mix_bits, for table lookups. It is not a bijection.
+inline uint64_t fold_multiply(uint64_t bits) {
+  const auto product = static_cast<unsigned __int128>(bits) * kGoldenRatio;
   return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
 }
 

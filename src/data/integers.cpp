@@ -12,8 +12,6 @@ namespace {
 
 using IntegerOperation = void (*)(mpz_ptr, mpz_srcptr, mpz_srcptr);
 
-bool are_fixnums(Value left, Value right) { return left.is_fixnum() && right.is_fixnum(); }
-
 void check_integer(Value value) {
   if (!is_integer(value)) throw_type_error("an integer", value);
 }

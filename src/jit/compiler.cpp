@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "bytecode/closure.h"
+#include "bytecode/named_procedure.h"
 #include "jit/operations.h"
 #include "jit/perf_map.h"
 #include "jit/versions.h"

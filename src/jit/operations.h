@@ -18,7 +18,6 @@ void compile_instruction(Compiler& compiler);
 
 /// Whether the value in `slot` counts as true, if that is known.
 std::optional<bool> get_truth(const Slot& slot);
-bool is_named_procedure(Value value);
 
 /// Sets the zero flag if `value` has `type`. For kFloat, it must also be immediate.
 void emit_type_test(Assembler& code, const x86::Gp& value, Type type);

@@ -1,5 +1,6 @@
 // Guards on types, and the predicates that teach the compiler a type.
 #include "bytecode/closure.h"
+#include "bytecode/named_procedure.h"
 #include "jit/operations.h"
 
 namespace alate::jit {
@@ -146,11 +147,6 @@ std::optional<bool> get_truth(const Slot& slot) {
   if (slot.is_constant()) return !slot.constant.is_false();
   if (slot.type == Type::kUnknown || slot.type == Type::kBoolean) return std::nullopt;
   return true;
-}
-
-bool is_named_procedure(Value value) {
-  return value.is_closure() && is_in_shared_space(value) &&
-         find_owner(value).get_type() == ObjectType::kNamedProcedure;
 }
 
 void emit_object_test(Assembler& code, const x86::Gp& value, ObjectType type) {

@@ -17,7 +17,7 @@ constexpr double kHighFrameRate = 12'000;
 }  // namespace
 
 void BatchPolicy::finish_window(Instant now) {
-  const std::chrono::duration<double> elapsed = now - window_start_;
+  const Seconds elapsed = now - window_start_;
   const bool is_diffuse =
       pair_hashes_.count() >= kMinPairCount && elapsed < kMinWindowCount * kWindow;
   diffuse_window_count_ = is_diffuse ? std::min(diffuse_window_count_ + 1, kMinWindowCount) : 0;

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "base/ids.h"
+#include "base/mix_bits.h"
 #include "base/time.h"
 
 namespace alate {
@@ -22,8 +23,7 @@ class BatchPolicy {
       : max_interval_(max_interval), core_count_(core_count) {}
 
   void record_frame(NodeId source, NodeId destination) {
-    constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
-    pair_hashes_[(source * kMultiplier + destination) * kMultiplier >> (64 - kHashBits)] = true;
+    pair_hashes_[(source * kGoldenRatio + destination) * kGoldenRatio >> (64 - kHashBits)] = true;
     ++frame_count_;
   }
 

@@ -1,5 +1,7 @@
 #include "objects/ephemeron_table.h"
 
+#include "base/mix_bits.h"
+
 namespace alate {
 namespace {
 
@@ -13,7 +15,7 @@ enum Slot : uint8_t {
 };
 
 size_t get_bucket_index(VectorRef buckets, Value key) {
-  return (key.get_bits() * 0x9E3779B97F4A7C15 >> 32) % buckets.get_length();
+  return (key.get_bits() * kGoldenRatio >> 32) % buckets.get_length();
 }
 
 }  // namespace

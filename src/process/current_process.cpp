@@ -1,5 +1,6 @@
 // The functions of process/scheduler.h that refer to the running process.
 
+#include "base/mix_bits.h"
 #include "process/worker.h"
 #include "value/identity.h"
 
@@ -7,13 +8,6 @@ namespace alate {
 namespace {
 
 Process& get_process() { return Worker::get_current().get_process(); }
-
-/// The output function of SplitMix64.
-uint64_t mix_bits(uint64_t bits) {
-  bits = (bits ^ bits >> 30) * 0xBF58476D1CE4E5B9;
-  bits = (bits ^ bits >> 27) * 0x94D049BB133111EB;
-  return bits ^ bits >> 31;
-}
 
 }  // namespace
 
@@ -41,7 +35,7 @@ uint64_t get_current_lineage() {
 }
 
 uint64_t peek_child_lineage() {
-  return mix_bits(get_current_lineage() + (get_process().child_count + 1) * 0x9E3779B97F4A7C15);
+  return mix_bits(get_current_lineage() + (get_process().child_count + 1) * kGoldenRatio);
 }
 
 uint64_t take_child_lineage() {

@@ -8,7 +8,7 @@
 namespace alate {
 namespace {
 
-constexpr std::chrono::duration<double> kUsageHalfLife{4};
+constexpr Seconds kUsageHalfLife{4};
 /// An account without processes is kept until its usage has decayed to this, so that a client
 /// cannot reset its usage between two tasks.
 constexpr std::chrono::microseconds kNegligibleUsage{100};

@@ -98,8 +98,7 @@ Value export_process(Machine& machine, Process& process) {
       slots[kFailedNode] = request->answer->failed_node;
     }
   }
-  slots[kScalars] =
-      heap.make_bytevector({reinterpret_cast<const char*>(&scalars), sizeof(scalars)});
+  slots[kScalars] = heap.make_bytevector(view_as_bytes(&scalars));
   return heap.make_object(ObjectType::kVector, slots);
 }
 
@@ -119,9 +118,7 @@ StateSlots read_slots(const FlatGraph& graph) {
 
 Scalars read_scalars(Value bytevector) {
   check_state(BytevectorRef::matches(bytevector));
-  const auto bytes = BytevectorRef(bytevector).get_elements();
-  return ByteReader({reinterpret_cast<const char*>(bytes.data()), bytes.size()})
-      .read_fixed<Scalars>();
+  return ByteReader(get_bytes(BytevectorRef(bytevector))).read_fixed<Scalars>();
 }
 
 std::span<const Value> get_fields(const StateSlots& state, StateSlot slot,

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <random>
 
+#include "base/mix_bits.h"
 #include "value/error.h"
 #include "value/symbol.h"
 
@@ -39,7 +40,7 @@ uint64_t intern_origin(GlobalId origin) {
   OriginTable& table = get_origin_table();
   // The ids of one machine's nodes differ only in their low bits.
   std::atomic<uint32_t>& cached_index =
-      table.cache[(hash_value(origin) * 0x9E3779B97F4A7C15 >> 48) % table.cache.size()];
+      table.cache[(hash_value(origin) * kGoldenRatio >> 48) % table.cache.size()];
   uint32_t index = cached_index.load(std::memory_order_acquire);
   if (table.origins[index] == origin) return index;
 

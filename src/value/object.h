@@ -130,9 +130,12 @@ using StringRef = ArrayRef<ObjectType::kString, char32_t>;
 using BytevectorRef = ArrayRef<ObjectType::kBytevector, uint8_t>;
 using F64VectorRef = ArrayRef<ObjectType::kF64Vector, double>;
 
-inline std::string_view get_bytes(BytevectorRef bytevector) {
-  return {reinterpret_cast<const char*>(bytevector.get_elements().data()), bytevector.get_length()};
+/// The content of an object that holds raw bytes.
+inline std::string_view get_raw_bytes(Value object) {
+  return {reinterpret_cast<const char*>(object.get_address() + 1), get_header(object).get_length()};
 }
+
+inline std::string_view get_bytes(BytevectorRef bytevector) { return get_raw_bytes(bytevector); }
 
 inline std::u32string_view get_text(StringRef string) {
   return {string.get_elements().data(), string.get_length()};

@@ -113,4 +113,8 @@ inline constexpr Value kSignal = Value::from_bits(0x70D);
 /// Replaces the first word of a moved pair or object. The second word is then its new Value.
 inline constexpr Value kForwarded = Value::from_bits(0xED);
 
+inline bool are_fixnums(Value left, Value right) {
+  return ((left.get_bits() | right.get_bits()) & 1) == 0;
+}
+
 }  // namespace alate

@@ -27,10 +27,6 @@ namespace alate {
   return right.is_immediate_float() && is_convertible(left);
 }
 
-inline bool are_fixnums(Value left, Value right) {
-  return ((left.get_bits() | right.get_bits()) & 1) == 0;
-}
-
 template <typename Operation>
 [[gnu::always_inline]] inline Value combine_floats(Heap& heap, Value left, Value right,
                                                    Operation operation) {

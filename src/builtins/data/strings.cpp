@@ -1,5 +1,6 @@
 #include <functional>
 
+#include "base/bytes.h"
 #include "builtins/data/array_operations.h"
 #include "builtins/data/comparison.h"
 #include "data/unicode.h"
@@ -28,7 +29,7 @@ BytevectorRef encode_string(Heap& heap, StringRef string, OptionalIndex start, O
 StringRef decode_bytevector(Heap& heap, BytevectorRef bytes, OptionalIndex start,
                             OptionalIndex end) {
   const auto range = select_range(bytes, start, end);
-  const std::string_view text(reinterpret_cast<const char*>(range.data()), range.size());
+  const std::string_view text = view_as_bytes(range.data(), range.size());
   if (const auto offset = find_invalid_utf8(text)) {
     throw_error("the bytes at index {} are not valid UTF-8", start.value_or(0) + *offset);
   }

@@ -4,8 +4,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/mix_bits.h"
 #include "cluster/directory/completion_barrier.h"
-#include "cluster/mix_bits.h"
 
 namespace alate {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster/directory/wire_fields.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -32,7 +32,7 @@ void ProcessGroups::announce_changes(const std::string& name) {
   }
   Bytes entry;
   ByteWriter writer(entry);
-  if (!group.members.empty()) write_elements(writer, group.members);
+  if (!group.members.empty()) write_fixed_list(writer, group.members);
   directory_.announce_entry(make_key(name), {}, std::move(entry),
                             [this, name, callbacks = std::exchange(group.waiting_callbacks, {})] {
                               for (const auto& callback : callbacks) callback();
@@ -51,7 +51,7 @@ void ProcessGroups::list_members(const std::string& name,
     for (const auto& [node, entry] : record.entries) {
       if (node == endpoint_.get_node_id()) continue;
       ByteReader reader(entry);
-      for (const GlobalId pid : read_elements<GlobalId>(reader)) members.insert(pid);
+      for (const GlobalId pid : read_fixed_list<GlobalId>(reader)) members.insert(pid);
     }
     on_done(std::move(members));
   });

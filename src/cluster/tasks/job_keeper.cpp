@@ -4,7 +4,7 @@
 #include <tuple>
 #include <utility>
 
-#include "cluster/directory/wire_fields.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {

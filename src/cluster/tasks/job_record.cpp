@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster/directory/wire_fields.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 

@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/directory/wire_fields.h"
-#include "cluster/mix_bits.h"
+#include "base/mix_bits.h"
 #include "cluster/transfer.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "cluster/directory/wire_fields.h"
 #include "cluster/transfer.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {

@@ -63,10 +63,9 @@ UsageReport decode_report(ByteView bytes) {
 }  // namespace
 
 UsageReport read_local_usage() {
-  UsageReport report{
-      .time_seconds = std::chrono::duration<double>(Clock::now().time_since_epoch()).count(),
-      .accounts = get_scheduler().get_account_stats(),
-      .cells = list_active_cells()};
+  UsageReport report{.time_seconds = Seconds(Clock::now().time_since_epoch()).count(),
+                     .accounts = get_scheduler().get_account_stats(),
+                     .cells = list_active_cells()};
   const NodeLock lock;
   for (const Statistic& statistic :
        get_node().get_component<StatisticsComponent>().read_statistics()) {

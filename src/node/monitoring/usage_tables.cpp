@@ -93,7 +93,6 @@ Rows list_account_rows(const ClusterUsage& previous, const ClusterUsage& current
             return other.client == end.client && other.user == end.user && other.job == end.job;
           });
       if (end.process_count == 0 && end.cpu_time == start.cpu_time) continue;
-      using Seconds = std::chrono::duration<double>;
       Total& total = totals[{is_by_job ? end.job : "", end.user}];
       total.core_count +=
           interval.compute_rate(Seconds(start.cpu_time).count(), Seconds(end.cpu_time).count());

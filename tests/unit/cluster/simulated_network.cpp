@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <string>
 
-#include "cluster/mix_bits.h"
+#include "base/mix_bits.h"
 
 namespace alate {
 
@@ -25,7 +25,7 @@ SimulatedNetwork::SimulatedNetwork(uint64_t seed, Safeguard disabled_safeguard)
     : random_state_(mix_bits(seed)), disabled_safeguard_(disabled_safeguard) {}
 
 uint64_t SimulatedNetwork::draw_integer(uint64_t bound) {
-  return mix_bits(random_state_ += 0x9E3779B97F4A7C15) % bound;
+  return mix_bits(random_state_ += kGoldenRatio) % bound;
 }
 
 bool SimulatedNetwork::draw_boolean(double probability) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "cluster/mix_bits.h"
+#include "base/mix_bits.h"
 #include "unit/cluster/simulation/simulation.h"
 
 namespace alate {
