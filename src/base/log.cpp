@@ -13,7 +13,7 @@
 namespace alate {
 namespace {
 
-constexpr std::array<std::string_view, 4> kLevelNames = {"debug", "info", "warning", "error"};
+constexpr std::array<std::string_view, 3> kLevelNames = {"info", "warning", "error"};
 
 std::atomic<LogLevel> minimum_level = LogLevel::kError;
 std::mutex log_mutex;

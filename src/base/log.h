@@ -13,7 +13,7 @@ namespace alate {
 //   time=2027-01-08T04:36:42.120Z level=warning node=n0 event=node_down peer=n3 reason="no echo"
 // Every function is thread-safe. An event is a constant snake_case name.
 
-enum class LogLevel : uint8_t { kDebug, kInfo, kWarning, kError };
+enum class LogLevel : uint8_t { kInfo, kWarning, kError };
 
 struct LogField {
   LogField(std::string_view field_name, std::string_view text) : name(field_name), value(text) {}
@@ -27,14 +27,11 @@ struct LogField {
 using LogFields = std::initializer_list<LogField>;
 
 /// Sets the `node` field of later records and the least level written, which is initially kError.
-/// The environment variable ALATE_LOG (debug, info, warning or error) overrides `level`.
+/// The environment variable ALATE_LOG (info, warning or error) overrides `level`.
 void configure_logging(std::string_view node_name, LogLevel level);
 
 void write_log_record(LogLevel level, std::string_view event, LogFields fields);
 
-inline void log_debug(std::string_view event, LogFields fields = {}) {
-  write_log_record(LogLevel::kDebug, event, fields);
-}
 inline void log_info(std::string_view event, LogFields fields = {}) {
   write_log_record(LogLevel::kInfo, event, fields);
 }

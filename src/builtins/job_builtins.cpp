@@ -3,6 +3,7 @@
 
 #include "builtins/task_support.h"
 #include "codec/wire.h"
+#include "data/lists.h"
 #include "objects/bound_object.h"
 
 namespace alate {
@@ -63,17 +64,13 @@ Value get_job_status(CallContext& call, Value name) {
   const std::optional<JobRecord> job = query_job(name, JobQuery::kStatus);
   if (!job) return call.suspend();
   Heap& heap = call.get_heap();
-  const auto make_entry = [&](std::string_view key, Value value) {
-    return heap.make_pair(intern_symbol(key), value);
-  };
-  return heap.make_list({
-      make_entry("state", intern_symbol(kStateNames[static_cast<size_t>(job->state)])),
-      make_entry("user", heap.make_string(job->binding.user)),
-      make_entry("node", intern_symbol(get_node().get_node_name(job->runner))),
-      make_entry("run-count", Value::from_fixnum(job->run_number)),
-      make_entry("tasks-completed", Value::from_fixnum(job->progress.completed)),
-      make_entry("tasks-total", Value::from_fixnum(job->progress.total)),
-  });
+  return make_association_list(
+      heap, {{"state", intern_symbol(kStateNames[static_cast<size_t>(job->state)])},
+             {"user", heap.make_string(job->binding.user)},
+             {"node", intern_symbol(get_node().get_node_name(job->runner))},
+             {"run-count", Value::from_fixnum(job->run_number)},
+             {"tasks-completed", Value::from_fixnum(job->progress.completed)},
+             {"tasks-total", Value::from_fixnum(job->progress.total)}});
 }
 
 Value poll_job_result(CallContext& call, Value name) {

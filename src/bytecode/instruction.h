@@ -152,7 +152,6 @@ constexpr std::optional<Opcode> find_primitive(std::string_view procedure, size_
 class Instruction {
  public:
   static constexpr int32_t kMaxC = (1 << 23) - 1;
-  static constexpr int32_t kMinC = -(1 << 23);
 
   Instruction() = default;
   constexpr explicit Instruction(Opcode opcode, uint16_t a = 0, uint16_t b = 0, int32_t c = 0)

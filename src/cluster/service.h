@@ -79,9 +79,9 @@ class Service {
   virtual void handle_flush() {}
 
   /// Polled while this node drains. Starts moving whatever is still here, and appends one line for
-  /// the operator per kind of thing that has not left yet. The drain is complete when none does.
+  /// the operator per kind of state that has not left yet. The drain is complete when none does.
   virtual void continue_drain(std::vector<std::string>& /*remaining*/) {}
-  /// False if continue_drain() only lists things, so that a drain does not wait long for them.
+  /// False if continue_drain() only lists its state, so that a drain does not wait long for it.
   virtual bool can_move_state() const { return true; }
 };
 

@@ -88,11 +88,6 @@ bool is_frozen(Value value) {
   return is_in_shared_space(value) && !BoundObject::matches(value);
 }
 
-size_t get_frozen_size(Value frozen) {
-  const SegmentInstance* segment = SegmentInstance::find_containing(frozen);
-  return segment == nullptr ? 0 : segment->get_size();
-}
-
 Value thaw_value(Heap& heap, Value value) {
   GraphCopy copy(
       {.referenced_kinds = {}, .references_large_parts = false, .keeps_private_state = true});

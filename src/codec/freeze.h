@@ -34,7 +34,4 @@ bool is_frozen(Value value);
 /// Returns a deep mutable copy of `value`. Cells and other node-bound values keep their identity.
 Value thaw_value(Heap& heap, Value value);
 
-/// The size in bytes of the segment that contains `frozen`, or zero if there is none.
-size_t get_frozen_size(Value frozen);
-
 }  // namespace alate

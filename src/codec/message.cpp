@@ -124,10 +124,4 @@ bool Message::would_collection_save_instance(Heap& heap) const {
          });
 }
 
-void share_reachable_cells(Heap& heap, Value value) {
-  if (!value.is_pointer()) return;
-  GraphCopy copy(make_send_policy({.keeps_read_only = true}));
-  flatten_value(heap, copy, value, false);
-}
-
 }  // namespace alate

@@ -80,8 +80,4 @@ inline bool should_collect_before_unpacking(Heap& heap, const Message& message) 
   return message.segment_count_ != 0 && message.would_collection_save_instance(heap);
 }
 
-/// Shares every unshared cell that `value` reaches, and throws CollectionRequest if there is one.
-/// Once it has returned, sending `value` without moves_large_graphs requests no collection.
-void share_reachable_cells(Heap& heap, Value value);
-
 }  // namespace alate

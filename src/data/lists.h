@@ -5,6 +5,7 @@
 
 #include "heap/heap.h"
 #include "value/error.h"
+#include "value/symbol.h"
 
 namespace alate {
 
@@ -117,5 +118,15 @@ class ListBuilder {
   Value* last_cdr_ = &head_;
   size_t length_ = 0;
 };
+
+/// Returns an association list whose keys are symbols.
+inline Value make_association_list(
+    Heap& heap, std::initializer_list<std::pair<std::string_view, Value>> entries) {
+  ListBuilder list(heap);
+  for (const auto& [key, value] : entries) {
+    list.append_element(heap.make_pair(intern_symbol(key), value));
+  }
+  return list.finish_list();
+}
 
 }  // namespace alate

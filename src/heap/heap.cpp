@@ -108,14 +108,6 @@ BytevectorRef Heap::make_bytevector(std::string_view bytes) {
   return bytevector;
 }
 
-void Heap::adopt_chunk(Chunk::Pointer chunk) {
-  direct_size_ += chunk->get_size();
-  lower_soft_limit(chunk->get_size() / sizeof(Value));
-  // The first chunk stays first, so that survivors keep filling it.
-  old_->insert_chunk(old_->chunks_ == nullptr ? old_->chunks_ : old_->chunks_->next,
-                     std::move(chunk));
-}
-
 void Heap::throw_for_shared_write(Value pointer) {
   const NodeObject& owner = find_owner(pointer);
   if (owner.get_type() != ObjectType::kSegment) {

@@ -122,10 +122,6 @@ class Heap {
   StringRef make_string(std::string_view utf8);
   BytevectorRef make_bytevector(std::string_view bytes);
 
-  /// Makes the objects of `chunk` part of the old generation without copying them. They may point
-  /// to each other and into the shared space only, and none may have Header::kLargeFlag.
-  void adopt_chunk(Chunk::Pointer chunk);
-
   // The write barrier. Each function may throw a read-only error or a CopyOnWriteRequest, after
   // which the built-in procedure is executed again, so call ensure_writable before other effects.
 
@@ -203,8 +199,7 @@ class Heap {
     old_ = &scratch_;
   }
   /// As detach, given that no root points into the nursery. Returns false, with no effect, if an
-  /// old
-  /// object may.
+  /// old object may.
   bool try_detach_without_survivors() {
     if (!remembered_slots_.empty() || direct_size_ != 0 || has_forwarded_old_object_ ||
         needs_collection() || overlay_ != nullptr)

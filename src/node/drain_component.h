@@ -12,7 +12,7 @@
 namespace alate {
 
 struct DrainStatus {
-  /// One line per kind of thing that is still on the node. Empty when the drain is complete.
+  /// One line per kind of state that is still on the node. Empty when the drain is complete.
   std::vector<std::string> remaining;
   /// Waiting will not help: what remains cannot move, or no other server can take it.
   bool is_blocked = false;

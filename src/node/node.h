@@ -56,7 +56,7 @@ class Node {
   /// Waits briefly until sent frames are acknowledged, stops the workers and announces the exit.
   /// Idempotent. Not for a worker thread.
   void stop();
-  /// The first step of stop().
+  /// Waits briefly until live peers have acknowledged the frames sent to them. Part of stop().
   void wait_for_acknowledgements();
 
   // These need no lock.

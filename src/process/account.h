@@ -65,9 +65,8 @@ class Account : public std::enable_shared_from_this<Account> {
     budget_->used_bytes.fetch_add(byte_count, kOrder);
   }
   /// Segments, symbols, cells and ports have no single owner, so an account is charged for
-  /// allocating
-  /// them, with a slow decay. Returns whether it has lately allocated much, and more than all
-  /// others.
+  /// allocating them, with a slow decay. Returns whether it has lately allocated much, and more
+  /// than all others.
   bool charge_shared_allocation(int64_t byte_count) {
     const int64_t own_bytes = recent_shared_bytes_ += byte_count;
     const int64_t node_bytes = budget_->recent_shared_bytes += byte_count;

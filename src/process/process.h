@@ -243,7 +243,8 @@ static_assert(sizeof(Process) <= 256, "an idle process must fit in 512 bytes wit
 /// Throws SchemeError if the claimed `process` is in a critical section.
 void check_blocking_allowed(const Process& process);
 
-/// As begin_portable_request, for a signal to `target` that the caller is about to send.
+/// As begin_request, for a signal to `target` that the caller is about to send. The request
+/// migrates with the process, so its token is completed on whichever node then has the process.
 RequestToken begin_signal_request(Value target, std::optional<Duration> timeout);
 /// Ends that request if the signal was not sent after all.
 void cancel_unsent_request();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "data/error_report.h"
+#include "data/lists.h"
 #include "data/printer.h"
 #include "heap/condition.h"
 #include "process/signal_delivery.h"
@@ -28,21 +29,17 @@ Value make_process_info(Machine& machine, std::string_view status) {
   Heap& heap = machine.get_heap();
   process.take_incoming_messages();
   const OwnerId& owner = process.owner->get_id();
-  const auto make_entry = [&](std::string_view key, Value value) {
-    return heap.make_pair(intern_symbol(key), value);
-  };
-  return heap.make_list({
-      make_entry("node", get_local_node_name()),
-      make_entry("status", intern_symbol(status)),
-      make_entry("mailbox-length", Value::from_fixnum(process.mailbox.count_messages())),
-      make_entry("memory", Value::from_fixnum(process.get_memory_size())),
-      make_entry("backtrace", make_backtrace_list(heap, machine.capture_backtrace())),
-      make_entry("user", heap.make_string(owner.user)),
-      make_entry("job", owner.job.empty() ? kFalse : heap.make_string(owner.job).get_value()),
-      make_entry("links", list_peers(heap, process, Watch::Kind::kLink)),
-      make_entry("monitors", list_peers(heap, process, Watch::Kind::kMonitor)),
-      make_entry("monitored-by", list_peers(heap, process, Watch::Kind::kWatcher)),
-  });
+  return make_association_list(
+      heap, {{"node", get_local_node_name()},
+             {"status", intern_symbol(status)},
+             {"mailbox-length", Value::from_fixnum(process.mailbox.count_messages())},
+             {"memory", Value::from_fixnum(process.get_memory_size())},
+             {"backtrace", make_backtrace_list(heap, machine.capture_backtrace())},
+             {"user", heap.make_string(owner.user)},
+             {"job", owner.job.empty() ? kFalse : heap.make_string(owner.job).get_value()},
+             {"links", list_peers(heap, process, Watch::Kind::kLink)},
+             {"monitors", list_peers(heap, process, Watch::Kind::kMonitor)},
+             {"monitored-by", list_peers(heap, process, Watch::Kind::kWatcher)}});
 }
 
 std::string_view get_status(const ProcessFlags& flags) {

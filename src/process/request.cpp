@@ -60,8 +60,6 @@ RequestToken begin_request(const RequestOptions& options) {
   return install_request(options.is_restartable ? kRestartable : kFixed, options.timeout, kFalse);
 }
 
-RequestToken begin_portable_request() { return begin_signal_request(kFalse, std::nullopt); }
-
 RequestToken begin_signal_request(Value target, std::optional<Duration> timeout) {
   return install_request(Request::Mobility::kPortable, timeout, target);
 }

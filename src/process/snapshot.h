@@ -20,16 +20,12 @@ enum class PauseStatus : uint8_t {
 
 /// Stops running the process once it has no request that must finish on this node. It still accepts
 /// signals; a kill takes effect after it resumes. `on_done` runs on this thread or on a worker.
-/// A process that migrates itself must wait in begin_portable_request.
+/// A process that migrates itself must wait for a request from begin_signal_request.
 void pause_process(Value pid, std::function<void(PauseStatus)> on_done);
 
 /// While `is_deferred`, a pause of the running process waits, because it is between builtin calls
 /// that share state on this node.
 void set_migration_deferred(bool is_deferred);
-
-/// As begin_request, but the pending request moves with the process, so that the token can be
-/// completed at the destination, or at the source after an abort.
-RequestToken begin_portable_request();
 
 struct ProcessSnapshot {
   OwnerId owner;

@@ -76,8 +76,7 @@ class Stack {
   /// Returns whether one of them may point into the nursery of `heap`.
   bool save_frames(std::span<Value> slots, const Heap& heap) const;
   /// The common case of save_frames: one small frame with no young word. Returns the number of
-  /// slots
-  /// that it has written, or 0 if the general case is needed.
+  /// slots that it has written, or 0 if the general case is needed.
   size_t try_save_only_frame(std::span<Value> slots, const Heap& heap) const {
     if (frame != bottom || pc == nullptr || heap.is_young(parent_)) return 0;
     const Code& code = get_code(frame);
