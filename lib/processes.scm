@@ -1,4 +1,4 @@
-;;; Selective receive and waiting. The primitives are in src/builtins/receive_builtins.cpp.
+;;; Selective receive and waiting. The primitives are in src/builtins/processes/receive.cpp.
 
 ;; (recv (pattern [(where test)] body ...) ... [(after seconds body ...)])
 ;; Removes the oldest message that matches a clause and evaluates that clause's body. Waits for one,

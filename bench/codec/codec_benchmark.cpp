@@ -3,7 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include "base/check.h"
-#include "codec/wire.h"
+#include "codec/wire/wire.h"
 #include "data/equality.h"
 #include "value/identity.h"
 #include "value/symbol.h"

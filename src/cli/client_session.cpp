@@ -8,9 +8,9 @@
 #include "cli/termination_watcher.h"
 #include "net/socket.h"
 #include "net/standalone_transport.h"
-#include "node/admin_component.h"
+#include "node/components/admin_component.h"
 #include "node/node.h"
-#include "process/core_tokens.h"
+#include "process/workers/core_tokens.h"
 
 namespace alate {
 namespace {

@@ -12,7 +12,7 @@
 #include "cli/router_process.h"
 #include "net/node_id.h"
 #include "net/socket.h"
-#include "process/core_tokens.h"
+#include "process/workers/core_tokens.h"
 
 namespace alate {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "cli/client_session.h"
 #include "cli/commands.h"
-#include "cluster/membership.h"
-#include "node/drain_component.h"
+#include "cluster/membership/membership.h"
+#include "node/components/drain_component.h"
 
 namespace alate {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/interrupt_handler.h"
 #include "cli/progress_bar.h"
 #include "compiler/builtin_library.h"
-#include "node/admin_component.h"
+#include "node/components/admin_component.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
 

@@ -10,7 +10,7 @@
 #include "cli/client_session.h"
 #include "cli/commands.h"
 #include "cli/shared_options.h"
-#include "node/admin_component.h"
+#include "node/components/admin_component.h"
 #include "node/monitoring/server_query.h"
 #include "node/monitoring/usage_tables.h"
 

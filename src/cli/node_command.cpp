@@ -11,12 +11,12 @@
 #include "cli/router_process.h"
 #include "cli/shared_options.h"
 #include "cli/startup_program.h"
-#include "cluster/membership.h"
+#include "cluster/membership/membership.h"
 #include "net/socket.h"
 #include "net/standalone_transport.h"
-#include "node/drain_component.h"
+#include "node/components/drain_component.h"
 #include "node/node.h"
-#include "process/core_tokens.h"
+#include "process/workers/core_tokens.h"
 
 namespace alate {
 namespace {

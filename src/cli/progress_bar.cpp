@@ -5,7 +5,7 @@
 
 #include <iostream>
 
-#include "node/task_component.h"
+#include "node/components/task_component.h"
 
 namespace alate {
 namespace {

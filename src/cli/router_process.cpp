@@ -11,7 +11,7 @@
 #include "net/attached_transport.h"
 #include "net/node_id.h"
 #include "net/router_server.h"
-#include "process/core_tokens.h"
+#include "process/workers/core_tokens.h"
 
 namespace alate {
 namespace {

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <utility>
 
-#include "cluster/endpoint.h"
+#include "cluster/channel/endpoint.h"
 #include "cluster/service.h"
 
 namespace alate {

@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
-#include "cluster/member.h"
+#include "cluster/membership/member.h"
 
 namespace alate {
 

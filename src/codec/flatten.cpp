@@ -1,8 +1,8 @@
 #include "codec/flatten.h"
 
-#include "codec/cell_sharing.h"
-#include "codec/large_graph.h"
-#include "codec/snapshot.h"
+#include "codec/segments/cell_sharing.h"
+#include "codec/segments/large_graph.h"
+#include "codec/segments/snapshot.h"
 #include "objects/shared_cell.h"
 #include "value/error.h"
 

@@ -4,8 +4,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "codec/code_blob.h"
-#include "codec/snapshot.h"
+#include "codec/segments/snapshot.h"
+#include "codec/wire/code_blob.h"
 
 namespace alate {
 namespace {

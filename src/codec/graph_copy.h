@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "codec/flat_graph.h"
-#include "codec/segment_instance.h"
+#include "codec/segments/segment_instance.h"
 
 namespace alate {
 

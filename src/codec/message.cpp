@@ -2,8 +2,8 @@
 
 #include "codec/flatten.h"
 #include "codec/message_allocator.h"
-#include "codec/segment_memory.h"
-#include "codec/segment_rebinding.h"
+#include "codec/segments/segment_memory.h"
+#include "codec/segments/segment_rebinding.h"
 
 namespace alate {
 namespace {

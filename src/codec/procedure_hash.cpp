@@ -4,8 +4,8 @@
 
 #include "bytecode/named_procedure.h"
 #include "codec/graph_copy.h"
-#include "codec/graph_writer.h"
 #include "codec/value_numbering.h"
+#include "codec/wire/graph_writer.h"
 #include "value/symbol.h"
 
 namespace alate {

@@ -1,6 +1,6 @@
 #include "compiler/binding_table.h"
 
-#include "codec/snapshot.h"
+#include "codec/segments/snapshot.h"
 #include "data/lists.h"
 
 namespace alate {

@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "codec/freeze.h"
+#include "codec/segments/freeze.h"
 #include "data/number_text.h"
 #include "data/numeric_vectors.h"
 #include "value/symbol.h"

@@ -5,7 +5,7 @@
 
 #include "node/joiner.h"
 #include "node/node.h"
-#include "process/worker.h"
+#include "process/workers/worker.h"
 
 namespace alate {
 

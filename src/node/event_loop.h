@@ -4,9 +4,9 @@
 #include <memory>
 #include <mutex>
 
-#include "cluster/endpoint.h"
+#include "cluster/channel/endpoint.h"
 #include "net/transport.h"
-#include "process/event_poller.h"
+#include "process/workers/event_poller.h"
 
 namespace alate {
 

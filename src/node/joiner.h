@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/membership.h"
+#include "cluster/membership/membership.h"
 #include "net/transport.h"
 
 namespace alate {

@@ -4,9 +4,9 @@
 #include <thread>
 
 #include "base/check.h"
-#include "cluster/membership.h"
+#include "cluster/membership/membership.h"
 #include "cluster/request_service.h"
-#include "node/drain_component.h"
+#include "node/components/drain_component.h"
 #include "node/event_loop.h"
 #include "node/joiner.h"
 #include "node/node_collector.h"

@@ -7,11 +7,11 @@
 
 #include "base/resource_usage.h"
 
-#include "codec/segment_instance.h"
-#include "codec/segment_memory.h"
+#include "codec/segments/segment_instance.h"
+#include "codec/segments/segment_memory.h"
 #include "node/node.h"
 #include "objects/proxy.h"
-#include "process/owner_table.h"
+#include "process/accounting/owner_table.h"
 #include "process/scheduler.h"
 #include "value/collection_cycle.h"
 #include "vm/fiber.h"

@@ -1,15 +1,15 @@
-#include "node/admin_component.h"
-#include "node/drain_component.h"
-#include "node/migration_component.h"
+#include "node/components/admin_component.h"
+#include "node/components/drain_component.h"
+#include "node/components/migration_component.h"
+#include "node/components/signal_component.h"
+#include "node/components/statistics_component.h"
+#include "node/components/task_component.h"
+#include "node/components/transfer_component.h"
 #include "node/monitoring/monitoring_component.h"
 #include "node/node.h"
 #include "node/node_collector.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
-#include "node/signal_component.h"
-#include "node/statistics_component.h"
-#include "node/task_component.h"
-#include "node/transfer_component.h"
 
 namespace alate {
 

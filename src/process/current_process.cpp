@@ -1,7 +1,7 @@
 // The functions of process/scheduler.h that refer to the running process.
 
 #include "base/mix_bits.h"
-#include "process/worker.h"
+#include "process/workers/worker.h"
 #include "value/identity.h"
 
 namespace alate {

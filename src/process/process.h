@@ -5,10 +5,10 @@
 #include <set>
 #include <vector>
 
-#include "process/mailbox.h"
-#include "process/run_queue.h"
+#include "process/messaging/mailbox.h"
 #include "process/snapshot.h"
-#include "process/timer_wheel.h"
+#include "process/workers/run_queue.h"
+#include "process/workers/timer_wheel.h"
 #include "vm/fiber.h"
 
 namespace alate {
@@ -53,7 +53,7 @@ struct Loss {
   Pinned node_name;
 };
 
-/// See process/flow_control.h.
+/// See process/messaging/flow_control.h.
 struct FlowState {
   // As a receiver.
   Value last_sender = kFalse;

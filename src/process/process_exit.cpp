@@ -1,8 +1,8 @@
 #include "process/process_exit.h"
 
 #include "heap/condition.h"
+#include "process/messaging/signal_delivery.h"
 #include "process/process_info.h"
-#include "process/signal_delivery.h"
 #include "process/symbols.h"
 
 namespace alate {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "process/worker.h"
+#include "process/workers/worker.h"
 
 namespace alate {
 

@@ -6,8 +6,8 @@
 #include "data/lists.h"
 #include "data/printer.h"
 #include "heap/condition.h"
-#include "process/signal_delivery.h"
-#include "process/worker.h"
+#include "process/messaging/signal_delivery.h"
+#include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 

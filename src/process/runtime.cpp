@@ -1,7 +1,7 @@
 #include "process/runtime.h"
 
-#include "process/watchdog.h"
-#include "process/worker.h"
+#include "process/workers/watchdog.h"
+#include "process/workers/worker.h"
 
 namespace alate {
 namespace {

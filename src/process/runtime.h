@@ -2,12 +2,12 @@
 
 #include <thread>
 
-#include "process/core_tokens.h"
-#include "process/name_registry.h"
-#include "process/owner_table.h"
+#include "process/accounting/owner_table.h"
+#include "process/messaging/name_registry.h"
 #include "process/process_table.h"
-#include "process/timer_service.h"
-#include "process/worker_pool.h"
+#include "process/workers/core_tokens.h"
+#include "process/workers/timer_service.h"
+#include "process/workers/worker_pool.h"
 
 namespace alate {
 

@@ -4,10 +4,10 @@
 
 #include "base/check.h"
 #include "jit/tier.h"
-#include "process/signal_delivery.h"
+#include "process/messaging/signal_delivery.h"
 #include "process/symbols.h"
-#include "process/watchdog.h"
-#include "process/worker.h"
+#include "process/workers/watchdog.h"
+#include "process/workers/worker.h"
 #include "value/identity.h"
 
 namespace alate {

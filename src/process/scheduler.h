@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "codec/message.h"
-#include "process/event_poller.h"
-#include "process/owner.h"
-#include "process/request.h"
-#include "process/signal.h"
+#include "process/accounting/owner.h"
+#include "process/messaging/request.h"
+#include "process/messaging/signal.h"
+#include "process/workers/event_poller.h"
 
 namespace alate {
 

@@ -1,6 +1,6 @@
 // Processes that are started from C++ or by another node.
 
-#include "process/memory_quota.h"
+#include "process/accounting/memory_quota.h"
 #include "process/symbols.h"
 
 namespace alate {

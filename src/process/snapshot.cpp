@@ -2,7 +2,7 @@
 
 #include "codec/flat_graph.h"
 #include "heap/condition.h"
-#include "process/worker.h"
+#include "process/workers/worker.h"
 #include "value/symbol.h"
 #include "value/utf8.h"
 

@@ -1,9 +1,9 @@
 // Feeds arbitrary packets, and arbitrary frames for each service, to the nodes of a simulated
 // cluster that has tasks in flight.
 
-#include "cluster/migration.h"
-#include "cluster/proxy_service.h"
-#include "cluster/references.h"
+#include "cluster/migration/migration.h"
+#include "cluster/proxy/proxy_service.h"
+#include "cluster/proxy/references.h"
 #include "net/routed_frame.h"
 #include "unit/cluster/counted_handle.h"
 #include "unit/cluster/tasks/task_cluster.h"

@@ -3,7 +3,7 @@
 
 #include "base/check.h"
 #include "codec/procedure_hash.h"
-#include "codec/wire.h"
+#include "codec/wire/wire.h"
 #include "data/equality.h"
 #include "data/printer.h"
 #include "fuzz/fuzz_process.h"

@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "bytecode/closure.h"
-#include "codec/freeze.h"
+#include "codec/segments/freeze.h"
 #include "fuzz/fuzz_process.h"
 #include "value/record_type.h"
 #include "value/symbol.h"

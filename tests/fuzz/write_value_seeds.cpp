@@ -4,9 +4,9 @@
 #include <filesystem>
 #include <fstream>
 
-#include "codec/freeze.h"
-#include "codec/segment_image.h"
-#include "codec/wire.h"
+#include "codec/segments/freeze.h"
+#include "codec/wire/segment_image.h"
+#include "codec/wire/wire.h"
 #include "unit/codec/payload_archive.h"
 #include "unit/codec/random_graph.h"
 

@@ -10,7 +10,7 @@
 #include "data/equality.h"
 #include "data/lists.h"
 #include "objects/input_port.h"
-#include "process/worker.h"
+#include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 #include "vm/invoke_builtin.h"

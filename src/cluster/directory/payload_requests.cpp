@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster/transfer.h"
+#include "cluster/transfer/transfer.h"
 
 namespace alate {
 

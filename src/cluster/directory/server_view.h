@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/membership.h"
+#include "cluster/membership/membership.h"
 
 namespace alate {
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/mix_bits.h"
-#include "cluster/transfer.h"
+#include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
 namespace alate {

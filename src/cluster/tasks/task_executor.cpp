@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster/transfer.h"
+#include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
 namespace alate {

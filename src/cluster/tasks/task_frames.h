@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
-#include "cluster/endpoint.h"
+#include "cluster/channel/endpoint.h"
 
 namespace alate {
 

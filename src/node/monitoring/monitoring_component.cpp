@@ -1,6 +1,6 @@
 #include "node/monitoring/monitoring_component.h"
 
-#include "cluster/membership.h"
+#include "cluster/membership/membership.h"
 #include "node/monitoring/live_page.h"
 #include "node/monitoring/prometheus.h"
 #include "node/monitoring/usage_tables.h"

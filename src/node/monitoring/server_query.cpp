@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "cluster/membership.h"
+#include "cluster/membership/membership.h"
 #include "cluster/request_service.h"
 #include "node/node.h"
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "cluster/member.h"
+#include "cluster/membership/member.h"
 
 namespace alate {
 

@@ -1,8 +1,8 @@
 #include "node/monitoring/usage_report.h"
 
 #include "cluster/request_service.h"
+#include "node/components/statistics_component.h"
 #include "node/monitoring/server_query.h"
-#include "node/statistics_component.h"
 
 namespace alate {
 namespace {

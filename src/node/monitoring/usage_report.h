@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "cluster/member.h"
+#include "cluster/membership/member.h"
 #include "objects/cell_activity.h"
 #include "process/scheduler.h"
 

@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "cluster/proxy_service.h"
+#include "cluster/proxy/proxy_service.h"
 #include "objects/proxy.h"
-#include "process/request.h"
+#include "process/messaging/request.h"
 #include "value/error.h"
 
 namespace alate {

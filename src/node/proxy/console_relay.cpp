@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster/references.h"
+#include "cluster/proxy/references.h"
 #include "node/node.h"
 #include "node/proxy/batch.h"
 #include "node/proxy/messages.h"

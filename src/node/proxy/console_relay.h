@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "cluster/proxy_service.h"
+#include "cluster/proxy/proxy_service.h"
 
 namespace alate {
 

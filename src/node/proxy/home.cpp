@@ -1,12 +1,12 @@
 #include "node/proxy/home.h"
 
-#include "codec/wire.h"
+#include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/node.h"
 #include "objects/cell_activity.h"
 #include "objects/shared_cell.h"
 #include "process/scheduler.h"
-#include "process/worker.h"
+#include "process/workers/worker.h"
 
 namespace alate {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "cluster/proxy_service.h"
+#include "cluster/proxy/proxy_service.h"
 #include "node/proxy/messages.h"
 
 namespace alate {

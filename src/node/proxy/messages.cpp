@@ -1,8 +1,8 @@
 #include "node/proxy/messages.h"
 
-#include "codec/freeze.h"
-#include "codec/segment_instance.h"
-#include "codec/wire.h"
+#include "codec/segments/freeze.h"
+#include "codec/segments/segment_instance.h"
+#include "codec/wire/wire.h"
 
 namespace alate {
 namespace {

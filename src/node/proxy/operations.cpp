@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "codec/wire.h"
+#include "codec/wire/wire.h"
 #include "node/proxy/cell_combiner.h"
 #include "node/proxy/proxy_component.h"
 #include "objects/console_port.h"

@@ -1,8 +1,8 @@
 #include "node/proxy/proxy_component.h"
 
+#include "node/components/statistics_component.h"
+#include "node/components/transfer_component.h"
 #include "node/proxy/reference_component.h"
-#include "node/statistics_component.h"
-#include "node/transfer_component.h"
 
 namespace alate {
 

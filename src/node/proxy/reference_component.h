@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/references.h"
+#include "cluster/proxy/references.h"
 #include "node/node.h"
 #include "objects/proxy.h"
 

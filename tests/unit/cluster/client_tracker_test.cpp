@@ -1,4 +1,4 @@
-#include "cluster/client_tracker.h"
+#include "cluster/membership/client_tracker.h"
 
 #include <gtest/gtest.h>
 

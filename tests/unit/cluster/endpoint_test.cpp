@@ -1,4 +1,4 @@
-#include "cluster/endpoint.h"
+#include "cluster/channel/endpoint.h"
 
 #include <gtest/gtest.h>
 

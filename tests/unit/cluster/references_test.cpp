@@ -1,4 +1,4 @@
-#include "cluster/references.h"
+#include "cluster/proxy/references.h"
 
 #include <gtest/gtest.h>
 

@@ -12,8 +12,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "cluster/endpoint.h"
-#include "cluster/membership.h"
+#include "cluster/channel/endpoint.h"
+#include "cluster/membership/membership.h"
 #include "cluster/request_service.h"
 
 namespace alate {

@@ -1,4 +1,4 @@
-#include "cluster/transfer.h"
+#include "cluster/transfer/transfer.h"
 
 #include <gmock/gmock.h>
 

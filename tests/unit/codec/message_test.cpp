@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "codec/freeze.h"
 #include "codec/graph_copy.h"
-#include "codec/snapshot.h"
+#include "codec/segments/freeze.h"
+#include "codec/segments/snapshot.h"
 #include "objects/shared_cell.h"
 #include "unit/codec/random_graph.h"
 #include "unit/codec/test_process.h"

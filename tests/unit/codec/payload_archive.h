@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "codec/blob_assembly.h"
+#include "codec/wire/blob_assembly.h"
 
 // An archive is a payload together with its blobs, each after its dependencies. Reading one builds
 // every blob again, as a node that has none of them would.

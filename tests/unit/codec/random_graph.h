@@ -6,7 +6,7 @@
 
 #include "bytecode/closure.h"
 #include "codec/flat_graph.h"
-#include "codec/node_blob.h"
+#include "codec/wire/node_blob.h"
 #include "data/equality.h"
 #include "heap/heap.h"
 #include "value/identity.h"

@@ -1,9 +1,9 @@
-#include "codec/wire.h"
+#include "codec/wire/wire.h"
 
 #include <gtest/gtest.h>
 
-#include "codec/freeze.h"
-#include "codec/segment_instance.h"
+#include "codec/segments/freeze.h"
+#include "codec/segments/segment_instance.h"
 #include "unit/codec/payload_archive.h"
 #include "unit/codec/random_graph.h"
 #include "unit/codec/test_process.h"

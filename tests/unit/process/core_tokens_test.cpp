@@ -1,4 +1,4 @@
-#include "process/core_tokens.h"
+#include "process/workers/core_tokens.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

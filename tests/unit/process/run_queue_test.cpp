@@ -1,4 +1,4 @@
-#include "process/run_queue.h"
+#include "process/workers/run_queue.h"
 
 #include <gtest/gtest.h>
 

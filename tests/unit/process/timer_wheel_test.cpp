@@ -1,4 +1,4 @@
-#include "process/timer_wheel.h"
+#include "process/workers/timer_wheel.h"
 
 #include <gtest/gtest.h>
 

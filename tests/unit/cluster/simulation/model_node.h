@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/migration.h"
+#include "cluster/migration/migration.h"
 #include "unit/cluster/simulated_network.h"
 #include "unit/cluster/simulation/history.h"
 

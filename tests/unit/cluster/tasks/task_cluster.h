@@ -12,7 +12,7 @@
 #include "cluster/tasks/job_client.h"
 #include "cluster/tasks/job_keeper.h"
 #include "cluster/tasks/task_executor.h"
-#include "cluster/transfer.h"
+#include "cluster/transfer/transfer.h"
 #include "unit/cluster/fake_blob_store.h"
 #include "unit/cluster/simulated_network.h"
 

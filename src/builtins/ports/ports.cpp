@@ -1,0 +1,144 @@
+// Making, testing and closing ports, and files.
+
+#include <unistd.h>
+
+#include "builtins/ports/port_arguments.h"
+#include "objects/input_port.h"
+#include "objects/output_port.h"
+#include "process/scheduler.h"
+#include "vm/invoke_builtin.h"
+
+namespace alate {
+namespace {
+
+using Flag = BoundObject::Flag;
+
+template <Flag kFlag, bool kExpected = true>
+bool is_port_with_flag(Value value) {
+  return is_port(value) && BoundObject::from_value(value).has_flag(kFlag) == kExpected;
+}
+
+template <StandardStream kStream>
+Value get_port_parameter(CallContext& call) {
+  return get_current_port(call, kStream);
+}
+
+BoundObject& get_port(Value port) {
+  if (!is_port(port)) throw_type_error("a port", port);
+  return BoundObject::from_value(port);
+}
+
+template <Flag kDirection>
+Value is_port_open(CallContext& call, Value port) {
+  return get_port(port).has_flag(kDirection)
+             ? perform_operation(call, get_port(port), {OperationKind::kIsOpen})
+             : kFalse;
+}
+
+Value close_port(CallContext& call, Value port) {
+  return perform_operation(call, get_port(port), {OperationKind::kClose});
+}
+Value close_input_port(CallContext& call, Value port) {
+  return close_port(call, get_input_port(call, port, PortMode::kAny).get_value());
+}
+Value close_output_port(CallContext& call, Value port) {
+  return close_port(call, get_output_port(call, port, PortMode::kAny).get_value());
+}
+
+Value open_input_string(std::string text) {
+  return adopt_object(*new InputPort(std::move(text), false));
+}
+Value open_input_bytevector(BytevectorRef bytes) {
+  return adopt_object(*new InputPort(Bytes(get_bytes(bytes)), true));
+}
+
+template <bool kIsBinary>
+Value open_memory_output() {
+  return adopt_object(*new MemoryOutputPort(kIsBinary));
+}
+
+template <PortMode kMode>
+Value get_collected_output(CallContext& call, Value port) {
+  return perform_operation(call, get_output_port(call, port, kMode), {OperationKind::kGetOutput});
+}
+
+const std::string& check_path(const std::string& path) {
+  if (path.find('\0') != std::string::npos)
+    throw SchemeError(ErrorKind::kFile, "the path contains a null character");
+  return path;
+}
+
+template <bool kIsBinary>
+Value open_input_file(const std::string& path) {
+  return adopt_object(InputPort::open(check_path(path), kIsBinary));
+}
+
+template <bool kIsBinary>
+Value open_output_file(CallContext& call, const std::string& path) {
+  if (!acquire_effect_permission()) return call.suspend();
+  return FileOutputPort::open(check_path(path), kIsBinary).get_value();
+}
+
+bool has_file(const std::string& path) { return access(check_path(path).c_str(), F_OK) == 0; }
+
+Value delete_file(CallContext& call, const std::string& path) {
+  if (!acquire_effect_permission()) return call.suspend();
+  if (unlink(check_path(path).c_str()) != 0) throw_file_error("delete", path);
+  return kUnspecified;
+}
+
+constexpr Builtin kPortBuiltins[] = {
+    {"(port? value)", "Returns whether `value` is a port.", invoke_builtin<is_port>},
+    {"(input-port? value)", "Returns whether `value` is an input port.",
+     invoke_builtin<is_port_with_flag<Flag::kInput>>},
+    {"(output-port? value)", "Returns whether `value` is an output port.",
+     invoke_builtin<is_port_with_flag<Flag::kOutput>>},
+    {"(binary-port? value)", "Returns whether `value` is a port of bytes.",
+     invoke_builtin<is_port_with_flag<Flag::kBinary>>},
+    {"(textual-port? value)", "Returns whether `value` is a port of characters.",
+     invoke_builtin<is_port_with_flag<Flag::kBinary, false>>},
+    {"(input-port-open? port)", "Returns whether `port` is open for input.",
+     invoke_builtin<is_port_open<Flag::kInput>>},
+    {"(output-port-open? port)", "Returns whether `port` is open for output.",
+     invoke_builtin<is_port_open<Flag::kOutput>>},
+    {"(current-input-port)", "A parameter; by default the client's standard input.",
+     invoke_builtin<get_port_parameter<StandardStream::kInput>>},
+    {"(current-output-port)", "A parameter; by default the client's standard output.",
+     invoke_builtin<get_port_parameter<StandardStream::kOutput>>},
+    {"(current-error-port)", "A parameter; by default the client's standard error.",
+     invoke_builtin<get_port_parameter<StandardStream::kError>>},
+    {"(close-port port)", "Closes `port`. Console output ports stay open.",
+     invoke_builtin<close_port>},
+    {"(close-input-port port)", "Closes an input port.", invoke_builtin<close_input_port>},
+    {"(close-output-port port)", "Flushes and closes an output port.",
+     invoke_builtin<close_output_port>},
+    {"(open-input-string string)", "Returns a port that reads the characters of `string`.",
+     invoke_builtin<open_input_string>},
+    {"(open-input-bytevector bytevector)", "Returns a port that reads the bytes of `bytevector`.",
+     invoke_builtin<open_input_bytevector>},
+    {"(open-output-string)", "Returns a port that collects characters.",
+     invoke_builtin<open_memory_output<false>>},
+    {"(open-output-bytevector)", "Returns a port that collects bytes.",
+     invoke_builtin<open_memory_output<true>>},
+    {"(get-output-string port)", "Returns what a port from `open-output-string` has collected.",
+     invoke_builtin<get_collected_output<PortMode::kTextual>>},
+    {"(get-output-bytevector port)",
+     "Returns what a port from `open-output-bytevector` has collected.",
+     invoke_builtin<get_collected_output<PortMode::kBinary>>},
+    {"(open-input-file path)", "Opens a UTF-8 file of this node for reading.",
+     invoke_builtin<open_input_file<false>>},
+    {"(open-binary-input-file path)", "Opens a file of this node for reading bytes.",
+     invoke_builtin<open_input_file<true>>},
+    {"(open-output-file path)", "Creates or empties a file of this node, for writing UTF-8.",
+     invoke_builtin<open_output_file<false>>},
+    {"(open-binary-output-file path)", "Creates or empties a file of this node, for writing bytes.",
+     invoke_builtin<open_output_file<true>>},
+    {"(file-exists? path)", "Returns whether this node has a file at `path`.",
+     invoke_builtin<has_file>},
+    {"(delete-file path)", "Deletes a file of this node.", invoke_builtin<delete_file>},
+};
+
+const BuiltinTopic kTopic("Ports and files", kPortBuiltins);
+
+}  // namespace
+}  // namespace alate

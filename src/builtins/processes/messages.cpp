@@ -1,0 +1,191 @@
+#include "builtins/processes/process_support.h"
+#include "process/messaging/flow_control.h"
+#include "process/messaging/signal_delivery.h"
+#include "process/symbols.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kFuelPerSend = 16;
+
+/// A send that the transport refuses reports any loss for `target`.
+void remove_losses(Process& process, Value target) {
+  const std::lock_guard guard(process.lock);
+  std::erase_if(process.get_extension().losses,
+                [&](const Loss& loss) { return loss.target == target; });
+}
+
+[[noreturn]] void throw_send_failure(Process& process, Value target) {
+  remove_losses(process, target);
+  throw_node_down_error(find_process_node_name(target), ErrorOutcome::kNotApplied);
+}
+
+SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) {
+  Worker& worker = get_worker(call);
+  if (worker.get_process().is_throttled && signal.kind == SignalKind::kMessage &&
+      wait_for_throttle(worker)) {
+    return SendStatus::kBufferFull;
+  }
+  const SendStatus status = route_signal(worker.get_runtime(), signal, payload, &call.get_heap());
+  if (status == SendStatus::kSent) worker.get_meter().count_message();
+  call.get_heap().charge_fuel(kFuelPerSend);
+  return status;
+}
+
+[[gnu::noinline]] Value send_by_any_route(CallContext& call, PidRef target, Value message) {
+  if (!acquire_signal_permission(call, target)) return call.suspend();
+  Process& process = get_process(call);
+  const SendStatus status =
+      send_payload(call, {.sender = process.get_pid(), .target = target}, message);
+  if (status == SendStatus::kNodeDown) throw_send_failure(process, target);
+  return status == SendStatus::kSent ? kUnspecified : call.suspend();
+}
+
+[[gnu::flatten]] Value send_message(CallContext& call, PidRef target, Value value) {
+  Worker& worker = get_worker(call);
+  const Process& sender = worker.get_process();
+  Process* record = worker.get_runtime().processes.find_likely_record(target);
+  if (record == nullptr || sender.is_throttled || !sender.owner->may_cause_effects()) {
+    return send_by_any_route(call, target, value);
+  }
+  MessagePtr message = copy_to_message(call.get_heap(), value);
+  if (!worker.try_hand_off_message(*record, target, message) &&
+      deliver_signal(worker.get_runtime(), {.sender = sender.get_pid(), .target = target},
+                     std::move(message), true) != DeliveryStatus::kDelivered) {
+    return send_by_any_route(call, target, value);
+  }
+  worker.get_meter().count_message();
+  call.get_heap().charge_fuel(kFuelPerSend);
+  return kUnspecified;
+}
+
+Value try_send_message(CallContext& call, PidRef target, Value message) {
+  if (!acquire_signal_permission(call, target)) return call.suspend();
+  const SendStatus status = send_payload(
+      call, {.sender = get_current_pid(), .target = target, .is_loss_silent = true}, message);
+  if (status == SendStatus::kNodeDown) remove_losses(get_process(call), target);
+  return status == SendStatus::kBufferFull ? call.suspend()
+                                           : Value::from_boolean(status == SendStatus::kSent);
+}
+
+/// Sends a signal that has an answer, once, and waits for that.
+Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value payload,
+                       std::optional<Duration> timeout = std::nullopt) {
+  Process& process = get_process(call);
+  if (process.request) return await_reply(call, target);
+  if (kind != SignalKind::kInspect && !acquire_signal_permission(call, target))
+    return call.suspend();
+  const RequestToken token = begin_signal_request(target, timeout);
+  SendStatus status = SendStatus::kNodeDown;
+  try {
+    Heap& heap = call.get_heap();
+    if (kind == SignalKind::kCall) {
+      payload = heap.make_list(
+          {get_process_symbols().call, heap.make_pair(token.pid, token.ref), payload});
+    }
+    status = send_payload(
+        call, {.kind = kind, .sender = token.pid, .target = target, .ref = token.ref}, payload);
+  } catch (...) {
+    cancel_unsent_request();
+    throw;
+  }
+  if (status != SendStatus::kSent) cancel_unsent_request();
+  if (status == SendStatus::kNodeDown) throw_send_failure(process, target);
+  if (status == SendStatus::kSent && timeout) get_worker(call).wake_at(*process.request->deadline);
+  return call.suspend();
+}
+
+Value send_acknowledged_message(CallContext& call, PidRef target, Value message) {
+  const Value result = exchange_signals(call, SignalKind::kAcknowledgedMessage, target, message);
+  return result == kSignal ? kSignal : kUnspecified;
+}
+
+Value call_process(CallContext& call, PidRef target, Value request, std::optional<Value> timeout) {
+  if (target.get_value() == get_process(call).get_pid()) {
+    throw SchemeError("a process cannot call itself", {target});
+  }
+  const bool has_timeout = timeout && !timeout->is_false();
+  return exchange_signals(call, SignalKind::kCall, target, request,
+                          has_timeout ? std::optional(convert_seconds(*timeout)) : std::nullopt);
+}
+
+Value send_reply(CallContext& call, Value from, Value value) {
+  if (!from.is_pair() || !get_car(from).is_pid() || !get_cdr(from).is_ref()) {
+    throw_type_error("the `from` of a (call from request) message", from);
+  }
+  Process& process = get_process(call);
+  const Signal signal{.kind = SignalKind::kReply,
+                      .sender = process.get_pid(),
+                      .target = get_car(from),
+                      .ref = get_cdr(from)};
+  if (!acquire_signal_permission(call, signal.target)) return call.suspend();
+  send_payload(call, signal, value);
+  const std::lock_guard guard(process.lock);
+  process.remove_watch(signal.ref);
+  return kUnspecified;
+}
+
+Value get_process_info(CallContext& call, PidRef target) {
+  return exchange_signals(call, SignalKind::kInspect, target, kFalse);
+}
+
+Value register_name(CallContext& call, Symbol& name, PidRef pid) {
+  if (!acquire_effect_permission()) return call.suspend();
+  get_runtime().names.register_name(name.get_value(), pid, get_runtime().processes);
+  return kUnspecified;
+}
+
+Value unregister_name(CallContext& call, Symbol& name) {
+  if (!acquire_effect_permission()) return call.suspend();
+  get_runtime().names.unregister_name(name.get_value());
+  return kUnspecified;
+}
+
+Value find_name(CallContext& call, Symbol& name, std::optional<NodeNameRef> node) {
+  if (!node || node->is_local()) return get_scheduler().find_name(name.get_value());
+  if (!has_started_request()) {
+    RemoteTransport& transport = get_transport_to(*node);
+    const RequestToken token = begin_request({.is_restartable = true});
+    transport.find_remote_name(token.pid, token.ref, *node, name.get_value());
+  }
+  return await_reply(call, *node);
+}
+
+constexpr Builtin kMessageBuiltins[] = {
+    {"(send pid value)",
+     "Puts a copy of `value` in the mailbox of `pid`, asynchronously. Raises a node-down error if "
+     "its "
+     "node is down or an earlier message to it may have been lost.",
+     invoke_builtin<send_message>},
+    {"(try-send pid value)",
+     "As `send`, but returns #f instead of raising a node-down error, and #t otherwise.",
+     invoke_builtin<try_send_message>},
+    {"(send/ack pid value)",
+     "As `send`, but returns once `value` is in the mailbox. Raises a node-down or no-process "
+     "error.",
+     invoke_builtin<send_acknowledged_message>},
+    {"(call pid request [timeout])",
+     "Sends `(call from request)` and returns the reply. Raises a no-process, node-down or timeout "
+     "error; a late reply is dropped.",
+     invoke_builtin<call_process>},
+    {"(reply from value)", "Makes the `call` that sent `from` return `value`.",
+     invoke_builtin<send_reply>},
+    {"(process-info pid)",
+     "Returns an alist with the process's `node`, `status`, `mailbox-length`, `memory` in bytes, "
+     "`backtrace`, `user`, `job`, `links`, `monitors` and `monitored-by`. Raises a no-process "
+     "error.",
+     invoke_builtin<get_process_info>},
+    {"(register! name pid)",
+     "Gives a process of this node the symbol `name` until it exits. Raises if `name` is in use.",
+     invoke_builtin<register_name>},
+    {"(unregister! name)", "Removes `name` from this node's registered names.",
+     invoke_builtin<unregister_name>},
+    {"(whereis name [node])",
+     "Returns the pid that is registered as `name` on `node`, by default this one, or #f.",
+     invoke_builtin<find_name>},
+};
+const BuiltinTopic kTopic("Messages and names", kMessageBuiltins);
+
+}  // namespace
+}  // namespace alate

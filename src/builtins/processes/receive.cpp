@@ -1,0 +1,113 @@
+// The primitives of `recv` and `sleep` in lib/processes.scm. A deadline is a fixnum of nanoseconds
+// on the process's own clock, or #f for none.
+
+#include "builtins/processes/process_support.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+Value make_deadline(CallContext& call, Value seconds) {
+  if (seconds == Value::from_fixnum(0)) return Value::from_fixnum(Value::kMinFixnum);
+  const Instant deadline =
+      Clock::now() + get_process(call).get_clock_offset() + convert_seconds(seconds);
+  return Value::from_fixnum(deadline.time_since_epoch().count());
+}
+
+/// Returns `result` if `deadline` has passed, and otherwise suspends.
+Value suspend_until(CallContext& call, int64_t deadline, Value result) {
+  if (deadline == Value::kMinFixnum) return result;
+  const Instant instant = Instant(Duration(deadline)) - get_process(call).get_clock_offset();
+  if (Clock::now() >= instant) return result;
+  check_blocking_allowed(get_process(call));
+  get_worker(call).wake_at(instant);
+  return call.suspend();
+}
+
+Value sleep_until(CallContext& call, int64_t deadline) {
+  return suspend_until(call, deadline, kUnspecified);
+}
+
+bool is_loss_watched(const Process& process, const Loss& loss) {
+  return process.watches && std::ranges::any_of(*process.watches, [&](const auto& entry) {
+           const Watch& watch = entry.second;
+           return watch.kind != Watch::Kind::kWatcher &&
+                  (watch.peer == loss.target || watch.peer == loss.node_name.get_value());
+         });
+}
+
+/// Raises for a lost message that no link or monitor is about to report.
+[[gnu::noinline]] void raise_unreported_loss(Process& process) {
+  std::unique_lock guard(process.lock);
+  if (process.mailbox.has_incoming()) return;
+  std::vector<Loss>& losses = process.get_extension().losses;
+  const auto position = std::find_if(losses.rbegin(), losses.rend(), [&](const Loss& loss) {
+    return !is_loss_watched(process, loss);
+  });
+  if (position == losses.rend()) return;
+  const Loss loss = *position;
+  losses.erase(std::next(position).base());
+  guard.unlock();
+  get_runtime().transport->clear_loss_mark(process.get_pid(), loss.target);
+  throw_node_down_error(std::string(get_symbol_name(loss.node_name.get_value())),
+                        ErrorOutcome::kUnknown);
+}
+
+/// Returns #t if a taken message is ready to be unpacked, #f once `deadline` has passed, or
+/// kSignal.
+[[gnu::always_inline]] inline Value await_message(CallContext& call, Value deadline) {
+  Process& process = get_process(call);
+  Mailbox& mailbox = process.mailbox;
+  if (!mailbox.has_taken() && mailbox.has_incoming()) process.take_incoming_messages();
+  if (mailbox.has_taken()) {
+    return should_collect_before_unpacking(call.get_heap(), mailbox.get_oldest_taken())
+               ? call.collect_and_retry(CollectionKind::kMajor)
+               : kTrue;
+  }
+  if (deadline.is_fixnum()) {
+    if (suspend_until(call, deadline.get_fixnum(), kFalse).is_false()) return kFalse;
+  } else if (process.find_extension() != nullptr) {
+    check_blocking_allowed(process);
+    raise_unreported_loss(process);
+  }
+  get_worker(call).wake_on_message();
+  return call.suspend();
+}
+
+Value receive_message(CallContext& call) {
+  Mailbox& mailbox = get_process(call).mailbox;
+  if (const Value entry = mailbox.get_next_entry(kFalse); !entry.is_null()) {
+    mailbox.remove_entry(call.get_heap(), kFalse, entry);
+    return get_car(entry);
+  }
+  return await_message(call, kFalse) == kTrue ? mailbox.unpack_taken(call.get_heap()) : kSignal;
+}
+
+Value get_next_entry(CallContext& call, Value previous, Value deadline) {
+  Mailbox& mailbox = get_process(call).mailbox;
+  if (const Value entry = mailbox.get_next_entry(previous); !entry.is_null()) return entry;
+  const Value status = await_message(call, deadline);
+  return status == kTrue ? mailbox.examine_taken(call.get_heap()) : status;
+}
+
+void remove_entry(CallContext& call, Value previous, Value entry) {
+  get_process(call).mailbox.remove_entry(call.get_heap(), previous, entry);
+}
+
+constexpr Builtin kReceiveBuiltins[] = {
+    {"(%make-deadline seconds)", "Returns the deadline that is `seconds` from now.",
+     invoke_builtin<make_deadline>},
+    {"(%sleep-until deadline)", "Waits until `deadline`.", invoke_builtin<sleep_until>},
+    {"(%receive-message)", "Waits for the oldest message, and removes and returns it.",
+     invoke_builtin<receive_message>},
+    {"(%next-mailbox-entry previous deadline)",
+     "Waits for the entry after `previous`, a pair whose car is a message. Returns #f at "
+     "`deadline`.",
+     invoke_builtin<get_next_entry>},
+    {"(%remove-mailbox-entry! previous entry)", "Removes `entry` from the mailbox.",
+     invoke_builtin<remove_entry>},
+};
+const BuiltinTopic kTopic("Receiving", kReceiveBuiltins);
+
+}  // namespace
+}  // namespace alate

@@ -1,0 +1,196 @@
+#include <fmt/format.h>
+
+#include "builtins/processes/process_support.h"
+#include "cluster/membership/membership.h"
+#include "codec/wire/wire.h"
+#include "node/node.h"
+#include "objects/bound_object.h"
+#include "process/accounting/memory_quota.h"
+#include "process/messaging/signal_delivery.h"
+#include "process/symbols.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kFuelPerSpawn = 64;
+
+/// The arguments `[node] thunk`.
+struct SpawnArguments {
+  SpawnArguments(Value first, std::optional<Value> second)
+      : node(second ? std::optional(convert_argument<NodeNameRef>(first)) : std::nullopt),
+        thunk(convert_argument<ProcedureRef>(second.value_or(first))) {}
+
+  std::optional<NodeNameRef> node;
+  Value thunk;
+};
+
+/// Throws a limit error, or returns false if the caller must first collect its own large heap.
+bool check_spawn_quota(Worker& worker) {
+  Process& process = worker.get_process();
+  const bool has_collected = process.flags.has_collected_for_spawn;
+  process.flags.has_collected_for_spawn = false;
+  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return true;
+  worker.update_memory_charge();
+  worker.get_meter().flush_memory();
+  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return true;
+  const Account& account = process.get_account();
+  if (!has_collected && process.get_charged_bytes() > account.get_memory_bytes() / 8) {
+    process.flags.has_collected_for_spawn = true;
+    return false;
+  }
+  throw SchemeError(
+      ErrorKind::kLimit,
+      fmt::format("this client's processes use {} of the {} bytes in its share of --max-memory",
+                  account.get_memory_bytes(), account.get_memory_limit()));
+}
+
+Value make_start(CallContext& call, Value thunk) {
+  const Value parameters = call.get_dynamic(DynamicRegister::kParameters);
+  return parameters.is_null() ? thunk : call.get_heap().make_list({thunk, parameters});
+}
+
+/// Adds the parent's end of `watch`. It must precede any signal from `child`.
+void add_parent_watch(Process& parent, const Signal* watch, Value child) {
+  if (watch == nullptr) return;
+  const std::lock_guard guard(parent.lock);
+  if (watch->kind == SignalKind::kLink) return parent.add_watch(child, {Watch::Kind::kLink, child});
+  parent.add_watch(watch->ref, {Watch::Kind::kMonitor, child});
+}
+
+Value spawn_locally(CallContext& call, Value start, Owner& owner, const Signal* watch) {
+  Worker& worker = get_worker(call);
+  Runtime& runtime = worker.get_runtime();
+  MessagePtr message = copy_to_message(call.get_heap(), start, kSpawnOptions);
+  const Value pid = runtime.processes.generate_pid(worker.get_table_cache());
+  Process& child = runtime.create_process(std::move(message), owner, watch);
+  child.lineage = take_child_lineage();
+  add_parent_watch(worker.get_process(), watch, pid);
+  return runtime.publish_process(child, pid, RunClass::kPreempted);
+}
+
+Value spawn_remotely(CallContext& call, NodeNameRef node, Value start, const OwnerId& owner,
+                     const Signal* watch) {
+  Process& parent = get_process(call);
+  parent.flags.has_used_transport = true;
+  // The child may exit before spawn_remote has returned its pid.
+  const EarlySignalBuffer buffer(parent, watch != nullptr);
+  const auto [status, pid] =
+      get_transport_to(node).spawn_remote(node, parent.get_pid(), owner, start, watch);
+  if (status == SendStatus::kNeedsCollection) throw CollectionRequest();
+  if (status == SendStatus::kNodeDown)
+    throw_node_down_error(std::string(get_symbol_name(node)), ErrorOutcome::kNotApplied);
+  if (status == SendStatus::kBufferFull) return call.suspend();
+  add_parent_watch(parent, watch, pid);
+  return pid;
+}
+
+Value spawn_child(CallContext& call, const SpawnArguments& arguments, const Signal* watch) {
+  if (!check_spawn_quota(get_worker(call))) return call.collect_and_retry(CollectionKind::kMajor);
+  call.get_heap().charge_fuel(kFuelPerSpawn);
+  Owner& owner = *get_process(call).owner;
+  const Value start = make_start(call, arguments.thunk);
+  if (!arguments.node || arguments.node->is_local())
+    return spawn_locally(call, start, owner, watch);
+  return spawn_remotely(call, *arguments.node, start, owner.get_id(), watch);
+}
+
+Value spawn_unwatched(CallContext& call, Value first, std::optional<Value> second) {
+  return spawn_child(call, {first, second}, nullptr);
+}
+
+Value spawn_linked(CallContext& call, Value first, std::optional<Value> second) {
+  const Signal watch{.kind = SignalKind::kLink, .sender = get_current_pid()};
+  return spawn_child(call, {first, second}, &watch);
+}
+
+Value spawn_monitored(CallContext& call, Value first, std::optional<Value> second) {
+  const Signal watch{.kind = SignalKind::kMonitor,
+                     .sender = get_current_pid(),
+                     .ref = make_ref(generate_global_id())};
+  const Value pid = spawn_child(call, {first, second}, &watch);
+  return pid == kSignal
+             ? kSignal
+             : call.get_heap().make_object(ObjectType::kMultipleValues, {pid, watch.ref});
+}
+
+void check_daemon_placement(Heap& heap, NodeNameRef node, Value thunk) {
+  const Payload payload = encode_value(heap, thunk, kSpawnOptions);
+  const NodeLock lock;
+  const Membership& membership = get_node().get_membership();
+  if (membership.get_servers().empty()) return;  // A client that is alone is the whole cluster.
+  if (const Member* target = membership.find_member(get_symbol_name(node));
+      target != nullptr && target->is_client) {
+    throw SchemeError("spawn-daemon: node must be a server, but is the client", {node});
+  }
+  for (const Value object : list_bound_objects(payload.dependencies)) {
+    const Member* home = membership.find_member(BoundObject::from_value(object).get_id().node);
+    if (home != nullptr && !home->is_client) continue;
+    throw SchemeError(
+        "spawn-daemon: thunk reaches an object whose home is a client; create it inside the thunk "
+        "instead:",
+        {object});
+  }
+}
+
+Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
+  if (!acquire_effect_permission()) return call.suspend();
+  // A daemon writes to its node's log, so it inherits no binding of a port.
+  std::vector<Value> bindings;
+  for (Value rest = call.get_dynamic(DynamicRegister::kParameters); rest.is_pair();
+       rest = get_cdr(rest)) {
+    const Value binding = get_car(rest);
+    if (binding.is_pair() && !has_type(get_cdr(binding), ObjectType::kPort))
+      bindings.push_back(binding);
+  }
+  const Value start = call.get_heap().make_list({thunk, call.get_heap().make_list(bindings)});
+  check_daemon_placement(call.get_heap(), node, start);
+  const OwnerId owner{.user = get_current_owner().get_id().user};
+  if (!node.is_local()) return spawn_remotely(call, node, start, owner, nullptr);
+  return get_scheduler().spawn_process(copy_to_message(call.get_heap(), start, kSpawnOptions),
+                                       {.owner = get_scheduler().intern_owner(owner)});
+}
+
+Value get_own_pid(CallContext& call) { return get_process(call).get_pid(); }
+bool is_pid(Value value) { return value.is_pid(); }
+bool is_ref(Value value) { return value.is_ref(); }
+Value generate_ref() { return make_ref(generate_global_id()); }
+
+Value kill_process(CallContext& call, PidRef target) {
+  if (!acquire_signal_permission(call, target)) return call.suspend();
+  send_control_signal(call, SignalKind::kKill, target);
+  return return_unless_exiting(call);
+}
+
+Value exit_with_reason(CallContext& call, Value reason) {
+  MessagePtr message = copy_to_message(call.get_heap(), reason, {.moves_large_graphs = false});
+  const std::lock_guard guard(get_process(call).lock);
+  get_runtime().request_exit(get_process(call), ExitKind::kExited, std::move(message));
+  return call.suspend();
+}
+
+constexpr Builtin kSpawnBuiltins[] = {
+    {"(spawn [node] thunk)",
+     "Calls a copy of `thunk` in a new process on `node`, by default this one, and returns its "
+     "pid.",
+     invoke_builtin<spawn_unwatched>},
+    {"(spawn-link [node] thunk)", "As `spawn`, and links the process before it runs.",
+     invoke_builtin<spawn_linked>},
+    {"(spawn-monitor [node] thunk)",
+     "As `spawn`, and monitors the process before it runs. Returns its pid and the ref.",
+     invoke_builtin<spawn_monitored>},
+    {"(%spawn-daemon node thunk)", "As `spawn`, with no client.", invoke_builtin<spawn_daemon>},
+    {"(self)", "Returns the pid of the calling process.", invoke_builtin<get_own_pid>},
+    {"(pid? value)", "Returns whether `value` is a pid.", invoke_builtin<is_pid>},
+    {"(make-ref)", "Returns a ref that differs from every other in the cluster.",
+     invoke_builtin<generate_ref>},
+    {"(ref? value)", "Returns whether `value` is a ref.", invoke_builtin<is_ref>},
+    {"(kill pid)", "Makes the process exit with the reason `killed`, even if it traps exits.",
+     invoke_builtin<kill_process>},
+    {"(process-exit reason)", "Ends the calling process with `reason`, without unwinding.",
+     invoke_builtin<exit_with_reason>},
+};
+const BuiltinTopic kTopic("Processes", kSpawnBuiltins);
+
+}  // namespace
+}  // namespace alate

@@ -1,0 +1,61 @@
+#include "codec/procedure_hash.h"
+#include "codec/segments/freeze.h"
+#include "codec/segments/segment_memory.h"
+#include "codec/wire/wire.h"
+#include "node/node.h"
+#include "node/node_collector.h"
+#include "process/messaging/request.h"
+#include "vm/invoke_builtin.h"
+
+namespace alate {
+namespace {
+
+std::string format_procedure_hash(ProcedureRef procedure) {
+  if (ParameterRef::matches(procedure)) {
+    return format_hex(compute_frozen_hash(load_slot(procedure, 0)));
+  }
+  return format_hex(compute_procedure_hash(ClosureRef(procedure.get_value())));
+}
+
+Value collect_heap(CallContext& call) {
+  return call.collect_and_return(kUnspecified, CollectionKind::kMajor);
+}
+
+Value collect_node(CallContext& call) {
+  const auto start_cycle = [](RequestToken token) {
+    get_node().get_component<NodeCollector>().request_cycle([token] { token.complete(); });
+  };
+  return await_request(start_cycle, {.is_restartable = true}) ? kUnspecified : call.suspend();
+}
+
+Value freeze_argument(CallContext& call, Value value) {
+  // Only what survives a collection counts against the limit.
+  if (has_started_request() || is_segment_memory_exhausted()) {
+    if (const Value result = collect_node(call); result == kSignal) return result;
+  }
+  return freeze_value(call.get_heap(), value, SegmentKind::kFrozen);
+}
+
+constexpr Builtin kSharingBuiltins[] = {
+    {"(freeze value)",
+     "Returns a read-only deep copy of `value`, which sends share instead of copying.",
+     invoke_builtin<freeze_argument>},
+    {"(frozen? value)", "Returns whether `value` is read-only or has no mutable state.",
+     invoke_builtin<is_frozen>},
+    {"(thaw value)",
+     "Returns a mutable deep copy of `value`. Boxes, ports and weak tables keep their identity.",
+     invoke_builtin<thaw_value>},
+    {"(procedure-hash procedure)",
+     "Returns a string that names the code of `procedure`, and all code that it calls by name, on "
+     "every node.",
+     invoke_builtin<format_procedure_hash>},
+    {"(%collect-heap)", "Runs a major collection of this process's heap.",
+     invoke_builtin<collect_heap>},
+    {"(%collect-node)", "Waits for a whole cycle of the node collector.",
+     invoke_builtin<collect_node>},
+};
+
+const BuiltinTopic kTopic("Sharing and memory", kSharingBuiltins);
+
+}  // namespace
+}  // namespace alate

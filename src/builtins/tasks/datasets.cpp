@@ -1,0 +1,117 @@
+#include <algorithm>
+#include <vector>
+
+#include "builtins/tasks/task_support.h"
+#include "codec/segments/freeze.h"
+#include "codec/wire/wire.h"
+#include "data/lists.h"
+
+namespace alate {
+namespace {
+
+using Completion = std::optional<Failure>;
+
+Value return_completion(CallContext& call, const std::optional<Completion>& completion) {
+  if (!completion) return call.suspend();
+  if (*completion) throw make_failure_error(**completion);
+  return kUnspecified;
+}
+
+std::vector<NodeId> resolve_holders(Value node_names) {
+  std::vector<NodeId> holders;
+  for (const Value name : ListElements(node_names)) {
+    const NodeId node = resolve_node_name(convert_argument<NodeNameRef>(name));
+    const NodeLock lock;
+    const Membership& membership = get_node().get_membership();
+    const Member* member = membership.find_member(node);
+    if (member != nullptr && member->is_client && !membership.get_servers().empty()) {
+      throw SchemeError(ErrorKind::kDataset, "a holder must be a server, but got", {name});
+    }
+    if (std::ranges::count(holders, node) == 0) holders.push_back(node);
+  }
+  if (holders.empty()) throw_type_error("a list of at least one node", node_names);
+  return holders;
+}
+
+Value put_dataset(CallContext& call, Value name, Value value, std::optional<Value> node_names) {
+  const std::string written_name = format_datum_name(name);
+  std::vector<NodeId> holders;
+  Payload payload;
+  ContentHash hash{};
+  if (!has_started_request()) {
+    if (node_names) holders = resolve_holders(*node_names);
+    const Value frozen = freeze_value(call.get_heap(), value, SegmentKind::kDataset);
+    payload = encode_frozen(frozen);
+    hash = compute_frozen_hash(frozen);
+  }
+  return return_completion(call, await_result<Completion>([&](auto on_done) {
+                             get_task_component().get_datasets().put_dataset(
+                                 written_name, hash, payload, get_current_owner().get_id().user,
+                                 holders, on_done);
+                           }));
+}
+
+Value get_dataset(CallContext& call, Value name) {
+  const std::string written_name = format_datum_name(name);
+  const auto result = await_result<DatasetStore::FetchResult>(
+      [&](auto on_done) {
+        get_task_component().get_datasets().fetch_dataset(written_name, on_done);
+      },
+      {.is_restartable = true});
+  if (!result) return call.suspend();
+  if (const auto* failure = std::get_if<Failure>(&*result)) throw make_failure_error(*failure);
+  return decode_frozen(std::get<Payload>(*result), SegmentKind::kDataset);
+}
+
+Value drop_dataset(CallContext& call, Value name) {
+  const std::string written_name = format_datum_name(name);
+  if (!acquire_effect_permission()) return call.suspend();
+  return return_completion(call, await_result<Completion>([&](auto on_done) {
+                             get_task_component().get_datasets().drop_dataset(
+                                 written_name, get_current_owner().get_id().user, on_done);
+                           }));
+}
+
+Value list_holders(CallContext& call, Value name) {
+  const std::string written_name = format_datum_name(name);
+  const auto result = await_result<std::optional<DirectoryRecord>>(
+      [&](auto on_done) {
+        get_task_component().get_directory().look_up_key(kDatasetKeyPrefix + written_name, on_done);
+      },
+      {.is_restartable = true});
+  if (!result) return call.suspend();
+  const std::optional<DirectoryRecord>& record = *result;
+  const Completion failure = record ? check_dataset_state(written_name, record->binding.state)
+                                    : make_holders_lost_failure(written_name, kNoNode);
+  if (failure) throw make_failure_error(*failure);
+  std::set<std::string> node_names;
+  for (const auto& entry : record->entries)
+    node_names.insert(get_node().get_node_name(entry.first));
+  ListBuilder list(call.get_heap());
+  for (const std::string& node_name : node_names) list.append_element(intern_symbol(node_name));
+  return list.finish_list();
+}
+
+Value list_dataset_names(CallContext& call) {
+  return list_directory_names(call, kDatasetKeyPrefix);
+}
+
+constexpr Builtin kDatasetBuiltins[] = {
+    {"(dataset-put! name value [node-list])",
+     "Stores a read-only copy of `value` in the memory of the nodes in `node-list`, by default two "
+     "on different machines. `name` is any datum, and can never be given another value.",
+     invoke_builtin<put_dataset>},
+    {"(dataset-ref name)",
+     "Returns the dataset's read-only value: in place on a holder, fetched and cached elsewhere.",
+     invoke_builtin<get_dataset>},
+    {"(dataset-nodes name)", "Returns the sorted names of the live nodes that hold the dataset.",
+     invoke_builtin<list_holders>},
+    {"(dataset-drop! name)", "Frees the dataset. Only the user who put it may do so.",
+     invoke_builtin<drop_dataset>},
+    {"(%list-dataset-names)", "Returns the written form of every dataset's name.",
+     invoke_builtin<list_dataset_names>},
+};
+const BuiltinTopic kTopic("Datasets", kDatasetBuiltins);
+
+}  // namespace
+}  // namespace alate

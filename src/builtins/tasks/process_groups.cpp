@@ -1,0 +1,43 @@
+#include <variant>
+
+#include "builtins/tasks/task_support.h"
+#include "data/lists.h"
+
+namespace alate {
+namespace {
+
+template <bool kIsMember>
+Value set_membership(CallContext& call, Value name) {
+  const std::string written_name = format_datum_name(name);
+  if (!acquire_effect_permission()) return call.suspend();
+  const auto completion = await_result<std::monostate>([&](auto on_done) {
+    get_task_component().set_group_membership(written_name, kIsMember, [=] { on_done({}); });
+  });
+  return completion ? kUnspecified : call.suspend();
+}
+
+Value list_members(CallContext& call, Value name) {
+  const std::string written_name = format_datum_name(name);
+  const auto members = await_result<std::set<GlobalId>>(
+      [&](auto on_done) { get_task_component().get_groups().list_members(written_name, on_done); },
+      {.is_restartable = true});
+  if (!members) return call.suspend();
+  ListBuilder list(call.get_heap());
+  for (const GlobalId member : *members) list.append_element(make_pid(member));
+  return list.finish_list();
+}
+
+constexpr Builtin kGroupBuiltins[] = {
+    {"(group-join! name)",
+     "Adds the calling process to the cluster-wide group `name`, which is any datum, until it "
+     "leaves or exits.",
+     invoke_builtin<set_membership<true>>},
+    {"(group-leave! name)", "Removes the calling process from the group.",
+     invoke_builtin<set_membership<false>>},
+    {"(group-members name)", "Returns the pids in the group that are on reachable nodes.",
+     invoke_builtin<list_members>},
+};
+const BuiltinTopic kTopic("Process groups", kGroupBuiltins);
+
+}  // namespace
+}  // namespace alate

@@ -1,0 +1,88 @@
+#include "builtins/tasks/task_support.h"
+
+#include <vector>
+
+#include "codec/segments/freeze.h"
+#include "codec/wire/wire.h"
+#include "data/lists.h"
+#include "data/printer.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMaxNameElementCount = 1000;
+
+/// Whether `name` is a small tree of values that have a written form.
+bool is_small_datum(Value name) {
+  std::vector<Value> pending{name};
+  for (size_t count = 0; !pending.empty(); ++count) {
+    if (count + pending.size() > kMaxNameElementCount) return false;
+    const Value value = pending.back();
+    pending.pop_back();
+    if (value.is_pair()) {
+      pending.insert(pending.end(), {get_car(value), get_cdr(value)});
+    } else if (VectorRef::matches(value)) {
+      const auto slots = VectorRef(value).get_slots();
+      pending.insert(pending.end(), slots.begin(), slots.end());
+    } else if (is_symbol(value)) {
+      if (Symbol::from_value(value).is_generated()) return false;
+    } else if (value.is_object()) {
+      const ObjectType type = get_header(value).get_type();
+      const bool is_raw_data = type >= ObjectType::kFloat && type <= ObjectType::kF64Vector;
+      if (!is_raw_data && type != ObjectType::kRatio) return false;
+    } else if (value.is_closure() || value.is_pid() || value.is_ref() || value == kUnspecified ||
+               value == kEof) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+SchemeError make_failure_error(const Failure& failure, ErrorKind invalid_name_kind) {
+  if (failure.kind == FailureKind::kInvalidName) return {invalid_name_kind, failure.message};
+  if (failure.kind == FailureKind::kCancelled) return SchemeError(failure.message);
+  if (failure.kind == FailureKind::kMemoryLimit) return {ErrorKind::kLimit, failure.message};
+  SchemeError error(
+      failure.kind == FailureKind::kHoldersLost ? ErrorKind::kDatasetLost : ErrorKind::kNodeDown,
+      failure.message);
+  error.outcome = failure.kind == FailureKind::kNodeDownUnknown ? ErrorOutcome::kUnknown
+                                                                : ErrorOutcome::kNotApplied;
+  if (failure.node != kNoNode) error.node_name = get_node().get_node_name(failure.node);
+  return error;
+}
+
+std::string format_datum_name(Value name) {
+  if (!is_small_datum(name)) {
+    throw_type_error("a name: a small datum such as a symbol, a string or a list of them", name);
+  }
+  return format_value(name);
+}
+
+NodeId resolve_node_name(NodeNameRef name) {
+  const std::string text(get_symbol_name(name));
+  const NodeId node = get_node().find_node(text);
+  if (node == kNoNode) throw_node_down_error(text, ErrorOutcome::kNotApplied);
+  return node;
+}
+
+Payload encode_task_procedure(Heap& heap, Value procedure, Value parameters) {
+  const Value frozen = freeze_value(heap, procedure, SegmentKind::kTaskCapture);
+  return encode_value(heap, heap.make_pair(frozen, parameters), {.keeps_read_only = true});
+}
+
+Value list_directory_names(CallContext& call, const std::string& prefix) {
+  const auto records = await_result<Directory::RecordMap>(
+      [&](auto on_done) {
+        get_task_component().get_directory().list_records(prefix, SIZE_MAX, on_done);
+      },
+      {.is_restartable = true});
+  if (!records) return call.suspend();
+  ListBuilder list(call.get_heap());
+  for (const auto& [name, record] : *records)
+    list.append_element(call.get_heap().make_string(name));
+  return list.finish_list();
+}
+
+}  // namespace alate

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "builtins/processes/process_support.h"
+#include "node/components/task_component.h"
+
+// Shared by the builtins for tasks, datasets, jobs and process groups.
+
+namespace alate {
+
+/// Blocks the builtin on a protocol. `start` runs once, under the NodeLock, and gets the callback
+/// that takes the Result. Nothing is returned while the builtin must suspend.
+template <typename Result, typename Start>
+std::optional<Result> await_result(const Start& start, const RequestOptions& options = {}) {
+  std::optional<Answer> answer = await_request(
+      [&](RequestToken token) {
+        const NodeLock lock;
+        start([token](const Result& result) { token.complete({.data = result}); });
+      },
+      options);
+  if (!answer) return std::nullopt;
+  return std::any_cast<Result>(std::move(answer->data));
+}
+
+SchemeError make_failure_error(const Failure& failure,
+                               ErrorKind invalid_name_kind = ErrorKind::kDataset);
+
+/// The written form of `name`. Throws unless `read` would give an equal value for it.
+std::string format_datum_name(Value name);
+
+/// The latest incarnation of `name`. Throws a node-down error if there is none.
+NodeId resolve_node_name(NodeNameRef name);
+
+/// Freezes what `procedure` captures and encodes it for `%get-task-procedure`. `parameters` is the
+/// VM's parameter register. May throw CollectionRequest.
+Payload encode_task_procedure(Heap& heap, Value procedure, Value parameters);
+
+/// A builtin that returns the written names under `prefix` in the directory, as strings.
+Value list_directory_names(CallContext& call, const std::string& prefix);
+
+}  // namespace alate

@@ -1,0 +1,226 @@
+// The primitives under lib/tasks.scm.
+#include <memory>
+#include <vector>
+
+#include "builtins/tasks/task_support.h"
+#include "bytecode/closure.h"
+#include "codec/wire/wire.h"
+#include "heap/condition.h"
+#include "objects/bound_object.h"
+#include "process/snapshot.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+struct AwaitedGroup : TaskGroup {
+  std::vector<RequestToken> waiters;  // Guarded by the NodeLock.
+};
+
+bool is_task(Value value) { return has_type(value, ObjectType::kTask); }
+bool is_task_proxy(Value value) {
+  return is_task(value) && BoundObject::from_value(value).is_proxy();
+}
+
+/// A group at its home, which is the node that submits it.
+class TaskHandle final : public BoundObject {
+ public:
+  static constexpr std::string_view kTypeName = "a task";
+  static bool matches(Value value) { return is_task(value) && !is_task_proxy(value); }
+
+  explicit TaskHandle(std::shared_ptr<AwaitedGroup> tasks)
+      : BoundObject(ObjectType::kTask, 0, {}), group(std::move(tasks)) {}
+
+  std::shared_ptr<AwaitedGroup> group;
+};
+
+/// Roughly what the dispatcher and the executor keep for one group.
+constexpr size_t kTaskOverheadBytes = 1024;
+
+Value create_group(CallContext& call, Value procedure, Value node, bool is_idempotent) {
+  const auto group = std::make_shared<AwaitedGroup>();
+  if (!node.is_false()) group->pinned_node = resolve_node_name(convert_argument<NodeNameRef>(node));
+  group->procedure = encode_task_procedure(call.get_heap(), procedure,
+                                           call.get_dynamic(DynamicRegister::kParameters));
+  count_external_allocation(kTaskOverheadBytes + group->procedure.bytes.size());
+  group->lineage = take_child_lineage();
+  group->is_idempotent = is_idempotent;
+  group->on_done = [&done = *group] {
+    // Only the node collector frees the result of an `async`.
+    if (done.tasks.size() == 1)
+      count_external_allocation(sizeof(done) + done.tasks[0].result.bytes.size());
+    for (const RequestToken& waiter : std::exchange(done.waiters, {})) waiter.complete();
+  };
+  set_migration_deferred(true);
+  return (new TaskHandle(group))->get_value();
+}
+
+void add_task(Heap& heap, TaskHandle& handle, Value arguments, std::optional<Value> dataset_name) {
+  try {
+    handle.group->add_task(arguments.is_null() ? Payload() : encode_value(heap, arguments),
+                           dataset_name ? format_datum_name(*dataset_name) : "");
+  } catch (const SchemeError&) {
+    set_migration_deferred(false);
+    throw;
+  }
+}
+
+void submit_group(TaskHandle& handle) {
+  const NodeLock lock;
+  get_task_component().submit_group(handle.group, get_current_owner().shared_from_this());
+}
+
+void start_group(TaskHandle& handle) {
+  set_migration_deferred(false);
+  submit_group(handle);
+}
+
+void cancel_group(const TaskGroupPtr& group) {
+  const NodeLock lock;
+  get_task_component().get_dispatcher().cancel_group(group);
+}
+
+/// Returns `marker`, unless this node is a later incarnation of the home of `task`.
+Value report_proxy(Value task, Value marker) {
+  const std::string home(get_node().get_node_name(BoundObject::from_value(task).get_id().node));
+  if (home == get_symbol_name(get_local_node_name()))
+    throw_node_down_error(home, ErrorOutcome::kUnknown);
+  return marker;
+}
+
+Value cancel_task(Value task, Value proxy_marker) {
+  if (is_task_proxy(task)) return report_proxy(task, proxy_marker);
+  cancel_group(convert_argument<TaskHandle&>(task).group);
+  return kUnspecified;
+}
+
+void add_waiter(AwaitedGroup& group, RequestToken token) {
+  const NodeLock lock;
+  std::erase_if(group.waiters, std::not_fn(&RequestToken::is_pending));
+  if (group.is_done) {
+    token.complete();
+  } else {
+    group.waiters.push_back(token);
+  }
+}
+
+/// What the failed task of `group` raised, or an error object for its failure.
+Value get_raised_object(CallContext& call, const TaskGroup& group) {
+  Heap& heap = call.get_heap();
+  if (!group.failure) return decode_value(heap, group.tasks[*group.failed_index].result);
+  return make_condition(heap, make_failure_error(*group.failure), call.capture_backtrace());
+}
+
+Value await_task(CallContext& call, Value task, Value timeout, Value proxy_marker) {
+  if (is_task_proxy(task)) return report_proxy(task, proxy_marker);
+  RequestOptions options;
+  if (!timeout.is_false()) options.timeout = convert_seconds(timeout);
+  AwaitedGroup& group = *convert_argument<TaskHandle&>(task).group;
+  const auto answer = await_request([&](RequestToken token) { add_waiter(group, token); }, options);
+  if (!answer) return call.suspend();
+  if (answer->has_timed_out) {
+    throw SchemeError(ErrorKind::kTimeout, "the task is still running after the timeout",
+                      {timeout});
+  }
+  if (group.failed_index) return call.raise(get_raised_object(call, group));
+  return decode_value(call.get_heap(), group.tasks[0].result);
+}
+
+Value run_group(CallContext& call, TaskHandle& handle) {
+  const auto answer = await_request([&](RequestToken token) {
+    // The tasks of a map end with their caller.
+    set_request_state({nullptr, [group = handle.group](void*) { cancel_group(group); }});
+    add_waiter(*handle.group, token);
+    submit_group(handle);
+  });
+  if (!answer) return call.suspend();
+  const std::optional<size_t> failed_index = handle.group->failed_index;
+  set_migration_deferred(!failed_index && !handle.group->tasks.empty());
+  if (!failed_index) return kUnspecified;
+  const Value raised = get_raised_object(call, *handle.group);
+  handle.group.reset();
+  if (ConditionRef::matches(raised) && !is_shared_pointer(raised)) {
+    call.get_heap().store_slot(raised, ConditionRef::kTaskIndex, Value::from_fixnum(*failed_index));
+  }
+  return call.raise(raised);
+}
+
+// A map frees each result as it goes, because a handle lives until the next node collection.
+Value take_last_result(Heap& heap, TaskHandle& handle) {
+  std::vector<Task>& tasks = handle.group->tasks;
+  set_migration_deferred(false);  // In case decoding raises.
+  const Value result = decode_value(heap, tasks.back().result);
+  if (tasks.size() > 1) set_migration_deferred(true);
+  const NodeLock lock;
+  tasks.pop_back();
+  if (tasks.empty()) handle.group.reset();
+  return result;
+}
+
+AttemptRequest& get_current_attempt() {
+  return *static_cast<AttemptRequest*>(get_current_attachment());
+}
+
+Value get_task_procedure(CallContext& call) {
+  const Value start = decode_value(call.get_heap(), get_current_attempt().batch->procedure);
+  if (!start.is_pair()) throw_type_error("a task's procedure and parameters", start);
+  call.set_dynamic(DynamicRegister::kParameters, get_cdr(start));
+  return get_car(start);
+}
+
+// The caller's list of holders is only a hint, so this node may have to fetch the value.
+void fetch_task_dataset(const AttemptRequest& attempt, const DatasetStore::FetchCallback& on_done) {
+  TaskComponent& tasks = get_task_component();
+  if (auto failure = tasks.get_locator().check_hash(attempt.dataset_name, attempt.dataset_hash)) {
+    return on_done(*failure);
+  }
+  tasks.get_datasets().fetch_dataset(attempt.dataset_name, on_done);
+}
+
+Value get_task_arguments(CallContext& call) {
+  Heap& heap = call.get_heap();
+  AttemptRequest& attempt = get_current_attempt();
+  const auto take_arguments = [&] {
+    const Payload argument = std::exchange(attempt.argument, {});
+    return argument.bytes.empty() ? kNull : decode_value(heap, argument);
+  };
+  if (attempt.dataset_name.empty()) return take_arguments();
+  const auto dataset = await_result<DatasetStore::FetchResult>(
+      [&](auto on_done) { fetch_task_dataset(attempt, on_done); });
+  if (!dataset) return call.suspend();
+  if (const auto* failure = std::get_if<Failure>(&*dataset)) throw make_failure_error(*failure);
+  return heap.make_pair(decode_frozen(std::get<Payload>(*dataset), SegmentKind::kDataset),
+                        take_arguments());
+}
+
+bool have_same_code(Value first, Value second) {
+  return first.is_closure() && second.is_closure() &&
+         &ClosureRef(first).get_code() == &ClosureRef(second).get_code();
+}
+
+constexpr Builtin kTaskBuiltins[] = {
+    {"(%await task timeout proxy-marker)", "Returns `proxy-marker` away from the task's home.",
+     invoke_builtin<await_task>},
+    {"(%task-cancel! task proxy-marker)", "Returns `proxy-marker` away from the task's home.",
+     invoke_builtin<cancel_task>},
+    {"(task? value)", "Returns whether `value` is a result of `async`.", invoke_builtin<is_task>},
+    {"(%make-task-group proc node idempotent?)", "Returns an empty group. `node` may be #f.",
+     invoke_builtin<create_group>},
+    {"(%add-task! group arguments [dataset-name])", "Adds a task to a group before it is started.",
+     invoke_builtin<add_task>},
+    {"(%start-task-group! group)", "Starts the tasks.", invoke_builtin<start_group>},
+    {"(%run-task-group! group)", "Starts the tasks, waits for them and raises the first error.",
+     invoke_builtin<run_group>},
+    {"(%take-last-task-result! group)", "Removes the last task of a group and returns its result.",
+     invoke_builtin<take_last_result>},
+    {"(%get-task-procedure)", "Installs the task's parameter bindings and returns its procedure.",
+     invoke_builtin<get_task_procedure>},
+    {"(%get-task-arguments)", "Returns the task's arguments, preceded by its dataset if any.",
+     invoke_builtin<get_task_arguments>},
+    {"(%same-code? first second)", "Returns whether two values are closures of one lambda.",
+     invoke_builtin<have_same_code>},
+};
+const BuiltinTopic kTopic("Tasks", kTaskBuiltins);
+
+}  // namespace
+}  // namespace alate

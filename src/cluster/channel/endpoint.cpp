@@ -1,0 +1,190 @@
+// The calls that services make. Packet handling is in endpoint_packets.cpp, and timers and failure
+// detection are in endpoint_timers.cpp.
+#include "cluster/channel/endpoint.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/mix_bits.h"
+#include "cluster/channel/channel.h"
+
+namespace alate {
+
+Endpoint::Endpoint(const EndpointOptions& options, PacketSink& sink)
+    : options_(options), sink_(sink), now_(options.start_time), random_state_(options.random_seed) {
+  compact_idle_channels();
+}
+
+Endpoint::~Endpoint() = default;
+
+void Endpoint::register_service(ServiceId id, Service& service) {
+  Service*& slot = services_[static_cast<size_t>(id)];
+  ALATE_CHECK(slot == nullptr);
+  slot = &service;
+}
+
+void Endpoint::for_each_service(const std::function<void(Service&)>& visit) {
+  for (Service* service : services_) {
+    if (service != nullptr) visit(*service);
+  }
+}
+
+uint64_t Endpoint::generate_random() { return mix_bits(random_state_ += kGoldenRatio); }
+
+Channel* Endpoint::find_channel(NodeId peer) const {
+  const auto entry = channels_.find(peer);
+  return entry == channels_.end() ? nullptr : entry->second.get();
+}
+
+Channel& Endpoint::get_channel(NodeId peer) {
+  if (last_channel_ != nullptr && last_channel_->peer == peer) return *last_channel_;
+  std::unique_ptr<Channel>& channel = channels_[peer];
+  if (channel == nullptr) {
+    const auto dormant = dormant_channels_.find(peer);
+    channel = std::make_unique<Channel>(
+        peer, dormant == dormant_channels_.end() ? DormantChannel() : *dormant->second);
+    dormant_channels_.erase(peer);
+  }
+  last_channel_ = channel.get();
+  return *channel;
+}
+
+void Endpoint::mark_dirty(Channel& channel) {
+  if (!std::exchange(channel.is_dirty, true)) dirty_channels_.push_back(&channel);
+}
+
+void Endpoint::send_frame(NodeId destination, ServiceId service, ByteView payload, Lane lane,
+                          ByteView payload_suffix) {
+  Channel& channel = get_channel(destination);
+  if (!std::exchange(channel.has_sent_greeting, true) && !greeting_.empty()) {
+    channel.get_lane(Lane::kNormal).output.append_frame(ServiceId::kMembership, greeting_, {});
+  }
+  channel.has_used_bulk_lane |= lane == Lane::kBulk;
+  channel.get_lane(lane).output.append_frame(service, payload, payload_suffix);
+  mark_dirty(channel);
+}
+
+bool Endpoint::is_congested(NodeId peer, Lane lane) {
+  LaneState& state = get_channel(peer).get_lane(lane);
+  if (state.output.get_retained_size() <= SendStream::kWindowSize) return false;
+  state.has_blocked_writer = true;
+  return true;
+}
+
+void Endpoint::retain_until_acknowledged(NodeId peer, std::shared_ptr<void> attachment, Lane lane) {
+  LaneState& state = get_channel(peer).get_lane(lane);
+  state.get_waiters().attachments.push_back({state.output.get_end_offset(), std::move(attachment)});
+}
+
+void Endpoint::call_when_acknowledged(NodeId peer, std::function<void(bool)> callback, Lane lane) {
+  // A frame for no service makes the callback wait for the peer even if nothing is outstanding.
+  send_frame(peer, ServiceId::kCount, {}, lane);
+  LaneState& state = get_channel(peer).get_lane(lane);
+  state.get_waiters().callbacks.push_back({state.output.get_end_offset(), std::move(callback)});
+}
+
+void Endpoint::watch_peer(NodeId peer) {
+  Channel& channel = get_channel(peer);
+  ++channel.watch_count;
+  if (!channel.is_monitored) mark_dirty(channel);
+}
+
+void Endpoint::unwatch_peer(NodeId peer) {
+  Channel& channel = get_channel(peer);
+  ALATE_CHECK(channel.watch_count > 0);
+  --channel.watch_count;
+}
+
+uint64_t Endpoint::get_epoch(NodeId peer) { return get_channel(peer).epoch; }
+
+void Endpoint::fence_epoch(NodeId peer, uint64_t epoch) {
+  if (peer == get_node_id() || has_exited(peer)) return;
+  Channel& channel = get_channel(peer);
+  if (channel.epoch > epoch) return;
+  silent_peers_.emplace(peer, now_);
+  end_epoch(channel, epoch + 1);
+}
+
+void Endpoint::order_acknowledgements_after_frame(NodeId peer) {
+  LaneState& lane = get_channel(peer).get_lane(Lane::kNormal);
+  lane.release_barrier = lane.output.get_end_offset();
+}
+
+std::optional<RetainedFrame> Endpoint::find_retained_frame(NodeId peer, uint64_t offset) {
+  const LaneState& lane = get_channel(peer).get_lane(Lane::kNormal);
+  const uint64_t index = offset - lane.output.get_released_offset();
+  if (index >= lane.output.get_retained_size()) return std::nullopt;
+  const auto frame = parse_stream_frame(lane.output.get_retained_bytes().substr(index));
+  if (!frame) return std::nullopt;
+
+  if (lane.waiters == nullptr) return RetainedFrame{frame->payload};
+  const auto& attachments = lane.waiters->attachments;
+  const uint64_t end_offset = offset + frame->encoded_size;
+  const auto attachment =
+      std::partition_point(attachments.begin(), attachments.end(),
+                           [&](const auto& entry) { return entry.end_offset < end_offset; });
+  const bool is_attached = attachment != attachments.end() && attachment->end_offset == end_offset;
+  return RetainedFrame{frame->payload, is_attached ? attachment->value : nullptr};
+}
+
+void Endpoint::for_each_retained_frame(NodeId peer, ServiceId service,
+                                       const std::function<void(ByteView)>& visit) const {
+  const bool is_ending = ended_channel_ != nullptr && ended_channel_->peer == peer;
+  const Channel* channel = is_ending ? ended_channel_ : find_channel(peer);
+  if (channel == nullptr) return;
+  ByteView bytes = channel->lanes[0].output.get_retained_bytes();
+  while (const auto frame = parse_stream_frame(bytes)) {
+    if (frame->service == service) visit(frame->payload);
+    bytes.remove_prefix(frame->encoded_size);
+  }
+}
+
+size_t Endpoint::get_retained_size(NodeId peer) const {
+  const Channel* channel = find_channel(peer);
+  return channel == nullptr ? 0 : channel->lanes[0].output.get_retained_size();
+}
+
+std::vector<NodeId> Endpoint::list_peers_with_retained_frames() const {
+  std::vector<NodeId> peers;
+  for (const auto& [peer, channel] : channels_) {
+    const auto has_frames = [](const LaneState& lane) {
+      return lane.output.get_retained_size() > 0;
+    };
+    if (std::ranges::any_of(channel->lanes, has_frames)) peers.push_back(peer);
+  }
+  return peers;
+}
+
+void Endpoint::end_epoch(Channel& channel, uint64_t next_epoch) {
+  Channel ended(channel.peer, {});
+  std::swap(ended.lanes, channel.lanes);
+  channel.epoch = next_epoch;
+  channel.is_monitored = false;
+  channel.has_sent_greeting = false;
+  if (!has_exited(channel.peer)) {
+    channel.get_lane(Lane::kNormal).request_reply();
+    mark_dirty(channel);
+  }
+
+  ended_channel_ = &ended;
+  for_each_service([&](Service& service) { service.handle_epoch_end(ended.peer); });
+  ended_channel_ = nullptr;
+  for (LaneState& lane : ended.lanes) {
+    if (lane.waiters == nullptr) continue;
+    for (auto& callback : lane.waiters->callbacks) callback.value(false);
+  }
+}
+
+void Endpoint::report_peer_exit(NodeId peer) {
+  if (peer != get_node_id() && !has_exited(peer)) reported_exits_.push_back(peer);
+}
+
+void Endpoint::apply_peer_exit(NodeId peer) {
+  if (!exited_peers_.insert(peer).second) return;
+  silent_peers_.erase(peer);
+  Channel& channel = get_channel(peer);
+  end_epoch(channel, channel.epoch + 1);
+  for_each_service([&](Service& service) { service.handle_peer_exit(peer); });
+}
+
+}  // namespace alate

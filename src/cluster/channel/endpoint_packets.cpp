@@ -1,0 +1,227 @@
+#include <algorithm>
+#include <bit>
+
+#include "base/log.h"
+#include "cluster/channel/channel.h"
+#include "cluster/channel/endpoint.h"
+
+namespace alate {
+namespace {
+
+/// A receiver acknowledges at once after this many bytes, so that the window stays open.
+constexpr size_t kAcknowledgementThreshold = 64 << 10;
+
+}  // namespace
+
+void Endpoint::handle_packet(NodeId source, ByteView packet) {
+  if (source == get_node_id() || has_exited(source)) return;
+  counters_.received_byte_count += packet.size();
+  Channel& channel = get_channel(source);
+  try {
+    ByteReader reader(packet);
+    const PacketHeader header = PacketHeader::read(reader);
+    if ((header.flags & PacketHeader::kAnnouncesExit) != 0) return apply_peer_exit(source);
+    if (header.epoch < channel.epoch && is_enabled(Safeguard::kStaleEpochCheck)) {
+      channel.get_lane(Lane::kNormal).request_reply();
+      return mark_dirty(channel);
+    }
+    const bool was_silent = silent_peers_.erase(source) > 0;
+    if (header.epoch > channel.epoch) end_epoch(channel, header.epoch);
+    if (was_silent) {
+      for_each_service([&](Service& service) { service.handle_peer_reachable(source); });
+    }
+    apply_packet(channel, header, reader.get_remaining());
+  } catch (const DecodeError& error) {
+    log_error("malformed_frame", {{"peer", source}, {"reason", error.what()}});
+    silent_peers_.emplace(source, now_);
+    end_epoch(channel, channel.epoch + 1);
+  }
+}
+
+void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteView body) {
+  const bool is_bulk = (header.flags & PacketHeader::kBulk) != 0;
+  LaneState& lane = channel.get_lane(is_bulk ? Lane::kBulk : Lane::kNormal);
+  channel.has_used_bulk_lane |= is_bulk;
+  channel.peer_timestamp_ms = std::max(channel.peer_timestamp_ms, header.timestamp_ms);
+  channel.confirmed_timestamp_ms = std::max(
+      channel.confirmed_timestamp_ms, is_enabled(Safeguard::kHeartbeatEcho)
+                                          ? std::min(header.echo_timestamp_ms, get_timestamp_ms())
+                                          : get_timestamp_ms());
+
+  const bool is_in_order = header.body_offset <= lane.received_offset;
+  if (!is_in_order) {
+    lane.pending_flags |= PacketHeader::kReportsGap;
+  } else if (const size_t duplicate_size = lane.received_offset - header.body_offset;
+             duplicate_size < body.size()) {
+    const uint64_t epoch = channel.epoch;
+    apply_stream_bytes(channel, lane, body.substr(duplicate_size));
+    if (channel.epoch != epoch) return;
+    mark_active(channel);
+  }
+  apply_acknowledgement(channel, lane, header, is_in_order);
+
+  lane.needs_packet |= !is_in_order || (header.flags & PacketHeader::kRequestsReply) != 0 ||
+                       lane.received_offset - lane.reported_offset >= kAcknowledgementThreshold;
+  if (lane.needs_packet || lane.output.has_sendable_bytes()) mark_dirty(channel);
+}
+
+void Endpoint::apply_stream_bytes(Channel& channel, LaneState& lane, ByteView bytes) {
+  const uint64_t epoch = channel.epoch;
+  lane.received_offset += bytes.size();
+  Bytes reassembled;
+  if (!lane.partial_frame.empty()) {
+    lane.partial_frame.append(bytes);
+    if (!parse_stream_frame(lane.partial_frame)) return;
+    reassembled.swap(lane.partial_frame);
+    bytes = reassembled;
+  }
+  while (const auto frame = parse_stream_frame(bytes)) {
+    current_frame_offset_ = lane.received_offset - bytes.size();
+    bytes.remove_prefix(frame->encoded_size);
+    if (frame->service >= ServiceId::kCount) continue;
+    if (Service* service = services_[static_cast<size_t>(frame->service)]) {
+      service->handle_frame(channel.peer, frame->payload);
+    }
+    if (channel.epoch != epoch) return;
+  }
+  if (!bytes.empty()) lane.partial_frame = bytes;
+}
+
+void Endpoint::apply_acknowledgement(Channel& channel, LaneState& lane, const PacketHeader& header,
+                                     bool is_in_order) {
+  lane.output.handle_received(header.received_offset);
+  // Every packet that was in flight behind a lost one reports the gap. Only a report caused by a
+  // packet sent after the last rewind means that the retransmission was lost too.
+  if ((header.flags & PacketHeader::kReportsGap) != 0 && is_enabled(Safeguard::kRetransmission) &&
+      header.echo_timestamp_ms > lane.rewind_timestamp_ms) {
+    lane.rewind_timestamp_ms = get_timestamp_ms();
+    lane.output.rewind();
+    ++counters_.retransmission_count;
+  }
+  if ((is_in_order && (header.flags & PacketHeader::kReleasesFrames) != 0) ||
+      !is_enabled(Safeguard::kAcknowledgementOrder)) {
+    release_frames(channel, lane, header.received_offset - header.partial_size);
+  }
+}
+
+void Endpoint::release_frames(Channel& channel, LaneState& lane, uint64_t offset) {
+  lane.output.release_frames(offset);
+  if (lane.waiters != nullptr) lane.release_waiters(offset);
+  if (lane.has_blocked_writer && lane.output.get_retained_size() <= SendStream::kWindowSize / 2) {
+    lane.has_blocked_writer = false;
+    for_each_service([&](Service& service) { service.handle_writable(channel.peer); });
+  }
+}
+
+void Endpoint::flush() {
+  while (needs_flush()) {
+    for (const NodeId peer : std::exchange(reported_exits_, {})) apply_peer_exit(peer);
+    while (flush_requests_ != 0) {
+      // Descending order lets a service's batch add to that of a service that it calls.
+      const int index = std::bit_width(flush_requests_) - 1;
+      flush_requests_ &= ~(1U << index);
+      services_[index]->handle_flush();
+    }
+    // A loopback frame can append to the list.
+    for (size_t index = 0; index < dirty_channels_.size(); ++index) {
+      flush_channel(*dirty_channels_[index]);
+    }
+    dirty_channels_.clear();
+  }
+}
+
+void Endpoint::flush_channel(Channel& channel) {
+  channel.is_dirty = false;
+  if (channel.peer == get_node_id()) return flush_loopback(channel);
+  mark_active(channel);
+  const bool is_exited = has_exited(channel.peer);
+  if (!channel.is_monitored && channel.has_dependents()) {
+    channel.is_monitored = true;
+    channel.monitoring_start_time = now_;
+    // Fails at once, but at most once per tick, so that a service that retries cannot spin.
+    if (is_exited && !std::exchange(channel.has_failed_since_tick, true)) {
+      end_epoch(channel, channel.epoch + 1);
+    }
+  }
+  if (is_exited) return;
+  flush_lane(channel, Lane::kNormal);
+  if (channel.has_used_bulk_lane) flush_lane(channel, Lane::kBulk);
+}
+
+void Endpoint::flush_lane(Channel& channel, Lane lane_id) {
+  LaneState& lane = channel.get_lane(lane_id);
+  while (std::exchange(lane.needs_packet, false) || lane.output.has_sendable_bytes()) {
+    PacketHeader header{.flags = std::exchange(lane.pending_flags, 0),
+                        .epoch = channel.epoch,
+                        .timestamp_ms = get_timestamp_ms(),
+                        .echo_timestamp_ms = channel.peer_timestamp_ms,
+                        .body_offset = lane.output.get_sent_offset(),
+                        .received_offset = lane.received_offset,
+                        .partial_size = lane.partial_frame.size()};
+    const ByteView body = lane.output.take_packet_body();
+    const uint64_t end_offset = lane.output.get_sent_offset();
+    if (lane_id == Lane::kBulk) header.flags |= PacketHeader::kBulk;
+    if (end_offset >= lane.release_barrier) header.flags |= PacketHeader::kReleasesFrames;
+    const bool is_awaited = lane.waiters != nullptr && !lane.waiters->callbacks.empty() &&
+                            lane.waiters->callbacks.back().end_offset > header.body_offset;
+    const bool ends_large_burst = end_offset == lane.output.get_end_offset() &&
+                                  lane.output.get_retained_size() > SendStream::kWindowSize / 2;
+    if (!body.empty() && (is_awaited || ends_large_burst)) {
+      header.flags |= PacketHeader::kRequestsReply;
+    }
+    lane.reported_offset = lane.received_offset;
+    lane.unreported_tick_count = 0;
+    send_packet(channel.peer, header, body);
+  }
+}
+
+void Endpoint::flush_loopback(Channel& channel) {
+  for (LaneState& lane : channel.lanes) {
+    const uint64_t end_offset = lane.output.get_end_offset();
+    const Bytes frames(lane.output.get_retained_bytes());  // A handler may append to the stream.
+    apply_stream_bytes(channel, lane, frames);
+    release_frames(channel, lane, end_offset);
+  }
+}
+
+void Endpoint::send_packet(NodeId peer, const PacketHeader& header, ByteView body) {
+  HeaderBuffer buffer;
+  header.write(buffer);
+  ++counters_.sent_packet_count;
+  counters_.sent_byte_count += buffer.get_bytes().size() + body.size();
+  const Lane lane = (header.flags & PacketHeader::kBulk) != 0 ? Lane::kBulk : Lane::kNormal;
+  sink_.send_packet(peer, lane, buffer.get_bytes(), body);
+}
+
+void Endpoint::request_acknowledgement_flush() {
+  for (Channel* channel : active_channels_) {
+    for (LaneState& lane : channel->lanes)
+      lane.needs_packet |= lane.reported_offset != lane.received_offset;
+    mark_dirty(*channel);
+  }
+}
+
+void Endpoint::announce_exit() {
+  // A peer would report a message without an acknowledgement as possibly lost.
+  request_acknowledgement_flush();
+  for (const auto& [peer, channel] : channels_) {
+    if (peer != get_node_id() && !has_exited(peer)) {
+      flush_lane(*channel, Lane::kNormal);
+      send_packet(peer, {.flags = PacketHeader::kAnnouncesExit}, {});
+    }
+  }
+}
+
+void Endpoint::handle_route_reset(const std::function<bool(NodeId)>& is_affected) {
+  for (const auto& [peer, silence_start] : silent_peers_) {
+    if (is_affected(peer)) mark_active(get_channel(peer));
+  }
+  for (Channel* channel : active_channels_) {
+    if (!is_affected(channel->peer)) continue;
+    channel->get_lane(Lane::kNormal).request_reply();
+    if (LaneState& bulk = channel->get_lane(Lane::kBulk); !bulk.is_idle()) bulk.request_reply();
+    mark_dirty(*channel);
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,178 @@
+#include <algorithm>
+
+#include "cluster/channel/channel.h"
+#include "cluster/channel/endpoint.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Ticks fall on multiples of this interval, so the nodes of one machine send their heartbeats and
+/// acknowledgements together and its router carries them in few packets.
+constexpr auto kTickInterval = 250ms;
+/// While channels carry only heartbeats, the node wakes this often and sends them all.
+constexpr auto kIdleTickInterval = 3 * kTickInterval;
+constexpr auto kHeartbeatInterval = 700ms;
+constexpr auto kReportedDownTimeout = 1250ms;
+/// An acknowledgement waits for a packet to join until its second tick.
+constexpr int kAcknowledgementTickCount = 2;
+/// Retained bytes with no release for this many ticks may have been lost.
+constexpr int kProbeTickCount = 3;
+constexpr auto kIdleSweepInterval = 30s;
+
+/// Every how many ticks a peer that has been silent for `duration` is probed.
+uint64_t get_silent_probe_period(Duration duration) {
+  if (duration < 1min) return 1;
+  return duration < 10min ? 4 : 256;
+}
+
+}  // namespace
+
+uint64_t Endpoint::get_timestamp_ms() const { return (now_ - options_.start_time) / 1ms + 1; }
+
+Duration Endpoint::get_unconfirmed_duration(NodeId peer) const {
+  const Channel* channel = find_channel(peer);
+  if (channel == nullptr || !channel->is_monitored) return {};
+  const auto echo_age =
+      1ms * static_cast<int64_t>(get_timestamp_ms() - channel->confirmed_timestamp_ms);
+  return std::min<Duration>(echo_age, now_ - channel->monitoring_start_time);
+}
+
+void Endpoint::inherit_unconfirmed_duration(NodeId peer, Duration duration) {
+  if (peer == get_node_id()) return;
+  Channel& channel = get_channel(peer);
+  if (!std::exchange(channel.is_monitored, true)) channel.monitoring_start_time = now_;
+  const Duration inherited = std::min<Duration>(duration, kFailureTimeout - kHeartbeatInterval);
+  channel.is_heartbeat_overdue |= inherited > kIdleTickInterval;
+  channel.monitoring_start_time = std::min(channel.monitoring_start_time, now_ - inherited);
+  if (get_unconfirmed_duration(peer) >= kHeartbeatInterval)
+    channel.get_lane(Lane::kNormal).request_reply();
+  mark_dirty(channel);
+}
+
+void Endpoint::set_reported_down(NodeId peer, bool is_reported_down) {
+  if (Channel* channel = find_channel(peer)) channel->is_reported_down = is_reported_down;
+}
+
+TimerId Endpoint::start_timer(Duration delay, std::function<void()> callback) {
+  const TimerId timer(now_ + delay, ++timer_count_);
+  timers_.emplace(timer, std::move(callback));
+  return timer;
+}
+
+Instant Endpoint::get_deadline() const {
+  return timers_.empty() ? next_tick_ : std::min(next_tick_, timers_.begin()->first.first);
+}
+
+void Endpoint::handle_timeout() {
+  if (now_ >= next_tick_) handle_tick();
+  while (!timers_.empty() && timers_.begin()->first.first <= now_) {
+    timers_.extract(timers_.begin()).mapped()();
+  }
+}
+
+void Endpoint::schedule_tick(Duration interval) {
+  if (next_tick_ - interval <= now_) return;
+  next_tick_ = now_ - now_.time_since_epoch() % interval + interval;
+}
+
+void Endpoint::mark_active(Channel& channel) {
+  if (!std::exchange(channel.is_active, true)) active_channels_.push_back(&channel);
+  channel.was_used = true;
+  schedule_tick(channel.is_idle() && !channel.is_heartbeat_overdue ? kIdleTickInterval
+                                                                   : kTickInterval);
+}
+
+void Endpoint::handle_tick() {
+  // While this node did not run it sent no heartbeats, so that time is no evidence against a peer.
+  const bool was_stalled = now_ - next_tick_ > kHeartbeatInterval;
+  next_tick_ = Instant::max();
+  ++tick_count_;
+  for (Channel* channel : std::exchange(active_channels_, {})) {
+    channel->is_active = false;
+    if (was_stalled && get_unconfirmed_duration(channel->peer) > kFailureTimeout - 1s &&
+        !std::exchange(channel->has_extended_deadline, true)) {
+      channel->monitoring_start_time = now_ - (kFailureTimeout - 1s);
+    }
+    if (check_channel(*channel)) mark_active(*channel);
+  }
+  probe_silent_peers();
+}
+
+/// Returns whether `channel` needs the next tick too.
+bool Endpoint::check_channel(Channel& channel) {
+  channel.has_failed_since_tick = false;
+  if (!channel.has_dependents()) channel.is_monitored = false;
+  const Duration unconfirmed_duration = get_unconfirmed_duration(channel.peer);
+  if (has_exited(channel.peer)) {
+    if (channel.is_monitored) end_epoch(channel, channel.epoch + 1);
+    return false;
+  }
+  if (unconfirmed_duration >= (channel.is_reported_down ? kReportedDownTimeout : kFailureTimeout)) {
+    ++counters_.timeout_count;
+    silent_peers_.emplace(channel.peer, now_);
+    end_epoch(channel, channel.epoch + 1);
+    return true;
+  }
+  const bool is_idle_tick = now_.time_since_epoch() % kIdleTickInterval < kTickInterval;
+  if (unconfirmed_duration >=
+      (is_idle_tick && channel.is_idle() ? kTickInterval : kHeartbeatInterval)) {
+    channel.get_lane(Lane::kNormal).request_reply();
+  }
+  channel.is_heartbeat_overdue = unconfirmed_duration > kIdleTickInterval + kTickInterval;
+  channel.has_extended_deadline &= channel.is_heartbeat_overdue;
+
+  bool needs_tick = channel.is_monitored;
+  for (LaneState& lane : channel.lanes) {
+    const uint64_t released_offset = lane.output.get_released_offset();
+    if (std::exchange(lane.checked_offset, released_offset) != released_offset ||
+        lane.output.get_retained_size() == 0) {
+      lane.stalled_tick_count = lane.output.get_retained_size() > 0 ? 1 : 0;
+    } else if (lane.stalled_tick_count + 1 < kProbeTickCount) {
+      ++lane.stalled_tick_count;
+    } else {
+      lane.request_reply();
+    }
+    if (lane.reported_offset != lane.received_offset) {
+      lane.needs_packet |= ++lane.unreported_tick_count >= kAcknowledgementTickCount;
+    }
+    if (lane.needs_packet) mark_dirty(channel);
+    needs_tick |= !lane.is_idle();
+  }
+  return needs_tick;
+}
+
+/// Tells silent peers that their epoch ended, and detects when they answer again.
+void Endpoint::probe_silent_peers() {
+  for (const auto& [peer, silence_start] : silent_peers_) {
+    if (tick_count_ % get_silent_probe_period(now_ - silence_start) != 0) continue;
+    Channel& channel = get_channel(peer);
+    channel.get_lane(Lane::kNormal).request_reply();
+    mark_dirty(channel);
+  }
+  if (!silent_peers_.empty()) schedule_tick(kTickInterval);
+}
+
+void Endpoint::compact_idle_channels() {
+  last_channel_ = nullptr;
+  erase_if(silent_peers_, [&](const auto& entry) { return now_ - entry.second > 24h; });
+  erase_if(channels_, [&](const auto& entry) {
+    Channel& channel = *entry.second;
+    const auto has_partial_frame = [](const LaneState& lane) {
+      return !lane.partial_frame.empty();
+    };
+    if (channel.is_dirty || std::ranges::any_of(channel.lanes, has_partial_frame)) return false;
+    if (std::exchange(channel.was_used, false) || channel.is_active || channel.has_dependents()) {
+      for (LaneState& lane : channel.lanes) lane.output.shrink_buffer();
+      return false;
+    }
+    if (!has_exited(channel.peer)) {
+      dormant_channels_[channel.peer] = std::make_unique<DormantChannel>(channel.make_dormant());
+    }
+    return true;
+  });
+  start_timer(kIdleSweepInterval, [this] { compact_idle_channels(); });
+}
+
+}  // namespace alate

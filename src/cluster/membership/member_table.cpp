@@ -1,0 +1,146 @@
+#include "cluster/membership/member_table.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/mix_bits.h"
+
+namespace alate {
+namespace {
+
+constexpr uint64_t kRingCount = 2;
+
+/// Of two records for one node, the one with the higher precedence is current.
+uint64_t get_precedence(const Member& member) {
+  const uint64_t version = member.state >= MemberState::kLeaving ? UINT32_MAX : member.version;
+  return 1 + version * 8 + static_cast<uint64_t>(member.state);
+}
+
+bool is_ordered_before(const Member* left, const Member* right) {
+  return std::tie(left->name, left->join_order, left->id) <
+         std::tie(right->name, right->join_order, right->id);
+}
+
+}  // namespace
+
+const Member* MemberTable::find_member(NodeId node) const {
+  const auto record = records_.find(node);
+  return record == records_.end() ? nullptr : &record->second.member;
+}
+
+const Member* MemberTable::find_member(std::string_view name) const {
+  const auto end = std::ranges::partition_point(
+      live_members_, [&](const Member* member) { return member->name <= name; });
+  if (end != live_members_.begin() && end[-1]->name == name) return end[-1];
+
+  const Member* latest = nullptr;
+  for (const NodeId node : down_nodes_) {
+    const Member* member = find_member(node);
+    if (member->name == name && (latest == nullptr || is_ordered_before(latest, member))) {
+      latest = member;
+    }
+  }
+  return latest;
+}
+
+bool MemberTable::merge_member(const Member& member, Instant change_time) {
+  const auto [entry, is_new] = records_.try_emplace(member.id);
+  const Member* stored = &entry->second.member;
+  if (!is_new) {
+    if (get_precedence(member) <= get_precedence(*stored)) return false;
+    std::erase(live_members_, stored);
+  }
+  entry->second = {member, change_time};
+  draining_nodes_.erase(member.id);
+  if (member.is_live()) {
+    if (member.is_draining) draining_nodes_.insert(member.id);
+    live_members_.insert(std::ranges::lower_bound(live_members_, stored, is_ordered_before),
+                         stored);
+    down_nodes_.erase(member.id);
+  } else {
+    down_nodes_.insert(member.id);
+  }
+  return true;
+}
+
+void MemberTable::remove_members_down_since(Instant time) {
+  erase_if(down_nodes_, [&](NodeId node) {
+    return records_.at(node).change_time <= time && records_.erase(node) > 0;
+  });
+}
+
+std::set<NodeId> MemberTable::select_neighbors(NodeId node) const {
+  std::set<NodeId> neighbors;
+  if (live_members_.empty()) return neighbors;
+  for (uint64_t ring = 1; ring <= kRingCount; ++ring) {
+    const uint64_t position = mix_bits(node * ring + ring);
+    for (const uint64_t direction : {uint64_t{1}, UINT64_MAX}) {
+      // Subtracting one makes the distance from `node` to itself the largest.
+      const auto get_distance = [&](const Member* member) {
+        return (mix_bits(member->id * ring + ring) - position) * direction - 1;
+      };
+      neighbors.insert(std::ranges::min(live_members_, {}, get_distance)->id);
+    }
+  }
+  neighbors.erase(node);
+  return neighbors;
+}
+
+uint64_t MemberTable::get_max_join_order() const {
+  uint64_t max_order = 0;
+  for (const auto& [node, record] : records_) {
+    max_order = std::max(max_order, record.member.join_order);
+  }
+  return max_order;
+}
+
+uint64_t MemberTable::compute_checksum() const {
+  uint64_t checksum = 0;
+  for (const Member* member : live_members_) {
+    checksum += mix_bits(mix_bits(member->id) + get_precedence(*member));
+  }
+  return checksum;
+}
+
+Bytes MemberTable::encode_digest() const {
+  Bytes digest;
+  ByteWriter writer(digest);
+  for (const auto& [node, record] : records_) {
+    writer.write_fixed(node);
+    writer.write_varint(get_precedence(record.member));
+  }
+  return digest;
+}
+
+std::set<NodeId> MemberTable::select_newer_records(ByteView digest) const {
+  std::set<NodeId> nodes;
+  ByteReader reader(digest);  // Sorted by id, as `records_` is.
+  NodeId digest_node = kNoNode;
+  uint64_t digest_precedence = 0;
+  for (const auto& [node, record] : records_) {
+    while (digest_node < node && !reader.is_at_end()) {
+      digest_node = reader.read_fixed<NodeId>();
+      digest_precedence = reader.read_varint();
+    }
+    if (digest_node != node || digest_precedence < get_precedence(record.member)) {
+      nodes.insert(nodes.end(), node);
+    }
+  }
+  return nodes;
+}
+
+Bytes MemberTable::encode_records(const std::set<NodeId>& nodes, Instant now) const {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  for (const NodeId node : nodes) {
+    const auto record = records_.find(node);
+    if (record == records_.end()) continue;
+    write_member(writer, record->second.member);
+    // Rounding up means that a record cannot outlive its retention by being passed around.
+    writer.write_varint(
+        std::chrono::ceil<std::chrono::seconds>(now - record->second.change_time).count());
+  }
+  return bytes;
+}
+
+}  // namespace alate

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "base/time.h"
+#include "cluster/membership/member.h"
+
+namespace alate {
+
+/// The server records of one node. Merging is commutative and idempotent, so tables that have seen
+/// the same records are equal.
+class MemberTable {
+ public:
+  const Member* find_member(NodeId node) const;
+  /// The live member called `name`, else the latest one that had the name, else null.
+  const Member* find_member(std::string_view name) const;
+  /// Sorted by name, and by join order among equal names.
+  const std::vector<const Member*>& get_live_members() const { return live_members_; }
+  bool is_down(NodeId node) const { return !down_nodes_.empty() && down_nodes_.contains(node); }
+  bool is_draining(NodeId node) const {
+    return !draining_nodes_.empty() && draining_nodes_.contains(node);
+  }
+
+  /// Stores `member` if it supersedes the current record, and returns whether it did.
+  bool merge_member(const Member& member, Instant change_time);
+  /// Forgets the members that have not been live since `time`.
+  void remove_members_down_since(Instant time);
+
+  /// The predecessor and successor of the live member `node` on each of two hash rings.
+  std::set<NodeId> select_neighbors(NodeId node) const;
+  uint64_t get_max_join_order() const;
+
+  /// Equal for tables with the same live records.
+  uint64_t compute_checksum() const;
+  /// The id, version and state of every record.
+  Bytes encode_digest() const;
+  /// The nodes whose record here supersedes, or is absent from, another table's `digest`.
+  std::set<NodeId> select_newer_records(ByteView digest) const;
+  /// For each of `nodes`, its member and then the seconds since it changed as a varint.
+  Bytes encode_records(const std::set<NodeId>& nodes, Instant now) const;
+
+ private:
+  struct Record {
+    Member member;
+    Instant change_time;
+  };
+
+  std::map<NodeId, Record> records_;
+  std::vector<const Member*> live_members_;
+  boost::unordered_flat_set<NodeId> down_nodes_;
+  boost::unordered_flat_set<NodeId> draining_nodes_;
+};
+
+}  // namespace alate

@@ -1,0 +1,363 @@
+#include "cluster/membership/membership.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/log.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kSuspicionTimeout = 1s;
+constexpr Duration kMinAntiEntropyDelay = 1s;
+constexpr Duration kMaxAntiEntropyDelay = 30s;
+constexpr auto kDownRetention = 24h;
+constexpr size_t kSubscriptionCount = 2;
+/// Neighbors are recomputed at most this often, which matters while hundreds of nodes join.
+constexpr auto kNeighborUpdateDelay = 20ms;
+
+Bytes encode_member(const Member& member) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_member(writer, member);
+  return bytes;
+}
+
+Bytes encode_words(const std::vector<uint64_t>& words) {
+  Bytes bytes;
+  for (const uint64_t word : words) ByteWriter(bytes).write_fixed(word);
+  return bytes;
+}
+
+}  // namespace
+
+enum class Membership::FrameType : uint8_t {
+  kGreeting,       // The sender's member.
+  kJoin,           // The sender's member. From a client, it is also a subscription.
+  kAdmission,      // Every record.
+  kRefusal,        // Empty.
+  kRecords,        // Some records.
+  kChecksum,       // Answered by kDigestRequest if it differs.
+  kDigestRequest,  // A digest. Answered by kRecords and kDigest.
+  kDigest,         // A digest. Answered by kRecords.
+  kClientExits,    // Node ids.
+};
+
+Membership::Membership(Endpoint& endpoint, Member self)
+    : endpoint_(endpoint), self_(std::move(self)) {
+  self_.id = endpoint.get_node_id();
+  endpoint.register_service(ServiceId::kMembership, *this);
+}
+
+void Membership::found_cluster() {
+  if (join_state_ != JoinState::kJoining) return;
+  join_state_ = JoinState::kJoined;
+  self_.join_order = servers_.get_max_join_order() + 1;
+  publish_self();
+  for (const Member& member : std::exchange(deferred_joins_, {})) handle_join(member);
+}
+
+void Membership::join_cluster(NodeId seed) {
+  if (join_state_ == JoinState::kJoining) {
+    send_frame(seed, FrameType::kJoin, encode_member(self_));
+  } else if (!self_.is_client || select_random_server() == kNoNode) {
+    synchronize_with(seed);
+  }
+}
+
+const Member* Membership::find_member(NodeId node) const {
+  if (node == self_.id) return &self_;
+  if (const Member* server = servers_.find_member(node)) return server;
+  const auto client = clients_.find(node);
+  return client == clients_.end() ? nullptr : &client->second;
+}
+
+const Member* Membership::find_member(std::string_view name) const {
+  if (name == self_.name) return &self_;
+  if (const Member* server = servers_.find_member(name)) return server;
+  for (const auto& [node, client] : clients_) {
+    if (client.name == name) return &client;
+  }
+  return nullptr;
+}
+
+std::string Membership::get_name(NodeId node) const {
+  const Member* member = find_member(node);
+  return member == nullptr ? format_client_name(node) : member->name;
+}
+
+void Membership::set_draining(bool is_draining) {
+  if (std::exchange(self_.is_draining, is_draining) != is_draining) publish_self();
+}
+
+void Membership::leave_cluster() {
+  self_.state = MemberState::kLeaving;
+  publish_self();
+}
+
+void Membership::send_frame(NodeId destination, FrameType type, ByteView body) {
+  const char header = static_cast<char>(type);
+  endpoint_.send_frame(destination, ServiceId::kMembership, {&header, 1}, Lane::kNormal, body);
+}
+
+void Membership::handle_frame(NodeId source, ByteView payload) {
+  if (source == self_.id) return;
+  ByteReader reader(payload);
+  switch (reader.read_fixed<FrameType>()) {
+    case FrameType::kGreeting:
+      return apply_record(read_member(reader));
+    case FrameType::kJoin:
+      return handle_join(read_member(reader));
+    case FrameType::kAdmission:
+      return handle_admission(source, reader);
+    case FrameType::kRefusal:
+      join_state_ = JoinState::kRefused;
+      return;
+    case FrameType::kRecords:
+      return handle_records(source, reader);
+    case FrameType::kChecksum:
+      if (reader.read_fixed<uint64_t>() == servers_.compute_checksum()) return;
+      return send_frame(source, FrameType::kDigestRequest, servers_.encode_digest());
+    case FrameType::kDigestRequest:
+      send_frame(source, FrameType::kDigest, servers_.encode_digest());
+      [[fallthrough]];
+    case FrameType::kDigest:
+      return send_records(source, FrameType::kRecords,
+                          servers_.select_newer_records(reader.get_remaining()));
+    case FrameType::kClientExits:
+      while (!reader.is_at_end()) endpoint_.report_peer_exit(reader.read_fixed<NodeId>());
+      return;
+  }
+  throw DecodeError("unknown membership frame type");
+}
+
+void Membership::send_records(NodeId destination, FrameType type, const std::set<NodeId>& nodes) {
+  if (nodes.empty()) return;
+  send_frame(destination, type, servers_.encode_records(nodes, endpoint_.get_now()));
+}
+
+void Membership::handle_join(const Member& member) {
+  if (join_state_ != JoinState::kJoined) {
+    std::erase_if(deferred_joins_, [&](const Member& other) { return other.id == member.id; });
+    return deferred_joins_.push_back(member);
+  }
+  const Member* holder = member.is_client ? nullptr : servers_.find_member(member.name);
+  if (holder == nullptr || !holder->is_live() || holder->id == member.id) {
+    return admit_member(member);
+  }
+  if (holder->address == member.address && holder->machine == member.machine &&
+      holder->id != self_.id) {
+    // The new node could bind the address, so the holder has restarted.
+    set_member_state(holder->id, MemberState::kExited);
+    return admit_member(member);
+  }
+  endpoint_.call_when_acknowledged(holder->id,
+                                   [this, member, holder_id = holder->id](bool is_live) {
+                                     if (is_live) return send_frame(member.id, FrameType::kRefusal);
+                                     set_member_state(holder_id, MemberState::kDown);
+                                     admit_member(member);
+                                   });
+}
+
+void Membership::admit_member(const Member& member) {
+  if (member.is_client) {
+    apply_record(member);
+    subscribers_.insert(member.id);
+  }
+  send_records(member.id, FrameType::kAdmission, servers_.select_newer_records({}));
+}
+
+void Membership::handle_admission(NodeId source, ByteReader& reader) {
+  handle_records(source, reader);
+  if (join_state_ != JoinState::kJoining) return;
+  found_cluster();
+  // The seed is the first neighbor: it floods a server's record and has a client's subscription.
+  if (neighbors_.insert(source).second) endpoint_.watch_peer(source);
+}
+
+void Membership::handle_records(NodeId source, ByteReader& reader) {
+  const uint64_t own_version = self_.version;
+  while (!reader.is_at_end()) {
+    const Member member = read_member(reader);
+    const auto age = std::chrono::seconds(std::min<uint64_t>(reader.read_varint(), INT32_MAX));
+    if (member.is_live() || age < kDownRetention) apply_record(member, age);
+  }
+  if (self_.version != own_version) send_records(source, FrameType::kRecords, {self_.id});
+}
+
+void Membership::apply_record(const Member& member, Duration age) {
+  if (member.id == self_.id) {
+    if (self_.is_live() && member.state != MemberState::kAlive && member.version >= self_.version)
+      publish_self();
+  } else if (member.is_client) {
+    clients_[member.id] = member;
+  } else if (const Member* current = servers_.find_member(member.id);
+             member.state == MemberState::kDown && !self_.is_client && current != nullptr &&
+             current->is_live()) {
+    // The report may come from the other side of a healed partition, so allow a refutation.
+    Member suspect = member;
+    suspect.state = MemberState::kSuspect;
+    store_server(suspect, {});
+  } else {
+    store_server(member, age);
+    if (endpoint_.has_exited(member.id)) set_member_state(member.id, MemberState::kExited);
+  }
+}
+
+void Membership::store_server(const Member& member, Duration age) {
+  const Member* previous = servers_.find_member(member.id);
+  const bool was_live = previous != nullptr && previous->is_live();
+  const bool was_draining = previous != nullptr && previous->is_draining;
+  if (!servers_.merge_member(member, endpoint_.get_now() - age)) return;
+
+  if (join_state_ == JoinState::kJoined && !self_.is_client) {
+    changed_servers_.insert(member.id);
+    endpoint_.request_flush(ServiceId::kMembership);
+  }
+  if (member.state == MemberState::kExited) endpoint_.report_peer_exit(member.id);
+  if (member.state == MemberState::kSuspect && !self_.is_client) {
+    endpoint_.start_timer(kSuspicionTimeout, [this, down = member]() mutable {
+      down.state = MemberState::kDown;
+      store_server(down, {});  // A refutation has a higher version, which takes precedence.
+    });
+  }
+  if (was_live == member.is_live() && (!was_live || was_draining == member.is_draining)) return;
+
+  if (was_live && !member.is_live()) {
+    log_info(member.state >= MemberState::kLeaving ? "node_exited" : "node_down",
+             {{"peer", member.name}});
+  }
+  endpoint_.set_reported_down(member.id, !member.is_live());
+  schedule_neighbor_update();
+  endpoint_.for_each_service([&](Service& service) { service.handle_member_change(member); });
+  if (member.is_live()) check_name_conflict(member);
+}
+
+void Membership::publish_self() {
+  if (join_state_ != JoinState::kJoined) return;
+  ++self_.version;
+  endpoint_.set_greeting(static_cast<char>(FrameType::kGreeting) + encode_member(self_));
+  if (!self_.is_client) store_server(self_, {});
+}
+
+void Membership::set_member_state(NodeId node, MemberState state) {
+  const Member* current = servers_.find_member(node);
+  if (current == nullptr) return;
+  Member member = *current;
+  member.state = state;
+  store_server(member, {});
+}
+
+/// Two nodes with one name can be admitted by different seeds. The later one withdraws, once the
+/// earlier one has proved that it is live.
+void Membership::check_name_conflict(const Member& member) {
+  if (self_.is_client || join_state_ != JoinState::kJoined || member.name != self_.name ||
+      std::tie(self_.join_order, self_.id) <= std::tie(member.join_order, member.id)) {
+    return;
+  }
+  endpoint_.call_when_acknowledged(member.id, [this](bool is_live) {
+    if (is_live) join_state_ = JoinState::kRefused;
+  });
+}
+
+void Membership::handle_epoch_end(NodeId peer) {
+  subscribers_.erase(peer);
+  if (!neighbors_.contains(peer)) return;
+  if (!endpoint_.is_unreachable(peer)) return synchronize_with(peer);
+  // A client's view is not gossiped, so the server could not refute its suspicion.
+  if (self_.is_client) return schedule_neighbor_update();
+  set_member_state(peer, MemberState::kSuspect);
+}
+
+void Membership::handle_peer_exit(NodeId peer) {
+  if (servers_.find_member(peer) != nullptr) return set_member_state(peer, MemberState::kExited);
+  clients_.erase(peer);
+  if (self_.is_client) return;
+  exited_clients_.push_back(peer);
+  endpoint_.request_flush(ServiceId::kMembership);
+}
+
+void Membership::handle_peer_reachable(NodeId peer) {
+  if (servers_.find_member(peer) == nullptr) return;
+  if (self_.is_client) schedule_neighbor_update();
+  if (!self_.is_client || neighbors_.empty() || neighbors_.contains(peer)) synchronize_with(peer);
+}
+
+void Membership::handle_flush() {
+  if (!changed_servers_.empty() && anti_entropy_delay_ != kMinAntiEntropyDelay) {
+    schedule_anti_entropy(kMinAntiEntropyDelay);
+  }
+  const Bytes records =
+      servers_.encode_records(std::exchange(changed_servers_, {}), endpoint_.get_now());
+  const Bytes exits = encode_words(std::exchange(exited_clients_, {}));
+  for (const NodeId neighbor : neighbors_) {
+    if (!records.empty()) send_frame(neighbor, FrameType::kRecords, records);
+    if (!exits.empty()) send_frame(neighbor, FrameType::kClientExits, exits);
+  }
+  if (records.empty()) return;
+  for (const NodeId client : subscribers_) send_frame(client, FrameType::kRecords, records);
+}
+
+void Membership::synchronize_with(NodeId server) {
+  if (self_.is_client) return send_frame(server, FrameType::kJoin, encode_member(self_));
+  send_frame(server, FrameType::kChecksum, encode_words({servers_.compute_checksum()}));
+}
+
+void Membership::schedule_neighbor_update() {
+  if (std::exchange(is_neighbor_update_pending_, true)) return;
+  endpoint_.start_timer(neighbors_.size() < 2 ? 0ms : kNeighborUpdateDelay, [this] {
+    is_neighbor_update_pending_ = false;
+    if (join_state_ == JoinState::kJoined) update_neighbors();
+  });
+}
+
+std::set<NodeId> Membership::select_subscriptions() {
+  std::set<NodeId> selected = neighbors_;
+  std::erase_if(selected, [this](NodeId server) { return is_down(server); });
+  for (int attempt = 0; attempt < 8 && selected.size() < kSubscriptionCount; ++attempt) {
+    selected.insert(select_random_server());
+  }
+  selected.erase(kNoNode);
+  return selected;
+}
+
+void Membership::update_neighbors() {
+  const std::set<NodeId> selected =
+      self_.is_client ? select_subscriptions() : servers_.select_neighbors(self_.id);
+  for (const NodeId neighbor : selected) {
+    endpoint_.watch_peer(neighbor);
+    if (!neighbors_.contains(neighbor)) synchronize_with(neighbor);
+  }
+  for (const NodeId neighbor : std::exchange(neighbors_, selected))
+    endpoint_.unwatch_peer(neighbor);
+}
+
+NodeId Membership::select_random_server() {
+  const std::vector<const Member*>& servers = get_servers();
+  const uint64_t start_index = endpoint_.generate_random() >> 1;
+  for (size_t step = 0; step < servers.size(); ++step) {
+    const NodeId server = servers[(start_index + step) % servers.size()]->id;
+    if (server != self_.id && !is_down(server)) return server;
+  }
+  return kNoNode;
+}
+
+/// Repairs what flooding missed while neighbors changed.
+void Membership::run_anti_entropy() {
+  servers_.remove_members_down_since(endpoint_.get_now() - kDownRetention);
+  if (!neighbors_.empty()) {
+    synchronize_with(
+        *std::next(neighbors_.begin(), endpoint_.generate_random() % neighbors_.size()));
+  }
+  schedule_anti_entropy(std::min(2 * anti_entropy_delay_, kMaxAntiEntropyDelay));
+}
+
+void Membership::schedule_anti_entropy(Duration delay) {
+  anti_entropy_delay_ = delay;
+  endpoint_.cancel_timer(anti_entropy_timer_);
+  anti_entropy_timer_ = endpoint_.start_timer(delay, [this] { run_anti_entropy(); });
+}
+
+}  // namespace alate

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/channel/endpoint.h"
+#include "cluster/membership/member.h"
+#include "cluster/membership/member_table.h"
+#include "cluster/service.h"
+
+namespace alate {
+
+enum class JoinState : uint8_t { kJoining, kJoined, kRefused };
+
+/// Which servers exist. It is a hint for placement and addresses: only a channel's own heartbeats
+/// decide that the channel failed.
+///
+/// Servers watch, and flood changes to, their neighbors on two hash rings, so idle cost does not
+/// grow with the cluster. A neighbor that times out becomes suspect, and is down unless it refutes
+/// that within a second. Clients are not gossiped: each subscribes to two servers, and introduces
+/// itself to every node that it sends to.
+class Membership final : public Service {
+ public:
+  /// `self` describes this node. Follow with found_cluster() or join_cluster().
+  Membership(Endpoint& endpoint, Member self);
+
+  /// Makes this node a cluster of its own.
+  void found_cluster();
+  /// Asks the server `seed` to admit this node. Call it again, with any seed, while
+  /// get_join_state() is kJoining. After the join it merges the cluster of `seed` with this one.
+  void join_cluster(NodeId seed);
+  /// kRefused means that a live server has this node's name. It can follow kJoined.
+  JoinState get_join_state() const { return join_state_; }
+
+  const Member& get_self() const { return self_; }
+  /// The live servers, draining ones included, sorted by name. Empty on a client that is alone.
+  /// The vector is valid until the endpoint is next driven; so is every Member pointer.
+  const std::vector<const Member*>& get_servers() const { return servers_.get_live_members(); }
+  /// This node, a server seen in the last day, or a client that has sent a frame here; else null.
+  const Member* find_member(NodeId node) const;
+  /// The live member called `name`, else the latest one that had the name, else null.
+  const Member* find_member(std::string_view name) const;
+  /// The name of any node. An unknown one is taken for a client with the default name.
+  std::string get_name(NodeId node) const;
+  /// Whether gossip or this node's own channel reports that `node` is down. kNoNode is down.
+  bool is_down(NodeId node) const {
+    return node == kNoNode || (servers_.is_down(node) && node != self_.id) ||
+           endpoint_.is_unreachable(node);
+  }
+  bool is_draining(NodeId node) const { return servers_.is_draining(node); }
+  /// The clients that have sent a frame here and are not known to have exited.
+  const std::map<NodeId, Member>& get_clients() const { return clients_; }
+
+  /// Another server that is not down, or kNoNode.
+  NodeId select_random_server();
+
+  void set_draining(bool is_draining);
+  /// Gossips this node's record with a new version.
+  void publish_self();
+  /// Makes every node treat this server as down, for good.
+  void leave_cluster();
+
+  void handle_frame(NodeId source, ByteView payload) override;
+  void handle_epoch_end(NodeId peer) override;
+  void handle_peer_exit(NodeId peer) override;
+  void handle_peer_reachable(NodeId peer) override;
+  void handle_flush() override;
+
+ private:
+  enum class FrameType : uint8_t;
+
+  void send_frame(NodeId destination, FrameType type, ByteView body = {});
+  void send_records(NodeId destination, FrameType type, const std::set<NodeId>& nodes);
+  void handle_join(const Member& member);
+  void admit_member(const Member& member);
+  void handle_admission(NodeId source, ByteReader& reader);
+  void handle_records(NodeId source, ByteReader& reader);
+
+  void apply_record(const Member& member, Duration age = {});
+  void store_server(const Member& member, Duration age);
+  void set_member_state(NodeId node, MemberState state);
+  void check_name_conflict(const Member& member);
+  void synchronize_with(NodeId server);
+  void schedule_neighbor_update();
+  std::set<NodeId> select_subscriptions();
+  void update_neighbors();
+  void run_anti_entropy();
+  void schedule_anti_entropy(Duration delay);
+
+  Endpoint& endpoint_;
+  Member self_;
+  JoinState join_state_ = JoinState::kJoining;
+  MemberTable servers_;
+  std::map<NodeId, Member> clients_;
+  std::set<NodeId> neighbors_;    // Watched. On a client, the servers that it subscribes to.
+  std::set<NodeId> subscribers_;  // Clients that get every change.
+  std::set<NodeId> changed_servers_;
+  std::vector<NodeId> exited_clients_;
+  std::vector<Member> deferred_joins_;  // Received before this node itself joined.
+  TimerId anti_entropy_timer_;
+  Duration anti_entropy_delay_{};  // Doubles while nothing changes.
+  bool is_neighbor_update_pending_ = false;
+};
+
+}  // namespace alate

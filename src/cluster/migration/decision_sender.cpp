@@ -1,0 +1,98 @@
+#include "cluster/migration/decision_sender.h"
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr auto kResendInterval = std::chrono::milliseconds(250);
+/// Only every this many resends include a destination that gossip reports as down.
+constexpr uint64_t kDownResendPeriod = 16;
+
+enum class FrameType : uint8_t { kDecision, kAcknowledgement };
+
+/// Follows the frame type. Any node but `receiver` passes the frame on.
+struct Envelope {
+  NodeId origin;
+  NodeId receiver;
+  Location decision;
+};
+
+}  // namespace
+
+DecisionSender::DecisionSender(Endpoint& endpoint, Membership& membership, SignalRouter& router)
+    : endpoint_(endpoint), membership_(membership), router_(router) {
+  endpoint.register_service(ServiceId::kDecisions, *this);
+}
+
+void DecisionSender::send_decision(NodeId destination, const Location& decision) {
+  if (endpoint_.has_exited(destination)) return;
+  const Envelope envelope{endpoint_.get_node_id(), destination, decision};
+  endpoint_.send_frame(destination, ServiceId::kDecisions,
+                       encode_fields(FrameType::kDecision, envelope));
+  if (!endpoint_.is_enabled(Safeguard::kDecisionRetention)) return;
+  pending_decisions_[destination][decision.pid] = {decision.route};
+  schedule_resend();
+}
+
+void DecisionSender::schedule_resend() {
+  if (pending_decisions_.empty() || std::exchange(is_resend_scheduled_, true)) return;
+  endpoint_.start_timer(kResendInterval, [this] {
+    is_resend_scheduled_ = false;
+    resend_decisions();
+    schedule_resend();
+  });
+}
+
+void DecisionSender::resend_decisions() {
+  ++resend_count_;
+  for (auto& [destination, decisions] : pending_decisions_) {
+    const Member* member = membership_.find_member(destination);
+    if ((member == nullptr || !member->is_live()) && resend_count_ % kDownResendPeriod != 0)
+      continue;
+    const NodeId relay = endpoint_.is_enabled(Safeguard::kDecisionRelay)
+                             ? membership_.select_random_server()
+                             : kNoNode;
+    for (auto& [pid, decision] : decisions) {
+      if (!std::exchange(decision.is_overdue, true)) continue;
+      const Envelope envelope{endpoint_.get_node_id(), destination, {pid, decision.route}};
+      const Bytes frame = encode_fields(FrameType::kDecision, envelope);
+      for (const NodeId node : {destination, relay}) {
+        if (node == kNoNode || endpoint_.is_unreachable(node)) continue;
+        endpoint_.send_frame(node, ServiceId::kDecisions, frame);
+      }
+    }
+  }
+}
+
+void DecisionSender::handle_frame(NodeId source, ByteView payload) {
+  ByteReader reader(payload);
+  const auto type = reader.read_fixed<FrameType>();
+  const auto [origin, receiver, decision] = reader.read_fixed<Envelope>();
+  if (receiver != endpoint_.get_node_id()) {
+    return endpoint_.send_frame(receiver, ServiceId::kDecisions, payload);
+  }
+  if (type == FrameType::kDecision) {
+    router_.update_route(decision.pid, decision.route);
+    return endpoint_.send_frame(
+        source, ServiceId::kDecisions,
+        encode_fields(FrameType::kAcknowledgement, Envelope{receiver, origin, decision}));
+  }
+  auto& decisions = pending_decisions_[origin];
+  const auto pending = decisions.find(decision.pid);
+  if (pending != decisions.end() && pending->second.route.version == decision.route.version) {
+    decisions.erase(pending);
+  }
+  if (decisions.empty()) pending_decisions_.erase(origin);
+}
+
+void DecisionSender::continue_drain(std::vector<std::string>& remaining) {
+  for (const auto& [destination, decisions] : pending_decisions_) {
+    const Member* member = membership_.find_member(destination);
+    if (member == nullptr || !member->is_live()) continue;
+    remaining.push_back(std::to_string(decisions.size()) + " migrations that " + member->name +
+                        " has not confirmed");
+  }
+}
+
+}  // namespace alate

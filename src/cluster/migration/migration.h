@@ -1,0 +1,129 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/payload.h"
+#include "cluster/migration/decision_sender.h"
+#include "cluster/migration/migration_pins.h"
+#include "cluster/migration/migration_state.h"
+#include "cluster/routing/signal_router.h"
+
+namespace alate {
+
+enum class PauseOutcome : uint8_t { kPaused, kNoProcess, kNotMigratable };
+
+/// What migration needs from the scheduler.
+class MigrationHost {
+ public:
+  virtual ~MigrationHost() = default;
+
+  /// Stops running `pid`, which still accepts signals. Answers with Migration::handle_pause().
+  virtual void pause_process(GlobalId pid) = 0;
+  /// Encodes a paused process. Answers with Migration::handle_snapshot().
+  virtual void snapshot_process(GlobalId pid) = 0;
+  /// Lets a paused or restored process run.
+  virtual void resume_process(GlobalId pid) = 0;
+  /// Discards a snapshotted process without signals.
+  virtual void remove_process(GlobalId pid) = 0;
+  /// Creates a paused process from a snapshot, with direct delivery off.
+  virtual void restore_process(GlobalId pid, const Payload& snapshot) = 0;
+  /// A process that lived here has exited on another node.
+  virtual void handle_departed_exit(GlobalId pid) = 0;
+};
+
+/// Moves processes between nodes so that each runs on one node. docs/protocols.md has the steps.
+///
+/// A kMigrate signal is answered with a kResult whose payload is the NodeId where the process then
+/// is. That differs from the requested one if the process cannot migrate.
+class Migration final : public Service, private RouteListener {
+ public:
+  Migration(Endpoint& endpoint, Membership& membership, SignalRouter& router,
+            SignalHost& signal_host, MigrationHost& host);
+
+  /// Moves the local process `pid` with nobody to answer, unless it is migrating already.
+  void evict_process(GlobalId pid, NodeId destination);
+
+  // Answers from the host, during its call or later.
+  void handle_pause(GlobalId pid, PauseOutcome outcome);
+  /// `snapshot` is empty if encoding failed. `watches` are the links, monitors and calls that
+  /// `pid` holds (as their sender), and the monitors and calls on it (as their target).
+  void handle_snapshot(GlobalId pid, std::optional<Payload> snapshot,
+                       std::vector<RoutedSignal> watches);
+
+  /// A local process has exited.
+  void handle_process_exit(GlobalId pid);
+  /// A SignalHost::prepare_dependencies() that returned false may now return true.
+  void handle_dependencies_ready();
+
+  size_t get_departure_count() const { return departures_.size(); }
+  size_t get_prepared_count() const { return prepared_states_.size(); }
+  bool has_committed_departure() const { return has_committed_departure_; }
+  /// How many processes have arrived here.
+  uint64_t get_arrival_count() const { return arrival_count_; }
+
+  void handle_frame(NodeId source, ByteView payload) override;
+  void handle_epoch_end(NodeId peer) override;
+  void handle_peer_exit(NodeId peer) override;
+  void continue_drain(std::vector<std::string>& remaining) override;
+
+ private:
+  enum class FrameType : uint8_t { kState, kPrepared, kRefused, kExit };
+  enum class Phase : uint8_t { kPausing, kSettling, kSnapshotting, kTransferring, kPreparing };
+
+  /// A local process with migration requests. The first request is being served.
+  struct Departure {
+    Phase phase = Phase::kPausing;
+    std::vector<MigrationRequest> requests;
+    Payload snapshot;
+    std::vector<RoutedSignal> watches;
+
+    NodeId get_destination() const { return requests.front().destination; }
+  };
+  struct PreparedState {
+    NodeId source;
+    MigrationState state;
+    Payload snapshot;
+  };
+
+  void handle_route_change(GlobalId pid, Route route) override;
+  void handle_migration_request(const RoutedSignal& request, NodeId destination) override;
+  void request_pin(GlobalId pid) override { pins_.request_pin(pid); }
+
+  // migration_source.cpp
+  void add_requests(GlobalId pid, const std::vector<MigrationRequest>& requests);
+  void answer_request(GlobalId pid, const MigrationRequest& request, SignalFailure failure);
+  void take_snapshot(GlobalId pid);
+  MigrationState::Watch export_watch(const RoutedSignal& watch);
+  void send_state(GlobalId pid, Departure& departure);
+  void handle_vote(NodeId destination, const Location& location, bool is_prepared);
+  void commit_departure(GlobalId pid, Route route);
+  void notify_watchers(GlobalId pid, Route route, const Departure& departure);
+  void abort_departure(GlobalId pid, SignalFailure failure);
+
+  // migration_destination.cpp
+  void handle_state(NodeId source, ByteReader& reader);
+  void start_arrival(const PreparedState& prepared);
+  void restore_watch(const MigrationState::Watch& watch);
+  void discard_prepared_states(NodeId source);
+
+  Endpoint& endpoint_;
+  Membership& membership_;
+  SignalRouter& router_;
+  SignalHost& signal_host_;
+  MigrationHost& host_;
+  const NodeId self_;
+  DecisionSender decisions_;
+  MigrationPins pins_;
+  std::map<GlobalId, Departure> departures_;
+  std::map<GlobalId, PreparedState> prepared_states_;
+  /// For each local process with a nonzero version, the other nodes that keep its route.
+  boost::unordered_flat_map<GlobalId, std::vector<NodeId>> former_nodes_;
+  uint64_t arrival_count_ = 0;
+  bool has_committed_departure_ = false;
+};
+
+}  // namespace alate

@@ -1,0 +1,128 @@
+#include "cluster/migration/migration.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+/// A source may have disclosed its commit to a third node just before it exited, and that node's
+/// signals still start the process.
+constexpr auto kOrphanedStateRetention = std::chrono::minutes(10);
+
+}  // namespace
+
+void Migration::handle_frame(NodeId source, ByteView payload) {
+  ByteReader reader(payload);
+  switch (reader.read_fixed<FrameType>()) {
+    case FrameType::kState:
+      return handle_state(source, reader);
+    case FrameType::kPrepared:
+      return handle_vote(source, reader.read_fixed<Location>(), /*is_prepared=*/true);
+    case FrameType::kRefused:
+      return handle_vote(source, reader.read_fixed<Location>(), /*is_prepared=*/false);
+    case FrameType::kExit: {
+      const auto location = reader.read_fixed<Location>();
+      router_.update_route(location.pid, location.route);
+      router_.set_route_retained(location.pid, false);
+      return host_.handle_departed_exit(location.pid);
+    }
+  }
+  throw DecodeError("unknown migration frame type");
+}
+
+void Migration::handle_state(NodeId source, ByteReader& reader) {
+  PreparedState prepared{source};
+  prepared.snapshot.dependencies = signal_host_.decode_dependencies(source, reader.read_bytes());
+  prepared.state = MigrationState::read(reader);
+  prepared.snapshot.bytes = reader.get_remaining();
+  const Location location{prepared.state.pid, {self_, prepared.state.version}};
+  for (const EpochFence& fence : prepared.state.losses.fences) {
+    if (fence.peer == self_) endpoint_.fence_epoch(fence.source, fence.epoch);
+  }
+
+  const auto existing = prepared_states_.find(location.pid);
+  const uint64_t known_version = existing != prepared_states_.end()
+                                     ? existing->second.state.version
+                                     : router_.get_route(location.pid).version;
+  if (location.route.version <= known_version &&
+      endpoint_.is_enabled(Safeguard::kStateVersionCheck)) {
+    return;
+  }
+  const bool is_eviction = prepared.state.requests.front().requester.node == kNoNode;
+  if (is_eviction && membership_.get_self().is_draining) {
+    return endpoint_.send_frame(source, ServiceId::kMigration,
+                                encode_fields(FrameType::kRefused, location));
+  }
+  prepared_states_.insert_or_assign(location.pid, std::move(prepared));
+  endpoint_.send_frame(source, ServiceId::kMigration,
+                       encode_fields(FrameType::kPrepared, location));
+  if (!endpoint_.is_enabled(Safeguard::kCommitWait)) {
+    router_.update_route(location.pid, location.route);
+  }
+}
+
+/// Every decision arrives here, because a decision is a route: the prepared version at this node is
+/// a commit, and any higher version is an abort.
+void Migration::handle_route_change(GlobalId pid, Route route) {
+  pins_.handle_route_change(pid);
+  const auto entry = prepared_states_.find(pid);
+  if (entry == prepared_states_.end() || entry->second.state.version > route.version) return;
+  const auto prepared = prepared_states_.extract(entry);
+  if (prepared.mapped().state.version == route.version) start_arrival(prepared.mapped());
+}
+
+void Migration::start_arrival(const PreparedState& prepared) {
+  const MigrationState& state = prepared.state;
+  host_.restore_process(state.pid, prepared.snapshot);
+  ++arrival_count_;
+  former_nodes_[state.pid] = state.former_nodes;
+  router_.set_route_retained(state.pid, true);
+  router_.get_directory().add_resident(state.pid, state.version);
+  router_.restore_losses(state.pid, state.losses);
+  for (const MigrationState::Watch& watch : state.watches) restore_watch(watch);
+  host_.resume_process(state.pid);
+  add_requests(state.pid, state.requests);
+}
+
+void Migration::restore_watch(const MigrationState::Watch& watch) {
+  const GlobalId target = watch.signal.target;
+  const Route route =
+      std::ranges::max(watch.current_route, router_.get_route(target), {}, &Route::version);
+  // Learning a route to this node starts another arrival. A frame defers that, so that a long
+  // chain of linked processes does not recurse.
+  if (route.node != self_) router_.update_route(target, route);
+  if (route.version != 0) router_.send_route(route.node, {target, route});
+  router_.get_watches().add_watch(watch.signal, watch.confirmed_route, route);
+  if (watch.unconfirmed_duration > Duration::zero()) {
+    endpoint_.inherit_unconfirmed_duration(watch.current_route.node, watch.unconfirmed_duration);
+  }
+}
+
+void Migration::handle_process_exit(GlobalId pid) {
+  const auto entry = former_nodes_.find(pid);
+  if (entry == former_nodes_.end()) return;
+  const Bytes frame = encode_fields(FrameType::kExit, Location{pid, router_.get_route(pid)});
+  for (const NodeId node : entry->second) {
+    if (!endpoint_.has_exited(node)) endpoint_.send_frame(node, ServiceId::kMigration, frame);
+  }
+  former_nodes_.erase(entry);
+  router_.set_route_retained(pid, false);
+  router_.get_directory().remove_resident(pid, /*has_exited=*/true);
+}
+
+void Migration::handle_peer_exit(NodeId peer) {
+  if (prepared_states_.empty()) return;
+  endpoint_.start_timer(kOrphanedStateRetention, [this, peer] { discard_prepared_states(peer); });
+}
+
+void Migration::continue_drain(std::vector<std::string>& remaining) {
+  const auto count = std::ranges::count_if(prepared_states_, [this](const auto& entry) {
+    return !membership_.is_down(entry.second.source);
+  });
+  if (count > 0) remaining.push_back(std::to_string(count) + " arriving processes");
+}
+
+void Migration::discard_prepared_states(NodeId source) {
+  std::erase_if(prepared_states_, [&](const auto& entry) { return entry.second.source == source; });
+}
+
+}  // namespace alate

@@ -1,0 +1,75 @@
+#include "cluster/migration/migration_pins.h"
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr auto kPinTimeout = std::chrono::seconds(1);
+
+/// Each is followed by a Location and the NodeId of the requester.
+enum class FrameType : uint8_t { kRequest, kGrant, kRelease };
+
+}  // namespace
+
+MigrationPins::MigrationPins(Endpoint& endpoint, SignalRouter& router)
+    : endpoint_(endpoint), router_(router) {
+  endpoint.register_service(ServiceId::kPins, *this);
+}
+
+void MigrationPins::route_request(GlobalId pid, NodeId requester) {
+  if (!endpoint_.is_enabled(Safeguard::kPin)) return;
+  const Location location{pid, router_.get_route(pid)};
+  if (location.route.node != endpoint_.get_node_id()) {
+    return endpoint_.send_frame(location.route.node, ServiceId::kPins,
+                                encode_fields(FrameType::kRequest, location, requester));
+  }
+  const auto pins = pins_.find(pid);
+  if (router_.is_frozen(pid) || (pins != pins_.end() && pins->second.callback)) {
+    deferred_requests_[pid].insert(requester);
+    return;
+  }
+  TimerId& timer = pins_[pid].holders[requester];
+  endpoint_.cancel_timer(timer);
+  timer = endpoint_.start_timer(kPinTimeout, [=, this] { remove_pin(pid, requester); });
+  endpoint_.send_frame(requester, ServiceId::kPins,
+                       encode_fields(FrameType::kGrant, location, requester));
+}
+
+void MigrationPins::handle_route_change(GlobalId pid) {
+  const auto deferred = deferred_requests_.extract(pid);
+  if (deferred.empty()) return;
+  for (const NodeId requester : deferred.mapped()) route_request(pid, requester);
+}
+
+void MigrationPins::handle_frame(NodeId source, ByteView payload) {
+  ByteReader reader(payload);
+  const auto type = reader.read_fixed<FrameType>();
+  const auto location = reader.read_fixed<Location>();
+  const auto requester = reader.read_fixed<NodeId>();
+  router_.update_route(location.pid, location.route);
+  if (type == FrameType::kRequest) return route_request(location.pid, requester);
+  if (type == FrameType::kRelease) return remove_pin(location.pid, requester);
+  router_.call_when_released(location.pid, [=, this] {
+    endpoint_.send_frame(source, ServiceId::kPins,
+                         encode_fields(FrameType::kRelease, location, requester));
+  });
+}
+
+void MigrationPins::call_when_unpinned(GlobalId pid, std::function<void()> callback) {
+  const auto pins = pins_.find(pid);
+  if (pins == pins_.end()) return callback();
+  pins->second.callback = std::move(callback);
+}
+
+void MigrationPins::remove_pin(GlobalId pid, NodeId holder) {
+  const auto pins = pins_.find(pid);
+  if (pins == pins_.end()) return;
+  const auto removed = pins->second.holders.extract(holder);
+  if (!removed.empty()) endpoint_.cancel_timer(removed.mapped());
+  if (!pins->second.holders.empty()) return;
+  const auto ended = pins_.extract(pins);
+  if (ended.mapped().callback) ended.mapped().callback();
+}
+
+}  // namespace alate

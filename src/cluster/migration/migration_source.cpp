@@ -1,0 +1,213 @@
+#include <algorithm>
+
+#include "cluster/migration/migration.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+
+Migration::Migration(Endpoint& endpoint, Membership& membership, SignalRouter& router,
+                     SignalHost& signal_host, MigrationHost& host)
+    : endpoint_(endpoint),
+      membership_(membership),
+      router_(router),
+      signal_host_(signal_host),
+      host_(host),
+      self_(endpoint.get_node_id()),
+      decisions_(endpoint, membership, router),
+      pins_(endpoint, router) {
+  endpoint.register_service(ServiceId::kMigration, *this);
+  router.set_listener(*this);
+}
+
+void Migration::evict_process(GlobalId pid, NodeId destination) {
+  if (!departures_.contains(pid)) add_requests(pid, {{destination}});
+}
+
+void Migration::handle_migration_request(const RoutedSignal& request, NodeId destination) {
+  add_requests(request.target, {{destination, request.sender, request.ref}});
+}
+
+/// Answers the leading requests that need no move, and starts on the rest.
+void Migration::add_requests(GlobalId pid, const std::vector<MigrationRequest>& requests) {
+  if (const auto departure = departures_.find(pid); departure != departures_.end()) {
+    std::ranges::copy(requests, std::back_inserter(departure->second.requests));
+    return;
+  }
+  for (auto next = requests.begin(); next != requests.end(); ++next) {
+    if (next->destination == self_) {
+      answer_request(pid, *next, SignalFailure::kNone);
+    } else if (membership_.is_down(next->destination)) {
+      answer_request(pid, *next, SignalFailure::kNodeDownNotApplied);
+    } else {
+      departures_[pid].requests.assign(next, requests.end());
+      return host_.pause_process(pid);
+    }
+  }
+}
+
+void Migration::answer_request(GlobalId pid, const MigrationRequest& request,
+                               SignalFailure failure) {
+  if (request.requester.node == kNoNode) return;
+  router_.send_signal(
+      {SignalKind::kResult, pid, request.requester, request.ref, failure, request.destination},
+      encode_fields(self_));
+}
+
+void Migration::handle_pause(GlobalId pid, PauseOutcome outcome) {
+  if (outcome == PauseOutcome::kPaused) {
+    departures_.at(pid).phase = Phase::kSettling;
+    return router_.call_when_settled(
+        pid, [this, pid] { pins_.call_when_unpinned(pid, [this, pid] { take_snapshot(pid); }); });
+  }
+  const auto departure = departures_.extract(pid);
+  const bool exists = outcome != PauseOutcome::kNoProcess;
+  for (const MigrationRequest& request : departure.mapped().requests) {
+    answer_request(pid, request, exists ? SignalFailure::kNone : SignalFailure::kNoProcess);
+  }
+}
+
+void Migration::take_snapshot(GlobalId pid) {
+  departures_.at(pid).phase = Phase::kSnapshotting;
+  signal_host_.set_direct_delivery(pid, false);
+  router_.freeze_process(pid);
+  host_.snapshot_process(pid);
+}
+
+void Migration::handle_snapshot(GlobalId pid, std::optional<Payload> snapshot,
+                                std::vector<RoutedSignal> watches) {
+  if (!snapshot) return abort_departure(pid, SignalFailure::kNone);
+  Departure& departure = departures_.at(pid);
+  if (membership_.is_down(departure.get_destination())) {
+    return abort_departure(pid, SignalFailure::kNodeDownNotApplied);
+  }
+  departure.phase = Phase::kTransferring;
+  departure.snapshot = std::move(*snapshot);
+  departure.watches = std::move(watches);
+  endpoint_.watch_peer(departure.get_destination());
+  send_state(pid, departure);
+}
+
+void Migration::handle_dependencies_ready() {
+  for (auto& [pid, departure] : departures_) {
+    if (departure.phase == Phase::kTransferring) send_state(pid, departure);
+  }
+}
+
+MigrationState::Watch Migration::export_watch(const RoutedSignal& watch) {
+  const Route route = router_.get_route(watch.target);
+  if (const auto confirmed = router_.get_watches().find_confirmed_route(watch)) {
+    return {watch, *confirmed, route, endpoint_.get_unconfirmed_duration(route.node)};
+  }
+  // The table omits a watch on a local target. If the target has left, it left without the watch.
+  const bool has_left = route.node != self_ && route.version > 0;
+  return {watch, has_left ? Route{self_, 0} : route, route};
+}
+
+void Migration::send_state(GlobalId pid, Departure& departure) {
+  const NodeId destination = departure.get_destination();
+  if (!signal_host_.prepare_dependencies(destination, departure.snapshot.dependencies)) return;
+  departure.phase = Phase::kPreparing;
+
+  MigrationState state{pid, router_.get_route(pid).version + 1, former_nodes_[pid],
+                       departure.requests, router_.get_losses(pid)};
+  std::erase_if(state.former_nodes,
+                [&](NodeId node) { return node == destination || endpoint_.has_exited(node); });
+  state.former_nodes.push_back(self_);
+  if (!endpoint_.is_enabled(Safeguard::kLossMarkTransfer)) state.losses.marks.clear();
+  if (!endpoint_.is_enabled(Safeguard::kEpochFence)) state.losses.fences.clear();
+  for (const RoutedSignal& watch : departure.watches) {
+    if (watch.sender == pid && watch.target != pid) state.watches.push_back(export_watch(watch));
+  }
+
+  Bytes frame = encode_fields(FrameType::kState);
+  ByteWriter writer(frame);
+  writer.write_bytes(
+      signal_host_.encode_dependencies(destination, departure.snapshot.dependencies));
+  state.write(writer);
+  endpoint_.send_frame(destination, ServiceId::kMigration, frame, Lane::kNormal,
+                       std::exchange(departure.snapshot.bytes, {}));
+}
+
+void Migration::handle_vote(NodeId destination, const Location& location, bool is_prepared) {
+  const auto departure = departures_.find(location.pid);
+  if (departure == departures_.end() || departure->second.phase != Phase::kPreparing ||
+      departure->second.get_destination() != destination ||
+      location.route.version != router_.get_route(location.pid).version + 1) {
+    return;
+  }
+  if (!is_prepared) return abort_departure(location.pid, SignalFailure::kNone);
+  commit_departure(location.pid, {destination, location.route.version});
+}
+
+void Migration::commit_departure(GlobalId pid, Route route) {
+  const auto departure = departures_.extract(pid);
+  endpoint_.unwatch_peer(route.node);
+  if (endpoint_.is_enabled(Safeguard::kFinalCommit)) {
+    host_.remove_process(pid);
+  } else {
+    endpoint_.call_when_acknowledged(route.node, [this, pid](bool is_acknowledged) {
+      is_acknowledged ? host_.remove_process(pid) : host_.resume_process(pid);
+    });
+  }
+  has_committed_departure_ = true;
+  former_nodes_.erase(pid);
+  router_.get_directory().remove_resident(pid, /*has_exited=*/false);
+  router_.remove_sender(pid);
+  decisions_.send_decision(route.node, {pid, route});
+  router_.set_route_retained(pid, true);
+  router_.update_route(pid, route);
+  notify_watchers(pid, route, departure.mapped());
+}
+
+void Migration::notify_watchers(GlobalId pid, Route route, const Departure& departure) {
+  WatchTable& watches = router_.get_watches();
+  const auto notify_watcher = [&](const RoutedSignal& watch) {
+    if (watch.sender == pid || !endpoint_.is_enabled(Safeguard::kMovedNotice)) return;
+    // A local watcher needed no heartbeats until now. The notice follows it if it is leaving too.
+    if (signal_host_.is_watch_held(watch)) watches.add_watch(watch, route);
+    router_.send_signal({SignalKind::kMoved, pid, watch.sender, watch.ref}, encode_fields(route));
+  };
+  for (const RoutedSignal& watch : departure.watches) {
+    if (watch.sender != pid) {
+      notify_watcher(watch);
+      continue;
+    }
+    watches.remove_watch(watch);
+    if (watch.kind == SignalKind::kLink) notify_watcher({SignalKind::kLink, watch.target, pid});
+  }
+  for (const MigrationRequest& request : departure.requests) {
+    if (request.requester.node == kNoNode) continue;
+    notify_watcher({SignalKind::kMigrate, request.requester, pid, request.ref});
+  }
+}
+
+void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
+  Departure departure = std::move(departures_.extract(pid).mapped());
+  const uint64_t increment = endpoint_.is_enabled(Safeguard::kAbortIncrement) ? 2 : 1;
+  const Route route{self_, router_.get_route(pid).version + increment};
+  if (departure.phase >= Phase::kTransferring) endpoint_.unwatch_peer(departure.get_destination());
+  if (departure.phase == Phase::kPreparing) {
+    decisions_.send_decision(departure.get_destination(), {pid, route});
+  }
+  former_nodes_.try_emplace(pid);
+  router_.set_route_retained(pid, true);
+  router_.get_directory().add_resident(pid, route.version);
+  host_.resume_process(pid);
+  router_.update_route(pid, route);
+
+  answer_request(pid, departure.requests.front(), failure);
+  add_requests(pid, {departure.requests.begin() + 1, departure.requests.end()});
+}
+
+void Migration::handle_epoch_end(NodeId peer) {
+  std::vector<GlobalId> pids;
+  for (const auto& [pid, departure] : departures_) {
+    if (departure.phase >= Phase::kTransferring && departure.get_destination() == peer) {
+      pids.push_back(pid);
+    }
+  }
+  for (const GlobalId pid : pids) abort_departure(pid, SignalFailure::kNodeDownNotApplied);
+  if (!endpoint_.is_enabled(Safeguard::kPreparedRetention)) discard_prepared_states(peer);
+}
+
+}  // namespace alate

@@ -1,0 +1,131 @@
+#include "cluster/proxy/proxy_service.h"
+
+#include <algorithm>
+
+#include "cluster/transfer/transfer.h"
+
+namespace alate {
+namespace {
+
+using std::chrono::microseconds;
+
+// Pauses hold the home to about one request per kRequestInterval, whatever the number of nodes. A
+// node that waits longer combines more, so throughput is kept. See journal/hot-cells.md.
+constexpr microseconds kRequestInterval{50};
+constexpr std::chrono::nanoseconds kOperationInterval{40};
+constexpr microseconds kMinPause{500};
+constexpr microseconds kMaxPause{50'000};
+
+constexpr std::chrono::milliseconds kProbeInterval{200};
+
+}  // namespace
+
+ProxyService::ProxyService(Endpoint& endpoint, Transfer& transfer, BoundStore& store,
+                           RequestHandler handler)
+    : endpoint_(endpoint), transfer_(transfer), store_(store), handler_(std::move(handler)) {
+  endpoint.register_service(ServiceId::kProxy, *this);
+}
+
+Bytes ProxyService::make_header(FrameKind kind, uint64_t serial) {
+  Bytes header;
+  ByteWriter writer(header);
+  writer.write_fixed(kind);
+  writer.write_varint(serial);
+  return header;
+}
+
+void ProxyService::send_request(GlobalId object, ByteView details, const Payload& payload,
+                                ReplyCallback callback) {
+  if (endpoint_.is_unreachable(object.node)) {
+    probe_peer(object.node);
+    return callback({.status = ProxyReply::Status::kNotApplied});
+  }
+  const uint64_t serial = ++last_serial_;
+  pending_requests_.emplace(std::pair(object.node, serial), std::move(callback));
+  endpoint_.watch_peer(object.node);
+  Bytes header = make_header(FrameKind::kRequest, serial);
+  ByteWriter writer(header);
+  writer.write_varint(object.serial);
+  writer.write_bytes(details);
+  transfer_.send_payload_frame(object.node, ServiceId::kProxy, std::move(header), {&payload, 1},
+                               serial);
+}
+
+/// Lets the endpoint find out when a partition has healed.
+void ProxyService::probe_peer(NodeId peer) {
+  const Instant now = endpoint_.get_now();
+  std::erase_if(next_probe_times_, [&](const auto& entry) { return entry.second <= now; });
+  if (!endpoint_.has_exited(peer) && next_probe_times_.emplace(peer, now + kProbeInterval).second) {
+    endpoint_.send_frame(peer, ServiceId::kProxy, make_header(FrameKind::kProbe, 0));
+  }
+}
+
+void ProxyService::send_reply(const ProxyRequest& request, const Payload& payload,
+                              size_t result_count, bool is_combined) {
+  ++served_request_count_;
+  if (!is_awaited(request)) return;
+  const Instant now = endpoint_.get_now();
+  microseconds pause{0};
+  if (is_combined) {
+    const Duration cost = kRequestInterval + kOperationInterval * result_count;
+    paced_time_ = std::min(std::max(paced_time_, now) + cost, now + kMaxPause);
+    pause = std::chrono::duration_cast<microseconds>(paced_time_ - now);
+  }
+  Bytes header = make_header(FrameKind::kReply, request.serial);
+  ByteWriter(header).write_varint(pause < kMinPause ? 0 : pause.count());
+  transfer_.send_payload_frame(request.source, ServiceId::kProxy, std::move(header), {&payload, 1},
+                               ++last_serial_);
+}
+
+void ProxyService::refuse_request(const ProxyRequest& request) {
+  endpoint_.send_frame(request.source, ServiceId::kProxy,
+                       make_header(FrameKind::kCollected, request.serial));
+}
+
+void ProxyService::handle_frame(NodeId source, ByteView frame) {
+  ByteReader reader(frame);
+  const auto kind = reader.read_fixed<FrameKind>();
+  const uint64_t serial = reader.read_varint();
+  switch (kind) {
+    case FrameKind::kRequest: {
+      ProxyRequest request = {
+          .object = store_.find_reference({endpoint_.get_node_id(), reader.read_varint()}),
+          .details = Bytes(reader.read_bytes()),
+          .payload = transfer_.read_payload(reader, source),
+          .source = source,
+          .epoch = endpoint_.get_epoch(source),
+          .serial = serial};
+      return request.object ? handler_(std::move(request)) : refuse_request(request);
+    }
+    case FrameKind::kReply: {
+      const microseconds pause(std::min<uint64_t>(reader.read_varint(), kMaxPause.count()));
+      return complete_request(
+          source, serial,
+          {ProxyReply::Status::kApplied, transfer_.read_payload(reader, source), pause});
+    }
+    case FrameKind::kCollected:
+      return complete_request(source, serial, {.status = ProxyReply::Status::kNotApplied});
+    case FrameKind::kProbe:
+      return;
+  }
+  throw DecodeError("unknown kind of proxy frame");
+}
+
+void ProxyService::complete_request(NodeId home, uint64_t serial, const ProxyReply& reply) {
+  const auto request = pending_requests_.extract({home, serial});
+  if (request.empty()) return;
+  request.mapped()(reply);
+  endpoint_.unwatch_peer(home);
+}
+
+void ProxyService::handle_epoch_end(NodeId peer) {
+  std::vector<uint64_t> serials;
+  for (auto entry = pending_requests_.lower_bound({peer, 0});
+       entry != pending_requests_.end() && entry->first.first == peer; ++entry) {
+    serials.push_back(entry->first.second);
+  }
+  for (const uint64_t serial : serials)
+    complete_request(peer, serial, {.status = ProxyReply::Status::kUnknown});
+}
+
+}  // namespace alate

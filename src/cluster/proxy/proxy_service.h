@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/bound_handle.h"
+#include "cluster/channel/endpoint.h"
+
+namespace alate {
+
+class Transfer;
+
+struct ProxyReply {
+  enum class Status : uint8_t { kApplied, kNotApplied, kUnknown };
+
+  Status status;
+  Payload payload;
+  /// How long a node that is combining operations should wait before its next request.
+  Duration pause{};
+};
+
+/// A request that has arrived at the home of `object`.
+struct ProxyRequest {
+  BoundReference object;
+  Bytes details;
+  Payload payload;
+  NodeId source = kNoNode;
+  uint64_t epoch = 0;
+  uint64_t serial = 0;
+};
+
+/// Carries requests to the home of a node-bound object, and their replies. A request is sent once,
+/// so it is applied at most once, and is never answered from a cache.
+class ProxyService final : public Service {
+ public:
+  using ReplyCallback = std::function<void(const ProxyReply&)>;
+  /// Calls send_reply, at once or later.
+  using RequestHandler = std::function<void(ProxyRequest&&)>;
+
+  /// Registers itself with `endpoint`. The references must outlive it.
+  ProxyService(Endpoint& endpoint, Transfer& transfer, BoundStore& store, RequestHandler handler);
+
+  /// Calls `callback` exactly once: at once if the home is known to be unreachable, and otherwise
+  /// with the reply or at the end of the epoch.
+  void send_request(GlobalId object, ByteView details, const Payload& payload,
+                    ReplyCallback callback);
+
+  /// False once the requester has been told of a failure.
+  bool is_awaited(const ProxyRequest& request) {
+    return endpoint_.get_epoch(request.source) == request.epoch;
+  }
+  /// Only a request that `is_combined` from several operations is paced.
+  void send_reply(const ProxyRequest& request, const Payload& payload, size_t result_count,
+                  bool is_combined);
+  /// Reports that the object no longer exists.
+  void refuse_request(const ProxyRequest& request);
+
+  uint64_t get_served_request_count() const { return served_request_count_; }
+
+  void handle_frame(NodeId source, ByteView frame) override;
+  void handle_epoch_end(NodeId peer) override;
+
+ private:
+  enum class FrameKind : uint8_t { kRequest, kReply, kCollected, kProbe };
+
+  static Bytes make_header(FrameKind kind, uint64_t serial);
+  void complete_request(NodeId home, uint64_t serial, const ProxyReply& reply);
+  void probe_peer(NodeId peer);
+
+  Endpoint& endpoint_;
+  Transfer& transfer_;
+  BoundStore& store_;
+  RequestHandler handler_;
+  std::map<std::pair<NodeId, uint64_t>, ReplyCallback> pending_requests_;
+  std::map<NodeId, Instant> next_probe_times_;
+  uint64_t last_serial_ = 0;
+  uint64_t served_request_count_ = 0;
+  /// The time by which the requests served so far would have been served at the paced rate.
+  Instant paced_time_;
+};
+
+}  // namespace alate

@@ -1,0 +1,221 @@
+#include "cluster/proxy/references.h"
+
+#include <algorithm>
+
+namespace alate {
+namespace {
+
+constexpr std::chrono::seconds kCheckInterval{2};
+/// How long the grants to an exited node are kept, for those that it forwarded them to.
+constexpr std::chrono::seconds kExitGracePeriod{5};
+constexpr size_t kMaxListedExports = 20;
+
+void write_id(ByteWriter& writer, GlobalId id) {
+  writer.write_fixed(id.node);
+  writer.write_varint(id.serial);
+}
+
+GlobalId read_id(ByteReader& reader) { return {reader.read_fixed<NodeId>(), reader.read_varint()}; }
+
+}  // namespace
+
+ReferenceService::ReferenceService(Endpoint& endpoint, BoundStore& store)
+    : endpoint_(endpoint), store_(store) {
+  endpoint.register_service(ServiceId::kReferences, *this);
+}
+
+ReferenceService::~ReferenceService() { endpoint_.cancel_timer(check_timer_); }
+
+void ReferenceService::write_reference(ByteWriter& writer, NodeId destination,
+                                       const BoundReference& reference) {
+  const BoundHandle& handle = get_handle(reference);
+  write_id(writer, handle.get_id());
+  writer.write_bytes(handle.get_descriptor());
+  if (handle.get_id().serial < kFirstPermanentSerial)
+    writer.write_varint(add_grant(destination, reference));
+}
+
+BoundReference ReferenceService::read_reference(ByteReader& reader, NodeId source) {
+  const GlobalId id = read_id(reader);
+  BoundReference reference = store_.intern_reference(id, reader.read_bytes());
+  if (id.serial < kFirstPermanentSerial) handle_grant(source, id, reader.read_varint());
+  return reference;
+}
+
+uint64_t ReferenceService::add_grant(NodeId holder, const BoundReference& reference) {
+  Grant& grant = holders_[holder].grants[get_handle(reference).get_id()];
+  if (!grant.reference) grant.reference = reference;
+  schedule_check();
+  return grant.number = ++last_grant_number_;
+}
+
+void ReferenceService::handle_grant(NodeId source, GlobalId id, uint64_t number) {
+  if (id.node == endpoint_.get_node_id() || (source != id.node && home_grants_.contains(id))) {
+    queue_record(source, RecordKind::kRelease, id, number);
+  } else if (source == id.node) {
+    // A queued grant can be overtaken by a later one in another service's frame.
+    home_grants_[id] = std::max(home_grants_[id], number);
+    end_registration(id);
+  } else {
+    const auto [entry, is_new] = registrations_.try_emplace(id);
+    uint64_t& latest = entry->second.forwarder_grants[source];
+    latest = std::max(latest, number);
+    if (!is_new) return;
+    entry->second.expiry = endpoint_.get_now() + kHolderTimeout;
+    queue_record(id.node, RecordKind::kRegister, id);
+    schedule_check();
+  }
+}
+
+void ReferenceService::handle_release(NodeId source, GlobalId id, uint64_t number) {
+  const auto holder = holders_.find(source);
+  if (holder == holders_.end()) return;
+  auto& grants = holder->second.grants;
+  if (const auto grant = grants.find(id); grant != grants.end() && grant->second.number == number) {
+    grants.erase(grant);
+  }
+  if (grants.empty()) holders_.erase(holder);
+}
+
+void ReferenceService::end_registration(GlobalId id) {
+  const auto registration = registrations_.extract(id);
+  if (registration.empty()) return;
+  for (const auto& [forwarder, number] : registration.mapped().forwarder_grants) {
+    queue_record(forwarder, RecordKind::kRelease, id, number);
+  }
+}
+
+void ReferenceService::handle_proxy_collected(GlobalId id) {
+  if (store_.find_reference(id)) return;  // A new proxy has taken over the grants.
+  end_registration(id);
+  if (const auto grant = home_grants_.find(id); grant != home_grants_.end()) {
+    queue_record(id.node, RecordKind::kRelease, id, grant->second);
+    home_grants_.erase(grant);
+  }
+}
+
+void ReferenceService::handle_frame(NodeId source, ByteView frame) {
+  for (ByteReader reader(frame); !reader.is_at_end();) {
+    const auto kind = reader.read_fixed<RecordKind>();
+    const GlobalId id = read_id(reader);
+    const uint64_t number = reader.read_varint();
+    if (kind == RecordKind::kRelease) {
+      handle_release(source, id, number);
+      continue;
+    }
+    const BoundReference reference = store_.find_reference(id);
+    if (kind == RecordKind::kRegister) {
+      // The grant of a collected object only ends the registration.
+      queue_record(source, RecordKind::kGrant, id, reference ? add_grant(source, reference) : 0);
+    } else if (kind != RecordKind::kGrant) {
+      throw DecodeError("unknown kind of reference record");
+    } else if (reference) {
+      handle_grant(source, id, number);
+    } else {
+      queue_record(source, RecordKind::kRelease, id, number);
+    }
+  }
+}
+
+void ReferenceService::queue_record(NodeId destination, RecordKind kind, GlobalId id,
+                                    uint64_t number) {
+  ByteWriter writer(queued_records_[destination]);
+  writer.write_fixed(kind);
+  write_id(writer, id);
+  writer.write_varint(number);
+  endpoint_.request_flush(ServiceId::kReferences);
+}
+
+void ReferenceService::handle_flush() {
+  for (const auto& [destination, records] : std::exchange(queued_records_, {})) {
+    if (endpoint_.has_exited(destination)) continue;
+    endpoint_.send_frame(destination, ServiceId::kReferences, records);
+  }
+}
+
+void ReferenceService::handle_epoch_end(NodeId peer) {
+  if (!endpoint_.is_unreachable(peer)) return reconcile(peer);
+  if (const auto holder = holders_.find(peer); holder != holders_.end() && !holder->second.expiry) {
+    holder->second.expiry = endpoint_.get_now() + kHolderTimeout;
+  }
+}
+
+void ReferenceService::handle_peer_exit(NodeId peer) {
+  if (const auto holder = holders_.find(peer); holder != holders_.end()) {
+    holder->second.expiry = std::min(holder->second.expiry.value_or(Instant::max()),
+                                     endpoint_.get_now() + kExitGracePeriod);
+  }
+}
+
+void ReferenceService::reconcile(NodeId peer) {
+  if (const auto holder = holders_.find(peer); holder != holders_.end()) {
+    holder->second.expiry.reset();
+    for (const auto& [id, grant] : holder->second.grants) {
+      queue_record(peer, RecordKind::kGrant, id, grant.number);
+    }
+  }
+  for (auto entry = registrations_.lower_bound({peer, 0});
+       entry != registrations_.end() && entry->first.node == peer; ++entry) {
+    queue_record(peer, RecordKind::kRegister, entry->first);
+  }
+}
+
+void ReferenceService::schedule_check() {
+  if (check_timer_ != TimerId{}) return;
+  check_timer_ = endpoint_.start_timer(kCheckInterval, [this] { check_peers(); });
+}
+
+/// Drops what has expired, and sends an empty frame to each remaining peer. That reveals its
+/// failure, its recovery or an ended epoch at a lower cost than heartbeats.
+void ReferenceService::check_peers() {
+  check_timer_ = {};
+  const Instant now = endpoint_.get_now();
+  std::erase_if(holders_, [&](const auto& holder) {
+    return holder.second.expiry.value_or(Instant::max()) <= now;
+  });
+  for (const auto& [peer, holder] : holders_) {
+    if (endpoint_.has_exited(peer)) handle_peer_exit(peer);
+    queued_records_.try_emplace(peer);
+  }
+  for (auto entry = registrations_.begin(); entry != registrations_.end();) {
+    const GlobalId id = entry->first;
+    if (entry++->second.expiry <= now || endpoint_.has_exited(id.node)) end_registration(id);
+    queued_records_.try_emplace(id.node);
+  }
+  endpoint_.request_flush(ServiceId::kReferences);
+  if (!holders_.empty() || !registrations_.empty()) schedule_check();
+}
+
+std::vector<BoundReference> ReferenceService::list_exports() const {
+  std::set<GlobalId> ids;
+  std::vector<BoundReference> exports;
+  for (const auto& [peer, holder] : holders_) {
+    for (const auto& [id, grant] : holder.grants) {
+      if (id.node == endpoint_.get_node_id() && ids.insert(id).second)
+        exports.push_back(grant.reference);
+    }
+  }
+  return exports;
+}
+
+std::vector<NodeId> ReferenceService::list_holders() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [peer, holder] : holders_) {
+    if (!holder.grants.empty()) nodes.push_back(peer);
+  }
+  return nodes;
+}
+
+void ReferenceService::continue_drain(std::vector<std::string>& remaining) {
+  const std::vector<BoundReference> exports = list_exports();
+  for (size_t index = 0; index < std::min(exports.size(), kMaxListedExports); ++index) {
+    remaining.push_back(get_handle(exports[index]).get_subject() +
+                        " is referenced by another node");
+  }
+  if (exports.size() > kMaxListedExports) {
+    remaining.push_back(std::to_string(exports.size() - kMaxListedExports) +
+                        " more cells and ports are referenced by other nodes");
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/bound_handle.h"
+#include "cluster/channel/endpoint.h"
+
+namespace alate {
+
+/// Keeps node-bound objects alive while other nodes refer to them, by reference listing.
+///
+/// Whoever writes a reference into a frame records a *grant* to the destination, which pins the
+/// object or proxy. The destination releases the home's grant when its proxy is collected, and a
+/// forwarder's grant once it has one from the home. Grants are numbered and a release names the
+/// latest one received, so it never cancels a grant in transit, and repeating either is harmless.
+/// After the end of an epoch every grant is repeated, which makes up for lost grants and lost
+/// releases.
+class ReferenceService final : public Service {
+ public:
+  /// A holder that is unreachable for this long loses its grants.
+  static constexpr std::chrono::minutes kHolderTimeout{5};
+
+  /// Registers itself with `endpoint`. The arguments must outlive it.
+  ReferenceService(Endpoint& endpoint, BoundStore& store);
+  ~ReferenceService() override;
+
+  /// Only for a normal-lane frame that is sent to `destination` at once.
+  void write_reference(ByteWriter& writer, NodeId destination, const BoundReference& reference);
+  /// Call it for every reference of every frame, in arrival order. Throws DecodeError.
+  BoundReference read_reference(ByteReader& reader, NodeId source);
+
+  void handle_proxy_collected(GlobalId id);
+
+  /// The objects of this node that another node holds.
+  std::vector<BoundReference> list_exports() const;
+  /// The nodes that have a grant from this one.
+  std::vector<NodeId> list_holders() const;
+
+  void handle_frame(NodeId source, ByteView frame) override;
+  void handle_epoch_end(NodeId peer) override;
+  void handle_peer_reachable(NodeId peer) override { reconcile(peer); }
+  void handle_peer_exit(NodeId peer) override;
+  void handle_flush() override;
+  void continue_drain(std::vector<std::string>& remaining) override;
+  bool can_move_state() const override { return false; }
+
+ private:
+  enum class RecordKind : uint8_t { kGrant, kRelease, kRegister };
+
+  struct Grant {
+    BoundReference reference;
+    uint64_t number = 0;
+  };
+  struct Holder {
+    boost::unordered_flat_map<GlobalId, Grant> grants;
+    std::optional<Instant> expiry;  ///< Set while it is unreachable.
+  };
+  /// The grants that this node has from forwarders, while it waits for the home's.
+  struct Registration {
+    std::map<NodeId, uint64_t> forwarder_grants;
+    Instant expiry;
+  };
+
+  uint64_t add_grant(NodeId holder, const BoundReference& reference);
+  void handle_grant(NodeId source, GlobalId id, uint64_t number);
+  void handle_release(NodeId source, GlobalId id, uint64_t number);
+  void end_registration(GlobalId id);
+  void queue_record(NodeId destination, RecordKind kind, GlobalId id, uint64_t number = 0);
+  void reconcile(NodeId peer);
+  void schedule_check();
+  void check_peers();
+
+  Endpoint& endpoint_;
+  BoundStore& store_;
+  uint64_t last_grant_number_ = 0;
+  std::map<NodeId, Holder> holders_;
+  /// The number of the home's latest grant, for each proxy that has one.
+  boost::unordered_flat_map<GlobalId, uint64_t> home_grants_;
+  std::map<GlobalId, Registration> registrations_;
+  std::map<NodeId, Bytes> queued_records_;
+  TimerId check_timer_;
+};
+
+}  // namespace alate

@@ -1,0 +1,213 @@
+#include "cluster/routing/location_directory.h"
+
+#include <algorithm>
+
+#include "base/mix_bits.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+using RoutesBySerial = boost::unordered_flat_map<uint64_t, Route>;
+
+enum class FrameType : uint8_t { kAnnounce, kWithdraw };
+
+constexpr std::string_view kLookupMethod = "list_locations";
+constexpr size_t kRegistrarCount = 3;
+/// After the first reply a lookup waits this long for registrars that may have failed too.
+constexpr auto kLateReplyTimeout = 500ms;
+constexpr auto kLookupLifetime = 3s;
+constexpr auto kIncompleteLookupLifetime = 60s;
+constexpr size_t kMaxListedRouteCount = 1024;
+constexpr auto kSweepInterval = 10min;
+
+Bytes encode_routes(const RoutesBySerial& routes) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  for (const auto& [serial, route] : routes) {
+    writer.write_fixed(serial);
+    writer.write_fixed(route);
+  }
+  return bytes;
+}
+
+void merge_routes(ByteView bytes, RoutesBySerial& routes) {
+  for (ByteReader reader(bytes); !reader.is_at_end();) {
+    Route& known = routes[reader.read_fixed<uint64_t>()];
+    const auto route = reader.read_fixed<Route>();
+    if (route.version > known.version) known = route;
+  }
+}
+
+}  // namespace
+
+LocationDirectory::LocationDirectory(Endpoint& endpoint, Membership& membership,
+                                     RequestService& requests,
+                                     std::function<void()> handle_lookup_end)
+    : endpoint_(endpoint),
+      membership_(membership),
+      requests_(requests),
+      handle_lookup_end_(std::move(handle_lookup_end)) {
+  endpoint.register_service(ServiceId::kLocations, *this);
+  requests.register_method(Bytes(kLookupMethod), [this](ReplyAddress address, ByteView request) {
+    requests_.send_reply(address, answer_lookup(ByteReader(request).read_fixed<GlobalId>()));
+  });
+  remove_orphaned_registrations();
+}
+
+/// Rendezvous hashing, preferring servers on different machines.
+std::vector<NodeId> LocationDirectory::select_registrars(NodeId home) const {
+  std::vector<const Member*> candidates = membership_.get_servers();
+  std::erase_if(candidates, [&](const Member* member) { return member->id == home; });
+  std::vector<NodeId> registrars;
+  std::vector<std::string_view> machines;
+  while (registrars.size() < kRegistrarCount && !candidates.empty()) {
+    const auto best = std::ranges::min_element(candidates, {}, [&](const Member* member) {
+      return std::pair(std::ranges::count(machines, member->machine),
+                       mix_bits(mix_bits(home) ^ member->id));
+    });
+    registrars.push_back((*best)->id);
+    machines.emplace_back((*best)->machine);
+    candidates.erase(best);
+  }
+  return registrars;
+}
+
+void LocationDirectory::announce_routes(NodeId registrar, NodeId home, ByteView routes) {
+  endpoint_.send_frame(registrar, ServiceId::kLocations, encode_fields(FrameType::kAnnounce, home),
+                       Lane::kNormal, routes);
+}
+
+void LocationDirectory::add_resident(GlobalId pid, uint64_t version) {
+  Residents& residents = residents_[pid.node];
+  if (residents.routes.empty()) residents.registrars = select_registrars(pid.node);
+  const Route route{endpoint_.get_node_id(), version};
+  residents.routes[pid.serial] = route;
+  for (const NodeId registrar : residents.registrars) {
+    announce_routes(registrar, pid.node, encode_fields(pid.serial, route));
+  }
+}
+
+void LocationDirectory::remove_resident(GlobalId pid, bool has_exited) {
+  const auto residents = residents_.find(pid.node);
+  if (residents == residents_.end() || residents->second.routes.erase(pid.serial) == 0) return;
+  if (has_exited) {
+    for (const NodeId registrar : residents->second.registrars) {
+      endpoint_.send_frame(registrar, ServiceId::kLocations,
+                           encode_fields(FrameType::kWithdraw, pid));
+    }
+  }
+  if (residents->second.routes.empty()) residents_.erase(residents);
+}
+
+std::optional<Route> LocationDirectory::find_route(GlobalId pid, NodeId last_node) {
+  const Member* member = membership_.find_member(last_node);
+  const auto find_lookup = [&](GlobalId subject) {
+    return &find_or_start_lookup({subject, last_node, member == nullptr ? 0 : member->version,
+                                  membership_.is_down(last_node)});
+  };
+  const Lookup* lookup = find_lookup({pid.node, 0});
+  if (!lookup->is_complete) lookup = find_lookup(pid);
+  if (lookup->pending_count > 0) return std::nullopt;
+  const auto route = lookup->routes.find(pid.serial);
+  return route == lookup->routes.end() ? Route() : route->second;
+}
+
+const LocationDirectory::Lookup& LocationDirectory::find_or_start_lookup(const LookupKey& key) {
+  std::shared_ptr<Lookup>& lookup = lookups_[key];
+  if (lookup != nullptr) return *lookup;
+  const auto pid = std::get<GlobalId>(key);
+  std::vector<NodeId> registrars = select_registrars(pid.node);
+  std::erase_if(registrars, [this](NodeId node) { return endpoint_.is_unreachable(node); });
+  // Asking this node instead means that every lookup ends through a reply.
+  if (registrars.empty()) registrars.push_back(endpoint_.get_node_id());
+  lookup = std::make_shared<Lookup>(Lookup{.pending_count = registrars.size()});
+
+  const auto end_lookup = [this, lookup, key] {
+    if (std::exchange(lookup->pending_count, 0) == 0) return;
+    endpoint_.start_timer(lookup->is_complete ? kLookupLifetime : kIncompleteLookupLifetime,
+                          [this, key] { lookups_.erase(key); });
+    handle_lookup_end_();
+  };
+  const auto handle_reply = [this, lookup, end_lookup](std::optional<ByteView> reply) {
+    if (reply) {
+      ByteReader reader(*reply);
+      lookup->is_complete &= reader.read_byte() != 0;
+      merge_routes(reader.get_remaining(), lookup->routes);
+    }
+    if (lookup->pending_count <= 1) return end_lookup();
+    --lookup->pending_count;
+    if (reply) endpoint_.start_timer(kLateReplyTimeout, end_lookup);
+  };
+  for (const NodeId registrar : registrars) {
+    requests_.send_request(registrar, kLookupMethod, encode_fields(pid), handle_reply);
+  }
+  return *lookup;
+}
+
+/// Returns whether the answer is complete, then the routes.
+Bytes LocationDirectory::answer_lookup(GlobalId pid) const {
+  const auto entry = registrations_.find(pid.node);
+  if (entry == registrations_.end()) return encode_fields(true);
+  const RoutesBySerial& routes = entry->second;
+  if (pid.serial == 0) {
+    return routes.size() > kMaxListedRouteCount ? encode_fields(false)
+                                                : encode_fields(true) + encode_routes(routes);
+  }
+  const auto route = routes.find(pid.serial);
+  return route == routes.end() ? encode_fields(true)
+                               : encode_fields(true, pid.serial, route->second);
+}
+
+void LocationDirectory::handle_frame(NodeId /*source*/, ByteView payload) {
+  ByteReader reader(payload);
+  const auto type = reader.read_fixed<FrameType>();
+  RoutesBySerial& routes = registrations_[reader.read_fixed<NodeId>()];
+  if (type == FrameType::kAnnounce) {
+    merge_routes(reader.get_remaining(), routes);
+  } else {
+    routes.erase(reader.read_fixed<uint64_t>());
+  }
+}
+
+void LocationDirectory::handle_epoch_end(NodeId peer) {
+  if (!endpoint_.is_unreachable(peer)) handle_peer_reachable(peer);
+}
+
+void LocationDirectory::handle_peer_reachable(NodeId peer) {
+  for (const auto& [home, residents] : residents_) {
+    if (std::ranges::count(residents.registrars, peer) > 0) {
+      announce_routes(peer, home, encode_routes(residents.routes));
+    }
+  }
+}
+
+void LocationDirectory::handle_member_change(const Member& /*member*/) {
+  if (!residents_.empty()) endpoint_.request_flush(ServiceId::kLocations);
+}
+
+void LocationDirectory::handle_flush() {
+  for (auto& [home, residents] : residents_) {
+    const auto previous = std::exchange(residents.registrars, select_registrars(home));
+    for (const NodeId registrar : residents.registrars) {
+      if (std::ranges::count(previous, registrar) == 0) {
+        announce_routes(registrar, home, encode_routes(residents.routes));
+      }
+    }
+  }
+}
+
+/// Forgets the processes that died with their node, which cannot withdraw them.
+void LocationDirectory::remove_orphaned_registrations() {
+  for (auto& [home, routes] : registrations_) {
+    erase_if(routes, [this](const auto& entry) {
+      return endpoint_.has_exited(entry.second.node) ||
+             membership_.find_member(entry.second.node) == nullptr;
+    });
+  }
+  std::erase_if(registrations_, [](const auto& entry) { return entry.second.empty(); });
+  endpoint_.start_timer(kSweepInterval, [this] { remove_orphaned_registrations(); });
+}
+
+}  // namespace alate

@@ -1,0 +1,85 @@
+#include "cluster/routing/routed_signal.h"
+
+namespace alate {
+namespace {
+
+enum HeaderFlag : uint8_t {
+  kHasSenderNode = 1,
+  kHasTargetNode = 2,
+  kHasVersions = 4,
+  kHasFailure = 8,
+  kHasDependencies = 16,
+  kIsLossSilent = 32,
+};
+
+}  // namespace
+
+RoutedSignal make_failure_answer(const RoutedSignal& request, SignalFailure failure,
+                                 NodeId failed_node) {
+  using enum SignalKind;
+  SignalKind kind = kDown;
+  if (starts_link(request.kind)) kind = kExit;
+  if (request.kind == kLocate || request.kind == kMigrate) kind = kResult;
+  return {kind, request.target, request.sender, request.ref, failure, failed_node};
+}
+
+RoutedSignal make_node_down_substitute(RoutedSignal answer, NodeId failed_node) {
+  answer.failure = SignalFailure::kNodeDownUnknown;
+  answer.failed_node = failed_node;
+  return answer;
+}
+
+void SignalHeader::write(HeaderBuffer& buffer, NodeId source, NodeId destination) const {
+  const uint8_t flags = (signal.sender.node != source ? kHasSenderNode : 0) |
+                        (signal.target.node != destination ? kHasTargetNode : 0) |
+                        ((target_version | sender_version) != 0 ? kHasVersions : 0) |
+                        (signal.failure != SignalFailure::kNone ? kHasFailure : 0) |
+                        (has_dependencies ? kHasDependencies : 0) |
+                        (signal.is_loss_silent ? kIsLossSilent : 0);
+  buffer.write_fixed(signal.kind);
+  buffer.write_fixed(flags);
+  buffer.write_varint(signal.sender.serial);
+  buffer.write_varint(signal.target.serial);
+  if (has_ref(signal.kind)) {
+    buffer.write_fixed(signal.ref.node);
+    buffer.write_varint(signal.ref.serial);
+  }
+  if ((flags & kHasSenderNode) != 0) buffer.write_fixed(signal.sender.node);
+  if ((flags & kHasTargetNode) != 0) buffer.write_fixed(signal.target.node);
+  if ((flags & kHasVersions) != 0) {
+    buffer.write_varint(target_version);
+    buffer.write_varint(sender_version);
+  }
+  if ((flags & kHasFailure) != 0) {
+    buffer.write_fixed(signal.failure);
+    buffer.write_fixed(signal.failed_node);
+  }
+}
+
+SignalHeader SignalHeader::read(ByteReader& reader, NodeId source, NodeId destination) {
+  SignalHeader header;
+  RoutedSignal& signal = header.signal;
+  signal.kind = reader.read_fixed<SignalKind>();
+  const uint8_t flags = reader.read_byte();
+  signal.sender = {source, reader.read_varint()};
+  signal.target = {destination, reader.read_varint()};
+  if (has_ref(signal.kind)) signal.ref = {reader.read_fixed<NodeId>(), reader.read_varint()};
+  if ((flags & kHasSenderNode) != 0) signal.sender.node = reader.read_fixed<NodeId>();
+  if ((flags & kHasTargetNode) != 0) signal.target.node = reader.read_fixed<NodeId>();
+  if ((flags & kHasVersions) != 0) {
+    header.target_version = reader.read_varint();
+    header.sender_version = reader.read_varint();
+  }
+  if ((flags & kHasFailure) != 0) {
+    signal.failure = reader.read_fixed<SignalFailure>();
+    signal.failed_node = reader.read_fixed<NodeId>();
+  }
+  header.has_dependencies = (flags & kHasDependencies) != 0;
+  signal.is_loss_silent = (flags & kIsLossSilent) != 0;
+  if (signal.kind > SignalKind::kMoved || signal.failure > SignalFailure::kNodeDownUnknown) {
+    throw DecodeError("signal has an unknown kind or failure");
+  }
+  return header;
+}
+
+}  // namespace alate

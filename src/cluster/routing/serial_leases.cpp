@@ -1,0 +1,116 @@
+#include "cluster/routing/serial_leases.h"
+
+#include <algorithm>
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+enum class FrameType : uint8_t { kRequest, kGrant };
+
+constexpr uint32_t kMinLeaseSize = 256;
+constexpr uint32_t kMaxLeaseSize = 32768;
+/// For this long the unspawned serials of an ended lease answer node-down instead of no-process.
+constexpr auto kAbandonedLeaseRetention = std::chrono::minutes(1);
+
+}  // namespace
+
+SerialLeases::SerialLeases(Endpoint& endpoint, SignalHost& host,
+                           std::function<void(const RoutedSignal&)> abandon_signal)
+    : endpoint_(endpoint), host_(host), abandon_signal_(std::move(abandon_signal)) {
+  endpoint.register_service(ServiceId::kLeases, *this);
+}
+
+std::optional<GlobalId> SerialLeases::take_pid(NodeId node, GlobalId waiter) {
+  HeldLease& lease = held_leases_[node];
+  if (lease.current.count == 0) std::swap(lease.current, lease.next);
+  if (lease.next.count == 0 && lease.current.count <= lease.last_request_size / 2 &&
+      !std::exchange(lease.is_request_pending, true)) {
+    lease.last_request_size = std::clamp(lease.last_request_size * 8, kMinLeaseSize, kMaxLeaseSize);
+    endpoint_.send_frame(node, ServiceId::kLeases,
+                         encode_fields(FrameType::kRequest, lease.last_request_size));
+  }
+  if (lease.current.count == 0) {
+    lease.waiters.push_back(waiter);
+    return std::nullopt;
+  }
+  --lease.current.count;
+  return GlobalId{node, lease.current.first++};
+}
+
+void SerialLeases::handle_frame(NodeId source, ByteView payload) {
+  ByteReader reader(payload);
+  if (reader.read_fixed<FrameType>() == FrameType::kGrant) {
+    HeldLease& lease = held_leases_[source];
+    lease.next = reader.read_fixed<SerialRange>();
+    lease.is_request_pending = false;
+    for (const GlobalId waiter : std::exchange(lease.waiters, {})) host_.wake_sender(waiter);
+    return;
+  }
+  const uint32_t count = std::clamp(reader.read_fixed<uint32_t>(), kMinLeaseSize, kMaxLeaseSize);
+  const SerialRange range{host_.lease_serials(count), count};
+  granted_leases_[range.first] = {source, std::vector<bool>(count)};
+  endpoint_.send_frame(source, ServiceId::kLeases, encode_fields(FrameType::kGrant, range));
+}
+
+SerialLeases::GrantedLeases::iterator SerialLeases::find_unspawned_lease(GlobalId pid) {
+  auto lease = granted_leases_.upper_bound(pid.serial);
+  if (pid.node != endpoint_.get_node_id() || lease == granted_leases_.begin()) {
+    return granted_leases_.end();
+  }
+  --lease;
+  const std::vector<bool>& is_spawned = lease->second.is_spawned;
+  const uint64_t index = pid.serial - lease->first;
+  return index < is_spawned.size() && !is_spawned[index] ? lease : granted_leases_.end();
+}
+
+std::optional<std::vector<HeldSignal>> SerialLeases::accept_spawn(GlobalId pid, NodeId holder) {
+  const auto entry = find_unspawned_lease(pid);
+  if (entry == granted_leases_.end() || entry->second.holder != holder) return std::nullopt;
+  GrantedLease& lease = entry->second;
+  lease.is_spawned[pid.serial - entry->first] = true;
+  auto early_signals = lease.early_signals.extract(pid.serial);
+  if (++lease.spawned_count == lease.is_spawned.size()) granted_leases_.erase(entry);
+  if (early_signals.empty()) return std::vector<HeldSignal>();
+  endpoint_.unwatch_peer(holder);
+  return std::move(early_signals.mapped());
+}
+
+bool SerialLeases::buffer_early_signal(const RoutedSignal& signal, ByteView bytes,
+                                       const Dependencies& dependencies) {
+  const auto entry = find_unspawned_lease(signal.target);
+  if (entry == granted_leases_.end() || !endpoint_.is_enabled(Safeguard::kLeaseBuffer))
+    return false;
+  GrantedLease& lease = entry->second;
+  if (lease.holder == kNoNode) {
+    abandon_signal_(signal);
+    return true;
+  }
+  std::vector<HeldSignal>& signals = lease.early_signals[signal.target.serial];
+  if (signals.empty()) endpoint_.watch_peer(lease.holder);
+  signals.push_back({signal, {Bytes(bytes), dependencies}});
+  return true;
+}
+
+void SerialLeases::handle_epoch_end(NodeId peer) {
+  if (const auto held = held_leases_.find(peer); held != held_leases_.end()) {
+    for (const GlobalId waiter : held->second.waiters) host_.wake_sender(waiter);
+    held_leases_.erase(held);
+  }
+  for (auto& [first_serial, lease] : granted_leases_) {
+    if (lease.holder == peer) abandon_lease(first_serial, lease);
+  }
+}
+
+void SerialLeases::abandon_lease(uint64_t first_serial, GrantedLease& lease) {
+  const NodeId holder = std::exchange(lease.holder, kNoNode);
+  for (const auto& [serial, signals] : std::exchange(lease.early_signals, {})) {
+    endpoint_.unwatch_peer(holder);
+    for (const HeldSignal& held : signals) abandon_signal_(held.signal);
+  }
+  endpoint_.start_timer(kAbandonedLeaseRetention,
+                        [this, first_serial] { granted_leases_.erase(first_serial); });
+}
+
+}  // namespace alate

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/payload.h"
+#include "cluster/routing/routed_signal.h"
+
+namespace alate {
+
+/// What signal routing needs from the scheduler and the transfer protocol. The simulator
+/// substitutes model processes. Only deliver_signal() may call the router.
+class SignalHost {
+ public:
+  virtual ~SignalHost() = default;
+
+  /// Applies a signal to a local process. Returns false if the target
+  /// does not exist. Throws DecodeError.
+  virtual bool deliver_signal(const RoutedSignal& signal, ByteView bytes,
+                              const Dependencies& dependencies) = 0;
+  /// Starts `signal.target`, with the link or monitor of an is_spawn() kind. Throws DecodeError.
+  virtual void spawn_process(const RoutedSignal& signal, ByteView bytes,
+                             const Dependencies& dependencies, bool accepts_direct_delivery) = 0;
+  virtual bool has_process(GlobalId pid) = 0;
+  /// Whether the sender of `watch` is a local process that still holds it.
+  virtual bool is_watch_held(const RoutedSignal& watch) = 0;
+  /// `sender` got SendResult::kBlocked, and should try again.
+  virtual void wake_sender(GlobalId sender) = 0;
+  /// A message from `sender` to `target` on `node` may have been lost.
+  virtual void report_loss(GlobalId sender, GlobalId target, NodeId node) = 0;
+  /// Whether local senders may bypass the router for the local process `pid`.
+  virtual void set_direct_delivery(GlobalId pid, bool is_enabled) = 0;
+
+  /// Returns the first of `count` consecutive unused pid serials.
+  virtual uint64_t lease_serials(uint32_t count) = 0;
+
+  /// Starts putting `dependencies` at `node`. Returns whether a frame sent now will find them;
+  /// otherwise SignalRouter::handle_dependencies_ready() or the end of the epoch follows.
+  virtual bool prepare_dependencies(NodeId node, const Dependencies& dependencies) = 0;
+  virtual Bytes encode_dependencies(NodeId node, const Dependencies& dependencies) = 0;
+  /// Called exactly once for each encode_dependencies() whose frame arrives. Throws DecodeError.
+  virtual Dependencies decode_dependencies(NodeId source, ByteView bytes) = 0;
+};
+
+}  // namespace alate

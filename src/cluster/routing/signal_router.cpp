@@ -1,0 +1,355 @@
+// Sending and receiving. Holds and route changes are in signal_router_holds.cpp, and failures are
+// in signal_router_losses.cpp.
+#include "cluster/routing/signal_router.h"
+
+#include <algorithm>
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMaxHeldByteCount = 1 << 20;
+
+}  // namespace
+
+SignalRouter::SignalRouter(Endpoint& endpoint, Membership& membership, RequestService& requests,
+                           SignalHost& host)
+    : endpoint_(endpoint),
+      membership_(membership),
+      host_(host),
+      self_(endpoint.get_node_id()),
+      watches_(endpoint,
+               [this](const RoutedSignal& watch, NodeId node) {
+                 fail_watch(watch, node, SignalFailure::kNodeDownUnknown);
+               }),
+      leases_(
+          endpoint, host,
+          [this](const RoutedSignal& signal) {
+            if (!starts_watch(signal.kind)) return;
+            route_signal(make_failure_answer(signal, SignalFailure::kNodeDownNotApplied, self_));
+          }),
+      directory_(endpoint, membership, requests, [this] {
+        handle_writable(kNoNode);
+        for (const GlobalId pid : std::exchange(holds_awaiting_lookup_, {})) schedule_hold(pid);
+      }) {
+  endpoint.register_service(ServiceId::kSignals, *this);
+  endpoint.register_service(ServiceId::kRoutes, control_service_);
+  sweep_routes();
+}
+
+SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
+                                     const Dependencies& dependencies) {
+  if (!is_message(signal.kind)) {
+    watches_.remove_ended_watch(signal, /*is_outgoing=*/true);
+    LossMark* mark = losses_.find_mark(signal.sender, signal.target);
+    if (mark != nullptr && is_answer(signal.kind) && signal.kind != SignalKind::kResult &&
+        !(signal.kind == SignalKind::kReply && std::exchange(mark->has_told_target, true))) {
+      route_signal(make_node_down_substitute(signal, self_));
+    } else {
+      route_signal(signal, bytes, dependencies);
+    }
+    return {};
+  }
+
+  if (const LossMark* mark = losses_.find_mark(signal.sender, signal.target)) {
+    const NodeId node = mark->node;
+    clear_loss_mark(signal.sender, signal.target);
+    return {SendResult::kNodeDown, node};
+  }
+  Route route;
+  const RouteStatus status = resolve_route(signal.target, route);
+  if (status == RouteStatus::kDown) return {SendResult::kNodeDown, route.node};
+  if (status == RouteStatus::kLookingUp) return block_sender(signal.sender, kNoNode);
+
+  if (Hold* hold = find_hold(signal.target)) {
+    if (hold->queued_byte_count > kMaxHeldByteCount) {
+      hold->release_callbacks.emplace_back([this, pid = signal.sender] { host_.wake_sender(pid); });
+      return {SendResult::kBlocked};
+    }
+  } else if (route.node != self_ && endpoint_.is_congested(route.node)) {
+    return block_sender(signal.sender, route.node);
+  } else if (transmit_signal(signal, route, bytes, dependencies)) {
+    return {};
+  }
+  hold_signal(signal, bytes, dependencies);
+  return {};
+}
+
+void SignalRouter::end_burst(const RoutedSignal& signal, ByteView payloads) {
+  ByteReader reader(payloads);
+  if (const LossMark* mark = losses_.find_mark(signal.sender, signal.target)) {
+    // The messages follow a gap that the sender has not been told of, so they are lost too.
+    if (!payloads.empty())
+      add_loss_mark(signal.sender, signal.target, {mark->node, signal.is_loss_silent});
+  } else if (const Route route = get_route(signal.target); route.node == self_ ||
+                                                           needs_lookup(route.node) ||
+                                                           find_hold(signal.target) != nullptr) {
+    while (!reader.is_at_end()) route_signal(signal, reader.read_bytes());
+  } else {
+    send_fences(route.node);
+    HeaderBuffer header;
+    write_header(header, signal, route, /*has_dependencies=*/false);
+    while (!reader.is_at_end()) {
+      endpoint_.send_frame(route.node, ServiceId::kSignals, header.get_bytes(), Lane::kNormal,
+                           reader.read_bytes());
+    }
+  }
+  burst_targets_.erase(std::ranges::find(burst_targets_, signal.target));
+  update_direct_delivery(signal.target);
+}
+
+SendResult SignalRouter::send_spawn(NodeId node, RoutedSignal& signal, ByteView bytes,
+                                    const Dependencies& dependencies) {
+  if (membership_.is_down(node)) return {SendResult::kNodeDown, node};
+  if (endpoint_.is_congested(node)) return block_sender(signal.sender, node);
+  const std::optional<GlobalId> pid = leases_.take_pid(node, signal.sender);
+  if (!pid) return {SendResult::kBlocked};
+  signal.target = *pid;
+  route_signal(signal, bytes, dependencies);
+  return {};
+}
+
+SendResult SignalRouter::block_sender(GlobalId sender, NodeId node) {
+  blocked_senders_[node].push_back(sender);
+  return {SendResult::kBlocked};
+}
+
+void SignalRouter::handle_writable(NodeId peer) {
+  const auto entry = blocked_senders_.find(peer);
+  if (entry == blocked_senders_.end()) return;
+  for (const GlobalId sender : entry->second) host_.wake_sender(sender);
+  blocked_senders_.erase(entry);
+}
+
+void SignalRouter::monitor_node(GlobalId watcher, GlobalId ref, NodeId node) {
+  const RoutedSignal watch{SignalKind::kMonitor, watcher, {node, 0}, ref};
+  if (membership_.is_down(node)) {
+    route_signal(make_failure_answer(watch, SignalFailure::kNodeDownNotApplied, node));
+  } else {
+    watches_.add_watch(watch, {node, 0});
+  }
+}
+
+void SignalRouter::demonitor_node(GlobalId watcher, GlobalId ref) {
+  watches_.remove_watch({SignalKind::kMonitor, watcher, {}, ref});
+}
+
+/// A drained node may be switched off at any moment, so its bounces cannot be relied on.
+bool SignalRouter::needs_lookup(NodeId node) const {
+  return node != self_ && (membership_.is_down(node) || membership_.is_draining(node));
+}
+
+/// Sets `route` to the best known route of `pid`, asking the directory if necessary.
+SignalRouter::RouteStatus SignalRouter::resolve_route(GlobalId pid, Route& route) {
+  for (route = get_route(pid); needs_lookup(route.node); route = get_route(pid)) {
+    const std::optional<Route> found = endpoint_.is_enabled(Safeguard::kLocationDirectory)
+                                           ? directory_.find_route(pid, route.node)
+                                           : Route();
+    if (!found) return RouteStatus::kLookingUp;
+    if (found->version <= route.version) {
+      return membership_.is_down(route.node) ? RouteStatus::kDown : RouteStatus::kUsable;
+    }
+    update_route(pid, *found);
+  }
+  return RouteStatus::kUsable;
+}
+
+/// Sends a signal whose sender cannot wait.
+void SignalRouter::route_signal(const RoutedSignal& signal, ByteView bytes,
+                                const Dependencies& dependencies) {
+  const Route route = get_route(signal.target);
+  if (find_hold(signal.target) != nullptr || needs_lookup(route.node) ||
+      !transmit_signal(signal, route, bytes, dependencies)) {
+    hold_signal(signal, bytes, dependencies);
+  }
+}
+
+/// Returns false, having sent nothing, if the signal must be held.
+bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, ByteView bytes,
+                                   const Dependencies& dependencies) {
+  if (route.node == self_) {
+    if (is_frozen(signal.target)) return false;
+    accept_signal(signal, self_, bytes, dependencies);
+    return true;
+  }
+  const bool has_dependencies = !dependencies.is_empty();
+  if (has_dependencies && !host_.prepare_dependencies(route.node, dependencies)) return false;
+  if (!pending_fences_.empty()) send_fences(route.node);
+  if (starts_watch(signal.kind)) {
+    // A repeated kLink may have been held while the link ended.
+    if (signal.kind != SignalKind::kLink || host_.is_watch_held(signal)) {
+      watches_.add_watch(signal, route);
+    }
+  } else if (signal.kind == SignalKind::kDemonitor ||
+             (ends_link(signal.kind) &&
+              !host_.is_watch_held({SignalKind::kLink, signal.sender, signal.target}))) {
+    // The signal that started the watch may have been held until just now. A resent signal may
+    // instead be older than the current link.
+    watches_.remove_ended_watch(signal, /*is_outgoing=*/true);
+  }
+
+  HeaderBuffer header;
+  write_header(header, signal, route, has_dependencies);
+  if (!has_dependencies) {
+    endpoint_.send_frame(route.node, ServiceId::kSignals, header.get_bytes(), Lane::kNormal, bytes);
+    return true;
+  }
+  Bytes prefix(header.get_bytes());
+  ByteWriter(prefix).write_bytes(host_.encode_dependencies(route.node, dependencies));
+  endpoint_.send_frame(route.node, ServiceId::kSignals, prefix, Lane::kNormal, bytes);
+  endpoint_.retain_until_acknowledged(route.node, std::make_shared<Dependencies>(dependencies));
+  return true;
+}
+
+void SignalRouter::write_header(HeaderBuffer& header, const RoutedSignal& signal, Route route,
+                                bool has_dependencies) {
+  const Route sender_route = get_route(signal.sender);
+  const uint64_t sender_version = sender_route.node == self_ ? sender_route.version : 0;
+  SignalHeader{signal, route.version, sender_version, has_dependencies}.write(header, self_,
+                                                                              route.node);
+}
+
+void SignalRouter::send_fences(NodeId peer) {
+  const auto pending = pending_fences_.find(peer);
+  if (pending == pending_fences_.end() || std::exchange(pending->second.are_sent, true)) return;
+  for (const EpochFence& fence : pending->second.fences) {
+    endpoint_.send_frame(peer, ServiceId::kRoutes, encode_fields(ControlType::kFence, fence));
+  }
+}
+
+void SignalRouter::send_route(NodeId node, const Location& location) {
+  endpoint_.send_frame(node, ServiceId::kRoutes, encode_fields(ControlType::kRoute, location));
+}
+
+void SignalRouter::handle_frame(NodeId source, ByteView payload) {
+  const uint64_t frame_offset = endpoint_.get_current_frame_offset();
+  ByteReader reader(payload);
+  const SignalHeader header = SignalHeader::read(reader, source, self_);
+  const RoutedSignal& signal = header.signal;
+  Dependencies dependencies;
+  if (header.has_dependencies)
+    dependencies = host_.decode_dependencies(source, reader.read_bytes());
+  if (header.sender_version != 0) update_route(signal.sender, {source, header.sender_version});
+  // A version is disclosed only after its commit, so this may start a prepared process.
+  if (header.target_version != 0) update_route(signal.target, {self_, header.target_version});
+
+  const Route route = get_route(signal.target);
+  const bool is_current =
+      route.node == self_ && (route.version == header.target_version ||
+                              !endpoint_.is_enabled(Safeguard::kRouteVersionCheck));
+  const bool must_retry =
+      is_frozen(signal.target) && endpoint_.is_enabled(Safeguard::kFrozenBounce);
+  if (is_current && !must_retry) {
+    return accept_signal(signal, source, reader.get_remaining(), dependencies);
+  }
+  if (must_retry) frozen_processes_[signal.target].bounced_nodes.insert(source);
+  endpoint_.send_frame(source, ServiceId::kRoutes,
+                       encode_fields(ControlType::kBounce, frame_offset, route));
+  endpoint_.order_acknowledgements_after_frame(source);
+}
+
+void SignalRouter::handle_control_frame(NodeId source, ByteView payload) {
+  ByteReader reader(payload);
+  switch (reader.read_fixed<ControlType>()) {
+    case ControlType::kBounce: {
+      const auto frame_offset = reader.read_fixed<uint64_t>();
+      return handle_bounce(source, frame_offset, reader.read_fixed<Route>());
+    }
+    case ControlType::kRoute: {
+      const auto location = reader.read_fixed<Location>();
+      return update_route(location.pid, location.route);
+    }
+    case ControlType::kFence: {
+      const auto fence = reader.read_fixed<EpochFence>();
+      return endpoint_.fence_epoch(fence.source, fence.epoch);
+    }
+  }
+  throw DecodeError("unknown routing frame type");
+}
+
+/// Handles a signal whose target is at this node, or has exited here.
+void SignalRouter::accept_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
+                                 const Dependencies& dependencies) {
+  if (apply_signal(signal, source, bytes, dependencies) ||
+      leases_.buffer_early_signal(signal, bytes, dependencies)) {
+    return;
+  }
+  if (starts_watch(signal.kind))
+    route_signal(make_failure_answer(signal, SignalFailure::kNoProcess));
+}
+
+void SignalRouter::apply_spawn(const RoutedSignal& signal, NodeId source, ByteView bytes,
+                               const Dependencies& dependencies) {
+  const auto early_signals = leases_.accept_spawn(signal.target, source);
+  if (!early_signals) return;
+  if (starts_link(signal.kind)) accept_link(signal);
+  host_.spawn_process(signal, bytes, dependencies, early_signals->empty());
+  if (early_signals->empty()) return;
+  for (const auto& [early, payload] : *early_signals) {
+    accept_signal(early, get_route(early.sender).node, payload.bytes, payload.dependencies);
+  }
+  update_direct_delivery(signal.target);
+}
+
+void SignalRouter::accept_link(const RoutedSignal& link) {
+  watches_.add_watch({SignalKind::kLink, link.target, link.sender}, get_route(link.sender));
+}
+
+bool SignalRouter::apply_exit(const RoutedSignal& signal, ByteView bytes,
+                              const Dependencies& dependencies) {
+  const bool breaks_link = signal.failure > SignalFailure::kNoProcess &&
+                           host_.is_watch_held({SignalKind::kLink, signal.target, signal.sender});
+  watches_.remove_ended_watch(signal, /*is_outgoing=*/false);
+  const bool is_delivered = host_.deliver_signal(signal, bytes, dependencies);
+  // Only this end may have seen the failure, and a link must break at both.
+  if (breaks_link) {
+    route_signal(make_node_down_substitute({signal.kind, signal.target, signal.sender}, self_));
+  }
+  return is_delivered;
+}
+
+void SignalRouter::apply_moved_notice(const RoutedSignal& notice, Route route) {
+  const SignalKind kind = notice.ref.node == kNoNode ? SignalKind::kLink : SignalKind::kMonitor;
+  // A resent notice has the latest route, to which the watch may not have moved.
+  if (notice.failure == SignalFailure::kNone) {
+    watches_.confirm_watch({kind, notice.target, notice.sender, notice.ref}, route);
+  }
+  update_route(notice.sender, route);
+}
+
+/// Returns false if the target does not exist.
+bool SignalRouter::apply_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
+                                const Dependencies& dependencies) {
+  switch (signal.kind) {
+    case SignalKind::kMessage:
+      break;
+    case SignalKind::kSpawn:
+    case SignalKind::kSpawnLink:
+    case SignalKind::kSpawnMonitor:
+      apply_spawn(signal, source, bytes, dependencies);
+      return true;
+    case SignalKind::kMoved:
+      apply_moved_notice(signal, ByteReader(bytes).read_fixed<Route>());
+      return true;
+    case SignalKind::kLocate:
+      if (!host_.has_process(signal.target)) return false;
+      route_signal({SignalKind::kResult, signal.target, signal.sender, signal.ref},
+                   encode_fields(self_));
+      return true;
+    case SignalKind::kMigrate:
+      if (!host_.has_process(signal.target)) return false;
+      listener_->handle_migration_request(signal, ByteReader(bytes).read_fixed<NodeId>());
+      return true;
+    case SignalKind::kLink:
+      accept_link(signal);
+      break;
+    case SignalKind::kExit:
+      return apply_exit(signal, bytes, dependencies);
+    default:
+      watches_.remove_ended_watch(signal, /*is_outgoing=*/false);
+  }
+  return host_.deliver_signal(signal, bytes, dependencies);
+}
+
+}  // namespace alate

@@ -1,0 +1,247 @@
+#include <algorithm>
+
+#include "cluster/routing/signal_router.h"
+
+namespace alate {
+namespace {
+
+/// Above this many unacknowledged bytes, waiting one round trip is cheaper than searching them.
+constexpr size_t kMaxSearchedByteCount = 4 << 10;
+constexpr auto kRouteSweepInterval = std::chrono::minutes(2);
+
+}  // namespace
+
+SignalRouter::Hold& SignalRouter::get_hold(GlobalId pid) {
+  std::unique_ptr<Hold>& hold = holds_[pid];
+  if (hold == nullptr) {
+    hold = std::make_unique<Hold>();
+    schedule_hold(pid);
+  }
+  return *hold;
+}
+
+void SignalRouter::hold_signal(const RoutedSignal& signal, ByteView bytes,
+                               const Dependencies& dependencies) {
+  Hold& hold = get_hold(signal.target);
+  hold.queued_byte_count += sizeof(HeldSignal) + bytes.size();
+  const bool keeps_order = endpoint_.is_enabled(Safeguard::kHoldOrder) || !dependencies.is_empty();
+  if (!keeps_order && transmit_signal(signal, get_route(signal.target), bytes, {})) return;
+  hold.queued.push_back({signal, {Bytes(bytes), dependencies}});
+}
+
+/// Holds advance only in handle_flush(), so no caller sees one disappear.
+void SignalRouter::schedule_hold(GlobalId pid) {
+  scheduled_holds_.push_back(pid);
+  endpoint_.request_flush(ServiceId::kSignals);
+}
+
+void SignalRouter::handle_dependencies_ready() {
+  for (const auto& [pid, hold] : holds_) schedule_hold(pid);
+}
+
+void SignalRouter::handle_flush() {
+  std::vector<GlobalId> pids = std::exchange(scheduled_holds_, {});
+  std::ranges::sort(pids);  // Held spawns then start in the order in which they were made.
+  pids.erase(std::unique(pids.begin(), pids.end()), pids.end());
+  for (const GlobalId pid : pids) advance_hold(pid);
+  if (!settling_senders_.empty()) check_settling_senders();
+}
+
+void SignalRouter::advance_hold(GlobalId pid) {
+  Hold* hold = find_hold(pid);
+  if (hold == nullptr || hold->is_settling) return;
+  for (; !hold->bounced.empty(); hold->bounced.pop_back()) {
+    hold->queued.push_front(std::move(hold->bounced.back()));
+  }
+
+  const NodeId awaited_node = transmit_held_signals(pid, *hold);
+  if (awaited_node != kNoNode) endpoint_.watch_peer(awaited_node);
+  if (hold->watched_node != kNoNode) endpoint_.unwatch_peer(hold->watched_node);
+  hold->watched_node = awaited_node;
+  if (!hold->queued.empty() || hold->is_settling) return;
+
+  const auto callbacks = std::move(hold->release_callbacks);
+  holds_.erase(pid);
+  update_direct_delivery(pid);
+  for (const auto& callback : callbacks) callback();
+}
+
+/// Returns the node that the remaining signals wait for, if any.
+NodeId SignalRouter::transmit_held_signals(GlobalId pid, Hold& hold) {
+  while (!hold.queued.empty()) {
+    Route route = get_route(pid);
+    // A spawn fails only with its lease's epoch, which also releases the pid at the target.
+    const RouteStatus status = is_spawn(hold.queued.front().signal.kind)
+                                   ? RouteStatus::kUsable
+                                   : resolve_route(pid, route);
+    if (status == RouteStatus::kLookingUp) holds_awaiting_lookup_.push_back(pid);
+    if (status == RouteStatus::kLookingUp || hold.is_settling) return kNoNode;
+    if (status == RouteStatus::kDown) {
+      fail_held_signals(pid, route.node);
+      continue;
+    }
+    if (hold.frozen_version == route.version) return route.node;
+
+    HeldSignal held = std::move(hold.queued.front());
+    hold.queued.pop_front();
+    if (!transmit_signal(held.signal, route, held.payload.bytes, held.payload.dependencies)) {
+      hold.queued.push_front(std::move(held));
+      return route.node == self_ ? kNoNode : route.node;
+    }
+  }
+  return kNoNode;
+}
+
+void SignalRouter::update_route(GlobalId pid, Route route) {
+  const Route old_route = get_route(pid);
+  if (route.version <= old_route.version) return;
+  routes_.get_entry(pid).route = route;
+  if (may_have_signals_in_flight(pid, old_route.node)) settle_route(pid, old_route.node);
+  if (find_hold(pid) != nullptr) schedule_hold(pid);
+
+  if (is_frozen(pid)) unfreeze_process(pid, route);
+  // If the source failed just after its commit, only this frame starts the watched process.
+  if (watches_.move_target(pid, route)) send_route(route.node, {pid, route});
+  listener_->handle_route_change(pid, route);
+  update_direct_delivery(pid);
+}
+
+void SignalRouter::unfreeze_process(GlobalId pid, Route route) {
+  const FrozenProcess frozen = std::move(frozen_processes_.at(pid));
+  frozen_processes_.erase(pid);
+  for (const NodeId node : frozen.bounced_nodes) send_route(node, {pid, route});
+  for (const auto& [watch, node] : frozen.broken_watches) {
+    fail_watch(watch, node, SignalFailure::kNodeDownUnknown);
+  }
+}
+
+void SignalRouter::update_direct_delivery(GlobalId pid) {
+  if (get_route(pid).node != self_ || is_frozen(pid)) return;
+  host_.set_direct_delivery(pid, find_hold(pid) == nullptr && !losses_.has_marks_for(pid) &&
+                                     std::ranges::count(burst_targets_, pid) == 0);
+}
+
+void SignalRouter::set_route_retained(GlobalId pid, bool is_retained) {
+  routes_.get_entry(pid).is_retained = is_retained;
+}
+
+void SignalRouter::for_each_unacknowledged_signal(
+    NodeId peer, const std::function<void(const RoutedSignal&)>& visit) {
+  endpoint_.for_each_retained_frame(peer, ServiceId::kSignals, [&](ByteView payload) {
+    ByteReader reader(payload);
+    visit(SignalHeader::read(reader, self_, peer).signal);
+  });
+}
+
+bool SignalRouter::may_have_signals_in_flight(GlobalId pid, NodeId node) {
+  if (node == self_) return false;
+  if (endpoint_.get_retained_size(node) > kMaxSearchedByteCount) return true;
+  bool is_found = false;
+  for_each_unacknowledged_signal(
+      node, [&](const RoutedSignal& signal) { is_found |= signal.target == pid; });
+  return is_found;
+}
+
+/// Holds the signals for `pid` until `old_node` has accepted or bounced every one sent to it.
+void SignalRouter::settle_route(GlobalId pid, NodeId old_node) {
+  Hold& hold = get_hold(pid);
+  if (!endpoint_.is_enabled(Safeguard::kRouteSettling)) return schedule_hold(pid);
+  if (std::exchange(hold.is_settling, true)) return;
+  endpoint_.call_when_acknowledged(old_node, [this, pid, &hold](bool /*is_acknowledged*/) {
+    hold.is_settling = false;
+    schedule_hold(pid);
+  });
+}
+
+void SignalRouter::handle_bounce(NodeId source, uint64_t frame_offset, Route route) {
+  const std::optional<RetainedFrame> frame = endpoint_.find_retained_frame(source, frame_offset);
+  if (!frame) throw DecodeError("bounce names a frame that is not retained");
+  ByteReader reader(frame->payload);
+  const SignalHeader header = SignalHeader::read(reader, self_, source);
+  HeldSignal held{header.signal};
+  if (header.has_dependencies) {
+    if (frame->attachment == nullptr) throw DecodeError("bounce does not name a signal");
+    reader.read_bytes();
+    held.payload.dependencies = *static_cast<const Dependencies*>(frame->attachment.get());
+  }
+  held.payload.bytes = reader.get_remaining();
+
+  const GlobalId pid = header.signal.target;
+  if (starts_watch(header.signal.kind)) watches_.remove_watch(header.signal);
+  Hold& hold = get_hold(pid);
+  hold.bounced.push_back(std::move(held));
+  if (route.version == header.target_version) hold.frozen_version = route.version;
+  settle_route(pid, source);
+  update_route(pid, route);
+
+  constexpr int kBounceCountBeforePin = 3;
+  if (hold.bounced.size() == 1 && ++routes_.get_entry(pid).bounce_count == kBounceCountBeforePin) {
+    routes_.get_entry(pid).bounce_count = 0;
+    listener_->request_pin(pid);
+  }
+}
+
+void SignalRouter::call_when_released(GlobalId target, std::function<void()> callback) {
+  Hold* hold = find_hold(target);
+  if (hold == nullptr) return callback();
+  hold->release_callbacks.push_back(std::move(callback));
+}
+
+void SignalRouter::call_when_settled(GlobalId sender, std::function<void()> callback) {
+  settling_senders_[sender] = std::move(callback);
+  endpoint_.request_flush(ServiceId::kSignals);
+}
+
+/// Asks `peer` to acknowledge at once, and then checks the settling senders again.
+void SignalRouter::await_acknowledgement(NodeId peer) {
+  if (!awaited_peers_.insert(peer).second) return;
+  endpoint_.call_when_acknowledged(peer, [this, peer](bool /*is_acknowledged*/) {
+    awaited_peers_.erase(peer);
+    endpoint_.request_flush(ServiceId::kSignals);
+  });
+}
+
+/// One pass over the unsettled signals serves every waiting sender, so sending counts nothing.
+void SignalRouter::check_settling_senders() {
+  auto settled = std::exchange(settling_senders_, {});
+  const auto keep_waiting = [&](const RoutedSignal& signal) {
+    if (signal.kind == SignalKind::kMoved) return false;  // Left over from an earlier departure.
+    settling_senders_.insert(settled.extract(signal.sender));
+    return settling_senders_.contains(signal.sender);
+  };
+  if (endpoint_.is_enabled(Safeguard::kSenderSettling)) {
+    for (const NodeId peer : endpoint_.list_peers_with_retained_frames()) {
+      bool is_awaited = false;
+      for_each_unacknowledged_signal(
+          peer, [&](const RoutedSignal& signal) { is_awaited |= keep_waiting(signal); });
+      if (is_awaited) await_acknowledgement(peer);
+    }
+    for (const auto& [pid, hold] : holds_) {
+      keep_waiting({.sender = pid});  // The failure of one of its requests may be held.
+      for (const HeldSignal& held : hold->bounced) keep_waiting(held.signal);
+      for (const HeldSignal& held : hold->queued) keep_waiting(held.signal);
+    }
+  }
+  for (const auto& [sender, callback] : settled) callback();
+}
+
+void SignalRouter::continue_drain(std::vector<std::string>& remaining) {
+  size_t signal_count = 0;
+  for (const NodeId peer : endpoint_.list_peers_with_retained_frames()) {
+    const size_t previous_count = signal_count;
+    for_each_unacknowledged_signal(peer, [&](const RoutedSignal&) { ++signal_count; });
+    if (signal_count != previous_count) await_acknowledgement(peer);
+  }
+  for (const auto& [pid, hold] : holds_) signal_count += hold->bounced.size() + hold->queued.size();
+  if (signal_count > 0) remaining.push_back(std::to_string(signal_count) + " undelivered signals");
+}
+
+/// Forgetting a route is a route change, so it also waits for the route's signals.
+void SignalRouter::sweep_routes() {
+  routes_.remove_unused_entries([this](GlobalId pid, Route route) {
+    return find_hold(pid) == nullptr && !may_have_signals_in_flight(pid, route.node);
+  });
+  endpoint_.start_timer(kRouteSweepInterval, [this] { sweep_routes(); });
+}
+
+}  // namespace alate

@@ -1,0 +1,150 @@
+#include "cluster/routing/watch_table.h"
+
+#include <boost/multi_index/hashed_index.hpp>
+#include <boost/multi_index/key.hpp>
+#include <boost/multi_index_container.hpp>
+#include <deque>
+
+namespace alate {
+namespace {
+
+namespace indexes = boost::multi_index;
+
+struct WatchKey {
+  GlobalId watcher;
+  GlobalId ref_or_linked_pid;
+  bool is_link;
+
+  friend bool operator==(const WatchKey&, const WatchKey&) = default;
+  friend size_t hash_value(const WatchKey& key) {
+    return hash_value(key.watcher) * 31 + hash_value(key.ref_or_linked_pid);
+  }
+};
+
+WatchKey make_key(const RoutedSignal& watch) {
+  const bool is_link = starts_link(watch.kind);
+  return {watch.sender, is_link ? watch.target : watch.ref, is_link};
+}
+
+constexpr int kByTarget = 1;
+constexpr int kByNode = 2;
+
+}  // namespace
+
+struct WatchTable::Entry {
+  WatchKey get_key() const { return make_key(watch); }
+  GlobalId get_target() const { return watch.target; }
+  NodeId get_node() const { return route.node; }
+  bool is_confirmed() const { return confirmed_route.version >= route.version; }
+
+  RoutedSignal watch;
+  Route confirmed_route;
+  Route route;
+  std::optional<Instant> deadline;  ///< Set while the watch is unconfirmed.
+};
+
+struct WatchTable::Entries
+    : boost::multi_index_container<
+          Entry, indexes::indexed_by<indexes::hashed_unique<indexes::key<&Entry::get_key>>,
+                                     indexes::hashed_non_unique<indexes::key<&Entry::get_target>>,
+                                     indexes::hashed_non_unique<indexes::key<&Entry::get_node>>>> {
+  /// In ascending order. A timer runs for the first. Most are obsolete by then.
+  std::deque<std::pair<Instant, WatchKey>> deadlines;
+};
+
+WatchTable::WatchTable(Endpoint& endpoint,
+                       std::function<void(const RoutedSignal&, NodeId)> fail_watch)
+    : endpoint_(endpoint),
+      entries_(std::make_unique<Entries>()),
+      fail_watch_(std::move(fail_watch)) {}
+
+WatchTable::~WatchTable() = default;
+
+void WatchTable::add_watch(const RoutedSignal& watch, Route confirmed_route, Route current_route) {
+  insert_entry({watch, confirmed_route, current_route});
+}
+
+void WatchTable::insert_entry(Entry entry) {
+  if (entry.is_confirmed()) {
+    entry.route = entry.confirmed_route;
+    if (entry.route.node == endpoint_.get_node_id()) return;
+  } else if (!entry.deadline) {
+    entry.deadline = endpoint_.get_now() + kFailureTimeout;
+    if (entries_->deadlines.empty()) {
+      endpoint_.start_timer(kFailureTimeout, [this] { expire_unconfirmed_watches(); });
+    }
+    entries_->deadlines.emplace_back(*entry.deadline, entry.get_key());
+  }
+  if (entries_->insert(entry).second) endpoint_.watch_peer(entry.route.node);
+}
+
+void WatchTable::confirm_watch(const RoutedSignal& watch, Route route) {
+  const auto found = entries_->find(make_key(watch));
+  if (found == entries_->end() || found->confirmed_route.version >= route.version) return;
+  const Entry entry{found->watch, route, found->route};
+  remove_watch(watch);
+  insert_entry(entry);
+}
+
+std::optional<Route> WatchTable::find_confirmed_route(const RoutedSignal& watch) const {
+  const auto entry = entries_->find(make_key(watch));
+  return entry == entries_->end() ? std::nullopt : std::optional(entry->confirmed_route);
+}
+
+void WatchTable::expire_unconfirmed_watches() {
+  constexpr auto kMinTimerDelay = std::chrono::milliseconds(100);
+  for (auto& deadlines = entries_->deadlines; !deadlines.empty(); deadlines.pop_front()) {
+    const auto [deadline, key] = deadlines.front();
+    if (deadline > endpoint_.get_now()) {
+      endpoint_.start_timer(std::max<Duration>(deadline - endpoint_.get_now(), kMinTimerDelay),
+                            [this] { expire_unconfirmed_watches(); });
+      return;
+    }
+    const auto found = entries_->find(key);
+    if (found == entries_->end() || found->deadline != deadline) continue;
+    const Entry entry = *found;
+    fail_watch_(entry.watch, entry.confirmed_route.node);
+  }
+}
+
+void WatchTable::remove_watch(const RoutedSignal& watch) {
+  const auto entry = entries_->find(make_key(watch));
+  if (entry == entries_->end()) return;
+  endpoint_.unwatch_peer(entry->route.node);
+  entries_->erase(entry);
+}
+
+void WatchTable::remove_ended_watch(const RoutedSignal& signal, bool is_outgoing) {
+  using enum SignalKind;
+  const GlobalId watcher = is_outgoing ? signal.sender : signal.target;
+  const GlobalId peer = is_outgoing ? signal.target : signal.sender;
+  if (ends_link(signal.kind)) {
+    remove_watch({kLink, watcher, peer});
+  } else if (is_outgoing ? signal.kind == kDemonitor : is_answer(signal.kind)) {
+    remove_watch({kMonitor, watcher, peer, signal.ref});
+  }
+}
+
+bool WatchTable::move_target(GlobalId target, Route route) {
+  auto& by_target = entries_->get<kByTarget>();
+  const auto [begin, end] = by_target.equal_range(target);
+  std::vector<Entry> moved(begin, end);
+  by_target.erase(begin, end);
+  for (Entry& entry : moved) {
+    endpoint_.unwatch_peer(entry.route.node);
+    if (route.version > entry.route.version) entry.route = route;
+    insert_entry(entry);
+  }
+  return !moved.empty() && route.node != endpoint_.get_node_id();
+}
+
+std::vector<RoutedSignal> WatchTable::list_watches(NodeId node) const {
+  const auto [begin, end] = entries_->get<kByNode>().equal_range(node);
+  std::vector<RoutedSignal> watches;
+  for (auto entry = begin; entry != end; ++entry) watches.push_back(entry->watch);
+  return watches;
+}
+
+size_t WatchTable::get_watch_count() const { return entries_->size(); }
+
+}  // namespace alate

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/channel/endpoint.h"
+#include "cluster/routing/route_table.h"
+#include "cluster/routing/routed_signal.h"
+
+namespace alate {
+
+/// The links, monitors and requests that local processes hold on remote ones. A watch is stored as
+/// the signal that started it, and keeps heartbeats running to the node of its target.
+///
+/// When a target migrates, the answer to a watch may already have left its old node and been lost
+/// there. So a watch that follows its target fails unless a kMoved confirms, within
+/// kFailureTimeout, that the target took it along.
+class WatchTable {
+ public:
+  /// `fail_watch` gets each watch that was not confirmed in time, and the node that owed the
+  /// answer.
+  WatchTable(Endpoint& endpoint, std::function<void(const RoutedSignal&, NodeId)> fail_watch);
+  ~WatchTable();
+
+  /// Does nothing if the watch exists, or is confirmed at this node.
+  void add_watch(const RoutedSignal& watch, Route confirmed_route, Route current_route = {});
+  void confirm_watch(const RoutedSignal& watch, Route route);
+  /// The last route at which the target is known to have had `watch`, if that is in the table.
+  std::optional<Route> find_confirmed_route(const RoutedSignal& watch) const;
+  void remove_watch(const RoutedSignal& watch);
+  /// Removes the watch that a local process no longer holds after it has sent or
+  /// received `signal`, if there is one.
+  void remove_ended_watch(const RoutedSignal& signal, bool is_outgoing);
+
+  /// `target` is now at `route`. Returns whether any watch on it remains.
+  bool move_target(GlobalId target, Route route);
+  /// The watches whose target is at `node`.
+  std::vector<RoutedSignal> list_watches(NodeId node) const;
+  size_t get_watch_count() const;
+
+ private:
+  struct Entry;
+  struct Entries;
+
+  void insert_entry(Entry entry);
+  void expire_unconfirmed_watches();
+
+  Endpoint& endpoint_;
+  std::unique_ptr<Entries> entries_;
+  std::function<void(const RoutedSignal&, NodeId)> fail_watch_;
+};
+
+}  // namespace alate

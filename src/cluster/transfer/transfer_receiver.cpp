@@ -1,0 +1,236 @@
+#include "cluster/transfer/transfer_receiver.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace alate {
+
+void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
+  Download definition{.manifest = BlobManifest::read(reader), .position = {.origin = peer}};
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    definition.dependencies.references.push_back(store_.read_reference(reader, peer));
+  }
+  const bool needs_answer = reader.read_byte() != 0;
+  if (definition.manifest.body_size > 0) {
+    definition.source = reader.read_fixed<NodeId>();
+    definition.position.rank = reader.read_varint();
+  }
+  if (definition.source == kNoNode) definition.source = peer;
+  definition.dependencies.blobs.resize(definition.manifest.dependency_hashes.size());
+
+  const ContentHash hash = definition.manifest.compute_hash();
+  if (const BlobPtr blob = store_.find_blob(hash)) {
+    settle_blob(peer, hash, blob, needs_answer);
+    return;
+  }
+  const auto entry = downloads_.try_emplace(hash, std::move(definition)).first;
+  entry->second.senders[peer] = needs_answer;
+  if (entry->second.manifest.body_size > 0) body_hashes_.insert(hash);
+  advance_downloads({hash});
+}
+
+void TransferReceiver::settle_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob,
+                                   bool needs_answer) {
+  if (blob) {
+    Pin& pin = pins_[hash];
+    pin.blob = blob;
+    pin.senders.insert(sender);
+  }
+  if (needs_answer) {
+    host_.send_ordered_frame(sender, make_transfer_frame(TransferFrameKind::kSettled, hash));
+  }
+}
+
+void TransferReceiver::handle_release(NodeId peer, ByteReader& reader) {
+  while (!reader.is_at_end()) {
+    const auto pin = pins_.find(reader.read_fixed<ContentHash>());
+    if (pin == pins_.end()) continue;
+    pin->second.senders.erase(peer);
+    if (pin->second.senders.empty()) pins_.erase(pin);
+  }
+}
+
+void TransferReceiver::request_chunks(const ContentHash& hash, Download& download) {
+  const size_t end_index = std::min(download.manifest.chunk_hashes.size(),
+                                    download.received_chunk_count + kWindowChunkCount);
+  if (end_index == download.requested_chunk_count ||
+      download.requested_chunk_count - download.received_chunk_count > kWindowChunkCount * 3 / 4) {
+    return;
+  }
+  Bytes frame = make_transfer_frame(TransferFrameKind::kFetch, hash);
+  ByteWriter writer(frame);
+  writer.write_fixed(download.position);
+  writer.write_varint(download.requested_chunk_count);
+  writer.write_varint(end_index);
+  download.requested_chunk_count = end_index;
+  host_.send_ordered_frame(download.source, frame);
+}
+
+void TransferReceiver::fetch_from_sender(const ContentHash& hash, Download& download) {
+  download.source = download.senders.begin()->first;
+  download.requested_chunk_count = download.received_chunk_count;
+  request_chunks(hash, download);
+}
+
+void TransferReceiver::handle_chunk(NodeId peer, ByteReader& reader) {
+  const auto entry = downloads_.find(reader.read_fixed<ContentHash>());
+  const uint64_t chunk_index = reader.read_varint();
+  if (entry == downloads_.end()) return;
+  Download& download = entry->second;
+  if (peer != download.source || chunk_index != download.received_chunk_count ||
+      chunk_index >= download.requested_chunk_count) {
+    return;  // It answers a request that has been abandoned.
+  }
+  const ByteView bytes = reader.get_remaining();
+  if (bytes.size() != download.manifest.get_chunk_size(chunk_index) ||
+      compute_content_hash(bytes) != download.manifest.chunk_hashes[chunk_index]) {
+    throw DecodeError("a chunk does not match the hash in its blob's manifest");
+  }
+  download.assembler->write_chunk(chunk_index, bytes);
+  ++download.received_chunk_count;
+  advance_uploads();
+  advance_downloads({entry->first});
+}
+
+void TransferReceiver::handle_missing(NodeId peer, ByteReader& reader) {
+  const auto entry = downloads_.find(reader.read_fixed<ContentHash>());
+  if (entry == downloads_.end() || entry->second.source != peer) return;
+  fetch_from_sender(entry->first, entry->second);
+}
+
+bool TransferReceiver::resolve_dependencies(const ContentHash& hash, Download& download) {
+  Download* awaited_download = nullptr;
+  for (size_t index = 0; index < download.dependencies.blobs.size(); ++index) {
+    const ContentHash& dependency_hash = download.manifest.dependency_hashes[index];
+    BlobPtr& blob = download.dependencies.blobs[index];
+    if (!blob) blob = store_.find_blob(dependency_hash);
+    if (blob) continue;
+    const auto entry = downloads_.find(dependency_hash);
+    if (entry == downloads_.end()) throw DecodeError("a blob's dependency is undefined");
+    awaited_download = &entry->second;
+  }
+  if (awaited_download != nullptr) awaited_download->dependent_hashes.push_back(hash);
+  return awaited_download == nullptr;
+}
+
+bool TransferReceiver::advance_download(const ContentHash& hash, Download& download) {
+  BlobPtr blob;
+  try {
+    if (!download.assembler) download.assembler = store_.begin_blob(hash, download.manifest);
+    request_chunks(hash, download);
+    if (!resolve_dependencies(hash, download) ||
+        download.received_chunk_count < download.manifest.chunk_hashes.size()) {
+      return false;
+    }
+    download.is_completing = true;
+    blob = download.assembler->advance_completion(download.dependencies);
+    if (!blob) {
+      host_.request_timeout(host_.get_time() + std::chrono::microseconds(1));
+      return false;
+    }
+  } catch (const DecodeError& error) {
+    // The senders learn of it when a frame that needs the blob is rejected.
+    log_warning("blob_rejected", {{"hash", format_hex(hash)}, {"cause", error.what()}});
+  }
+  for (const auto& [sender, needs_answer] : download.senders) {
+    settle_blob(sender, hash, blob, needs_answer);
+  }
+  return true;
+}
+
+void TransferReceiver::advance_downloads(std::vector<ContentHash> hashes) {
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const auto entry = downloads_.find(hashes[index]);
+    if (entry == downloads_.end()) continue;
+    auto& [hash, download] = *entry;
+    if (!download.senders.empty() && !advance_download(hash, download)) continue;
+    hashes.insert(hashes.end(), download.dependent_hashes.begin(), download.dependent_hashes.end());
+    body_hashes_.erase(hash);
+    downloads_.erase(entry);
+  }
+  advance_uploads();
+}
+
+void TransferReceiver::handle_fetch(NodeId peer, ByteReader& reader) {
+  const UploadKey key(reader.read_fixed<ContentHash>(), peer);
+  Upload upload{.requester_position = reader.read_fixed<TreePosition>(),
+                .next_chunk_index = reader.read_varint(),
+                .end_chunk_index = reader.read_varint(),
+                .deadline = host_.get_time() + kUnknownBlobTimeout};
+  if (const auto earlier = uploads_.find(key); earlier != uploads_.end()) {
+    upload.next_chunk_index = std::min(upload.next_chunk_index, earlier->second.next_chunk_index);
+    uploads_.erase(earlier);
+  }
+  if (!advance_upload(key, upload)) uploads_.emplace(key, upload);
+}
+
+bool TransferReceiver::advance_upload(const UploadKey& key, Upload& upload) {
+  const auto send_chunks = [&](const auto& chunk_source, size_t available_count) {
+    const size_t end_index = std::min(upload.end_chunk_index, available_count);
+    for (; upload.next_chunk_index < end_index; ++upload.next_chunk_index) {
+      Bytes frame = make_transfer_frame(TransferFrameKind::kChunk, key.first);
+      ByteWriter(frame).write_varint(upload.next_chunk_index);
+      chunk_source.read_chunk(upload.next_chunk_index, frame);
+      host_.send_bulk_frame(key.second, frame);
+    }
+  };
+  if (const BlobPtr blob = store_.find_blob(key.first)) {
+    send_chunks(*blob, blob->get_manifest().chunk_hashes.size());
+    return true;
+  }
+  if (const auto entry = downloads_.find(key.first); entry != downloads_.end()) {
+    const Download& download = entry->second;
+    if (download.is_completing) return false;
+    if (download.received_chunk_count == download.manifest.chunk_hashes.size() ||
+        (download.position.origin == upload.requester_position.origin &&
+         download.position.rank < upload.requester_position.rank)) {
+      send_chunks(*download.assembler, download.received_chunk_count);
+      return upload.next_chunk_index >= upload.end_chunk_index;
+    }
+  } else if (host_.get_time() < upload.deadline) {
+    host_.request_timeout(upload.deadline);
+    return false;
+  }
+  host_.send_ordered_frame(key.second, make_transfer_frame(TransferFrameKind::kMissing, key.first));
+  return true;
+}
+
+void TransferReceiver::advance_uploads() {
+  for (auto entry = uploads_.begin(); entry != uploads_.end();) {
+    entry = advance_upload(entry->first, entry->second) ? uploads_.erase(entry) : std::next(entry);
+  }
+}
+
+void TransferReceiver::handle_epoch_end(NodeId peer) {
+  for (auto& [hash, pin] : pins_) pin.senders.erase(peer);
+  erase_if(pins_, [](const auto& entry) { return entry.second.senders.empty(); });
+  std::erase_if(uploads_, [&](const auto& entry) { return entry.first.second == peer; });
+  std::vector<ContentHash> abandoned_hashes;
+  for (auto& [hash, download] : downloads_) {
+    download.senders.erase(peer);
+    if (download.senders.empty()) {
+      abandoned_hashes.push_back(hash);
+    } else if (download.source == peer) {
+      fetch_from_sender(hash, download);
+    }
+  }
+  advance_downloads(std::move(abandoned_hashes));
+}
+
+void TransferReceiver::handle_timeout() {
+  advance_downloads({body_hashes_.begin(), body_hashes_.end()});
+}
+
+void TransferReceiver::add_awaited_peers(std::set<NodeId>& peers) const {
+  for (const ContentHash& hash : body_hashes_) peers.insert(downloads_.at(hash).source);
+}
+
+void TransferReceiver::probe_senders() {
+  std::set<NodeId> senders;
+  for (const auto& [hash, pin] : pins_) senders.insert(pin.senders.begin(), pin.senders.end());
+  const Bytes empty_release(1, static_cast<char>(TransferFrameKind::kRelease));
+  for (const NodeId sender : senders) host_.send_ordered_frame(sender, empty_release);
+}
+
+}  // namespace alate

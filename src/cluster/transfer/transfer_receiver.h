@@ -1,0 +1,96 @@
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "base/blob_store.h"
+#include "cluster/transfer/transfer_host.h"
+
+namespace alate {
+
+/// The receiving half of Transfer: assembles the blobs that peers define, pins each until those
+/// peers release it, and serves chunks to other recipients.
+class TransferReceiver {
+ public:
+  /// The number of chunks that may be requested and not yet received, per blob.
+  static constexpr size_t kWindowChunkCount = 20;
+  /// How long a request for an unknown blob waits, since it may overtake the blob's definition.
+  static constexpr Duration kUnknownBlobTimeout = std::chrono::seconds(3);
+
+  TransferReceiver(TransferHost& host, BlobStore& store) : host_(host), store_(store) {}
+
+  // Each reads the fields that follow the frame's kind, and throws DecodeError.
+  void handle_define(NodeId peer, ByteReader& reader);
+  void handle_release(NodeId peer, ByteReader& reader);
+  void handle_fetch(NodeId peer, ByteReader& reader);
+  void handle_chunk(NodeId peer, ByteReader& reader);
+  void handle_missing(NodeId peer, ByteReader& reader);
+
+  void handle_epoch_end(NodeId peer);
+  void handle_timeout();
+  /// Adds the peers from which chunks are due.
+  void add_awaited_peers(std::set<NodeId>& peers) const;
+  /// Sends an empty frame to each peer that has a pin here.
+  void probe_senders();
+
+  bool is_pinned(const ContentHash& hash) const { return pins_.contains(hash); }
+  /// The number of pinned blobs, downloads and uploads.
+  size_t get_entry_count() const { return pins_.size() + downloads_.size() + uploads_.size(); }
+
+ private:
+  /// A position in one sender's distribution tree. A node with an incomplete body serves only
+  /// higher ranks of its own tree, so downloads never wait for each other in a cycle.
+  struct TreePosition {
+    NodeId origin = kNoNode;
+    uint64_t rank = 0;
+  };
+  struct Download {
+    BlobManifest manifest;
+    Dependencies dependencies;  ///< A blob is null until it has arrived.
+    std::unique_ptr<BlobAssembler> assembler;
+    std::map<NodeId, bool> senders;             ///< Maps each to whether it awaits kSettled.
+    std::vector<ContentHash> dependent_hashes;  ///< Of the downloads that wait for this one.
+    TreePosition position;
+    NodeId source = kNoNode;
+    size_t received_chunk_count = 0;
+    size_t requested_chunk_count = 0;
+    bool is_completing = false;
+  };
+  struct Upload {
+    TreePosition requester_position;
+    size_t next_chunk_index = 0;
+    size_t end_chunk_index = 0;
+    Instant deadline;  ///< Applies while the blob is unknown.
+  };
+  struct Pin {
+    BlobPtr blob;
+    boost::container::flat_set<NodeId> senders;
+  };
+  using UploadKey = std::pair<ContentHash, NodeId>;
+
+  void settle_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob, bool needs_answer);
+  void request_chunks(const ContentHash& hash, Download& download);
+  void fetch_from_sender(const ContentHash& hash, Download& download);
+  /// Returns false if a dependency is still downloading. Throws DecodeError if one is unknown.
+  bool resolve_dependencies(const ContentHash& hash, Download& download);
+  /// Returns whether the download has ended, and its senders have been answered.
+  bool advance_download(const ContentHash& hash, Download& download);
+  /// Advances the downloads of `hashes`, and those that wait for any that ends.
+  void advance_downloads(std::vector<ContentHash> hashes);
+  /// Returns whether the upload has ended.
+  bool advance_upload(const UploadKey& key, Upload& upload);
+  void advance_uploads();
+
+  TransferHost& host_;
+  BlobStore& store_;
+  std::map<ContentHash, Download> downloads_;
+  std::set<ContentHash> body_hashes_;  ///< Of the downloads that have chunks, which are few.
+  std::map<UploadKey, Upload> uploads_;
+  boost::unordered_flat_map<ContentHash, Pin, ContentHashHasher> pins_;
+};
+
+}  // namespace alate

@@ -1,0 +1,123 @@
+#include "cluster/transfer/transfer_sender.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace alate {
+
+TransferSender::Recipient* TransferSender::find_recipient(NodeId peer, const ContentHash& hash) {
+  const auto distribution = distributions_.find(hash);
+  if (distribution == distributions_.end()) return nullptr;
+  distribution->second.idle_sweep_count = 0;
+  const auto recipient = distribution->second.recipients.find(peer);
+  return recipient == distribution->second.recipients.end() ? nullptr : &recipient->second;
+}
+
+bool TransferSender::prepare_blob(NodeId peer, const BlobPtr& blob) {
+  if (const Recipient* known = find_recipient(peer, blob->get_hash())) return !known->pending_blob;
+
+  struct Visit {
+    BlobPtr blob;
+    Dependencies dependencies;
+    size_t next_index = 0;
+  };
+  std::vector<Visit> stack;
+  stack.push_back({blob, blob->get_dependencies()});
+  while (!stack.empty()) {
+    Visit& visit = stack.back();
+    if (visit.next_index == visit.dependencies.blobs.size()) {
+      define_blob(peer, visit.blob, visit.dependencies);
+      stack.pop_back();
+      continue;
+    }
+    const BlobPtr dependency = visit.dependencies.blobs[visit.next_index++];
+    if (!find_recipient(peer, dependency->get_hash())) {
+      stack.push_back({dependency, dependency->get_dependencies()});
+    }
+  }
+  return !find_recipient(peer, blob->get_hash())->pending_blob;
+}
+
+void TransferSender::define_blob(NodeId peer, const BlobPtr& blob,
+                                 const Dependencies& dependencies) {
+  const BlobManifest& manifest = blob->get_manifest();
+  const bool is_pending = manifest.body_size > 0 ||
+                          std::ranges::any_of(manifest.dependency_hashes, [&](const auto& hash) {
+                            return find_recipient(peer, hash)->pending_blob != nullptr;
+                          });
+  Bytes frame;
+  ByteWriter writer(frame);
+  writer.write_fixed(TransferFrameKind::kDefine);
+  manifest.write(writer);
+  writer.write_varint(dependencies.references.size());
+  for (const auto& reference : dependencies.references) {
+    store_.write_reference(writer, peer, reference);
+  }
+  writer.write_byte(is_pending);
+  Distribution& distribution = distributions_[blob->get_hash()];
+  ++last_rank_;
+  if (manifest.body_size > 0) {
+    writer.write_fixed(choose_source(peer, distribution));
+    writer.write_varint(last_rank_);
+  }
+  distribution.recipients[peer] = {.pending_blob = is_pending ? blob : nullptr, .rank = last_rank_};
+  if (is_pending) ++pending_counts_[peer];
+  host_.send_ordered_frame(peer, frame);
+}
+
+NodeId TransferSender::choose_source(NodeId peer, Distribution& distribution) {
+  NodeId best_node = kNoNode;
+  std::pair<bool, uint64_t> best_cost;  // Prefers the same machine, then the earliest recipient.
+  for (const auto& [node, recipient] : distribution.recipients) {
+    if (recipient.child_count >= kFanOut || !host_.can_serve_chunks(node)) continue;
+    const std::pair cost(!host_.is_on_same_machine(node, peer), recipient.rank);
+    if (best_node == kNoNode || cost < best_cost) {
+      best_node = node;
+      best_cost = cost;
+    }
+  }
+  if (best_node == kNoNode || (best_cost.first && distribution.direct_child_count < kFanOut)) {
+    ++distribution.direct_child_count;
+    return kNoNode;
+  }
+  ++distribution.recipients[best_node].child_count;
+  return best_node;
+}
+
+void TransferSender::handle_settled(NodeId peer, const ContentHash& hash) {
+  Recipient* recipient = find_recipient(peer, hash);
+  if (recipient == nullptr || !recipient->pending_blob) return;
+  recipient->pending_blob.reset();
+  if (--pending_counts_[peer] == 0) pending_counts_.erase(peer);
+}
+
+void TransferSender::add_awaited_peers(std::set<NodeId>& peers) const {
+  for (const auto& [peer, count] : pending_counts_) peers.insert(peer);
+}
+
+void TransferSender::handle_epoch_end(NodeId peer) {
+  pending_counts_.erase(peer);
+  for (auto& [hash, distribution] : distributions_) distribution.recipients.erase(peer);
+  erase_if(distributions_, [](const auto& entry) { return entry.second.recipients.empty(); });
+}
+
+void TransferSender::release_blobs(
+    const std::function<bool(const ContentHash&, uint32_t)>& should_release) {
+  std::map<NodeId, Bytes> frames;
+  erase_if(distributions_, [&](auto& entry) {
+    auto& [hash, distribution] = entry;
+    if (!should_release(hash, ++distribution.idle_sweep_count)) return false;
+    for (const auto& [node, recipient] : distribution.recipients) {
+      if (recipient.pending_blob) return false;
+    }
+    for (const auto& [node, recipient] : distribution.recipients) {
+      ByteWriter writer(frames[node]);
+      if (frames[node].empty()) writer.write_fixed(TransferFrameKind::kRelease);
+      writer.write_fixed(hash);
+    }
+    return true;
+  });
+  for (auto& [node, frame] : frames) host_.send_ordered_frame(node, frame);
+}
+
+}  // namespace alate

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "base/blob_store.h"
+#include "cluster/transfer/transfer_host.h"
+
+namespace alate {
+
+/// The sending half of Transfer: tracks which blobs each peer has pinned for this node, and defines
+/// the others.
+///
+/// The recipients of a blob with a body form a tree. Each is told to fetch chunks from an earlier
+/// recipient, on its own machine if possible, so this node uploads at most kFanOut copies.
+class TransferSender {
+ public:
+  static constexpr uint32_t kFanOut = 3;
+
+  TransferSender(TransferHost& host, BlobStore& store) : host_(host), store_(store) {}
+
+  /// Defines `blob` and its dependencies at `peer`. Returns whether a frame that is sent now will
+  /// find them there.
+  bool prepare_blob(NodeId peer, const BlobPtr& blob);
+  void handle_settled(NodeId peer, const ContentHash& hash);
+  void handle_epoch_end(NodeId peer);
+
+  /// Releases the blobs for which `should_release(hash, n)` holds, where n is the number of calls
+  /// of this method since the blob was last prepared.
+  void release_blobs(const std::function<bool(const ContentHash&, uint32_t)>& should_release);
+  /// Adds the peers from which an answer is due.
+  void add_awaited_peers(std::set<NodeId>& peers) const;
+  size_t get_blob_count() const { return distributions_.size(); }
+
+ private:
+  struct Recipient {
+    BlobPtr pending_blob;  ///< Set until the recipient answers.
+    uint32_t child_count = 0;
+    uint64_t rank = 0;
+  };
+  struct Distribution {
+    boost::unordered_flat_map<NodeId, Recipient> recipients;
+    uint32_t direct_child_count = 0;
+    uint32_t idle_sweep_count = 0;
+  };
+
+  Recipient* find_recipient(NodeId peer, const ContentHash& hash);
+  void define_blob(NodeId peer, const BlobPtr& blob, const Dependencies& dependencies);
+  /// Returns kNoNode if `peer` is to fetch from this node.
+  NodeId choose_source(NodeId peer, Distribution& distribution);
+
+  TransferHost& host_;
+  BlobStore& store_;
+  boost::unordered_flat_map<ContentHash, Distribution, ContentHashHasher> distributions_;
+  std::map<NodeId, size_t> pending_counts_;
+  uint64_t last_rank_ = 0;
+};
+
+}  // namespace alate

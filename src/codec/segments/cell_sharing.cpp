@@ -1,0 +1,103 @@
+#include "codec/segments/cell_sharing.h"
+
+#include <fmt/format.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "bytecode/closure.h"
+#include "codec/graph_copy.h"
+#include "codec/segments/large_graph.h"
+#include "codec/variable_names.h"
+#include "objects/shared_cell.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMaxNamedCellCount = 4;
+constexpr size_t kMaxNameSearchSlotCount = 4096;
+
+Value get_content(Value cell) { return load_slot(cell, 0); }
+
+GraphCopy::CellMap create_shared_cells(std::span<const Value> cells, Value root) {
+  boost::unordered_flat_map<Value, std::string_view> box_names;
+  size_t visited_slot_count = 0;
+  visit_with_variable_names(root, [&](Value object, Value name) {
+    if (is_in_shared_space(object)) return false;
+    if (is_private_cell(object) && !name.is_false()) box_names[object] = get_symbol_name(name);
+    visited_slot_count += get_sent_slots(object).size();
+    return visited_slot_count <= kMaxNameSearchSlotCount;
+  });
+  GraphCopy::CellMap shared_cells;
+  for (const Value cell : cells) {
+    shared_cells[cell] = SharedCell::create_from(cell, box_names[cell]).get_value();
+  }
+  return shared_cells;
+}
+
+/// Names the cells whose content is about to become read-only.
+std::string describe_cells(std::span<const Value> cells, const GraphCopy::CellMap& shared_cells) {
+  std::vector<std::string> names;
+  for (const Value cell : cells) {
+    if (!get_content(cell).is_pointer() || is_in_shared_space(get_content(cell))) continue;
+    const std::string name = BoundObject::from_value(shared_cells.at(cell)).get_subject();
+    if (std::ranges::find(names, name) == names.end()) names.push_back(name);
+    if (names.size() == kMaxNamedCellCount) break;
+  }
+  return fmt::format("{}", fmt::join(names, " or "));
+}
+
+/// The objects whose other references are redirected to the read-only copy. That excludes whatever
+/// the contents reach only as top-level definitions, and the closures that read those, because the
+/// owner's procedures must keep seeing `define`.
+std::vector<Value> list_moved_objects(std::span<const Value> cells,
+                                      const GraphCopy::CellMap& shared_cells) {
+  GraphCopy copy({.omits_environments = true});
+  copy.set_cell_map(shared_cells);
+  for (const Value cell : cells) copy.add_root(get_content(cell));
+  std::vector<Value> objects;
+  for (const auto& [source, first_word] : copy.get_copied_objects()) {
+    const Value object = Value::from_address(source, get_pointer_tag(first_word));
+    const Value environment = object.is_closure() ? ClosureRef(object).get_environment() : kFalse;
+    if (environment.is_false() || is_in_shared_space(environment)) objects.push_back(object);
+  }
+  return objects;
+}
+
+}  // namespace
+
+void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
+  const GraphCopy::CellMap shared_cells = create_shared_cells(cells, root);
+  const std::vector<Value> moved_objects = list_moved_objects(cells, shared_cells);
+
+  GraphCopy copy({});
+  copy.set_cell_map(shared_cells);
+  std::vector<Value> contents;
+  for (const Value cell : cells) contents.push_back(copy.add_root(get_content(cell)));
+  std::vector<uint64_t> offsets;
+  offsets.reserve(moved_objects.size());
+  for (const Value object : moved_objects) {
+    offsets.push_back(GraphCopy::get_copy_offset(object.get_address()));
+  }
+  copy.restore_source();
+  if (copy.has_findings()) request_private_copy(heap, *copy.get_findings().large_segments.front());
+
+  const Value* base = nullptr;
+  if (!copy.get_words().empty()) {
+    base = SegmentInstance::create(copy.get_words(), SegmentKind::kCellContent,
+                                   describe_cells(cells, shared_cells))
+               .get_base();
+  }
+  for (size_t index = 0; index < cells.size(); ++index) {
+    const Value shared_cell = shared_cells.at(cells[index]);
+    static_cast<SharedCell&>(BoundObject::from_value(shared_cell))
+        .initialize(resolve_offset(contents[index], base));
+    heap.forward_object(cells[index], shared_cell);
+  }
+  for (size_t index = 0; index < moved_objects.size(); ++index) {
+    heap.forward_object(moved_objects[index], Value::from_address(base, offsets[index]));
+  }
+  throw CollectionRequest{};
+}
+
+}  // namespace alate

@@ -1,0 +1,109 @@
+#include "codec/segments/freeze.h"
+
+#include <boost/container/flat_set.hpp>
+
+#include "codec/flatten.h"
+#include "codec/segments/read_only_error.h"
+#include "codec/segments/segment_memory.h"
+#include "codec/segments/segment_rebinding.h"
+#include "objects/bound_object.h"
+#include "value/error.h"
+
+namespace alate {
+namespace {
+
+constexpr CopyPolicy kSelfContainedPolicy = {.referenced_kinds = {},
+                                             .references_large_parts = false};
+
+CopyPolicy make_freeze_policy(SegmentKind kind) {
+  return make_send_policy(
+      {.keeps_read_only = kind == SegmentKind::kLiteral || kind == SegmentKind::kCellContent});
+}
+
+Value freeze_dataset(Value value, std::string_view subject) {
+  GraphCopy copy(kSelfContainedPolicy);
+  const Value root = copy.add_root(value);
+  copy.restore_source();
+  const auto throw_error = [](Value bound_value) {
+    throw SchemeError(
+        ErrorKind::kDataset,
+        "a dataset cannot contain a node-bound value (a box, an assigned variable, "
+        "a port or a weak table); store its content instead",
+        {has_type(bound_value, ObjectType::kVariable) ? load_slot(bound_value, 1) : bound_value});
+  };
+  if (copy.has_findings()) throw_error(copy.get_findings().unshared_cells.front());
+  const std::span<const Value> words = copy.get_words();
+  const auto check_slot = [&](Value slot) {
+    if (is_shared_pointer(slot) && BoundObject::matches(slot)) throw_error(slot);
+  };
+  check_slot(root);
+  scan_slots(words.data(), words.data() + words.size(), check_slot);
+  return freeze_flat_graph({root, words}, {}, SegmentKind::kDataset, subject);
+}
+
+}  // namespace
+
+Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,
+                        SegmentKind kind, std::string_view subject, uint32_t cell_segment_count) {
+  SegmentRebinding rebinding;
+  boost::container::flat_set<const SegmentInstance*> used_instances(segments.begin(),
+                                                                    segments.end());
+  for (const SegmentInstance* segment : segments) {
+    if (segment->get_kind() != SegmentKind::kCopyOnWrite && kind != SegmentKind::kFrozen) continue;
+    const SegmentInstance& instance = segment->obtain_instance(
+        kind,
+        [&](const SegmentInstance& candidate) { return used_instances.contains(&candidate); });
+    used_instances.insert(&instance);
+    rebinding.add_replacement(*segment, instance);
+  }
+  if (graph.words.empty()) return rebinding.rebind_graph(graph.root, {});
+
+  SegmentInstance& segment = SegmentInstance::create(graph.words, kind, subject);
+  segment.reached_cell_segment_count = cell_segment_count;
+  const Value root = rebinding.rebind_graph(resolve_offset(graph.root, segment.get_base()),
+                                            segment.get_incomplete_words());
+  if (kind == SegmentKind::kTaskCapture && !segments.empty()) name_captured_segments(segment);
+  return root;
+}
+
+Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject) {
+  if (!value.is_pointer()) return value;
+  if (kind == SegmentKind::kDataset) return freeze_dataset(value, subject);
+  if (kind == SegmentKind::kFrozen || kind == SegmentKind::kCellContent) check_segment_memory();
+  GraphCopy copy(make_freeze_policy(kind));
+  const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
+  heap.charge_fuel(copy.get_words().size());
+  return freeze_flat_graph({root, copy.get_words()}, copy.get_findings().large_segments, kind,
+                           subject, copy.get_cell_segment_count());
+}
+
+bool is_frozen(Value value) {
+  if (!value.is_pointer()) return true;
+  for (const ObjectType type : {ObjectType::kFloat, ObjectType::kBignum, ObjectType::kRatio}) {
+    if (has_type(value, type)) return true;
+  }
+  if (const SegmentInstance* segment = SegmentInstance::find_containing(value)) {
+    return segment->get_kind() != SegmentKind::kCopyOnWrite;
+  }
+  return is_in_shared_space(value) && !BoundObject::matches(value);
+}
+
+Value thaw_value(Heap& heap, Value value) {
+  GraphCopy copy(
+      {.referenced_kinds = {}, .references_large_parts = false, .keeps_private_state = true});
+  const Value root = copy.add_root(value);
+  copy.restore_source();
+  const std::span<Value> words(heap.allocate_words(copy.get_words().size()),
+                               copy.get_words().size());
+  place_words(copy.get_words(), words.data());
+  const auto restore_kept_object = [&](Value& slot) {
+    if (Marker::matches(slot)) slot = copy.get_findings().kept_objects[Marker::get_number(slot)];
+  };
+  Value result = resolve_offset(root, words.data());
+  restore_kept_object(result);
+  if (copy.has_findings())
+    scan_slots(words.data(), words.data() + words.size(), restore_kept_object);
+  return result;
+}
+
+}  // namespace alate

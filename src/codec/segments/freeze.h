@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string_view>
+
+#include "codec/flat_graph.h"
+#include "codec/segments/segment_kind.h"
+#include "heap/heap.h"
+
+namespace alate {
+
+class SegmentInstance;
+
+/// Returns a read-only copy of `value`: a shared pointer or no pointer, which C++ keeps alive with
+/// Pinned. Cells and other node-bound values stay live references. `subject` completes the error
+/// message of a write: for kCellContent a phrase such as "the variable total".
+///
+/// May throw CollectionRequest (see SendOptions) if `value` reaches an unshared cell, or for
+/// kTaskCapture. Notes on `kind`:
+///   kLiteral, kCellContent  Parts that are already read-only are referenced, not copied.
+///   kTaskCapture            If `value` is a closure, the error names the captured variable.
+///   kDataset                The copy is self-contained and canonical. Throws a dataset error if
+///                           `value` reaches a node-bound value.
+Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject = {});
+
+/// Puts `graph` in a new read-only segment and returns its root. References to the mutable ones
+/// among `segments` are replaced by references to read-only instances.
+Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance* const> segments,
+                        SegmentKind kind, std::string_view subject,
+                        uint32_t cell_segment_count = 0);
+
+/// Whether a write to `value` would raise a read-only error, or `value` has no mutable state.
+bool is_frozen(Value value);
+
+/// Returns a deep mutable copy of `value`. Cells and other node-bound values keep their identity.
+Value thaw_value(Heap& heap, Value value);
+
+}  // namespace alate

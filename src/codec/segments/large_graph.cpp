@@ -1,0 +1,190 @@
+#include "codec/segments/large_graph.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
+
+#include "bytecode/closure.h"
+#include "codec/flatten.h"
+#include "codec/page_prefault.h"
+#include "codec/segments/cell_sharing.h"
+#include "codec/segments/segment_memory.h"
+#include "codec/segments/snapshot.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kImmediateMoveSize = size_t{1} << 20;
+/// A heap is collected for a move once this fraction of its size has been copied or is to be moved.
+constexpr size_t kHeapSizeDivisor = 16;
+/// Two sends whose sizes differ by less than this are taken to contain the same graph.
+constexpr size_t kSimilarSizeDifference = 4096;
+constexpr size_t kMaxExpandedContainerCount = 24;
+constexpr size_t kMaxExpandedContainerLength = 16;
+/// Bounds the rounds of one send, each of which may merge or split segments.
+constexpr uint32_t kMaxConsecutiveMoveCount = 6;
+
+bool was_last_move_unprofitable(const SegmentUse& use) {
+  return use.last_moved_bytes != 0 && use.reference_count_since_move < 2;
+}
+
+/// The least size of a graph whose move is paid for by the copying since the last move.
+size_t get_amortized_move_size(Heap& heap) {
+  const SegmentUse& use = heap.get_segment_use();
+  size_t cost = heap.get_size() / kHeapSizeDivisor;
+  if (use.unprofitable_move_count >= 2 && was_last_move_unprofitable(use)) {
+    cost += std::min(2 * use.unprofitable_moved_bytes, 32 * use.last_moved_bytes);
+  }
+  return cost - std::min(cost, use.copied_bytes_since_move);
+}
+
+void record_move(SegmentUse& use, size_t size) {
+  if (use.reference_count_since_move == 0 && use.consecutive_move_count > 1) {
+    use.last_moved_bytes += size;  // A further round of the same send.
+    return;
+  }
+  const bool is_unprofitable = was_last_move_unprofitable(use);
+  use.unprofitable_move_count = is_unprofitable ? use.unprofitable_move_count + 1 : 0;
+  use.unprofitable_moved_bytes =
+      is_unprofitable ? use.unprofitable_moved_bytes + use.last_moved_bytes : 0;
+  use.last_moved_bytes = size;
+  use.copied_bytes_since_move = use.reference_count_since_move = 0;
+}
+
+bool reaches_size(Value object, size_t size) {
+  GraphCopy copy({});
+  copy.set_size_limit(size);
+  copy.add_root(object);
+  return copy.has_exceeded_limit();
+}
+
+bool is_small_container(Value object) {
+  return object.is_pair() || ((VectorRef::matches(object) || RecordRef::matches(object)) &&
+                              get_header(object).get_length() <= kMaxExpandedContainerLength);
+}
+
+/// Descends from `value` through closures, environments and a bounded number of small containers,
+/// and returns the objects below them that each reach at least `min_size` private bytes.
+std::vector<Value> find_large_parts(Value value, size_t min_size) {
+  std::vector<Value> parts;
+  boost::unordered_flat_set<Value> visited;
+  size_t expanded_count = 0;
+  for (std::deque<Value> queue = {value}; !queue.empty(); queue.pop_front()) {
+    const Value object = queue.front();
+    if (!object.is_pointer() || is_in_shared_space(object) || !visited.insert(object).second) {
+      continue;
+    }
+    if (!object.is_closure() && !EnvironmentRef::matches(object)) {
+      if (!reaches_size(object, min_size)) continue;
+      if (!is_small_container(object) || ++expanded_count > kMaxExpandedContainerCount) {
+        parts.push_back(object);
+        continue;
+      }
+    }
+    const std::span<const Value> slots = get_sent_slots(object);
+    queue.insert(queue.end(), slots.begin(), slots.end());
+  }
+  return parts;
+}
+
+/// Whether the objects in `copy` can live in a copy-on-write segment. May throw a request that
+/// removes an obstacle.
+bool check_movable(Heap& heap, GraphCopy& copy, Value root) {
+  using enum SegmentKind;
+  if (std::vector<Value> cells = copy.get_findings().unshared_cells; !cells.empty()) {
+    copy.clear();
+    share_cells(heap, cells, root);
+  }
+  // A receiver must be able to write to its copy of such a segment's objects.
+  if (copy.get_referenced_kinds().intersects({kTaskCapture, kDataset, kCellContent})) return false;
+  // A write redirects only the pointers in the writer's heap, so no segment may point into a
+  // copy-on-write one. Such a segment is merged with these objects, unless it is far larger.
+  for (const SegmentInstance* segment : copy.get_findings().large_segments) {
+    if (segment->get_size() > 256 * copy.get_size()) return false;
+  }
+  if (copy.has_findings()) request_private_copy(heap, *copy.get_findings().large_segments.front());
+  return true;
+}
+
+/// Moves all that `parts` reach into one segment. Returns its size, or zero if they cannot move.
+size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
+  // The copy is made at its final address, because touching fresh pages is much of its cost.
+  auto& segment = SegmentInstance::allocate(heap.get_size() / (2 * sizeof(Value)) * 2,
+                                            SegmentKind::kCopyOnWrite);
+  GraphCopy copy({}, segment.get_incomplete_words().data());
+  copy.set_size_limit(segment.get_size());
+  for (const std::jthread prefaulter = start_prefaulting(segment.get_words());
+       const Value part : parts) {
+    copy.add_root(part);
+  }
+  if (copy.has_exceeded_limit() || !check_movable(heap, copy, parts.front())) return 0;
+  segment.finish_in_place(copy.get_words().size());
+  heap.get_segment_use().held_segments.insert(&segment);
+  segment.large_part_root = segment.get_first_object();
+  // A moved environment loses the entry through which `define` invalidates snapshots.
+  if (copy.has_copied_environment()) ++snapshot_epoch;
+
+  constexpr size_t kPrefetchDistance = 16;
+  const std::span<const GraphCopy::CopiedObject> objects = copy.release_copied_objects();
+  const Value* destination = segment.get_base();
+  for (size_t index = 0; index < objects.size(); ++index) {
+    __builtin_prefetch(objects[std::min(index + kPrefetchDistance, objects.size() - 1)].source, 1);
+    const uint8_t tag = get_pointer_tag(objects[index].first_word);
+    heap.forward_object(Value::from_address(objects[index].source, tag),
+                        Value::from_address(destination, tag));
+    destination += get_object_word_count(objects[index].first_word);
+  }
+  return segment.get_size();
+}
+
+}  // namespace
+
+size_t get_immediate_move_size(Heap& heap) {
+  return std::max(kImmediateMoveSize, get_amortized_move_size(heap));
+}
+
+bool is_worth_moving(Heap& heap, size_t size) {
+  const auto is_similar = [size](size_t earlier_size) {
+    return std::max(size, earlier_size) - std::min(size, earlier_size) < kSimilarSizeDifference;
+  };
+  return size >= get_amortized_move_size(heap) &&
+         std::ranges::any_of(heap.get_segment_use().recent_copy_sizes, is_similar);
+}
+
+void record_send(Heap& heap, const GraphCopy& copy) {
+  const bool has_reference = copy.get_referenced_kinds().contains(SegmentKind::kCopyOnWrite);
+  if (!has_reference && copy.get_size() < kMinMovedSize) return;
+  SegmentUse& use = heap.get_segment_use();
+  use.consecutive_move_count = 0;
+  use.reference_count_since_move += has_reference;
+  if (copy.get_size() < kMinMovedSize) return;
+  use.copied_bytes_since_move += copy.get_size();
+  std::shift_right(use.recent_copy_sizes.begin(), use.recent_copy_sizes.end(), 1);
+  use.recent_copy_sizes.front() = copy.get_size();
+}
+
+void request_private_copy(Heap& heap, const SegmentInstance& segment) {
+  heap.get_segment_use().segment_to_copy = &segment;
+  throw CollectionRequest{};
+}
+
+void move_large_parts(Heap& heap, Value value) {
+  SegmentUse& use = heap.get_segment_use();
+  if (++use.consecutive_move_count > kMaxConsecutiveMoveCount || is_segment_memory_exhausted())
+    return;
+  const std::vector<Value> parts = find_large_parts(
+      value, std::clamp(heap.get_size() / 512, kMinMovedSize / 2, kImmediateMoveSize / 4));
+  size_t moved_size = 0;
+  const auto is_pointer_free = [](Value part) {
+    return !part.is_pair() && !get_header(part).has_slots();
+  };
+  if (std::ranges::all_of(parts, is_pointer_free)) {
+    for (const Value& part : parts) moved_size += move_into_segment(heap, {&part, 1});
+  } else {
+    moved_size = move_into_segment(heap, parts);
+  }
+  if (moved_size == 0) return;
+  record_move(use, moved_size);
+  throw CollectionRequest{};
+}
+
+}  // namespace alate

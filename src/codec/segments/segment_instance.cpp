@@ -1,0 +1,147 @@
+#include "codec/segments/segment_instance.h"
+
+#include <mutex>
+#include <set>
+
+#include "codec/flat_graph.h"
+#include "codec/segments/read_only_error.h"
+#include "codec/segments/segment_memory.h"
+#include "codec/wire/segment_blob.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+/// Holds every instance other than a primary, weakly, after its primary.
+struct SecondaryTable {
+  std::mutex mutex;
+  std::set<std::pair<const SegmentInstance*, const SegmentInstance*>> entries;
+};
+
+SecondaryTable& get_secondary_table() {
+  static auto* table = new SecondaryTable;
+  return *table;
+}
+
+}  // namespace
+
+SegmentInstance& SegmentInstance::allocate(size_t word_count, SegmentKind kind) {
+  auto* segment = new (TrailingBytes{word_count * sizeof(Value)}) SegmentInstance(word_count, kind);
+  report_segment_allocation(segment->get_size());
+  return *segment;
+}
+
+SegmentInstance& SegmentInstance::create(std::span<const Value> flat_words, SegmentKind kind,
+                                         std::string_view subject) {
+  SegmentInstance& segment = allocate(flat_words.size(), kind);
+  place_words(flat_words, segment.get_incomplete_words().data());
+  if (!subject.empty()) segment.set_subject(subject);
+  return segment;
+}
+
+void SegmentInstance::finish_in_place(size_t word_count) {
+  word_count_ = word_count;
+  shrink_shared_block(this, sizeof(*this) + get_size());
+  Value* const base = get_incomplete_words().data();
+  scan_slots(base, base + word_count, [base](Value& slot) { slot = resolve_offset(slot, base); });
+}
+
+const SegmentInstance& SegmentInstance::create_bytevector(std::string_view bytes) {
+  const Header header(ObjectType::kBytevector, bytes.size());
+  SegmentInstance& segment = allocate(header.get_word_count(), SegmentKind::kFrozen);
+  const std::span<Value> words = segment.get_incomplete_words();
+  std::ranges::fill(words.last(2), Value{});
+  words[0] = header.get_word();
+  bytes.copy(reinterpret_cast<char*>(&words[1]), bytes.size());
+  return segment;
+}
+
+SegmentInstance& SegmentInstance::create_incomplete(size_t word_count) {
+  SegmentInstance& segment = allocate(word_count, SegmentKind::kUnassigned);
+  segment.is_filled_later_ = true;
+  return segment;
+}
+
+SegmentInstance::~SegmentInstance() {
+  delete blob_.load();
+  if (primary_ == this) return;
+  SecondaryTable& table = get_secondary_table();
+  const std::lock_guard lock(table.mutex);
+  table.entries.erase({primary_, this});
+}
+
+void SegmentInstance::trace() const {
+  mark_if_collecting(subject_);
+  if (primary_ != this) return primary_->mark();
+  const SegmentBlob* blob = get_attached_blob();
+  if (blob != nullptr) blob->trace();
+  if (is_filled_later_ || (blob != nullptr && blob->has_import_table())) return;
+  scan_slots(get_base(), get_base() + word_count_, mark_if_collecting);
+}
+
+void SegmentInstance::check_write(Value object) const {
+  if (get_kind() != SegmentKind::kCopyOnWrite) throw_read_only_error(*this, object);
+}
+
+Value SegmentInstance::get_first_object() const { return get_object(get_pointer_tag(*get_base())); }
+
+std::string_view SegmentInstance::get_subject() const {
+  const Value subject = subject_;
+  return subject.is_false() ? std::string_view() : get_symbol_name(subject);
+}
+
+void SegmentInstance::set_subject(std::string_view subject) const {
+  subject_ = intern_symbol(subject);
+}
+
+const SegmentInstance& SegmentInstance::obtain_instance(
+    SegmentKind kind, const std::function<bool(const SegmentInstance&)>& is_excluded) const {
+  primary_->mark();
+  SegmentKind unassigned = SegmentKind::kUnassigned;
+  if (primary_->get_kind() == unassigned &&
+      primary_->kind_.compare_exchange_strong(unassigned, kind) &&
+      kind == SegmentKind::kTaskCapture) {
+    name_captured_segments(*primary_);
+  }
+  if (primary_->get_kind() == kind && !is_excluded(*primary_)) return *primary_;
+  return obtain_secondary(kind, false,
+                          [&](const SegmentInstance& instance) { return !is_excluded(instance); });
+}
+
+const Segment& SegmentInstance::acquire_writable_instance() const {
+  mark();
+  if (try_acquire()) return *this;
+  primary_->mark();
+  return obtain_secondary(SegmentKind::kCopyOnWrite, true, &SegmentInstance::try_acquire);
+}
+
+const SegmentInstance& SegmentInstance::obtain_secondary(
+    SegmentKind kind, bool is_writable,
+    const std::function<bool(const SegmentInstance&)>& accept) const {
+  // The copy is made under the lock, so that processes that receive at the same time share it.
+  SecondaryTable& table = get_secondary_table();
+  const std::lock_guard lock(table.mutex);
+  for (auto entry = table.entries.lower_bound({primary_, nullptr});
+       entry != table.entries.end() && entry->first == primary_; ++entry) {
+    const SegmentInstance& instance = *entry->second;
+    if (instance.get_kind() == kind && instance.is_writable_ == is_writable && accept(instance) &&
+        instance.try_retain()) {
+      return instance;
+    }
+  }
+  SegmentInstance& instance = allocate(word_count_, kind);
+  instance.primary_ = primary_;
+  instance.is_writable_ = is_writable;
+  relocate_objects(primary_->get_words(), instance.get_incomplete_words().data());
+  table.entries.emplace(primary_, &instance);
+  return instance;
+}
+
+const SegmentBlob& SegmentInstance::attach_blob(std::unique_ptr<SegmentBlob> blob) const {
+  SegmentBlob* existing = nullptr;
+  if (!blob_.compare_exchange_strong(existing, blob.get())) return *existing;
+  blob->publish();
+  return *blob.release();
+}
+
+}  // namespace alate

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "codec/segments/segment_kind.h"
+#include "heap/segment.h"
+
+namespace alate {
+
+class SegmentBlob;
+
+/// The one implementation of Segment. Thread-safe.
+///
+/// A hash names content, never identity, so a node may have several instances of the same content:
+/// one per kind in use, and one per mutable receipt that a single process keeps. The first is the
+/// primary, which the others keep alive and which owns the blob.
+class alignas(16) SegmentInstance final : public Segment {
+ public:
+  /// `flat_words` are those of a FlatGraph. The caller has called mark_if_collecting on each.
+  static SegmentInstance& create(std::span<const Value> flat_words, SegmentKind kind,
+                                 std::string_view subject = {});
+  /// Creates a segment with room for `max_word_count` words. Write those of a FlatGraph to
+  /// get_incomplete_words, then call finish_in_place.
+  static SegmentInstance& allocate(size_t max_word_count, SegmentKind kind);
+  void finish_in_place(size_t word_count);
+  /// Creates a kFrozen segment that holds one bytevector.
+  static const SegmentInstance& create_bytevector(std::string_view bytes);
+  /// Creates a kUnassigned segment. Fill get_incomplete_words, then call attach_blob.
+  static SegmentInstance& create_incomplete(size_t word_count);
+  /// Returns null unless `value` points to an object inside a segment.
+  static const SegmentInstance* find_containing(Value value) {
+    if (!is_shared_pointer(value)) return nullptr;
+    const NodeObject& owner = find_owner(value);
+    return owner.get_type() == ObjectType::kSegment ? static_cast<const SegmentInstance*>(&owner)
+                                                    : nullptr;
+  }
+
+  ~SegmentInstance() override;
+  void trace() const override;
+  std::span<const Value> get_words() const override { return {get_base(), word_count_}; }
+  void check_write(Value object) const override;
+  const Segment& acquire_writable_instance() const override;
+  void release_writable_instance() const override {
+    is_acquired_.store(false, std::memory_order_release);
+  }
+  /// Whether this instance is for overlays. A pointer into one never leaves its process.
+  bool is_writable() const { return is_writable_; }
+
+  const Value* get_base() const { return reinterpret_cast<const Value*>(this + 1); }
+  /// Only until another thread may read the segment.
+  std::span<Value> get_incomplete_words() {
+    return {reinterpret_cast<Value*>(this + 1), word_count_};
+  }
+  size_t get_size() const { return word_count_ * sizeof(Value); }
+  /// The tagged byte offset of `pointer`, which is at least get_size() if it points elsewhere.
+  uint64_t get_offset(Value pointer) const {
+    return pointer.get_bits() - reinterpret_cast<uint64_t>(get_base());
+  }
+  Value get_object(uint64_t tagged_offset) const {
+    return Value::from_address(get_base(), tagged_offset);
+  }
+  Value get_first_object() const;
+
+  SegmentKind get_kind() const { return kind_.load(std::memory_order_relaxed); }
+  /// What the error message of a write calls the content; may be empty.
+  std::string_view get_subject() const;
+  void set_subject(std::string_view subject) const;
+
+  const SegmentInstance& get_primary() const { return *primary_; }
+  /// Returns an instance of this content that has `kind` and is not excluded. It copies the
+  /// content if there is none.
+  const SegmentInstance& obtain_instance(
+      SegmentKind kind, const std::function<bool(const SegmentInstance&)>& is_excluded) const;
+
+  /// For the primary. Null until a blob is attached.
+  const SegmentBlob* get_attached_blob() const { return blob_.load(std::memory_order_acquire); }
+  /// Stores and publishes `blob` unless another thread has stored one; returns the stored one.
+  const SegmentBlob& attach_blob(std::unique_ptr<SegmentBlob> blob) const;
+
+  /// GraphCopy::get_cell_segment_count of a kCellContent segment that was made on this node.
+  uint32_t reached_cell_segment_count = 0;
+  // GraphCopy's memory of which parts of this segment are too large to copy.
+  mutable std::atomic<Value> large_part_root = kFalse;
+  mutable std::atomic<size_t> wasted_copy_cost = 0;
+
+ private:
+  SegmentInstance(size_t word_count, SegmentKind kind) : kind_(kind), word_count_(word_count) {}
+  bool try_acquire() const {
+    return is_writable_ && !is_acquired_.exchange(true, std::memory_order_acquire);
+  }
+  /// Returns the first other instance for which `accept` holds, or else a new one.
+  const SegmentInstance& obtain_secondary(
+      SegmentKind kind, bool is_writable,
+      const std::function<bool(const SegmentInstance&)>& accept) const;
+
+  mutable std::atomic<SegmentKind> kind_;
+  bool is_filled_later_ = false;
+  bool is_writable_ = false;
+  mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
+  size_t word_count_;
+  const SegmentInstance* primary_ = this;
+  mutable std::atomic<Value> subject_ = kFalse;  ///< A symbol or #f.
+  mutable std::atomic<SegmentBlob*> blob_ = nullptr;
+};
+
+}  // namespace alate

@@ -1,0 +1,235 @@
+#include "codec/wire/graph_reader.h"
+
+#include <algorithm>
+
+#include "bytecode/named_procedure.h"
+#include "codec/wire/code_blob.h"
+#include "codec/wire/object_validation.h"
+#include "codec/wire/segment_blob.h"
+#include "objects/bound_object.h"
+#include "value/identity.h"
+#include "value/record_type.h"
+#include "value/symbol.h"
+#include "value/utf8.h"
+
+namespace alate {
+namespace {
+
+template <typename Table>
+const auto& read_element(ByteReader& reader, const Table& table) {
+  const uint64_t index = reader.read_varint();
+  if (index >= table.size()) throw DecodeError("an index in a value is out of range");
+  return table[index];
+}
+
+/// As intern_symbol, but without a lock for a name that this thread has read recently.
+Value intern_recent_symbol(ByteView key) {
+  struct Entry {
+    const Symbol* symbol;
+    uint32_t mark;
+  };
+  thread_local std::array<Entry, 256> cache{};
+  if (key.empty()) return intern_symbol(key);
+  const uint8_t index = key.front() * 31 + key[key.size() / 2] * 7 + key.back() * 3 + key.size();
+  Entry& entry = cache[index];
+  const uint32_t mark = NodeObject::get_current_mark();
+  if (entry.mark != mark || entry.symbol->get_key() != key) {
+    entry = {&Symbol::intern(key), mark};
+    entry.symbol->mark();  // The entry is valid for the whole cycle.
+  }
+  return entry.symbol->get_value();
+}
+
+}  // namespace
+
+inline Value GraphReader::introduce_object(size_t word_count, uint8_t tag) {
+  const size_t index = introduced_word_count_;
+  if (word_count > words_.size() - index) throw DecodeError("an object exceeds its graph");
+  introduced_word_count_ += word_count;
+  tags_[index / 2] = tag;
+  return Value::from_bits(index * sizeof(Value) + tag);
+}
+
+inline Value GraphReader::read_value() {
+  const Token token = read_token();
+  if (token == Token::kNewPair) return introduce_object(2, Value::kPairTag);
+  if (token == Token::kNewObject) return read_new_object();
+  if (token != Token::kBackReference) return read_external_value(token);
+  const uint8_t& tag = read_element(reader_, tags_);
+  if (tag == 0) throw DecodeError("a back-reference does not name an object");
+  return Value::from_bits((&tag - tags_.data()) * 2 * sizeof(Value) + tag);
+}
+
+FlatGraph GraphReader::read_graph() {
+  const std::span<const Value> words = read_objects();
+  return {read_value(), words};
+}
+
+void GraphReader::allocate_words(size_t word_count) {
+  if (word_count <= kInlineWordCount) {
+    words_ = {inline_words_, word_count};
+    tags_ = {inline_tags_, word_count / 2};
+    return;
+  }
+  static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16);
+  allocated_words_ = std::make_unique_for_overwrite<Value[]>(word_count + word_count / 16 + 1);
+  words_ = {allocated_words_.get(), word_count};
+  tags_ = {reinterpret_cast<uint8_t*>(&allocated_words_[word_count]), word_count / 2};
+  std::ranges::fill(tags_, 0);
+}
+
+[[gnu::flatten]] std::span<const Value> GraphReader::read_objects() {
+  const size_t word_count = reader_.read_count();  // Each word takes at least one byte.
+  if (word_count % 2 != 0) throw DecodeError("the word count of a graph is odd");
+  allocate_words(word_count);
+  for (size_t index = 0; index < word_count;) {
+    if (index == introduced_word_count_) read_value();
+    if (index == introduced_word_count_) throw DecodeError("a graph ends before its word count");
+    Value* object = &words_[index];
+    if (tags_[index / 2] == Value::kPairTag) {
+      object[0] = read_value();
+      object[1] = read_value();
+    } else if (const Header header(*object); header.has_slots()) {
+      for (Value& slot : std::span(object + 1, header.get_length())) slot = read_value();
+    } else {
+      read_raw_contents(object);
+    }
+    index += get_object_word_count(*object);
+  }
+  for (size_t index = 0; needs_content_check_ && index < word_count;
+       index += get_object_word_count(words_[index])) {
+    check_contents(&words_[index], words_.data());
+  }
+  return {words_.data(), word_count};
+}
+
+Value GraphReader::read_new_object() {
+  const auto type = static_cast<ObjectType>(reader_.read_byte());
+  const uint64_t signed_length = reader_.read_varint();
+  const Header header(Header(type, std::min<uint64_t>(signed_length / 2, Header::kMaxLength))
+                          .add_flags(signed_length % 2 == 0 ? 0 : Header::kNegativeFlag));
+  const size_t index = introduced_word_count_;
+  check_header(header, words_.size() - index);
+  needs_content_check_ |= type != ObjectType::kString && has_constrained_contents(type);
+  words_[index + header.get_word_count() - 1] = Value{};
+  words_[index] = header.get_word();
+  return introduce_object(header.get_word_count(), get_pointer_tag(header.get_word()));
+}
+
+void GraphReader::read_raw_contents(Value* object) {
+  const size_t size = Header(*object).get_length();
+  if (size % sizeof(Value) != 0) object[1 + size / sizeof(Value)] = Value{};
+  if (Header(*object).get_type() != ObjectType::kString) {
+    reader_.read_raw(size).copy(reinterpret_cast<char*>(object + 1), size);
+    return;
+  }
+  const std::span characters(reinterpret_cast<char32_t*>(object + 1), size / sizeof(char32_t));
+  if (is_ascii(reader_.get_remaining().substr(0, characters.size()))) {
+    std::ranges::copy(reader_.read_raw(characters.size()), characters.begin());
+    return;
+  }
+  for (char32_t& character : characters) character = check_code_point(reader_.read_varint());
+}
+
+Value GraphReader::read_external_value(Token token) {
+  const auto token_number = static_cast<int64_t>(token);
+  if (token >= Token::kFirstSmallFixnum) {
+    return Value::from_fixnum(token_number - static_cast<int64_t>(Token::kFirstSmallFixnum));
+  }
+  if (token <= Token::kLastConstant) {
+    return Value::from_bits(token_number << 8 | Value::kImmediateTag);
+  }
+  switch (token) {
+    case Token::kFixnum: {
+      const uint64_t zigzag = reader_.read_varint();
+      return Value::from_fixnum(static_cast<int64_t>(zigzag >> 1 ^ -(zigzag & 1)));
+    }
+    case Token::kFloat:
+      return Value::from_bits(reader_.read_fixed<uint64_t>() | 3);
+    case Token::kCharacter:
+      return Value::from_character(check_code_point(reader_.read_varint()));
+    case Token::kRepeat:
+      return read_element(reader_, identities_);
+    case Token::kSymbol:
+      return identities_.emplace_back(intern_recent_symbol(reader_.read_bytes()));
+    default:
+      return identities_.emplace_back(read_identity(token));
+  }
+}
+
+std::vector<Value> GraphReader::read_external_values() {
+  std::vector<Value> values(reader_.read_count());
+  for (Value& value : values) value = read_external_value();
+  return values;
+}
+
+[[gnu::noinline]] Value GraphReader::read_identity(Token token) {
+  switch (token) {
+    case Token::kPid:
+      return make_pid({reader_.read_fixed<NodeId>(), reader_.read_varint()});
+    case Token::kRef:
+      return make_ref({reader_.read_fixed<NodeId>(), reader_.read_varint()});
+    case Token::kRecordType:
+      return RecordType::intern_key(reader_.read_bytes()).get_value();
+    case Token::kNamedProcedure: {
+      const ByteView name = reader_.read_bytes();
+      if (const std::optional<Value> procedure = find_named_procedure(name)) return *procedure;
+      throw DecodeError("this node has no built-in procedure " + std::string(name));
+    }
+    case Token::kCode:
+      return read_code().get_value();
+    case Token::kSharedClosure: {
+      const Code& code = read_code();
+      if (code.needs_environment() || code.get_definition().free_count != 0) {
+        throw DecodeError("the code of a shared closure has variables");
+      }
+      return get_shared_closure(code);
+    }
+    case Token::kBoundObject:
+      return BoundObject::from_reference(read_element(reader_, dependencies_.references))
+          .get_value();
+    case Token::kSegmentObject:
+      return read_segment_object();
+    default:
+      throw DecodeError("a value starts with an unknown token");
+  }
+}
+
+// Whatever `dependencies_` pins is marked in any collection cycle, at the latest by its release.
+const NodeObject& GraphReader::read_blob_owner(ObjectType type) {
+  const NodeObject& owner =
+      NodeBlob::from_pointer(read_element(reader_, dependencies_.blobs)).get_owner();
+  if (owner.get_type() != type) throw DecodeError("a dependency has the wrong type");
+  return owner;
+}
+
+const Code& GraphReader::read_code() {
+  return static_cast<const Code&>(read_blob_owner(ObjectType::kCode));
+}
+
+Value GraphReader::read_segment_object() {
+  const uint64_t number = reader_.read_varint();
+  if (number > segments_.size()) throw DecodeError("a segment number is out of range");
+  if (number == segments_.size()) {
+    const auto& primary =
+        static_cast<const SegmentInstance&>(read_blob_owner(ObjectType::kSegment));
+    auto kind = reader_.read_fixed<SegmentKind>();
+    if (kind > SegmentKind::kCopyOnWrite) throw DecodeError("a segment has an invalid kind");
+    if (kind == SegmentKind::kCopyOnWrite) kind = mutable_kind_;
+    // Objects that are distinct at the sender stay distinct, even if their segments are equal.
+    segments_.push_back(&primary.obtain_instance(kind, [this](const SegmentInstance& candidate) {
+      return used_instances_.contains(&candidate);
+    }));
+    used_instances_.insert(segments_.back());
+    if (kind == SegmentKind::kCopyOnWrite) mutable_segments_.push_back(segments_.back());
+  }
+  const SegmentInstance& segment = *segments_[number];
+  const uint64_t unit_index = reader_.read_varint();
+  if (!segment.get_primary().get_attached_blob()->is_object_start(unit_index)) {
+    throw DecodeError("an offset into a segment does not name an object");
+  }
+  const Value* object = segment.get_base() + 2 * unit_index;
+  return Value::from_address(object, get_pointer_tag(*object));
+}
+
+}  // namespace alate

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/payload.h"
+#include "codec/flat_graph.h"
+#include "codec/segments/segment_instance.h"
+#include "codec/wire/wire_format.h"
+
+namespace alate {
+
+class Code;
+
+/// Reads and validates what GraphWriter wrote. Each method throws DecodeError, and uses memory
+/// proportional to the size of the input. Re-entrant, since reading a name may compile lib/.
+class GraphReader {
+ public:
+  /// The arguments must outlive the reader. A reference to a mutable segment gets an instance of
+  /// `mutable_kind`, which may be kCopyOnWrite only if the result is not to be put in a segment.
+  GraphReader(ByteReader& reader, const Dependencies& dependencies,
+              SegmentKind mutable_kind = SegmentKind::kFrozen)
+      : reader_(reader), dependencies_(dependencies), mutable_kind_(mutable_kind) {}
+
+  // At most one call of either; the words belong to the reader.
+  FlatGraph read_graph();
+  std::span<const Value> read_objects();
+
+  Value read_external_value() { return read_external_value(read_token()); }
+  std::vector<Value> read_external_values();
+
+  /// The copy-on-write segments that the values read so far refer to.
+  std::span<const SegmentInstance* const> get_mutable_segments() const { return mutable_segments_; }
+
+ private:
+  static constexpr size_t kInlineWordCount = 128;
+
+  void allocate_words(size_t word_count);
+  Token read_token() { return static_cast<Token>(reader_.read_byte()); }
+  Value read_value();
+  Value introduce_object(size_t word_count, uint8_t tag);
+  Value read_new_object();
+  void read_raw_contents(Value* object);
+  Value read_external_value(Token token);
+  Value read_identity(Token token);
+  const NodeObject& read_blob_owner(ObjectType type);
+  const Code& read_code();
+  Value read_segment_object();
+
+  ByteReader& reader_;
+  const Dependencies& dependencies_;
+  const SegmentKind mutable_kind_;
+  bool needs_content_check_ = false;
+  size_t introduced_word_count_ = 0;
+  std::span<Value> words_;
+  alignas(16) Value inline_words_[kInlineWordCount];
+  std::unique_ptr<Value[]> allocated_words_;  ///< For a larger graph, followed by its tags.
+  /// Per unit of two words, the tag of the object that starts there, or zero.
+  std::span<uint8_t> tags_;
+  uint8_t inline_tags_[kInlineWordCount / 2] = {};
+  boost::container::small_vector<Value, 16> identities_;
+  std::vector<const SegmentInstance*> segments_;
+  boost::container::flat_set<const SegmentInstance*> used_instances_;
+  std::vector<const SegmentInstance*> mutable_segments_;
+};
+
+}  // namespace alate

@@ -1,0 +1,169 @@
+#include "codec/wire/graph_writer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "bytecode/closure.h"
+#include "bytecode/named_procedure.h"
+#include "codec/wire/code_blob.h"
+#include "objects/bound_object.h"
+#include "value/error.h"
+#include "value/identity.h"
+#include "value/record_type.h"
+#include "value/symbol.h"
+
+namespace alate {
+
+inline void GraphWriter::introduce_next_object() {
+  const Value first_word = words_[introduced_word_count_];
+  introduced_word_count_ += get_object_word_count(first_word);
+  if (!first_word.is_header()) return write_token(Token::kNewPair);
+  const Header header(first_word);
+  write_token(Token::kNewObject);
+  writer_.write_byte(static_cast<uint8_t>(header.get_type()));
+  writer_.write_varint(2 * header.get_length() + header.has_flag(Header::kNegativeFlag));
+}
+
+inline void GraphWriter::write_value(Value value) {
+  const size_t index = (value.get_bits() - base_) / (2 * sizeof(Value)) * 2;
+  if (!value.is_pointer() || index >= words_.size()) return write_leaf(value);
+  if (index == introduced_word_count_) return introduce_next_object();
+  ALATE_CHECK(index < introduced_word_count_);
+  write_token(Token::kBackReference);
+  writer_.write_varint(index / 2);
+}
+
+void GraphWriter::write_graph(const FlatGraph& graph) {
+  words_ = graph.words;
+  write_objects();
+  write_value(graph.root);
+  writer_.flush_bytes();
+}
+
+void GraphWriter::write_segment(std::span<const Value> words) {
+  words_ = words;
+  base_ = reinterpret_cast<uint64_t>(words.data());
+  write_objects();
+  writer_.flush_bytes();
+}
+
+[[gnu::flatten]] void GraphWriter::write_objects() {
+  writer_.write_varint(words_.size());
+  for (size_t index = 0; index < words_.size(); index += get_object_word_count(words_[index])) {
+    if (index == introduced_word_count_) introduce_next_object();
+    const Value* object = &words_[index];
+    if (!object->is_header()) {
+      write_value(object[0]);
+      write_value(object[1]);
+    } else if (const Header header(*object); header.has_slots()) {
+      for (const Value slot : std::span(object + 1, header.get_length())) write_value(slot);
+    } else {
+      write_raw_contents(object);
+    }
+  }
+}
+
+void GraphWriter::write_raw_contents(const Value* object) {
+  const Value value = Value::from_address(object, Value::kObjectTag);
+  if (StringRef::matches(value)) {
+    for (const char32_t character : StringRef(value).get_elements())
+      writer_.write_varint(character);
+  } else {
+    writer_.write_raw({reinterpret_cast<const char*>(object + 1), Header(*object).get_length()});
+  }
+}
+
+void GraphWriter::write_leaf(Value value) {
+  if (value.is_fixnum()) {
+    const int64_t number = value.get_fixnum();
+    if (number >= 0 && number < kSmallFixnumCount) {
+      return writer_.write_byte(static_cast<uint8_t>(Token::kFirstSmallFixnum) + number);
+    }
+    write_token(Token::kFixnum);
+    writer_.write_varint(static_cast<uint64_t>(number) << 1 ^ static_cast<uint64_t>(number >> 63));
+  } else if (value.is_immediate_float()) {
+    write_token(Token::kFloat);
+    writer_.write_fixed(value);
+  } else if (value.is_pointer() || value.is_pid() || value.is_ref()) {
+    write_identity(value);
+  } else if (value.is_character()) {
+    write_token(Token::kCharacter);
+    writer_.write_varint(value.get_character());
+  } else {
+    writer_.write_byte(value.get_bits() >> 8);
+  }
+}
+
+void GraphWriter::write_external_values(std::span<const Value> values) {
+  writer_.write_varint(values.size());
+  for (const Value value : values) write_leaf(value);
+  writer_.flush_bytes();
+}
+
+void GraphWriter::write_external_value(Value value) {
+  write_leaf(value);
+  writer_.flush_bytes();
+}
+
+[[gnu::noinline]] void GraphWriter::write_identity(Value value) {
+  if (const auto [number, is_new] = identities_.assign_number(value); !is_new) {
+    write_token(Token::kRepeat);
+    writer_.write_varint(number);
+  } else if (is_symbol(value)) {
+    write_token(Token::kSymbol);
+    writer_.write_bytes(Symbol::from_value(value).get_key());
+  } else if (value.is_pointer()) {
+    write_shared_pointer(value);
+  } else {
+    const GlobalId id = get_global_id(value);
+    write_token(value.is_pid() ? Token::kPid : Token::kRef);
+    writer_.write_fixed(id.node);
+    writer_.write_varint(id.serial);
+  }
+}
+
+[[gnu::noinline]] void GraphWriter::write_shared_pointer(Value pointer) {
+  const NodeObject& owner = find_owner(pointer);
+  if (is_shared_closure(pointer)) {
+    write_token(Token::kSharedClosure);
+    write_blob_index(ClosureRef(pointer).get_code());
+  } else if (owner.get_type() == ObjectType::kSegment) {
+    write_segment_object(static_cast<const SegmentInstance&>(owner), pointer);
+  } else if (owner.get_type() == ObjectType::kNamedProcedure) {
+    write_token(Token::kNamedProcedure);
+    writer_.write_bytes(static_cast<const NamedProcedure&>(owner).get_name());
+  } else if (Code::matches(pointer)) {
+    write_token(Token::kCode);
+    write_blob_index(owner);
+  } else if (RecordType::matches(pointer)) {
+    write_token(Token::kRecordType);
+    writer_.write_bytes(RecordType::from_value(pointer).get_key());
+  } else if (BoundObject::matches(pointer)) {
+    write_token(Token::kBoundObject);
+    writer_.write_varint(dependencies_.references.size());
+    dependencies_.references.push_back(BoundObject::from_value(pointer).get_reference());
+  } else {
+    throw SchemeError("this object is valid only on the node that made it, and cannot be sent:",
+                      {pointer});
+  }
+}
+
+void GraphWriter::write_segment_object(const SegmentInstance& segment, Value pointer) {
+  const auto [number, is_new] = segments_.assign_number(segment.get_value());
+  write_token(Token::kSegmentObject);
+  writer_.write_varint(number);
+  if (is_new) {
+    write_blob_index(segment.get_primary());
+    const bool is_mutable = std::ranges::count(mutable_segments_, &segment) != 0;
+    writer_.write_fixed(is_mutable ? SegmentKind::kCopyOnWrite : segment.get_kind());
+  }
+  writer_.write_varint(segment.get_offset(pointer) / (2 * sizeof(Value)));
+}
+
+void GraphWriter::write_blob_index(const NodeObject& owner) {
+  const auto [number, is_new] = blobs_.assign_number(owner.get_value());
+  if (is_new) dependencies_.blobs.emplace_back(&obtain_blob(owner));
+  writer_.write_varint(number);
+}
+
+}  // namespace alate

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <span>
+
+#include "base/payload.h"
+#include "codec/flat_graph.h"
+#include "codec/segments/segment_instance.h"
+#include "codec/value_numbering.h"
+#include "codec/wire/buffered_writer.h"
+#include "codec/wire/wire_format.h"
+
+namespace alate {
+
+/// Writes the format of wire_format.h. The bytes depend only on the structure of the values, never
+/// on addresses. Each method throws SchemeError for a value that cannot leave this node.
+class GraphWriter {
+ public:
+  /// Appends to `output` and to the initially empty `dependencies`. References to
+  /// `mutable_segments` are written as copy-on-write, whatever their kind.
+  GraphWriter(Bytes& output, Dependencies& dependencies,
+              std::span<const SegmentInstance* const> mutable_segments = {})
+      : writer_(output), dependencies_(dependencies), mutable_segments_(mutable_segments) {}
+
+  void write_graph(const FlatGraph& graph);
+  /// Writes the objects of a segment, with no root.
+  void write_segment(std::span<const Value> words);
+
+  /// An external value is a shared pointer or no pointer.
+  void write_external_value(Value value);
+  void write_external_values(std::span<const Value> values);
+
+ private:
+  void write_token(Token token) { writer_.write_byte(static_cast<uint8_t>(token)); }
+  void write_objects();
+  void write_value(Value value);
+  void write_leaf(Value value);
+  void introduce_next_object();
+  void write_raw_contents(const Value* object);
+  void write_identity(Value value);
+  void write_shared_pointer(Value pointer);
+  void write_segment_object(const SegmentInstance& segment, Value pointer);
+  void write_blob_index(const NodeObject& owner);
+
+  BufferedWriter writer_;
+  Dependencies& dependencies_;
+  std::span<const SegmentInstance* const> mutable_segments_;
+  std::span<const Value> words_;
+  uint64_t base_ = 0;  ///< What a pointer to the first of words_ is, without its tag.
+  size_t introduced_word_count_ = 0;
+  ValueNumbering identities_;
+  ValueNumbering segments_;
+  ValueNumbering blobs_;
+};
+
+}  // namespace alate

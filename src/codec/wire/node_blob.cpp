@@ -1,0 +1,141 @@
+#include "codec/wire/node_blob.h"
+
+#include <map>
+#include <mutex>
+
+#include "codec/wire/code_blob.h"
+#include "codec/wire/segment_blob.h"
+#include "objects/bound_object.h"
+
+namespace alate {
+namespace {
+
+/// Holds blobs weakly. Equal content may be made twice on a node, so the key includes a serial.
+struct BlobTable {
+  std::mutex mutex;
+  std::map<std::pair<ContentHash, uint64_t>, const NodeBlob*> blobs;
+  uint64_t last_serial = 0;
+};
+
+BlobTable& get_blob_table() {
+  static auto* table = new BlobTable;
+  return *table;
+}
+
+const NodeBlob* find_attached_blob(const NodeObject& owner) {
+  if (owner.get_type() == ObjectType::kCode) return find_code_blob(static_cast<const Code&>(owner));
+  return static_cast<const SegmentInstance&>(owner).get_primary().get_attached_blob();
+}
+
+/// Appends each Code and segment that `owner` refers to and that has no blob yet.
+void add_unencoded_dependencies(const NodeObject& owner, std::vector<const NodeObject*>& owners) {
+  const auto add_owner_of = [&](Value value) {
+    if (!is_shared_pointer(value)) return;
+    const NodeObject& other = find_owner(value);
+    const ObjectType type = other.get_type();
+    if (&other != &owner && &other != owners.back() &&
+        (type == ObjectType::kCode || type == ObjectType::kSegment) && !find_attached_blob(other)) {
+      owners.push_back(&other);
+    }
+  };
+  if (owner.get_type() == ObjectType::kCode) {
+    const CodeDefinition& definition = static_cast<const Code&>(owner).get_definition();
+    std::ranges::for_each(definition.constants, add_owner_of);
+    for (const Code* child : definition.children) add_owner_of(child->get_value());
+  } else {
+    const std::span<const Value> words = static_cast<const Segment&>(owner).get_words();
+    const auto* end = words.data() + words.size();
+    scan_slots(words.data(), end, [&](Value slot) {
+      if (slot.get_address() < words.data() || slot.get_address() >= end) add_owner_of(slot);
+    });
+  }
+}
+
+}  // namespace
+
+void NodeBlob::Content::compute_hashes() {
+  for (const BlobPtr& blob : dependencies.blobs) {
+    manifest.dependency_hashes.push_back(blob->get_hash());
+  }
+  // Decoders ignore these bytes, which make the hash cover the identity of node-bound objects.
+  for (const BoundReference& reference : dependencies.references) {
+    ByteWriter(manifest.head).write_fixed(BoundObject::from_reference(reference).get_id());
+  }
+  hash = manifest.compute_hash();
+}
+
+NodeBlob::NodeBlob(const NodeObject& owner, Content content)
+    : owner_(owner), manifest_(std::move(content.manifest)), hash_(content.hash) {
+  manifest_.head.shrink_to_fit();
+  for (const BlobPtr& blob : content.dependencies.blobs) blobs_.push_back(&from_pointer(blob));
+  for (const BoundReference& reference : content.dependencies.references) {
+    bound_objects_.push_back(BoundObject::from_reference(reference).get_value());
+  }
+}
+
+NodeBlob::~NodeBlob() {
+  BlobTable& table = get_blob_table();
+  const std::lock_guard lock(table.mutex);
+  table.blobs.erase({hash_, serial_});
+}
+
+void NodeBlob::publish() {
+  BlobTable& table = get_blob_table();
+  const std::lock_guard lock(table.mutex);
+  serial_ = ++table.last_serial;
+  table.blobs[{hash_, serial_}] = this;
+}
+
+BlobPtr NodeBlob::find_published(const ContentHash& hash) {
+  BlobTable& table = get_blob_table();
+  const std::lock_guard lock(table.mutex);
+  for (auto entry = table.blobs.lower_bound({hash, 0});
+       entry != table.blobs.end() && entry->first.first == hash; ++entry) {
+    if (entry->second->owner_.try_retain()) return entry->second;
+  }
+  return nullptr;
+}
+
+bool NodeBlob::is_published(const ContentHash& hash) {
+  BlobTable& table = get_blob_table();
+  const std::lock_guard lock(table.mutex);
+  const auto entry = table.blobs.lower_bound({hash, 0});
+  return entry != table.blobs.end() && entry->first.first == hash;
+}
+
+void NodeBlob::trace() const {
+  for (const NodeBlob* blob : blobs_) blob->owner_.mark();
+  std::ranges::for_each(bound_objects_, mark_if_collecting);
+}
+
+Dependencies NodeBlob::get_dependencies() const {
+  Dependencies dependencies{.blobs = {blobs_.begin(), blobs_.end()}};
+  for (const Value object : bound_objects_) {
+    dependencies.references.push_back(BoundObject::from_value(object).get_reference());
+  }
+  return dependencies;
+}
+
+const NodeBlob& obtain_blob(const NodeObject& owner) {
+  if (const NodeBlob* blob = find_attached_blob(owner)) return *blob;
+  // Immutable objects refer only to older ones, so this depth-first search meets no cycle.
+  std::vector<const NodeObject*> owners = {&owner};
+  std::vector<bool> are_dependencies_added;
+  while (!owners.empty()) {
+    are_dependencies_added.resize(owners.size());
+    const NodeObject& next = *owners.back();
+    if (find_attached_blob(next) != nullptr) {
+      owners.pop_back();
+    } else if (!are_dependencies_added.back()) {
+      are_dependencies_added.back() = true;
+      add_unencoded_dependencies(next, owners);
+    } else if (next.get_type() == ObjectType::kCode) {
+      encode_code_blob(static_cast<const Code&>(next));
+    } else {
+      encode_segment_blob(static_cast<const SegmentInstance&>(next).get_primary());
+    }
+  }
+  return *find_attached_blob(owner);
+}
+
+}  // namespace alate

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/blob_store.h"
+#include "codec/segments/segment_instance.h"
+#include "codec/wire/node_blob.h"
+
+namespace alate {
+
+/// Where the objects of a segment start.
+struct SegmentLayout {
+  static constexpr size_t kChunkWordCount = BlobManifest::kChunkSize / sizeof(Value);
+
+  explicit SegmentLayout(size_t word_count) : object_starts(word_count / 2) {}
+  static SegmentLayout compute(std::span<const Value> words);
+  /// Records the next object, which starts at `index`, and returns the index after it.
+  size_t add_object(size_t index, Value first_word);
+
+  std::vector<bool> object_starts;  ///< Per unit of two words.
+  /// Per chunk, the index of its first word that is not within an earlier chunk's raw object.
+  std::vector<size_t> chunk_scan_starts;
+};
+
+/// The blob of a primary segment instance.
+class SegmentBlob : public NodeBlob {
+ public:
+  SegmentBlob(const SegmentInstance& segment, Content content, SegmentLayout layout)
+      : NodeBlob(segment, std::move(content)), layout_(std::move(layout)) {}
+
+  bool is_object_start(uint64_t unit_index) const {
+    return unit_index < layout_.object_starts.size() && layout_.object_starts[unit_index];
+  }
+  /// Whether trace() marks everything that the segment refers to.
+  virtual bool has_import_table() const { return false; }
+
+ protected:
+  SegmentLayout layout_;
+};
+
+/// Gives the primary `segment` its blob. Prefer obtain_blob.
+void encode_segment_blob(const SegmentInstance& segment);
+
+/// Creates a kUnassigned segment from BlobFormat::kCompactSegment. Throws DecodeError.
+const NodeBlob& decode_compact_segment_blob(NodeBlob::Content content);
+
+}  // namespace alate

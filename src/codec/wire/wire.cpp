@@ -1,0 +1,146 @@
+#include "codec/wire/wire.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "codec/flatten.h"
+#include "codec/segments/freeze.h"
+#include "codec/segments/segment_memory.h"
+#include "codec/wire/graph_reader.h"
+#include "codec/wire/graph_writer.h"
+#include "codec/wire/node_blob.h"
+#include "objects/bound_object.h"
+
+namespace alate {
+namespace {
+
+/// A longer encoding would delay other frames, so it travels as a bytevector in a segment, which is
+/// the last dependency. The payload's bytes are then kIndirectMarker, which is no word count.
+constexpr size_t kMaxInlineSize = size_t{1} << 20;
+constexpr ByteView kIndirectMarker = "\x01";
+
+void move_encoding_to_blob(Bytes& output, size_t start_offset, Dependencies& dependencies) {
+  check_segment_memory();
+  const auto& segment = SegmentInstance::create_bytevector(ByteView(output).substr(start_offset));
+  dependencies.blobs.emplace_back(&obtain_blob(segment));
+  output.resize(start_offset);
+  output += kIndirectMarker;
+  output.shrink_to_fit();
+}
+
+void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
+                                     Dependencies& dependencies) {
+  std::vector<Value> words(copy.get_words().begin(), copy.get_words().end());
+  const std::vector<const SegmentInstance*> mutable_segments = copy.get_findings().large_segments;
+  copy.clear();
+
+  GraphCopy contents({.referenced_kinds = SegmentKindSet::all_except({SegmentKind::kCellContent}),
+                      .references_large_parts = false});
+  std::vector<Value*> merged_slots;
+  const auto merge_slot = [&](Value& slot) {
+    if (!is_shared_pointer(slot)) return;
+    slot = contents.add_root(slot);
+    merged_slots.push_back(&slot);
+  };
+  merge_slot(root);
+  scan_slots(words.data(), words.data() + words.size(), merge_slot);
+  const auto& segment = SegmentInstance::create(contents.get_words(), SegmentKind::kCellContent);
+  for (Value* slot : merged_slots) *slot = resolve_offset(*slot, segment.get_base());
+  GraphWriter(output, dependencies, mutable_segments).write_graph({root, words});
+}
+
+ByteView resolve_encoding(ByteView bytes, const Dependencies& dependencies) {
+  if (dependencies.blobs.empty() || bytes != kIndirectMarker) return bytes;
+  const NodeObject& owner = NodeBlob::from_pointer(dependencies.blobs.back()).get_owner();
+  const Value object = owner.get_type() == ObjectType::kSegment
+                           ? static_cast<const SegmentInstance&>(owner).get_first_object()
+                           : kFalse;
+  if (!BytevectorRef::matches(object)) throw DecodeError("an indirect encoding has no bytevector");
+  return get_bytes(BytevectorRef(object));
+}
+
+}  // namespace
+
+Dependencies encode_value(Heap& heap, Value value, Bytes& output, SendOptions options) {
+  const size_t start_offset = output.size();
+  Dependencies dependencies;
+  GraphCopy copy(make_send_policy(options));
+  const Value root = flatten_value(heap, copy, value, options.moves_large_graphs);
+  heap.charge_fuel(2 * copy.get_words().size());
+  try {
+    if (copy.get_cell_segment_count() <= kMaxCellSegmentCount) [[likely]] {
+      GraphWriter(output, dependencies, copy.get_findings().large_segments)
+          .write_graph({root, copy.get_words()});
+    } else {
+      write_with_merged_cell_contents(copy, root, output, dependencies);
+    }
+    if (output.size() - start_offset > kMaxInlineSize) {
+      copy.clear();
+      move_encoding_to_blob(output, start_offset, dependencies);
+    }
+  } catch (...) {
+    output.resize(start_offset);
+    throw;
+  }
+  return dependencies;
+}
+
+Payload encode_value(Heap& heap, Value value, SendOptions options) {
+  Payload payload;
+  payload.dependencies = encode_value(heap, value, payload.bytes, options);
+  return payload;
+}
+
+Payload encode_frozen(Value frozen) {
+  Payload payload;
+  GraphWriter(payload.bytes, payload.dependencies).write_graph({.root = frozen});
+  return payload;
+}
+
+MessagePtr decode_to_message(ByteView bytes, const Dependencies& dependencies) {
+  ByteReader input(resolve_encoding(bytes, dependencies));
+  GraphReader reader(input, dependencies, SegmentKind::kCopyOnWrite);
+  const FlatGraph graph = reader.read_graph();
+  return Message::create(graph, reader.get_mutable_segments());
+}
+
+Value decode_value(Heap& heap, const Payload& payload) {
+  return unpack_message(heap, *decode_to_message(payload));
+}
+
+Value decode_frozen(const Payload& payload, SegmentKind kind, std::string_view subject) {
+  ByteReader input(resolve_encoding(payload.bytes, payload.dependencies));
+  GraphReader reader(input, payload.dependencies, kind);
+  const Value root = freeze_flat_graph(reader.read_graph(), {}, kind, subject);
+  const SegmentInstance* segment = SegmentInstance::find_containing(root);
+  if (!subject.empty() && segment != nullptr && segment->get_kind() == kind &&
+      segment->get_subject() != subject) {
+    segment->set_subject(subject);
+  }
+  return root;
+}
+
+ContentHash compute_frozen_hash(Value frozen) {
+  Payload payload = encode_frozen(frozen);
+  ByteWriter writer(payload.bytes);
+  for (const BlobPtr& blob : payload.dependencies.blobs) writer.write_fixed(blob->get_hash());
+  return compute_content_hash(payload.bytes);
+}
+
+std::vector<Value> list_bound_objects(const Dependencies& dependencies) {
+  std::vector<Value> objects;
+  boost::unordered_flat_set<const void*> visited;
+  for (std::vector<Dependencies> pending = {dependencies}; !pending.empty();) {
+    const Dependencies next = std::move(pending.back());
+    pending.pop_back();
+    for (const BoundReference& reference : next.references) {
+      if (!visited.insert(reference.get()).second) continue;
+      objects.push_back(BoundObject::from_reference(reference).get_value());
+    }
+    for (const BlobPtr& blob : next.blobs) {
+      if (visited.insert(blob.get()).second) pending.push_back(blob->get_dependencies());
+    }
+  }
+  return objects;
+}
+
+}  // namespace alate

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/payload.h"
+#include "codec/message.h"
+#include "codec/segments/segment_kind.h"
+
+// Conversion between Values and Payloads. Every function is thread-safe. Those without a Heap must
+// run inside a built-in call or under the NodeLock, which the node collector waits for. The
+// decoders throw DecodeError for malformed bytes.
+
+namespace alate {
+
+/// Appends the encoding of `value`, by the rules of a send, to `output`, and returns what it refers
+/// to. May throw CollectionRequest (see SendOptions), or SchemeError for a value that cannot leave
+/// this node; `output` is then unchanged.
+Dependencies encode_value(Heap& heap, Value value, Bytes& output, SendOptions options = {});
+Payload encode_value(Heap& heap, Value value, SendOptions options = {});
+
+/// Encodes a shared pointer or non-pointer, such as a result of freeze_value, by reference: in a
+/// few bytes, with its segment as a dependency. It decodes to the node's one read-only copy.
+Payload encode_frozen(Value frozen);
+
+MessagePtr decode_to_message(ByteView bytes, const Dependencies& dependencies);
+inline MessagePtr decode_to_message(const Payload& payload) {
+  return decode_to_message(payload.bytes, payload.dependencies);
+}
+Value decode_value(Heap& heap, const Payload& payload);
+
+/// Decodes any payload to a shared pointer or non-pointer. Whatever would be mutable is put in a
+/// read-only segment, as by freeze_value. For a result of encode_frozen it takes constant time.
+Value decode_frozen(const Payload& payload, SegmentKind kind = SegmentKind::kFrozen,
+                    std::string_view subject = {});
+
+/// A hash of the content of a shared pointer or non-pointer. Values with the same structure that
+/// were frozen as kDataset have the same hash on every node.
+ContentHash compute_frozen_hash(Value frozen);
+
+/// The shared cells, ports, weak tables and proxies that a payload reaches, also through segments.
+std::vector<Value> list_bound_objects(const Dependencies& dependencies);
+
+}  // namespace alate

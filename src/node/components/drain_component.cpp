@@ -1,0 +1,167 @@
+#include "node/components/drain_component.h"
+
+#include <thread>
+
+#include "cluster/wire_format.h"
+#include "node/components/migration_component.h"
+#include "node/node_collector.h"
+#include "node/proxy/reference_component.h"
+#include "process/scheduler.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kDrainMethod = "drain";
+constexpr std::string_view kCollectMethod = "drain.collect";
+constexpr Duration kActiveInterval = 10ms;
+constexpr Duration kFinalInterval = 250ms;
+/// Bounds the memory of snapshots, and how long each process stays paused.
+constexpr size_t kMaxDepartureCount = 4096;
+/// Exports that only the departed processes used are released within this time.
+constexpr Duration kExportReleaseTimeout = 3s;
+constexpr Duration kCollectionInterval = 100ms;
+constexpr Duration kLeavingDuration = 300ms;
+constexpr Duration kLateArrivalTimeout = 2s;
+
+Bytes encode_status(const DrainStatus& status) {
+  Bytes bytes = encode_fields(status.is_blocked);
+  for (const std::string& line : status.remaining) ByteWriter(bytes).write_bytes(line);
+  return bytes;
+}
+
+DrainStatus decode_status(ByteView bytes) {
+  ByteReader reader(bytes);
+  DrainStatus status{.is_blocked = reader.read_byte() != 0};
+  while (!reader.is_at_end()) status.remaining.emplace_back(reader.read_bytes());
+  return status;
+}
+
+}  // namespace
+
+DrainComponent::DrainComponent(Node& node) : node_(node) {
+  node.get_requests().register_method(
+      std::string(kDrainMethod), [this](ReplyAddress address, ByteView request) {
+        set_draining(ByteReader(request).read_byte() != 0);
+        node_.get_requests().send_reply(address, encode_status(status_));
+      });
+  node.get_requests().register_method(
+      std::string(kCollectMethod), [this](ReplyAddress address, ByteView) {
+        node_.get_component<NodeCollector>().request_cycle(
+            [this, address] { node_.get_requests().send_reply(address, {}); });
+      });
+}
+
+void DrainComponent::request_drain(NodeId server, bool is_draining,
+                                   std::function<void(std::optional<DrainStatus>)> callback) {
+  node_.get_requests().send_request(
+      server, kDrainMethod, encode_fields(is_draining),
+      [callback = std::move(callback)](std::optional<ByteView> reply) {
+        callback(reply ? std::optional(decode_status(*reply)) : std::nullopt);
+      });
+}
+
+void DrainComponent::set_draining(bool is_draining) {
+  if (node_.get_membership().get_self().is_draining != is_draining) {
+    node_.get_membership().set_draining(is_draining);
+    unvisited_pids_.clear();
+    last_progress_time_ = node_.get_endpoint().get_now();
+  } else if (!status_.is_final()) {
+    return;  // Only a final status may be stale.
+  }
+  node_.get_endpoint().cancel_timer(timer_);
+  status_ = {};
+  if (is_draining) continue_drain();
+}
+
+void DrainComponent::continue_drain() {
+  Endpoint& endpoint = node_.get_endpoint();
+  const std::vector<NodeId> destinations = list_destinations();
+  if (!destinations.empty()) evict_processes(destinations);
+
+  const bool was_complete = std::exchange(status_, {}).remaining.empty();
+  if (const size_t count = node_.get_scheduler().get_stats().process_count; count > 0) {
+    status_.remaining.push_back(std::to_string(count) + (count == 1 ? " process" : " processes"));
+  }
+  std::vector<std::string> immovable;
+  endpoint.for_each_service([&](Service& service) {
+    service.continue_drain(service.can_move_state() ? status_.remaining : immovable);
+  });
+  if (!status_.remaining.empty()) last_progress_time_ = endpoint.get_now();
+  status_.remaining.insert(status_.remaining.end(), immovable.begin(), immovable.end());
+  // A new version makes senders discard the lookups that they made during the drain.
+  if (!was_complete && status_.remaining.empty()) node_.get_membership().publish_self();
+  status_.is_blocked =
+      destinations.empty() || endpoint.get_now() - last_progress_time_ > kExportReleaseTimeout;
+  if (!immovable.empty() && immovable.size() == status_.remaining.size() && !status_.is_blocked)
+    collect_remote_proxies();
+  timer_ = endpoint.start_timer(status_.is_final() ? kFinalInterval : kActiveInterval,
+                                [this] { continue_drain(); });
+}
+
+/// The holders' periodic collections can take longer than kExportReleaseTimeout.
+void DrainComponent::collect_remote_proxies() {
+  for (const NodeId holder :
+       node_.get_component<ReferenceComponent>().get_service().list_holders()) {
+    if (!collecting_holders_.insert(holder).second) continue;
+    node_.get_requests().send_request(
+        holder, kCollectMethod, {}, [this, holder](std::optional<ByteView>) {
+          node_.get_endpoint().start_timer(kCollectionInterval,
+                                           [this, holder] { collecting_holders_.erase(holder); });
+        });
+  }
+}
+
+std::vector<NodeId> DrainComponent::list_destinations() {
+  std::vector<NodeId> destinations;
+  const Membership& membership = node_.get_membership();
+  for (const Member* server : membership.get_servers()) {
+    if (!server->is_draining && !membership.is_down(server->id)) destinations.push_back(server->id);
+  }
+  return destinations;
+}
+
+void DrainComponent::evict_processes(const std::vector<NodeId>& destinations) {
+  Migration& migration = node_.get_component<MigrationComponent>().get_migration();
+  if (unvisited_pids_.empty()) {
+    for (const auto& [pid, is_migratable] : node_.get_scheduler().list_processes()) {
+      if (is_migratable) unvisited_pids_.push_back(get_global_id(pid));
+    }
+  }
+  while (!unvisited_pids_.empty() && migration.get_departure_count() < kMaxDepartureCount) {
+    const size_t index = node_.get_endpoint().generate_random() % destinations.size();
+    migration.evict_process(unvisited_pids_.back(), destinations[index]);
+    unvisited_pids_.pop_back();
+  }
+}
+
+DrainStatus drain_node(Node& node, Duration timeout) {
+  auto& drain = node.get_component<DrainComponent>();
+  DrainStatus status;
+  const auto is_final = [&] {
+    drain.set_draining(true);
+    status = drain.get_status();
+    return status.is_final();
+  };
+  wait_until(is_final, timeout);
+  return status;
+}
+
+void redirect_senders(Node& node) {
+  bool is_drained = false;
+  {
+    const NodeLock lock;
+    const Member& self = node.get_membership().get_self();
+    const Migration& migration = node.get_component<MigrationComponent>().get_migration();
+    const DrainStatus& status = node.get_component<DrainComponent>().get_status();
+    is_drained = self.is_draining && status.remaining.empty() && !status.is_blocked;
+    if (self.is_client || (!is_drained && !migration.has_committed_departure())) return;
+    node.get_membership().leave_cluster();
+  }
+  std::this_thread::sleep_for(kLeavingDuration);
+  if (is_drained) drain_node(node, kLateArrivalTimeout);
+}
+
+}  // namespace alate

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/channel/endpoint.h"
+#include "node/node.h"
+
+namespace alate {
+
+struct DrainStatus {
+  /// One line per kind of state that is still on the node. Empty when the drain is complete.
+  std::vector<std::string> remaining;
+  /// Waiting will not help: what remains cannot move, or no other server can take it.
+  bool is_blocked = false;
+
+  bool is_final() const { return remaining.empty() || is_blocked; }
+};
+
+/// Empties a server: stops placement there, then keeps moving away its processes and whatever the
+/// other services hold, until it is undrained. Needs the NodeLock.
+class DrainComponent {
+ public:
+  explicit DrainComponent(Node& node);
+
+  void set_draining(bool is_draining);
+  const DrainStatus& get_status() const { return status_; }
+
+  /// Applies set_draining() at `server`, and calls `callback` with its status, or with nothing if
+  /// it is down. Repeat the call to follow the progress.
+  void request_drain(NodeId server, bool is_draining,
+                     std::function<void(std::optional<DrainStatus>)> callback);
+
+ private:
+  void continue_drain();
+  void collect_remote_proxies();
+  std::vector<NodeId> list_destinations();
+  void evict_processes(const std::vector<NodeId>& destinations);
+
+  Node& node_;
+  DrainStatus status_;
+  std::set<NodeId> collecting_holders_;
+  TimerId timer_;
+  Instant last_progress_time_;
+  std::vector<GlobalId> unvisited_pids_;
+};
+
+/// Drains this node, blocking for at most `timeout`. Not for a worker thread.
+DrainStatus drain_node(Node& node, Duration timeout);
+
+/// Before a server that has been drained or left by processes exits: makes other nodes stop using
+/// it, and blocks briefly to answer what they have already sent. Not for a worker thread.
+void redirect_senders(Node& node);
+
+}  // namespace alate

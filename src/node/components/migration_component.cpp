@@ -1,0 +1,93 @@
+#include "node/components/migration_component.h"
+
+#include "base/log.h"
+#include "cluster/transfer/transfer.h"
+#include "codec/wire/wire.h"
+#include "node/components/signal_component.h"
+#include "node/components/signal_conversion.h"
+#include "node/components/statistics_component.h"
+#include "node/components/task_component.h"
+#include "node/components/transfer_component.h"
+#include "process/snapshot.h"
+#include "process/workers/worker.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+std::optional<Payload> encode_snapshot(const ProcessSnapshot& snapshot) {
+  Payload payload;
+  ByteWriter writer(payload.bytes);
+  write_owner_id(writer, snapshot.owner);
+  writer.write_byte(get_current_owner().may_cause_effects());
+  try {
+    payload.dependencies = encode_value(Worker::get_current().get_heap(), snapshot.state,
+                                        payload.bytes, kMigrationOptions);
+  } catch (const SchemeError& error) {
+    log_warning("snapshot_failed", {{"reason", error.message}});
+    return std::nullopt;
+  }
+  return payload;
+}
+
+PauseOutcome convert_to_pause_outcome(PauseStatus status) {
+  if (status == PauseStatus::kPaused) return PauseOutcome::kPaused;
+  return status == PauseStatus::kNoProcess ? PauseOutcome::kNoProcess
+                                           : PauseOutcome::kNotMigratable;
+}
+
+}  // namespace
+
+MigrationComponent::MigrationComponent(Node& node)
+    : migration_(node.get_endpoint(), node.get_membership(),
+                 node.get_component<SignalComponent>().get_router(),
+                 node.get_component<SignalComponent>(), *this) {
+  node.get_component<SignalComponent>().set_exit_listener(
+      [this](GlobalId pid) { migration_.handle_process_exit(pid); });
+  node.get_component<TransferComponent>().get_transfer().add_ready_listener(
+      [this](NodeId) { migration_.handle_dependencies_ready(); });
+  node.get_component<StatisticsComponent>().add_statistic(
+      "migrations-received", [this] { return migration_.get_arrival_count(); });
+}
+
+void MigrationComponent::pause_process(GlobalId pid) {
+  alate::pause_process(make_pid(pid), [this, pid](PauseStatus status) {
+    const NodeLock lock;
+    migration_.handle_pause(pid, convert_to_pause_outcome(status));
+  });
+}
+
+void MigrationComponent::snapshot_process(GlobalId pid) {
+  alate::snapshot_process(make_pid(pid), [this, pid](const ProcessSnapshot& snapshot) {
+    // After an abort the process has a route to withdraw when it exits.
+    Worker::get_current().get_process().flags.has_used_transport = true;
+    std::optional<Payload> payload = encode_snapshot(snapshot);
+    const NodeLock lock;
+    std::vector<RoutedSignal> watches;
+    for (const Signal& watch : list_watches(make_pid(pid))) {
+      watches.push_back(convert_to_routed_signal(watch));
+    }
+    migration_.handle_snapshot(pid, std::move(payload), std::move(watches));
+  });
+}
+
+void MigrationComponent::resume_process(GlobalId pid) { alate::resume_process(make_pid(pid)); }
+
+void MigrationComponent::remove_process(GlobalId pid) { remove_migrated_process(make_pid(pid)); }
+
+void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) {
+  ByteReader reader(snapshot.bytes);
+  const OwnerPtr owner = get_scheduler().intern_owner(read_owner_id(reader));
+  // A task's claim moves with its processes, because the node that granted it may be gone.
+  if (reader.read_byte() == 0) {
+    get_task_component().add_remote_process(owner, pid);
+  } else if (!owner->may_cause_effects()) {
+    get_scheduler().permit_effects(*owner);
+  }
+  alate::restore_process(make_pid(pid), owner->get_id(),
+                         decode_to_message(reader.get_remaining(), snapshot.dependencies));
+}
+
+void MigrationComponent::handle_departed_exit(GlobalId pid) { unregister_names(make_pid(pid)); }
+
+}  // namespace alate

@@ -1,0 +1,269 @@
+#include "node/components/signal_component.h"
+
+#include "cluster/transfer/transfer.h"
+#include "cluster/wire_format.h"
+#include "codec/wire/wire.h"
+#include "node/components/signal_conversion.h"
+#include "node/components/task_component.h"
+#include "node/components/transfer_component.h"
+#include "node/event_loop.h"
+#include "process/snapshot.h"
+#include "process/workers/worker.h"
+#include "value/identity.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+constexpr std::string_view kWhereisMethod = "whereis";
+
+/// An empty buffer that this thread reuses, so that encoding a message allocates nothing.
+Bytes& get_encoding_buffer() {
+  constexpr size_t kMaxRetainedCapacity = 256 << 10;
+  thread_local Bytes buffer;
+  buffer.clear();
+  if (buffer.capacity() > kMaxRetainedCapacity) buffer.shrink_to_fit();
+  return buffer;
+}
+
+/// Consecutive plain messages from the running process to one target. From the third on, a worker
+/// collects them here and takes the node's lock once for all, while Worker::has_buffered_signals.
+struct MessageBurst {
+  static constexpr size_t kMaxSize = 4 << 10;
+
+  bool is_continued_by(const Signal& next) const {
+    return next.kind == SignalKind::kMessage && next.target == signal.target &&
+           next.sender == signal.sender && next.is_loss_silent == signal.is_loss_silent;
+  }
+
+  Signal signal{.sender = kFalse, .target = kFalse};
+  uint64_t activation = 0;
+  Bytes payloads;
+};
+
+MessageBurst& get_message_burst() {
+  thread_local MessageBurst burst;
+  return burst;
+}
+
+SendStatus convert_to_send_status(SendResult result) {
+  if (result.status == SendResult::kSent) return SendStatus::kSent;
+  return result.status == SendResult::kBlocked ? SendStatus::kBufferFull : SendStatus::kNodeDown;
+}
+
+Answer make_whereis_answer(std::optional<ByteView> reply) {
+  if (!reply) return {.failure = SignalFailure::kNodeDownNotApplied};
+  const auto pid = ByteReader(*reply).read_fixed<GlobalId>();
+  return {.message = make_message(pid.node == kNoNode ? kFalse : make_pid(pid))};
+}
+
+}  // namespace
+
+SignalComponent::SignalComponent(Node& node)
+    : node_(node),
+      event_loop_(node.get_event_loop()),
+      scheduler_(node.get_scheduler()),
+      transfer_(node.get_component<TransferComponent>().get_transfer()),
+      router_(node.get_endpoint(), node.get_membership(), node.get_requests(), *this) {
+  scheduler_.set_transport(this);
+  transfer_.add_ready_listener([this](NodeId) { router_.handle_dependencies_ready(); });
+  node.get_requests().register_method(
+      Bytes(kWhereisMethod), [this](ReplyAddress address, ByteView name) {
+        const Value pid = scheduler_.find_name(intern_symbol(name));
+        node_.get_requests().send_reply(
+            address, encode_fields(pid.is_pid() ? get_global_id(pid) : GlobalId()));
+      });
+}
+
+SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
+  // No bytes stand for #f. The signals that a delivery sends have no other payload, so they leave
+  // the buffer of the signal being delivered alone, and need no heap.
+  ByteView bytes;
+  Dependencies dependencies;
+  if (!payload.is_false()) {
+    Bytes& buffer = get_encoding_buffer();
+    dependencies = encode_value(Worker::get_current().get_heap(), payload, buffer);
+    bytes = buffer;
+  }
+  Worker* worker = Worker::find_current();
+  MessageBurst& burst = get_message_burst();
+  const bool is_repeated = burst.is_continued_by(signal) && dependencies.is_empty();
+  if (is_repeated && worker->has_buffered_signals &&
+      burst.payloads.size() + bytes.size() <= MessageBurst::kMaxSize) {
+    ByteWriter(burst.payloads).write_bytes(bytes);
+    return SendStatus::kSent;
+  }
+
+  const RoutedSignal routed = convert_to_routed_signal(signal);
+  const std::lock_guard lock(event_loop_);
+  flush_signals();
+  const SendStatus status =
+      convert_to_send_status(router_.send_signal(routed, bytes, dependencies));
+  if (status != SendStatus::kSent || signal.kind != SignalKind::kMessage) return status;
+  burst.signal = signal;
+  const uint64_t activation = worker->get_activation_count();
+  if (std::exchange(burst.activation, activation) == activation && is_repeated) {
+    router_.begin_burst(routed.target);
+    worker->has_buffered_signals = true;
+  }
+  return status;
+}
+
+void SignalComponent::flush_signals() {
+  Worker* worker = Worker::find_current();
+  if (worker == nullptr || !std::exchange(worker->has_buffered_signals, false)) return;
+  MessageBurst& burst = get_message_burst();
+  const std::lock_guard lock(event_loop_);
+  router_.end_burst(convert_to_routed_signal(burst.signal), burst.payloads);
+  burst.payloads.clear();
+}
+
+RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Value parent,
+                                                           const OwnerId& owner, Value start,
+                                                           const Signal* watch) {
+  thread_local Bytes encoded_owner;
+  encoded_owner.clear();
+  ByteWriter owner_writer(encoded_owner);
+  write_owner_id(owner_writer, owner);
+  Bytes& buffer = get_encoding_buffer();
+  ByteWriter writer(buffer);
+  writer.write_bytes(encoded_owner);
+  if (owner.is_task()) writer.write_fixed(peek_child_lineage());
+  const Dependencies dependencies =
+      encode_value(Worker::get_current().get_heap(), start, buffer, kSpawnOptions);
+
+  RoutedSignal signal{.kind = SignalKind::kSpawn, .sender = get_global_id(parent)};
+  if (watch != nullptr && watch->kind == SignalKind::kLink) {
+    signal.kind = SignalKind::kSpawnLink;
+  } else if (watch != nullptr) {
+    signal.kind = SignalKind::kSpawnMonitor;
+    signal.ref = get_global_id(watch->ref);
+  }
+  const std::lock_guard lock(event_loop_);
+  const SendResult result =
+      router_.send_spawn(node_.find_node(get_symbol_name(node_name)), signal, buffer, dependencies);
+  if (result.status != SendResult::kSent) return {convert_to_send_status(result), kFalse};
+  if (owner.is_task()) {
+    take_child_lineage();
+    get_task_component().add_remote_process(get_current_owner().shared_from_this(), signal.target);
+  }
+  return {SendStatus::kSent, make_pid(signal.target)};
+}
+
+void SignalComponent::monitor_node(Value watcher, Value ref, Value node_name) {
+  const NodeLock lock;
+  router_.monitor_node(get_global_id(watcher), get_global_id(ref),
+                       node_.find_node(get_symbol_name(node_name)));
+}
+
+void SignalComponent::demonitor_node(Value ref) {
+  const NodeLock lock;
+  router_.demonitor_node(get_global_id(get_current_pid()), get_global_id(ref));
+}
+
+void SignalComponent::find_remote_name(Value requester, Value ref, Value node_name, Value name) {
+  const NodeLock lock;
+  const RequestToken token{requester, ref};
+  const auto complete = [token](std::optional<ByteView> reply) {
+    token.complete(make_whereis_answer(reply));
+  };
+  const NodeId peer = node_.find_node(get_symbol_name(node_name));
+  if (node_.get_membership().is_down(peer)) return complete(std::nullopt);
+  node_.get_requests().send_request(peer, kWhereisMethod, Symbol::from_value(name).get_key(),
+                                    complete);
+}
+
+std::string SignalComponent::find_node_name(Value pid) {
+  const std::lock_guard lock(event_loop_);
+  return node_.get_node_name(router_.get_route(get_global_id(pid)).node);
+}
+
+void SignalComponent::clear_loss_mark(Value sender, Value target) {
+  const NodeLock lock;
+  flush_signals();
+  router_.clear_loss_mark(get_global_id(sender), get_global_id(target));
+}
+
+void SignalComponent::handle_process_exit(Value pid) {
+  const GlobalId id = get_global_id(pid);
+  const std::lock_guard lock(event_loop_);
+  router_.remove_sender(id);
+  exit_listener_(id);
+}
+
+bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
+                                     const Dependencies& dependencies) {
+  MessagePtr message;
+  if (!bytes.empty()) {
+    message = signal.kind == SignalKind::kResult
+                  ? make_message(intern_node_name(ByteReader(bytes).read_fixed<NodeId>()))
+                  : decode_to_message(bytes, dependencies);
+  }
+  // The router freezes a process before the scheduler does, so kRetry does not occur.
+  return scheduler_.deliver_signal(convert_to_local_signal(signal), std::move(message)) ==
+         DeliveryStatus::kDelivered;
+}
+
+void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,
+                                    const Dependencies& dependencies,
+                                    bool accepts_direct_delivery) {
+  ByteReader reader(bytes);
+  Signal watch = convert_to_local_signal(signal);
+  watch.kind = starts_link(signal.kind) ? SignalKind::kLink : SignalKind::kMonitor;
+  SpawnOptions options{.owner = intern_owner(reader.read_bytes()),
+                       .pid = watch.target,
+                       .watch = starts_watch(signal.kind) ? &watch : nullptr,
+                       .accepts_direct_delivery = accepts_direct_delivery};
+  if (options.owner->get_id().is_task()) {
+    options.lineage = reader.read_fixed<uint64_t>();
+    get_task_component().add_remote_process(options.owner, signal.sender);
+  }
+  scheduler_.spawn_process(decode_to_message(reader.get_remaining(), dependencies),
+                           std::move(options));
+}
+
+OwnerPtr SignalComponent::intern_owner(ByteView encoded_owner) {
+  OwnerPtr owner = encoded_owner == last_encoded_owner_ ? last_owner_.lock() : nullptr;
+  if (owner != nullptr) return owner;
+  ByteReader reader(encoded_owner);
+  last_owner_ = owner = scheduler_.intern_owner(read_owner_id(reader));
+  last_encoded_owner_ = encoded_owner;
+  return owner;
+}
+
+bool SignalComponent::has_process(GlobalId pid) { return scheduler_.has_process(make_pid(pid)); }
+
+bool SignalComponent::is_watch_held(const RoutedSignal& watch) {
+  return has_watch(make_pid(watch.sender),
+                   starts_link(watch.kind) ? make_pid(watch.target) : make_ref(watch.ref));
+}
+
+void SignalComponent::wake_sender(GlobalId sender) { scheduler_.wake_process(make_pid(sender)); }
+
+void SignalComponent::report_loss(GlobalId sender, GlobalId target, NodeId node) {
+  scheduler_.report_loss(make_pid(sender), make_pid(target), intern_node_name(node));
+}
+
+void SignalComponent::set_direct_delivery(GlobalId pid, bool is_enabled) {
+  alate::set_direct_delivery(make_pid(pid), is_enabled);
+}
+
+uint64_t SignalComponent::lease_serials(uint32_t count) { return scheduler_.lease_serials(count); }
+
+bool SignalComponent::prepare_dependencies(NodeId node, const Dependencies& dependencies) {
+  return transfer_.prepare_dependencies(node, dependencies);
+}
+
+Bytes SignalComponent::encode_dependencies(NodeId node, const Dependencies& dependencies) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  transfer_.write_dependencies(writer, node, dependencies);
+  return bytes;
+}
+
+Dependencies SignalComponent::decode_dependencies(NodeId source, ByteView bytes) {
+  ByteReader reader(bytes);
+  return transfer_.read_dependencies(reader, source);
+}
+
+}  // namespace alate

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cluster/routing/signal_router.h"
+#include "node/node.h"
+#include "process/scheduler.h"
+
+namespace alate {
+
+class Transfer;
+
+/// Carries the scheduler's signals through the SignalRouter: encodes them on the sending worker,
+/// and decodes them into mailboxes on the polling thread.
+class SignalComponent final : public RemoteTransport, public SignalHost {
+ public:
+  explicit SignalComponent(Node& node);
+
+  /// The result needs the NodeLock.
+  SignalRouter& get_router() { return router_; }
+  /// `listener` is called under the NodeLock for each exit that the transport is told of.
+  void set_exit_listener(std::function<void(GlobalId)> listener) {
+    exit_listener_ = std::move(listener);
+  }
+
+  SendStatus send_signal(const Signal& signal, Value payload) override;
+  void flush_signals() override;
+  SpawnResult spawn_remote(Value node_name, Value parent, const OwnerId& owner, Value start,
+                           const Signal* watch) override;
+  void monitor_node(Value watcher, Value ref, Value node_name) override;
+  void demonitor_node(Value ref) override;
+  void find_remote_name(Value requester, Value ref, Value node_name, Value name) override;
+  std::string find_node_name(Value pid) override;
+  void clear_loss_mark(Value sender, Value target) override;
+  void handle_process_exit(Value pid) override;
+
+  bool deliver_signal(const RoutedSignal& signal, ByteView bytes,
+                      const Dependencies& dependencies) override;
+  void spawn_process(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies,
+                     bool accepts_direct_delivery) override;
+  bool has_process(GlobalId pid) override;
+  bool is_watch_held(const RoutedSignal& watch) override;
+  void wake_sender(GlobalId sender) override;
+  void report_loss(GlobalId sender, GlobalId target, NodeId node) override;
+  void set_direct_delivery(GlobalId pid, bool is_enabled) override;
+  uint64_t lease_serials(uint32_t count) override;
+  bool prepare_dependencies(NodeId node, const Dependencies& dependencies) override;
+  Bytes encode_dependencies(NodeId node, const Dependencies& dependencies) override;
+  Dependencies decode_dependencies(NodeId source, ByteView bytes) override;
+
+ private:
+  OwnerPtr intern_owner(ByteView encoded_owner);
+
+  Node& node_;
+  EventLoop& event_loop_;
+  Scheduler& scheduler_;
+  Transfer& transfer_;
+  SignalRouter router_;
+  std::function<void(GlobalId)> exit_listener_;
+  // Consecutive spawns usually have one owner.
+  Bytes last_encoded_owner_;
+  std::weak_ptr<Owner> last_owner_;
+};
+
+}  // namespace alate

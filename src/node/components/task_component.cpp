@@ -1,0 +1,176 @@
+#include "node/components/task_component.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "bytecode/named_procedure.h"
+#include "codec/segments/segment_memory.h"
+#include "codec/wire/wire.h"
+#include "heap/condition.h"
+#include "node/components/transfer_component.h"
+#include "objects/console_port.h"
+#include "process/workers/worker.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+AttemptId get_attempt_id(const OwnerId& owner) { return {owner.task, owner.attempt}; }
+
+class OwnedProcesses final : public AttemptProcesses {
+ public:
+  explicit OwnedProcesses(OwnerPtr owner) : owner_(std::move(owner)) {}
+
+  void permit_effects() override { get_scheduler().permit_effects(*owner_); }
+  void kill_processes() override { get_scheduler().kill_owner(*owner_); }
+
+ private:
+  OwnerPtr owner_;
+};
+
+std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value value) {
+  if (kind == ExitKind::kKilled) return {ResultKind::kKilled, {}};
+  if (kind == ExitKind::kMemoryLimit) {
+    value = make_condition(
+        heap, {ErrorKind::kLimit, "the task exceeded its client's share of --max-memory"});
+  }
+  return {kind == ExitKind::kReturned ? ResultKind::kReturned : ResultKind::kRaised,
+          encode_value(heap, value, {.moves_large_graphs = false})};
+}
+
+}  // namespace
+
+Bytes encode_task_context(const OwnerId& owner) {
+  Bytes context;
+  ByteWriter writer(context);
+  write_owner_id(writer, owner);
+  return context;
+}
+
+TaskComponent::TaskComponent(Node& node)
+    : scheduler_(node.get_scheduler()),
+      payload_requests_(node.get_endpoint(), node.get_requests(),
+                        node.get_component<TransferComponent>().get_transfer()),
+      directory_(node.get_endpoint(), node.get_membership(), node.get_requests()),
+      locator_(node.get_endpoint(), directory_),
+      services_{node.get_endpoint(),
+                node.get_membership(),
+                node.get_requests(),
+                node.get_component<TransferComponent>().get_transfer(),
+                payload_requests_,
+                directory_,
+                locator_},
+      datasets_(services_),
+      groups_(node.get_endpoint(), directory_),
+      dispatcher_(services_),
+      executor_(services_, dispatcher_, datasets_, *this),
+      job_keeper_(services_, dispatcher_),
+      job_client_(services_) {
+  datasets_.set_memory_limit(get_segment_memory_limit());
+  scheduler_.set_claim_handler([this](const OwnerPtr& owner) {
+    const NodeLock lock;
+    join_attempt(owner);
+    executor_.request_claim(get_attempt_id(owner->get_id()));
+  });
+  get_runtime().rejoin_group = [this](const std::string& name) {
+    const NodeLock lock;
+    set_group_membership(name, true, [] {});
+  };
+}
+
+void TaskComponent::set_group_membership(const std::string& name, bool is_member,
+                                         std::function<void()> on_done) {
+  const GlobalId pid = get_global_id(get_current_pid());
+  auto& names = Worker::get_current().get_process().get_extension().group_names;
+  if (!names) {
+    names = std::make_unique<std::set<std::string>>();
+    add_exit_handler([this, pid, &joined_names = *names] {
+      const NodeLock lock;
+      for (const std::string& joined : joined_names)
+        groups_.set_membership(joined, pid, false, [] {});
+    });
+  }
+  names->erase(name);
+  if (is_member) names->insert(name);
+  groups_.set_membership(name, pid, is_member, std::move(on_done));
+}
+
+void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& caller) {
+  const OwnerId& owner = caller->get_id();
+  group->context = encode_task_context(owner);
+  group->shared_counts = job_keeper_.find_progress(owner.job);
+  if (owner.is_task()) group->parent = get_attempt_id(owner);
+  if (!caller->may_cause_effects()) {
+    join_attempt(caller);
+    group->request_parent_claim = [this, id = *group->parent] { executor_.request_claim(id); };
+  }
+  dispatcher_.submit_group(group);
+  if (caller->is_killed()) dispatcher_.cancel_group(group);
+}
+
+void TaskComponent::add_remote_process(const OwnerPtr& owner, GlobalId pid) {
+  if (!owner->may_cause_effects()) owner->add_remote_process(pid);
+  join_attempt(owner);
+}
+
+void TaskComponent::join_attempt(const OwnerPtr& owner) {
+  if (owner->may_cause_effects() || owner->is_killed()) return;
+  executor_.join_attempt(get_attempt_id(owner->get_id()), std::make_unique<OwnedProcesses>(owner));
+}
+
+std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest request,
+                                                               bool is_permitted) {
+  static const Value kEntryPoint = find_named_procedure("%run-task").value();
+  ByteReader reader(request.batch->context);
+  OwnerId id = read_owner_id(reader);
+  id.task = request.id.task;
+  id.attempt = request.id.number;
+  OwnerPtr owner = scheduler_.intern_owner(id);
+  if (is_permitted) scheduler_.permit_effects(*owner);
+  SpawnOptions options{.owner = owner, .lineage = request.lineage};
+  options.on_exit = [this, owner](ExitKind kind, Value value) {
+    handle_attempt_exit(*owner, kind, value);
+  };
+  options.attachment = std::make_shared<AttemptRequest>(std::move(request));
+  scheduler_.spawn_process(make_message(kEntryPoint), std::move(options));
+  return std::make_unique<OwnedProcesses>(std::move(owner));
+}
+
+void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value value) {
+  auto [result_kind, result] = encode_result(Worker::get_current().get_heap(), kind, value);
+  const NodeLock lock;
+  executor_.complete_attempt(get_attempt_id(owner.get_id()), result_kind, std::move(result),
+                             owner.get_process_count() > 1);
+}
+
+void TaskComponent::kill_untracked_attempt(const AttemptId& id) {
+  scheduler_.kill_owners([&](const OwnerId& owner) { return get_attempt_id(owner) == id; });
+}
+
+uint8_t TaskComponent::get_load() {
+  const size_t thread_count = services_.membership.get_self().thread_count;
+  return kFullLoad * std::min(scheduler_.get_runnable_count(), thread_count) / thread_count;
+}
+
+// A port's sink may not take the NodeLock, so the keeper reads the text from a buffer.
+Value TaskComponent::create_job_log_port(const std::string& name) {
+  struct LogBuffer {
+    std::mutex mutex;
+    std::string text;
+  };
+  const auto buffer = std::make_shared<LogBuffer>();
+  job_keeper_.set_log_source(name, [buffer] {
+    const std::lock_guard guard(buffer->mutex);
+    return std::exchange(buffer->text, {});
+  });
+  const auto append_text = [weak_buffer = std::weak_ptr(buffer)](std::string_view text) {
+    if (const auto open_buffer = weak_buffer.lock()) {
+      const std::lock_guard guard(open_buffer->mutex);
+      open_buffer->text += text;
+    }
+  };
+  return (new ConsolePort(append_text, "job-log"))->get_value();
+}
+
+}  // namespace alate

@@ -1,0 +1,36 @@
+#include "node/components/transfer_component.h"
+
+#include "codec/wire/blob_assembly.h"
+#include "codec/wire/node_blob.h"
+#include "node/node.h"
+#include "node/proxy/reference_component.h"
+
+namespace alate {
+
+TransferComponent::TransferComponent(Node& node)
+    : references_(node.get_component<ReferenceComponent>().get_service()),
+      transfer_(node.get_endpoint(), node.get_membership(), *this) {}
+
+BlobPtr TransferComponent::find_blob(const ContentHash& hash) {
+  return NodeBlob::find_published(hash);
+}
+
+bool TransferComponent::contains_blob(const ContentHash& hash) {
+  return NodeBlob::is_published(hash);
+}
+
+std::unique_ptr<BlobAssembler> TransferComponent::begin_blob(const ContentHash& hash,
+                                                             const BlobManifest& manifest) {
+  return make_blob_assembler(hash, manifest);
+}
+
+void TransferComponent::write_reference(ByteWriter& writer, NodeId destination,
+                                        const BoundReference& reference) {
+  references_.write_reference(writer, destination, reference);
+}
+
+BoundReference TransferComponent::read_reference(ByteReader& reader, NodeId source) {
+  return references_.read_reference(reader, source);
+}
+
+}  // namespace alate

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "process/workers/worker.h"
+
+namespace alate {
+
+/// `spawn` raises a limit error above this Account::get_memory_pressure, before any process is
+/// killed for the account's size.
+inline constexpr double kMaxSpawnPressure = 0.8;
+/// A process whose parent cannot be told exits with `memory-limit` above this, instead of running.
+inline constexpr double kMaxRemoteSpawnPressure = 0.95;
+
+/// Makes the locked `process` exit with `memory-limit`.
+void request_memory_exit(Runtime& runtime, Process& process);
+
+/// Called when the worker's process has grown and its account is over its limit. Makes the
+/// account's largest processes collect their heaps, and exit with `memory-limit` if that is not
+/// enough. A task's root process or a client's main process first gets a limit error instead.
+void enforce_memory_quota(Worker& worker);
+
+/// Charges `uncharged_shared_bytes` to the worker's process. Stops it, as above, if its account is
+/// the main allocator and the node's resident memory exceeds --max-memory.
+void enforce_shared_quota(Worker& worker);
+inline constexpr size_t kMaxUnchargedSharedBytes = 256 << 10;
+
+/// Raises a limit error in the locked `process` if it is a root, and otherwise ends it.
+void stop_process(Runtime& runtime, Process& process, const char* message);
+
+}  // namespace alate

@@ -1,0 +1,41 @@
+#include "process/accounting/usage_meter.h"
+
+#include <utility>
+
+#include "base/resource_usage.h"
+
+namespace alate {
+
+void UsageMeter::switch_account(Account* account, Instant now) {
+  flush_usage(now);
+  account_ = account != nullptr ? account->shared_from_this() : nullptr;
+  if (account_) flush_memory();
+}
+
+void UsageMeter::flush_usage(Instant now) {
+  const Duration elapsed = now - std::exchange(last_flush_, now);
+  if (!account_) return;
+  account_->charge_cpu(exclude_preempted_time(elapsed));
+  account_->count_messages(get_message_count() - flushed_message_count_);
+  flushed_message_count_ = get_message_count();
+  flush_memory();
+}
+
+// A worker flushes about every 100 us, so a much longer interval is a long builtin or a preemption
+// by the OS. Only then is the thread's CPU clock worth its system call.
+Duration UsageMeter::exclude_preempted_time(Duration elapsed) {
+  if (elapsed < std::chrono::microseconds(500)) {
+    estimated_thread_time_ += elapsed;
+    return elapsed;
+  }
+  const Duration thread_time = get_thread_cpu_time();
+  return std::clamp(thread_time - std::exchange(estimated_thread_time_, thread_time),
+                    Duration::zero(), elapsed);
+}
+
+void UsageMeter::flush_memory() {
+  if (pending_bytes_ != 0) account_->charge_memory(std::exchange(pending_bytes_, 0));
+  memory_pressure_ = account_->get_memory_pressure();
+}
+
+}  // namespace alate

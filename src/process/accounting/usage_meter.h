@@ -1,0 +1,53 @@
+#pragma once
+
+#include "process/accounting/account.h"
+
+namespace alate {
+
+/// Accumulates what one worker uses for its current account, so that an activation reads no clock
+/// and writes no shared counter. Only the getters of the counts are thread-safe.
+class UsageMeter {
+ public:
+  /// Null while the worker is idle.
+  Account* get_account() const { return account_.get(); }
+  void switch_account(Account* account, Instant now);
+  /// Adds what has accumulated to the account.
+  void flush_usage(Instant now);
+
+  void charge_memory(Account& account, int64_t byte_count) {
+    if (&account != get_account()) return account.charge_memory(byte_count);
+    pending_bytes_ += byte_count;
+    if (std::abs(pending_bytes_) > kMaxPendingBytes) flush_memory();
+  }
+  /// Account::get_memory_pressure as of the last flush.
+  double get_memory_pressure() const { return memory_pressure_; }
+  void flush_memory();
+
+  void count_message() { increment_count(message_count_); }
+  void count_spawn() { increment_count(spawn_count_); }
+  void count_exit() { increment_count(exit_count_); }
+  uint64_t get_message_count() const { return message_count_.load(std::memory_order_relaxed); }
+  uint64_t get_spawn_count() const { return spawn_count_.load(std::memory_order_relaxed); }
+  uint64_t get_exit_count() const { return exit_count_.load(std::memory_order_acquire); }
+
+ private:
+  static constexpr int64_t kMaxPendingBytes = 64 << 10;
+
+  static void increment_count(std::atomic<uint64_t>& count) {
+    count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+  }
+
+  Duration exclude_preempted_time(Duration elapsed);
+
+  std::shared_ptr<Account> account_;
+  Duration estimated_thread_time_{};
+  Instant last_flush_;
+  int64_t pending_bytes_ = 0;
+  double memory_pressure_ = 0;
+  uint64_t flushed_message_count_ = 0;
+  std::atomic<uint64_t> message_count_ = 0;
+  std::atomic<uint64_t> spawn_count_ = 0;
+  std::atomic<uint64_t> exit_count_ = 0;
+};
+
+}  // namespace alate

@@ -1,0 +1,72 @@
+#include "process/messaging/flow_control.h"
+
+#include "process/accounting/memory_quota.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kSampleBytes = 4 << 10;
+constexpr size_t kMaxUnthrottledBytes = 16 << 20;
+/// Per sample, so a throttled sender adds about 200 kB a second.
+constexpr Duration kThrottleDelay = 20ms;
+constexpr Duration kProgressTimeout = 100ms;
+constexpr double kFloodPressure = 0.5;
+
+/// The charge of a process includes its taken messages, so it falls while the process receives.
+bool is_receiving(const Process& receiver, FlowState& flow) {
+  const Instant now = Clock::now();
+  const size_t byte_count = receiver.get_charged_bytes();
+  if (byte_count < std::exchange(flow.last_charged_bytes, byte_count)) flow.last_progress = now;
+  return now - flow.last_progress < kProgressTimeout;
+}
+
+}  // namespace
+
+std::optional<SignalKind> check_backlog(Process& receiver, Value sender, size_t message_bytes) {
+  FlowState& flow = receiver.get_extension().flow;
+  if (std::exchange(flow.last_sender, sender) != sender) flow.has_several_senders = true;
+  if ((flow.sample_bytes += message_bytes) < kSampleBytes) return std::nullopt;
+  flow.sample_bytes = 0;
+  // An occasional sender is spared unless the account is close to its limit.
+  const double flood_pressure =
+      std::exchange(flow.has_several_senders, false) ? kMaxSpawnPressure : kFloodPressure;
+
+  const Account& account = receiver.get_account();
+  const size_t limit = account.get_memory_limit();
+  const size_t incoming_bytes = receiver.mailbox.get_incoming_bytes() - message_bytes;
+  const size_t examined_bytes = receiver.mailbox.get_examined_bytes();
+  if (incoming_bytes + examined_bytes >= limit / 4 &&
+      account.get_memory_pressure() >= flood_pressure) {
+    return SignalKind::kStopFlood;
+  }
+  if (incoming_bytes >= std::min(limit / 16, kMaxUnthrottledBytes) &&
+      examined_bytes < kMinBacklogBytes && sender != receiver.get_pid() &&
+      is_receiving(receiver, flow)) {
+    return SignalKind::kThrottle;
+  }
+  return std::nullopt;
+}
+
+void apply_flow_signal(Runtime& runtime, Process& sender, SignalKind kind) {
+  if (kind == SignalKind::kStopFlood) {
+    return stop_process(
+        runtime, sender,
+        "unreceived messages from this process fill the receiver's share of --max-memory");
+  }
+  sender.get_extension().flow.throttle_end = Clock::now() + kThrottleDelay;
+  sender.is_throttled = true;
+}
+
+bool wait_for_throttle(Worker& worker) {
+  Process& process = worker.get_process();
+  std::unique_lock guard(process.lock);
+  const Instant end = process.get_extension().flow.throttle_end;
+  if (Clock::now() >= end) return process.is_throttled = false;
+  guard.unlock();
+  worker.wake_at(end);
+  return true;
+}
+
+}  // namespace alate

@@ -1,0 +1,74 @@
+#include "process/messaging/mailbox.h"
+
+namespace alate {
+
+void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last) {
+  for (const Value element : prefix) {
+    MessagePtr message = make_message(element);
+    message->kind = kListPrefix;
+    push_message(std::move(message));
+  }
+  push_message(std::move(last));
+}
+
+Value Mailbox::unpack_list(Heap& heap) {
+  std::vector<Value> elements;
+  while (taken_->kind == kListPrefix) elements.push_back(unpack_message(heap, *pop_taken()));
+  elements.push_back(unpack_message(heap, *pop_taken()));
+  return heap.make_list(elements);
+}
+
+Value Mailbox::append_entry(Heap& heap) {
+  const size_t byte_count = taken_->get_size();
+  const Value entry = heap.make_pair(unpack_taken(heap), kNull);
+  heap.store_cdr(last_entry_, entry);
+  set_examined_bytes(get_examined_bytes() + byte_count);
+  ++examined_count_;
+  return last_entry_ = entry;
+}
+
+void Mailbox::unlink_entry(Heap& heap, Value previous, Value entry) {
+  // A `recv` inside a guard may have removed either entry.
+  if (!is_entry_present(entry)) return;
+  if (!is_entry_present(previous)) previous = kFalse;
+  while (get_next_entry(previous) != entry) {
+    previous = get_next_entry(previous);
+    if (previous.is_null()) return;
+  }
+
+  if (previous.is_false()) {
+    first_entry_ = get_cdr(entry);
+  } else {
+    heap.store_cdr(previous, get_cdr(entry));
+  }
+  if (last_entry_ == entry) last_entry_ = previous;
+  heap.store_cdr(entry, kFalse);
+  if (examined_count_ == 0) return;
+  const size_t mean_bytes = get_examined_bytes() / examined_count_--;
+  set_examined_bytes(get_examined_bytes() - mean_bytes);
+}
+
+size_t Mailbox::count_messages() const {
+  size_t count = 0;
+  for (Value entry = first_entry_; entry.is_pair(); entry = get_cdr(entry)) ++count;
+  visit_taken([&](const Message& message) { count += message.kind != kListPrefix; });
+  return count;
+}
+
+void Mailbox::set_entries(Value entries) {
+  for (first_entry_ = entries; entries.is_pair(); entries = get_cdr(entries)) last_entry_ = entries;
+  if (!entries.is_null()) clear();
+}
+
+void Mailbox::visit_messages(const Message* first, const Visitor& visit) {
+  for (const Message* message = first; message != nullptr; message = message->next) visit(*message);
+}
+
+void Mailbox::clear() {
+  while (has_taken()) pop_taken();
+  first_entry_ = kNull;
+  examined_count_ = 0;
+  set_examined_bytes(0);
+}
+
+}  // namespace alate

@@ -1,0 +1,42 @@
+#include "process/messaging/name_registry.h"
+
+#include "value/error.h"
+
+namespace alate {
+
+void NameRegistry::register_name(Value name, Value pid, ProcessTable& table) {
+  const std::lock_guard guard(mutex_);
+  if (const auto entry = entries_by_name_.find(name); entry != entries_by_name_.end()) {
+    if (entry->second.pid == pid) return;
+    throw SchemeError("the name is already registered", {name, entry->second.pid});
+  }
+  if (const LockedProcess process = table.find_process(pid)) {
+    process->flags.has_name = true;
+  } else {
+    throw SchemeError(ErrorKind::kNoProcess, "the process is not running on this node", {pid});
+  }
+  entries_by_name_.emplace(name, Entry{Pinned(name), pid});
+  names_by_pid_[pid].push_back(name);
+}
+
+void NameRegistry::unregister_name(Value name) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = entries_by_name_.find(name);
+  if (entry == entries_by_name_.end()) return;
+  std::erase(names_by_pid_[entry->second.pid], name);
+  entries_by_name_.erase(entry);
+}
+
+void NameRegistry::unregister_process(Value pid) {
+  const std::lock_guard guard(mutex_);
+  for (const Value name : names_by_pid_[pid]) entries_by_name_.erase(name);
+  names_by_pid_.erase(pid);
+}
+
+Value NameRegistry::find_name(Value name) const {
+  const std::shared_lock guard(mutex_);
+  const auto entry = entries_by_name_.find(name);
+  return entry != entries_by_name_.end() ? entry->second.pid : kFalse;
+}
+
+}  // namespace alate

@@ -1,0 +1,218 @@
+#include "process/messaging/signal_delivery.h"
+
+#include "process/messaging/flow_control.h"
+#include "process/process_info.h"
+#include "process/symbols.h"
+#include "process/workers/worker.h"
+
+namespace alate {
+namespace {
+
+using enum SignalKind;
+
+bool is_node_down(SignalFailure failure) { return failure > SignalFailure::kNoProcess; }
+
+MessagePtr get_reason(const Signal& signal, MessagePtr payload) {
+  if (signal.failure == SignalFailure::kNone) return payload;
+  const ProcessSymbols& symbols = get_process_symbols();
+  return make_message(is_node_down(signal.failure) ? symbols.node_down : symbols.no_process);
+}
+
+/// A node-down `down` or `exit` message has told the process what a loss would.
+void remove_reported_losses(Process& process, const Signal& signal, Value peer) {
+  if (!is_node_down(signal.failure) || process.find_extension() == nullptr) return;
+  std::erase_if(process.find_extension()->losses, [&](const Loss& loss) {
+    return loss.target == peer || loss.node_name.get_value() == peer ||
+           loss.node_name.get_value() == signal.failed_node;
+  });
+}
+
+void apply_answer(Runtime& runtime, Process& process, const Signal& signal, MessagePtr payload) {
+  Answer answer{.message = std::move(payload),
+                .failure = signal.failure,
+                .failed_node = is_node_down(signal.failure) ? signal.failed_node : kFalse};
+  mark_if_collecting(answer.failed_node);
+  if (signal.failure != SignalFailure::kNone) {
+    answer.message.reset();
+  } else if (signal.kind == kDown) {
+    answer.failure = SignalFailure::kNoProcess;
+  }
+  if (complete_request(runtime, process, signal.ref, std::move(answer)) &&
+      signal.sender == process.request->target && !is_node_down(signal.failure)) {
+    process.request->is_tracked = false;
+  }
+}
+
+void apply_down(Runtime& runtime, Process& process, const Signal& signal, MessagePtr payload) {
+  const std::optional<Watch> watch = process.remove_watch(signal.ref);
+  if (!watch) return apply_answer(runtime, process, signal, std::move(payload));
+  remove_reported_losses(process, signal, watch->peer);
+  const Value prefix[] = {get_process_symbols().down, signal.ref, watch->peer};
+  process.mailbox.push_list(prefix, get_reason(signal, std::move(payload)));
+}
+
+void apply_exit(Runtime& runtime, Process& process, const Signal& signal, MessagePtr payload) {
+  if (!process.remove_watch(signal.sender)) return;
+  remove_reported_losses(process, signal, signal.sender);
+  MessagePtr reason = get_reason(signal, std::move(payload));
+  if (process.flags.traps_exits) {
+    const Value prefix[] = {get_process_symbols().exit, signal.sender};
+    process.mailbox.push_list(prefix, std::move(reason));
+  } else if (!reason->is_atom(get_process_symbols().normal)) {
+    runtime.request_exit(process, ExitKind::kExited, std::move(reason));
+  }
+}
+
+bool is_early_signal(const Process& process, const Signal& signal) {
+  if (!process.flags.keeps_early_signals || (signal.kind != kExit && signal.kind != kDown))
+    return false;
+  return !process.watches ||
+         !process.watches->contains(signal.kind == kExit ? signal.sender : signal.ref);
+}
+
+[[gnu::noinline]] void apply_control_signal(Runtime& runtime, Process& process,
+                                            const Signal& signal, MessagePtr payload) {
+  if (is_early_signal(process, signal)) {
+    process.get_extension().early_signals.emplace_back(signal, std::move(payload));
+    return;
+  }
+  switch (signal.kind) {
+    case kReply:
+      return apply_answer(runtime, process, signal, std::move(payload));
+    case kLink:
+    case kMonitor:
+      return process.accept_watch(signal);
+    case kUnlink:
+    case kDemonitor:
+      process.remove_watch(signal.kind == kUnlink ? signal.sender : signal.ref);
+      return;
+    case kExit:
+      return apply_exit(runtime, process, signal, std::move(payload));
+    case kDown:
+      return apply_down(runtime, process, signal, std::move(payload));
+    case kKill:
+      return runtime.request_kill(process);
+    case kThrottle:
+    case kStopFlood:
+      return apply_flow_signal(runtime, process, signal.kind);
+    case kInspect:
+      return request_process_info(runtime, process, signal);
+    default:
+      return;
+  }
+}
+
+void wake_receiver(Runtime& runtime, Process& process) {
+  Worker* worker = Worker::find_current();
+  if (worker == nullptr || !worker->try_hand_off(process)) runtime.make_ready(process);
+}
+
+bool has_payload(const Signal& signal) {
+  return signal.kind <= kCall ||
+         ((signal.kind == kReply || signal.kind == kExit || signal.kind == kDown) &&
+          signal.failure == SignalFailure::kNone);
+}
+
+}  // namespace
+
+DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr&& payload,
+                              bool is_direct) {
+  if (!payload && has_payload(signal)) payload = make_message(kFalse);
+  LockedProcess process = runtime.processes.find_process(signal.target);
+  if (!process) return DeliveryStatus::kNoProcess;
+  if (!process->accepts_signal(is_direct)) return DeliveryStatus::kRetry;
+
+  Mailbox& mailbox = process->mailbox;
+  const size_t previous_bytes = mailbox.get_incoming_bytes();
+  const bool is_message = signal.kind <= kCall;
+  // A killed process may run until its next safepoint, but must not see a later message.
+  const bool is_accepted = is_message && !process->flags.must_exit;
+  if (signal.kind == kCall) process->accept_watch(signal);
+  if (is_accepted) {
+    mailbox.push_message(std::move(payload));
+  } else if (!is_message) {
+    apply_control_signal(runtime, *process, signal, std::move(payload));
+  }
+  process->charge_incoming_bytes(previous_bytes);
+  std::optional<SignalKind> flow_signal;
+  if (is_accepted && previous_bytes + mailbox.get_examined_bytes() > kMinBacklogBytes) {
+    flow_signal =
+        check_backlog(*process, signal.sender, mailbox.get_incoming_bytes() - previous_bytes);
+  }
+  if (process->flags.wakes_on_message && mailbox.has_incoming()) wake_receiver(runtime, *process);
+  process.reset();
+
+  if (flow_signal) {
+    route_signal(runtime, {.kind = *flow_signal, .sender = signal.target, .target = signal.sender});
+  }
+  if (signal.kind == kAcknowledgedMessage) {
+    route_signal(runtime,
+                 {.kind = kReply,
+                  .sender = signal.target,
+                  .target = signal.sender,
+                  .ref = signal.ref,
+                  .failure = is_accepted ? SignalFailure::kNone : SignalFailure::kNoProcess});
+  }
+  return DeliveryStatus::kDelivered;
+}
+
+SendStatus route_signal(Runtime& runtime, const Signal& signal, Value payload, Heap* heap) {
+  if (runtime.processes.may_contain(signal.target)) {
+    MessagePtr message;
+    if (has_payload(signal)) {
+      message = heap != nullptr ? copy_to_message(*heap, payload) : make_message(payload);
+    }
+    if (deliver_signal(runtime, signal, std::move(message), true) == DeliveryStatus::kDelivered) {
+      return SendStatus::kSent;
+    }
+  }
+  if (runtime.transport == nullptr) {
+    get_scheduler().answer_no_process(signal);
+    return SendStatus::kSent;
+  }
+  if (heap != nullptr) Worker::get_current().get_process().flags.has_used_transport = true;
+  const SendStatus status = runtime.transport->send_signal(signal, payload);
+  if (status == SendStatus::kNeedsCollection) throw CollectionRequest();
+  return status;
+}
+
+std::optional<Signal> make_failure_answer(const Signal& signal, SignalFailure failure) {
+  Signal answer{
+      .sender = signal.target, .target = signal.sender, .ref = signal.ref, .failure = failure};
+  if (signal.kind == kLink) {
+    answer.kind = kExit;
+  } else if (signal.kind == kMonitor || signal.kind == kCall) {
+    answer.kind = kDown;
+  } else if (signal.kind == kAcknowledgedMessage || signal.kind == kInspect) {
+    answer.kind = kReply;
+  } else {
+    return std::nullopt;
+  }
+  return answer;
+}
+
+EarlySignalBuffer::EarlySignalBuffer(Process& process, bool is_enabled) : process_(process) {
+  if (!is_enabled) return;
+  const std::lock_guard guard(process.lock);
+  process.flags.keeps_early_signals = true;
+}
+
+EarlySignalBuffer::~EarlySignalBuffer() {
+  if (!process_.flags.keeps_early_signals) return;
+  std::unique_lock guard(process_.lock);
+  process_.flags.keeps_early_signals = false;
+  if (process_.find_extension() == nullptr) return;
+  auto signals = std::exchange(process_.find_extension()->early_signals, {});
+  guard.unlock();
+  for (auto& [signal, payload] : signals) deliver_signal(get_runtime(), signal, std::move(payload));
+}
+
+bool complete_request(Runtime& runtime, Process& process, Value ref, Answer&& answer) {
+  Request* request = process.request.get();
+  if (request == nullptr || request->ref != ref || request->answer) return false;
+  request->answer = std::move(answer);
+  wake_receiver(runtime, process);
+  return true;
+}
+
+}  // namespace alate

@@ -1,0 +1,141 @@
+#include "process/workers/core_tokens.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <random>
+
+#include "base/log.h"
+
+namespace alate {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::chrono::microseconds kCpuCheckInterval{500};
+constexpr size_t kFileBytes = 4096;
+
+struct Token {
+  uint16_t renewed_at_ms;  // The monotonic clock, which all nodes of a machine share; wraps.
+  uint16_t cpu_index;
+  uint16_t usage_ms;
+  uint16_t holder_id;
+};
+
+bool has_expired(Token token, uint16_t now_ms) {
+  // The age is negative if the holder read the clock later than the caller did.
+  const int64_t age_ms = static_cast<int16_t>(now_ms - token.renewed_at_ms);
+  return token.holder_id == 0 || std::abs(age_ms) > CoreLease::kDuration.count();
+}
+
+}  // namespace
+
+size_t count_available_cores() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+}
+
+CoreTokenTable::CoreTokenTable(const std::string& path, size_t core_count) {
+  if (path.empty()) return;
+  const int file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600);
+  void* memory = MAP_FAILED;
+  if (file >= 0) {
+    if (posix_fallocate(file, 0, kFileBytes) == 0) {
+      memory = mmap(nullptr, kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    }
+    close(file);
+  }
+  if (memory == MAP_FAILED) {
+    log_warning("core_tokens_unavailable", {{"path", path}});
+    return;
+  }
+  tokens_ = {static_cast<std::atomic<uint64_t>*>(memory),
+             std::min(core_count, kFileBytes / sizeof(uint64_t))};
+}
+
+CoreTokenTable::~CoreTokenTable() {
+  if (tokens_.data() != nullptr) munmap(tokens_.data(), kFileBytes);
+}
+
+CoreLease::CoreLease(const CoreTokenTable& table)
+    : tokens_(table.get_tokens()), holder_id_(tokens_.empty() ? 0 : std::random_device()() | 1) {}
+
+bool CoreLease::acquire_token(Duration recent_usage, Instant now, bool may_take_over) {
+  if (tokens_.empty()) return true;
+  const Token own{.renewed_at_ms = static_cast<uint16_t>(now.time_since_epoch() / milliseconds(1)),
+                  .cpu_index = static_cast<uint16_t>(sched_getcpu()),
+                  .usage_ms = static_cast<uint16_t>(
+                      std::clamp<int64_t>(recent_usage / milliseconds(1), 0, UINT16_MAX)),
+                  .holder_id = holder_id_};
+  const auto own_word = std::bit_cast<uint64_t>(own);
+  if (held_token_ != nullptr) {
+    if (own_word == held_word_ && held_token_->load(std::memory_order_relaxed) == own_word)
+      return true;
+    if (replace_token(*held_token_, held_word_, own_word)) return true;
+  }
+
+  if (!may_take_over) return false;
+  std::atomic<uint64_t>* victim = nullptr;
+  uint64_t victim_word = 0;
+  int64_t victim_usage_ms = own.usage_ms + kTakeoverMargin.count();
+  for (std::atomic<uint64_t>& candidate : tokens_) {
+    const uint64_t word = candidate.load(std::memory_order_relaxed);
+    const auto token = std::bit_cast<Token>(word);
+    if (has_expired(token, own.renewed_at_ms)) {
+      if (replace_token(candidate, word, own_word)) return true;
+    } else if (token.usage_ms > victim_usage_ms) {
+      victim = &candidate;
+      victim_word = word;
+      victim_usage_ms = token.usage_ms;
+    }
+  }
+  return victim != nullptr && replace_token(*victim, victim_word, own_word);
+}
+
+void CoreLease::move_to_unshared_cpu(Instant now) {
+  if (held_token_ == nullptr || now < next_cpu_check_) return;
+  next_cpu_check_ = now + kCpuCheckInterval;
+  const auto own = std::bit_cast<Token>(held_word_);
+  cpu_set_t used_cpus{};
+  for (const std::atomic<uint64_t>& word : tokens_) {
+    const auto token = std::bit_cast<Token>(word.load(std::memory_order_relaxed));
+    if (&word != held_token_ && !has_expired(token, own.renewed_at_ms))
+      CPU_SET(token.cpu_index, &used_cpus);
+  }
+  cpu_set_t allowed_cpus;
+  if (!CPU_ISSET(own.cpu_index, &used_cpus) ||
+      sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0)
+    return;
+  for (int offset = 1; offset < CPU_SETSIZE; ++offset) {
+    Token moved = own;
+    moved.cpu_index = (own.cpu_index + offset) % CPU_SETSIZE;
+    if (!CPU_ISSET(moved.cpu_index, &allowed_cpus) || CPU_ISSET(moved.cpu_index, &used_cpus))
+      continue;
+    if (!replace_token(*held_token_, held_word_, std::bit_cast<uint64_t>(moved))) return;
+    // The thread is not left pinned, because other programs may use that CPU.
+    cpu_set_t destination{};
+    CPU_SET(moved.cpu_index, &destination);
+    sched_setaffinity(0, sizeof(destination), &destination);
+    sched_setaffinity(0, sizeof(allowed_cpus), &allowed_cpus);
+    return;
+  }
+}
+
+void CoreLease::release_token() {
+  if (held_token_ != nullptr) replace_token(*held_token_, held_word_, 0);
+  held_token_ = nullptr;
+}
+
+bool CoreLease::replace_token(std::atomic<uint64_t>& token, uint64_t expected, uint64_t desired) {
+  const bool is_replaced =
+      token.compare_exchange_strong(expected, desired, std::memory_order_relaxed);
+  held_token_ = is_replaced ? &token : nullptr;
+  held_word_ = desired;
+  return is_replaced;
+}
+
+}  // namespace alate

@@ -1,0 +1,143 @@
+#include "process/workers/run_queue.h"
+
+#include <algorithm>
+#include <mutex>
+#include <span>
+
+namespace alate {
+namespace {
+
+constexpr size_t kWokenIndex = static_cast<size_t>(RunClass::kWoken);
+// Bounds the time for which a thief walks a list while it holds the victim's lock.
+constexpr size_t kMaxStolenCount = 64;
+
+}  // namespace
+
+inline void RunQueue::List::append_list(const List& other) {
+  (length == 0 ? head : tail->next_runnable) = other.head;
+  tail = other.tail;
+  length += other.length;
+}
+
+inline RunQueue::List RunQueue::List::remove_prefix(size_t prefix_length) {
+  List prefix{head, head, prefix_length};
+  for (size_t index = 1; index < prefix_length; ++index) prefix.tail = prefix.tail->next_runnable;
+  head = prefix.tail->next_runnable;
+  length -= prefix_length;
+  return prefix;
+}
+
+inline size_t RunQueue::append_list(const List& list, Account& account, size_t class_index) {
+  size_t index = 0;
+  while (index < active_count_ && queues_[index].account != &account) ++index;
+  if (index == active_count_) {
+    if (active_count_++ == queues_.size()) [[unlikely]]
+      queues_.emplace_back();
+    queues_[index].account = &account;
+  }
+  queues_[index].lists[class_index].append_list(list);
+  queues_[index].length += list.length;
+  const size_t size = get_size() + list.length;
+  size_.store(size, std::memory_order_relaxed);
+  return size;
+}
+
+inline RunQueue::List RunQueue::remove_prefix(AccountQueue& queue, size_t class_index,
+                                              size_t prefix_length) {
+  const List prefix = queue.lists[class_index].remove_prefix(prefix_length);
+  size_.store(get_size() - prefix_length, std::memory_order_relaxed);
+  queue.length -= prefix_length;
+  if (queue.length == 0) {
+    AccountQueue& last = queues_[--active_count_];
+    if (&last != &queue) std::swap(queue, last);
+  }
+  return prefix;
+}
+
+inline RunQueue::AccountQueue* RunQueue::find_least_served(Duration usage_limit) {
+  if (active_count_ == 1 && usage_limit == Duration::max()) return queues_.data();
+  AccountQueue* best = nullptr;
+  Duration best_usage = Duration::max();
+  for (size_t index = 0; index < active_count_; ++index) {
+    AccountQueue& queue = queues_[index];
+    const Duration usage = queue.account->get_recent_usage();
+    if (usage < best_usage &&
+        (queue.account->get_token_usage() <= usage_limit || queue.lists[kWokenIndex].length != 0)) {
+      best = &queue;
+      best_usage = usage;
+    }
+  }
+  return best;
+}
+
+size_t RunQueue::push_node(RunQueueNode& node, Account& account, RunClass run_class) {
+  const std::lock_guard guard(lock_);
+  return append_list({&node, &node, 1}, account, static_cast<size_t>(run_class));
+}
+
+RunQueueNode* RunQueue::pop_node(const Policy& policy) {
+  if (get_size() == 0) return nullptr;
+  const std::lock_guard guard(lock_);
+  AccountQueue* queue = find_least_served(policy.usage_limit);
+  if (queue == nullptr) return nullptr;
+  const bool is_limited = policy.usage_limit != Duration::max() &&
+                          queue->account->get_token_usage() > policy.usage_limit;
+  auto class_index = static_cast<size_t>(policy.preferred_class);
+  if (is_limited || queue->lists[class_index].length == 0) {
+    class_index = 0;
+    while (queue->lists[class_index].length == 0) ++class_index;
+  }
+  return remove_prefix(*queue, class_index, 1).head;
+}
+
+bool RunQueue::has_eligible_node(const Policy& policy) {
+  const std::lock_guard guard(lock_);
+  return find_least_served(policy.usage_limit) != nullptr;
+}
+
+bool RunQueue::steal_from(RunQueue& victim, Duration usage_limit) {
+  AccountQueue stolen;
+  {
+    const std::lock_guard guard(victim.lock_);
+    AccountQueue* queue = victim.find_least_served(Duration::max());
+    if (queue == nullptr || queue->account->get_recent_usage() >= usage_limit) return false;
+    stolen = *queue;
+    for (size_t index = 0; index < kRunClassCount; ++index) {
+      const size_t count = std::min((stolen.lists[index].length + 1) / 2, kMaxStolenCount);
+      if (count != 0) stolen.lists[index] = victim.remove_prefix(*queue, index, count);
+    }
+  }
+  const std::lock_guard guard(lock_);
+  for (size_t index = 0; index < kRunClassCount; ++index) {
+    if (stolen.lists[index].length != 0) append_list(stolen.lists[index], *stolen.account, index);
+  }
+  return true;
+}
+
+size_t RunQueue::get_size_synchronized() {
+  const std::lock_guard guard(lock_);
+  return get_size();
+}
+
+bool RunQueue::has_account(const Account& account) {
+  if (get_size() == 0) return false;
+  const std::lock_guard guard(lock_);
+  return std::ranges::count(std::span(queues_).first(active_count_), &account,
+                            &AccountQueue::account) > 0;
+}
+
+Duration RunQueue::get_least_token_usage() {
+  const std::lock_guard guard(lock_);
+  Duration usage = Duration::max();
+  for (const AccountQueue& queue : std::span(queues_).first(active_count_))
+    usage = std::min(usage, queue.account->get_token_usage());
+  return usage;
+}
+
+Duration RunQueue::get_least_usage() {
+  const std::lock_guard guard(lock_);
+  const AccountQueue* queue = find_least_served(Duration::max());
+  return queue != nullptr ? queue->account->get_recent_usage() : Duration::max();
+}
+
+}  // namespace alate

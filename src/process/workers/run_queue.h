@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <vector>
+
+#include "process/accounting/account.h"
+#include "process/spin_lock.h"
+
+namespace alate {
+
+/// The intrusive link of a runnable process.
+struct RunQueueNode {
+  RunQueueNode* next_runnable = nullptr;
+};
+
+/// Why a process is runnable, in default order of precedence within an account. kUnstarted is for
+/// tasks, which should finish in order; a spawned process starts as kPreempted.
+enum class RunClass : uint8_t { kWoken, kPreempted, kUnstarted };
+inline constexpr size_t kRunClassCount = 3;
+
+/// One worker's runnable processes: a FIFO list for each account and RunClass. Thread-safe.
+/// Operations are linear in the number of accounts that have a process here.
+class RunQueue {
+ public:
+  struct Policy {
+    /// Served first. The worker rotates it, so that no class starves.
+    RunClass preferred_class = RunClass::kWoken;
+    /// Of an account with more token usage than this, only woken processes are served.
+    Duration usage_limit = Duration::max();
+  };
+
+  /// Returns the new size. `account` must outlive the entry.
+  size_t push_node(RunQueueNode& node, Account& account, RunClass run_class);
+  /// Removes a process of the eligible account with the least recent usage, or returns null.
+  RunQueueNode* pop_node(const Policy& policy);
+  bool has_eligible_node(const Policy& policy);
+  /// Moves up to half of the processes of `victim`'s least served account to this queue, if that
+  /// account's recent usage is below `usage_limit`. Returns whether it moved any.
+  bool steal_from(RunQueue& victim, Duration usage_limit);
+
+  size_t get_size() const { return size_.load(std::memory_order_relaxed); }
+  /// As get_size, but ordered with every push.
+  size_t get_size_synchronized();
+  /// The least recent usage of a queued account, or Duration::max() if the queue is empty.
+  Duration get_least_usage();
+  /// Likewise for Account::get_token_usage.
+  Duration get_least_token_usage();
+  bool has_account(const Account& account);
+
+ private:
+  struct List {
+    void append_list(const List& other);
+    List remove_prefix(size_t prefix_length);
+
+    RunQueueNode* head = nullptr;
+    RunQueueNode* tail = nullptr;
+    size_t length = 0;
+  };
+  struct AccountQueue {
+    Account* account = nullptr;
+    size_t length = 0;
+    std::array<List, kRunClassCount> lists;
+  };
+
+  size_t append_list(const List& list, Account& account, size_t class_index);
+  List remove_prefix(AccountQueue& queue, size_t class_index, size_t prefix_length);
+  AccountQueue* find_least_served(Duration usage_limit);
+
+  SpinLock lock_;
+  std::atomic<size_t> size_ = 0;
+  size_t active_count_ = 0;
+  std::vector<AccountQueue> queues_;  // Exactly the first `active_count_` are nonempty.
+};
+
+}  // namespace alate

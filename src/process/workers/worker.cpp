@@ -1,0 +1,180 @@
+// A worker's choice of what to do next. worker_activation.cpp runs the chosen process.
+
+#include "process/workers/worker.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kServiceInterval = 100us;
+constexpr int64_t kFuelPerActivation = 32;
+constexpr int64_t kFuelPerClockRead = 4096;
+constexpr Duration kTimeSlice = 1ms;
+constexpr RunClass kClassRotation[] = {RunClass::kWoken, RunClass::kPreempted, RunClass::kWoken,
+                                       RunClass::kUnstarted};
+
+/// An account with less token usage runs even without a core token.
+constexpr Duration kInteractiveUsage = 20ms;
+constexpr Duration kBatchUsage = 40ms;
+constexpr Duration kBriefWorkDuration = 700us;
+constexpr Duration kTokenRetryInterval = 4ms;
+
+constexpr Duration kSpinDuration = 100us;
+constexpr int kMaxSpinBackoff = 6;
+
+}  // namespace
+
+Worker::Worker(Runtime& runtime, WorkerSlot& slot)
+    : runtime_(runtime), slot_(slot), machine_(*this), core_lease_(runtime.core_tokens) {}
+
+void Worker::run_until_stopped() {
+  current_worker_ = this;
+  message_allocator_.attach_thread();
+  while (!runtime_.pool.is_stopping()) {
+    if (slot_.is_safepoint_requested) slot_.is_safepoint_requested = false;
+    Process* process =
+        next_process_ != nullptr ? std::exchange(next_process_, nullptr) : claim_next_process();
+    if (process == nullptr) {
+      wait_for_work();
+      continue;
+    }
+    run_process(*process);
+    process_ = nullptr;
+    ++activation_count_;
+    unclocked_fuel_ += kFuelPerActivation + machine_.get_used_fuel();
+    if (unclocked_fuel_ >= kFuelPerClockRead) {
+      unclocked_fuel_ = 0;
+      if (const Instant now = Clock::now(); now >= next_service_) serve_node(now);
+    }
+  }
+  core_lease_.release_token();
+  slot_.state = WorkerSlot::State::kStopped;
+}
+
+bool Worker::is_preemption_due(Instant now) {
+  if (now < next_service_) return false;
+  const bool has_slice_ended = now >= slice_end_;
+  may_hand_off_ = false;  // Not to a process that the network wakes.
+  serve_node(now);
+  may_hand_off_ = true;
+  if (runtime_.pool.is_stopping() || slot_.is_safepoint_requested) return true;
+  const Duration usage = meter_.get_account()->get_recent_usage();
+  if (meter_.get_account()->get_token_usage() > policy_.usage_limit) return true;
+  return slot_.queue.get_size() > 0 &&
+         (has_slice_ended || slot_.queue.get_least_usage() < usage - kTimeSlice);
+}
+
+void Worker::serve_node(Instant now) {
+  next_service_ = now + kServiceInterval;
+  slot_.last_service.store(now, std::memory_order_relaxed);
+  if (now >= slice_end_) {
+    slice_end_ = now + kTimeSlice;
+    ++slice_count_;
+  }
+  policy_.preferred_class = kClassRotation[slice_count_ % std::size(kClassRotation)];
+  cancel_handoff();
+  requeue_process(std::exchange(next_process_, nullptr));
+  meter_.flush_usage(now);
+  runtime_.owners.decay_usage(now);
+  runtime_.expire_timers(now);
+  WorkerPool& pool = runtime_.pool;
+  if (has_buffered_signals) runtime_.transport->flush_signals();
+  pool.get_poller().flush_output();
+  if (pool.is_poll_overdue(now, kServiceInterval)) pool.poll_once(now);
+
+  Duration usage = slot_.queue.get_least_usage();
+  if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_recent_usage());
+  if (usage == Duration::max()) return;
+  if (meter_.get_account() != nullptr) update_allocation_limit();
+  pool.steal_work(slot_, usage / 2 - kTimeSlice);
+  renew_core_lease(now);
+  const bool is_long_activation =
+      std::exchange(served_activation_, activation_count_) == activation_count_;
+  if (slot_.queue.get_size() > (is_long_activation ? 0 : 1)) {
+    pool.offer_surplus(slot_);
+  } else if (slot_.has_surplus) {
+    slot_.has_surplus = false;
+  }
+}
+
+void Worker::change_metered_account(Account* account, Instant now) {
+  meter_.flush_usage(now);
+  if (Account* previous = meter_.get_account(); previous && !slot_.queue.has_account(*previous))
+    previous->record_idle();
+  meter_.switch_account(account, now);
+}
+
+void Worker::renew_core_lease(Instant now) {
+  Duration usage = slot_.queue.get_least_token_usage();
+  if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_token_usage());
+  // Brief work ends before a displaced holder would notice, and would leave the token unused.
+  const bool is_long_work = usage > kInteractiveUsage || now - busy_since_ >= kBriefWorkDuration;
+  const bool has_token = core_lease_.acquire_token(usage, now, is_long_work);
+  if (is_long_work) core_lease_.move_to_unshared_cpu(now);
+  const bool shares_machine = !runtime_.core_tokens.get_tokens().empty();
+  priority_.set_idle_class(shares_machine && has_token && usage > kBatchUsage, now);
+  policy_.usage_limit = has_token ? Duration::max() : kInteractiveUsage;
+}
+
+void Worker::wait_for_work() {
+  WorkerPool& pool = runtime_.pool;
+  pool.get_poller().flush_output();
+  Instant now = Clock::now();
+  change_metered_account(nullptr, now);
+  core_lease_.release_token();
+  priority_.set_idle_class(false, now);
+  pool.begin_search(slot_);
+  if (!find_work(now) && !spin_for_work(now)) {
+    do {
+      // Whatever is queued here waits for a core token.
+      const Instant deadline = waiting_count_ > 0 ? now + kTokenRetryInterval : Instant::max();
+      pool.sleep_until(slot_, waiting_count_, deadline,
+                       [this] { return runtime_.timers.get_next_deadline(); });
+      now = Clock::now();
+    } while (!find_work(now));
+  }
+  runtime_.owners.decay_usage(now);
+  next_service_ = now + kServiceInterval;
+  slice_end_ = now + kTimeSlice;
+  slot_.last_service.store(now, std::memory_order_relaxed);
+  busy_since_ = now;
+  pool.end_search(slot_);
+}
+
+bool Worker::find_work(Instant now) {
+  if (runtime_.pool.is_stopping() || slot_.is_safepoint_requested) return true;
+  runtime_.expire_timers(now);
+  if (slot_.queue.get_size() == 0) {
+    runtime_.pool.steal_work(slot_, Duration::max());
+  } else if (waiting_count_ > 0) {
+    runtime_.pool.steal_work(slot_, slot_.queue.get_least_usage() / 2);
+  }
+  waiting_count_ = slot_.queue.get_size();
+  if (waiting_count_ == 0) return false;
+  if (policy_.usage_limit != Duration::max() && !slot_.queue.has_eligible_node(policy_)) {
+    renew_core_lease(now);
+    if (policy_.usage_limit != Duration::max()) return false;
+  }
+  waiting_count_ = 0;
+  return true;
+}
+
+bool Worker::spin_for_work(Instant& now) {
+  // After consecutive failures, only one idle period in 2, 4, ... 64 starts with a spin.
+  if (waiting_count_ > 0 || ++skipped_spin_count_ < 1 << spin_failure_count_) return false;
+  skipped_spin_count_ = 0;
+  if (!runtime_.pool.is_spinning_allowed(now)) return false;
+  for (const Instant end = now + kSpinDuration; now < end; now = Clock::now()) {
+    runtime_.pool.poll_once(now);
+    if (find_work(now)) {
+      spin_failure_count_ = 0;
+      return true;
+    }
+    relax_cpu();
+  }
+  spin_failure_count_ = std::min(spin_failure_count_ + 1, kMaxSpinBackoff);
+  return false;
+}
+
+}  // namespace alate

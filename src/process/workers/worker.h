@@ -1,0 +1,161 @@
+#pragma once
+
+#include "codec/message_allocator.h"
+#include "process/accounting/usage_meter.h"
+#include "process/runtime.h"
+#include "process/workers/thread_priority.h"
+#include "vm/machine.h"
+
+namespace alate {
+
+/// One thread that runs processes. Only that thread uses it, except where noted.
+class Worker final : public MachineHost {
+ public:
+  Worker(Runtime& runtime, WorkerSlot& slot);
+
+  /// Null on other threads.
+  static Worker* find_current() { return current_worker_; }
+  static Worker& get_current() { return *current_worker_; }
+
+  /// The body of the thread.
+  void run_until_stopped();
+
+  Runtime& get_runtime() { return runtime_; }
+  ThreadPriority& get_priority() { return priority_; }
+  WorkerSlot& get_slot() { return slot_; }
+  Machine& get_machine() { return machine_; }
+  Heap& get_heap() { return machine_.get_heap(); }
+  uint64_t get_activation_count() const { return activation_count_; }
+  UsageMeter& get_meter() { return meter_; }
+  ProcessTable::Cache& get_table_cache() { return table_cache_; }
+
+  /// Queues the process that this worker has claimed to run next, if any. Thread-safe.
+  void cancel_handoff();
+
+  // The rest concerns the attached process, which this worker has claimed.
+
+  Process& get_process() { return *process_; }
+  /// Makes a message end the suspension that the running builtin is about to request.
+  void wake_on_message() { wakes_on_message_ = true; }
+  /// Likewise for `deadline`.
+  void wake_at(Instant deadline);
+  /// Brings the account up to date with the size of the process. Returns whether it has grown.
+  bool update_memory_charge();
+  /// Starts to charge the account of the process, which may have changed.
+  void switch_account();
+  /// Ends the activation and releases the claim.
+  void detach_process(Process& process, bool is_preempted);
+
+  /// The common case of `send`: `target` waits in `recv`, so it has no unexamined message. Consumes
+  /// `message` and returns true if it has handed off. `record` is from find_likely_record.
+  bool try_hand_off_message(Process& record, Value target, MessagePtr& message) {
+    if (!may_hand_off_) return false;
+    const std::lock_guard guard(record.lock);
+    if (record.get_pid() != target || !record.flags.wakes_on_message ||
+        !record.accepts_signal(true) || record.mailbox.get_examined_bytes() != 0 ||
+        !try_hand_off(record)) {
+      return false;
+    }
+    record.mailbox.push_taken(std::move(message));
+    return true;
+  }
+  /// Claims the locked `receiver`, which the running process has woken, to run it next without a
+  /// pass through the queue. Returns false if it must be made ready instead.
+  bool try_hand_off(Process& receiver) {
+    if (!may_hand_off_ || receiver.flags.is_claimed || receiver.flags.is_queued ||
+        &receiver.get_account() != meter_.get_account())
+      return false;
+    may_hand_off_ = false;
+    receiver.flags.is_claimed = true;
+    receiver.flags.wakes_on_message = false;
+    handoff_source_.store(process_, std::memory_order_relaxed);
+    handoff_.store(&receiver, std::memory_order_release);
+    return true;
+  }
+
+  /// For a ProcessAction: abandons any request, and raises where the process has stopped.
+  void inject_error(ErrorKind kind, std::string message, std::vector<Value> irritants = {});
+
+  /// Calls `function` again, after a collection, while it throws CollectionRequest.
+  template <typename Function>
+  void retry_after_collection(Function&& function) {
+    for (;;) {
+      try {
+        return function();
+      } catch (const CollectionRequest&) {
+        machine_.collect(CollectionKind::kMajor);
+      } catch (const CopyOnWriteRequest& request) {
+        machine_.make_segment_writable(*request.segment);
+      }
+    }
+  }
+
+  /// A collector root for the value that retry_after_collection copies.
+  Value rooted_value = kFalse;
+  /// See RemoteTransport::flush_signals.
+  bool has_buffered_signals = false;
+
+ private:
+  bool should_yield() override;
+  void scan_roots(Collector& collector) override;
+  bool may_hold_young_root() override { return process_->mailbox.has_young_root(get_heap()); }
+
+  /// Returns the next process to run, claimed, or null.
+  Process* claim_next_process();
+  void run_process(Process& process);
+  /// Needs the lock of `handoff_source_`.
+  Process* take_handoff() {
+    Process* process = handoff_.load(std::memory_order_relaxed);
+    handoff_.store(nullptr, std::memory_order_relaxed);
+    return process;
+  }
+  void requeue_process(Process* claimed);
+  void start_process(Process& process);
+  /// Returns whether the process is still attached and may run.
+  bool handle_interrupts(Process& process);
+  void update_allocation_limit();
+  void check_quotas();
+
+  bool is_preemption_due(Instant now);
+  /// The periodic work of a busy worker: accounting, timers, the network and load balancing.
+  void serve_node(Instant now);
+  void change_metered_account(Account* account, Instant now);
+  void renew_core_lease(Instant now);
+  void wait_for_work();
+  bool find_work(Instant now);
+  /// Advances `now`.
+  bool spin_for_work(Instant& now);
+
+  static inline thread_local constinit Worker* current_worker_ = nullptr;
+
+  Runtime& runtime_;
+  WorkerSlot& slot_;
+  Machine machine_;
+  Process* process_ = nullptr;
+  bool wakes_on_message_ = false;
+  bool may_hand_off_ = false;
+  // The lock of the source, which its activation takes at the end anyway, guards the removal of
+  // `handoff_`. So the watchdog can take it back, and the worker needs no atomic exchange.
+  std::atomic<Process*> handoff_source_ = nullptr;
+  std::atomic<Process*> handoff_ = nullptr;
+  Process* next_process_ = nullptr;  // The handoff, after its source has been detached.
+  UsageMeter meter_;
+  MessageAllocator message_allocator_;
+  ProcessTable::Cache table_cache_;
+  CoreLease core_lease_;
+  ThreadPriority priority_;
+  RunQueue::Policy policy_;
+
+  int64_t unclocked_fuel_ = 0;
+  uint64_t activation_count_ = 0;
+  uint64_t served_activation_ = 0;  // `activation_count_` at the last serve_node.
+  Instant next_service_;
+  Instant slice_end_;
+  Instant busy_since_;
+  uint64_t slice_count_ = 0;
+  size_t waiting_count_ = 0;  // Queued processes that wait for a core token.
+  int spin_failure_count_ = 0;
+  int skipped_spin_count_ = 0;
+};
+
+}  // namespace alate

@@ -1,0 +1,197 @@
+// One activation: from claiming a process until it suspends, yields or exits.
+
+#include "heap/condition.h"
+#include "process/accounting/memory_quota.h"
+#include "process/process_exit.h"
+#include "process/workers/watchdog.h"
+#include "process/workers/worker.h"
+#include "value/allocation_count.h"
+
+namespace alate {
+namespace {
+
+bool is_paused(const Process& process) {
+  return process.flags.migration_phase >= MigrationPhase::kPaused;
+}
+
+bool can_pause(const Process& process) {
+  return process.flags.migration_phase == MigrationPhase::kPauseRequested &&
+         !process.flags.must_exit && !process.is_in_critical_section() &&
+         !process.flags.defers_migration &&
+         (!process.request || process.request->mobility != Request::Mobility::kFixed);
+}
+
+}  // namespace
+
+Process* Worker::claim_next_process() {
+  while (RunQueueNode* node = slot_.queue.pop_node(policy_)) {
+    auto& process = static_cast<Process&>(*node);
+    std::unique_lock guard(process.lock);
+    process.flags.is_queued = false;
+    if (process.flags.is_claimed) continue;  // The node collector queues it again.
+    process.flags.is_claimed = true;
+    process.flags.is_ready = false;
+    process.flags.wakes_on_message = false;
+    if (!process.mailbox.has_taken()) process.take_incoming_messages(std::move(guard));
+    return &process;
+  }
+  return nullptr;
+}
+
+void Worker::cancel_handoff() {
+  if (handoff_ == nullptr) return;
+  Process* source = handoff_source_;
+  std::unique_lock guard(source->lock);
+  // In this order, because the worker stores a new source before a new handoff.
+  if (handoff_ == nullptr || handoff_source_ != source) return;
+  Process* process = take_handoff();
+  guard.unlock();
+  requeue_process(process);
+}
+
+void Worker::requeue_process(Process* claimed) {
+  if (claimed == nullptr) return;
+  const std::lock_guard guard(claimed->lock);
+  claimed->flags.is_ready = true;
+  runtime_.release_claim(*claimed);
+}
+
+void Worker::run_process(Process& process) {
+  process_ = &process;
+  wakes_on_message_ = false;
+  if (&process.get_account() != meter_.get_account()) switch_account();
+  machine_.attach(process.fiber);
+  if (!process.flags.is_started) start_process(process);
+  if (process.has_interrupt.load(std::memory_order_relaxed) && !handle_interrupts(process)) return;
+
+  may_hand_off_ = true;
+  const RunStatus status = machine_.run();
+  may_hand_off_ = false;
+  if (has_buffered_signals) runtime_.transport->flush_signals();
+  if (status == RunStatus::kFinished || status == RunStatus::kFailed) {
+    // Until the next service, its siblings run first, so that a parent takes their results in a
+    // batch.
+    if (process.find_extension() == nullptr) policy_.preferred_class = RunClass::kPreempted;
+    cancel_handoff();
+    exit_process(*this, status == RunStatus::kFinished ? ExitKind::kReturned : ExitKind::kRaised,
+                 machine_.get_result());
+  } else {
+    detach_process(process, status == RunStatus::kYielded);
+  }
+}
+
+void Worker::start_process(Process& process) {
+  process.flags.is_started = true;
+  Value start = kFalse;
+  try {
+    start = process.mailbox.unpack_taken(get_heap());
+  } catch (const SchemeError&) {
+    machine_.start(kFalse);
+    const std::lock_guard guard(process.lock);
+    return request_memory_exit(runtime_, process);
+  }
+  if (process.flags.is_restored) {
+    import_snapshot(start);
+  } else if (start.is_pair() && get_cdr(start).is_pair()) {
+    machine_.set_dynamic(DynamicRegister::kParameters, get_car(get_cdr(start)));
+    machine_.start(get_car(start), get_cdr(get_cdr(start)));
+  } else {
+    machine_.start(start);
+  }
+}
+
+bool Worker::handle_interrupts(Process& process) {
+  std::unique_lock guard(process.lock);
+  ProcessExtension& extension = process.get_extension();
+  while (!extension.actions.empty() || can_pause(process)) {
+    const std::vector<ProcessAction> actions = std::exchange(extension.actions, {});
+    std::function<void(PauseStatus)> on_paused;
+    if (can_pause(process)) {
+      process.flags.migration_phase = MigrationPhase::kPaused;
+      process.flags.has_used_transport = true;
+      on_paused = std::exchange(extension.on_paused, nullptr);
+    }
+    guard.unlock();
+    for (const ProcessAction& action : actions) action(&machine_);
+    if (on_paused) on_paused(PauseStatus::kPaused);
+    guard.lock();
+  }
+
+  const MigrationPhase phase = process.flags.migration_phase;
+  const bool is_stopped = is_paused(process);
+  const bool must_exit = process.flags.must_exit;
+  process.has_interrupt.store(phase != MigrationPhase::kNone, std::memory_order_relaxed);
+  guard.unlock();
+  if (phase == MigrationPhase::kCommitted) {
+    discard_migrated_process(*this);
+  } else if (is_stopped) {
+    detach_process(process, false);
+  } else if (must_exit) {
+    exit_process(*this, extension.exit_kind, process.unpack_exit_reason(get_heap()));
+  } else {
+    return true;
+  }
+  return false;
+}
+
+[[gnu::flatten, gnu::always_inline]] inline void Worker::check_quotas() {
+  if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
+  if (uncharged_shared_bytes > kMaxUnchargedSharedBytes) enforce_shared_quota(*this);
+}
+
+void Worker::detach_process(Process& process, bool is_preempted) {
+  // After a limit error, the collection waits until the handler has dropped the frames.
+  const bool is_unwinding = is_preempted && process.flags.has_memory_warning;
+  process.flags.is_collected = !is_unwinding && process.flags.needs_collection;
+  process.flags.needs_collection &= is_unwinding;
+  if (process.flags.is_collected) machine_.collect(CollectionKind::kMajor);
+  machine_.detach();
+  check_quotas();
+  const std::lock_guard guard(process.lock);
+  next_process_ = take_handoff();
+  process.flags.wakes_on_message = wakes_on_message_;
+  process.flags.is_ready |= is_preempted || (wakes_on_message_ && process.mailbox.has_incoming());
+  runtime_.release_claim(process, is_preempted ? RunClass::kPreempted : RunClass::kWoken);
+}
+
+bool Worker::should_yield() {
+  check_quotas();
+  return is_preemption_due(Clock::now()) || process_->has_interrupt.load(std::memory_order_relaxed);
+}
+
+void Worker::scan_roots(Collector& collector) {
+  process_->mailbox.scan_roots(collector);
+  collector.visit(rooted_value);
+}
+
+void Worker::inject_error(ErrorKind kind, std::string message, std::vector<Value> irritants) {
+  cancel_request();
+  process_->flags.defers_migration = false;
+  const SchemeError error(kind, std::move(message), std::move(irritants));
+  machine_.inject_raise(make_condition(get_heap(), error, machine_.capture_backtrace()));
+}
+
+void Worker::wake_at(Instant deadline) {
+  if (runtime_.timers.arm_timer(*process_, deadline)) runtime_.pool.advance_poll_deadline(deadline);
+}
+
+bool Worker::update_memory_charge() {
+  const int64_t growth = process_->update_charged_bytes();
+  if (growth == 0) return false;
+  meter_.charge_memory(process_->get_account(), growth);
+  if (growth < 0 && meter_.get_memory_pressure() < 1) process_->flags.has_memory_warning = false;
+  return growth > 0;
+}
+
+void Worker::switch_account() {
+  runtime_.watchdog->end_dormancy();
+  uncharged_shared_bytes = 0;
+  change_metered_account(&process_->get_account(), Clock::now());
+  update_allocation_limit();
+}
+
+void Worker::update_allocation_limit() {
+  get_heap().set_allocation_limit(meter_.get_account()->get_memory_limit());
+}
+
+}  // namespace alate

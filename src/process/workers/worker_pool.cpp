@@ -1,0 +1,172 @@
+#include "process/workers/worker_pool.h"
+
+#include <fstream>
+#include <utility>
+
+#include "process/workers/core_tokens.h"
+#include "value/allocation_count.h"
+
+namespace alate {
+namespace {
+
+using State = WorkerSlot::State;
+
+constexpr Duration kMaxSleep = std::chrono::minutes(1);
+constexpr std::chrono::milliseconds kLoadSampleInterval{100};
+constexpr int kMaxSpinnerCount = 2;
+
+/// The number of threads on this machine that are running or waiting for a core.
+size_t count_runnable_threads() {
+  double load_average = 0;
+  size_t count = SIZE_MAX / 2;
+  std::ifstream("/proc/loadavg") >> load_average >> load_average >> load_average >> count;
+  return count;
+}
+
+Duration get_timeout(Instant deadline) {
+  return std::clamp(deadline - Clock::now(), Duration::zero(), kMaxSleep);
+}
+
+}  // namespace
+
+void Parker::poll_events(Duration timeout) {
+  if (timeout == Duration::zero()) return;
+  std::unique_lock guard(mutex_);
+  condition_.wait_for(guard, timeout, [&] { return std::exchange(is_interrupted_, false); });
+}
+
+void Parker::interrupt_poll() {
+  {
+    const std::lock_guard guard(mutex_);
+    is_interrupted_ = true;
+  }
+  condition_.notify_one();
+}
+
+void WorkerPool::push_external(RunQueueNode& node, Account& account, RunClass run_class) {
+  WorkerSlot* slot = nullptr;
+  for (const State state : {State::kSearching, State::kParked, State::kPolling}) {
+    if (slot == nullptr) slot = find_slot(state);
+  }
+  if (slot == nullptr) slot = &slots_[next_slot_index_++ % slots_.size()];
+  const size_t size = slot->queue.push_node(node, account, run_class);
+  if (!wake_worker(*slot) || size > 1) offer_surplus(*slot);
+}
+
+bool WorkerPool::steal_work(WorkerSlot& thief, Duration usage_limit) {
+  const size_t thief_index = &thief - slots_.data();
+  for (size_t offset = 1; offset < slots_.size(); ++offset) {
+    WorkerSlot& victim = slots_[(thief_index + offset) % slots_.size()];
+    if (!victim.has_surplus) continue;
+    const bool has_stolen = thief.queue.steal_from(victim.queue, usage_limit);
+    if (victim.queue.get_size() == 0) victim.has_surplus = false;
+    if (has_stolen) return true;
+  }
+  return false;
+}
+
+void WorkerPool::begin_search(WorkerSlot& slot) {
+  slot.has_surplus.store(false, std::memory_order_relaxed);
+  slot.state.store(State::kSearching, std::memory_order_relaxed);
+  ++searching_count_;
+}
+
+void WorkerPool::end_search(WorkerSlot& slot) {
+  slot.state.store(State::kRunning, std::memory_order_relaxed);
+  if (slot.queue.get_size() > 1) slot.has_surplus = true;
+  // Offers made during the search woke nobody.
+  if (--searching_count_ == 0 && sleeping_count_ > 0 &&
+      std::ranges::any_of(slots_,
+                          [](const WorkerSlot& other) { return other.has_surplus.load(); })) {
+    wake_any_worker();
+  }
+}
+
+void WorkerPool::sleep_until(WorkerSlot& slot, size_t queue_size, Instant deadline,
+                             const std::function<Instant()>& get_timer_deadline) {
+  const bool is_poller = try_begin_poll();
+  const State state = is_poller ? State::kPolling : State::kParked;
+  slot.state = state;
+  ++sleeping_count_;
+  --searching_count_;
+  // Whoever changes one of these after the check sees `state`, and wakes this worker.
+  const bool may_sleep = slot.queue.get_size_synchronized() == queue_size && !is_stopping() &&
+                         !slot.is_safepoint_requested;
+  if (may_sleep && is_poller) {
+    poll_deadline_ = Instant::max();
+    deadline = std::min(deadline, get_timer_deadline());
+    poll_deadline_ = deadline;
+    poller_->poll_events(get_timeout(deadline));
+    poll_deadline_.store(Instant::min(), std::memory_order_relaxed);
+    last_poll_.store(Clock::now(), std::memory_order_relaxed);
+  } else if (may_sleep) {
+    slot.parker.poll_events(get_timeout(deadline));
+  }
+  leave_sleep(slot, state);
+  if (is_poller) is_polling_ = false;
+}
+
+bool WorkerPool::leave_sleep(WorkerSlot& slot, State state) {
+  if (!slot.state.compare_exchange_strong(state, State::kSearching)) return false;
+  ++searching_count_;
+  --sleeping_count_;
+  return true;
+}
+
+bool WorkerPool::wake_worker(WorkerSlot& slot) {
+  const State state = slot.state;
+  if ((state != State::kParked && state != State::kPolling) || !leave_sleep(slot, state))
+    return false;
+  (state == State::kPolling ? *poller_ : slot.parker).interrupt_poll();
+  return true;
+}
+
+WorkerSlot* WorkerPool::find_slot(State state) {
+  const auto slot =
+      std::ranges::find_if(slots_, [&](const WorkerSlot& other) { return other.state == state; });
+  return slot != slots_.end() ? &*slot : nullptr;
+}
+
+void WorkerPool::wake_any_worker() {
+  for (const State state : {State::kParked, State::kPolling}) {
+    if (WorkerSlot* slot = find_slot(state); slot != nullptr && wake_worker(*slot)) return;
+  }
+}
+
+void WorkerPool::advance_poll_deadline(Instant deadline) {
+  if (deadline < poll_deadline_.load()) poller_->interrupt_poll();
+}
+
+void WorkerPool::poll_once(Instant now) {
+  if (!try_begin_poll()) return;
+  last_poll_.store(now, std::memory_order_relaxed);
+  // What the network allocates is not charged to the process that the worker is running.
+  const size_t process_bytes = uncharged_shared_bytes;
+  poller_->poll_events(Duration::zero());
+  uncharged_shared_bytes = process_bytes;
+  is_polling_ = false;
+}
+
+bool WorkerPool::is_spinning_allowed(Instant now) {
+  if (now - last_load_sample_.load() >= kLoadSampleInterval) {
+    last_load_sample_ = now;
+    has_idle_cores_ =
+        count_runnable_threads() <= std::max<size_t>(count_available_cores() * 3 / 4, 2) &&
+        count_available_cores() > 1;
+  }
+  return has_idle_cores_ && searching_count_ <= kMaxSpinnerCount;
+}
+
+size_t WorkerPool::get_runnable_count() const {
+  size_t count = 0;
+  for (const WorkerSlot& slot : slots_)
+    count += slot.queue.get_size() + (slot.state == State::kRunning);
+  return count;
+}
+
+void WorkerPool::request_stop() {
+  is_stopping_ = true;
+  for (WorkerSlot& slot : slots_) wake_worker(slot);
+}
+
+}  // namespace alate

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <span>
+
+#include "process/workers/event_poller.h"
+#include "process/workers/run_queue.h"
+
+namespace alate {
+
+/// Blocks one thread until it is interrupted or a timeout passes. An idle worker that does not poll
+/// the network waits in one.
+class Parker final : public EventPoller {
+ public:
+  void poll_events(Duration timeout) override;
+  void interrupt_poll() override;
+  void flush_output() override {}
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  bool is_interrupted_ = false;
+};
+
+/// The part of a worker that other threads use.
+struct alignas(64) WorkerSlot {
+  enum class State : uint8_t { kRunning, kSearching, kParked, kPolling, kStopped };
+
+  bool is_sleeping() const {
+    const State current = state;
+    return current == State::kParked || current == State::kPolling;
+  }
+
+  RunQueue queue;
+  /// Set while the worker will not reach all queued processes soon. Thieves read only this, which
+  /// leaves the queue's cache line to a worker that hands over from one process to the next.
+  alignas(64) std::atomic<bool> has_surplus = false;
+  std::atomic<State> state = State::kRunning;
+  std::atomic<bool> is_safepoint_requested = false;
+  alignas(64) std::atomic<Instant> last_service = Instant();
+  Parker parker;
+};
+
+/// Coordinates the workers of a node: who sleeps, who steals and who polls. Thread-safe.
+///
+/// A worker sleeps only if its own queue has nothing that it may run, so progress never depends on
+/// stealing. At most one sleeper is woken while another is still searching.
+class WorkerPool {
+ public:
+  explicit WorkerPool(size_t worker_count) : slots_(worker_count) {}
+
+  std::span<WorkerSlot> get_slots() { return slots_; }
+  void set_poller(EventPoller* poller) { poller_ = poller != nullptr ? poller : &default_poller_; }
+  EventPoller& get_poller() { return *poller_; }
+
+  /// Invites other workers to steal from `slot`.
+  void offer_surplus(WorkerSlot& slot) {
+    if (!slot.has_surplus.load(std::memory_order_relaxed)) slot.has_surplus = true;
+    if (sleeping_count_ > 0 && searching_count_ == 0) wake_any_worker();
+  }
+  /// Queues a process from a thread that is not a worker.
+  void push_external(RunQueueNode& node, Account& account, RunClass run_class);
+  /// Moves processes of an account with recent usage below `usage_limit` to the queue of `thief`.
+  bool steal_work(WorkerSlot& thief, Duration usage_limit);
+
+  void begin_search(WorkerSlot& slot);
+  void end_search(WorkerSlot& slot);
+  /// Blocks a searching worker until `deadline`, a wake-up, or a change of its queue's size from
+  /// `queue_size`. One sleeper also wakes for network events and at `get_timer_deadline()`.
+  void sleep_until(WorkerSlot& slot, size_t queue_size, Instant deadline,
+                   const std::function<Instant()>& get_timer_deadline);
+  bool wake_worker(WorkerSlot& slot);
+  void wake_any_worker();
+  /// Makes the sleeper that serves timers wake by `deadline`.
+  void advance_poll_deadline(Instant deadline);
+
+  /// Polls without waiting, unless another thread is polling.
+  void poll_once(Instant now);
+  /// Whether no thread is polling or has polled within `interval`.
+  bool is_poll_overdue(Instant now, Duration interval) const {
+    return !is_polling_ && now - last_poll_.load(std::memory_order_relaxed) >= interval;
+  }
+
+  /// Whether the machine has idle cores, and few workers are spinning already.
+  bool is_spinning_allowed(Instant now);
+  bool is_idle() const { return std::ranges::all_of(slots_, &WorkerSlot::is_sleeping); }
+  size_t get_runnable_count() const;
+
+  void request_stop();
+  bool is_stopping() const { return is_stopping_.load(); }
+
+ private:
+  bool try_begin_poll() { return !is_polling_ && !is_polling_.exchange(true); }
+  bool leave_sleep(WorkerSlot& slot, WorkerSlot::State state);
+  WorkerSlot* find_slot(WorkerSlot::State state);
+
+  std::vector<WorkerSlot> slots_;
+  Parker default_poller_;
+  EventPoller* poller_ = &default_poller_;
+  alignas(64) std::atomic<bool> is_stopping_ = false;
+
+  alignas(64) std::atomic<int> sleeping_count_ = 0;
+  std::atomic<int> searching_count_ = 0;
+
+  alignas(64) std::atomic<bool> is_polling_ = false;
+  std::atomic<Instant> last_poll_ = Instant();
+  std::atomic<Instant> poll_deadline_ = Instant::min();  // The minimum unless a sleeper polls.
+  std::atomic<size_t> next_slot_index_ = 0;
+  std::atomic<Instant> last_load_sample_ = Instant();
+  std::atomic<bool> has_idle_cores_ = false;
+};
+
+}  // namespace alate
