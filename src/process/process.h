@@ -81,6 +81,7 @@ struct ProcessExtension {
   // These need the claim instead.
   ExitCallback on_exit;
   Pinned recovery_procedure;
+  size_t max_handler_bytes = 0;  ///< The size allowed while a limit error is being handled.
   std::vector<std::function<void()>> exit_handlers;
   /// The process groups that it has joined. They migrate with it: see Runtime::rejoin_group.
   std::unique_ptr<std::set<std::string>> group_names;

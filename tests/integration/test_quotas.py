@@ -67,7 +67,7 @@ def test_remote_flood_raises_in_the_sender(server, bystander):
 def test_repl_keeps_its_definitions_after_each_runaway(alate):
     repl = alate.start_repl("--max-memory", "64M")
     repl.evaluate("(define kept 42)")
-    for _ in range(3):
+    for _ in range(10):
         guarded = f"(guard (error ((limit-error? error) 'limited)) {RUNAWAYS['recursion']})"
         assert repl.evaluate(guarded) == "limited"
     repl.evaluate(RUNAWAYS["allocation"])

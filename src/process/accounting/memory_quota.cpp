@@ -24,6 +24,11 @@ bool is_node_full(size_t max_bytes) {
   return read_resident_bytes() > max_bytes;
 }
 
+bool is_within_handler_limit(const Process& process) {
+  return process.flags.has_memory_warning &&
+         process.get_charged_bytes() <= process.find_extension()->max_handler_bytes;
+}
+
 void reclaim_memory(Machine* machine) {
   if (machine == nullptr) return;
   Worker& worker = Worker::get_current();
@@ -34,11 +39,17 @@ void reclaim_memory(Machine* machine) {
     return worker.get_meter().get_memory_pressure() > kTargetPressure;
   };
   if (!is_over_target()) return;
+  // A handler that captures its continuation would move the stack to the heap anyway.
+  machine->get_stack().spill_callers(machine->get_heap());
   machine->collect(CollectionKind::kMajor);
   if (!is_over_target()) return;
 
   if (process.is_root() && !process.flags.has_memory_warning) {
     process.flags.has_memory_warning = true;
+    process.find_extension()->max_handler_bytes =
+        process.get_charged_bytes() + process.get_account().get_memory_limit() / 4;
+  }
+  if (is_within_handler_limit(process)) {
     process.flags.needs_collection = true;
     Worker::get_current().inject_error(
         ErrorKind::kLimit,
@@ -87,8 +98,7 @@ void enforce_memory_quota(Worker& worker) {
   const bool is_dominant = process.get_charged_bytes() > account.get_memory_bytes() / 2;
   const bool is_far_over = account.get_memory_pressure() > kHardPressure;
   if (is_dominant || (is_far_over && (process.owner->get_id().is_task() || !process.is_root()))) {
-    // The handler of a limit error may use the memory up to kHardPressure.
-    if (is_far_over || !process.flags.has_memory_warning) {
+    if (!is_within_handler_limit(process)) {
       get_scheduler().run_on_process(process.get_pid(), reclaim_memory);
     }
     return;
