@@ -26,12 +26,23 @@ class Fiber {
  private:
   friend class Machine;
 
+  struct WordsDeleter {
+    void operator()(Value* words) const { std::free(words); }
+  };
+
+  /// Takes ownership of `memory`, which has room for `capacity` words.
+  void replace_words(void* memory, size_t capacity) {
+    if (memory == nullptr) throw std::bad_alloc();
+    words_.reset(static_cast<Value*>(memory));
+    capacity_ = capacity;
+  }
+
   PrivateHeap heap_;
   /// The dynamic registers, then the slots of a FramesRef.
-  std::unique_ptr<Value[]> words_;
+  std::unique_ptr<Value[], WordsDeleter> words_;
   uint32_t word_count_ = 0;
   uint16_t capacity_ = 0;  ///< A few callers and one frame of at most kMaxRegisterCount.
-  uint16_t deep_detach_count_ = 0;
+  uint16_t detach_count_ = 0;
 };
 
 }  // namespace alate

@@ -11,7 +11,7 @@ namespace {
 
 /// A deeper stack moves to the heap on detach, so that each later activation copies only its top.
 constexpr ptrdiff_t kMaxSavedCallerWords = 96;
-constexpr int kDetachesPerSpill = 64;
+constexpr int kDetachesPerTuning = 256;
 constexpr size_t kMaxSmallStateWords = 48;
 constexpr size_t kMaxBacktraceLength = 24;
 constexpr size_t kMaxBacktraceSearch = 256;
@@ -104,13 +104,21 @@ void Machine::attach(Fiber& fiber) {
   return slot_count != 0;
 }
 
+void Machine::tune_busy_fiber() {
+  // The callers of a server's loop never resume, so a spill saves copying them each time.
+  stack_.spill_callers(heap_);
+  // Its words must not share a cache line with those of a process on another worker.
+  constexpr size_t kLineBytes = 64;
+  constexpr size_t kLineWords = kLineBytes / sizeof(Value);
+  if (fiber_->capacity_ % kLineWords == 0) return;
+  const size_t line_count = fiber_->capacity_ / kLineWords + 1;
+  fiber_->replace_words(std::aligned_alloc(kLineBytes, line_count * kLineBytes),
+                        line_count * kLineWords);
+}
+
 void Machine::detach() {
-  // The callers of a server's loop never resume, so an occasional spill saves copying them each
-  // time.
-  if (stack_.frame != stack_.bottom && (stack_.frame - stack_.bottom > kMaxSavedCallerWords ||
-                                        ++fiber_->deep_detach_count_ % kDetachesPerSpill == 0)) {
-    stack_.spill_callers(heap_);
-  }
+  if (++fiber_->detach_count_ % kDetachesPerTuning == 0) tune_busy_fiber();
+  if (stack_.frame - stack_.bottom > kMaxSavedCallerWords) stack_.spill_callers(heap_);
   stack_.release_extension();
   operand_ = kFalse;
   // A process that has handled a message usually keeps nothing of it, and needs no collection.
@@ -127,8 +135,8 @@ bool Machine::save_state() {
   const size_t slot_count = stack_.get_saved_word_count();
   fiber.word_count_ = kDynamicRegisterCount + slot_count;
   if (fiber.word_count_ > fiber.capacity_ || fiber.word_count_ * 3 < fiber.capacity_) [[unlikely]] {
-    fiber.capacity_ = fiber.word_count_ | 1;  // The allocator would round it up anyway.
-    fiber.words_ = std::make_unique_for_overwrite<Value[]>(fiber.capacity_);
+    const size_t capacity = fiber.word_count_ | 1;  // The allocator would round it up anyway.
+    fiber.replace_words(std::malloc(capacity * sizeof(Value)), capacity);
   }
   std::memcpy(fiber.words_.get(), dynamic_, sizeof(dynamic_));
   return stack_.save_frames({fiber.words_.get() + kDynamicRegisterCount, slot_count}, heap_) ||

@@ -99,6 +99,8 @@ class Machine final : public CallContext, private RootScanner {
   /// Writes the fiber's words, and returns whether one of them may point into the nursery.
   bool save_state();
   bool try_save_small_state();
+  /// May discard the fiber's words, so call it only before they are saved.
+  void tune_busy_fiber();
   Step resume_frame();
   Step convert_exit(NativeTier::Result result);
   Step return_from_frame();
