@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <bit>
 #include <random>
+#include <thread>
 
 #include "base/log.h"
 
@@ -17,6 +18,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr std::chrono::microseconds kCpuCheckInterval{500};
+constexpr std::chrono::microseconds kHandoverTime{120};
 constexpr size_t kFileBytes = 4096;
 
 struct Token {
@@ -81,19 +83,28 @@ bool CoreLease::acquire_token(Duration recent_usage, Instant now, bool may_take_
   if (!may_take_over) return false;
   std::atomic<uint64_t>* victim = nullptr;
   uint64_t victim_word = 0;
-  int64_t victim_usage_ms = own.usage_ms + kTakeoverMargin.count();
+  // A holder on this CPU is first, because this worker has already displaced it.
+  const auto get_rank = [&](uint64_t word) {
+    const auto token = std::bit_cast<Token>(word);
+    return std::pair(token.cpu_index == own.cpu_index, token.usage_ms);
+  };
   for (std::atomic<uint64_t>& candidate : tokens_) {
     const uint64_t word = candidate.load(std::memory_order_relaxed);
     const auto token = std::bit_cast<Token>(word);
     if (has_expired(token, own.renewed_at_ms)) {
       if (replace_token(candidate, word, own_word)) return true;
-    } else if (token.usage_ms > victim_usage_ms) {
+    } else if (token.usage_ms > own.usage_ms + kTakeoverMargin.count() &&
+               (victim == nullptr || get_rank(word) > get_rank(victim_word))) {
       victim = &candidate;
       victim_word = word;
-      victim_usage_ms = token.usage_ms;
     }
   }
-  return victim != nullptr && replace_token(*victim, victim_word, own_word);
+  if (victim == nullptr || !replace_token(*victim, victim_word, own_word)) return false;
+  // The former holder must run once more to leave the idle scheduling class. Until then its whole
+  // node waits.
+  next_cpu_check_ = now + 2 * kHandoverTime;
+  if (get_rank(victim_word).first) std::this_thread::sleep_for(kHandoverTime);
+  return true;
 }
 
 void CoreLease::move_to_unshared_cpu(Instant now) {

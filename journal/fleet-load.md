@@ -1,0 +1,82 @@
+# The fleet load on real machines
+
+All runs: `bench/main_job/run.py --fleet` against 150 nodes on 8 virtual machines of 4 cores, with the
+clients on a ninth of 8 cores. An empty task takes 3.4 ms from a client on the idle cluster, with
+spikes to 20 ms. The same 62,500 valuations take 3.0 ms of CPU on some machines and 6.2 ms on others.
+Most experiments are single runs of 13 to 20 s with 50 to 110 desk jobs, so their p99 is close to a
+maximum, and two runs of one build differed by 15% in p50. Times are in ms.
+
+## Where the wait goes
+
+| Load (1 MB shards) | What-if p50 | Desk p50 | Desk p99 |
+| --- | --- | --- | --- |
+| Jobs only | 15 | 27 | 55 |
+| With 600,000 ticks/s | 23 | 43 | 84 |
+| With ticks and two batch jobs | 25 | 58 | 104 |
+
+A mean desk VaR is 75 ms of CPU, and ticks and the network leave about 19 cores, so the roofline is one
+round trip plus 4 ms. A probe read `/proc/thread-self/schedstat` around one slice: 4.6 ms of CPU, but
+4.4 ms (p50) to 24 ms (p99) in the OS run queue, while `vmstat` showed up to 40% idle. A job waits for
+the slowest of 16 slices.
+
+## Sharing a machine's cores
+
+| Change | Run-queue wait of a slice, p50 / p90 | Server cores busy | Kept |
+| --- | --- | --- | --- |
+| Core tokens alone (2 runs) | 4.4-6.4 / 14-18 | 20.1-22.4 | |
+| A holder moves to a CPU with no other holder (3 runs) | 2.6-3.8 / 9-12 | 23.0-23.1 | yes |
+| Batch work in `SCHED_IDLE`, without the move | 2.6 / 9.5 | 22.4 | yes |
+| Both (2 runs) | 2.0-2.7 / 5.8-8.5 | 22.4-23.4 | yes |
+
+What did not work:
+
+- EEVDF slices of 0.5 ms for interactive and 10 ms for batch workers, which need no privilege. Desk p50
+  was 72 with them and 59 without.
+- Six tokens on four cores, with `SCHED_IDLE`: desk p50 65 against 52. Two tokens: no gain (47 against
+  48), and 15.7 cores busy against 21.4. That showed that the wait came from where the kernel put the
+  threads, not from their number.
+
+Three smaller changes have no measured gain of their own and rest on reasoning. An account that often
+runs out of work does not wait for a token, because on one node the tick feed uses as much CPU as a batch
+job. (It was meant to fix a tick p99 of over 1 s in local runs, and did not. That stall disappeared on
+the real machines.) An account is not charged while the OS has preempted its worker. A worker that takes
+a token lets the former holder run for a moment, since that is in the idle class and would otherwise
+stall its node until the watchdog notices.
+
+## Full-size shards
+
+With 20 MB shards desk p50 went to 228 and p99 to 943. The first guess was the S1-S3 load, which had
+been switched on in the same run, but each part alone was as bad. The profile showed page clearing and
+`relocate_objects`: a slice spawns processes that capture its shard, a send gave them a *mutable* copy,
+and so each holder built a second instance of the shard. A spawned thunk now shares a dataset read-only.
+Desk p50 fell from 146-186 to 43-47.
+
+## How a job fans out
+
+| `--fan-out` | What-if p50 | Desk p50 / p99 |
+| --- | --- | --- |
+| `spawn`: a task per shard, which spawns local processes and sums their vectors | 25 | 46 / 80 |
+| `flat`: the client sends all 500 tasks | 36 | 68 / 145 |
+| `nested`: the task per shard calls `dataset-map` again | 51 | 79 / 189 |
+
+On one machine the three were within 30% of each other. Between machines, `flat` and `nested` also send
+each batch task's 4 KB result over the network. `spawn` is the default.
+
+## The failure minute
+
+Hedging covered the first 3.5 s from the start. Both problems were in the repair.
+
+- The machine that was cut off saw every other holder as lost, copied its 6 GB to its own nodes, and two of
+  them were killed for lack of memory. A holder now adds a copy only while it reaches a majority, and surplus
+  copies are removed after the partition.
+- The other machines replaced 6 GB within about 8 s. First-touch page faults are very slow in these virtual
+  machines, nodes stalled for seconds, two were wrongly reported down, and one batch job failed. Desk p99 was
+  2,731 and 2,490 in two runs. At 20 MB/s per machine it was 273 and no job failed. The price is that a shard
+  has one holder for about a minute instead of 8 s.
+
+## The directory round trip
+
+With 400 clients and 1,200 shards nearly every job uses a shard that is new to its client. An empty map
+over 16 new shards took 13.4-14.8 ms under load, and 9.0-11.1 ms over known ones. A client now fetches all
+locations once after its third lookup, on clusters of up to 256 servers. Placing holders by hashing the
+name would avoid the lookup at any size, but spreads a few datasets unevenly; it was not built.
