@@ -29,6 +29,10 @@ Wrong guesses: the first policy treated any process that ran for 100 µs as batc
 feeders for over a second under the fleet load. It also charged wall time, so `alate top` showed 1,599% for a
 user whose nodes used 650%. The table was measured after both were corrected.
 
+On a quiet machine the same benchmark gave p50 2.1-3.2 ms and p99 8.8-10 ms with the first policy, and p50 1.0-2.0 ms
+and p99 18-22 ms after the corrections, which also run batch work in the OS's idle class. The cause of the longer tail
+has not been established.
+
 ## Memory
 
 An account's share is half of `--max-memory`, because a major collection copies a heap. A share of
@@ -42,6 +46,7 @@ Runaway programs were tried with `--max-memory 256M`. Each row failed at first:
 | Retaining frozen values, symbols, ports, datasets, task handles or names; growing a shared cell | 0.4-2.7 GB after 5 s | These have no single owner, so allocation is charged with a 64 s half-life. The main allocator is stopped while resident memory exceeds the limit. | `memory-limit` at 262-282 MB |
 | Nested `async` | 1.1 GB | A task is charged 3 KB, its measured cost outside the heap. | limit error at 136 MB |
 | Flooding another client's process that rejects the messages (64M) | the receiver was killed | Rejected messages count as backlog, and the sender is stopped at half of the share, which leaves room for messages in transit. | the sender ends |
+| Ten caught stack overflows in a row (64M) | 43 of 120 ended the evaluation | A root process gets the error again unless it has grown by a quarter of the share since the first. | 0 of 60 |
 | `spawn` after a caught stack overflow | refused, because of garbage | The heap is collected after the handler, and before a refusal. | works |
 
 A sender is throttled only while the receiver's backlog is shrinking. Throttling on length alone would slow a

@@ -40,7 +40,7 @@ and five builtin calls.
 | A list of up to 8 atoms is copied without the graph copier | 1.13-1.14x | removed from the final code |
 | Per-worker free lists for messages | 1.11-1.14x | removed from the final code |
 | A single frame is saved by an inline loop | 1.10-1.11x | removed from the final code |
-| Callers are spilled at every 64th suspension under them | 1.10-1.12x; `call` 1.09-1.20x | added |
+| Callers are spilled at every 64th suspension under them (now every 256th) | 1.10-1.12x; `call` 1.09-1.20x | added |
 | No collection at a suspension if no root is young | not measured alone; it removed functions with 12% of the profile | |
 
 | Change | Gain in spawn-reply-exit |
@@ -62,6 +62,11 @@ runs every 5 s when there is no client. Together these gave 0.07%. The watchdog'
 - Fan-in from 8 workers to one mailbox is slower than with 1 worker (2.5 against 5.3 million/s, shared
   machine). Half of the profile is waiting for the mailbox lock. Exponential backoff raised it from 1.8 to
   2.4-3.1 million/s. Per-sender buffers are the next step, and were not built.
+- 8 pairs on 8 workers gave only 3.3x one worker, against 7.3x for 1,000 pairs. All 8 workers are busy, and the
+  slowest pair sets the time. Giving a busy process's saved frames their own cache lines lowered the CPU time from
+  4.7-5.6 s to 4.3-5.2 s, which is within the noise of the shared machine.
+- A ring of 200,000 processes in random order takes about 1.1 µs a message. Prefetching the whole record before
+  its lock gained 0-7%. Huge pages for records and heaps were not tried.
 - A spawn and exit still take 10 atomic operations. Per-worker lists of an owner's processes would remove two.
 - Wrong guess: that objects born marked need no tracing from the first instant of a node collection. A thread
   could gather a symbol before the cycle and store it in a new segment after. The cluster collector test

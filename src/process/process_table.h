@@ -74,7 +74,12 @@ class ProcessTable {
            kBucketCount;
   }
   Process& get_first_record(Value pid) {
-    return records_[buckets_[get_bucket_index(pid)].load(std::memory_order_acquire)];
+    Process& record = records_[buckets_[get_bucket_index(pid)].load(std::memory_order_acquire)];
+    // The lock would otherwise serialize the cache misses of a process that has been idle.
+    __builtin_prefetch(&record.mailbox);
+    __builtin_prefetch(&record.owner);
+    __builtin_prefetch(&record.watches);
+    return record;
   }
   static LockedProcess lock_if_named(Process& process, Value pid) {
     if (process.get_pid() != pid) return nullptr;
