@@ -36,7 +36,7 @@
             (after 0.001 (loop (cons (- (get-seconds) start 0.001) delays)))))))
 
 ;; (get-expected count) is the sum of the results of `count` operations.
-(define (measure label initial repeat-count operation get-expected)
+(define (measure-operation label initial repeat-count operation get-expected)
   (let* ((cell (await (async home (lambda () (box initial)))))
          (recorder (spawn-link home record-delays))
          (before (node-stats home))
@@ -61,11 +61,11 @@
 ;; Each increment returns a different number from 1 to `count`.
 (define (sum-positions count) (/ (* count (+ count 1)) 2))
 
-(measure "unbox, once" 1 1 unbox values)
-(measure "box-add!, once" 0 1 (lambda (cell) (box-add! cell 1)) sum-positions)
-(measure "unbox" 1 loop-length unbox values)
-(measure "box-add!" 0 loop-length (lambda (cell) (box-add! cell 1)) sum-positions)
-(measure "box-add!, floats" 0.0 loop-length (lambda (cell) (box-add! cell 1.0)) sum-positions)
-(measure "box-update!" 0 (ceiling (/ loop-length 50))
-         (lambda (cell) (box-update! cell (lambda (content) (+ content 1))))
-         sum-positions)
+(measure-operation "unbox, once" 1 1 unbox values)
+(measure-operation "box-add!, once" 0 1 (lambda (cell) (box-add! cell 1)) sum-positions)
+(measure-operation "unbox" 1 loop-length unbox values)
+(measure-operation "box-add!" 0 loop-length (lambda (cell) (box-add! cell 1)) sum-positions)
+(measure-operation "box-add!, floats" 0.0 loop-length (lambda (cell) (box-add! cell 1.0)) sum-positions)
+(measure-operation "box-update!" 0 (ceiling (/ loop-length 50))
+                   (lambda (cell) (box-update! cell (lambda (content) (+ content 1))))
+                   sum-positions)

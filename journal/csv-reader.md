@@ -8,7 +8,7 @@ what `1.200` means in another column. A 1 GB file must load at 100 MB/s, and mus
 ## Design
 
 The file is one bytevector, and the reader's state is plain data in another. A Scheme loop calls a built-in procedure
-for each 64 KB. So preemption, kill, memory limits and migration need no special case. A helper thread was the
+for each 64 KB. So preemption, kill, memory limits and migration need no special case. A background thread was the
 alternative; its CPU and memory would not be charged to the client.
 
 ## Tokenizer

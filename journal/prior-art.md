@@ -16,7 +16,7 @@ A test without a path is in `tests/scheme/cluster/prior_art_test.scm`.
 | Oz moves a cell to each user, at up to three messages per move. | Cells stay home, and operations combine per node. | the hot-cell tests |
 | Three copies of a Gambit generator gave the same next number (ran). | The default stream is per process. | default generator |
 | Erlang aborted at 1,048,576 atoms (ran). | Symbols travel by name and are collected. | symbol table; `bench/sending/symbols_and_code.scm` |
-| A helper that returned 1 at the sender returned 2 at the receiver, in Termite and Erlang. Missing code raised (ran). | A closure carries its code and the definitions that it reaches. | definitions |
+| A procedure that returned 1 at the sender returned 2 at the receiver, in Termite and Erlang. Missing code raised (ran). | A closure carries its code and the definitions that it reaches. | definitions |
 | Ray kept an old function whose globals had changed. Unison's sorting of a recursive group is ambiguous. | The hash covers callees, and numbers a group by traversal. | hash |
 | Kali lets later messages pass one that lacks code. | Code goes ahead on the same stream, and messages wait at the sender for segments. | not overtaken |
 | An interpreted Gambit closure took 1,004,242 bytes beside an unused 1 MB binding (ran). | Closures are flat. | free variables |

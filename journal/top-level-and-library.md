@@ -12,7 +12,7 @@ A node must start in 30 ms and 12 MB, and much of the standard library is Scheme
 
 The last was chosen. It needs two conventions: a top-level form starts in column 0, and no definition
 is evaluated at load time. An unbound name would show only on first use, so a unit test compiles
-everything. That test cannot see a helper that only the expander names: `%longer-than?` was missing
+everything. That test cannot see a procedure that only the expander names: `%longer-than?` was missing
 until a `match` test found it.
 
 ## Redefining the name of a built-in

@@ -9,11 +9,15 @@ import json
 import os
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tools/testbed"))
+from testbed import NodeGroup, create_secret_file  # noqa: E402
 
 PROGRAM_PATH = Path(__file__).with_name("node_pair.scm")
 PATHS = ("tcp", "same_machine", "routed")
@@ -29,9 +33,7 @@ class NodePair(ExitStack):
         self.executable = str(arguments.alate)
         self.base_port = int(arguments.base_port)
         self.directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
-        secret_path = self.directory / "secret"
-        secret_path.touch(0o600)
-        secret_path.write_text(os.urandom(16).hex())
+        secret_path = create_secret_file(self.directory)
         self.options = ["--secret-file", str(secret_path), "--threads", str(arguments.threads)]
         self.address = f"127.0.0.1:{self.base_port}"
         self.pids: list[int] = []  # The first is a node; routers are included.
@@ -61,13 +63,11 @@ class NodePair(ExitStack):
         self.pids.append(process.pid)
 
     def start_cluster(self, index: int, node_count: int, join_options: list[str]) -> None:
-        directory = str(self.directory / str(index))
-        self.run_command("cluster", "start", "--dir", directory, "--nodes", str(node_count),
-                         "--base-port", str(self.base_port + index), "--name-prefix", f"m{index}n",
-                         *join_options, *self.options)
-        self.callback(self.run_command, "cluster", "stop", "--dir", directory)
-        status = json.loads(self.run_command("cluster", "status", "--json", "--dir", directory))
-        self.pids += [entry["os_pid"] for entry in [*status["nodes"], status["router"]]]
+        group = NodeGroup([self.executable], self.directory / str(index))
+        self.callback(group.close)
+        group.start_nodes(node_count, self.base_port + index, f"--name-prefix=m{index}n",
+                          *join_options, *self.options)
+        self.pids += group.get_pids().values()
 
     def run_program(self, benchmark: str) -> dict[str, float]:
         initial_cpu_seconds = read_cpu_seconds(self.pids)

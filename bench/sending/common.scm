@@ -10,9 +10,6 @@
 ;; Sanitizers inflate resident memory, so the tests pass `--check-memory 0` under them.
 (define checks-memory? (= (get-option "--check-memory" 1) 1))
 
-(define (verify condition description . details)
-  (unless condition (apply error (string-append "check failed: " description) details)))
-
 (define (report-figure name value unit)
   (display (format "~a: ~a ~a~%" name (/ (round (* 100. value)) 100) unit))
   (flush-output-port))

@@ -47,7 +47,7 @@
 
 (define (receive-confirmations count)
   (do ((index 0 (+ index 1))) ((= index count))
-    (verify (eq? (recv) #t) "a receiver's graph is correct")))
+    (assert (eq? (recv) #t) "a receiver's graph is correct")))
 
 ;; Spawns a process on each of `targets` that checks the graph, writes to a small object of its own
 ;; and holds both until it gets a message.
@@ -70,11 +70,11 @@
 
 (define (check-traffic name byte-count max-copy-count extra-byte-count)
   (report-figure name (/ byte-count graph-size) "copies")
-  (verify (<= byte-count (+ (* max-copy-count graph-size) extra-byte-count 1000000)) name))
+  (assert (<= byte-count (+ (* max-copy-count graph-size) extra-byte-count 1000000)) name))
 
 (define (check-memory name growth copy-count process-count)
   (report-figure name (/ growth 1e6) "MB")
-  (verify (or (not checks-memory?)
+  (assert (or (not checks-memory?)
               (<= growth (+ (* copy-count graph-size) fixed-allowance
                             (* process-count process-allowance))))
           name))
@@ -169,7 +169,7 @@
                                   (let loop ()
                                     (recv ('stop (send client #t))
                                           ((label . graph)
-                                           (verify (valid-path? graph label 777) "a whole graph")
+                                           (assert (valid-path? graph label 777) "a whole graph")
                                            (loop)))))))
          (graph (build-graph 5))
          (get-own-growth (track-growth 'resident-bytes (list (current-node)))))
@@ -210,7 +210,7 @@
                            (lambda () (vector-set! (get-deep-vertex graph) 0 'sender))))
                    "ms")
     (stop-holders receivers)
-    (verify (eq? (get-label (get-deep-vertex graph)) 'sender) "the sender's own write")))
+    (assert (eq? (get-label (get-deep-vertex graph)) 'sender) "the sender's own write")))
 
 ;; Every worker sets one field of the graph, and checks it after all the others have set theirs.
 (define (write-in-every-worker)

@@ -6,7 +6,6 @@ first. Afterwards, collect those directories, list your faults in faults.jsonl a
 """
 
 import argparse
-import secrets
 import shutil
 import signal
 import sys
@@ -87,15 +86,11 @@ def record_simulated_cluster(options, stack):
     needs_namespaces = any(name in NETWORK_FAULT_TYPES for name in options.faults)
     network = stack.enter_context(
         closing(NamespaceNetwork() if needs_namespaces else LoopbackNetwork()))
-    secret_file = directory / "secret"
-    secret_file.touch(0o600)
-    secret_file.write_text(secrets.token_hex(16))
-    cluster = stack.enter_context(
-        closing(SimulatedCluster(network, secret_file, options.base_port)))
+    cluster = stack.enter_context(closing(SimulatedCluster(network, directory, options.base_port)))
     for index in range(options.machines):
         cluster.start_machine(
             Machine(f"m{index}", options.nodes_per_machine, options.alate, directory, network))
-    clients = start_clients(options, stack, network, cluster.get_addresses(), secret_file)
+    clients = start_clients(options, stack, network, cluster.get_addresses(), cluster.secret_file)
     count = options.concurrent_faults
     injectors = [FaultInjector(cluster, clients.processes, slice(index, None, count), directory,
                                options.seed * count + index) for index in range(count)]

@@ -6,12 +6,13 @@ import os
 import queue
 import random
 import signal
-import socket
 import subprocess
 import tempfile
 import threading
 import time
 from pathlib import Path
+
+from testbed import create_secret_file, is_port_free
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 EXECUTABLE = str(Path(os.environ.get("ALATE", REPOSITORY_ROOT / "build/alate")).resolve())
@@ -36,16 +37,6 @@ def is_process_running(pid):
         return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0] not in "ZX"
     except OSError:
         return False
-
-
-def is_port_free(port):
-    with socket.socket() as probe:
-        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        try:
-            probe.bind(("127.0.0.1", port))
-        except OSError:
-            return False
-    return True
 
 
 class Repl:
@@ -208,9 +199,7 @@ class Alate(ClientRunner):
     def __init__(self, directory):
         super().__init__(self, [])
         self.directory = directory
-        self.secret_path = directory / "secret"
-        self.secret_path.touch(0o600)
-        self.secret_path.write_text(os.urandom(16).hex())
+        self.secret_path = create_secret_file(directory)
         self.environment = {key: value for key, value in os.environ.items()
                             if not key.startswith("XDG_")}
         self.environment.update(HOME=str(directory), ALATE_SECRET_FILE=str(self.secret_path))

@@ -12,8 +12,8 @@ RUNAWAYS = {
                        (sleep 0.001)
                        (loop))""",
     "own mailbox": "(let loop () (send (self) (iota 100)) (loop))",
-    "other client's mailbox": "(let loop () (send (whereis 'bystander) (iota 100)) (loop))",
-    "monitors": "(let loop () (monitor (whereis 'bystander)) (loop))",
+    "other client's mailbox": "(let loop () (send (whereis 'counter) (iota 100)) (loop))",
+    "monitors": "(let loop () (monitor (whereis 'counter)) (loop))",
     "frozen values": "(let loop ((items '())) (loop (cons (freeze (make-vector 1000 0)) items)))",
     "shared cell": """(let ((items '()))
                         (spawn (lambda () items))
@@ -24,14 +24,14 @@ RUNAWAYS = {
 }
 
 START_BYSTANDER = """
-(define bystander
+(define counter
   (spawn 'server (lambda ()
-                   (register! 'bystander (self))
+                   (register! 'counter (self))
                    (let ((items (iota 10000)))
                      (let loop ()
                        (recv (('call from _) (reply from (length items))))
                        (loop))))))
-(call bystander 'count)
+(call counter 'count)
 """
 IS_LIMIT = "(lambda (reason) (or (eq? reason 'memory-limit) (limit-error? reason) reason))"
 
@@ -42,26 +42,26 @@ def server(alate):
 
 
 @pytest.fixture
-def bystander(server):
+def other_client(server):
     repl = server.start_repl()
     assert repl.evaluate(START_BYSTANDER) == "10000"
     return repl
 
 
 @pytest.mark.parametrize("name", RUNAWAYS)
-def test_runaway_process_ends_alone(server, bystander, name):
+def test_runaway_process_ends_alone(server, other_client, name):
     assert server.evaluate(f"""
         (spawn-monitor 'server (lambda () {RUNAWAYS[name]}))
         (recv (('down _ _ reason) ({IS_LIMIT} reason)))""") == "#t"
-    assert bystander.evaluate("(call bystander 'count)") == "10000"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
 
 
-def test_remote_flood_raises_in_the_sender(server, bystander):
+def test_remote_flood_raises_in_the_sender(server, other_client):
     assert server.evaluate("""
         (guard (error ((limit-error? error) 'limited))
-          (let ((target (whereis 'bystander 'server)))
+          (let ((target (whereis 'counter 'server)))
             (let loop () (send target (iota 100)) (loop))))""") == "limited"
-    assert bystander.evaluate("(call bystander 'count)") == "10000"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
 
 
 def test_repl_keeps_its_definitions_after_each_runaway(alate):
@@ -107,7 +107,7 @@ def test_slow_receiver_throttles_its_sender(server, sender_node):
         (recv)""") == "complete"
 
 
-def test_full_node_refuses_a_dataset_until_one_is_dropped(server, bystander):
+def test_full_node_refuses_a_dataset_until_one_is_dropped(server, other_client):
     repl = server.start_repl()
     repl.evaluate("(define (put-shard! index) (dataset-put! index (make-vector 500000 index)))")
     stored_count = int(repl.evaluate("""
@@ -116,4 +116,4 @@ def test_full_node_refuses_a_dataset_until_one_is_dropped(server, bystander):
     assert 4 <= stored_count <= 16
     repl.evaluate(f"(for-each dataset-drop! '(0 1 2)) (put-shard! {stored_count})")
     assert repl.evaluate(f"(with-dataset {stored_count} vector-length)") == "500000"
-    assert bystander.evaluate("(call bystander 'count)") == "10000"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
