@@ -78,3 +78,6 @@ first profile was flat: about a third in the codec, a fifth in routing and chann
 One recursive lock guards all protocols of a node. With four workers a quarter of the samples were in its system calls. It was
 kept because the fleet runs five nodes per core, where there is no contention, and because every service stays single-threaded
 and simulable. A node with many workers does not send faster than one with a single worker.
+
+On idle virtual machines, three runs: 1.97 (1.89-2.63) with one worker per node, against a target of 2.4, and 0.77 (0.77-0.81)
+with four. An idle node there uses 0.071-0.076% of a core.

@@ -49,4 +49,4 @@ never hit in 1,500 seeds; the fence and the state version check need one side to
 
 In the simulator a pause is 1.5 round trips, or 2.5 with unacknowledged messages. Through a proxy with an 11.6 ms round trip, a
 process that moved back and forth took 2.4-2.6: it waited for the notices of its own earlier departure. It now takes 1.5. Over
-shared memory with spinning workers the round trip is 7 µs and a migration was 55-61 µs, so there the ratio of 3 is missed.
+shared memory with spinning workers the round trip is 4.4 µs and a migration 18 µs, so there the ratio of 3 is missed.

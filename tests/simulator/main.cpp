@@ -22,7 +22,7 @@ int main(int argument_count, char** arguments) {
   if (argument_count < 3 || argument_count > 4 || !parse_number(arguments[1], first_seed) ||
       !parse_number(arguments[2], seed_count) ||
       (argument_count == 4 && (!parse_number(arguments[3], node_count) || node_count < 3))) {
-    std::cerr << "usage: simulator FIRST_SEED SEED_COUNT [NODE_COUNT, at least 3]\n";
+    std::cerr << "usage: simulator FIRST_SEED SEED_COUNT [SERVER_COUNT, at least 3]\n";
     return 2;
   }
   alate::ScenarioResult total;
