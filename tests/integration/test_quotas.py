@@ -23,7 +23,7 @@ RUNAWAYS = {
     "bignum": "(let loop ((number 3)) (loop (* number number)))",
 }
 
-START_BYSTANDER = """
+START_COUNTER = """
 (define counter
   (spawn 'server (lambda ()
                    (register! 'counter (self))
@@ -44,7 +44,7 @@ def server(alate):
 @pytest.fixture
 def other_client(server):
     repl = server.start_repl()
-    assert repl.evaluate(START_BYSTANDER) == "10000"
+    assert repl.evaluate(START_COUNTER) == "10000"
     return repl
 
 
