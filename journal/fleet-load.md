@@ -36,12 +36,15 @@ What did not work:
   48), and 15.7 cores busy against 21.4. That showed that the wait came from where the kernel put the
   threads, not from their number.
 
-Three smaller changes have no measured gain of their own and rest on reasoning. An account that often
+Two smaller changes have no measured gain of their own and rest on reasoning. An account that often
 runs out of work does not wait for a token, because on one node the tick feed uses as much CPU as a batch
 job. (It was meant to fix a tick p99 of over 1 s in local runs, and did not. That stall disappeared on
-the real machines.) An account is not charged while the OS has preempted its worker. A worker that takes
-a token lets the former holder run for a moment, since that is in the idle class and would otherwise
-stall its node until the watchdog notices.
+the real machines.) An account is not charged while the OS has preempted its worker.
+
+`SCHED_IDLE` first made `bench/local/fairness.scm` on 19 nodes worse. The worker that took a token also
+took the former holder's CPU, so that holder could not run to notice, and its node stalled until the
+watchdog stepped in. The taker now lets it run for 120 µs. In three alternating runs on 4 cores of the
+shared machine, p99 fell from 18.9-20.4 to 8.1-8.4, and p50 from 1.6-2.0 to 0.95.
 
 ## Full-size shards
 

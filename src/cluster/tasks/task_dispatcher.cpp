@@ -217,6 +217,7 @@ void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind k
     const Duration median_age = services_.endpoint.get_now() - group->start_time;
     group->next_straggler_check =
         group->start_time + std::max(median_age * 3 / 2, kMinStragglerAge);
+    schedule_tick(group->next_straggler_check);
   }
 }
 

@@ -87,7 +87,7 @@ class TaskDispatcher final : public Service {
   bool place_target_tasks(TaskGroup& group, const std::string& dataset_name);
   void look_up_holders(const TaskGroupPtr& group, const std::string& dataset_name);
   void handle_blocked_target(const TaskGroupPtr& group, TaskTarget& target, Failure failure);
-  void schedule_tick();
+  void schedule_tick(Instant latest_time = Instant::max());
   void handle_tick();
   void hedge_tasks(TaskGroup& group, bool checks_stragglers);
 

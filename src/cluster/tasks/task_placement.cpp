@@ -111,12 +111,14 @@ void TaskDispatcher::handle_blocked_target(const TaskGroupPtr& group, TaskTarget
 }
 
 // A tick visits every group, so its interval grows with their number.
-void TaskDispatcher::schedule_tick() {
+void TaskDispatcher::schedule_tick(Instant latest_time) {
   if (groups_.empty()) return;
   const Instant now = services_.endpoint.get_now();
   const Duration newest_age = now - groups_.rbegin()->second->start_time;
   const Duration delay =
-      std::clamp<Duration>(newest_age / 16, kTickInterval, 100ms) + groups_.size() * 2us;
+      std::min<Duration>(std::clamp<Duration>(newest_age / 16, kTickInterval, 100ms),
+                         latest_time - now) +
+      groups_.size() * 2us;
   if (tick_timer_ && tick_timer_->first <= now + delay) return;
   if (tick_timer_) services_.endpoint.cancel_timer(*tick_timer_);
   tick_timer_ = services_.endpoint.start_timer(delay, [this] { handle_tick(); });
