@@ -30,8 +30,8 @@ feeders for over a second under the fleet load. It also charged wall time, so `a
 user whose nodes used 650%. The table was measured after both were corrected.
 
 On a quiet machine the same benchmark gave p50 2.1-3.2 ms and p99 8.8-10 ms with the first policy, and p50 1.0-2.0 ms
-and p99 18-22 ms after the corrections, which also run batch work in the OS's idle class. The cause of the longer tail
-has not been established.
+and p99 18-22 ms after the corrections, which also run batch work in the OS's idle class. The worker that took a token
+starved its former holder. Correcting that lowered p99 from 19-20 ms to 8.1-8.4 ms on the shared machine.
 
 ## Memory
 
