@@ -1,19 +1,11 @@
 #include "cluster/request_service.h"
 
-#include <vector>
+#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
 
 enum class FrameType : uint8_t { kRequest, kReply, kUnknownMethod };
-
-Bytes make_header(FrameType type, uint64_t request_id) {
-  Bytes header;
-  ByteWriter writer(header);
-  writer.write_fixed(type);
-  writer.write_varint(request_id);
-  return header;
-}
 
 }  // namespace
 
@@ -29,14 +21,15 @@ void RequestService::send_request(NodeId peer, std::string_view method, ByteView
                                   ReplyCallback callback) {
   pending_requests_.emplace(std::pair(peer, ++request_count_), std::move(callback));
   endpoint_.watch_peer(peer);
-  Bytes header = make_header(FrameType::kRequest, request_count_);
+  Bytes header = make_request_header(FrameType::kRequest, request_count_);
   ByteWriter(header).write_bytes(method);
   endpoint_.send_frame(peer, ServiceId::kRequests, header, Lane::kNormal, request);
 }
 
 void RequestService::send_reply(ReplyAddress address, ByteView reply) {
   endpoint_.send_frame(address.node, ServiceId::kRequests,
-                       make_header(FrameType::kReply, address.request_id), Lane::kNormal, reply);
+                       make_request_header(FrameType::kReply, address.request_id), Lane::kNormal,
+                       reply);
 }
 
 void RequestService::handle_frame(NodeId source, ByteView payload) {
@@ -50,19 +43,15 @@ void RequestService::handle_frame(NodeId source, ByteView payload) {
   const auto handler = handlers_.find(reader.read_bytes());
   if (handler == handlers_.end()) {
     endpoint_.send_frame(source, ServiceId::kRequests,
-                         make_header(FrameType::kUnknownMethod, request_id));
+                         make_request_header(FrameType::kUnknownMethod, request_id));
   } else {
     handler->second({source, request_id}, reader.get_remaining());
   }
 }
 
 void RequestService::handle_epoch_end(NodeId peer) {
-  std::vector<uint64_t> request_ids;  // Requests that the callbacks send belong to the next epoch.
-  for (auto entry = pending_requests_.lower_bound({peer, 0});
-       entry != pending_requests_.end() && entry->first.first == peer; ++entry) {
-    request_ids.push_back(entry->first.second);
-  }
-  for (const uint64_t request_id : request_ids) complete_request(peer, request_id, std::nullopt);
+  for (const uint64_t request_id : list_pending_serials(pending_requests_, peer))
+    complete_request(peer, request_id, std::nullopt);
 }
 
 void RequestService::complete_request(NodeId peer, uint64_t request_id,

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "cluster/channel/endpoint.h"
+#include "cluster/pending_requests.h"
 #include "cluster/service.h"
 
 namespace alate {
@@ -43,7 +44,7 @@ class RequestService final : public Service {
 
   Endpoint& endpoint_;
   std::map<std::string, Handler, std::less<>> handlers_;
-  std::map<std::pair<NodeId, uint64_t>, ReplyCallback> pending_requests_;
+  PendingRequests<ReplyCallback> pending_requests_;
   uint64_t request_count_ = 0;
 };
 

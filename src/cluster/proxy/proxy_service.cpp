@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/transfer/transfer.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -26,14 +27,6 @@ ProxyService::ProxyService(Endpoint& endpoint, Transfer& transfer, BoundStore& s
   endpoint.register_service(ServiceId::kProxy, *this);
 }
 
-Bytes ProxyService::make_header(FrameKind kind, uint64_t serial) {
-  Bytes header;
-  ByteWriter writer(header);
-  writer.write_fixed(kind);
-  writer.write_varint(serial);
-  return header;
-}
-
 void ProxyService::send_request(GlobalId object, ByteView details, const Payload& payload,
                                 ReplyCallback callback) {
   if (endpoint_.is_unreachable(object.node)) {
@@ -43,7 +36,7 @@ void ProxyService::send_request(GlobalId object, ByteView details, const Payload
   const uint64_t serial = ++last_serial_;
   pending_requests_.emplace(std::pair(object.node, serial), std::move(callback));
   endpoint_.watch_peer(object.node);
-  Bytes header = make_header(FrameKind::kRequest, serial);
+  Bytes header = make_request_header(FrameKind::kRequest, serial);
   ByteWriter writer(header);
   writer.write_varint(object.serial);
   writer.write_bytes(details);
@@ -56,7 +49,7 @@ void ProxyService::probe_peer(NodeId peer) {
   const Instant now = endpoint_.get_now();
   std::erase_if(next_probe_times_, [&](const auto& entry) { return entry.second <= now; });
   if (!endpoint_.has_exited(peer) && next_probe_times_.emplace(peer, now + kProbeInterval).second) {
-    endpoint_.send_frame(peer, ServiceId::kProxy, make_header(FrameKind::kProbe, 0));
+    endpoint_.send_frame(peer, ServiceId::kProxy, make_request_header(FrameKind::kProbe, 0));
   }
 }
 
@@ -71,7 +64,7 @@ void ProxyService::send_reply(const ProxyRequest& request, const Payload& payloa
     paced_time_ = std::min(std::max(paced_time_, now) + cost, now + kMaxPause);
     pause = std::chrono::duration_cast<microseconds>(paced_time_ - now);
   }
-  Bytes header = make_header(FrameKind::kReply, request.serial);
+  Bytes header = make_request_header(FrameKind::kReply, request.serial);
   ByteWriter(header).write_varint(pause < kMinPause ? 0 : pause.count());
   transfer_.send_payload_frame(request.source, ServiceId::kProxy, std::move(header), {&payload, 1},
                                ++last_serial_);
@@ -79,7 +72,7 @@ void ProxyService::send_reply(const ProxyRequest& request, const Payload& payloa
 
 void ProxyService::refuse_request(const ProxyRequest& request) {
   endpoint_.send_frame(request.source, ServiceId::kProxy,
-                       make_header(FrameKind::kCollected, request.serial));
+                       make_request_header(FrameKind::kCollected, request.serial));
 }
 
 void ProxyService::handle_frame(NodeId source, ByteView frame) {
@@ -119,12 +112,7 @@ void ProxyService::complete_request(NodeId home, uint64_t serial, const ProxyRep
 }
 
 void ProxyService::handle_epoch_end(NodeId peer) {
-  std::vector<uint64_t> serials;
-  for (auto entry = pending_requests_.lower_bound({peer, 0});
-       entry != pending_requests_.end() && entry->first.first == peer; ++entry) {
-    serials.push_back(entry->first.second);
-  }
-  for (const uint64_t serial : serials)
+  for (const uint64_t serial : list_pending_serials(pending_requests_, peer))
     complete_request(peer, serial, {.status = ProxyReply::Status::kUnknown});
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/bound_handle.h"
 #include "cluster/channel/endpoint.h"
+#include "cluster/pending_requests.h"
 
 namespace alate {
 
@@ -63,7 +64,6 @@ class ProxyService final : public Service {
  private:
   enum class FrameKind : uint8_t { kRequest, kReply, kCollected, kProbe };
 
-  static Bytes make_header(FrameKind kind, uint64_t serial);
   void complete_request(NodeId home, uint64_t serial, const ProxyReply& reply);
   void probe_peer(NodeId peer);
 
@@ -71,7 +71,7 @@ class ProxyService final : public Service {
   Transfer& transfer_;
   BoundStore& store_;
   RequestHandler handler_;
-  std::map<std::pair<NodeId, uint64_t>, ReplyCallback> pending_requests_;
+  PendingRequests<ReplyCallback> pending_requests_;
   std::map<NodeId, Instant> next_probe_times_;
   uint64_t last_serial_ = 0;
   uint64_t served_request_count_ = 0;
