@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "process/messaging/mailbox.h"
-#include "process/snapshot.h"
+#include "process/migration.h"
 #include "process/workers/run_queue.h"
 #include "process/workers/timer_wheel.h"
 #include "vm/fiber.h"

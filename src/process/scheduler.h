@@ -87,7 +87,7 @@ struct SchedulerStats {
 /// Runs this node's processes on worker threads. At most one exists at a time.
 ///
 /// Every method is thread-safe and returns promptly, unless its contract says otherwise. Processes
-/// are named by pid, so a stale name is harmless. Migration is in process/snapshot.h.
+/// are named by pid, so a stale name is harmless. Migration is in process/migration.h.
 class Scheduler {
  public:
   explicit Scheduler(const SchedulerOptions& options);

@@ -7,7 +7,7 @@
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "objects/bound_object.h"
-#include "process/snapshot.h"
+#include "process/migration.h"
 #include "value/identity.h"
 
 namespace alate {

@@ -8,7 +8,7 @@
 #include "node/components/statistics_component.h"
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
-#include "process/snapshot.h"
+#include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
 

@@ -7,7 +7,7 @@
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
 #include "node/event_loop.h"
-#include "process/snapshot.h"
+#include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"

@@ -1,7 +1,8 @@
-#include "process/snapshot.h"
+// The functions of process/migration.h that convert a process to and from a graph of Values.
 
 #include "codec/flat_graph.h"
 #include "heap/condition.h"
+#include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/symbol.h"
 #include "value/utf8.h"
@@ -171,32 +172,6 @@ std::unique_ptr<Request> read_request(const StateSlots& state, const Scalars& sc
 
 }  // namespace
 
-void pause_process(Value pid, std::function<void(PauseStatus)> on_done) {
-  PauseStatus status = PauseStatus::kNoProcess;
-  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
-    if (process->is_root()) {
-      status = PauseStatus::kNotMigratable;
-    } else if (process->flags.migration_phase != MigrationPhase::kNone) {
-      status = PauseStatus::kAlreadyPaused;
-    } else {
-      process->flags.migration_phase = MigrationPhase::kPauseRequested;
-      process->get_extension().on_paused = std::move(on_done);
-      return get_runtime().interrupt_process(*process);
-    }
-  }
-  on_done(status);
-}
-
-void set_migration_deferred(bool is_deferred) {
-  Worker& worker = Worker::get_current();
-  Process& process = worker.get_process();
-  process.flags.defers_migration = is_deferred;
-  if (is_deferred || !process.has_interrupt.load(std::memory_order_relaxed)) return;
-  const std::lock_guard guard(process.lock);
-  process.flags.is_ready = true;
-  worker.get_machine().request_poll();
-}
-
 void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_snapshot) {
   get_scheduler().run_on_process(pid, [on_snapshot = std::move(on_snapshot)](Machine* machine) {
     if (machine == nullptr) return;
@@ -216,24 +191,6 @@ void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_
     worker.switch_account();
   });
 }
-
-void resume_process(Value pid) {
-  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
-    process->flags.migration_phase = MigrationPhase::kNone;
-    process->get_extension().on_paused = nullptr;
-    get_runtime().interrupt_process(*process);
-  }
-}
-
-void remove_migrated_process(Value pid) {
-  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
-    process->flags.migration_phase = MigrationPhase::kCommitted;
-    process->flags.is_exiting = true;
-    get_runtime().interrupt_process(*process);
-  }
-}
-
-void unregister_names(Value pid) { get_runtime().names.unregister_process(pid); }
 
 void restore_process(Value pid, const OwnerId& owner, MessagePtr state) {
   // Signals need these at once. A worker unpacks the rest in import_snapshot.
@@ -294,38 +251,6 @@ void import_snapshot(Value state) {
     process.request->answer->message = std::move(answer);
   if (exit_reason)
     worker.get_runtime().request_exit(process, scalars.exit_kind, std::move(exit_reason));
-}
-
-std::vector<Signal> list_watches(Value pid) {
-  std::vector<Signal> signals;
-  const LockedProcess process = get_runtime().processes.find_process(pid);
-  if (!process) return signals;
-  if (const Request* request = process->request.get();
-      request != nullptr && request->is_tracked && !request->answer) {
-    signals.push_back(
-        {.kind = SignalKind::kCall, .sender = pid, .target = request->target, .ref = request->ref});
-  }
-  if (!process->watches) return signals;
-  for (const auto& [key, watch] : *process->watches) {
-    const SignalKind kind =
-        watch.kind == Watch::Kind::kLink ? SignalKind::kLink : SignalKind::kMonitor;
-    Signal& signal =
-        signals.emplace_back(Signal{.kind = kind, .sender = pid, .target = watch.peer, .ref = key});
-    if (watch.kind == Watch::Kind::kWatcher) std::swap(signal.sender, signal.target);
-  }
-  return signals;
-}
-
-bool has_watch(Value pid, Value key) {
-  const LockedProcess process = get_runtime().processes.find_process(pid);
-  return process && ((process->watches && process->watches->contains(key)) ||
-                     (process->request && process->request->ref == key));
-}
-
-void set_direct_delivery(Value pid, bool is_enabled) {
-  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
-    process->flags.accepts_direct_delivery = is_enabled;
-  }
 }
 
 }  // namespace alate

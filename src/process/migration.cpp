@@ -1,0 +1,83 @@
+#include "process/migration.h"
+
+#include "process/workers/worker.h"
+
+namespace alate {
+
+void pause_process(Value pid, std::function<void(PauseStatus)> on_done) {
+  PauseStatus status = PauseStatus::kNoProcess;
+  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
+    if (process->is_root()) {
+      status = PauseStatus::kNotMigratable;
+    } else if (process->flags.migration_phase != MigrationPhase::kNone) {
+      status = PauseStatus::kAlreadyPaused;
+    } else {
+      process->flags.migration_phase = MigrationPhase::kPauseRequested;
+      process->get_extension().on_paused = std::move(on_done);
+      return get_runtime().interrupt_process(*process);
+    }
+  }
+  on_done(status);
+}
+
+void set_migration_deferred(bool is_deferred) {
+  Worker& worker = Worker::get_current();
+  Process& process = worker.get_process();
+  process.flags.defers_migration = is_deferred;
+  if (is_deferred || !process.has_interrupt.load(std::memory_order_relaxed)) return;
+  const std::lock_guard guard(process.lock);
+  process.flags.is_ready = true;
+  worker.get_machine().request_poll();
+}
+
+void resume_process(Value pid) {
+  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
+    process->flags.migration_phase = MigrationPhase::kNone;
+    process->get_extension().on_paused = nullptr;
+    get_runtime().interrupt_process(*process);
+  }
+}
+
+void remove_migrated_process(Value pid) {
+  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
+    process->flags.migration_phase = MigrationPhase::kCommitted;
+    process->flags.is_exiting = true;
+    get_runtime().interrupt_process(*process);
+  }
+}
+
+void unregister_names(Value pid) { get_runtime().names.unregister_process(pid); }
+
+std::vector<Signal> list_watches(Value pid) {
+  std::vector<Signal> signals;
+  const LockedProcess process = get_runtime().processes.find_process(pid);
+  if (!process) return signals;
+  if (const Request* request = process->request.get();
+      request != nullptr && request->is_tracked && !request->answer) {
+    signals.push_back(
+        {.kind = SignalKind::kCall, .sender = pid, .target = request->target, .ref = request->ref});
+  }
+  if (!process->watches) return signals;
+  for (const auto& [key, watch] : *process->watches) {
+    const SignalKind kind =
+        watch.kind == Watch::Kind::kLink ? SignalKind::kLink : SignalKind::kMonitor;
+    Signal& signal =
+        signals.emplace_back(Signal{.kind = kind, .sender = pid, .target = watch.peer, .ref = key});
+    if (watch.kind == Watch::Kind::kWatcher) std::swap(signal.sender, signal.target);
+  }
+  return signals;
+}
+
+bool has_watch(Value pid, Value key) {
+  const LockedProcess process = get_runtime().processes.find_process(pid);
+  return process && ((process->watches && process->watches->contains(key)) ||
+                     (process->request && process->request->ref == key));
+}
+
+void set_direct_delivery(Value pid, bool is_enabled) {
+  if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
+    process->flags.accepts_direct_delivery = is_enabled;
+  }
+}
+
+}  // namespace alate
