@@ -48,7 +48,7 @@ shared machine, p99 fell from 18.9-20.4 to 8.1-8.4, and p50 from 1.6-2.0 to 0.95
 
 ## Full-size shards
 
-With 20 MB shards desk p50 went to 228 and p99 to 943. The first guess was the S1-S3 load, which had
+With 20 MB shards desk p50 went to 228 and p99 to 943. The first guess was the background load, which had
 been switched on in the same run, but each part alone was as bad. The profile showed page clearing and
 `relocate_objects`: a slice spawns processes that capture its shard, a send gave them a *mutable* copy,
 and so each holder built a second instance of the shard. A spawned thunk now shares a dataset read-only.

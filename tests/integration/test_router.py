@@ -53,6 +53,12 @@ def test_router_fault_loses_nothing_and_fires_no_link(alate, signal_number):
     assert repl.evaluate("(sleep 5) (check-streams)") == "ok", repl.get_errors()
 
 
+def test_unix_sockets_can_replace_the_rings(alate):
+    repl = alate.start_cluster(2, "--router-sockets", machine_count=2).start_repl()
+    repl.evaluate(START_STREAMS)
+    assert repl.evaluate("(check-streams)") == "ok", repl.get_errors()
+
+
 def test_connections_are_per_machine(alate):
     cluster = alate.start_cluster(3, machine_count=2, thread_count=1)
     repl = cluster.start_repl()
