@@ -46,6 +46,12 @@ took the former holder's CPU, so that holder could not run to notice, and its no
 watchdog stepped in. The taker now lets it run for 120 µs. In three alternating runs on 4 cores of the
 shared machine, p99 fell from 18.9-20.4 to 8.1-8.4, and p50 from 1.6-2.0 to 0.95.
 
+With 150 nodes on 8 local cores, a batch job uses so little of each node that it outranked a Monte Carlo
+job, which took 5.7 s. The nodes of a machine now share a leaky bucket per account. A fixed surcharge above
+a threshold gave 2.2 s, and adding the bucket's level gave 4.4 s at twice the machine load, so that case
+is not solved: with 75 nodes on 4 cores, a batch job probably needs seconds to build up a backlog on each.
+The level was kept because the p99 of `fairness.scm` fell further, to 6.2 and then 3.6. All are single runs.
+
 ## Full-size shards
 
 With 20 MB shards desk p50 went to 228 and p99 to 943. The first guess was the background load, which had

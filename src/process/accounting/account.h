@@ -31,7 +31,9 @@ class Account : public std::enable_shared_from_this<Account> {
   /// node sees too little of a batch job to tell it from a steady stream of short activations by
   /// recent usage alone, so an account counts as light until it has been runnable for a while.
   Duration get_token_usage() const {
-    return std::min(get_recent_usage(),
+    const Duration surcharge =
+        std::max(machine_usage.load(kOrder) - kFreeMachineUsage, Duration::zero());
+    return std::min(get_recent_usage() + surcharge,
                     kBacklogWeight * (get_cpu_time() - idle_cpu_time_.load(kOrder)));
   }
   /// Call when a worker has run out of the account's processes. It only halves the backlog, so a
@@ -80,10 +82,14 @@ class Account : public std::enable_shared_from_this<Account> {
                              (std::pow(retained_fraction, kSharedDecayRatio) - 1));
   }
 
+  /// The last result of record_machine_usage, and the CPU time that it covers.
+  std::atomic<Duration> machine_usage{};
+  Duration published_cpu_time{};  ///< Guarded by the OwnerTable.
   /// When a worker may next search for the account's largest processes.
   std::atomic<Instant> next_memory_scan = Instant();
 
  private:
+  static constexpr Duration kFreeMachineUsage = std::chrono::milliseconds(500);
   static constexpr int kBacklogWeight = 8;
   static constexpr std::memory_order kOrder = std::memory_order_relaxed;
   static constexpr double kSharedDecayRatio = 1.0 / 16;

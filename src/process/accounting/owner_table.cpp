@@ -5,6 +5,9 @@
 #include <cmath>
 #include <fstream>
 
+#include "base/mix_bits.h"
+#include "process/accounting/machine_usage.h"
+
 namespace alate {
 namespace {
 
@@ -90,7 +93,13 @@ void OwnerTable::decay_accounts(Instant now) {
   const std::lock_guard guard(mutex_);
   if (now <= last_decay_.load()) return;
   const double retained_fraction = std::exp2(-((now - last_decay_.exchange(now)) / kUsageHalfLife));
-  for (const auto& entry : accounts_) entry.second->decay_usage(retained_fraction);
+  for (const auto& [key, account] : accounts_) {
+    account->decay_usage(retained_fraction);
+    const Duration cpu_time = account->get_cpu_time();
+    account->machine_usage =
+        record_machine_usage(machine_buckets_, mix_bits(boost::hash_value(key)),
+                             cpu_time - std::exchange(account->published_cpu_time, cpu_time), now);
+  }
   std::erase_if(killed_scope_expiries_, [&](const auto& entry) { return entry.second < now; });
   std::erase_if(accounts_, [](const auto& entry) {
     return entry.second.use_count() == 1 && entry.second->get_recent_usage() < kNegligibleUsage;

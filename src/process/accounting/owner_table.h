@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <mutex>
+#include <span>
 
 #include "process/accounting/account.h"
 #include "process/scheduler.h"
@@ -18,6 +19,9 @@ class OwnerTable {
   /// Zero `max_memory_bytes` selects a default from the machine's memory.
   explicit OwnerTable(size_t max_memory_bytes);
   ~OwnerTable();
+
+  /// Before the workers start. See record_machine_usage.
+  void set_machine_buckets(std::span<std::atomic<uint64_t>> buckets) { machine_buckets_ = buckets; }
 
   OwnerPtr intern_owner(const OwnerId& id);
   /// For some minutes, new owners with this `client` and `scope` (default: any) are born killed.
@@ -40,6 +44,7 @@ class OwnerTable {
   std::atomic<Instant> last_decay_ = Clock::now();
   std::mutex mutex_;
   std::map<std::tuple<NodeId, std::string, std::string>, std::shared_ptr<Account>> accounts_;
+  std::span<std::atomic<uint64_t>> machine_buckets_;
   boost::unordered_flat_map<OwnerId, std::weak_ptr<Owner>> owners_;
   size_t prune_threshold_ = 0;
   std::map<std::pair<NodeId, std::optional<uint64_t>>, Instant> killed_scope_expiries_;

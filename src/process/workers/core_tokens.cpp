@@ -19,7 +19,7 @@ using std::chrono::milliseconds;
 
 constexpr std::chrono::microseconds kCpuCheckInterval{500};
 constexpr std::chrono::microseconds kHandoverTime{120};
-constexpr size_t kFileBytes = 4096;
+constexpr size_t kFileBytes = 8192;
 
 struct Token {
   uint16_t renewed_at_ms;  // The monotonic clock, which all nodes of a machine share; wraps.
@@ -55,8 +55,9 @@ CoreTokenTable::CoreTokenTable(const std::string& path, size_t core_count) {
     log_warning("core_tokens_unavailable", {{"path", path}});
     return;
   }
-  tokens_ = {static_cast<std::atomic<uint64_t>*>(memory),
-             std::min(core_count, kFileBytes / sizeof(uint64_t))};
+  const std::span words(static_cast<std::atomic<uint64_t>*>(memory), kFileBytes / sizeof(uint64_t));
+  tokens_ = words.first(std::min(core_count, words.size() / 2));
+  usage_buckets_ = words.last(words.size() / 2);
 }
 
 CoreTokenTable::~CoreTokenTable() {
@@ -93,7 +94,8 @@ bool CoreLease::acquire_token(Duration recent_usage, Instant now, bool may_take_
     const auto token = std::bit_cast<Token>(word);
     if (has_expired(token, own.renewed_at_ms)) {
       if (replace_token(candidate, word, own_word)) return true;
-    } else if (token.usage_ms > own.usage_ms + kTakeoverMargin.count() &&
+    } else if (token.usage_ms >
+                   own.usage_ms + std::max<int64_t>(kTakeoverMargin.count(), own.usage_ms / 16) &&
                (victim == nullptr || get_rank(word) > get_rank(victim_word))) {
       victim = &candidate;
       victim_word = word;

@@ -26,16 +26,20 @@ class CoreTokenTable {
   CoreTokenTable& operator=(const CoreTokenTable&) = delete;
 
   std::span<std::atomic<uint64_t>> get_tokens() const { return tokens_; }
+  /// The rest of the file, for record_machine_usage.
+  std::span<std::atomic<uint64_t>> get_usage_buckets() const { return usage_buckets_; }
 
  private:
   std::span<std::atomic<uint64_t>> tokens_;
+  std::span<std::atomic<uint64_t>> usage_buckets_;
 };
 
 /// One worker's lease on at most one token. Not thread-safe.
 class CoreLease {
  public:
   static constexpr std::chrono::milliseconds kDuration{20};
-  /// A holder loses its token to an account whose recent usage is lower by more than this.
+  /// A holder loses its token to an account whose recent usage is lower by more than this and a
+  /// sixteenth.
   static constexpr std::chrono::milliseconds kTakeoverMargin{10};
 
   explicit CoreLease(const CoreTokenTable& table);
