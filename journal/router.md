@@ -75,8 +75,27 @@ without making frames expensive: on a saturated 32-core machine, 20,000 messages
 1.1 ms unbatched (p99 11.6 and 9.0 ms), and 200,000/s had 6.0 and 2.8 ms (p99 13.1 and 17.7 ms). The interval now
 follows the frame rate per core, which estimates the share of the machine that batching can save.
 
+### Spinning
+
+A round trip through two routers takes about 20 µs while all four processes spin, and about 350 µs while they block.
+A 100 µs spin cannot outlast the slow case, so each backs off and the path stays slow. The p50 of four alternating runs
+on the shared 32-core machine, in µs:
+
+| Router's spin | p50 |
+| --- | --- |
+| 100 µs | 22, 354, 342, 23 |
+| 100 µs with `sched_yield` | 353, 374, 327, 331 |
+| 400 µs with `sched_yield` | 28, 29, 32, 112 |
+
+I had guessed that the spinner blocked the thread that it woke; yielding did not help. The router now spins 25 µs per
+core, at most 400 µs, without yielding (20, 116 and 164 µs in a later, busier run). It is still bimodal.
+
 ### What is left
 
 At 3 million messages/s the router takes 12% of Alate's CPU time and the workers 84%, in a flat profile: context
 switches 11%, `memmove` 9%, and the first touch of the target process 6%. One entry was a bug: the cache of pid
 origins hashed the high bits of the node id, which the nodes of a machine share (2.2%).
+
+Between two nodes, a message costs about 650 ns of CPU time against a target of 410. The kernel and AES take 14% and
+the codec about a third; no other function passes 4%. A larger malloc thread cache changed nothing (1.22-1.28 against
+1.25-1.32 million messages per CPU-second). I stopped a link-time optimization build after 8 minutes of linking.

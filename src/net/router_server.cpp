@@ -10,8 +10,10 @@ namespace alate {
 namespace {
 
 constexpr size_t kMaxEarlyBytes = size_t{1} << 20;
-/// A reply usually follows within this time, and waking a blocked router costs about as much.
-constexpr Duration kSpinTime = std::chrono::microseconds(100);
+/// A spin must outlast a round trip through blocked processes, or none of them starts to spin. It
+/// can occupy a core, so a small machine spins less.
+constexpr Duration kMaxSpinTime = std::chrono::microseconds(400);
+constexpr Duration kSpinTimePerCore = std::chrono::microseconds(25);
 /// After failed spins, up to this many idle periods start without one.
 constexpr int kMaxSpinBackoff = 63;
 
@@ -30,6 +32,7 @@ std::unique_ptr<Stream> create_node_stream(FileDescriptor socket,
 RouterServer::RouterServer(const RouterServerOptions& options)
     : router_(reactor_, *this, options.router),
       id_(options.router.id),
+      spin_time_(std::min<Duration>(kMaxSpinTime, options.core_count * kSpinTimePerCore)),
       batch_policy_(options.max_batch_interval, options.core_count),
       slots_(options.slot_count) {
   reactor_.add_listener(listen_unix(options.socket_path),
@@ -58,7 +61,7 @@ bool RouterServer::spin_for_frames() {
   reactor_.flush_connections();  // A batch leaves some frames queued.
   if (skipped_spin_count_++ < spin_backoff_) return false;
   skipped_spin_count_ = 0;
-  for (const Instant deadline = Clock::now() + kSpinTime; Clock::now() < deadline;) {
+  for (const Instant deadline = Clock::now() + spin_time_; Clock::now() < deadline;) {
     if (!forward_frames(Duration::zero())) continue;
     spin_backoff_ = 0;
     return true;

@@ -55,6 +55,7 @@ class RouterServer final : private LocalNodes {
   Reactor reactor_;
   Router router_;
   const RouterId id_;
+  const Duration spin_time_;
   BatchPolicy batch_policy_;
   int spin_backoff_ = 0;
   int skipped_spin_count_ = 0;
