@@ -151,7 +151,8 @@ def test_error_in_a_loaded_file_fails_the_start(alate):
     path.write_text('(error "no market data")')
     result = start_failing_cluster(alate, alate.allocate_ports(2), "--load", path)
     assert_failure(result, "service.scm failed")
-    assert "no market data" in next(alate.directory.rglob("n0.log")).read_text()
+    name = result.stderr.split(": ")[1]  # Either node may fail first.
+    assert "no market data" in next(alate.directory.rglob(f"{name}.log")).read_text()
 
 
 def test_sigterm_drains_a_node(cluster):
