@@ -61,17 +61,21 @@
     (spawn (lambda () (sleep loss-timeout) (send waiter 'timeout)))
     (recv ('timeout #t))))
 
+;; Bursts keep several messages of one sender in flight while a route changes.
 (define (send-messages actor receiver mobile? deadline)
-  (let* ((methods (draw-element actor '((send) (send send send try-send send/ack call))))
-         (large-graph (and (zero? (draw-integer actor 3)) (draw-graph actor large-vertex-count)))
-         (sent-count (repeat-until actor deadline operation-interval
-                                   (lambda (sequence)
-                                     (send-message! actor receiver (draw-element actor methods)
-                                                    sequence (draw-sample actor large-graph))
-                                     (migrate-at-random! actor mobile?)))))
-    (if mobile?
-        (send-message! actor receiver 'send/ack sent-count (draw-sample actor #f))
-        (record-operation! actor 'await-loss (describe-target receiver) await-loss-report))))
+  (let ((methods (draw-element actor '((send) (send send send try-send send/ack call))))
+        (burst-size (draw-element actor '(1 40)))
+        (large-graph (and (zero? (draw-integer actor 3)) (draw-graph actor large-vertex-count))))
+    (define (send-burst! burst-index)
+      (for-each (lambda (sequence)
+                  (send-message! actor receiver (draw-element actor methods) sequence
+                                 (draw-sample actor large-graph))
+                  (migrate-at-random! actor mobile?))
+                (iota burst-size (* burst-index burst-size))))
+    (let ((burst-count (repeat-until actor deadline (* burst-size operation-interval) send-burst!)))
+      (if mobile?
+          (send-message! actor receiver 'send/ack (* burst-count burst-size) (draw-sample actor #f))
+          (record-operation! actor 'await-loss (describe-target receiver) await-loss-report)))))
 
 (define (get-candidate-nodes mobile?) (if mobile? servers all-nodes))
 
