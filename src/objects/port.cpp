@@ -13,7 +13,10 @@ std::optional<Value> Port::apply(const OperationContext& context, const Operatio
   if (operation.kind == OperationKind::kIsOpen) return Value::from_boolean(is_open_);
   if (operation.kind != OperationKind::kClose) return transfer(context, operation);
   // A console also serves other programs, such as the daemons that share a node's log.
-  if (!has_flag(kConsole) && std::exchange(is_open_, false)) close();
+  if (!has_flag(kConsole) && std::exchange(is_open_, false)) {
+    reservation_.reset();
+    close();
+  }
   return kUnspecified;
 }
 

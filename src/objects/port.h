@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <mutex>
 
 #include "objects/bound_object.h"
@@ -10,6 +11,8 @@ namespace alate {
 class Port : public BoundObject {
  public:
   std::optional<Value> apply(const OperationContext& context, const Operation& operation) final;
+  /// `reservation` is destroyed when the port is closed or collected. Call it before any operation.
+  void set_reservation(std::shared_ptr<void> reservation) { reservation_ = std::move(reservation); }
 
  protected:
   /// How much an open file counts towards the next node collection, which closes unused ports.
@@ -35,6 +38,7 @@ class Port : public BoundObject {
 
  private:
   bool is_open_ = true;
+  std::shared_ptr<void> reservation_;
 };
 
 /// Throws a file error for `errno`, such as "cannot open PATH: No such file or directory".

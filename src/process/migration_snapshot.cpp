@@ -77,7 +77,8 @@ Value export_process(Machine& machine, Process& process) {
   slots[kLosses] = heap.make_object(ObjectType::kVector, fields);
   fields.clear();
   if (extension.group_names) {
-    for (const std::string& name : *extension.group_names) fields.push_back(heap.make_string(name));
+    for (const auto& [name, charge] : *extension.group_names)
+      fields.push_back(heap.make_string(name));
   }
   slots[kGroupNames] = heap.make_object(ObjectType::kVector, fields);
 

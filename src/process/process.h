@@ -2,9 +2,10 @@
 
 #include <map>
 #include <mutex>
-#include <set>
+#include <string>
 #include <vector>
 
+#include "process/accounting/memory_charge.h"
 #include "process/messaging/mailbox.h"
 #include "process/migration.h"
 #include "process/workers/run_queue.h"
@@ -84,7 +85,7 @@ struct ProcessExtension {
   size_t max_handler_bytes = 0;  ///< The size allowed while a limit error is being handled.
   std::vector<std::function<void()>> exit_handlers;
   /// The process groups that it has joined. They migrate with it: see Runtime::rejoin_group.
-  std::unique_ptr<std::set<std::string>> group_names;
+  std::unique_ptr<std::map<std::string, MemoryCharge>> group_names;
   std::shared_ptr<void> attachment;
   std::shared_ptr<void> critical_section;
   /// The process's clock minus the node's. Deadlines in its frames stay valid after migration.

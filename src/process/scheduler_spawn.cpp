@@ -25,13 +25,15 @@ void apply_options(Runtime& runtime, Process& process, SpawnOptions& options) {
 
 Value Scheduler::spawn_process(MessagePtr start, SpawnOptions options) {
   Process& process = runtime_->create_process(std::move(start), *options.owner);
+  RunClass run_class =
+      options.owner->get_id().is_task() ? RunClass::kUnstarted : RunClass::kPreempted;
   {
     const std::lock_guard guard(process.lock);
     apply_options(*runtime_, process, options);
+    // Behind computing processes, refused ones would arrive faster than they exit.
+    if (process.flags.must_exit) run_class = RunClass::kWoken;
   }
-  const bool is_task = options.owner->get_id().is_task();
-  return runtime_->publish_process(process, options.pid,
-                                   is_task ? RunClass::kUnstarted : RunClass::kPreempted);
+  return runtime_->publish_process(process, options.pid, run_class);
 }
 
 uint64_t Scheduler::lease_serials(uint32_t count) {

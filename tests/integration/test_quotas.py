@@ -1,5 +1,7 @@
 """A runaway client ends in a limit error or `memory-limit`, and other clients carry on."""
 
+import resource
+
 import pytest
 
 RUNAWAYS = {
@@ -20,6 +22,21 @@ RUNAWAYS = {
                         (let loop () (set! items (cons (make-vector 100 0) items)) (loop)))""",
     "weak table": """(let ((table (make-weak-table)))
                        (do ((key 0 (+ key 1))) (#f) (weak-table-set! table key key)))""",
+    "names": """(do ((index 0 (+ index 1))) (#f)
+                  (register! (string->symbol (number->string index)) (self)))""",
+    "groups": "(do ((index 0 (+ index 1))) (#f) (group-join! (cons index (make-string 5000))))",
+    "tasks": "(let loop () (async (lambda () (recv))) (loop))",
+    "string port": """(let ((port (open-output-string)) (text (make-string 10000)))
+                        (let loop () (write-string text port) (loop)))""",
+    "job results": """(do ((index 0 (+ index 1))) (#f)
+                        (job-result (job-submit index (lambda () (make-bytevector 500000 1)))))""",
+    "running jobs": """(do ((index 0 (+ index 1)) (parent (self))) (#f)
+                         (job-submit index (lambda ()
+                                             (let ((items (make-vector 100000 0)))
+                                               (send parent 'started)
+                                               (recv)
+                                               items)))
+                         (recv))""",
     "bignum": "(let loop ((number 3)) (loop (* number number)))",
 }
 
@@ -62,6 +79,39 @@ def test_remote_flood_raises_in_the_sender(server, other_client):
           (let ((target (whereis 'counter 'server)))
             (let loop () (send target (iota 100)) (loop))))""") == "limited"
     assert other_client.evaluate("(call counter 'count)") == "10000"
+
+
+@pytest.mark.parametrize("add, remove", [("(register! name (self))", "(unregister! name)"),
+                                         ("(group-join! name)", "(group-leave! name)")])
+def test_removed_name_is_no_longer_charged(server, add, remove):
+    # The names total 50 MB, and the client's share is 32 MB.
+    assert server.evaluate(f"""
+        (await (async (lambda ()
+                        (let ((name (string->symbol (make-string 100000 #\\a))))
+                          (do ((count 0 (+ count 1))) ((= count 500) count)
+                            {add} {remove})))))""") == "500"
+
+
+def test_open_files_of_one_client_leave_descriptors_for_another(server):
+    resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE, (256, 256))
+    open_all_files = """
+        (let loop ((ports '()))
+          (guard (error ((limit-error? error) ports))
+            (loop (cons (open-input-file "README.md") ports))))"""
+    task = f"(await (async (lambda () {open_all_files})))"
+    repl = server.start_repl()
+    assert repl.evaluate(f"(define ports {task}) (length ports)") == "96"
+    assert repl.evaluate(f"(for-each close-port ports) (define ports {task}) (length ports)") == "96"
+    assert server.evaluate(f"(length {task})") == "48"
+
+
+def test_refused_remote_process_exits_before_computing_ones_run(alate):
+    server = alate.start_node("server", "--max-memory", "64M", thread_count=1)
+    # A turn of the accepted processes takes over a minute.
+    assert server.evaluate("""
+        (let loop ()
+          (spawn-monitor 'server (lambda () (let spin () (spin))))
+          (recv (('down _ _ reason) reason) (after 0 (loop))))""") == "memory-limit"
 
 
 def test_repl_keeps_its_definitions_after_each_runaway(alate):

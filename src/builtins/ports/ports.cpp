@@ -5,6 +5,7 @@
 #include "builtins/ports/port_arguments.h"
 #include "objects/input_port.h"
 #include "objects/output_port.h"
+#include "process/accounting/file_quota.h"
 #include "process/scheduler.h"
 #include "vm/invoke_builtin.h"
 
@@ -68,15 +69,23 @@ const std::string& check_path(const std::string& path) {
   return path;
 }
 
+template <typename FilePort>
+Port& open_file_port(const std::string& path, bool is_binary) {
+  std::shared_ptr<void> reservation = reserve_file_descriptor(get_current_owner().get_account());
+  Port& port = FilePort::open(check_path(path), is_binary);
+  port.set_reservation(std::move(reservation));
+  return port;
+}
+
 template <bool kIsBinary>
 Value open_input_file(const std::string& path) {
-  return adopt_object(InputPort::open(check_path(path), kIsBinary));
+  return adopt_object(open_file_port<InputPort>(path, kIsBinary));
 }
 
 template <bool kIsBinary>
 Value open_output_file(CallContext& call, const std::string& path) {
   if (!acquire_effect_permission()) return call.suspend();
-  return FileOutputPort::open(check_path(path), kIsBinary).get_value();
+  return open_file_port<FileOutputPort>(path, kIsBinary).get_value();
 }
 
 bool has_file(const std::string& path) { return access(check_path(path).c_str(), F_OK) == 0; }

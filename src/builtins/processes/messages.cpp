@@ -1,4 +1,5 @@
 #include "builtins/processes/process_support.h"
+#include "process/accounting/memory_quota.h"
 #include "process/messaging/flow_control.h"
 #include "process/messaging/signal_delivery.h"
 #include "process/symbols.h"
@@ -132,7 +133,9 @@ Value get_process_info(CallContext& call, PidRef target) {
 
 Value register_name(CallContext& call, Symbol& name, PidRef pid) {
   if (!acquire_effect_permission()) return call.suspend();
-  get_runtime().names.register_name(name.get_value(), pid, get_runtime().processes);
+  if (!check_memory_quota(get_worker(call))) return call.collect_and_retry(CollectionKind::kMajor);
+  get_runtime().names.register_name(name.get_value(), pid, get_runtime().processes,
+                                    get_process(call).get_account());
   return kUnspecified;
 }
 

@@ -1,5 +1,3 @@
-#include <fmt/format.h>
-
 #include "builtins/processes/process_support.h"
 #include "cluster/membership/membership.h"
 #include "codec/wire/wire.h"
@@ -24,26 +22,6 @@ struct SpawnArguments {
   std::optional<NodeNameRef> node;
   Value thunk;
 };
-
-/// Throws a limit error, or returns false if the caller must first collect its own large heap.
-bool check_spawn_quota(Worker& worker) {
-  Process& process = worker.get_process();
-  const bool has_collected = process.flags.has_collected_for_spawn;
-  process.flags.has_collected_for_spawn = false;
-  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return true;
-  worker.update_memory_charge();
-  worker.get_meter().flush_memory();
-  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return true;
-  const Account& account = process.get_account();
-  if (!has_collected && process.get_charged_bytes() > account.get_memory_bytes() / 8) {
-    process.flags.has_collected_for_spawn = true;
-    return false;
-  }
-  throw SchemeError(
-      ErrorKind::kLimit,
-      fmt::format("this client's processes use {} of the {} bytes in its share of --max-memory",
-                  account.get_memory_bytes(), account.get_memory_limit()));
-}
 
 Value make_start(CallContext& call, Value thunk) {
   const Value parameters = call.get_dynamic(DynamicRegister::kParameters);
@@ -86,7 +64,7 @@ Value spawn_remotely(CallContext& call, NodeNameRef node, Value start, const Own
 }
 
 Value spawn_child(CallContext& call, const SpawnArguments& arguments, const Signal* watch) {
-  if (!check_spawn_quota(get_worker(call))) return call.collect_and_retry(CollectionKind::kMajor);
+  if (!check_memory_quota(get_worker(call))) return call.collect_and_retry(CollectionKind::kMajor);
   call.get_heap().charge_fuel(kFuelPerSpawn);
   Owner& owner = *get_process(call).owner;
   const Value start = make_start(call, arguments.thunk);

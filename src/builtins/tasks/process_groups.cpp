@@ -2,14 +2,31 @@
 
 #include "builtins/tasks/task_support.h"
 #include "data/lists.h"
+#include "process/accounting/memory_quota.h"
 
 namespace alate {
 namespace {
+
+/// A client's own --max-memory does not bound what the servers keep for its groups.
+void check_client_group_limit() {
+  constexpr size_t kMaxDirectoryBytes = 16 << 20;
+  const NodeLock lock;
+  if (get_node().get_options().is_client && !get_node().get_membership().get_servers().empty() &&
+      get_task_component().get_groups().get_directory_bytes() > kMaxDirectoryBytes) {
+    throw SchemeError(ErrorKind::kLimit,
+                      "the groups of this client node exceed 16 MiB of directory records");
+  }
+}
 
 template <bool kIsMember>
 Value set_membership(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
   if (!acquire_effect_permission()) return call.suspend();
+  if (kIsMember && !has_started_request()) {
+    if (!check_memory_quota(get_worker(call)))
+      return call.collect_and_retry(CollectionKind::kMajor);
+    check_client_group_limit();
+  }
   const auto completion = await_result<std::monostate>([&](auto on_done) {
     get_task_component().set_group_membership(written_name, kIsMember, [=] { on_done({}); });
   });

@@ -7,6 +7,7 @@
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "objects/bound_object.h"
+#include "process/accounting/memory_quota.h"
 #include "process/migration.h"
 #include "value/identity.h"
 
@@ -14,7 +15,8 @@ namespace alate {
 namespace {
 
 struct AwaitedGroup : TaskGroup {
-  std::vector<RequestToken> waiters;  // Guarded by the NodeLock.
+  std::vector<RequestToken> waiters;   // Guarded by the NodeLock.
+  std::optional<MemoryCharge> charge;  // For an `async` that has not finished.
 };
 
 bool is_task(Value value) { return has_type(value, ObjectType::kTask); }
@@ -35,7 +37,7 @@ class TaskHandle final : public BoundObject {
 };
 
 /// Roughly what the dispatcher and the executor keep for one group.
-constexpr size_t kTaskOverheadBytes = 1024;
+constexpr size_t kTaskOverheadBytes = 2048;
 
 Value create_group(CallContext& call, Value procedure, Value node, bool is_idempotent) {
   const auto group = std::make_shared<AwaitedGroup>();
@@ -46,6 +48,7 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
   group->lineage = take_child_lineage();
   group->is_idempotent = is_idempotent;
   group->on_done = [&done = *group] {
+    done.charge.reset();
     // Only the node collector frees the result of an `async`.
     if (done.tasks.size() == 1)
       count_external_allocation(sizeof(done) + done.tasks[0].result.bytes.size());
@@ -70,9 +73,16 @@ void submit_group(TaskHandle& handle) {
   get_task_component().submit_group(handle.group, get_current_owner().shared_from_this());
 }
 
-void start_group(TaskHandle& handle) {
-  set_migration_deferred(false);
+Value start_group(CallContext& call, TaskHandle& handle) {
+  set_migration_deferred(false);  // In case the check raises.
+  if (!check_memory_quota(get_worker(call))) {
+    set_migration_deferred(true);
+    return call.collect_and_retry(CollectionKind::kMajor);
+  }
+  handle.group->charge.emplace(get_process(call).get_account(),
+                               kTaskOverheadBytes + handle.group->procedure.bytes.size());
   submit_group(handle);
+  return kUnspecified;
 }
 
 void cancel_group(const TaskGroupPtr& group) {

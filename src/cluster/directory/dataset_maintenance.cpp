@@ -21,14 +21,8 @@ constexpr uint64_t kCacheByteLimit = 1 << 30;
 constexpr int kHotIntervalCount = 5;
 constexpr size_t kHotTaskCount = 4;
 constexpr size_t kMaxHolderCount = 16;
-
-uint64_t compute_payload_size(const Payload& payload) {
-  uint64_t size = payload.bytes.size();
-  for (const BlobPtr& blob : payload.dependencies.blobs) {
-    size += blob->get_manifest().head.size() + blob->get_manifest().body_size;
-  }
-  return size;
-}
+/// Roughly what the store and the directory use for an empty dataset.
+constexpr size_t kDatasetOverheadBytes = 1024;
 
 }  // namespace
 
@@ -85,14 +79,15 @@ void DatasetStore::run_maintenance() {
 }
 
 bool DatasetStore::reserve_memory(const Payload& value) {
-  const uint64_t byte_count = held_byte_count_ + compute_payload_size(value);
+  const uint64_t byte_count =
+      held_byte_count_ + kDatasetOverheadBytes + compute_payload_size(value);
   if (byte_count > max_byte_count_) return false;
   held_byte_count_ = byte_count;
   return true;
 }
 
 void DatasetStore::release_memory(const Payload& value) {
-  held_byte_count_ -= compute_payload_size(value);
+  held_byte_count_ -= kDatasetOverheadBytes + compute_payload_size(value);
 }
 
 // The most recently used value stays even if it alone exceeds the limit.

@@ -57,4 +57,12 @@ void PayloadRequests::handle_epoch_end(NodeId peer) {
   for (const HeldMessage& message : take_held_messages(peer)) message.send(std::nullopt);
 }
 
+uint64_t compute_payload_size(const Payload& payload) {
+  uint64_t size = payload.bytes.size();
+  for (const BlobPtr& blob : payload.dependencies.blobs) {
+    size += blob->get_manifest().head.size() + blob->get_manifest().body_size;
+  }
+  return size;
+}
+
 }  // namespace alate

@@ -44,4 +44,7 @@ class PayloadRequests final : public Service {
   std::map<NodeId, std::vector<HeldMessage>> held_messages_;
 };
 
+/// The size of `payload` and of the blobs that it refers to directly.
+uint64_t compute_payload_size(const Payload& payload);
+
 }  // namespace alate

@@ -7,12 +7,15 @@
 namespace alate {
 namespace {
 
+constexpr size_t kRecordBytes = 384;
+
 std::string make_key(const std::string& name) { return "group:" + name; }
 
 }  // namespace
 
 void ProcessGroups::set_membership(const std::string& name, GlobalId pid, bool is_member,
                                    std::function<void()> on_done) {
+  if (!groups_.contains(name)) directory_bytes_ += kRecordBytes + name.size();
   Group& group = groups_[name];
   group.members.erase(pid);
   if (is_member) group.members.insert(pid);
@@ -27,7 +30,9 @@ void ProcessGroups::announce_changes(const std::string& name) {
   Group& group = groups_[name];
   if (group.waiting_callbacks.empty()) {
     group.is_announcing = false;
-    if (group.members.empty()) groups_.erase(name);
+    if (!group.members.empty()) return;
+    directory_bytes_ -= kRecordBytes + name.size();
+    groups_.erase(name);
     return;
   }
   Bytes entry;

@@ -22,6 +22,8 @@ class ProcessGroups {
                       std::function<void()> on_done);
   /// `on_done` gets the members on reachable nodes, in the same order on every node.
   void list_members(const std::string& name, std::function<void(std::set<GlobalId>)> on_done);
+  /// Roughly what a registrar would keep for all groups that have a member on this node.
+  size_t get_directory_bytes() const { return directory_bytes_; }
 
  private:
   struct Group {
@@ -35,6 +37,7 @@ class ProcessGroups {
   Endpoint& endpoint_;
   Directory& directory_;
   std::map<std::string, Group> groups_;
+  size_t directory_bytes_ = 0;
 };
 
 }  // namespace alate

@@ -6,6 +6,11 @@
 #include "cluster/tasks/job_keeper.h"
 
 namespace alate {
+namespace {
+
+constexpr int kSubmitRetryCount = 2;
+
+}  // namespace
 
 void JobClient::submit_job(JobRecord job, const CompletionCallback& on_done) {
   job.binding.state = BindingState::kReserved;
@@ -18,7 +23,7 @@ void JobClient::submit_job(JobRecord job, const CompletionCallback& on_done) {
       on_done(Failure{FailureKind::kInvalidName,
                       "job " + job.name + " already exists; submit it under a new name"});
     } else {
-      send_to_keepers(job, 2, on_done);
+      send_to_keepers(job, kSubmitRetryCount, on_done);
     }
   };
   services_.directory.bind_key(kJobKeyPrefix + job.name, job.binding, handle_binding);
@@ -38,6 +43,16 @@ void JobClient::send_to_keepers(JobRecord job, int retry_count, const Completion
   services_.payload_requests.send_request(
       keepers.back(), "job.update", job.value, encode_job_update(job, kNoNode, 0),
       [=, this](std::optional<ByteView> reply) {
+        if (reply == kJobRefusedReply) {
+          // A keeper that did not answer an earlier request may have started the job.
+          return on_done(Failure{retry_count == kSubmitRetryCount ? FailureKind::kMemoryLimit
+                                                                  : FailureKind::kNodeDownUnknown,
+                                 "cannot submit job " + job.name + ": the jobs of user " +
+                                     job.binding.user +
+                                     " would exceed half of the --max-memory of node " +
+                                     services_.membership.get_name(keepers.back()),
+                                 keepers.back()});
+        }
         reply ? on_done(std::nullopt) : send_to_keepers(job, retry_count - 1, on_done);
       });
 }

@@ -14,6 +14,13 @@ using namespace std::chrono_literals;
 constexpr Duration kReviewInterval = 200ms;
 constexpr Duration kMaxResultWait = 1s;
 constexpr size_t kMaxLogSize = 16 << 20;
+/// Roughly what the keeper and the directory use for an empty job.
+constexpr size_t kJobOverheadBytes = 2048;
+
+uint64_t estimate_record_bytes(const JobRecord& record) {
+  return kJobOverheadBytes + 3 * record.name.size() + record.log.size() +
+         compute_payload_size(record.value);
+}
 
 std::string make_claim_key(const std::string& name) { return "job-claim:" + name; }
 
@@ -38,6 +45,22 @@ JobKeeper::JobKeeper(const ClusterServices& services, TaskDispatcher& dispatcher
 JobKeeper::Job* JobKeeper::find_job(const std::string& name) {
   const auto job = jobs_.find(name);
   return job == jobs_.end() ? nullptr : &job->second;
+}
+
+bool JobKeeper::is_admitted(const JobRecord& record) {
+  const std::string& user = record.binding.user;
+  return !admission_check_ || jobs_.contains(record.name) ||
+         admission_check_(user, record_bytes_by_user_[user] + estimate_record_bytes(record));
+}
+
+void JobKeeper::update_charge(Job& job) {
+  release_charge(job);
+  job.charged_bytes = estimate_record_bytes(job.record);
+  record_bytes_by_user_[job.record.binding.user] += job.charged_bytes;
+}
+
+void JobKeeper::release_charge(Job& job) {
+  record_bytes_by_user_[job.record.binding.user] -= std::exchange(job.charged_bytes, 0);
 }
 
 std::shared_ptr<TaskCounts> JobKeeper::find_progress(const std::string& name) const {
@@ -66,6 +89,10 @@ void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
   JobRecord record = JobRecord::read(reader, std::move(value));
   const auto partner = reader.read_fixed<NodeId>();
   const size_t log_offset = reader.read_varint();
+  const bool is_submission = partner == kNoNode && record.state == JobState::kRunning;
+  if (is_submission && !is_admitted(record)) {
+    return services_.requests.send_reply(address, kJobRefusedReply);
+  }
 
   const auto [entry, is_new] = jobs_.try_emplace(record.name);
   Job& job = entry->second;
@@ -74,6 +101,7 @@ void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
     stop_run(job);
     job.record.log.resize(std::min(log_offset, job.record.log.size()));
     record.log = std::move(job.record.log.append(record.log));
+    release_charge(job);
     job.record = std::move(record);
     const NodeId previous_partner = job.partner;
     // A submission names no partner, because the runner lacks the job even if its node sent it.
@@ -127,10 +155,11 @@ void JobKeeper::answer_query(const Job& job, ReplyAddress address, JobQuery quer
 // The only frame tells a keeper that its partner has replaced it.
 void JobKeeper::handle_frame(NodeId source, ByteView payload) {
   const std::string name(payload);
-  const Job* job = find_job(name);
+  Job* job = find_job(name);
   if (job == nullptr || job->partner != source || job->run) return;
   for (const Waiter& waiter : job->waiters) services_.requests.send_reply(waiter.address, {});
   services_.directory.announce_entry(kJobKeyPrefix + name, job->record.binding, {});
+  release_charge(*job);
   jobs_.erase(name);
 }
 
@@ -168,6 +197,7 @@ void JobKeeper::review_job(Job& job) {
     if (services_.membership.is_down(record.runner)) take_over_job(job);
   }
   if (job.run) collect_run_output(job);
+  update_charge(job);
   announce_role(job, nullptr);
   select_partner(job);
   replicate_job(job);

@@ -14,6 +14,8 @@ namespace alate {
 /// The directory entries of a job's keepers.
 inline constexpr char kJobRunnerEntry[] = "r";
 inline constexpr char kJobBackupEntry[] = "b";
+/// The reply to a refused submission.
+inline constexpr std::string_view kJobRefusedReply = "memory-limit";
 
 /// The jobs that this node runs or backs up. The two keepers of a job are partners: each replaces
 /// the other when that fails or drains, and the backup reruns a job whose runner is down.
@@ -23,6 +25,11 @@ inline constexpr char kJobBackupEntry[] = "b";
 class JobKeeper final : public Service {
  public:
   JobKeeper(const ClusterServices& services, TaskDispatcher& dispatcher);
+
+  /// Decides whether to accept a submission, given the size of all records of its user, the new one
+  /// included.
+  using AdmissionCheck = std::function<bool(const std::string& user, uint64_t record_bytes)>;
+  void set_admission_check(AdmissionCheck check) { admission_check_ = std::move(check); }
 
   /// Until the current run of the job `name` ends, `take_text` is polled for its new output.
   void set_log_source(const std::string& name, std::function<Bytes()> take_text);
@@ -55,6 +62,7 @@ class JobKeeper final : public Service {
     // Replaced while they were down. They may have kept the job, so they are told how it ends.
     std::vector<NodeId> lost_partners;
     size_t replicated_log_size = 0;
+    uint64_t charged_bytes = 0;
     bool has_unsent_change = false;
     bool is_request_in_flight = false;
     Bytes announced_entry;
@@ -62,6 +70,9 @@ class JobKeeper final : public Service {
   };
 
   Job* find_job(const std::string& name);
+  bool is_admitted(const JobRecord& record);
+  void update_charge(Job& job);
+  void release_charge(Job& job);
   void handle_update(ReplyAddress address, ByteView request);
   void handle_query(ReplyAddress address, ByteView request);
   void answer_query(const Job& job, ReplyAddress address, JobQuery query);
@@ -85,6 +96,8 @@ class JobKeeper final : public Service {
   ClusterServices services_;
   TaskDispatcher& dispatcher_;
   std::map<std::string, Job> jobs_;
+  std::map<std::string, uint64_t> record_bytes_by_user_;
+  AdmissionCheck admission_check_;
   uint64_t run_count_ = 0;
   bool is_review_scheduled_ = false;
 };

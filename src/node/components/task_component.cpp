@@ -16,6 +16,10 @@
 namespace alate {
 namespace {
 
+/// Roughly what the process, ProcessGroups and the directory keep for a group's first member.
+constexpr size_t kMembershipBytes = 1024;
+constexpr size_t kGroupNameCopyCount = 4;
+
 AttemptId get_attempt_id(const OwnerId& owner) { return {owner.task, owner.attempt}; }
 
 class OwnedProcesses final : public AttemptProcesses {
@@ -27,6 +31,34 @@ class OwnedProcesses final : public AttemptProcesses {
 
  private:
   OwnerPtr owner_;
+};
+
+/// Each job has its own account, so this limits the jobs of one user together to one share.
+class JobAdmissionCheck {
+ public:
+  explicit JobAdmissionCheck(const Node& node)
+      : max_node_bytes_(node.get_options().max_memory_bytes) {
+    if (max_node_bytes_ == 0) max_node_bytes_ = get_default_memory_limit();
+  }
+
+  bool operator()(const std::string& user, uint64_t record_bytes) {
+    if (Clock::now() >= next_scan_) scan_accounts();
+    return record_bytes + process_bytes_by_user_[user] <= max_node_bytes_ / 2;
+  }
+
+ private:
+  void scan_accounts() {
+    const Instant start = Clock::now();
+    process_bytes_by_user_.clear();
+    for (const AccountStats& account : get_scheduler().get_account_stats()) {
+      if (!account.job.empty()) process_bytes_by_user_[account.user] += account.memory_bytes;
+    }
+    next_scan_ = start + 10 * (Clock::now() - start);
+  }
+
+  size_t max_node_bytes_;
+  std::map<std::string, size_t> process_bytes_by_user_;
+  Instant next_scan_;
 };
 
 std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value value) {
@@ -68,6 +100,7 @@ TaskComponent::TaskComponent(Node& node)
       job_keeper_(services_, dispatcher_),
       job_client_(services_) {
   datasets_.set_memory_limit(get_segment_memory_limit());
+  job_keeper_.set_admission_check(JobAdmissionCheck(node));
   scheduler_.set_claim_handler([this](const OwnerPtr& owner) {
     const NodeLock lock;
     join_attempt(owner);
@@ -82,17 +115,21 @@ TaskComponent::TaskComponent(Node& node)
 void TaskComponent::set_group_membership(const std::string& name, bool is_member,
                                          std::function<void()> on_done) {
   const GlobalId pid = get_global_id(get_current_pid());
-  auto& names = Worker::get_current().get_process().get_extension().group_names;
+  Process& process = Worker::get_current().get_process();
+  auto& names = process.get_extension().group_names;
   if (!names) {
-    names = std::make_unique<std::set<std::string>>();
+    names = std::make_unique<std::map<std::string, MemoryCharge>>();
     add_exit_handler([this, pid, &joined_names = *names] {
       const NodeLock lock;
-      for (const std::string& joined : joined_names)
+      for (const auto& [joined, charge] : joined_names)
         groups_.set_membership(joined, pid, false, [] {});
     });
   }
   names->erase(name);
-  if (is_member) names->insert(name);
+  if (is_member) {
+    names->try_emplace(name, process.get_account(),
+                       kMembershipBytes + kGroupNameCopyCount * name.size());
+  }
   groups_.set_membership(name, pid, is_member, std::move(on_done));
 }
 

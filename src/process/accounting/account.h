@@ -87,6 +87,7 @@ class Account : public std::enable_shared_from_this<Account> {
   Duration published_cpu_time{};  ///< Guarded by the OwnerTable.
   /// When a worker may next search for the account's largest processes.
   std::atomic<Instant> next_memory_scan = Instant();
+  std::atomic<int64_t> open_file_count = 0;  ///< See reserve_file_descriptor.
 
  private:
   static constexpr Duration kFreeMachineUsage = std::chrono::milliseconds(500);

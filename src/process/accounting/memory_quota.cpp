@@ -87,6 +87,24 @@ std::vector<Value> select_victims(Runtime& runtime, const Account& account) {
 
 }  // namespace
 
+bool check_memory_quota(Worker& worker) {
+  Process& process = worker.get_process();
+  const bool has_collected = process.flags.has_collected_for_spawn;
+  process.flags.has_collected_for_spawn = false;
+  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return true;
+  worker.update_memory_charge();
+  worker.get_meter().flush_memory();
+  if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return true;
+  const Account& account = process.get_account();
+  if (!has_collected && process.get_charged_bytes() > account.get_memory_bytes() / 8) {
+    process.flags.has_collected_for_spawn = true;
+    return false;
+  }
+  throw SchemeError(ErrorKind::kLimit,
+                    fmt::format("this client uses {} of the {} bytes in its share of --max-memory",
+                                account.get_memory_bytes(), account.get_memory_limit()));
+}
+
 void request_memory_exit(Runtime& runtime, Process& process) {
   runtime.request_exit(process, ExitKind::kMemoryLimit,
                        make_message(get_process_symbols().memory_limit));

@@ -10,6 +10,10 @@ inline constexpr double kMaxSpawnPressure = 0.8;
 /// A process whose parent cannot be told exits with `memory-limit` above this, instead of running.
 inline constexpr double kMaxRemoteSpawnPressure = 0.95;
 
+/// Call before the worker's process adds a process, task, name or group membership. Throws a limit
+/// error above kMaxSpawnPressure, or returns false if it must first collect its own large heap.
+bool check_memory_quota(Worker& worker);
+
 /// Makes the locked `process` exit with `memory-limit`.
 void request_memory_exit(Runtime& runtime, Process& process);
 

@@ -1,10 +1,17 @@
 #include "process/messaging/name_registry.h"
 
 #include "value/error.h"
+#include "value/symbol.h"
 
 namespace alate {
+namespace {
 
-void NameRegistry::register_name(Value name, Value pid, ProcessTable& table) {
+/// The symbol and both maps, including the old table during a rehash.
+constexpr size_t kEntryBytes = 256;
+
+}  // namespace
+
+void NameRegistry::register_name(Value name, Value pid, ProcessTable& table, Account& account) {
   const std::lock_guard guard(mutex_);
   if (const auto entry = entries_by_name_.find(name); entry != entries_by_name_.end()) {
     if (entry->second.pid == pid) return;
@@ -15,7 +22,8 @@ void NameRegistry::register_name(Value name, Value pid, ProcessTable& table) {
   } else {
     throw SchemeError(ErrorKind::kNoProcess, "the process is not running on this node", {pid});
   }
-  entries_by_name_.emplace(name, Entry{Pinned(name), pid});
+  const size_t byte_count = kEntryBytes + get_symbol_name(name).size();
+  entries_by_name_.emplace(name, Entry{Pinned(name), pid, MemoryCharge(account, byte_count)});
   names_by_pid_[pid].push_back(name);
 }
 

@@ -12,7 +12,8 @@ namespace alate {
 class NameRegistry {
  public:
   /// Throws SchemeError if the symbol `name` names another process, or `pid` is not in `table`.
-  void register_name(Value name, Value pid, ProcessTable& table);
+  /// `account` is charged for the entry.
+  void register_name(Value name, Value pid, ProcessTable& table, Account& account);
   void unregister_name(Value name);
   void unregister_process(Value pid);
   /// Returns a pid or #f.
@@ -22,6 +23,7 @@ class NameRegistry {
   struct Entry {
     Pinned name;
     Value pid;
+    MemoryCharge charge;
   };
 
   mutable std::shared_mutex mutex_;

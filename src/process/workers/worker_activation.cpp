@@ -185,7 +185,9 @@ bool Worker::update_memory_charge() {
 
 void Worker::switch_account() {
   runtime_.watchdog->end_dormancy();
-  uncharged_shared_bytes = 0;
+  // The remainder carries over, so an account whose time slices each allocate less than the
+  // threshold still crosses it in proportion to what it allocates.
+  uncharged_shared_bytes %= kMaxUnchargedSharedBytes;
   change_metered_account(&process_->get_account(), Clock::now());
   update_allocation_limit();
 }

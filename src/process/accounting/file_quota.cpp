@@ -1,0 +1,37 @@
+#include "process/accounting/file_quota.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "value/error.h"
+
+namespace alate {
+namespace {
+
+std::atomic<int64_t> total_file_count = 0;
+
+/// A quarter of the descriptors is left for connections.
+int64_t get_max_file_count() {
+  static const int64_t kMaxCount = sysconf(_SC_OPEN_MAX) / 4 * 3;
+  return kMaxCount;
+}
+
+}  // namespace
+
+std::shared_ptr<void> reserve_file_descriptor(Account& account) {
+  if (const int64_t count = account.open_file_count;
+      count >= get_max_file_count() - total_file_count) {
+    throw SchemeError(
+        ErrorKind::kLimit,
+        fmt::format("this client has {} open files, which is its share of the node's ulimit -n",
+                    count));
+  }
+  ++account.open_file_count;
+  ++total_file_count;
+  return {nullptr, [owner = account.shared_from_this()](void*) {
+            --owner->open_file_count;
+            --total_file_count;
+          }};
+}
+
+}  // namespace alate
