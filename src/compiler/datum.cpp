@@ -5,6 +5,7 @@
 #include "codec/segments/freeze.h"
 #include "data/number_text.h"
 #include "data/numeric_vectors.h"
+#include "value/generated_symbol.h"
 #include "value/symbol.h"
 #include "value/utf8.h"
 
@@ -137,7 +138,7 @@ class SyntaxBuilder {
     };
     if (datum.is_null()) return {.kind = SyntaxKind::kList};
     if (is_symbol(datum))
-      return make_text(SyntaxKind::kIdentifier, Symbol::from_value(datum).get_key());
+      return make_text(SyntaxKind::kIdentifier, export_symbol_key(Symbol::from_value(datum)));
     if (StringRef::matches(datum))
       return make_text(SyntaxKind::kString, encode_utf8(StringRef(datum)));
     if (datum.is_pointer() && is_number(datum))

@@ -8,6 +8,7 @@
 #include "compiler/datum.h"
 #include "compiler/optimizer.h"
 #include "compiler/top_level_context.h"
+#include "value/generated_symbol.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -199,7 +200,8 @@ Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
     if (binding.is_false()) break;
     GlobalVariable* variable = nullptr;
     if (const Value name = BindingRef(binding).get_name(); !name.is_false()) {
-      variable = &main_scope_.get_variable(make_identifier(Symbol::from_value(name).get_key()));
+      variable =
+          &main_scope_.get_variable(make_identifier(export_symbol_key(Symbol::from_value(name))));
       variable->binding_index = variables_.size();
     }
     variables_.push_back(variable);

@@ -2,6 +2,7 @@
 
 #include "objects/shared_cell.h"
 #include "value/error.h"
+#include "value/generated_symbol.h"
 #include "value/identity.h"
 
 namespace alate {
@@ -14,6 +15,9 @@ void write_key(ByteWriter& writer, Value key) {
     // By id, because another object may reuse the address of a collected key.
     writer.write_fixed(kAbsent);
     writer.write_fixed(BoundObject::from_value(key).get_id());
+  } else if (is_symbol(key) && Symbol::from_value(key).is_generated()) {
+    writer.write_fixed(key);
+    writer.write_raw(Symbol::from_value(key).get_key());
   } else if (!key.is_pointer() || is_node_object(key)) {
     writer.write_fixed(key);
   } else {
@@ -89,6 +93,8 @@ void WeakTable::insert_entry(Value key, Value value) {
   Entry entry = {key, value};
   if (BoundObject::matches(key) && !BoundObject::from_value(key).is_proxy()) {
     entry = {kFalse, value, get_handle(BoundObject::from_value(key).get_reference()).get_id()};
+  } else if (is_symbol(key) && try_register_weak_key(Symbol::from_value(key))) {
+    entry = {.key = kFalse, .value = value, .has_weak_symbol = true};
   }
   mark_if_collecting(key);
   mark_if_collecting(value);
@@ -97,9 +103,12 @@ void WeakTable::insert_entry(Value key, Value value) {
 }
 
 void WeakTable::remove_dead_entries() const {
-  const uint64_t count = count_collected_bound_objects();
+  const uint64_t count = count_collected_bound_objects() + count_collected_weak_keys();
   if (std::exchange(checked_collection_count_, count) == count) return;
   boost::unordered::erase_if(entries_, [](const auto& entry) {
+    if (entry.second.has_weak_symbol) {
+      return !is_symbol_interned(ByteView(entry.first).substr(sizeof(Value)));
+    }
     return entry.second.weak_key && !is_bound_object_registered(*entry.second.weak_key);
   });
 }

@@ -12,8 +12,9 @@ namespace alate {
 bool has_cluster_identity(Value key);
 
 /// A weak table at its home. It holds the entries whose keys have cluster-wide identity, with
-/// read-only values. An entry is dropped when its key, a node-bound object of this node, is
-/// collected. Other keys could come back from another node or be made again, so their entries stay.
+/// read-only values. An entry is dropped when its key is collected, if that is a node-bound object
+/// of this node or a gensym that has never left it. Other keys could come back from another node or
+/// be made again, so their entries stay.
 ///
 /// An entry whose key is an object in the creator's heap is kept in that heap (see EphemeronTable).
 /// It is represented here by a token, a box that lives exactly as long as that entry.
@@ -32,6 +33,7 @@ class WeakTable final : public BoundObject {
     Value key;  ///< #f if the entry is weak.
     Value value;
     std::optional<GlobalId> weak_key;
+    bool has_weak_symbol = false;
   };
 
   void insert_entry(Value key, Value value);

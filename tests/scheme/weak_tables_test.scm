@@ -28,3 +28,11 @@
 (collect-garbage)
 (check-equal (map (lambda (key) (weak-table-ref table key #f)) identity-keys) (iota 8))
 (check-equal (weak-table-ref table (* (expt 10 15) (expt 10 15)) #f) 3)
+
+(define gensym-table (make-weak-table))
+(define kept-gensym (gensym))
+(weak-table-set! gensym-table kept-gensym 'kept)
+(for-each (lambda (index) (weak-table-set! gensym-table (gensym) index)) (iota 1000))
+(collect-garbage)
+(check-equal (weak-table-count gensym-table) 1)
+(check-equal (weak-table-ref gensym-table kept-gensym #f) 'kept)

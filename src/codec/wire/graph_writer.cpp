@@ -8,6 +8,7 @@
 #include "codec/wire/code_blob.h"
 #include "objects/bound_object.h"
 #include "value/error.h"
+#include "value/generated_symbol.h"
 #include "value/identity.h"
 #include "value/record_type.h"
 #include "value/symbol.h"
@@ -111,7 +112,7 @@ void GraphWriter::write_external_value(Value value) {
     writer_.write_varint(number);
   } else if (is_symbol(value)) {
     write_token(Token::kSymbol);
-    writer_.write_bytes(Symbol::from_value(value).get_key());
+    writer_.write_bytes(export_symbol_key(Symbol::from_value(value)));
   } else if (value.is_pointer()) {
     write_shared_pointer(value);
   } else {

@@ -101,3 +101,14 @@
       (deep-list (fold (lambda (index nested) (list nested)) '() (iota 1000000))))
   (check-true (equal? (relay-value long-list (nodes)) long-list))
   (check-true (equal? (relay-value deep-list (nodes)) deep-list)))
+
+;; The entry of a gensym stays while only another node has the gensym.
+(let ((table (make-weak-table))
+      (holder (spawn (car (nodes))
+                     (lambda () (let ((key (recv))) (recv (('call from _) (reply from key))))))))
+  (let ((key (gensym)))
+    (weak-table-set! table key 'kept)
+    (send/ack holder key))
+  (collect-garbage)
+  (collect-garbage)
+  (check-equal (weak-table-ref table (call holder 'get) #f) 'kept))

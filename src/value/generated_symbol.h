@@ -1,0 +1,21 @@
+#pragma once
+
+#include "value/symbol.h"
+
+// A gensym whose key has never been copied out of it cannot be interned again after it has been
+// collected, so a weak table may drop its entry. All of these are thread-safe.
+
+namespace alate {
+
+/// Symbol::get_key for a caller that may intern the key later, on any node.
+std::string_view export_symbol_key(const Symbol& symbol);
+
+/// Returns whether `symbol` is a gensym of this node whose key has not been exported. If so, a
+/// later export keeps it alive for good.
+bool try_register_weak_key(const Symbol& symbol);
+
+bool is_symbol_interned(std::string_view key);
+/// Increases whenever a symbol that was registered as a weak key is collected.
+uint64_t count_collected_weak_keys();
+
+}  // namespace alate
