@@ -38,6 +38,10 @@ Passing every read-only object by reference is simplest, but a task that returns
 not modify its result. So only frozen values stay read-only. Others are copied, up to a budget; past it the copy restarts, and refers to a
 copy-on-write instance of the segment. Cell content that travels with its cell is an exception, or a cycle through a box would be unrolled.
 
+Two receipts stay read-only on purpose. Copying a literal into a moved structure would also replace it for the sender, whose
+element would stop being `eq?` to the literal, and refusing the move would copy any table with one literal string at each
+send. A proxy's content is unknown to the sender, so any cell content that travels with it may be part of a cycle.
+
 ## Failures
 
 - Each atomic `cons` on a shared cell adds a segment. Reading a list of 300,000 from another node made 300,000 blobs and a false node-down.

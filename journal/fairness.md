@@ -49,5 +49,23 @@ Runaway programs were tried with `--max-memory 256M`. Each row failed at first:
 | Ten caught stack overflows in a row (64M) | 43 of 120 ended the evaluation | A root process gets the error again unless it has grown by a quarter of the share since the first. | 0 of 60 |
 | `spawn` after a caught stack overflow | refused, because of garbage | The heap is collected after the handler, and before a refusal. | works |
 
+A second round had a client flood a 256M node with 2 workers for up to 20 s, on the shared machine. Figures are the
+node's peak resident memory, one run each. Runs were ended at 1.5 GB.
+
+| Endless loop | Before | Change | After |
+| --- | --- | --- | --- |
+| `register!` | 322 MB, no error | The entry is charged until it is removed. | limit error at 76 MB |
+| `group-join!` | 733 MB | Likewise. | limit error at 99 MB |
+| `async` on the server | 246 MB, no error | A task is charged until it finishes. | limit error at 163 MB |
+| `job-submit` of jobs that keep 800 KB | 1.5 GB | Each job has its own account, so the keeper limits their sum per user. | limit error at 142 MB |
+| `job-submit` with large results | 985 MB | Likewise. | limit error at 141 MB |
+| `dataset-put!` of integers | 325 MB | A dataset counts 1 KB more than its value. | limit error at 182 MB |
+| `open-input-file` | no other client could connect | A share of the descriptors per account. | limit error at 7,500 of 20,000 |
+| Remote `spawn` | 149 MB to 1.5 GB | Refused processes arrived faster than they exited. Running them first was not enough (641 MB to 1.5 GB), so the parent is stopped. | limit error at 122 MB |
+| `async` from the client | 258 MB to 1.7 GB | The same cause. A refused attempt gets no process. | 152 MB; each `await` raises |
+
+Symbols, string ports and timers already ended in an error, at 75-259 MB. Reading the code showed that a worker discarded
+up to 256 KB of uncharged shared allocation whenever it changed accounts. The remainder now carries over.
+
 A sender is throttled only while the receiver's backlog is shrinking. Throttling on length alone would slow a
 program that queues a million messages on purpose, and would make a flood take minutes to reach its error.

@@ -105,6 +105,24 @@ def test_open_files_of_one_client_leave_descriptors_for_another(server):
     assert server.evaluate(f"(length {task})") == "48"
 
 
+@pytest.mark.parametrize("form", ["spawn", "spawn-daemon"])
+def test_remote_spawn_flood_stops_the_parent(server, other_client, form):
+    assert server.evaluate(f"""
+        (spawn-monitor (lambda () (let loop () ({form} 'server (lambda () (recv))) (loop))))
+        (recv (('down _ _ reason) reason))""") == "memory-limit"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
+
+
+def test_task_past_the_share_raises_in_its_caller(server, other_client):
+    assert server.evaluate("""
+        (guard (error ((limit-error? error) 'limited))
+          (let loop ()
+            (do ((count 0 (+ count 1))) ((= count 500)) (async (lambda () (recv))))
+            (await (async (lambda () #t)))
+            (loop)))""") == "limited"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
+
+
 def test_refused_remote_process_exits_before_computing_ones_run(alate):
     server = alate.start_node("server", "--max-memory", "64M", thread_count=1)
     # A turn of the accepted processes takes over a minute.

@@ -7,6 +7,7 @@
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
 #include "node/event_loop.h"
+#include "process/accounting/memory_quota.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -218,8 +219,15 @@ void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,
     options.lineage = reader.read_fixed<uint64_t>();
     get_task_component().add_remote_process(options.owner, signal.sender);
   }
+  // A link or monitor reports a refusal, so its parent is stopped only if it carries on regardless.
+  const bool is_flood = options.owner->get_account().get_memory_pressure() >
+                        (options.watch != nullptr ? kHardPressure : kMaxRemoteSpawnPressure);
   scheduler_.spawn_process(decode_to_message(reader.get_remaining(), dependencies),
                            std::move(options));
+  if (is_flood) {
+    send_signal({.kind = SignalKind::kStopFlood, .sender = watch.target, .target = watch.sender},
+                kFalse);
+  }
 }
 
 OwnerPtr SignalComponent::intern_owner(ByteView encoded_owner) {

@@ -10,6 +10,7 @@
 #include "heap/condition.h"
 #include "node/components/transfer_component.h"
 #include "objects/console_port.h"
+#include "process/accounting/memory_quota.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
 
@@ -164,6 +165,14 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   id.task = request.id.task;
   id.attempt = request.id.number;
   OwnerPtr owner = scheduler_.intern_owner(id);
+  if (memory_limit_result_ &&
+      owner->get_account().get_memory_pressure() > kMaxRemoteSpawnPressure) {
+    // Without a process, because attempts can arrive faster than refused processes exit.
+    services_.endpoint.start_timer(Duration::zero(), [this, attempt = request.id] {
+      executor_.complete_attempt(attempt, ResultKind::kRaised, *memory_limit_result_, false);
+    });
+    return std::make_unique<OwnedProcesses>(std::move(owner));
+  }
   if (is_permitted) scheduler_.permit_effects(*owner);
   SpawnOptions options{.owner = owner, .lineage = request.lineage};
   options.on_exit = [this, owner](ExitKind kind, Value value) {
@@ -177,6 +186,7 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
 void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value value) {
   auto [result_kind, result] = encode_result(Worker::get_current().get_heap(), kind, value);
   const NodeLock lock;
+  if (kind == ExitKind::kMemoryLimit) memory_limit_result_ = result;
   executor_.complete_attempt(get_attempt_id(owner.get_id()), result_kind, std::move(result),
                              owner.get_process_count() > 1);
 }

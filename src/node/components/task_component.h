@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "cluster/directory/process_groups.h"
@@ -53,6 +54,8 @@ class TaskComponent final : private TaskHost {
   TaskExecutor executor_;
   JobKeeper job_keeper_;
   JobClient job_client_;
+  // Kept from an earlier attempt, because encoding the error needs a worker's heap.
+  std::optional<Payload> memory_limit_result_;
 };
 
 inline TaskComponent& get_task_component() { return get_node().get_component<TaskComponent>(); }

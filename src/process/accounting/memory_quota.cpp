@@ -11,8 +11,6 @@ namespace {
 
 /// A collection must bring the account below this, or else the next would follow at once.
 constexpr double kTargetPressure = 0.9;
-/// Above this, any process that grows is a victim.
-constexpr double kHardPressure = 1.25;
 constexpr std::chrono::milliseconds kScanInterval{50};
 constexpr std::chrono::milliseconds kLimitErrorInterval{200};
 

@@ -9,6 +9,8 @@ namespace alate {
 inline constexpr double kMaxSpawnPressure = 0.8;
 /// A process whose parent cannot be told exits with `memory-limit` above this, instead of running.
 inline constexpr double kMaxRemoteSpawnPressure = 0.95;
+/// Above this, any process that grows or spawns is stopped.
+inline constexpr double kHardPressure = 1.25;
 
 /// Call before the worker's process adds a process, task, name or group membership. Throws a limit
 /// error above kMaxSpawnPressure, or returns false if it must first collect its own large heap.

@@ -51,9 +51,9 @@ std::optional<SignalKind> check_backlog(Process& receiver, Value sender, size_t 
 
 void apply_flow_signal(Runtime& runtime, Process& sender, SignalKind kind) {
   if (kind == SignalKind::kStopFlood) {
-    return stop_process(
-        runtime, sender,
-        "unreceived messages from this process fill the receiver's share of --max-memory");
+    return stop_process(runtime, sender,
+                        "unreceived messages or spawns from this process fill the receiver's share "
+                        "of --max-memory");
   }
   sender.get_extension().flow.throttle_end = Clock::now() + kThrottleDelay;
   sender.is_throttled = true;
