@@ -29,7 +29,9 @@ def execute_cell(client, code, handle_message=lambda message: None):
         contents.append(message["content"])
         handle_message(message)
 
-    reply = client.execute_interactive(code, output_hook=record_message, timeout=DEFAULT_TIMEOUT)
+    # With stop_on_error, ipykernel aborts any request that arrives just after a failed one.
+    reply = client.execute_interactive(code, output_hook=record_message, stop_on_error=False,
+                                       timeout=DEFAULT_TIMEOUT)
     bundle = next((content["data"] for content in contents if "data" in content), None)
     return reply["content"], "".join(content.get("text", "") for content in contents), bundle
 
