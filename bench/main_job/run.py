@@ -64,7 +64,8 @@ def parse_options() -> argparse.Namespace:
                         help="a slice's processes are local, nested tasks or tasks of the client")
     parser.add_argument("--background", nargs="+", choices=BACKGROUND_KINDS,
                         default=BACKGROUND_KINDS, help="the background loads to run")
-    parser.add_argument("--burst-at", type=float, help="default: a quarter of the duration")
+    parser.add_argument("--burst-at", type=float, nargs="+",
+                        help="start of each burst (default: a quarter of the duration)")
     parser.add_argument("--failure-at", type=float, default=math.inf,
                         help="start of the failure phase, in which a local cluster has one "
                              "machine paused; with --connect, cause the failure yourself")
@@ -137,9 +138,9 @@ class Benchmark:
         options = self.options
         events = sched.scheduler(self.get_elapsed_time, self.pool.poll_answers)
         analysts = [self.pool.start_client(f"analyst{index}") for index in range(options.clients)]
-        burst_start = options.duration / 4 if options.burst_at is None else options.burst_at
-        burst_end = burst_start + options.burst_duration
-        for job in self.workload.draw_arrivals(options.rate_scale, burst_start, burst_end):
+        bursts = [(start, start + options.burst_duration)
+                  for start in options.burst_at or [options.duration / 4]]
+        for job in self.workload.draw_arrivals(options.rate_scale, bursts):
             client = analysts[job.seed % len(analysts)]
             events.enterabs(job.scheduled_time, 0, self.submit_job, (client, job))
         if self.cluster and self.failure_start < self.failure_end:

@@ -89,13 +89,14 @@ class Workload:
             new_skew_slope=self.rng.uniform(0.05, 0.5) if redefines else None,
         )
 
-    def draw_arrivals(self, rate_scale: float, burst_start: float, burst_end: float) -> list[Job]:
+    def draw_arrivals(self, rate_scale: float, bursts: list[tuple[float, float]]) -> list[Job]:
         """Returns Poisson arrivals in time order, thinned from the rate of the burst."""
         jobs = []
         for job_class in INTERACTIVE_CLASSES:
             peak_rate = job_class.arrivals_per_second * rate_scale * BURST_FACTOR
             count = self.rng.poisson(peak_rate * self.duration)
             for time in self.rng.uniform(0, self.duration, count):
-                if burst_start <= time < burst_end or self.rng.random() < 1 / BURST_FACTOR:
+                is_in_burst = any(start <= time < end for start, end in bursts)
+                if is_in_burst or self.rng.random() < 1 / BURST_FACTOR:
                     jobs.append(self.draw_job(job_class, float(time)))
         return sorted(jobs, key=lambda job: job.scheduled_time)
