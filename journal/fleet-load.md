@@ -81,7 +81,9 @@ Hedging covered the first 3.5 s from the start. Both problems were in the repair
 - The other machines replaced 6 GB within about 8 s. First-touch page faults are very slow in these virtual
   machines, nodes stalled for seconds, two were wrongly reported down, and one batch job failed. Desk p99 was
   2,731 and 2,490 in two runs. At 20 MB/s per machine it was 273 and no job failed. The price is that a shard
-  has one holder for about a minute instead of 8 s.
+  has one holder for about a minute instead of 8 s. A fault run then lost datasets when four nodes, one node and
+  a machine failed within 30 s, so the pace now depends on how many nodes have failed: the copies of one lost node
+  start within a second. Two whole machines within a minute still lose data.
 
 ## The directory round trip
 

@@ -14,6 +14,7 @@ constexpr Duration kSettlingDelay = 300ms;  // New registrars get their entries 
 constexpr Duration kUnusedCopyLifetime = 60s;
 // 20 MB/s per machine. Unpaced copies stall the survivors; see journal/fleet-load.md.
 constexpr Duration kReplacementTimePerByte = 50ns;
+constexpr Duration kFailureWindow = 60s;
 constexpr uint64_t kCacheByteLimit = 1 << 30;
 
 // A dataset is hot on a holder if, in this many consecutive intervals, this many of its tasks
@@ -34,7 +35,12 @@ void DatasetStore::record_task(const std::string& name, Duration duration) {
   dataset->second.last_use_time = services_.endpoint.get_now();
 }
 
-void DatasetStore::handle_member_change(const Member& /*member*/) {
+void DatasetStore::handle_member_change(const Member& member) {
+  if (!member.is_live()) {
+    const Instant now = services_.endpoint.get_now();
+    if (now - std::exchange(last_failure_time_, now) > kFailureWindow) recent_failure_count_ = 0;
+    ++recent_failure_count_;
+  }
   for (auto& entry : held_)
     entry.second.review_time = services_.endpoint.get_now() + kSettlingDelay;
 }
@@ -162,13 +168,14 @@ void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& r
 }
 
 // The nodes of a machine do not coordinate: each takes an equal share of the rate, and starts at a
-// random phase.
+// random phase. After the failure of a few nodes, only a few have anything to copy.
 bool DatasetStore::reserve_copy_time(const Payload& value) {
   const Membership& membership = services_.membership;
   const int64_t node_count =
       std::ranges::count(membership.get_servers(), membership.get_self().machine, &Member::machine);
-  const Duration copy_time =
-      kReplacementTimePerByte * node_count * compute_payload_size(value) + 1ns;
+  const Duration copy_time = kReplacementTimePerByte * std::min(node_count, recent_failure_count_) *
+                                 compute_payload_size(value) +
+                             1ns;
   const Instant now = services_.endpoint.get_now();
   if (next_copy_time_ + 2 * kMaintenanceInterval < now) {
     next_copy_time_ = now + Duration(services_.endpoint.generate_random() % copy_time.count());

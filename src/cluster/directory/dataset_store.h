@@ -111,6 +111,8 @@ class DatasetStore final : public Service {
   uint64_t max_byte_count_ = UINT64_MAX;
   uint64_t held_byte_count_ = 0;
   Instant next_copy_time_;
+  Instant last_failure_time_;
+  int64_t recent_failure_count_ = 1;
   bool is_maintenance_scheduled_ = false;
 };
 
