@@ -36,8 +36,8 @@ reference: all
 package: all
 	cd $(BUILD) && cpack
 
-lint: configure
-	@scripts/install_packages.sh test lint
+lint:
+	@scripts/install_packages.sh build test lint
 	scripts/lint.sh
 
 clean:
