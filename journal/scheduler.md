@@ -62,9 +62,16 @@ runs every 5 s when there is no client. Together these gave 0.07%. The watchdog'
 - Fan-in from 8 workers to one mailbox is slower than with 1 worker (2.5 against 5.3 million/s, shared
   machine). Half of the profile is waiting for the mailbox lock. Exponential backoff raised it from 1.8 to
   2.4-3.1 million/s. Per-sender buffers are the next step, and were not built.
+- A later profile of fan-in had 64% in the lock's backoff. Three changes were tried and none was kept (shared machine,
+  load average 37, alternating runs). Skipping the handoff's lock when there is a backlog: 2.6-3.7 against 2.9-4.0 million/s.
+  A backoff that grows 8x a step to 4,096 pauses: 3.6-5.1 against 3.0-5.8, but spawn-reply-exit on 8 workers fell from 2.1-2.4 to
+  1.7-2.0 million/s. Both, with a sleep after the fourth attempt: 5.0-5.7 against 2.9-4.0, but that only approaches the 6.0 of one
+  worker, and a sleeping worker serves no other client.
 - 8 pairs on 8 workers gave only 3.3x one worker, against 7.3x for 1,000 pairs. All 8 workers are busy, and the
   slowest pair sets the time. Giving a busy process's saved frames their own cache lines lowered the CPU time from
   4.7-5.6 s to 4.3-5.2 s, which is within the noise of the shared machine.
+  A repeat gave 41-49 million/s, 5.6-6.8x one worker. Eight separate OS processes with one pair each ran at 6.8-9.8 million/s, so
+  the machine's slowest core allowed about 55 million/s.
 - A ring of 200,000 processes in random order takes about 1.1 µs a message. Prefetching the whole record before
   its lock gained 0-7%. Huge pages for records and heaps were not tried.
 - A spawn and exit still take 10 atomic operations. Per-worker lists of an owner's processes would remove two.
