@@ -101,7 +101,8 @@ def test_open_files_of_one_client_leave_descriptors_for_another(server):
     task = f"(await (async (lambda () {open_all_files})))"
     repl = server.start_repl()
     assert repl.evaluate(f"(define ports {task}) (length ports)") == "96"
-    assert repl.evaluate(f"(for-each close-port ports) (define ports {task}) (length ports)") == "96"
+    repl.evaluate("(for-each close-port ports)")
+    assert repl.evaluate(f"(define ports {task}) (length ports)") == "96"
     assert server.evaluate(f"(length {task})") == "48"
 
 
