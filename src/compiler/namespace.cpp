@@ -242,6 +242,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   auto count_hidden_state = [&] { return unnamed_variable_count_ + libraries_.scopes.size(); };
   const size_t old_hidden_count = count_hidden_state();
   arena.set_memory_quota(std::max(heap.get_allocation_limit(), retained_bytes_) - retained_bytes_);
+  check_expansion_size(arena, {});  // A macro definition expands nothing.
   libraries_.loading_names.clear();
   TopLevelScope* scope = &main_scope_;
   SyntaxSpan new_imports;
@@ -272,7 +273,10 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   all_forms.insert(all_forms.end(), new_forms.begin(), new_forms.end());
   const VectorRef thunks = Linker(*this, heap, bindings, arena).link_forms(std::move(all_forms));
   environment_scopes_[key] = scope;
-  if (count_names() > old_name_count) retained_bytes_ += arena.get_allocated_bytes();
+  if (count_names() > old_name_count) {
+    retained_bytes_ += arena.get_allocated_bytes();
+    count_external_allocation(arena.get_allocated_bytes());
+  }
   heap.charge_fuel(arena.get_allocated_bytes());
   const bool must_replay = context.has_changed_syntax() || count_hidden_state() != old_hidden_count;
   return {thunks, must_replay ? std::optional(first_index) : std::nullopt};

@@ -14,13 +14,17 @@ constexpr double kTargetPressure = 0.9;
 constexpr std::chrono::milliseconds kScanInterval{50};
 constexpr std::chrono::milliseconds kLimitErrorInterval{200};
 
-bool is_node_full(size_t max_bytes) {
 #if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
-  // Shadow memory stays resident.
-  if (get_shared_space_usage().live_bytes < max_bytes / 4) return false;
-#endif
-  return read_resident_bytes() > max_bytes;
+extern "C" size_t __sanitizer_get_current_allocated_bytes();
+
+/// The resident size would include shadow memory and quarantined blocks.
+bool is_node_full(size_t max_bytes) {
+  return get_shared_space_usage().live_bytes + __sanitizer_get_current_allocated_bytes() >
+         max_bytes;
 }
+#else
+bool is_node_full(size_t max_bytes) { return read_resident_bytes() > max_bytes; }
+#endif
 
 bool is_within_handler_limit(const Process& process) {
   return process.flags.has_memory_warning &&
