@@ -34,9 +34,12 @@ def find_crash_reports(directory):
 
 def print_statistics(history):
     print("faults:", dict(Counter(fault.name or fault.kind for fault in history.faults)))
-    print("messages received:", dict(Counter(
-        send.arguments["kind"] for stream in messages.find_streams(history)
-        for send, _ in stream.match_receipts())))
+    deliveries = [delivery for stream in messages.find_streams(history)
+                  for delivery in stream.match_receipts()]
+    print("messages received:", dict(Counter(send.arguments["kind"] for send, _ in deliveries)))
+    skew = max((send.start - receipt["time"] for send, receipt in deliveries), default=0)
+    if skew > history.clock_error:
+        print(f"--clock-error is too small: a message arrived {skew:.3f} s before it was sent")
     delays = [delay for delay, _, _ in failures.measure_report_delays(history)]
     print(f"failure reports: {len(delays)}, the slowest after {max(delays, default=0):.2f} s")
     counts = Counter((operation.name, bool(operation.error)) for operation in history.operations)
