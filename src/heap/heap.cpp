@@ -159,13 +159,6 @@ void Heap::reset_nursery() {
     madvise(registers.nursery_begin + kRetainedNurserySize / sizeof(Value),
             get_nursery_size() - kRetainedNurserySize, MADV_DONTNEED);
   }
-  if (!has_huge_pages_ && get_nursery_size() >= kNurseryWords * sizeof(Value)) [[unlikely]] {
-    // The whole nursery is resident by now, so huge pages cost no memory.
-    has_huge_pages_ = true;
-    for (const int advice : {MADV_HUGEPAGE, MADV_DONTNEED}) {
-      madvise(registers.nursery_begin, kNurseryWords * sizeof(Value), advice);
-    }
-  }
   registers.top = registers.nursery_begin;
   registers.soft_limit = registers.nursery_begin + kNurseryWords;
   remembered_slots_.clear();

@@ -274,7 +274,6 @@ class Heap {
   size_t promoted_size_ = 0;
   size_t allocation_limit_ = kNurseryReservation / 2;
   bool has_forwarded_old_object_ = false;
-  bool has_huge_pages_ = false;
   int64_t last_epoch_;
   int64_t young_epoch_ = 0;
   Collector collector_{*this};

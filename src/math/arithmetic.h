@@ -4,15 +4,6 @@
 #include <cstddef>
 #include <cstdint>
 
-// Adds a variant of a function with AVX's three-operand encodings of the same operations. The
-// sanitizers cannot run the resolver that selects it.
-#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_ADDRESS__) && \
-    !defined(__SANITIZE_THREAD__)
-#define ALATE_AVX_CLONE [[gnu::target_clones("avx", "default")]]
-#else
-#define ALATE_AVX_CLONE
-#endif
-
 // Error-free transformations and polynomial evaluation for the kernels. None of them uses FMA.
 namespace alate::math {
 

@@ -116,11 +116,11 @@ uint64_t normalize_subnormal(double x) { return to_bits(x * 0x1p52) - (uint64_t{
 
 }  // namespace
 
-ALATE_AVX_CLONE double exp(double x) { return compute_exponential<false>(x, 0); }
+double exp(double x) { return compute_exponential<false>(x, 0); }
 
 double exp_extended(double high, double low) { return compute_exponential<true>(high, low); }
 
-ALATE_AVX_CLONE double log(double x) {
+double log(double x) {
   uint64_t bits = to_bits(x);
   if (!is_positive_normal(bits)) [[unlikely]] {
     if (x == 0) return -kInfinity;
@@ -133,7 +133,7 @@ ALATE_AVX_CLONE double log(double x) {
   return sum.high + ((sum.low + trailing) + r * r * evaluate_polynomial<6>(kLogSeries, r));
 }
 
-ALATE_AVX_CLONE double pow(double base, double exponent) {
+double pow(double base, double exponent) {
   if (exponent == 2) return base * base;
   if (is_positive_normal(to_bits(base)) && std::fabs(exponent) < 0x1p64) [[likely]] {
     return compute_power(to_bits(base), exponent);

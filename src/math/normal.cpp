@@ -37,7 +37,7 @@ namespace {
 
 }  // namespace
 
-ALATE_AVX_CLONE double normal_cdf(double x) {
+double normal_cdf(double x) {
   const double magnitude = std::fabs(x);
   if (!(magnitude < 6)) return compute_tail_cdf(x);
   const double shifted = magnitude + kRoundingShift / 16;
@@ -47,7 +47,7 @@ ALATE_AVX_CLONE double normal_cdf(double x) {
   return (0.5 + std::copysign(0.5, x)) - std::copysign(tail, x);
 }
 
-ALATE_AVX_CLONE double normal_quantile(double probability) {
+double normal_quantile(double probability) {
   constexpr double kCentralOrigin = 0x1p-11;
   const double tail = std::min(probability, 1 - probability);
   const double offset = probability - 0.5;

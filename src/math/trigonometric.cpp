@@ -120,13 +120,13 @@ DoubleDouble compute_small_acos(double x) {
 
 }  // namespace
 
-ALATE_AVX_CLONE double sin(double x) {
+double sin(double x) {
   if (!(std::fabs(x) < kLargeAngle)) return compute_large_sine(x, 0);
   if (std::fabs(x) < kTinyAngle) return x;
   return compute_sine(reduce_small_angle(x), 0).high;
 }
 
-ALATE_AVX_CLONE double cos(double x) {
+double cos(double x) {
   if (!(std::fabs(x) < kLargeAngle)) return compute_large_sine(x, 1);
   return compute_sine(reduce_small_angle(x), 1).high;
 }

@@ -136,18 +136,6 @@ HandleMove:
 HandleLoadConstant:
   COMPLETE(K_C);
 HandleLoadInteger:
-  // Also executes a following fixnum comparison with the integer, as in `(< n 2)` or `(= n 0)`.
-  if (const Instruction test = pc[1];
-      (test.get_opcode() == Opcode::kLess || test.get_opcode() == Opcode::kNumberEqual) &&
-      test.get_c() == instruction.get_a() && test.get_b() != test.get_c() &&
-      frame[test.get_b()].is_fixnum()) {
-    const int64_t difference = frame[test.get_b()].get_fixnum() - instruction.get_c();
-    R_A = Value::from_fixnum(instruction.get_c());
-    instruction = test;
-    ++pc;
-    COMPLETE_TEST(
-        Value::from_boolean(test.get_opcode() == Opcode::kLess ? difference < 0 : difference == 0));
-  }
   COMPLETE(Value::from_fixnum(instruction.get_c()));
 HandleLoadFree:
   COMPLETE(ClosureRef(frame[0]).get_free_variable(instruction.get_c()));
@@ -217,16 +205,12 @@ HandleLoop:
 HandleCall:
   SELECT_CALLEE_CODE();
   frame = &R_B;
-  {
-    const Instruction* call = std::exchange(pc, code->instructions);
-    instruction = *pc;
-    Stack::get_link(frame) = {call, stack_.interpreter_return_address};
-  }
+  Stack::get_link(frame) = {pc, stack_.interpreter_return_address};
+  pc = code->instructions;
   if (--heap_.registers.fuel < 0 || frame > stack_.limit) [[unlikely]]
     return exit_with(Step::kPoll);
-  if (count_entry(*code)) [[unlikely]]
-    return exit_with(Step::kResume);
-  JUMP_TO_HANDLER();
+  if (count_entry(*code)) return exit_with(Step::kResume);
+  DISPATCH();
 HandleTailCall:
   SELECT_CALLEE_CODE();
   copy_registers(&R_B, instruction.get_c() + 1, frame);
@@ -254,12 +238,11 @@ HandleReturn:
   }
   pc = Stack::get_link(frame).call;
   frame -= pc->get_b();
-  code = &Stack::get_code(frame);
-  instruction = pc[1];
   frame[pc++->get_a()] = result;
-  if (code->native_entries.load(std::memory_order_relaxed) != nullptr) [[unlikely]]
+  code = &Stack::get_code(frame);
+  if (code->native_entries.load(std::memory_order_relaxed) != nullptr)
     return exit_with(Step::kResume);
-  JUMP_TO_HANDLER();
+  DISPATCH();
 
 HandleAddInteger:
   COMPLETE_IF_HANDLED(try_add(heap_, R_B, Value::from_fixnum(instruction.get_c())));
