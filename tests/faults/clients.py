@@ -47,14 +47,16 @@ class ClientGroup:
     def finish_workloads(self):
         """Requests the final rounds. Returns a message for each client that did not exit with 0."""
         (self._directory / "stop").touch()
-        deadline = time.monotonic() + self._options.timeout
+        # The current and the final round each last up to twice the mean duration.
+        timeout = self._options.timeout + 4 * self._options.round_duration
+        deadline = time.monotonic() + timeout
         failures = []
         for name, process in self.processes.items():
             try:
                 if status := process.wait(max(0, deadline - time.monotonic())):
                     failures.append(f"{name} exited with status {status}")
             except subprocess.TimeoutExpired:
-                failures.append(f"{name} did not finish in {self._options.timeout} s")
+                failures.append(f"{name} did not finish in {timeout} s")
         return failures
 
     def close(self):

@@ -6,6 +6,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 FAULT_FILE_NAME = "faults.jsonl"
+SEND_OPERATIONS = ("send", "try-send", "send/ack", "call")
 WATCH_OPERATIONS = ("monitor", "link", "monitor-node")
 
 

@@ -38,7 +38,7 @@ NUMERIC_OPTIONS = (
     ("fault-gap", float, 3, "mean seconds between two faults"),
     ("concurrent-faults", int, 1, "faults that may overlap; at most --machines and --clients"),
     ("recovery-time", float, RECOVERY_TIMEOUT, "seconds from the last fault to the final rounds"),
-    ("timeout", float, 60, "seconds for a client to start, and to finish"),
+    ("timeout", float, 60, "seconds for a client to start, and to exit after its rounds"),
 )
 
 

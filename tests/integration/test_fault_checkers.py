@@ -197,6 +197,13 @@ def build_node_down(fault):
     return make_failed_monitor(25, fault)
 
 
+@add_cases(failures.check_false_failures, [20], [20, 21])
+def build_late_loss_reports(sequences):
+    reports = [make_send(sequence, UNKNOWN) for sequence in sequences]
+    return History(make_actor("sender", make_send(0), *reports) + make_actor("receiver", node="b"),
+                   [Fault("pause", 0.5, 5, ["b"])])
+
+
 @add_cases(failures.check_report_delays, (25.9, "pause", 30), (26.1, "pause", 30))
 @add_cases(failures.check_report_delays, (40, "pause", 22), (40, "kill", 22))
 def build_late_report(arguments):

@@ -2,6 +2,8 @@
 
 import itertools
 
+from history import SEND_OPERATIONS
+
 REPORT_TIMEOUT = 5
 # How long after the end of a fault a node may still be reported as down.
 RECOVERY_TIMEOUT = 5
@@ -47,13 +49,29 @@ def was_target_lost(history, operation):
                              for fault in find_fatal_faults(history, target))
 
 
-def is_failure_justified(history, operation):
+def reports_earlier_loss(history, operation):
+    """The first refused send after an unacknowledged one reports its loss, however late."""
+    if operation.name not in SEND_OPERATIONS:
+        return False
+    operations = operation.actor.operations
+    for previous in reversed(operations[:operations.index(operation)]):
+        if previous.name in ("send", "try-send"):
+            return not previous.error and was_path_disturbed(history, previous)
+        if previous.name in SEND_OPERATIONS and previous.outcome != "unknown":
+            break
+    return False
+
+
+def was_path_disturbed(history, operation):
     peer = operation.arguments.get("peer")
     if peer and not operation.actor.is_mobile:
-        is_disturbed = was_peer_unreachable(history, operation, peer)
-    else:
-        is_disturbed = bool(find_recent_faults(history, operation))
-    return is_disturbed or was_target_lost(history, operation)
+        return was_peer_unreachable(history, operation, peer)
+    return bool(find_recent_faults(history, operation))
+
+
+def is_failure_justified(history, operation):
+    return (was_path_disturbed(history, operation) or was_target_lost(history, operation)
+            or reports_earlier_loss(history, operation))
 
 
 def check_false_failures(history):

@@ -4,9 +4,7 @@ import math
 from dataclasses import dataclass
 
 from checkers.failures import REPORT_TIMEOUT
-from history import Actor, group_by
-
-SEND_OPERATIONS = ("send", "try-send", "send/ack", "call")
+from history import SEND_OPERATIONS, Actor, group_by
 
 
 @dataclass
