@@ -19,7 +19,7 @@ result. It costs the home about 40 ns per addition, and floats are as fast as in
 quota and Ctrl-C with no further code. Running a batch of procedures in one process would be faster, but one endless
 procedure could then not be killed alone. It was not built.
 
-## Pacing
+## Pacing: built, then removed
 
 The guess was that 150 nodes with a 200 µs round trip would send 750,000 requests/s and fill a core at the home. So a
 reply to a combined request carries a pause, which spaces requests 50 µs apart over all nodes.
@@ -37,8 +37,18 @@ reply to a combined request carries a pause, which spaces requests 50 µs apart 
 
 The guess was wrong for this commit (cb284ea): with 150 nodes on one machine the transport's own batching made a round trip
 several milliseconds, so the home was idle either way. Pacing still halves the requests and the delay of the home's other
-processes there, and it costs a quarter of the additions on 16 nodes. It stays, because the promise is about the home's load
-and should not depend on the transport being slow. A single caller is never paused.
+processes there, and it costs a quarter of the additions on 16 nodes. It was kept at first, in case a faster transport needed it.
+
+Once the transport batched less (b8fb641, which still has pacing), the same comparison gave:
+
+| Nodes | Operation | Without | With pacing |
+| --- | --- | --- | --- |
+| 16 | `box-add!` | 18.7, 414, 0.70, 0.5 ms | 12.6, 1,291, 0.54, 0.8 ms |
+| 150 | `unbox` | 5.1, 67, 0.13, 1.2 ms | 2.7, 134, 0.30, 0.3 ms |
+| 150 | `box-add!` | 5.9, 67, 0.32, 1.1 ms | 2.4, 134, 0.33, 0.4 ms |
+
+Pacing halved the throughput on 150 nodes and saved no CPU there, probably because the home woke for each spaced request. One request in
+flight per node is limit enough, so pacing was removed.
 
 ## Identity of contents
 

@@ -1,21 +1,10 @@
 #include "cluster/proxy/proxy_service.h"
 
-#include <algorithm>
-
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
-
-using std::chrono::microseconds;
-
-// Pauses hold the home to about one request per kRequestInterval, whatever the number of nodes. A
-// node that waits longer combines more, so throughput is kept. See journal/hot-cells.md.
-constexpr microseconds kRequestInterval{50};
-constexpr std::chrono::nanoseconds kOperationInterval{40};
-constexpr microseconds kMinPause{500};
-constexpr microseconds kMaxPause{50'000};
 
 constexpr std::chrono::milliseconds kProbeInterval{200};
 
@@ -53,21 +42,12 @@ void ProxyService::probe_peer(NodeId peer) {
   }
 }
 
-void ProxyService::send_reply(const ProxyRequest& request, const Payload& payload,
-                              size_t result_count, bool is_combined) {
+void ProxyService::send_reply(const ProxyRequest& request, const Payload& payload) {
   ++served_request_count_;
   if (!is_awaited(request)) return;
-  const Instant now = endpoint_.get_now();
-  microseconds pause{0};
-  if (is_combined) {
-    const Duration cost = kRequestInterval + kOperationInterval * result_count;
-    paced_time_ = std::min(std::max(paced_time_, now) + cost, now + kMaxPause);
-    pause = std::chrono::duration_cast<microseconds>(paced_time_ - now);
-  }
-  Bytes header = make_request_header(FrameKind::kReply, request.serial);
-  ByteWriter(header).write_varint(pause < kMinPause ? 0 : pause.count());
-  transfer_.send_payload_frame(request.source, ServiceId::kProxy, std::move(header), {&payload, 1},
-                               ++last_serial_);
+  transfer_.send_payload_frame(request.source, ServiceId::kProxy,
+                               make_request_header(FrameKind::kReply, request.serial),
+                               {&payload, 1}, ++last_serial_);
 }
 
 void ProxyService::refuse_request(const ProxyRequest& request) {
@@ -90,12 +70,9 @@ void ProxyService::handle_frame(NodeId source, ByteView frame) {
           .serial = serial};
       return request.object ? handler_(std::move(request)) : refuse_request(request);
     }
-    case FrameKind::kReply: {
-      const microseconds pause(std::min<uint64_t>(reader.read_varint(), kMaxPause.count()));
+    case FrameKind::kReply:
       return complete_request(
-          source, serial,
-          {ProxyReply::Status::kApplied, transfer_.read_payload(reader, source), pause});
-    }
+          source, serial, {ProxyReply::Status::kApplied, transfer_.read_payload(reader, source)});
     case FrameKind::kCollected:
       return complete_request(source, serial, {.status = ProxyReply::Status::kNotApplied});
     case FrameKind::kProbe:

@@ -16,8 +16,6 @@ struct ProxyReply {
 
   Status status;
   Payload payload;
-  /// How long a node that is combining operations should wait before its next request.
-  Duration pause{};
 };
 
 /// A request that has arrived at the home of `object`.
@@ -50,9 +48,7 @@ class ProxyService final : public Service {
   bool is_awaited(const ProxyRequest& request) {
     return endpoint_.get_epoch(request.source) == request.epoch;
   }
-  /// Only a request that `is_combined` from several operations is paced.
-  void send_reply(const ProxyRequest& request, const Payload& payload, size_t result_count,
-                  bool is_combined);
+  void send_reply(const ProxyRequest& request, const Payload& payload);
   /// Reports that the object no longer exists.
   void refuse_request(const ProxyRequest& request);
 
@@ -75,8 +71,6 @@ class ProxyService final : public Service {
   std::map<NodeId, Instant> next_probe_times_;
   uint64_t last_serial_ = 0;
   uint64_t served_request_count_ = 0;
-  /// The time by which the requests served so far would have been served at the paced rate.
-  Instant paced_time_;
 };
 
 }  // namespace alate

@@ -45,9 +45,9 @@ void CellCombiner::handle_reply(Proxy& proxy, const OperationBatch& batch,
   const bool is_applied = reply.status == ProxyReply::Status::kApplied;
   if (is_applied) count_repeated_reply(reply);
   batch.complete(proxy, reply);
-  if (is_applied && reply.pause == Duration::zero()) return send_queued_batch(proxy);
-  // After a failure too, because the next request may fail at once and call this again.
-  get_node().get_endpoint().start_timer(reply.pause, [this, pinned = Pinned(proxy)] {
+  if (is_applied) return send_queued_batch(proxy);
+  // Deferred, because the next request may fail at once and call this again.
+  get_node().get_endpoint().start_timer(Duration::zero(), [this, pinned = Pinned(proxy)] {
     send_queued_batch(pinned.get_object<Proxy>());
   });
 }

@@ -111,7 +111,7 @@ void ProxyHome::send_results(const ProxyRequest& request, Heap& heap,
         heap, Results(results.size(),
                       {make_condition(heap, SchemeError(error.kind, error.message)), true}));
   }
-  service_.send_reply(request, payload, results.size(), operation_count > 1);
+  service_.send_reply(request, payload);
 
   const BoundObject& object = BoundObject::from_reference(request.object);
   if (is_shared_cell(object.get_value())) count_cell_operations(object, operation_count);
