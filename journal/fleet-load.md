@@ -91,3 +91,21 @@ With 400 clients and 1,200 shards nearly every job uses a shard that is new to i
 over 16 new shards took 13.4-14.8 ms under load, and 9.0-11.1 ms over known ones. A client now fetches all
 locations once after its third lookup, on clusters of up to 256 servers. Placing holders by hashing the
 name would avoid the lookup at any size, but spreads a few datasets unevenly; it was not built.
+
+## The long runs
+
+| Run | Desk p50 / p99 | Desk p99 in the failure | What-if p50 / p99 | Tick p99 |
+| --- | --- | --- | --- | --- |
+| 160 s, before the prefetch and the last token changes; no burst while calm | 48 / 117 | 273 | 25 / 58 | 36 |
+| 600 s, with them | 46 / 170 | 392 | 21 / 116 | 148 |
+
+The short runs hid a problem. The first round of the large graph, one node after another, takes about
+two minutes, so no short run reached the second. In the long run the tail grew from about 125 s on.
+From the second round, each holder receives the graph while it still has the previous one, so its node
+builds a second instance, without yielding and from new pages. That is inferred from the timing and
+from the same effect with shards above; it was not profiled. It is also unexplained why hedging did not
+cap those jobs near 100 ms. Next to try: a run without `large-graph`, keeping the spare instance between
+rounds, and building an instance in steps.
+
+The headroom load (1,000 nodes on 40 machines) was not run, nor was a search for the highest multiple
+of the load that meets the targets.
