@@ -104,8 +104,11 @@ two minutes, so no short run reached the second. In the long run the tail grew f
 From the second round, each holder receives the graph while it still has the previous one, so its node
 builds a second instance, without yielding and from new pages. That is inferred from the timing and
 from the same effect with shards above; it was not profiled. It is also unexplained why hedging did not
-cap those jobs near 100 ms. Next to try: a run without `large-graph`, keeping the spare instance between
-rounds, and building an instance in steps.
+cap those jobs near 100 ms. 
+
+On one machine, the collector freed the unused instance between rounds, so every second send rebuilt it, in
+16 to 190 ms. A node now keeps that instance for 60 s. In three alternating runs, every send after the second then
+took 0.1 to 2.7 ms. The first build still does not yield.
 
 The headroom load (1,000 nodes on 40 machines) was not run, nor was a search for the highest multiple
 of the load that meets the targets.

@@ -12,6 +12,8 @@
 namespace alate {
 namespace {
 
+constexpr std::chrono::seconds kSpareLifetime{60};
+
 /// Holds every instance other than a primary, weakly, after its primary.
 struct SecondaryTable {
   std::mutex mutex;
@@ -73,6 +75,7 @@ SegmentInstance::~SegmentInstance() {
 void SegmentInstance::trace() const {
   mark_if_collecting(subject_);
   if (primary_ != this) return primary_->mark();
+  if (spare_ != nullptr && Clock::now() < spare_deadline_.load()) spare_.load()->mark();
   const SegmentBlob* blob = get_attached_blob();
   if (blob != nullptr) blob->trace();
   if (is_filled_later_ || (blob != nullptr && blob->has_import_table())) return;
@@ -104,8 +107,13 @@ const SegmentInstance& SegmentInstance::obtain_instance(
     name_captured_segments(*primary_);
   }
   if (primary_->get_kind() == kind && !is_excluded(*primary_)) return *primary_;
-  return obtain_secondary(kind, false,
-                          [&](const SegmentInstance& instance) { return !is_excluded(instance); });
+  const SegmentInstance& secondary = obtain_secondary(
+      kind, false, [&](const SegmentInstance& instance) { return !is_excluded(instance); });
+  if (kind == SegmentKind::kCopyOnWrite && primary_->get_kind() == kind) {
+    primary_->spare_ = &secondary;
+    primary_->spare_deadline_ = Clock::now() + kSpareLifetime;
+  }
+  return secondary;
 }
 
 const Segment& SegmentInstance::acquire_writable_instance() const {

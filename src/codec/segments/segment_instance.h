@@ -5,6 +5,7 @@
 #include <memory>
 #include <string_view>
 
+#include "base/time.h"
 #include "codec/segments/segment_kind.h"
 #include "heap/segment.h"
 
@@ -102,6 +103,10 @@ class alignas(16) SegmentInstance final : public Segment {
   mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
   size_t word_count_;
   const SegmentInstance* primary_ = this;
+  // A process that receives a graph while it holds the previous receipt alternates between two
+  // instances. The primary keeps the second for a while, so that it is not rebuilt each time.
+  mutable std::atomic<const SegmentInstance*> spare_ = nullptr;  // Dangles after the deadline.
+  mutable std::atomic<Instant> spare_deadline_ = Instant();
   mutable std::atomic<Value> subject_ = kFalse;  ///< A symbol or #f.
   mutable std::atomic<SegmentBlob*> blob_ = nullptr;
 };
