@@ -46,12 +46,6 @@ add_layer(builtins node)
 add_layer(cli builtins)
 embed_scheme_library(alate_compiler)
 
-# These passes merge the interpreter's indirect jumps, which defeats branch prediction.
-if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT ALATE_LINT)
-  set_source_files_properties(src/vm/interpreter.cpp PROPERTIES SKIP_PRECOMPILE_HEADERS ON
-    COMPILE_OPTIONS "-fno-crossjumping;-fno-gcse;-fno-tree-slp-vectorize;-fno-tree-tail-merge")
-endif()
-
 add_executable(alate src/main.cpp)
 link_layer(alate cli)
 include(cmake/packaging.cmake)

@@ -83,6 +83,8 @@ next instruction before the store took lists from 1504 to 1122 ms, and not reloa
 recursive call took fib from 2365 to 2007 (best of two, busy machine). Fusing an integer load with the
 following comparison, and fetching early in calls and returns, gave 1770 and 1784 ms on an idle machine,
 and is removed. fib is 1.7x Guile's interpreter, short of the target of 2x; the other kernels are 3 to 8x.
+Compiler flags that keep the handlers' indirect jumps apart (commit 1383a41) seemed to gain a fifth on a loaded machine.
+On an idle one they gave 1528, 1795 and 2151 ms against 1675, 1697 and 1807, and are removed too.
 
 ## Bugs that the first random programs missed
 

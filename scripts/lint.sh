@@ -5,8 +5,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 if (($#)); then files=$(printf '%s\n' "$@"); else files=$(git ls-files); fi
 select_files() { grep -E "$1" <<<"$files" || true; }
-cmake -S . -B build-lint -G Ninja -DALATE_LINT=ON \
-  -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON >/dev/null || exit 1
+cmake -S . -B build-lint -G Ninja -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON >/dev/null || exit 1
 status=0
 select_files '\.(cpp|h)$' | xargs -r clang-format --dry-run --Werror || status=1
 select_files '\.py$' | xargs -r /usr/bin/python3 -m flake8 || status=1
