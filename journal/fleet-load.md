@@ -110,5 +110,11 @@ On one machine, the collector freed the unused instance between rounds, so every
 16 to 190 ms. A node now keeps that instance for 60 s. In three alternating runs, every send after the second then
 took 0.1 to 2.7 ms. The first build still does not yield.
 
+That did not fix the desk tail. A 280 s run with the change and no failure gave desk 43 / 207, what-if 22 / 137,
+Monte Carlo p99 432, tick p99 46 and 10.0 million valuations per core-second. The graph rounds kept their schedule (28,
+against 26 in 600 s). No desk VaR took over 95 until 160 s; from then on most 9 s intervals had a job of 100 to 500,
+small jobs included. Jobs now stall much more than ticks do, and hedging does not help, so the next suspect is the
+clients' machine. Next to try: profile that machine after 160 s, and run without `large-graph`.
+
 The headroom load (1,000 nodes on 40 machines) was not run, nor was a search for the highest multiple
 of the load that meets the targets.
