@@ -158,6 +158,11 @@ void redirect_senders(Node& node) {
     const DrainStatus& status = node.get_component<DrainComponent>().get_status();
     is_drained = self.is_draining && status.remaining.empty() && !status.is_blocked;
     if (self.is_client || (!is_drained && !migration.has_committed_departure())) return;
+  }
+  // Peers treat a leaving node as down, so processes that arrived after the drain must go first.
+  if (is_drained) drain_node(node, kLateArrivalTimeout);
+  {
+    const NodeLock lock;
     node.get_membership().leave_cluster();
   }
   std::this_thread::sleep_for(kLeavingDuration);
