@@ -51,6 +51,13 @@ class Membership final : public Service {
     return node == kNoNode || (servers_.is_down(node) && node != self_.id) ||
            endpoint_.is_unreachable(node);
   }
+  /// A leaving node counts as down, but still answers for the processes that it is moving away.
+  bool may_answer(NodeId node) const {
+    if (!is_down(node)) return true;
+    const Member* member = find_member(node);
+    return member != nullptr && member->is_draining && member->state == MemberState::kLeaving &&
+           !endpoint_.is_unreachable(node) && !endpoint_.has_exited(node);
+  }
   bool is_draining(NodeId node) const { return servers_.is_draining(node); }
   /// The clients that have sent a frame here and are not known to have exited.
   const std::map<NodeId, Member>& get_clients() const { return clients_; }

@@ -105,7 +105,7 @@ std::optional<Route> LocationDirectory::find_route(GlobalId pid, NodeId last_nod
   const Member* member = membership_.find_member(last_node);
   const auto find_lookup = [&](GlobalId subject) {
     return &find_or_start_lookup({subject, last_node, member == nullptr ? 0 : member->version,
-                                  membership_.is_down(last_node)});
+                                  !membership_.may_answer(last_node)});
   };
   const Lookup* lookup = find_lookup({pid.node, 0});
   if (!lookup->is_complete) lookup = find_lookup(pid);

@@ -148,7 +148,7 @@ SignalRouter::RouteStatus SignalRouter::resolve_route(GlobalId pid, Route& route
                                            : Route();
     if (!found) return RouteStatus::kLookingUp;
     if (found->version <= route.version) {
-      return membership_.is_down(route.node) ? RouteStatus::kDown : RouteStatus::kUsable;
+      return membership_.may_answer(route.node) ? RouteStatus::kUsable : RouteStatus::kDown;
     }
     update_route(pid, *found);
   }
