@@ -35,7 +35,7 @@ The first workload slept between messages, so a sender rarely had two in flight.
 
 ## What it found
 
-Messages, migration, proxies and monitors had no violation. Every defect was in jobs and the directory.
+No message or proxy operation was doubled, reordered or lost silently. The defects were in jobs, datasets and drains.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
@@ -44,9 +44,28 @@ Messages, migration, proxies and monitors had no violation. Every defect was in 
 | "Every holder is lost", with no fault. | The node became a holder while its own lookup was in flight. | Only an earlier successful lookup implies a loss. |
 | A read after a completed put can get "does not exist" (seen in the code, reproduced in a unit test). | It joined a lookup that had been answered before the put. | Late callers get a second lookup. |
 | A confirmed dataset became permanently unreadable: "bound to two different values". | A failed put had left a reservation at one registrar. | Only two stored values conflict. |
-| On real machines, 2 of 1,200 shards were found lost and 4 jobs failed when a machine was killed 28 s after 4 nodes of another. | Repair was paced for the loss of a whole machine: 19 s per shard and node. | The pace depends on how many nodes were lost. Losing a second machine within about a minute of a first still loses data. |
+| On real machines, 2 of 1,200 shards were found lost and 4 jobs failed when a machine was killed 28 s after 4 nodes of another. | Repair was paced for the loss of a whole machine: 19 s per shard and node. | Incomplete: see "Results". |
+| In a rolling restart, 42 of 1,986 senders to self-migrating processes got node-down. | A process had migrated to a node after its drain. Peers treated the leaving node as down, and cached a lookup from before the process left again. | Late arrivals move first (5 of 1,960), and peers keep routing to a leaving, drained node (0 of 4,771). It has no regression test. |
 
 One slow case is not fixed: after a 3.4 s partition of one pair, a migrating sender stayed paused until 5.4 s after the heal.
+
+## Results
+
+The last 11 runs on one shared machine had 459 faults, 4.2 million operations and no violation.
+
+On 8 machines of 4 cores, 150 nodes carried the fleet load and 4 clients of this test for about 215 s. Each run had 13 faults:
+four partitions, delay, 2% loss, and pauses and kills of routers, nodes and machines. Clock offsets were subtracted by a script
+that is not in the repository.
+
+| Commit | History violations | Slowest report | Fleet jobs: wrong / failed / all | Shards lost of 1,200 |
+| --- | --- | --- | --- | --- |
+| d2abdb4 | 0 | 3.71 s | 0 / 4 / 4,820 | at least 2 |
+| d628473 | 0 | 3.72 s | 0 / 36 / 4,830 | 5 |
+| 15c1b5e | 0 | 3.71 s | 0 / 4 / 4,716 | 1 |
+
+Every failed job named a lost shard. The schedule kills 4 nodes, restarts one of a second machine 18 s later, and kills a third
+machine 10 s after that. Since d628473 the repair pace depends on the number of recent failures, but that number includes nodes
+that came back from earlier partitions and pauses.
 
 ## Wrong alarms
 
