@@ -36,10 +36,12 @@ void DatasetStore::record_task(const std::string& name, Duration duration) {
 }
 
 void DatasetStore::handle_member_change(const Member& member) {
-  if (!member.is_live()) {
+  if (!member.is_live() && !member.is_client) {
     const Instant now = services_.endpoint.get_now();
-    if (now - std::exchange(last_failure_time_, now) > kFailureWindow) recent_failure_count_ = 0;
-    ++recent_failure_count_;
+    if (now - std::exchange(last_failure_time_, now) > kFailureWindow) recently_lost_nodes_.clear();
+    recently_lost_nodes_.insert(member.id);
+  } else {
+    recently_lost_nodes_.erase(member.id);  // It still has its datasets.
   }
   for (auto& entry : held_)
     entry.second.review_time = services_.endpoint.get_now() + kSettlingDelay;
@@ -173,9 +175,10 @@ bool DatasetStore::reserve_copy_time(const Payload& value) {
   const Membership& membership = services_.membership;
   const int64_t node_count =
       std::ranges::count(membership.get_servers(), membership.get_self().machine, &Member::machine);
-  const Duration copy_time = kReplacementTimePerByte * std::min(node_count, recent_failure_count_) *
-                                 compute_payload_size(value) +
-                             1ns;
+  const int64_t share_count =
+      std::max<int64_t>(1, std::min(node_count, std::ssize(recently_lost_nodes_)));
+  const Duration copy_time =
+      kReplacementTimePerByte * share_count * compute_payload_size(value) + 1ns;
   const Instant now = services_.endpoint.get_now();
   if (next_copy_time_ + 2 * kMaintenanceInterval < now) {
     next_copy_time_ = now + Duration(services_.endpoint.generate_random() % copy_time.count());

@@ -112,7 +112,7 @@ class DatasetStore final : public Service {
   uint64_t held_byte_count_ = 0;
   Instant next_copy_time_;
   Instant last_failure_time_;
-  int64_t recent_failure_count_ = 1;
+  std::set<NodeId> recently_lost_nodes_;
   bool is_maintenance_scheduled_ = false;
 };
 
