@@ -77,15 +77,29 @@
                     (map + counts (guard (raised ((node-down-error? raised) '(0 0 1)))
                                     (if (run-round index) '(1 0 0) '(0 1 0)))))))))))
 
+;; Like repeat-rounds, but the drivers run the rounds in rotation.
+(define (repeat-shared-rounds duration period run-round)
+  (let ((offset (min duration (* period driver-index))))
+    (sleep offset)
+    (repeat-rounds (- duration offset) (* period driver-count)
+                   (lambda (index) (run-round (+ (* index driver-count) driver-index))))))
+
+;; A round of the large graph is one send. Each driver sends to its share of the servers.
 (define (run-background-load kind duration scale)
   (case kind
     ((hot-cell)
-     (repeat-rounds duration 10
-                    (lambda (index) (run-hot-cell-round (exact (ceiling (* scale 20000)))))))
+     (repeat-shared-rounds duration 10
+                           (lambda (index) (run-hot-cell-round (exact (ceiling (* scale 20000)))))))
     ((large-graph)
-     (let ((graph (make-cyclic-graph (exact (ceiling (* scale 1250000)))))
-           (holders (map (lambda (node) (spawn node run-graph-holder)) (nodes))))
-       (repeat-rounds duration 10
-                      (lambda (index) (every (lambda (holder) (call holder graph)) holders)))))
-    ((code-churn) (repeat-rounds duration 2 run-code-churn-round))
+     (let* ((graph (make-cyclic-graph (exact (ceiling (* scale 1250000)))))
+            (servers (nodes))
+            (holders (filter-map (lambda (node index)
+                                   (and (= (remainder index driver-count) driver-index)
+                                        (spawn node run-graph-holder)))
+                                 servers
+                                 (iota (length servers)))))
+       (repeat-rounds duration (/ 10 (length holders))
+                      (lambda (index)
+                        (call (list-ref holders (remainder index (length holders))) graph)))))
+    ((code-churn) (repeat-shared-rounds duration 2 run-code-churn-round))
     ((migration) (repeat-rounds duration 0.25 (lambda (index) (run-migration-round))))))

@@ -21,6 +21,7 @@ class LatencyRow:
     p99_ms: float
     max_ms: float
     target_ms: float | None
+    histogram: list[tuple[float, int]]  # Each latency in milliseconds, and its count.
 
 
 @dataclass
@@ -39,7 +40,8 @@ class Report:
             next(latency for latency, rank in zip(latencies, ranks) if rank >= level * ranks[-1])
             for level in (0.5, 0.99)
         )
-        self.rows.append(LatencyRow(name, phase, ranks[-1], p50, p99, latencies[-1], target))
+        self.rows.append(LatencyRow(name, phase, ranks[-1], p50, p99, latencies[-1], target,
+                                    [(latency, counts[latency]) for latency in latencies]))
 
     def add_jobs(self, jobs: list[Job], failure_start: float, failure_end: float) -> None:
         for phase, job_class in itertools.product(PHASES, (*INTERACTIVE_CLASSES, BATCH)):

@@ -15,9 +15,21 @@
              (flush-output-port))))
   (if #f #f))
 
+;; Returns once every driver has called it.
+(define (wait-for-drivers)
+  (define server (car (nodes)))
+  (define (run-barrier)
+    (register! 'driver-barrier (self))
+    (for-each (lambda (caller) (reply caller '()))
+              (list-tabulate driver-count (lambda (index) (recv (('call caller 'ready) caller))))))
+  (when (zero? driver-index) (spawn server run-barrier))
+  (do ((barrier #f (whereis 'driver-barrier server)))
+      (barrier (call barrier 'ready))
+    (sleep 0.1)))
+
 ;; Returns the CPU seconds and the resident bytes of all servers.
 (define (measure-servers)
-  (let ((all-stats (map node-stats (nodes))))
+  (let ((all-stats (map-in-processes node-stats (nodes))))
     (map (lambda (key) (apply + (map (lambda (stats) (cdr (assq key stats))) all-stats)))
          '(cpu-seconds resident-bytes))))
 

@@ -3,6 +3,9 @@
 
 The defaults are a small load on a temporary local cluster. --fleet selects the full load, and
 --connect an existing cluster. The exit status is 1 if any job failed or gave a wrong answer.
+
+To spread the clients over machines, run one driver on each, with the same options except for
+--driver-index. They start together, and merge.py combines their --json files.
 """
 
 import argparse
@@ -47,6 +50,10 @@ SIZE_OPTIONS = (
     ("background-scale", float, 0, 1, "size of the hot cell and large graph loads; 0 disables "
                                       "them, the code churn and the migration"),
 )
+# What --headroom changes in --fleet.
+HEADROOM_SIZES = {"nodes": 1000, "machines": 40, "machine_cores": 8, "clients": 4000,
+                  "shards": 12_000, "rate_scale": 10, "batch_jobs": 20,
+                  "live_positions": 20_000_000, "tick_rate": 6_000_000}
 
 
 def parse_options() -> argparse.Namespace:
@@ -55,11 +62,18 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--connect", metavar="HOST:PORT,...", help="use this running cluster")
     parser.add_argument("--secret-file", help="the secret of the cluster given by --connect")
     parser.add_argument("--fleet", action="store_true", help="default to the full fleet load")
+    parser.add_argument("--headroom", action="store_true", help="default to ten times that load")
+    parser.add_argument("--driver-count", type=int, default=1,
+                        help="drivers that share the clients and the jobs")
+    parser.add_argument("--driver-index", type=int, default=0,
+                        help="driver 0 also publishes the shards and runs the ticks")
     for name, kind, default, fleet_value, description in SIZE_OPTIONS:
         parser.add_argument(f"--{name}", type=kind, default=default,
                             help=f"{description} (default {default}, fleet {fleet_value})")
     parser.add_argument("--tick-interval", type=float, default=0.005,
                         help="seconds between two bursts of one feeder")
+    parser.add_argument("--tick-order", choices=("sorted", "shuffled"), default="sorted",
+                        help="all feeders visit the servers in one order, or each in its own")
     parser.add_argument("--fan-out", choices=("spawn", "nested", "flat"), default="spawn",
                         help="a slice's processes are local, nested tasks or tasks of the client")
     parser.add_argument("--background", nargs="+", choices=BACKGROUND_KINDS,
@@ -76,8 +90,15 @@ def parse_options() -> argparse.Namespace:
                         help="seconds to wait for unfinished jobs at the end")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--json", type=Path, help="also write the report and every latency here")
-    if parser.parse_args().fleet:
+    options = parser.parse_args()
+    if not 0 <= options.driver_index < options.driver_count:
+        parser.error("--driver-index must be at least 0 and below --driver-count")
+    if options.driver_count > 1 and not options.connect:
+        parser.error("--driver-count above 1 requires --connect")
+    if options.fleet or options.headroom:
         parser.set_defaults(**{entry[0].replace("-", "_"): entry[3] for entry in SIZE_OPTIONS})
+    if options.headroom:
+        parser.set_defaults(tick_order="shuffled", **HEADROOM_SIZES)
     return parser.parse_args()
 
 
@@ -102,9 +123,13 @@ class Benchmark:
             command += ["--secret-file", str(secret_file)]
         position_count = round(options.shard_mb * 1e6 / BYTES_PER_POSITION)
         definitions = (f"(define positions-per-shard {position_count})"
-                       f"(define fan-out '{options.fan_out})")
+                       f"(define fan-out '{options.fan_out})"
+                       f"(define tick-order '{options.tick_order})"
+                       f"(define driver-count {options.driver_count})"
+                       f"(define driver-index {options.driver_index})")
         self.pool = stack.enter_context(closing(ClientPool(command, definitions)))
-        self.workload = Workload(options.seed, options.shards, position_count, options.duration)
+        self.workload = Workload(options.seed, options.shards, position_count, options.duration,
+                                 options.driver_index)
         self.jobs: list[Job] = []
         self.unfinished_count = 0
         self.start_time = 0.0
@@ -112,6 +137,11 @@ class Benchmark:
 
     def get_elapsed_time(self) -> float:
         return time.monotonic() - self.start_time
+
+    def start_own_clients(self, user_prefix: str, total_count: int) -> list[Client]:
+        """Starts this driver's share of `total_count` clients."""
+        indexes = range(self.options.driver_index, total_count, self.options.driver_count)
+        return [self.pool.start_client(f"{user_prefix}{index}") for index in indexes]
 
     def submit_job(self, client: Client, job: Job) -> None:
         if job.new_skew_slope is not None:
@@ -137,10 +167,10 @@ class Benchmark:
         """Starts the job clients. Arrivals are open loop: none waits for an earlier answer."""
         options = self.options
         events = sched.scheduler(self.get_elapsed_time, self.pool.poll_answers)
-        analysts = [self.pool.start_client(f"analyst{index}") for index in range(options.clients)]
+        analysts = self.start_own_clients("analyst", options.clients)
         bursts = [(start, start + options.burst_duration)
                   for start in options.burst_at or [options.duration / 4]]
-        for job in self.workload.draw_arrivals(options.rate_scale, bursts):
+        for job in self.workload.draw_arrivals(options.rate_scale / options.driver_count, bursts):
             client = analysts[job.seed % len(analysts)]
             events.enterabs(job.scheduled_time, 0, self.submit_job, (client, job))
         if self.cluster and self.failure_start < self.failure_end:
@@ -153,16 +183,24 @@ class Benchmark:
         """Returns the CPU seconds that the servers used during the load."""
         options, pool = self.options, self.pool
         controller = pool.start_client("market-data")
-        log_progress(f"publishing {options.shards} shards")
-        pool.evaluate(controller, f"(publish-shards! {options.shards})")
-        log_progress("starting the live positions and the clients")
-        if options.live_positions:
-            pool.evaluate(controller, f"(start-live-positions! {options.live_positions})")
+        runs_ticks = options.live_positions > 0 and options.driver_index == 0
+        setup_expressions = ["(list)"]
+        if options.driver_index == 0:
+            setup_expressions.append(f"(publish-shards! {options.shards})")
+        if runs_ticks:
+            setup_expressions.append(f"(start-live-positions! {options.live_positions})")
+        log_progress("starting the clients")
+        setup = pool.start_request(controller, " ".join(setup_expressions),
+                                   lambda _: log_progress("the servers' setup has ended"))
         events = self.schedule_events()
         background_kinds = options.background if options.background_scale else ()
         background_clients = {kind: pool.start_client(kind) for kind in background_kinds}
-        batch_clients = [pool.start_client(f"batch{index}") for index in range(options.batch_jobs)]
+        batch_clients = self.start_own_clients("batch", options.batch_jobs)
         pool.wait_for_clients()
+        log_progress("waiting for the shards, the live positions and any other drivers")
+        pool.wait_for_numbers(setup)
+        if options.driver_count > 1:
+            pool.evaluate(controller, "(wait-for-drivers)")
         time.sleep(max(0, options.start_at - options.batch_lead - time.time()))
 
         initial_cpu_seconds, initial_bytes = pool.evaluate(controller, "(measure-servers)")
@@ -172,7 +210,7 @@ class Benchmark:
         while self.get_elapsed_time() < 0:
             pool.poll_answers(-self.get_elapsed_time())
         log_progress(f"running the load for {options.duration:g} s")
-        if options.live_positions:
+        if runs_ticks:
             pool.evaluate(controller, f"(start-ticks! {options.tick_rate:f} {options.tick_interval}"
                           f" {options.duration} {self.failure_start} {self.failure_end})")
         background_requests = {
@@ -194,7 +232,7 @@ class Benchmark:
 
         allows_loss = self.failure_start < self.failure_end
         try:
-            if options.live_positions:
+            if runs_ticks:
                 numbers = pool.evaluate(controller, "(collect-tick-reports)")
                 self.report.add_ticks(numbers, options.duration, allows_loss)
             for kind, request in background_requests.items():

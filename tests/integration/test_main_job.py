@@ -91,15 +91,34 @@ def test_the_example_reads_csv_files_and_agrees_with_python(alate, tmp_path):
     assert monte_carlo == pytest.approx(2.326 * numpy.std(pnl), rel=0.1)
 
 
+def start_driver(alate, cluster, report_path, *options):
+    return subprocess.Popen(
+        [sys.executable, REPOSITORY_ROOT / "bench/main_job/run.py", f"--alate={EXECUTABLE}",
+         f"--connect={cluster.address}", f"--json={report_path}", *options,
+         "--clients=2", "--shards=16", "--shard-mb=0.001", "--duration=2", "--burst-duration=1",
+         "--live-positions=100", "--tick-rate=500", "--background-scale=0.002", "--timeout=400"],
+        env=alate.environment)
+
+
 @pytest.mark.parametrize("fan_out", ["spawn", "nested", "flat"])
 def test_the_benchmark_driver_checks_all_five_classes(alate, tmp_path, fan_out):
     cluster = alate.start_cluster(2, machine_count=2, thread_count=1)
-    subprocess.run(
-        [sys.executable, REPOSITORY_ROOT / "bench/main_job/run.py", f"--alate={EXECUTABLE}",
-         f"--connect={cluster.address}", f"--fan-out={fan_out}", f"--json={tmp_path}/report.json",
-         "--clients=2", "--shards=16", "--shard-mb=0.001", "--duration=2", "--burst-duration=1",
-         "--live-positions=100", "--tick-rate=500", "--background-scale=0.002", "--timeout=400"],
-        env=alate.environment, check=True)
+    driver = start_driver(alate, cluster, tmp_path / "report.json", f"--fan-out={fan_out}")
+    assert driver.wait() == 0
     report = json.loads((tmp_path / "report.json").read_text())
     assert {row["name"] for row in report["rows"]} == {
         "what-if", "desk-var", "monte-carlo", "batch", "ticks"}
+
+
+def test_the_reports_of_two_drivers_merge(alate, tmp_path):
+    cluster = alate.start_cluster(2, machine_count=2, thread_count=1)
+    paths = [tmp_path / f"report{index}.json" for index in range(2)]
+    drivers = [start_driver(alate, cluster, path, "--driver-count=2", f"--driver-index={index}")
+               for index, path in enumerate(paths)]
+    assert [driver.wait() for driver in drivers] == [0, 0]
+    what_if_times = {job["time"] for path in paths for job in json.loads(path.read_text())["jobs"]
+                     if job["class"] == "what-if"}
+    merged = subprocess.check_output(
+        [sys.executable, REPOSITORY_ROOT / "bench/main_job/merge.py", *paths], text=True)
+    assert merged.splitlines()[1].split()[:3] == ["what-if", "calm", str(len(what_if_times))]
+    assert "live positions: 100\n" in merged
