@@ -62,13 +62,14 @@ class Workload:
     def __init__(self, seed: int, shard_count: int, positions_per_shard: int, duration: float,
                  driver_index: int):
         """Drivers with one `seed` have the same rankings and different jobs."""
-        self.rng = np.random.default_rng([seed, 1 + driver_index])
+        self.rng = np.random.default_rng(seed)
         self.positions_per_shard = positions_per_shard
         self.duration = duration
         weights = np.arange(1, shard_count + 1) ** -ZIPF_EXPONENT
         self.popularity = weights / weights.sum()
-        ranking_rng = np.random.default_rng(seed)
-        self.rankings = [ranking_rng.permutation(shard_count) for _ in range(2)]
+        self.rankings = [self.rng.permutation(shard_count) for _ in range(2)]
+        if driver_index > 0:
+            self.rng = np.random.default_rng([seed, driver_index])
 
     def draw_job(self, job_class: JobClass, scheduled_time: float, size_scale: float = 1) -> Job:
         size_factor = size_scale * self.rng.lognormal(-SIZE_SIGMA**2 / 2, SIZE_SIGMA)

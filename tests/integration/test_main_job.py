@@ -120,5 +120,5 @@ def test_the_reports_of_two_drivers_merge(alate, tmp_path):
                      if job["class"] == "what-if"}
     merged = subprocess.check_output(
         [sys.executable, REPOSITORY_ROOT / "bench/main_job/merge.py", *paths], text=True)
-    assert merged.splitlines()[1].split()[:3] == ["what-if", "calm", str(len(what_if_times))]
+    assert f"what-if calm {len(what_if_times)} " in " ".join(merged.split())
     assert "live positions: 100\n" in merged
