@@ -2,15 +2,19 @@
 
 #include <unistd.h>
 
-#include <ctime>
 #include <fstream>
 
 namespace alate {
 
-Duration get_thread_cpu_time() {
+Duration get_thread_cpu_time(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+timespec make_timespec(Duration duration) {
+  return {.tv_sec = duration / std::chrono::seconds(1),
+          .tv_nsec = duration % std::chrono::seconds(1) / std::chrono::nanoseconds(1)};
 }
 
 size_t read_resident_bytes() {

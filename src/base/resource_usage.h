@@ -1,12 +1,16 @@
 #pragma once
 
 #include <cstddef>
+#include <ctime>
 
 #include "base/time.h"
 
 namespace alate {
 
-Duration get_thread_cpu_time();
+/// `clock` is the CPU clock of a thread; by default the caller's.
+Duration get_thread_cpu_time(clockid_t clock = CLOCK_THREAD_CPUTIME_ID);
+
+timespec make_timespec(Duration duration);
 
 /// The resident set size of this OS process.
 size_t read_resident_bytes();

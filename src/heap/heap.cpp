@@ -154,6 +154,11 @@ void Heap::discard() {
   reset_nursery();
 }
 
+void Heap::release_nursery_pages() {
+  madvise(registers.nursery_begin, kRetainedNurserySize, MADV_DONTNEED);
+  reset_nursery();
+}
+
 void Heap::reset_nursery() {
   if (get_nursery_size() > kRetainedNurserySize) [[unlikely]] {
     madvise(registers.nursery_begin + kRetainedNurserySize / sizeof(Value),

@@ -212,6 +212,9 @@ class Heap {
   /// Frees every object in both generations, and detaches.
   void discard();
 
+  /// Returns the pages of the nursery, which must be empty, to the OS.
+  void release_nursery_pages();
+
   bool needs_collection() const { return registers.top > registers.soft_limit; }
   /// A minor collection becomes a major one if the old generation has doubled.
   void collect(CollectionKind kind, RootScanner& roots);

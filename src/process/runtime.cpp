@@ -18,7 +18,8 @@ auto use_table_cache(Runtime& runtime, Function&& use) -> decltype(use(runtime.e
 Runtime::Runtime(const SchedulerOptions& options)
     : pool(std::max<size_t>(options.worker_count, 1)),
       owners(options.max_memory_bytes),
-      core_tokens(options.machine_load_path, count_available_cores()) {
+      core_tokens(options.machine_load_path, count_available_cores()),
+      workers(pool.get_slots().size()) {
   owners.set_machine_buckets(core_tokens.get_usage_buckets());
 }
 

@@ -1,18 +1,15 @@
 #pragma once
 
-#include <thread>
-
 #include "process/accounting/owner_table.h"
 #include "process/messaging/name_registry.h"
 #include "process/process_table.h"
 #include "process/workers/core_tokens.h"
 #include "process/workers/timer_service.h"
-#include "process/workers/worker_pool.h"
+#include "process/workers/worker_threads.h"
 
 namespace alate {
 
 class Watchdog;
-class Worker;
 
 /// The state behind a Scheduler, shared by the files of src/process.
 struct Runtime {
@@ -61,8 +58,7 @@ struct Runtime {
   std::function<void(const std::string& name)> rejoin_group;
   std::function<void(const OwnerId&, const std::string&)> log_error;
 
-  std::vector<std::unique_ptr<Worker>> workers;
-  std::vector<std::thread> threads;
+  WorkerThreads workers;
   std::unique_ptr<Watchdog> watchdog;
 
   // For threads that are not workers.

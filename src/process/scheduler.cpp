@@ -55,20 +55,15 @@ void Scheduler::set_error_logger(
 }
 
 void Scheduler::start_workers() {
-  for (WorkerSlot& slot : runtime_->pool.get_slots()) {
-    runtime_->workers.push_back(std::make_unique<Worker>(*runtime_, slot));
-  }
   runtime_->watchdog = std::make_unique<Watchdog>(*runtime_);
-  for (const auto& worker : runtime_->workers) {
-    std::thread& thread = runtime_->threads.emplace_back(&Worker::run_until_stopped, worker.get());
-    pthread_setname_np(thread.native_handle(), "alate-worker");
-  }
+  for (WorkerSlot& slot : runtime_->pool.get_slots())
+    runtime_->workers.start_primary_worker(*runtime_, slot);
 }
 
 void Scheduler::stop_workers() {
   runtime_->pool.request_stop();
-  for (std::thread& thread : std::exchange(runtime_->threads, {})) thread.join();
   if (runtime_->watchdog) runtime_->watchdog->join_thread();
+  runtime_->workers.join_threads();
 }
 
 OwnerPtr Scheduler::intern_owner(const OwnerId& id) { return runtime_->owners.intern_owner(id); }
@@ -157,8 +152,9 @@ SchedulerStats Scheduler::get_stats() const {
                        .memory_bytes = runtime_->owners.get_memory_bytes()};
   // Exits are read first, so that each has its spawn counted.
   uint64_t exit_count = 0;
-  for (const auto& worker : runtime_->workers) exit_count += worker->get_meter().get_exit_count();
-  for (const auto& worker : runtime_->workers) {
+  for (Worker* worker : runtime_->workers.get_workers())
+    exit_count += worker->get_meter().get_exit_count();
+  for (Worker* worker : runtime_->workers.get_workers()) {
     stats.spawn_count += worker->get_meter().get_spawn_count();
     stats.messages_sent += worker->get_meter().get_message_count();
   }

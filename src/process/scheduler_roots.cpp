@@ -60,15 +60,15 @@ void Scheduler::visit_roots(const RootVisitor& visitor) {
 }
 
 void Scheduler::await_safepoints() {
-  WorkerPool& pool = runtime_->pool;
   if (!runtime_->watchdog) return;
-  for (WorkerSlot& slot : pool.get_slots()) {
-    if (slot.is_sleeping()) continue;
-    slot.is_safepoint_requested = true;
-    pool.wake_worker(slot);
+  const std::span<Worker* const> workers = runtime_->workers.get_workers();
+  for (Worker* worker : workers) {
+    WorkerStatus& status = worker->get_status();
+    if (!WorkerStatus::is_sleeping(status.state)) runtime_->pool.request_safepoint(status);
   }
-  for (const WorkerSlot& slot : pool.get_slots()) {
-    while (slot.is_safepoint_requested && slot.state != WorkerSlot::State::kStopped) {
+  for (Worker* worker : workers) {
+    const WorkerStatus& status = worker->get_status();
+    while (status.is_safepoint_requested && status.state != WorkerStatus::State::kStopped) {
       std::this_thread::sleep_for(kRetryInterval);
     }
   }

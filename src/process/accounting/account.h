@@ -41,6 +41,9 @@ class Account : public std::enable_shared_from_this<Account> {
   void record_idle() {
     idle_cpu_time_.store((idle_cpu_time_.load(kOrder) + get_cpu_time()) / 2, kOrder);
   }
+  /// Call when the account has stalled a worker. See Watchdog.
+  void record_stall(Instant now) { watched_until_.store(now + kWatchDuration, kOrder); }
+  bool is_watched(Instant now) const { return now < watched_until_.load(kOrder); }
   Duration get_cpu_time() const { return Duration(cpu_time_.load(kOrder)); }
   uint64_t get_messages_sent() const { return messages_sent_.load(kOrder); }
   size_t get_memory_bytes() const { return std::max<int64_t>(memory_bytes_.load(kOrder), 0); }
@@ -91,6 +94,7 @@ class Account : public std::enable_shared_from_this<Account> {
 
  private:
   static constexpr Duration kFreeMachineUsage = std::chrono::milliseconds(500);
+  static constexpr Duration kWatchDuration = std::chrono::seconds(10);
   static constexpr int kBacklogWeight = 8;
   static constexpr std::memory_order kOrder = std::memory_order_relaxed;
   static constexpr double kSharedDecayRatio = 1.0 / 16;
@@ -100,6 +104,7 @@ class Account : public std::enable_shared_from_this<Account> {
   std::atomic<int64_t> recent_shared_bytes_ = 0;
   std::atomic<int64_t> cpu_time_ = 0;
   std::atomic<Duration> idle_cpu_time_{};
+  std::atomic<Instant> watched_until_ = Instant();
   std::atomic<int64_t> memory_bytes_ = 0;
   std::atomic<uint64_t> messages_sent_ = 0;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <mutex>
-#include <span>
 
 namespace alate {
 namespace {
@@ -54,14 +53,16 @@ inline RunQueue::List RunQueue::remove_prefix(AccountQueue& queue, size_t class_
   return prefix;
 }
 
-inline RunQueue::AccountQueue* RunQueue::find_least_served(Duration usage_limit) {
-  if (active_count_ == 1 && usage_limit == Duration::max()) return queues_.data();
+inline RunQueue::AccountQueue* RunQueue::find_least_served(
+    Duration usage_limit, std::span<const Account* const> excluded) {
+  if (active_count_ == 1 && usage_limit == Duration::max() && excluded.empty())
+    return queues_.data();
   AccountQueue* best = nullptr;
   Duration best_usage = Duration::max();
   for (size_t index = 0; index < active_count_; ++index) {
     AccountQueue& queue = queues_[index];
     const Duration usage = queue.account->get_recent_usage();
-    if (usage < best_usage &&
+    if (usage < best_usage && std::ranges::count(excluded, queue.account) == 0 &&
         (queue.account->get_token_usage() <= usage_limit || queue.lists[kWokenIndex].length != 0)) {
       best = &queue;
       best_usage = usage;
@@ -78,7 +79,7 @@ size_t RunQueue::push_node(RunQueueNode& node, Account& account, RunClass run_cl
 RunQueueNode* RunQueue::pop_node(const Policy& policy) {
   if (get_size() == 0) return nullptr;
   const std::lock_guard guard(lock_);
-  AccountQueue* queue = find_least_served(policy.usage_limit);
+  AccountQueue* queue = find_least_served(policy.usage_limit, policy.excluded_accounts);
   if (queue == nullptr) return nullptr;
   const bool is_limited = policy.usage_limit != Duration::max() &&
                           queue->account->get_token_usage() > policy.usage_limit;
@@ -92,14 +93,14 @@ RunQueueNode* RunQueue::pop_node(const Policy& policy) {
 
 bool RunQueue::has_eligible_node(const Policy& policy) {
   const std::lock_guard guard(lock_);
-  return find_least_served(policy.usage_limit) != nullptr;
+  return find_least_served(policy.usage_limit, policy.excluded_accounts) != nullptr;
 }
 
 bool RunQueue::steal_from(RunQueue& victim, Duration usage_limit) {
   AccountQueue stolen;
   {
     const std::lock_guard guard(victim.lock_);
-    AccountQueue* queue = victim.find_least_served(Duration::max());
+    AccountQueue* queue = victim.find_least_served(Duration::max(), {});
     if (queue == nullptr || queue->account->get_recent_usage() >= usage_limit) return false;
     stolen = *queue;
     for (size_t index = 0; index < kRunClassCount; ++index) {
@@ -126,17 +127,19 @@ bool RunQueue::has_account(const Account& account) {
                             &AccountQueue::account) > 0;
 }
 
-Duration RunQueue::get_least_token_usage() {
+Duration RunQueue::get_least_token_usage(const Policy& policy) {
   const std::lock_guard guard(lock_);
   Duration usage = Duration::max();
-  for (const AccountQueue& queue : std::span(queues_).first(active_count_))
-    usage = std::min(usage, queue.account->get_token_usage());
+  for (const AccountQueue& queue : std::span(queues_).first(active_count_)) {
+    if (std::ranges::count(policy.excluded_accounts, queue.account) == 0)
+      usage = std::min(usage, queue.account->get_token_usage());
+  }
   return usage;
 }
 
-Duration RunQueue::get_least_usage() {
+Duration RunQueue::get_least_usage(const Policy& policy) {
   const std::lock_guard guard(lock_);
-  const AccountQueue* queue = find_least_served(Duration::max());
+  const AccountQueue* queue = find_least_served(Duration::max(), policy.excluded_accounts);
   return queue != nullptr ? queue->account->get_recent_usage() : Duration::max();
 }
 

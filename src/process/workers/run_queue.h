@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <span>
 #include <vector>
 
 #include "process/accounting/account.h"
@@ -28,6 +29,8 @@ class RunQueue {
     RunClass preferred_class = RunClass::kWoken;
     /// Of an account with more token usage than this, only woken processes are served.
     Duration usage_limit = Duration::max();
+    /// These are not served.
+    std::vector<const Account*> excluded_accounts;
   };
 
   /// Returns the new size. `account` must outlive the entry.
@@ -42,10 +45,10 @@ class RunQueue {
   size_t get_size() const { return size_.load(std::memory_order_relaxed); }
   /// As get_size, but ordered with every push.
   size_t get_size_synchronized();
-  /// The least recent usage of a queued account, or Duration::max() if the queue is empty.
-  Duration get_least_usage();
+  /// The least recent usage of a queued account that `policy` does not exclude, or Duration::max().
+  Duration get_least_usage(const Policy& policy);
   /// Likewise for Account::get_token_usage.
-  Duration get_least_token_usage();
+  Duration get_least_token_usage(const Policy& policy);
   bool has_account(const Account& account);
 
  private:
@@ -65,7 +68,7 @@ class RunQueue {
 
   size_t append_list(const List& list, Account& account, size_t class_index);
   List remove_prefix(AccountQueue& queue, size_t class_index, size_t prefix_length);
-  AccountQueue* find_least_served(Duration usage_limit);
+  AccountQueue* find_least_served(Duration usage_limit, std::span<const Account* const> excluded);
 
   SpinLock lock_;
   std::atomic<size_t> size_ = 0;

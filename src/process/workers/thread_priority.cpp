@@ -6,6 +6,8 @@
 #include <future>
 #include <thread>
 
+#include "base/resource_usage.h"
+
 namespace alate {
 namespace {
 
@@ -32,24 +34,35 @@ bool can_leave_idle_class() {
 
 }  // namespace
 
+void ThreadPriority::attach_thread() {
+  thread_id_ = gettid();
+  pthread_getcpuclockid(pthread_self(), &cpu_clock_);
+}
+
+Duration ThreadPriority::read_cpu_time() const { return get_thread_cpu_time(cpu_clock_); }
+
+bool ThreadPriority::may_enter_idle_class(Instant now) const {
+  static const bool kCanLeave = can_leave_idle_class();
+  return kCanLeave && now >= normal_until_.load();
+}
+
 void ThreadPriority::set_idle_class(bool is_idle, Instant now) {
-  if (is_idle) {
-    static const bool kCanLeave = can_leave_idle_class();
-    is_idle = kCanLeave && now >= normal_until_.load();
-  }
-  if (is_idle == (idle_thread_id_ != 0)) return;
-  thread_local const pid_t kThreadId = gettid();
-  // The id is set for as long as the thread may be in the idle class.
-  if (is_idle) idle_thread_id_ = kThreadId;
+  is_idle = is_idle && may_enter_idle_class(now);
+  if (is_idle == is_idle_) return;
+  is_idle_ = is_idle;
   set_scheduling_class(0, is_idle ? SCHED_IDLE : SCHED_OTHER);
-  if (!is_idle) idle_thread_id_ = 0;
+}
+
+void ThreadPriority::impose_idle_class(Instant now) {
+  if (!may_enter_idle_class(now)) return;
+  set_scheduling_class(thread_id_, SCHED_IDLE);
+  is_idle_ = true;
 }
 
 void ThreadPriority::restore_normal_class(Instant now) {
-  const pid_t thread_id = idle_thread_id_;
-  if (thread_id == 0) return;
+  if (sched_getscheduler(thread_id_) != SCHED_IDLE || !may_enter_idle_class(Instant::max())) return;
   normal_until_ = now + kRestorationDuration;
-  set_scheduling_class(thread_id, SCHED_OTHER);
+  set_scheduling_class(thread_id_, SCHED_OTHER);
 }
 
 }  // namespace alate

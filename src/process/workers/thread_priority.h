@@ -13,15 +13,26 @@ namespace alate {
 /// that class again, which takes CAP_SYS_NICE or an RLIMIT_NICE of 20.
 class ThreadPriority {
  public:
+  /// The worker calls this before any other method is used.
+  void attach_thread();
+  Duration read_cpu_time() const;
+
   /// Only for the worker itself.
   void set_idle_class(bool is_idle, Instant now);
+  /// For another thread, while the worker is stalled.
+  void impose_idle_class(Instant now);
   /// For another thread, when the worker has made no progress: other programs use every core, and
   /// the worker may hold a lock that heartbeats need. It then stays in the normal class for a
   /// while.
   void restore_normal_class(Instant now);
 
  private:
-  std::atomic<pid_t> idle_thread_id_ = 0;  // Zero while the worker is in the normal class.
+  bool may_enter_idle_class(Instant now) const;
+
+  pid_t thread_id_ = 0;
+  clockid_t cpu_clock_ = 0;
+  std::atomic<bool> is_idle_ =
+      false;  // The class that was last requested, other than by a restoration.
   std::atomic<Instant> normal_until_ = Instant();
 };
 

@@ -25,14 +25,21 @@ constexpr int kMaxSpinBackoff = 6;
 
 }  // namespace
 
-Worker::Worker(Runtime& runtime, WorkerSlot& slot)
-    : runtime_(runtime), slot_(slot), machine_(*this), core_lease_(runtime.core_tokens) {}
+Worker::Worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status)
+    : runtime_(runtime),
+      slot_(slot),
+      status_(status),
+      machine_(*this),
+      core_lease_(runtime.core_tokens) {}
 
 void Worker::run_until_stopped() {
   current_worker_ = this;
   message_allocator_.attach_thread();
+  priority_.attach_thread();
+  if (status_.is_spare) wait_in_retirement();
+  wait_for_work();
   while (!runtime_.pool.is_stopping()) {
-    if (slot_.is_safepoint_requested) slot_.is_safepoint_requested = false;
+    if (status_.is_safepoint_requested) pass_safepoint();
     Process* process =
         next_process_ != nullptr ? std::exchange(next_process_, nullptr) : claim_next_process();
     if (process == nullptr) {
@@ -49,7 +56,7 @@ void Worker::run_until_stopped() {
     }
   }
   core_lease_.release_token();
-  slot_.state = WorkerSlot::State::kStopped;
+  status_.state = WorkerStatus::State::kStopped;
 }
 
 bool Worker::is_preemption_due(Instant now) {
@@ -58,16 +65,17 @@ bool Worker::is_preemption_due(Instant now) {
   may_hand_off_ = false;  // Not to a process that the network wakes.
   serve_node(now);
   may_hand_off_ = true;
-  if (runtime_.pool.is_stopping() || slot_.is_safepoint_requested) return true;
+  if (runtime_.pool.is_stopping() || status_.is_safepoint_requested) return true;
   const Duration usage = meter_.get_account()->get_recent_usage();
   if (meter_.get_account()->get_token_usage() > policy_.usage_limit) return true;
   return slot_.queue.get_size() > 0 &&
-         (has_slice_ended || slot_.queue.get_least_usage() < usage - kTimeSlice);
+         (has_slice_ended || slot_.queue.get_least_usage(policy_) < usage - kTimeSlice);
 }
 
 void Worker::serve_node(Instant now) {
   next_service_ = now + kServiceInterval;
-  slot_.last_service.store(now, std::memory_order_relaxed);
+  report_progress(now, now);
+  update_stall_timer(now);
   if (now >= slice_end_) {
     slice_end_ = now + kTimeSlice;
     ++slice_count_;
@@ -83,11 +91,11 @@ void Worker::serve_node(Instant now) {
   pool.get_poller().flush_output();
   if (pool.is_poll_overdue(now, kServiceInterval)) pool.poll_once(now);
 
-  Duration usage = slot_.queue.get_least_usage();
+  Duration usage = slot_.queue.get_least_usage(policy_);
   if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_recent_usage());
   if (usage == Duration::max()) return;
   if (meter_.get_account() != nullptr) update_allocation_limit();
-  pool.steal_work(slot_, usage / 2 - kTimeSlice);
+  if (!status_.is_spare) pool.steal_work(slot_, usage / 2 - kTimeSlice);
   renew_core_lease(now);
   const bool is_long_activation =
       std::exchange(served_activation_, activation_count_) == activation_count_;
@@ -99,14 +107,16 @@ void Worker::serve_node(Instant now) {
 }
 
 void Worker::change_metered_account(Account* account, Instant now) {
+  report_progress(account != nullptr ? now : Instant::max(), now);
   meter_.flush_usage(now);
   if (Account* previous = meter_.get_account(); previous && !slot_.queue.has_account(*previous))
     previous->record_idle();
   meter_.switch_account(account, now);
+  status_.account.store(account, std::memory_order_relaxed);
 }
 
 void Worker::renew_core_lease(Instant now) {
-  Duration usage = slot_.queue.get_least_token_usage();
+  Duration usage = slot_.queue.get_least_token_usage(policy_);
   if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_token_usage());
   // Brief work ends before a displaced holder would notice, and would leave the token unused.
   const bool is_long_work = usage > kInteractiveUsage || now - busy_since_ >= kBriefWorkDuration;
@@ -117,41 +127,56 @@ void Worker::renew_core_lease(Instant now) {
   policy_.usage_limit = has_token ? Duration::max() : kInteractiveUsage;
 }
 
-void Worker::wait_for_work() {
-  WorkerPool& pool = runtime_.pool;
-  pool.get_poller().flush_output();
-  Instant now = Clock::now();
+Instant Worker::begin_idle_period() {
+  runtime_.pool.get_poller().flush_output();
+  const Instant now = Clock::now();
   change_metered_account(nullptr, now);
   core_lease_.release_token();
   priority_.set_idle_class(false, now);
-  pool.begin_search(slot_);
-  if (!find_work(now) && !spin_for_work(now)) {
-    do {
-      // Whatever is queued here waits for a core token.
-      const Instant deadline = waiting_count_ > 0 ? now + kTokenRetryInterval : Instant::max();
-      pool.sleep_until(slot_, waiting_count_, deadline,
-                       [this] { return runtime_.timers.get_next_deadline(); });
-      now = Clock::now();
-    } while (!find_work(now));
-  }
+  runtime_.pool.begin_search(slot_, status_);
+  return now;
+}
+
+void Worker::end_idle_period(Instant now) {
   runtime_.owners.decay_usage(now);
   next_service_ = now + kServiceInterval;
   slice_end_ = now + kTimeSlice;
-  slot_.last_service.store(now, std::memory_order_relaxed);
+  report_progress(now, now);
   busy_since_ = now;
-  pool.end_search(slot_);
+  runtime_.pool.end_search(slot_, status_);
+}
+
+void Worker::wait_for_work() {
+  Instant now = begin_idle_period();
+  if (!find_work(now) && !spin_for_work(now)) {
+    update_stall_timer(now);
+    do {
+      // Whatever is queued here waits for a core token, or is excluded.
+      const Instant deadline = waiting_count_ > 0 ? now + kTokenRetryInterval : Instant::max();
+      runtime_.pool.sleep_until(slot_, status_, waiting_count_, deadline,
+                                [this] { return runtime_.timers.get_next_deadline(); });
+      now = Clock::now();
+    } while (!find_work(now));
+  }
+  end_idle_period(now);
 }
 
 bool Worker::find_work(Instant now) {
-  if (runtime_.pool.is_stopping() || slot_.is_safepoint_requested) return true;
+  if (runtime_.pool.is_stopping() || status_.is_safepoint_requested) return true;
   runtime_.expire_timers(now);
-  if (slot_.queue.get_size() == 0) {
+  if (status_.is_spare) {
+    update_excluded_accounts(now);
+  } else if (slot_.queue.get_size() == 0) {
     runtime_.pool.steal_work(slot_, Duration::max());
   } else if (waiting_count_ > 0) {
-    runtime_.pool.steal_work(slot_, slot_.queue.get_least_usage() / 2);
+    runtime_.pool.steal_work(slot_, slot_.queue.get_least_usage(policy_) / 2);
   }
   waiting_count_ = slot_.queue.get_size();
   if (waiting_count_ == 0) return false;
+  if (status_.is_spare && slot_.queue.get_least_usage(policy_) == Duration::max()) {
+    runtime_.pool.offer_surplus(slot_);
+    return false;
+  }
   if (policy_.usage_limit != Duration::max() && !slot_.queue.has_eligible_node(policy_)) {
     renew_core_lease(now);
     if (policy_.usage_limit != Duration::max()) return false;
@@ -161,6 +186,7 @@ bool Worker::find_work(Instant now) {
 }
 
 bool Worker::spin_for_work(Instant& now) {
+  if (status_.is_spare) return false;  // It may have preempted the stalled worker.
   // After consecutive failures, only one idle period in 2, 4, ... 64 starts with a spin.
   if (waiting_count_ > 0 || ++skipped_spin_count_ < 1 << spin_failure_count_) return false;
   skipped_spin_count_ = 0;

@@ -3,6 +3,7 @@
 #include "codec/message_allocator.h"
 #include "process/accounting/usage_meter.h"
 #include "process/runtime.h"
+#include "process/workers/deadline_timer.h"
 #include "process/workers/thread_priority.h"
 #include "vm/machine.h"
 
@@ -11,7 +12,7 @@ namespace alate {
 /// One thread that runs processes. Only that thread uses it, except where noted.
 class Worker final : public MachineHost {
  public:
-  Worker(Runtime& runtime, WorkerSlot& slot);
+  Worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status);
 
   /// Null on other threads.
   static Worker* find_current() { return current_worker_; }
@@ -23,6 +24,9 @@ class Worker final : public MachineHost {
   Runtime& get_runtime() { return runtime_; }
   ThreadPriority& get_priority() { return priority_; }
   WorkerSlot& get_slot() { return slot_; }
+  WorkerStatus& get_status() { return status_; }
+  /// Expires if the worker stalls in a watched account. Thread-safe.
+  const DeadlineTimer& get_stall_timer() const { return stall_timer_; }
   Machine& get_machine() { return machine_; }
   Heap& get_heap() { return machine_.get_heap(); }
   uint64_t get_activation_count() const { return activation_count_; }
@@ -121,15 +125,27 @@ class Worker final : public MachineHost {
   void serve_node(Instant now);
   void change_metered_account(Account* account, Instant now);
   void renew_core_lease(Instant now);
+  /// Returns the current time.
+  Instant begin_idle_period();
+  void end_idle_period(Instant now);
   void wait_for_work();
   bool find_work(Instant now);
   /// Advances `now`.
   bool spin_for_work(Instant& now);
 
+  // worker_stalls.cpp
+  /// `service_time` is as in WorkerStatus::get_last_service.
+  void report_progress(Instant service_time, Instant now);
+  void update_stall_timer(Instant now);
+  void update_excluded_accounts(Instant now);
+  void pass_safepoint();
+  void wait_in_retirement();
+
   static inline thread_local constinit Worker* current_worker_ = nullptr;
 
   Runtime& runtime_;
   WorkerSlot& slot_;
+  WorkerStatus& status_;
   Machine machine_;
   Process* process_ = nullptr;
   bool wakes_on_message_ = false;
@@ -145,6 +161,8 @@ class Worker final : public MachineHost {
   CoreLease core_lease_;
   ThreadPriority priority_;
   RunQueue::Policy policy_;
+  DeadlineTimer stall_timer_;
+  Instant stall_deadline_ = Instant::max();
 
   int64_t unclocked_fuel_ = 0;
   uint64_t activation_count_ = 0;

@@ -188,7 +188,9 @@ void Worker::switch_account() {
   // The remainder carries over, so an account whose time slices each allocate less than the
   // threshold still crosses it in proportion to what it allocates.
   uncharged_shared_bytes %= kMaxUnchargedSharedBytes;
-  change_metered_account(&process_->get_account(), Clock::now());
+  const Instant now = Clock::now();
+  change_metered_account(&process_->get_account(), now);
+  if (process_->get_account().is_watched(now)) update_stall_timer(now);
   update_allocation_limit();
 }
 

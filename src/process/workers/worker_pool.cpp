@@ -9,7 +9,7 @@
 namespace alate {
 namespace {
 
-using State = WorkerSlot::State;
+using State = WorkerStatus::State;
 
 constexpr Duration kMaxSleep = std::chrono::minutes(1);
 constexpr std::chrono::milliseconds kLoadSampleInterval{100};
@@ -50,7 +50,8 @@ void WorkerPool::push_external(RunQueueNode& node, Account& account, RunClass ru
   }
   if (slot == nullptr) slot = &slots_[next_slot_index_++ % slots_.size()];
   const size_t size = slot->queue.push_node(node, account, run_class);
-  if (!wake_worker(*slot) || size > 1) offer_surplus(*slot);
+  WorkerStatus* server = slot->find_server();
+  if (server == nullptr || !wake_worker(*server) || size > 1) offer_surplus(*slot);
 }
 
 bool WorkerPool::steal_work(WorkerSlot& thief, Duration usage_limit) {
@@ -65,14 +66,16 @@ bool WorkerPool::steal_work(WorkerSlot& thief, Duration usage_limit) {
   return false;
 }
 
-void WorkerPool::begin_search(WorkerSlot& slot) {
+void WorkerPool::begin_search(WorkerSlot& slot, WorkerStatus& status) {
+  status.state.store(State::kSearching, std::memory_order_relaxed);
+  if (status.is_spare) return;
   slot.has_surplus.store(false, std::memory_order_relaxed);
-  slot.state.store(State::kSearching, std::memory_order_relaxed);
   ++searching_count_;
 }
 
-void WorkerPool::end_search(WorkerSlot& slot) {
-  slot.state.store(State::kRunning, std::memory_order_relaxed);
+void WorkerPool::end_search(WorkerSlot& slot, WorkerStatus& status) {
+  status.state.store(State::kRunning, std::memory_order_relaxed);
+  if (status.is_spare) return;
   if (slot.queue.get_size() > 1) slot.has_surplus = true;
   // Offers made during the search woke nobody.
   if (--searching_count_ == 0 && sleeping_count_ > 0 &&
@@ -82,16 +85,18 @@ void WorkerPool::end_search(WorkerSlot& slot) {
   }
 }
 
-void WorkerPool::sleep_until(WorkerSlot& slot, size_t queue_size, Instant deadline,
-                             const std::function<Instant()>& get_timer_deadline) {
+void WorkerPool::sleep_until(WorkerSlot& slot, WorkerStatus& status, size_t queue_size,
+                             Instant deadline, const std::function<Instant()>& get_timer_deadline) {
   const bool is_poller = try_begin_poll();
   const State state = is_poller ? State::kPolling : State::kParked;
-  slot.state = state;
-  ++sleeping_count_;
-  --searching_count_;
+  status.state = state;
+  if (!status.is_spare) {
+    ++sleeping_count_;
+    --searching_count_;
+  }
   // Whoever changes one of these after the check sees `state`, and wakes this worker.
   const bool may_sleep = slot.queue.get_size_synchronized() == queue_size && !is_stopping() &&
-                         !slot.is_safepoint_requested;
+                         !status.is_safepoint_requested;
   if (may_sleep && is_poller) {
     poll_deadline_ = Instant::max();
     deadline = std::min(deadline, get_timer_deadline());
@@ -100,36 +105,41 @@ void WorkerPool::sleep_until(WorkerSlot& slot, size_t queue_size, Instant deadli
     poll_deadline_.store(Instant::min(), std::memory_order_relaxed);
     last_poll_.store(Clock::now(), std::memory_order_relaxed);
   } else if (may_sleep) {
-    slot.parker.poll_events(get_timeout(deadline));
+    status.parker.poll_events(get_timeout(deadline));
   }
-  leave_sleep(slot, state);
+  leave_sleep(status, state);
   if (is_poller) is_polling_ = false;
 }
 
-bool WorkerPool::leave_sleep(WorkerSlot& slot, State state) {
-  if (!slot.state.compare_exchange_strong(state, State::kSearching)) return false;
+bool WorkerPool::leave_sleep(WorkerStatus& status, State state) {
+  if (!status.state.compare_exchange_strong(state, State::kSearching)) return false;
+  if (status.is_spare) return true;
   ++searching_count_;
   --sleeping_count_;
   return true;
 }
 
-bool WorkerPool::wake_worker(WorkerSlot& slot) {
-  const State state = slot.state;
-  if ((state != State::kParked && state != State::kPolling) || !leave_sleep(slot, state))
-    return false;
-  (state == State::kPolling ? *poller_ : slot.parker).interrupt_poll();
+bool WorkerPool::wake_worker(WorkerStatus& status) {
+  const State state = status.state;
+  if (!WorkerStatus::is_sleeping(state) || !leave_sleep(status, state)) return false;
+  (state == State::kPolling ? *poller_ : status.parker).interrupt_poll();
   return true;
 }
 
+void WorkerPool::request_safepoint(WorkerStatus& status) {
+  status.is_safepoint_requested = true;
+  wake_worker(status);
+}
+
 WorkerSlot* WorkerPool::find_slot(State state) {
-  const auto slot =
-      std::ranges::find_if(slots_, [&](const WorkerSlot& other) { return other.state == state; });
+  const auto slot = std::ranges::find_if(
+      slots_, [&](const WorkerSlot& other) { return other.primary.state == state; });
   return slot != slots_.end() ? &*slot : nullptr;
 }
 
 void WorkerPool::wake_any_worker() {
   for (const State state : {State::kParked, State::kPolling}) {
-    if (WorkerSlot* slot = find_slot(state); slot != nullptr && wake_worker(*slot)) return;
+    if (WorkerSlot* slot = find_slot(state); slot != nullptr && wake_worker(slot->primary)) return;
   }
 }
 
@@ -157,16 +167,31 @@ bool WorkerPool::is_spinning_allowed(Instant now) {
   return has_idle_cores_ && searching_count_ <= kMaxSpinnerCount;
 }
 
+bool WorkerPool::is_idle() const {
+  for (const WorkerSlot& slot : slots_) {
+    for (const WorkerStatus* status = &slot.primary; status; status = status->next_spare) {
+      if (!WorkerStatus::is_sleeping(status->state)) return false;
+    }
+  }
+  return true;
+}
+
 size_t WorkerPool::get_runnable_count() const {
   size_t count = 0;
-  for (const WorkerSlot& slot : slots_)
-    count += slot.queue.get_size() + (slot.state == State::kRunning);
+  for (const WorkerSlot& slot : slots_) {
+    count += slot.queue.get_size();
+    for (const WorkerStatus* status = &slot.primary; status; status = status->next_spare)
+      count += status->state == State::kRunning;
+  }
   return count;
 }
 
 void WorkerPool::request_stop() {
   is_stopping_ = true;
-  for (WorkerSlot& slot : slots_) wake_worker(slot);
+  for (WorkerSlot& slot : slots_) {
+    for (WorkerStatus* status = &slot.primary; status; status = status->next_spare)
+      wake_worker(*status);
+  }
 }
 
 }  // namespace alate

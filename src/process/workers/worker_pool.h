@@ -1,52 +1,40 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <span>
 
-#include "process/workers/event_poller.h"
 #include "process/workers/run_queue.h"
+#include "process/workers/worker_status.h"
 
 namespace alate {
 
-/// Blocks one thread until it is interrupted or a timeout passes. An idle worker that does not poll
-/// the network waits in one.
-class Parker final : public EventPoller {
- public:
-  void poll_events(Duration timeout) override;
-  void interrupt_poll() override;
-  void flush_output() override {}
-
- private:
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  bool is_interrupted_ = false;
-};
-
-/// The part of a worker that other threads use.
+/// One of the node's `--threads` run queues, and the workers that serve it.
 struct alignas(64) WorkerSlot {
-  enum class State : uint8_t { kRunning, kSearching, kParked, kPolling, kStopped };
-
-  bool is_sleeping() const {
-    const State current = state;
-    return current == State::kParked || current == State::kPolling;
+  /// The worker that must serve the queue, or null if all are stalled.
+  WorkerStatus* find_server() {
+    WorkerStatus* status = &primary;
+    while (status != nullptr && status->is_stalled()) status = status->next_spare;
+    return status;
+  }
+  /// Whether every worker before `spare` is stalled.
+  bool is_due_to_serve(const WorkerStatus& spare) const {
+    const WorkerStatus* status = &primary;
+    while (status != &spare && status->is_stalled()) status = status->next_spare;
+    return status == &spare;
   }
 
   RunQueue queue;
   /// Set while the worker will not reach all queued processes soon. Thieves read only this, which
   /// leaves the queue's cache line to a worker that hands over from one process to the next.
   alignas(64) std::atomic<bool> has_surplus = false;
-  std::atomic<State> state = State::kRunning;
-  std::atomic<bool> is_safepoint_requested = false;
-  alignas(64) std::atomic<Instant> last_service = Instant();
-  Parker parker;
+  WorkerStatus primary{false};
 };
 
 /// Coordinates the workers of a node: who sleeps, who steals and who polls. Thread-safe.
 ///
 /// A worker sleeps only if its own queue has nothing that it may run, so progress never depends on
-/// stealing. At most one sleeper is woken while another is still searching.
+/// stealing. At most one sleeper is woken while another is still searching. Spare workers do not
+/// steal, and so count as neither sleeping nor searching.
 class WorkerPool {
  public:
   explicit WorkerPool(size_t worker_count) : slots_(worker_count) {}
@@ -65,13 +53,15 @@ class WorkerPool {
   /// Moves processes of an account with recent usage below `usage_limit` to the queue of `thief`.
   bool steal_work(WorkerSlot& thief, Duration usage_limit);
 
-  void begin_search(WorkerSlot& slot);
-  void end_search(WorkerSlot& slot);
+  void begin_search(WorkerSlot& slot, WorkerStatus& status);
+  void end_search(WorkerSlot& slot, WorkerStatus& status);
   /// Blocks a searching worker until `deadline`, a wake-up, or a change of its queue's size from
   /// `queue_size`. One sleeper also wakes for network events and at `get_timer_deadline()`.
-  void sleep_until(WorkerSlot& slot, size_t queue_size, Instant deadline,
+  void sleep_until(WorkerSlot& slot, WorkerStatus& status, size_t queue_size, Instant deadline,
                    const std::function<Instant()>& get_timer_deadline);
-  bool wake_worker(WorkerSlot& slot);
+  bool wake_worker(WorkerStatus& status);
+  /// Makes a worker finish its activation, and reconsider whether it serves its queue.
+  void request_safepoint(WorkerStatus& status);
   void wake_any_worker();
   /// Makes the sleeper that serves timers wake by `deadline`.
   void advance_poll_deadline(Instant deadline);
@@ -85,7 +75,7 @@ class WorkerPool {
 
   /// Whether the machine has idle cores, and few workers are spinning already.
   bool is_spinning_allowed(Instant now);
-  bool is_idle() const { return std::ranges::all_of(slots_, &WorkerSlot::is_sleeping); }
+  bool is_idle() const;
   size_t get_runnable_count() const;
 
   void request_stop();
@@ -93,8 +83,8 @@ class WorkerPool {
 
  private:
   bool try_begin_poll() { return !is_polling_ && !is_polling_.exchange(true); }
-  bool leave_sleep(WorkerSlot& slot, WorkerSlot::State state);
-  WorkerSlot* find_slot(WorkerSlot::State state);
+  bool leave_sleep(WorkerStatus& status, WorkerStatus::State state);
+  WorkerSlot* find_slot(WorkerStatus::State state);
 
   std::vector<WorkerSlot> slots_;
   Parker default_poller_;

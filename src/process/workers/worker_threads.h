@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "process/workers/worker_pool.h"
+
+namespace alate {
+
+class Worker;
+struct Runtime;
+
+/// Owns a node's workers, primary and spare, and their threads. Thread-safe.
+class WorkerThreads {
+ public:
+  /// An account stalls at most two workers of a run queue, so this covers eight accounts at once.
+  static constexpr size_t kMaxSpareCount = 16;
+
+  explicit WorkerThreads(size_t slot_count);
+  ~WorkerThreads();
+
+  /// The workers that have been started, in a fixed order. None is removed before destruction.
+  std::span<Worker* const> get_workers() const {
+    return {published_workers_.data(), published_count_.load(std::memory_order_acquire)};
+  }
+
+  // These throw if the OS refuses a thread, a timer or address space.
+  void start_primary_worker(Runtime& runtime, WorkerSlot& slot);
+  /// Does nothing if `slot` has kMaxSpareCount spare workers.
+  void start_spare_worker(Runtime& runtime, WorkerSlot& slot);
+
+  /// Call once the pool is stopping, and nothing starts a worker any more.
+  void join_threads();
+
+ private:
+  void start_worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status);
+
+  std::vector<Worker*> published_workers_;  // Has its final size from the start.
+  std::atomic<size_t> published_count_ = 0;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<std::unique_ptr<WorkerStatus>> spare_statuses_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace alate
