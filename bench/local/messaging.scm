@@ -1,24 +1,9 @@
 ;; Process benchmarks on one node. Each checks its answer and prints lines of "NAME VALUE UNIT".
 ;; Usage: alate run --threads N bench/local/messaging.scm -- BENCHMARK
 
-(load "../measurement.scm")
-
-(define (print-result name value unit)
-  (display (format "~a ~a ~a~%" name (exact (round value)) unit)))
-
-(define (check-answer actual expected)
-  (unless (= actual expected) (error "wrong answer" actual expected)))
-
-(define (measure-rate name count unit thunk)
-  (print-result name (/ count (measure-seconds thunk)) unit))
+(load "common.scm")
 
 (define (read-resident-bytes) (get-statistic 'resident-bytes (current-node)))
-
-(define (forward-count next)
-  (recv (count (send next (+ count 1)) (forward-count next))))
-
-(define (spawn-chain count next)
-  (if (= count 0) next (spawn-chain (- count 1) (spawn (lambda () (forward-count next))))))
 
 ;; Memory is read after a message has passed through every process, so each has run and is idle.
 (define (measure-idle-processes count)
@@ -36,9 +21,6 @@
       (check-answer (sum-messages 100) 5050))
     (measure-rate "spawn_exit" (* 100 batch-count) "processes/s"
                   (lambda () (repeat-times batch-count run-batch)))))
-
-(define (echo-messages)
-  (recv ((sender value) (send sender value) (echo-messages))))
 
 (define (send-pings peer count)
   (unless (= count 0)
