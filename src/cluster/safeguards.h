@@ -4,35 +4,124 @@
 
 namespace alate {
 
-/// A protocol rule that a promise depends on. The simulator disables one at a time through
-/// EndpointOptions, to show that its checkers then fail. A real node never disables any.
+/// A protocol rule that a guarantee depends on. Tests disable one at a time, to show that another
+/// test then fails. docs/safeguards.md lists those tests.
 enum class Safeguard : uint8_t {
   kNone,
+
+  // Channels and membership.
+  kSequenceCheck,         ///< A packet that follows a gap is not applied.
   kRetransmission,        ///< Frames are retained and resent after a gap.
   kStaleEpochCheck,       ///< A packet of an ended epoch is dropped.
+  kDormantRecord,         ///< An idle channel keeps its epoch and offsets.
   kHeartbeatEcho,         ///< Only an echo of a recent heartbeat proves that a peer is live.
+  kHeartbeatPriority,     ///< A full window does not delay heartbeats.
+  kWatchHeartbeats,       ///< Heartbeats run while anything depends on the channel.
+  kClientHeartbeats,      ///< They also run while a client has a process on this node.
+  kTickAlignment,         ///< The nodes of a machine send their heartbeats at the same time.
   kAcknowledgementOrder,  ///< An acknowledgement never overtakes the bounce of a frame it covers.
-  kLossMark,              ///< An unacknowledged message at the end of an epoch marks its pair.
-  kHeldSignalFailure,     ///< A loss mark also fails the pair's held signals.
-  kNodeDownSubstitute,    ///< A lost reply, down or exit is replaced by node-down.
-  kHoldOrder,             ///< Later signals to a pid queue behind a held one.
-  kLeaseBuffer,           ///< A signal to a leased, unspawned serial waits for the spawn.
-  kRouteVersionCheck,     ///< A signal is accepted only at the version that it names.
-  kRouteSettling,         ///< A route change waits until the old route's signals are settled.
-  kSenderSettling,        ///< A process migrates only after its outgoing signals are settled.
-  kFrozenBounce,          ///< Signals bounce between the snapshot and the decision.
-  kLossMarkTransfer,      ///< A migrating process carries its loss marks.
-  kEpochFence,            ///< A migrated process fences its ended epochs before it sends.
-  kCommitWait,            ///< The destination runs a process only after the commit.
-  kFinalCommit,           ///< The source never resumes a committed process.
-  kAbortIncrement,        ///< An aborted attempt resumes at the version plus two.
-  kStateVersionCheck,     ///< Prepared state never replaces a higher version.
-  kPreparedRetention,     ///< Prepared state survives the end of an epoch.
-  kDecisionRetention,     ///< The decision is resent until it is acknowledged.
-  kDecisionRelay,         ///< The decision is also sent through other nodes.
-  kMovedNotice,           ///< Watchers of a migrated process are told its destination.
-  kPin,                   ///< A sender whose signals keep bouncing delays the next migration.
-  kLocationDirectory,     ///< Registrars are asked for a pid whose last known node is gone.
+  kFixedDegree,           ///< A server gossips with a bounded number of neighbors.
+  kLocalFailureDecision,  ///< Gossip alone never ends an epoch.
+
+  // Signals.
+  kWatchFailure,            ///< Links, monitors and requests fail when the epoch ends.
+  kLossMark,                ///< An unacknowledged message at the end of an epoch marks its pair.
+  kHeldSignalFailure,       ///< A loss mark also fails the pair's held signals.
+  kNodeDownSubstitute,      ///< A lost reply, down or exit is replaced by node-down.
+  kMarkedAnswerSubstitute,  ///< So is one that meets a loss mark.
+  kHoldOrder,               ///< Later signals to a pid queue behind a held one.
+  kHoldIsolation,           ///< Signals to other pids do not.
+  kBackpressure,            ///< A full channel or hold suspends the sender.
+  kLeaseBuffer,             ///< A signal to a leased, unspawned serial waits for the spawn.
+  kLeaseExpiry,             ///< Unspawned serials exit with node-down when the epoch ends.
+
+  // Code and segments.
+  kBlobDictionary,       ///< A blob that the destination has pinned is not sent again.
+  kDependencyOrder,      ///< A blob is defined after the blobs that it refers to.
+  kTransferWait,         ///< A frame waits until its segments are at the destination.
+  kBlobPin,              ///< The destination pins a blob until the sender releases it.
+  kDictionaryReset,      ///< At the end of an epoch the sender forgets what the peer has pinned.
+  kBlobPinExpiry,        ///< At the end of an epoch the destination drops the peer's pins.
+  kSourceFallback,       ///< A download whose source fails continues from the sender.
+  kDependencyRetention,  ///< A bounced signal still has its blobs and references.
+  kBouncedReferences,    ///< The references of a signal are recorded even if it bounces.
+
+  // Proxies.
+  kCombining,           ///< Per node and cell, one request is in flight.
+  kReadFreshness,       ///< A read never shares the answer of a request that has already left.
+  kSingleSend,          ///< A request is never resent in a later epoch.
+  kUnknownOutcome,      ///< A request in flight at the end of an epoch may have been applied.
+  kRequestFailure,      ///< Pending requests fail when the epoch ends.
+  kFailedRequestCheck,  ///< The home drops a waiting request whose epoch has ended.
+  kCollectedReply,      ///< A request for a collected object is refused.
+  kReferenceGrant,      ///< A reference that is sent pins its object or proxy.
+  kGrantNumber,         ///< A release does not cancel a later grant.
+  kForwarderGrant,      ///< A forwarder's grant lasts until the home has recorded the new holder.
+  kReconciliation,      ///< Grants are repeated in each new epoch.
+  kHolderExpiry,        ///< An unreachable holder loses its grants after a timeout.
+
+  // Migration.
+  kRouteVersionCheck,    ///< A signal is accepted only at the version that it names.
+  kRouteSettling,        ///< A route change waits until the old route's signals are settled.
+  kSenderSettling,       ///< A process migrates only after its outgoing signals are settled.
+  kFrozenBounce,         ///< Signals bounce between the snapshot and the decision.
+  kLossMarkTransfer,     ///< A migrating process carries its loss marks.
+  kEpochFence,           ///< A migrated process fences its ended epochs before it sends.
+  kCommitWait,           ///< The destination runs a process only after the commit.
+  kVersionSecrecy,       ///< The new version is disclosed only after the commit.
+  kCommitBySignal,       ///< A signal that names the new version starts the prepared process.
+  kFinalCommit,          ///< The source never resumes a committed process.
+  kAbortOnFailure,       ///< A failure before the commit aborts the attempt.
+  kAbortIncrement,       ///< An aborted attempt resumes at the version plus two.
+  kStateVersionCheck,    ///< Prepared state never replaces a higher version.
+  kPreparedRetention,    ///< Prepared state survives the end of an epoch.
+  kDecisionRetention,    ///< The decision is resent until it is acknowledged.
+  kDecisionRelay,        ///< The decision is also sent through other nodes.
+  kDecisionDrainWait,    ///< A drain waits for the acknowledgement of each decision.
+  kMovedNotice,          ///< Watchers of a migrated process are told its destination.
+  kWatchRestoration,     ///< The destination registers the process's own links and monitors.
+  kDeadlineInheritance,  ///< Their failure timeout does not restart there.
+  kLocationRetention,    ///< A node keeps the route of a departed pid until that exits.
+  kLocationDirectory,    ///< Registrars are asked for a pid whose last known node is gone.
+  kLookupNodeDown,       ///< A failed lookup is reported as node-down, not as no-process.
+  kPin,                  ///< A sender whose signals keep bouncing delays the next migration.
+  kPinExpiry,            ///< It delays that for at most a second.
+  kLeavingNodeRouting,   ///< Signals still go to a drained node while it is leaving.
+
+  // Directory, tasks and jobs.
+  kDistinctMachines,   ///< Registrars and holders are on different machines.
+  kReannouncement,     ///< Records are announced again when their registrars change.
+  kStaleHintRetry,     ///< A read whose cached holders lack the dataset looks it up again.
+  kAllRegistrars,      ///< A name is bound only if all of its registrars accept.
+  kRegistrarCatchUp,   ///< A new registrar fetches its records before it answers.
+  kMajority,           ///< A node that reaches at most half of the servers binds no name.
+  kHashRetention,      ///< A node keeps the first hash that it saw for a name.
+  kServingByHash,      ///< A holder serves only the hash that was requested.
+  kConflictDetection,  ///< A name that is found with two hashes raises on use.
+  kHotHolders,         ///< A hot dataset gains holders.
+  kHolderReplacement,  ///< A lost holder is replaced.
+  kRepairPaceReset,    ///< Nodes that have come back do not slow the replacement.
+  kLoadBalancing,      ///< A task goes to the less loaded node.
+  kTaskBatching,       ///< The tasks of a group for one node share a frame.
+  kHedging,            ///< An unclaimed task on a suspect node gets another attempt.
+  kClaim,              ///< An attempt obtains the claim before its first outside effect.
+  kClaimCancellation,  ///< Granting the claim cancels the other attempts.
+  kClaimFinality,      ///< A claimed task is not rerun unless it is idempotent.
+  kClaimedHedgeCheck,  ///< A claimed task is not hedged.
+  kAttemptOwnership,   ///< The processes of a cancelled attempt are killed on every node.
+  kParentClaim,        ///< A nested task is permitted only after its parent.
+  kJobClaim,           ///< A job's run binds a name before its first outside effect.
+
+  kCount,
 };
+
+#ifdef ALATE_REMOVABLE_SAFEGUARDS
+inline Safeguard disabled_safeguard = Safeguard::kNone;
+
+inline bool is_enabled(Safeguard safeguard) { return safeguard != disabled_safeguard; }
+#else
+/// Only the tests' build of this layer has the switches.
+constexpr bool is_enabled(Safeguard /*safeguard*/) { return true; }
+#endif
 
 }  // namespace alate

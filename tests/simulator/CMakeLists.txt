@@ -1,7 +1,14 @@
-set(simulation ${PROJECT_SOURCE_DIR}/tests/unit/cluster/simulation)
-add_executable(simulator main.cpp ${simulation}/../simulated_network.cpp ${simulation}/history.cpp
-               ${simulation}/model_node.cpp ${simulation}/random_scenario.cpp
-               ${simulation}/simulation.cpp)
-link_layer(simulator cluster)
-target_include_directories(simulator PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+# src/cluster is compiled again here with the switches of cluster/safeguards.h, so that the
+# executable has none. The simulator and cluster_test share this library.
+set(tests ${PROJECT_SOURCE_DIR}/tests)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/cluster/*.cpp
+     ${tests}/unit/cluster/*.cpp)
+list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
+add_library(alate_simulation STATIC ${sources})
+target_compile_definitions(alate_simulation PUBLIC ALATE_REMOVABLE_SAFEGUARDS)
+target_include_directories(alate_simulation PUBLIC ${tests})
+target_link_libraries(alate_simulation PUBLIC alate_base GTest::gtest)
+
+add_executable(simulator main.cpp)
+target_link_libraries(simulator PRIVATE alate_simulation)
 set_target_properties(simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "cluster/channel/header_buffer.h"
 #include "cluster/channel/stream.h"
+#include "cluster/safeguards.h"
 #include "cluster/service.h"
 
 namespace alate {
@@ -103,7 +104,8 @@ struct alignas(64) Channel {
   bool is_idle() const { return lanes[0].is_idle() && (!has_used_bulk_lane || lanes[1].is_idle()); }
   /// Whether a failure of the peer must be detected.
   bool has_dependents() const {
-    return watch_count > 0 || lanes[0].output.get_retained_size() > 0 ||
+    return (watch_count > 0 && is_enabled(Safeguard::kWatchHeartbeats)) ||
+           lanes[0].output.get_retained_size() > 0 ||
            (has_used_bulk_lane && lanes[1].output.get_retained_size() > 0);
   }
 

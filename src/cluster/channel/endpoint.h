@@ -41,7 +41,6 @@ struct EndpointOptions {
   NodeId node_id = kNoNode;
   uint64_t random_seed = 0;
   Instant start_time;
-  Safeguard disabled_safeguard = Safeguard::kNone;
 };
 
 struct EndpointCounters {
@@ -50,6 +49,7 @@ struct EndpointCounters {
   uint64_t sent_packet_count = 0;
   uint64_t retransmission_count = 0;
   uint64_t timeout_count = 0;
+  uint64_t malformed_frame_count = 0;
 };
 
 /// A default-constructed id names no timer.
@@ -123,7 +123,6 @@ class Endpoint {
 
   // For membership and signal routing.
 
-  bool is_enabled(Safeguard safeguard) const { return options_.disabled_safeguard != safeguard; }
   /// Calls `visit` with each registered service, in the order of their ids.
   void for_each_service(const std::function<void(Service&)>& visit);
   /// Sets a membership frame that precedes the first frame of every epoch with every peer.

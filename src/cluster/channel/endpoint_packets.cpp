@@ -32,6 +32,7 @@ void Endpoint::handle_packet(NodeId source, ByteView packet) {
     }
     apply_packet(channel, header, reader.get_remaining());
   } catch (const DecodeError& error) {
+    ++counters_.malformed_frame_count;
     log_error("malformed_frame", {{"peer", source}, {"reason", error.what()}});
     silent_peers_.emplace(source, now_);
     end_epoch(channel, channel.epoch + 1);
@@ -48,6 +49,7 @@ void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteVi
                                           ? std::min(header.echo_timestamp_ms, get_timestamp_ms())
                                           : get_timestamp_ms());
 
+  if (!is_enabled(Safeguard::kSequenceCheck)) lane.received_offset = header.body_offset;
   const bool is_in_order = header.body_offset <= lane.received_offset;
   if (!is_in_order) {
     lane.pending_flags |= PacketHeader::kReportsGap;
@@ -150,6 +152,9 @@ void Endpoint::flush_channel(Channel& channel) {
 
 void Endpoint::flush_lane(Channel& channel, Lane lane_id) {
   LaneState& lane = channel.get_lane(lane_id);
+  if (!is_enabled(Safeguard::kHeartbeatPriority) && is_congested(channel.peer, Lane::kBulk)) {
+    lane.needs_packet = false;
+  }
   while (std::exchange(lane.needs_packet, false) || lane.output.has_sendable_bytes()) {
     PacketHeader header{.flags = std::exchange(lane.pending_flags, 0),
                         .epoch = channel.epoch,

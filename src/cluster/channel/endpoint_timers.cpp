@@ -74,7 +74,8 @@ void Endpoint::handle_timeout() {
 
 void Endpoint::schedule_tick(Duration interval) {
   if (next_tick_ - interval <= now_) return;
-  next_tick_ = now_ - now_.time_since_epoch() % interval + interval;
+  next_tick_ = now_ + interval;
+  if (is_enabled(Safeguard::kTickAlignment)) next_tick_ -= now_.time_since_epoch() % interval;
 }
 
 void Endpoint::mark_active(Channel& channel) {
@@ -109,7 +110,8 @@ bool Endpoint::check_channel(Channel& channel) {
     if (channel.is_monitored) end_epoch(channel, channel.epoch + 1);
     return false;
   }
-  if (unconfirmed_duration >= (channel.is_reported_down ? kReportedDownTimeout : kFailureTimeout)) {
+  if (unconfirmed_duration >= (channel.is_reported_down ? kReportedDownTimeout : kFailureTimeout) ||
+      (channel.is_reported_down && !is_enabled(Safeguard::kLocalFailureDecision))) {
     ++counters_.timeout_count;
     silent_peers_.emplace(channel.peer, now_);
     end_epoch(channel, channel.epoch + 1);
@@ -167,7 +169,7 @@ void Endpoint::compact_idle_channels() {
       for (LaneState& lane : channel.lanes) lane.output.shrink_buffer();
       return false;
     }
-    if (!has_exited(channel.peer)) {
+    if (!has_exited(channel.peer) && is_enabled(Safeguard::kDormantRecord)) {
       dormant_channels_[channel.peer] = std::make_unique<DormantChannel>(channel.make_dormant());
     }
     return true;

@@ -113,7 +113,8 @@ std::optional<Failure> DatasetLocator::apply_record(const std::string& name,
 std::optional<Failure> DatasetLocator::check_hash(const std::string& name,
                                                   const ContentHash& hash) {
   std::optional<DatasetLocation>& location = entries_[name].location;
-  if (!location) location = DatasetLocation{.hash = hash};
+  if (!location || (location->hash != hash && !is_enabled(Safeguard::kHashRetention)))
+    location = DatasetLocation{.hash = hash};
   if (location->hash == hash) return std::nullopt;
   return check_dataset_state(name, BindingState::kConflicting);
 }

@@ -40,7 +40,7 @@ void DatasetStore::handle_member_change(const Member& member) {
     const Instant now = services_.endpoint.get_now();
     if (now - std::exchange(last_failure_time_, now) > kFailureWindow) recently_lost_nodes_.clear();
     recently_lost_nodes_.insert(member.id);
-  } else {
+  } else if (is_enabled(Safeguard::kRepairPaceReset)) {
     recently_lost_nodes_.erase(member.id);  // It still has its datasets.
   }
   for (auto& entry : held_)
@@ -154,7 +154,9 @@ void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& r
     const NodeId leader = std::ranges::min(
         all_holders, {}, [&](NodeId node) { return std::pair(!servers_.is_draining(node), node); });
     // A machine that is cut off would otherwise fill its memory with second copies of its own.
-    if (self != leader || !servers_.reaches_majority()) return;
+    if (self != leader || !servers_.reaches_majority() ||
+        !is_enabled(Safeguard::kHolderReplacement))
+      return;
     if (servers_.is_draining(self) || reserve_copy_time(dataset.value)) {
       add_holder(dataset, lasting_holders, false);
     }
@@ -164,7 +166,7 @@ void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& r
     if (!lasting_holders.empty()) release_dataset(description.name);
   } else if (is_surplus_holder(description, lasting_holders)) {
     release_dataset(description.name);
-  } else if (is_hot && all_holders.size() < kMaxHolderCount) {
+  } else if (is_hot && all_holders.size() < kMaxHolderCount && is_enabled(Safeguard::kHotHolders)) {
     add_holder(dataset, all_holders, true);
   }
 }

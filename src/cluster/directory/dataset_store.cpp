@@ -227,7 +227,7 @@ void DatasetStore::fetch_from_holders(const std::string& name, DatasetLocation l
             })) {
           return fetch_from_holders(name, location, is_fresh);
         }
-        if (!is_fresh) return locate_and_fetch(name);
+        if (!is_fresh && is_enabled(Safeguard::kStaleHintRetry)) return locate_and_fetch(name);
         complete_fetch(name, make_holders_lost_failure(name, holder));
       });
 }
@@ -247,7 +247,8 @@ void DatasetStore::handle_fetch(ReplyAddress address, ByteView request) {
   ByteReader reader(request);
   const auto hash = reader.read_fixed<ContentHash>();
   const auto dataset = held_.find(std::string(reader.get_remaining()));
-  if (dataset == held_.end() || dataset->second.description.binding.hash != hash) {
+  if (dataset == held_.end() ||
+      (dataset->second.description.binding.hash != hash && is_enabled(Safeguard::kServingByHash))) {
     return services_.requests.send_reply(address, {});
   }
   dataset->second.caching_nodes.insert(address.node);

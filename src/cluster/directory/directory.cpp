@@ -65,6 +65,7 @@ void Directory::bind_at_registrars(const std::string& key, const NameBinding& bi
   if (registrars.empty()) return on_done(binding);
   const NodeId registrar = registrars.front();
   registrars.erase(registrars.begin());
+  if (!is_enabled(Safeguard::kAllRegistrars)) registrars.clear();
   requests_.send_request(registrar, "directory.bind", encode_message(binding) + key,
                          [=, this](std::optional<ByteView> reply) {
                            if (!reply) {
@@ -173,6 +174,7 @@ void Directory::update_registrars(const std::string& key) {
 }
 
 void Directory::schedule_repair() {
+  if (!is_enabled(Safeguard::kReannouncement)) return;
   if (keys_.empty() || std::exchange(is_repair_scheduled_, true)) return;
   endpoint_.start_timer(kRepairDelay, [this] {
     is_repair_scheduled_ = false;
@@ -289,7 +291,7 @@ void Directory::handle_list(ReplyAddress address, ByteView request) {
 }
 
 void Directory::run_after_catch_up(std::function<void()> action) {
-  if (is_caught_up_) return action();
+  if (is_caught_up_ || !is_enabled(Safeguard::kRegistrarCatchUp)) return action();
   actions_after_catch_up_.push_back(std::move(action));
   if (actions_after_catch_up_.size() > 1) return;
   const std::vector<const Member*> servers = servers_.list_reachable_servers();

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cluster/safeguards.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -11,7 +12,7 @@ void NameBinding::merge(const NameBinding& other) {
   if (other.state == kUnbound || state == kConflicting) return;
   if (other.state == kReserved && state != kUnbound) return;
   if (state >= kStored && (hash != other.hash || other.state == kConflicting)) {
-    state = kConflicting;
+    if (is_enabled(Safeguard::kConflictDetection)) state = kConflicting;
   } else if (std::pair(generation, state) < std::pair(other.generation, other.state)) {
     *this = other;
   }

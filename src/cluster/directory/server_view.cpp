@@ -57,6 +57,7 @@ std::vector<NodeId> ServerView::select_on_distinct_machines(
   }
   std::vector<NodeId> selected;
   while (selected.size() < count && !candidates.empty()) {
+    if (!is_enabled(Safeguard::kDistinctMachines)) used_machines.clear();
     const auto best = std::ranges::min_element(candidates, {}, [&](const auto& candidate) {
       return std::pair(std::ranges::count(used_machines, candidate.second->machine),
                        candidate.first);
@@ -69,6 +70,7 @@ std::vector<NodeId> ServerView::select_on_distinct_machines(
 }
 
 bool ServerView::reaches_majority() const {
+  if (!is_enabled(Safeguard::kMajority)) return true;
   const size_t down_count = std::ranges::count_if(
       down_times_, [&](const auto& entry) { return endpoint_.get_now() - entry.second < 5min; });
   const size_t live_count = std::ranges::count_if(

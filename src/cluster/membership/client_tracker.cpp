@@ -52,13 +52,13 @@ void ClientTracker::check_clients() {
   clients.erase(endpoint_.get_node_id());
   std::erase_if(last_reachable_, [&](const auto& entry) {
     if (clients.contains(entry.first)) return false;
-    endpoint_.unwatch_peer(entry.first);
+    if (is_enabled(Safeguard::kClientHeartbeats)) endpoint_.unwatch_peer(entry.first);
     return true;
   });
   const Instant now = endpoint_.get_now();
   for (const NodeId client : clients) {
     const auto [entry, is_new] = last_reachable_.emplace(client, now);
-    if (is_new) endpoint_.watch_peer(client);
+    if (is_new && is_enabled(Safeguard::kClientHeartbeats)) endpoint_.watch_peer(client);
     if (endpoint_.has_exited(client)) {
       host_.kill_scope(client, std::nullopt);
     } else if (!endpoint_.is_unreachable(client)) {

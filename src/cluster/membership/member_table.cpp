@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/mix_bits.h"
+#include "cluster/safeguards.h"
 
 namespace alate {
 namespace {
@@ -72,7 +73,9 @@ void MemberTable::remove_members_down_since(Instant time) {
 std::set<NodeId> MemberTable::select_neighbors(NodeId node) const {
   std::set<NodeId> neighbors;
   if (live_members_.empty()) return neighbors;
-  for (uint64_t ring = 1; ring <= kRingCount; ++ring) {
+  const uint64_t ring_count =
+      is_enabled(Safeguard::kFixedDegree) ? kRingCount : live_members_.size() / 16 + 1;
+  for (uint64_t ring = 1; ring <= ring_count; ++ring) {
     const uint64_t position = mix_bits(node * ring + ring);
     for (const uint64_t direction : {uint64_t{1}, UINT64_MAX}) {
       // Subtracting one makes the distance from `node` to itself the largest.

@@ -54,6 +54,7 @@ class Membership final : public Service {
   /// A leaving node counts as down, but still answers for the processes that it is moving away.
   bool may_answer(NodeId node) const {
     if (!is_down(node)) return true;
+    if (!is_enabled(Safeguard::kLeavingNodeRouting)) return false;
     const Member* member = find_member(node);
     return member != nullptr && member->is_draining && member->state == MemberState::kLeaving &&
            !endpoint_.is_unreachable(node) && !endpoint_.has_exited(node);

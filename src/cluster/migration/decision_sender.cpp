@@ -30,7 +30,7 @@ void DecisionSender::send_decision(NodeId destination, const Location& decision)
   const Envelope envelope{endpoint_.get_node_id(), destination, decision};
   endpoint_.send_frame(destination, ServiceId::kDecisions,
                        encode_fields(FrameType::kDecision, envelope));
-  if (!endpoint_.is_enabled(Safeguard::kDecisionRetention)) return;
+  if (!is_enabled(Safeguard::kDecisionRetention)) return;
   pending_decisions_[destination][decision.pid] = {decision.route};
   schedule_resend();
 }
@@ -50,9 +50,8 @@ void DecisionSender::resend_decisions() {
     const Member* member = membership_.find_member(destination);
     if ((member == nullptr || !member->is_live()) && resend_count_ % kDownResendPeriod != 0)
       continue;
-    const NodeId relay = endpoint_.is_enabled(Safeguard::kDecisionRelay)
-                             ? membership_.select_random_server()
-                             : kNoNode;
+    const NodeId relay =
+        is_enabled(Safeguard::kDecisionRelay) ? membership_.select_random_server() : kNoNode;
     for (auto& [pid, decision] : decisions) {
       if (!std::exchange(decision.is_overdue, true)) continue;
       const Envelope envelope{endpoint_.get_node_id(), destination, {pid, decision.route}};
@@ -87,6 +86,7 @@ void DecisionSender::handle_frame(NodeId source, ByteView payload) {
 }
 
 void DecisionSender::continue_drain(std::vector<std::string>& remaining) {
+  if (!is_enabled(Safeguard::kDecisionDrainWait)) return;
   for (const auto& [destination, decisions] : pending_decisions_) {
     const Member* member = membership_.find_member(destination);
     if (member == nullptr || !member->is_live()) continue;

@@ -43,8 +43,7 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
   const uint64_t known_version = existing != prepared_states_.end()
                                      ? existing->second.state.version
                                      : router_.get_route(location.pid).version;
-  if (location.route.version <= known_version &&
-      endpoint_.is_enabled(Safeguard::kStateVersionCheck)) {
+  if (location.route.version <= known_version && is_enabled(Safeguard::kStateVersionCheck)) {
     return;
   }
   const bool is_eviction = prepared.state.requests.front().requester.node == kNoNode;
@@ -55,7 +54,7 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
   prepared_states_.insert_or_assign(location.pid, std::move(prepared));
   endpoint_.send_frame(source, ServiceId::kMigration,
                        encode_fields(FrameType::kPrepared, location));
-  if (!endpoint_.is_enabled(Safeguard::kCommitWait)) {
+  if (!is_enabled(Safeguard::kCommitWait)) {
     router_.update_route(location.pid, location.route);
   }
 }
@@ -84,6 +83,7 @@ void Migration::start_arrival(const PreparedState& prepared) {
 }
 
 void Migration::restore_watch(const MigrationState::Watch& watch) {
+  if (!is_enabled(Safeguard::kWatchRestoration)) return;
   const GlobalId target = watch.signal.target;
   const Route route =
       std::ranges::max(watch.current_route, router_.get_route(target), {}, &Route::version);
@@ -92,7 +92,8 @@ void Migration::restore_watch(const MigrationState::Watch& watch) {
   if (route.node != self_) router_.update_route(target, route);
   if (route.version != 0) router_.send_route(route.node, {target, route});
   router_.get_watches().add_watch(watch.signal, watch.confirmed_route, route);
-  if (watch.unconfirmed_duration > Duration::zero()) {
+  if (watch.unconfirmed_duration > Duration::zero() &&
+      is_enabled(Safeguard::kDeadlineInheritance)) {
     endpoint_.inherit_unconfirmed_duration(watch.current_route.node, watch.unconfirmed_duration);
   }
 }

@@ -18,7 +18,7 @@ MigrationPins::MigrationPins(Endpoint& endpoint, SignalRouter& router)
 }
 
 void MigrationPins::route_request(GlobalId pid, NodeId requester) {
-  if (!endpoint_.is_enabled(Safeguard::kPin)) return;
+  if (!is_enabled(Safeguard::kPin)) return;
   const Location location{pid, router_.get_route(pid)};
   if (location.route.node != endpoint_.get_node_id()) {
     return endpoint_.send_frame(location.route.node, ServiceId::kPins,
@@ -31,7 +31,9 @@ void MigrationPins::route_request(GlobalId pid, NodeId requester) {
   }
   TimerId& timer = pins_[pid].holders[requester];
   endpoint_.cancel_timer(timer);
-  timer = endpoint_.start_timer(kPinTimeout, [=, this] { remove_pin(pid, requester); });
+  if (is_enabled(Safeguard::kPinExpiry)) {
+    timer = endpoint_.start_timer(kPinTimeout, [=, this] { remove_pin(pid, requester); });
+  }
   endpoint_.send_frame(requester, ServiceId::kPins,
                        encode_fields(FrameType::kGrant, location, requester));
 }

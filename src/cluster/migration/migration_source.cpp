@@ -110,11 +110,13 @@ void Migration::send_state(GlobalId pid, Departure& departure) {
 
   MigrationState state{pid, router_.get_route(pid).version + 1, former_nodes_[pid],
                        departure.requests, router_.get_losses(pid)};
+  if (!is_enabled(Safeguard::kVersionSecrecy))
+    router_.send_route(membership_.select_random_server(), {pid, {destination, state.version}});
   std::erase_if(state.former_nodes,
                 [&](NodeId node) { return node == destination || endpoint_.has_exited(node); });
   state.former_nodes.push_back(self_);
-  if (!endpoint_.is_enabled(Safeguard::kLossMarkTransfer)) state.losses.marks.clear();
-  if (!endpoint_.is_enabled(Safeguard::kEpochFence)) state.losses.fences.clear();
+  if (!is_enabled(Safeguard::kLossMarkTransfer)) state.losses.marks.clear();
+  if (!is_enabled(Safeguard::kEpochFence)) state.losses.fences.clear();
   for (const RoutedSignal& watch : departure.watches) {
     if (watch.sender == pid && watch.target != pid) state.watches.push_back(export_watch(watch));
   }
@@ -142,7 +144,7 @@ void Migration::handle_vote(NodeId destination, const Location& location, bool i
 void Migration::commit_departure(GlobalId pid, Route route) {
   const auto departure = departures_.extract(pid);
   endpoint_.unwatch_peer(route.node);
-  if (endpoint_.is_enabled(Safeguard::kFinalCommit)) {
+  if (is_enabled(Safeguard::kFinalCommit)) {
     host_.remove_process(pid);
   } else {
     endpoint_.call_when_acknowledged(route.node, [this, pid](bool is_acknowledged) {
@@ -154,7 +156,7 @@ void Migration::commit_departure(GlobalId pid, Route route) {
   router_.get_directory().remove_resident(pid, /*has_exited=*/false);
   router_.remove_sender(pid);
   decisions_.send_decision(route.node, {pid, route});
-  router_.set_route_retained(pid, true);
+  router_.set_route_retained(pid, is_enabled(Safeguard::kLocationRetention));
   router_.update_route(pid, route);
   notify_watchers(pid, route, departure.mapped());
 }
@@ -162,7 +164,7 @@ void Migration::commit_departure(GlobalId pid, Route route) {
 void Migration::notify_watchers(GlobalId pid, Route route, const Departure& departure) {
   WatchTable& watches = router_.get_watches();
   const auto notify_watcher = [&](const RoutedSignal& watch) {
-    if (watch.sender == pid || !endpoint_.is_enabled(Safeguard::kMovedNotice)) return;
+    if (watch.sender == pid || !is_enabled(Safeguard::kMovedNotice)) return;
     // A local watcher needed no heartbeats until now. The notice follows it if it is leaving too.
     if (signal_host_.is_watch_held(watch)) watches.add_watch(watch, route);
     router_.send_signal({SignalKind::kMoved, pid, watch.sender, watch.ref}, encode_fields(route));
@@ -183,7 +185,7 @@ void Migration::notify_watchers(GlobalId pid, Route route, const Departure& depa
 
 void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
   Departure departure = std::move(departures_.extract(pid).mapped());
-  const uint64_t increment = endpoint_.is_enabled(Safeguard::kAbortIncrement) ? 2 : 1;
+  const uint64_t increment = is_enabled(Safeguard::kAbortIncrement) ? 2 : 1;
   const Route route{self_, router_.get_route(pid).version + increment};
   if (departure.phase >= Phase::kTransferring) endpoint_.unwatch_peer(departure.get_destination());
   if (departure.phase == Phase::kPreparing) {
@@ -200,6 +202,7 @@ void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
 }
 
 void Migration::handle_epoch_end(NodeId peer) {
+  if (!is_enabled(Safeguard::kAbortOnFailure)) return;
   std::vector<GlobalId> pids;
   for (const auto& [pid, departure] : departures_) {
     if (departure.phase >= Phase::kTransferring && departure.get_destination() == peer) {
@@ -207,7 +210,7 @@ void Migration::handle_epoch_end(NodeId peer) {
     }
   }
   for (const GlobalId pid : pids) abort_departure(pid, SignalFailure::kNodeDownNotApplied);
-  if (!endpoint_.is_enabled(Safeguard::kPreparedRetention)) discard_prepared_states(peer);
+  if (!is_enabled(Safeguard::kPreparedRetention)) discard_prepared_states(peer);
 }
 
 }  // namespace alate

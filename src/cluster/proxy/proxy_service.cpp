@@ -51,6 +51,7 @@ void ProxyService::send_reply(const ProxyRequest& request, const Payload& payloa
 }
 
 void ProxyService::refuse_request(const ProxyRequest& request) {
+  if (!is_enabled(Safeguard::kCollectedReply)) return;
   endpoint_.send_frame(request.source, ServiceId::kProxy,
                        make_request_header(FrameKind::kCollected, request.serial));
 }
@@ -89,8 +90,12 @@ void ProxyService::complete_request(NodeId home, uint64_t serial, const ProxyRep
 }
 
 void ProxyService::handle_epoch_end(NodeId peer) {
-  for (const uint64_t serial : list_pending_serials(pending_requests_, peer))
-    complete_request(peer, serial, {.status = ProxyReply::Status::kUnknown});
+  using enum ProxyReply::Status;
+  if (!is_enabled(Safeguard::kRequestFailure)) return;
+  for (const uint64_t serial : list_pending_serials(pending_requests_, peer)) {
+    complete_request(peer, serial,
+                     {is_enabled(Safeguard::kUnknownOutcome) ? kUnknown : kNotApplied});
+  }
 }
 
 }  // namespace alate

@@ -46,7 +46,8 @@ class ProxyService final : public Service {
 
   /// False once the requester has been told of a failure.
   bool is_awaited(const ProxyRequest& request) {
-    return endpoint_.get_epoch(request.source) == request.epoch;
+    return endpoint_.get_epoch(request.source) == request.epoch ||
+           !is_enabled(Safeguard::kFailedRequestCheck);
   }
   void send_reply(const ProxyRequest& request, const Payload& payload);
   /// Reports that the object no longer exists.

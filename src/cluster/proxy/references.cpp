@@ -44,7 +44,7 @@ BoundReference ReferenceService::read_reference(ByteReader& reader, NodeId sourc
 
 uint64_t ReferenceService::add_grant(NodeId holder, const BoundReference& reference) {
   Grant& grant = holders_[holder].grants[get_handle(reference).get_id()];
-  if (!grant.reference) grant.reference = reference;
+  if (!grant.reference && is_enabled(Safeguard::kReferenceGrant)) grant.reference = reference;
   schedule_check();
   return grant.number = ++last_grant_number_;
 }
@@ -60,6 +60,8 @@ void ReferenceService::handle_grant(NodeId source, GlobalId id, uint64_t number)
     const auto [entry, is_new] = registrations_.try_emplace(id);
     uint64_t& latest = entry->second.forwarder_grants[source];
     latest = std::max(latest, number);
+    if (!is_enabled(Safeguard::kForwarderGrant))
+      queue_record(source, RecordKind::kRelease, id, number);
     if (!is_new) return;
     entry->second.expiry = endpoint_.get_now() + kHolderTimeout;
     queue_record(id.node, RecordKind::kRegister, id);
@@ -71,7 +73,9 @@ void ReferenceService::handle_release(NodeId source, GlobalId id, uint64_t numbe
   const auto holder = holders_.find(source);
   if (holder == holders_.end()) return;
   auto& grants = holder->second.grants;
-  if (const auto grant = grants.find(id); grant != grants.end() && grant->second.number == number) {
+  if (const auto grant = grants.find(id);
+      grant != grants.end() &&
+      (grant->second.number == number || !is_enabled(Safeguard::kGrantNumber))) {
     grants.erase(grant);
   }
   if (grants.empty()) holders_.erase(holder);
@@ -135,6 +139,7 @@ void ReferenceService::handle_flush() {
 
 void ReferenceService::handle_epoch_end(NodeId peer) {
   if (!endpoint_.is_unreachable(peer)) return reconcile(peer);
+  if (!is_enabled(Safeguard::kHolderExpiry)) return;
   if (const auto holder = holders_.find(peer); holder != holders_.end() && !holder->second.expiry) {
     holder->second.expiry = endpoint_.get_now() + kHolderTimeout;
   }
@@ -148,6 +153,7 @@ void ReferenceService::handle_peer_exit(NodeId peer) {
 }
 
 void ReferenceService::reconcile(NodeId peer) {
+  if (!is_enabled(Safeguard::kReconciliation)) return;
   if (const auto holder = holders_.find(peer); holder != holders_.end()) {
     holder->second.expiry.reset();
     for (const auto& [id, grant] : holder->second.grants) {

@@ -80,8 +80,7 @@ std::optional<std::vector<HeldSignal>> SerialLeases::accept_spawn(GlobalId pid, 
 bool SerialLeases::buffer_early_signal(const RoutedSignal& signal, ByteView bytes,
                                        const Dependencies& dependencies) {
   const auto entry = find_unspawned_lease(signal.target);
-  if (entry == granted_leases_.end() || !endpoint_.is_enabled(Safeguard::kLeaseBuffer))
-    return false;
+  if (entry == granted_leases_.end() || !is_enabled(Safeguard::kLeaseBuffer)) return false;
   GrantedLease& lease = entry->second;
   if (lease.holder == kNoNode) {
     abandon_signal_(signal);
@@ -99,7 +98,8 @@ void SerialLeases::handle_epoch_end(NodeId peer) {
     held_leases_.erase(held);
   }
   for (auto& [first_serial, lease] : granted_leases_) {
-    if (lease.holder == peer) abandon_lease(first_serial, lease);
+    if (lease.holder == peer && is_enabled(Safeguard::kLeaseExpiry))
+      abandon_lease(first_serial, lease);
   }
 }
 

@@ -43,7 +43,8 @@ SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
   if (!is_message(signal.kind)) {
     watches_.remove_ended_watch(signal, /*is_outgoing=*/true);
     LossMark* mark = losses_.find_mark(signal.sender, signal.target);
-    if (mark != nullptr && is_answer(signal.kind) && signal.kind != SignalKind::kResult &&
+    if (mark != nullptr && is_answer(signal.kind) &&
+        is_enabled(Safeguard::kMarkedAnswerSubstitute) && signal.kind != SignalKind::kResult &&
         !(signal.kind == SignalKind::kReply && std::exchange(mark->has_told_target, true))) {
       route_signal(make_node_down_substitute(signal, self_));
     } else {
@@ -62,12 +63,15 @@ SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
   if (status == RouteStatus::kDown) return {SendResult::kNodeDown, route.node};
   if (status == RouteStatus::kLookingUp) return block_sender(signal.sender, kNoNode);
 
+  if (!is_enabled(Safeguard::kHoldIsolation) && !holds_.empty())
+    return block_sender(signal.sender, kNoNode);
   if (Hold* hold = find_hold(signal.target)) {
-    if (hold->queued_byte_count > kMaxHeldByteCount) {
+    if (hold->queued_byte_count > kMaxHeldByteCount && is_enabled(Safeguard::kBackpressure)) {
       hold->release_callbacks.emplace_back([this, pid = signal.sender] { host_.wake_sender(pid); });
       return {SendResult::kBlocked};
     }
-  } else if (route.node != self_ && endpoint_.is_congested(route.node)) {
+  } else if (route.node != self_ && endpoint_.is_congested(route.node) &&
+             is_enabled(Safeguard::kBackpressure)) {
     return block_sender(signal.sender, route.node);
   } else if (transmit_signal(signal, route, bytes, dependencies)) {
     return {};
@@ -143,7 +147,7 @@ bool SignalRouter::needs_lookup(NodeId node) const {
 /// Sets `route` to the best known route of `pid`, asking the directory if necessary.
 SignalRouter::RouteStatus SignalRouter::resolve_route(GlobalId pid, Route& route) {
   for (route = get_route(pid); needs_lookup(route.node); route = get_route(pid)) {
-    const std::optional<Route> found = endpoint_.is_enabled(Safeguard::kLocationDirectory)
+    const std::optional<Route> found = is_enabled(Safeguard::kLocationDirectory)
                                            ? directory_.find_route(pid, route.node)
                                            : Route();
     if (!found) return RouteStatus::kLookingUp;
@@ -228,18 +232,19 @@ void SignalRouter::handle_frame(NodeId source, ByteView payload) {
   const SignalHeader header = SignalHeader::read(reader, source, self_);
   const RoutedSignal& signal = header.signal;
   Dependencies dependencies;
-  if (header.has_dependencies)
+  if (header.has_dependencies &&
+      (is_enabled(Safeguard::kBouncedReferences) || get_route(signal.target).node == self_ ||
+       header.target_version > get_route(signal.target).version))
     dependencies = host_.decode_dependencies(source, reader.read_bytes());
   if (header.sender_version != 0) update_route(signal.sender, {source, header.sender_version});
   // A version is disclosed only after its commit, so this may start a prepared process.
-  if (header.target_version != 0) update_route(signal.target, {self_, header.target_version});
+  if (header.target_version != 0 && is_enabled(Safeguard::kCommitBySignal))
+    update_route(signal.target, {self_, header.target_version});
 
   const Route route = get_route(signal.target);
-  const bool is_current =
-      route.node == self_ && (route.version == header.target_version ||
-                              !endpoint_.is_enabled(Safeguard::kRouteVersionCheck));
-  const bool must_retry =
-      is_frozen(signal.target) && endpoint_.is_enabled(Safeguard::kFrozenBounce);
+  const bool is_current = route.node == self_ && (route.version == header.target_version ||
+                                                  !is_enabled(Safeguard::kRouteVersionCheck));
+  const bool must_retry = is_frozen(signal.target) && is_enabled(Safeguard::kFrozenBounce);
   if (is_current && !must_retry) {
     return accept_signal(signal, source, reader.get_remaining(), dependencies);
   }

@@ -24,7 +24,7 @@ void SignalRouter::hold_signal(const RoutedSignal& signal, ByteView bytes,
                                const Dependencies& dependencies) {
   Hold& hold = get_hold(signal.target);
   hold.queued_byte_count += sizeof(HeldSignal) + bytes.size();
-  const bool keeps_order = endpoint_.is_enabled(Safeguard::kHoldOrder) || !dependencies.is_empty();
+  const bool keeps_order = is_enabled(Safeguard::kHoldOrder) || !dependencies.is_empty();
   if (!keeps_order && transmit_signal(signal, get_route(signal.target), bytes, {})) return;
   hold.queued.push_back({signal, {Bytes(bytes), dependencies}});
 }
@@ -145,7 +145,7 @@ bool SignalRouter::may_have_signals_in_flight(GlobalId pid, NodeId node) {
 /// Holds the signals for `pid` until `old_node` has accepted or bounced every one sent to it.
 void SignalRouter::settle_route(GlobalId pid, NodeId old_node) {
   Hold& hold = get_hold(pid);
-  if (!endpoint_.is_enabled(Safeguard::kRouteSettling)) return schedule_hold(pid);
+  if (!is_enabled(Safeguard::kRouteSettling)) return schedule_hold(pid);
   if (std::exchange(hold.is_settling, true)) return;
   endpoint_.call_when_acknowledged(old_node, [this, pid, &hold](bool /*is_acknowledged*/) {
     hold.is_settling = false;
@@ -164,6 +164,7 @@ void SignalRouter::handle_bounce(NodeId source, uint64_t frame_offset, Route rou
     reader.read_bytes();
     held.payload.dependencies = *static_cast<const Dependencies*>(frame->attachment.get());
   }
+  if (!is_enabled(Safeguard::kDependencyRetention)) held.payload.dependencies = {};
   held.payload.bytes = reader.get_remaining();
 
   const GlobalId pid = header.signal.target;
@@ -209,7 +210,7 @@ void SignalRouter::check_settling_senders() {
     settling_senders_.insert(settled.extract(signal.sender));
     return settling_senders_.contains(signal.sender);
   };
-  if (endpoint_.is_enabled(Safeguard::kSenderSettling)) {
+  if (is_enabled(Safeguard::kSenderSettling)) {
     for (const NodeId peer : endpoint_.list_peers_with_retained_frames()) {
       bool is_awaited = false;
       for_each_unacknowledged_signal(

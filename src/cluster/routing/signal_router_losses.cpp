@@ -27,7 +27,8 @@ void SignalRouter::handle_epoch_end(NodeId peer) {
   }
 
   // Losses are marked before any watcher is told, so that it cannot send past the gap.
-  const std::vector<RoutedSignal> watches = watches_.list_watches(peer);
+  const std::vector<RoutedSignal> watches =
+      watches_.list_watches(is_enabled(Safeguard::kWatchFailure) ? peer : kNoNode);
   std::vector<RoutedSignal> unsent = mark_losses(lost, peer);
   for (const auto& [pid, hold] : holds_) {
     if (get_route(pid).node != peer) continue;
@@ -55,8 +56,7 @@ std::vector<RoutedSignal> SignalRouter::mark_losses(const std::vector<RoutedSign
   std::map<GlobalId, std::set<GlobalId>> senders_by_held_target;
   const auto mark_loss = [&](const RoutedSignal& signal) {
     // A request needs no mark, because its sender is told by its failure or its timeout.
-    if (is_message(signal.kind) && !starts_watch(signal.kind) &&
-        endpoint_.is_enabled(Safeguard::kLossMark)) {
+    if (is_message(signal.kind) && !starts_watch(signal.kind) && is_enabled(Safeguard::kLossMark)) {
       add_loss_mark(signal.sender, signal.target, {node, signal.is_loss_silent});
     }
   };
@@ -67,7 +67,7 @@ std::vector<RoutedSignal> SignalRouter::mark_losses(const std::vector<RoutedSign
     }
   }
   std::vector<RoutedSignal> unsent;
-  if (!endpoint_.is_enabled(Safeguard::kHeldSignalFailure)) return unsent;
+  if (!is_enabled(Safeguard::kHeldSignalFailure)) return unsent;
   for (const auto& entry : senders_by_held_target) {
     const auto signals = take_held_signals(
         entry.first, [&](const RoutedSignal& held) { return entry.second.contains(held.sender); });
@@ -101,8 +101,11 @@ void SignalRouter::fail_held_signals(GlobalId pid, NodeId node) {
 }
 
 void SignalRouter::abandon_unsent_signals(const std::vector<RoutedSignal>& signals, NodeId node) {
+  const SignalFailure failure = is_enabled(Safeguard::kLookupNodeDown)
+                                    ? SignalFailure::kNodeDownNotApplied
+                                    : SignalFailure::kNoProcess;
   for (const RoutedSignal& signal : signals) {
-    if (starts_watch(signal.kind)) fail_watch(signal, node, SignalFailure::kNodeDownNotApplied);
+    if (starts_watch(signal.kind)) fail_watch(signal, node, failure);
     park_signal(signal, node);
   }
 }
@@ -130,7 +133,7 @@ void SignalRouter::park_signal(const RoutedSignal& signal, NodeId node) {
       signal.kind == SignalKind::kThrottle || signal.kind == SignalKind::kStopFlood) {
     return;
   }
-  if (is_answer(signal.kind) && !endpoint_.is_enabled(Safeguard::kNodeDownSubstitute)) return;
+  if (is_answer(signal.kind) && !is_enabled(Safeguard::kNodeDownSubstitute)) return;
   const auto [parked, is_new] = parked_signals_.try_emplace(node);
   const bool has_payload = is_answer(signal.kind) || signal.kind == SignalKind::kMoved;
   parked->second.signals.push_back(has_payload ? make_node_down_substitute(signal, self_) : signal);

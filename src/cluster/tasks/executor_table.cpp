@@ -55,6 +55,7 @@ void ExecutorTable::record_load(NodeId node, uint8_t load) {
 // CPU is shared per client, so the length of another client's queue does not matter. Only whether
 // the node has other work at all does.
 double ExecutorTable::estimate_cost(NodeId node) {
+  if (!is_enabled(Safeguard::kLoadBalancing)) return 0;
   const Executor& executor = get_executor(node);
   const bool has_recent_load = endpoint_.get_now() - executor.load_time < kLoadLifetime;
   const double foreign_load = has_recent_load ? 0.5 * executor.load / kFullLoad : 0;

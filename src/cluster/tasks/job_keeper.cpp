@@ -313,7 +313,7 @@ void JobKeeper::start_run(Job& job) {
   group->lineage = ContentHashHasher()(job.record.binding.hash);
   group->pinned_node = self;
   group->parent = run_id;
-  if (!job.record.is_idempotent) {
+  if (!job.record.is_idempotent && is_enabled(Safeguard::kJobClaim)) {
     group->request_parent_claim = [=, this] { request_claim(name, run_id); };
   }
   group->on_done = [this, name] { finish_run(name); };

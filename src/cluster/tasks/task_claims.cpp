@@ -19,7 +19,8 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
   if (location.attempt == nullptr) {
     const auto undecided = undecided_attempts_.find(id);
     if (undecided == undecided_attempts_.end()) {
-      const bool is_cancelled = cancelled_attempts_.contains(id);
+      const bool is_cancelled =
+          cancelled_attempts_.contains(id) && is_enabled(Safeguard::kAttemptOwnership);
       return send_attempt_frame(endpoint, source,
                                 is_cancelled ? ExecutorFrame::kCancel : ExecutorFrame::kPermit, id);
     }
@@ -35,9 +36,12 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
   TaskGroup& group = *location.group;
   Task& task = group.tasks[location.index];
   if (!task.is_claimed && is_claim) {
-    const TaskAttempt& claimant = cancel_other_attempts(location);
+    const TaskAttempt& claimant = is_enabled(Safeguard::kClaimCancellation)
+                                      ? cancel_other_attempts(location)
+                                      : *location.attempt;
     task.is_claimed = true;
-    if (group.request_parent_claim) return std::function(group.request_parent_claim)();
+    if (group.request_parent_claim && is_enabled(Safeguard::kParentClaim))
+      return std::function(group.request_parent_claim)();
     send_decision(id, claimant, ExecutorFrame::kPermit);
   } else if (task.is_claimed && !group.request_parent_claim) {
     send_attempt_frame(endpoint, source, ExecutorFrame::kPermit, id);

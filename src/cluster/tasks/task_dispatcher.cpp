@@ -138,7 +138,8 @@ void TaskDispatcher::send_attempts(NodeId node, std::vector<AttemptId>& queue) {
   std::erase_if(queue, [&](const AttemptId& id) {
     const auto [group, index, attempt] = find_attempt(id);
     if (attempt == nullptr) return true;
-    if (std::exchange(current_group, group.get()) != group.get()) {
+    if (std::exchange(current_group, group.get()) != group.get() ||
+        !is_enabled(Safeguard::kTaskBatching)) {
       send_frame();
       is_procedure_ready = transfer.prepare_dependencies(node, group->procedure.dependencies);
     }
@@ -238,7 +239,7 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location) {
                Failure{kind, "node " + name + " is down, and the task " + reason, lost.node});
   };
   if (group->pinned_node != kNoNode) return fail("was pinned to it");
-  if (task.is_claimed && !group->is_idempotent) {
+  if (task.is_claimed && !group->is_idempotent && is_enabled(Safeguard::kClaimFinality)) {
     return fail("had begun an outside effect; (idempotent proc) allows a rerun");
   }
   if (!task.live_attempts.empty()) return;

@@ -39,7 +39,7 @@ void TaskExecutor::handle_frame(NodeId source, ByteView payload) {
 }
 
 void TaskExecutor::handle_run(NodeId caller, ByteReader& reader) {
-  const bool is_permitted = reader.read_byte() != 0;
+  const bool is_permitted = reader.read_byte() != 0 || !is_enabled(Safeguard::kClaim);
   const bool is_pinned = reader.read_byte() != 0;
   const auto batch = std::make_shared<AttemptBatch>(
       AttemptBatch{Bytes(reader.read_bytes()), services_.transfer.read_payload(reader, caller)});

@@ -133,7 +133,8 @@ void TaskDispatcher::handle_tick() {
     if (group->is_done || group->pinned_node != kNoNode) continue;
     const bool checks_stragglers = now >= group->next_straggler_check;
     if (checks_stragglers) group->next_straggler_check = now + (now - group->start_time) / 8;
-    if (checks_stragglers || has_suspect) hedge_tasks(*group, checks_stragglers);
+    if ((checks_stragglers || has_suspect) && is_enabled(Safeguard::kHedging))
+      hedge_tasks(*group, checks_stragglers);
   }
   schedule_tick();
 }
@@ -154,7 +155,8 @@ void TaskDispatcher::hedge_tasks(TaskGroup& group, bool checks_stragglers) {
   for (size_t index = group.tasks.size(); index-- > 0;) {
     const Task& task = group.tasks[index];
     const auto& attempts = task.live_attempts;
-    if (attempts.empty() || attempts.size() >= kMaxLiveAttemptCount || task.is_claimed) continue;
+    if (attempts.empty() || attempts.size() >= kMaxLiveAttemptCount) continue;
+    if (task.is_claimed && is_enabled(Safeguard::kClaimedHedgeCheck)) continue;
     const bool is_stalled = std::ranges::all_of(attempts, is_silent);
     if (!is_stalled && !(straggler_budget > 0 && attempts.size() == 1)) continue;
 

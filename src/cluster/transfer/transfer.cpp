@@ -36,7 +36,7 @@ bool Transfer::prepare_dependencies(NodeId destination, const Dependencies& depe
     is_ready &= sender_.prepare_blob(destination, blob);
   if (!is_ready && watched_peers_.insert(destination).second) endpoint_.watch_peer(destination);
   schedule_sweep();
-  return is_ready;
+  return is_ready || !is_enabled(Safeguard::kTransferWait);
 }
 
 void Transfer::add_ready_listener(std::function<void(NodeId)> listener) {
@@ -167,7 +167,7 @@ void Transfer::handle_flush() {
 
 void Transfer::handle_epoch_end(NodeId peer) {
   held_frames_.erase(peer);
-  sender_.handle_epoch_end(peer);
+  if (is_enabled(Safeguard::kDictionaryReset)) sender_.handle_epoch_end(peer);
   receiver_.handle_epoch_end(peer);
   update_watched_peers();
 }

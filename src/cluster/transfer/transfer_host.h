@@ -4,6 +4,7 @@
 #include "base/content_hash.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "cluster/safeguards.h"
 
 namespace alate {
 

@@ -32,7 +32,7 @@ void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
 
 void TransferReceiver::settle_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob,
                                    bool needs_answer) {
-  if (blob) {
+  if (blob && is_enabled(Safeguard::kBlobPin)) {
     Pin& pin = pins_[hash];
     pin.blob = blob;
     pin.senders.insert(sender);
@@ -203,7 +203,9 @@ void TransferReceiver::advance_uploads() {
 }
 
 void TransferReceiver::handle_epoch_end(NodeId peer) {
-  for (auto& [hash, pin] : pins_) pin.senders.erase(peer);
+  if (is_enabled(Safeguard::kBlobPinExpiry)) {
+    for (auto& [hash, pin] : pins_) pin.senders.erase(peer);
+  }
   erase_if(pins_, [](const auto& entry) { return entry.second.senders.empty(); });
   std::erase_if(uploads_, [&](const auto& entry) { return entry.first.second == peer; });
   std::vector<ContentHash> abandoned_hashes;
@@ -211,7 +213,7 @@ void TransferReceiver::handle_epoch_end(NodeId peer) {
     download.senders.erase(peer);
     if (download.senders.empty()) {
       abandoned_hashes.push_back(hash);
-    } else if (download.source == peer) {
+    } else if (download.source == peer && is_enabled(Safeguard::kSourceFallback)) {
       fetch_from_sender(hash, download);
     }
   }

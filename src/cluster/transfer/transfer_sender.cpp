@@ -14,7 +14,8 @@ TransferSender::Recipient* TransferSender::find_recipient(NodeId peer, const Con
 }
 
 bool TransferSender::prepare_blob(NodeId peer, const BlobPtr& blob) {
-  if (const Recipient* known = find_recipient(peer, blob->get_hash())) return !known->pending_blob;
+  const Recipient* known = find_recipient(peer, blob->get_hash());
+  if (known != nullptr && is_enabled(Safeguard::kBlobDictionary)) return !known->pending_blob;
 
   struct Visit {
     BlobPtr blob;
@@ -31,6 +32,8 @@ bool TransferSender::prepare_blob(NodeId peer, const BlobPtr& blob) {
       continue;
     }
     const BlobPtr dependency = visit.dependencies.blobs[visit.next_index++];
+    if (!is_enabled(Safeguard::kDependencyOrder))
+      distributions_[dependency->get_hash()].recipients.try_emplace(peer);
     if (!find_recipient(peer, dependency->get_hash())) {
       stack.push_back({dependency, dependency->get_dependencies()});
     }

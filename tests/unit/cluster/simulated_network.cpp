@@ -21,8 +21,7 @@ void SimulatedNode::send_packet(NodeId destination, Lane lane, ByteView header, 
   network_.transmit_packet(get_id(), destination, lane, Bytes(header).append(body));
 }
 
-SimulatedNetwork::SimulatedNetwork(uint64_t seed, Safeguard disabled_safeguard)
-    : random_state_(mix_bits(seed)), disabled_safeguard_(disabled_safeguard) {}
+SimulatedNetwork::SimulatedNetwork(uint64_t seed) : random_state_(mix_bits(seed)) {}
 
 uint64_t SimulatedNetwork::draw_integer(uint64_t bound) {
   return mix_bits(random_state_ += kGoldenRatio) % bound;
@@ -40,8 +39,7 @@ Duration SimulatedNetwork::draw_duration(Duration minimum, Duration maximum) {
 SimulatedNode& SimulatedNetwork::add_node(Member member) {
   const EndpointOptions options{.node_id = 1 + draw_integer(UINT64_MAX),
                                 .random_seed = draw_integer(UINT64_MAX),
-                                .start_time = now_,
-                                .disabled_safeguard = disabled_safeguard_};
+                                .start_time = now_};
   if (member.name.empty()) member.name = format_client_name(options.node_id);
   if (member.address.empty() && !member.is_client) member.address = member.name + ":1";
   SimulatedNode& node =

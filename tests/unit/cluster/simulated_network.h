@@ -62,7 +62,7 @@ struct NetworkConditions {
 /// A test may call a node's services directly between the run_* calls, which flush every node.
 class SimulatedNetwork {
  public:
-  explicit SimulatedNetwork(uint64_t seed, Safeguard disabled_safeguard = Safeguard::kNone);
+  explicit SimulatedNetwork(uint64_t seed);
 
   /// Starts a node, which founds the cluster if no server is running and otherwise joins it.
   /// The reference stays valid for the life of the network.
@@ -134,7 +134,6 @@ class SimulatedNetwork {
   Instant get_local_time(const SimulatedNode& node) const;
 
   uint64_t random_state_;
-  Safeguard disabled_safeguard_;
   Instant now_ = Instant(std::chrono::hours(100));
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
   boost::unordered_flat_map<NodeId, SimulatedNode*> nodes_by_id_;

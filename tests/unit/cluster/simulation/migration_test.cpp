@@ -26,7 +26,7 @@ class MigrationPauseTest : public testing::Test {
     return 1.0 * (network_.get_now() - start_time) / kRoundTrip;
   }
 
-  Simulation simulation_{1, 3, Safeguard::kNone};
+  Simulation simulation_{1, 3};
   SimulatedNetwork& network_ = simulation_.get_network();
 };
 

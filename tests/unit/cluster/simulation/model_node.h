@@ -39,7 +39,7 @@ class ModelNode;
 
 /// What the model nodes of one run share.
 struct ModelWorld {
-  ModelWorld(uint64_t seed, Safeguard disabled_safeguard) : network(seed, disabled_safeguard) {}
+  explicit ModelWorld(uint64_t seed) : network(seed) {}
 
   /// Whether a node that has not crashed has the process.
   bool is_running(GlobalId pid) const;

@@ -53,7 +53,7 @@ class RandomScenario {
  public:
   explicit RandomScenario(const ScenarioOptions& options)
       : node_count_(options.node_count != 0 ? options.node_count : 3 + mix_bits(options.seed) % 6),
-        simulation_(options.seed, node_count_, options.disabled_safeguard) {}
+        simulation_(options.seed, node_count_) {}
 
   ScenarioResult run_and_check() {
     const auto profile =

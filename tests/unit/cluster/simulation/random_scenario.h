@@ -11,7 +11,6 @@ namespace alate {
 struct ScenarioOptions {
   uint64_t seed = 0;
   size_t node_count = 0;  ///< Zero lets the seed choose from 3 to 8.
-  Safeguard disabled_safeguard = Safeguard::kNone;
 };
 
 struct ScenarioResult {

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 /// end their epoch without the other noticing.
 class Script {
  public:
-  explicit Script(Safeguard disabled_safeguard) : simulation(1, 4, disabled_safeguard) {
+  Script() : simulation(1, 4) {
     network.conditions.min_delay = network.conditions.max_delay = 2ms;
     network.run_for(1s);
   }
@@ -172,8 +172,9 @@ struct SafeguardCase {
   void (*run_script)(Script&) = nullptr;
 };
 
-std::string find_violation(void (*run_script)(Script&), Safeguard disabled_safeguard) {
-  Script script(disabled_safeguard);
+std::string find_violation(void (*run_script)(Script&), Safeguard safeguard) {
+  disabled_safeguard = safeguard;
+  Script script;
   script.simulation.get_world().large_probability = 0;
   run_script(script);
   script.simulation.run_receivers(30s);
@@ -181,7 +182,9 @@ std::string find_violation(void (*run_script)(Script&), Safeguard disabled_safeg
   return script.simulation.get_world().history.get_violation();
 }
 
-class SafeguardTest : public testing::TestWithParam<SafeguardCase> {};
+class SafeguardTest : public testing::TestWithParam<SafeguardCase> {
+  void TearDown() override { disabled_safeguard = Safeguard::kNone; }
+};
 
 TEST_P(SafeguardTest, RemovalBreaksAPromise) {
   const auto [name, safeguard, run_script] = GetParam();
@@ -191,9 +194,11 @@ TEST_P(SafeguardTest, RemovalBreaksAPromise) {
     return;
   }
   uint64_t seed = 0;
-  while (run_random_scenario({.seed = seed, .disabled_safeguard = safeguard}).violation.empty()) {
+  disabled_safeguard = safeguard;
+  while (run_random_scenario({.seed = seed}).violation.empty()) {
     ASSERT_LT(++seed, 2000) << "no seed breaks a promise without " << name;
   }
+  disabled_safeguard = Safeguard::kNone;
   EXPECT_EQ(run_random_scenario({.seed = seed}).violation, "") << "seed " << seed;
 }
 

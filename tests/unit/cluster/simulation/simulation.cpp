@@ -4,8 +4,7 @@ namespace alate {
 
 using namespace std::chrono_literals;
 
-Simulation::Simulation(uint64_t seed, size_t node_count, Safeguard disabled_safeguard)
-    : world_(seed, disabled_safeguard) {
+Simulation::Simulation(uint64_t seed, size_t node_count) : world_(seed) {
   for (SimulatedNode* node : get_network().add_servers(node_count)) add_node(*node);
   world_.history.check(get_network().run_until_converged(), "membership: the nodes did not join");
   get_network().run_for(100ms);

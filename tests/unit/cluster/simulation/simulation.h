@@ -14,7 +14,7 @@ namespace alate {
 class Simulation {
  public:
   /// Returns once `node_count` servers have joined.
-  Simulation(uint64_t seed, size_t node_count, Safeguard disabled_safeguard);
+  Simulation(uint64_t seed, size_t node_count);
 
   ModelWorld& get_world() { return world_; }
   SimulatedNetwork& get_network() { return world_.network; }
