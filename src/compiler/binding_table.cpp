@@ -2,6 +2,7 @@
 
 #include "codec/segments/snapshot.h"
 #include "data/lists.h"
+#include "value/symbol.h"
 
 namespace alate {
 namespace {
@@ -23,6 +24,10 @@ void restore_binding(Heap& heap, EnvironmentRef environment, Value binding) {
 }
 
 }  // namespace
+
+Value make_variable_cell(Heap& heap, std::string_view name, Value content) {
+  return heap.make_object(ObjectType::kVariable, {content, intern_symbol(name)});
+}
 
 bool BindingRef::is_cell() const {
   return has_type(get_content(), ObjectType::kVariable) ||

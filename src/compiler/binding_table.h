@@ -44,6 +44,9 @@ class BindingRef : public VectorRef {
   void prune_dependents(Heap& heap) const;
 };
 
+/// Returns the cell of an assigned variable that has not been sent.
+Value make_variable_cell(Heap& heap, std::string_view name, Value content);
+
 /// The bindings of one process, by GlobalVariable::binding_index.
 class BindingTable : public ValueRef {
  public:

@@ -60,9 +60,8 @@ class LibraryContext final : public DefinitionContext {
 };
 
 Expression* expand_library_definition(Arena& arena, const BuiltinDefinition& definition) {
-  const std::string_view name = definition.name;
   LibraryContext context(arena, *definition.form);
-  Expression* value = context.definitions.at(name.substr(0, name.find(' ')))();
+  Expression* value = context.definitions.at(remove_clause_index(definition.name))();
   return definition.clause_index ? value->operands[*definition.clause_index] : value;
 }
 
@@ -119,13 +118,11 @@ class BuiltinLibrary {
   }
 
   std::optional<Value> find_procedure(std::string_view name) {
-    auto* definition = find_library_variable(name.substr(0, name.find(' ')));
+    auto* definition = find_library_variable(remove_clause_index(name));
     if (definition && !get_info(*definition).clauses.empty()) {
       definition = find_library_variable(name);
     }
-    if (!definition) return std::nullopt;
-    const ExpressionKind kind = get_info(*definition).kind;
-    if (kind != ExpressionKind::kLambda && kind != ExpressionKind::kCaseLambda) return std::nullopt;
+    if (!definition || !is_procedure_kind(get_info(*definition).kind)) return std::nullopt;
     return get_closure(*definition);
   }
 

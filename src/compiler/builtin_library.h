@@ -48,6 +48,11 @@ struct BuiltinDefinition {
 /// Only lib/ can see a private name.
 inline bool is_private_name(std::string_view name) { return name.starts_with('%'); }
 
+/// Returns NAME for "NAME INDEX", the name of a clause. Returns any other `name` unchanged.
+inline std::string_view remove_clause_index(std::string_view name) {
+  return name.substr(0, name.find(' '));
+}
+
 /// Makes find_named_procedure find the procedures of lib/.
 void install_library_resolver();
 

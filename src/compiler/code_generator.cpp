@@ -367,7 +367,7 @@ class LambdaGenerator {
   }
 
   bool should_keep_frame(const BuiltinDefinition& callee) const {
-    const std::string_view name = std::string_view(callee.name).substr(0, callee.name.find(' '));
+    const std::string_view name = remove_clause_index(callee.name);
     return origin_ == CodeOrigin::kProgram && !is_private_name(name) &&
            std::ranges::count(kTailCallingProcedures, name) == 0;
   }

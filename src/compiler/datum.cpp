@@ -12,7 +12,7 @@
 namespace alate {
 namespace {
 
-thread_local size_t scratch_loan_count = 0;
+thread_local size_t literal_heap_depth = 0;
 
 class DatumBuilder {
  public:
@@ -152,10 +152,10 @@ class SyntaxBuilder {
 
 }  // namespace
 
-LiteralHeap::LiteralHeap() { ++scratch_loan_count; }
+LiteralHeap::LiteralHeap() { ++literal_heap_depth; }
 
 LiteralHeap::~LiteralHeap() {
-  if (--scratch_loan_count == 0 && get_heap().get_size() > 0) get_heap().discard();
+  if (--literal_heap_depth == 0 && get_heap().get_size() > 0) get_heap().discard();
 }
 
 Heap& LiteralHeap::get_heap() const {

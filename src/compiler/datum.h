@@ -7,7 +7,7 @@
 
 namespace alate {
 
-/// Lends this thread's heap for temporary Values, which live until the outermost loan ends.
+/// This thread's heap for temporary Values, which live until the outermost instance is destroyed.
 class LiteralHeap {
  public:
   LiteralHeap();

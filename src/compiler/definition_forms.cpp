@@ -160,7 +160,7 @@ Expression* Expander::expand_body(const Syntax& form, size_t start) const {
 Denotation make_transformer(const Expander& expander, const Syntax& specification) {
   Arena& arena = expander.get_arena();
   auto [expanded, special_form] = expander.expand_macros(specification);
-  if (special_form == &get_definition_forms().back()) {
+  if (special_form && special_form->get_name() == "syntax-rules") {
     const SyntaxRules* macro = arena.create(SyntaxRules(*expanded, expander.get_scope(), arena));
     return macro;
   }

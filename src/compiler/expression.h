@@ -48,6 +48,10 @@ enum class ExpressionKind : uint8_t {
   kJump,              ///< `variable` of a kLabels in the same frame; operands: arguments.
 };
 
+constexpr bool is_procedure_kind(ExpressionKind kind) {
+  return kind == ExpressionKind::kLambda || kind == ExpressionKind::kCaseLambda;
+}
+
 /// The core language, which the expander produces and the code generator consumes.
 struct Expression {
   ExpressionKind kind;

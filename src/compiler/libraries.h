@@ -5,7 +5,7 @@
 
 #include "compiler/scope.h"
 
-// R7RS libraries, and the other forms that select source text: include and cond-expand.
+// Finds R7RS libraries and resolves import sets. Their syntax is in library_forms.cpp.
 
 namespace alate {
 
@@ -18,6 +18,12 @@ struct LibraryRegistry {
   std::list<TopLevelScope> scopes;
   std::set<std::string> loading_names;
 };
+
+/// Returns the key of LibraryRegistry::exports. Throws a syntax error unless `name` is a list.
+std::string format_library_name(const Syntax& name);
+
+/// Whether `name` is a standard library, is in `registry` (which may be null), or has a file.
+bool is_library_available(const Syntax& name, const LibraryRegistry* registry);
 
 /// Binds the names of `import_set` in `context`. An unknown library (a b) is loaded from a/b.sld.
 void import_library(TopLevelContext& context, const Syntax& import_set);

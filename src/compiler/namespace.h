@@ -1,8 +1,8 @@
 #pragma once
 
 #include "compiler/binding_table.h"
-#include "compiler/definition_context.h"
 #include "compiler/libraries.h"
+#include "compiler/redefinition_tracker.h"
 
 namespace alate {
 
@@ -43,33 +43,20 @@ class Namespace {
  private:
   class Linker;
 
-  /// Compiled code refers directly to a built-in or a library's variable. When its name is defined
-  /// or imported again, each top-level procedure that uses it is compiled again from this.
-  struct ProcedureSource {
-    std::shared_ptr<Arena> arena;
-    const DefinitionContext::DeferredExpression* expand_definition;
-    Expression* definition;  ///< Its latest result.
-    std::set<Denotation> references;
-    Pinned code;  ///< The source is obsolete once the variable holds other code.
-  };
-
   size_t allocate_binding_index(const GlobalVariable& variable, bool is_named);
-  void record_procedure_source(const TopLevelContext& context, Expression& form);
-  /// Returns fresh definitions of the procedures that use any of `replaced`.
-  std::vector<Expression*> expand_dependent_procedures(BindingTable bindings,
-                                                       const std::vector<Denotation>& replaced);
-  /// Adds to `forms` a warning for each closure that keeps using one of `replaced`.
-  void add_stale_closure_warnings(Arena& arena, BindingTable bindings,
-                                  const std::vector<Denotation>& replaced,
-                                  std::vector<Expression*>& forms) const;
+
+  /// Runs the second pass of `context`. Its forms follow those that they make out of date.
+  std::vector<Expression*> expand_with_dependents(TopLevelContext& context, BindingTable bindings);
+
+  /// Returns a thunk for each of the expanded `forms`.
+  VectorRef link_forms(Heap& heap, BindingTable bindings, Arena& arena,
+                       std::vector<Expression*> forms);
 
   Value id_;
   LibraryRegistry libraries_;
   TopLevelScope main_scope_{libraries_, "", true};
   std::map<std::string, TopLevelScope*> environment_scopes_;
-  std::map<const GlobalVariable*, ProcedureSource> procedure_sources_;
-  /// What the lambdas inside any other definition use. Evaluating it again could repeat an effect.
-  std::map<const GlobalVariable*, std::set<Denotation>> closure_references_;
+  RedefinitionTracker redefinitions_;
   /// By binding index. After a migration, one with no name in the main scope is null until the
   /// compilation that made it is replayed.
   std::vector<const GlobalVariable*> variables_;

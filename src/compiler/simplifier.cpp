@@ -77,8 +77,7 @@ class Simplifier {
   /// A variable of lib/ that is not a procedure stands for the expression that defines it.
   Expression* simplify_builtin(Expression* reference) {
     if (!reference->builtin->form) return reference;
-    const ExpressionKind kind = get_definition_info(*reference->builtin).kind;
-    if (kind == kLambda || kind == kCaseLambda) return reference;
+    if (is_procedure_kind(get_definition_info(*reference->builtin).kind)) return reference;
     return simplify(instantiate_definition(*reference->builtin, reference));
   }
 

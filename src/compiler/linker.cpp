@@ -1,0 +1,174 @@
+#include <unordered_map>
+#include <unordered_set>
+
+#include "compiler/code_generator.h"
+#include "compiler/datum.h"
+#include "compiler/namespace.h"
+#include "compiler/optimizer.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+using enum ExpressionKind;
+
+/// Returns whether `datum` has an object of the process heap, which freezing would copy.
+bool contains_private_object(const Syntax& datum, std::unordered_set<const Syntax*>& visited) {
+  if (datum.items.empty()) return datum.value.is_pointer() && !is_node_object(datum.value);
+  if (!visited.insert(&datum).second) return false;
+  check_stack_depth(datum.position);
+  auto has_object = [&](const Syntax* part) { return contains_private_object(*part, visited); };
+  return std::ranges::any_of(datum.items, has_object) || (datum.tail && has_object(datum.tail));
+}
+
+}  // namespace
+
+/// Turns the expanded forms of one file or REPL input into closures in the heap.
+class Namespace::Linker {
+ public:
+  Linker(Namespace& names, Heap& heap, BindingTable bindings, Arena& arena)
+      : names_(names), heap_(heap), bindings_(bindings), arena_(arena) {}
+
+  VectorRef link_forms(std::vector<Expression*> forms) {
+    // In a file, `eval` or `load` may redefine a variable before a later form assigns it.
+    for (const Expression* form : forms) analyze_expression(*form, forms.size() > 1);
+    forms.insert(forms.begin(), initial_definitions_.begin(), initial_definitions_.end());
+    const VectorRef thunks = heap_.make_vector(forms.size(), kFalse);
+    for (size_t index = 0; index < forms.size(); ++index) {
+      initialize_slot(thunks, index, link_form(forms[index]));
+    }
+    return thunks;
+  }
+
+ private:
+  size_t get_binding_index(GlobalVariable& variable) {
+    if (!variable.binding_index) {
+      const bool is_named =
+          &names_.main_scope_.get_variable(make_identifier(variable.name)) == &variable;
+      variable.binding_index = names_.allocate_binding_index(variable, is_named);
+      get_binding(variable).set_name(heap_, is_named ? intern_symbol(variable.name) : kFalse);
+    }
+    return *variable.binding_index;
+  }
+
+  BindingRef get_binding(GlobalVariable& variable) {
+    return bindings_.get_binding(heap_, get_binding_index(variable));
+  }
+
+  void analyze_expression(const Expression& expression, bool may_run_later) {
+    check_stack_depth(expression.position);
+    if (expression.kind == kGlobalAssignment) add_assignment(*expression.global, may_run_later);
+    if (expression.kind == kGlobalReference && expression.global->shadowed_builtin) {
+      add_initial_definition(*expression.global);
+    }
+    for (const Expression* operand : expression.operands) {
+      analyze_expression(*operand, may_run_later || expression.is_lambda());
+    }
+  }
+
+  /// Converts an existing binding to a cell, unless it has been sent as a constant.
+  void add_assignment(GlobalVariable& variable, bool may_run_later) {
+    assigned_variables_.insert(&variable);
+    const BindingRef binding = get_binding(variable);
+    if (may_run_later) binding.set_always_cell(heap_);
+    if (is_constant(binding) && !binding.is_sent()) {
+      binding.set_content(heap_, make_variable_cell(heap_, variable.name, binding.get_content()));
+    }
+  }
+
+  static bool is_constant(BindingRef binding) {
+    return binding.get_content() != kUnbound && !binding.is_cell();
+  }
+
+  void add_initial_definition(GlobalVariable& variable) {
+    BuiltinDefinition& builtin = *std::exchange(variable.shadowed_builtin, nullptr);
+    if (get_binding(variable).get_content() != kUnbound) return;
+    const ExpressionBuilder builder(arena_, {});
+    initial_definitions_.push_back(
+        builder.make_expression(kGlobalDefinition, {builder.make_builtin(builtin)}));
+    initial_definitions_.back()->global = &variable;
+  }
+
+  /// Rewrites the expressions whose code depends on the state of the process.
+  void lower_expression(Expression& expression) {
+    check_stack_depth(expression.position);
+    for (Expression* operand : expression.operands) lower_expression(*operand);
+    const ExpressionBuilder builder(arena_, expression.position);
+    GlobalVariable* global = expression.global;
+    if (expression.kind == kGlobalDefinition) {
+      const Value is_assigned = Value::from_boolean(assigned_variables_.contains(global));
+      expression = *builder.make_builtin_call(
+          "%define!",
+          {builder.make_constant(names_.id_), builder.make_integer(get_binding_index(*global)),
+           expression.operands[0], builder.make_constant(is_assigned)});
+    } else if (expression.kind == kGlobalAssignment && is_constant(get_binding(*global))) {
+      Expression* slot = builder.make_expression(kGlobalCell);
+      slot->global = global;
+      Expression* check =
+          builder.make_builtin_call("%require-cell", {slot, builder.make_symbol(global->name)});
+      expression = *builder.make_sequence({check, arena_.create(expression)});
+    } else if (std::unordered_set<const Syntax*> visited;
+               expression.kind == kLiteral && contains_private_object(*expression.datum, visited)) {
+      Variable* variable = builder.make_variable("object");
+      embedded_objects_[variable] = convert_syntax_to_datum(heap_, *expression.datum);
+      expression = *builder.make_reference(variable);
+    }
+  }
+
+  Value link_form(Expression* form) {
+    const ExpressionBuilder builder(arena_, form->position);
+    Pinned* const code_slot = names_.redefinitions_.find_code_slot(*form);
+    lower_expression(*form);
+    if (form->position.file) {
+      // With no tail call, every backtrace ends at the top-level form.
+      Variable* result = builder.make_variable("result");
+      form = builder.make_let({result}, {form}, builder.make_reference(result));
+    }
+    const Expression* lambda = optimize_expression(arena_, builder.make_lambda({}, form));
+    const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram);
+    if (code_slot) *code_slot = Pinned(*compiled.children.back().code);
+    std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
+    for (const Variable* variable : compiled.free_variables) {
+      slots.push_back(embedded_objects_.at(variable));
+    }
+    return heap_.make_object(ObjectType::kClosure, slots);
+  }
+
+  Value make_environment(const CompiledLambda& lambda) {
+    const Code& code = *lambda.code;
+    if (!code.needs_environment()) return kFalse;
+    const EnvironmentRef environment(
+        heap_.allocate_object(ObjectType::kEnvironment, EnvironmentRef::get_slot_count(code)));
+    std::fill_n(environment.get_value().get_address() + 1, environment.get_length(), kFalse);
+    const VectorRef bindings = heap_.make_vector(lambda.globals.size(), kFalse);
+    initialize_slot(environment, EnvironmentRef::kCodeSlot, code.get_value());
+    initialize_slot(environment, EnvironmentRef::kBindingsSlot, bindings);
+    for (size_t index = 0; index < lambda.globals.size(); ++index) {
+      const BindingRef binding = get_binding(*lambda.globals[index]);
+      initialize_slot(bindings, index, binding);
+      initialize_slot(environment, EnvironmentRef::kFirstGlobalSlot + index, binding.get_content());
+      binding.add_dependent(heap_, environment, EnvironmentRef::kFirstGlobalSlot + index);
+    }
+    for (size_t index = 0; index < lambda.children.size(); ++index) {
+      initialize_slot(environment, EnvironmentRef::get_child_slot(code, index),
+                      make_environment(lambda.children[index]));
+    }
+    return environment;
+  }
+
+  Namespace& names_;
+  Heap& heap_;
+  BindingTable bindings_;
+  Arena& arena_;
+  std::unordered_set<const GlobalVariable*> assigned_variables_;
+  std::vector<Expression*> initial_definitions_;
+  /// Literals from `eval` that become free variables of the thunk, to keep their identity.
+  std::unordered_map<const Variable*, Value> embedded_objects_;
+};
+
+VectorRef Namespace::link_forms(Heap& heap, BindingTable bindings, Arena& arena,
+                                std::vector<Expression*> forms) {
+  return Linker(*this, heap, bindings, arena).link_forms(std::move(forms));
+}
+
+}  // namespace alate
