@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/ascii.h"
 #include "compiler/builtin_library.h"
 #include "compiler/expander.h"
 #include "compiler/library_index.h"
@@ -100,7 +101,7 @@ DocumentationEntry document_library_form(const LibraryForm& form) {
   reader.read_datum();
   entry.signatures = {entry.summary.substr(0, reader.get_offset())};
   entry.summary.erase(0, entry.summary.find_first_not_of(": ", reader.get_offset()));
-  entry.summary[0] = static_cast<char>(std::toupper(entry.summary[0]));
+  entry.summary[0] = upcase_ascii(entry.summary[0]);
   return entry;
 }
 
@@ -111,7 +112,7 @@ std::string escape_table_cell(std::string_view text) {
 }
 
 std::string make_heading_anchor(std::string heading) {
-  for (char& byte : heading) byte = byte == ' ' ? '-' : static_cast<char>(std::tolower(byte));
+  for (char& byte : heading) byte = byte == ' ' ? '-' : downcase_ascii(byte);
   return heading;
 }
 

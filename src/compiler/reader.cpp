@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "base/ascii.h"
 #include "compiler/datum.h"
 #include "data/number_text.h"
 #include "data/numeric_vectors.h"
@@ -35,8 +36,6 @@ bool starts_with_delimiter(std::string_view text) {
   return text.empty() || std::string_view("()[]\";|").find(text[0]) != std::string_view::npos ||
          measure_whitespace(text) > 0;
 }
-
-bool is_digit(char byte) { return byte >= '0' && byte <= '9'; }
 
 std::string fold_case(std::string_view text) {
   return encode_utf8(foldcase_text(decode_utf8(text)));
@@ -263,7 +262,7 @@ const Syntax* Reader::read_numeric_vector(std::string_view tag, SourcePosition s
 const Syntax* Reader::read_hash_syntax(SourcePosition start) {
   if (skip_prefix("#(")) return read_sequence(SyntaxKind::kVector, ')', start);
   if (skip_prefix("#\\")) return read_character(start);
-  if (offset_ + 1 < text_.size() && is_digit(text_[offset_ + 1])) return read_label(start);
+  if (offset_ + 1 < text_.size() && is_ascii_digit(text_[offset_ + 1])) return read_label(start);
   const std::string token = fold_case(read_token());
   if (token == "#t" || token == "#true") return make_value_node(kTrue, start);
   if (token == "#f" || token == "#false") return make_value_node(kFalse, start);
@@ -277,7 +276,7 @@ const Syntax* Reader::read_hash_syntax(SourcePosition start) {
 const Syntax* Reader::read_label(SourcePosition start) {
   const size_t name_start = offset_;
   do skip_bytes(1);
-  while (is_digit(peek_byte()));
+  while (is_ascii_digit(peek_byte()));
   const std::string_view name = text_.substr(name_start, offset_ - name_start);
   if (skip_prefix("=")) {
     Syntax* datum = arena_.create(Syntax{.kind = SyntaxKind::kValue});
@@ -314,7 +313,8 @@ const Syntax* Reader::read_character(SourcePosition start) {
 }
 
 const Syntax* Reader::parse_number_token(std::string_view token, SourcePosition start) {
-  if (!is_digit(token[0]) && (token.size() == 1 || !std::strchr("+-.#", token[0]))) return nullptr;
+  if (!is_ascii_digit(token[0]) && (token.size() == 1 || !std::strchr("+-.#", token[0])))
+    return nullptr;
   const LiteralHeap scratch;
   const std::optional<Value> number = parse_number(scratch.get_heap(), token);
   if (!number) return nullptr;

@@ -10,10 +10,6 @@
 namespace alate {
 namespace {
 
-void check_number(Value value) {
-  if (!is_number(value)) throw_type_error("a number", value);
-}
-
 /// `denominator` must not be zero.
 Value make_fraction(Heap& heap, int64_t numerator, int64_t denominator) {
   // One division first saves the binary algorithm a step per bit of difference in size.
@@ -139,6 +135,12 @@ std::optional<uint64_t> convert_to_uint64(Value value) {
 double convert_object_to_double(Value number) {
   check_number(number);
   return is_float(number) ? get_float(number) : round_rational_to_double(RationalView(number));
+}
+
+double convert_to_probability(Value number) {
+  const double probability = convert_to_double(number);
+  if (probability >= 0 && probability <= 1) return probability;
+  throw_type_error("a probability in [0, 1]", number);
 }
 
 Value convert_to_exact(Heap& heap, Value number) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "heap/heap.h"
+#include "value/error.h"
 
 // The numeric tower. Numbers are canonical: a bignum does not fit a fixnum, and a ratio is in
 // lowest terms with a denominator above 1. A function throws a type error for an operand of the
@@ -21,6 +22,10 @@ inline bool is_ratio(Value value) { return has_type(value, ObjectType::kRatio); 
 inline bool is_exact_integer(Value value) { return value.is_fixnum() || is_bignum(value); }
 inline bool is_exact_number(Value value) { return is_exact_integer(value) || is_ratio(value); }
 inline bool is_number(Value value) { return is_exact_number(value) || is_float(value); }
+inline void check_number(Value value) {
+  if (!is_number(value)) throw_type_error("a number", value);
+}
+
 /// Also true for a float with no fraction.
 bool is_integer(Value value);
 
@@ -45,6 +50,9 @@ inline double convert_to_double(Value number) {
   return number.is_fixnum() ? static_cast<double>(number.get_fixnum())
                             : convert_object_to_double(number);
 }
+/// As convert_to_double, but throws a type error unless the result is in [0, 1].
+double convert_to_probability(Value number);
+
 /// Throws for an infinity or NaN.
 Value convert_to_exact(Heap& heap, Value number);
 

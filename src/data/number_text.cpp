@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "base/ascii.h"
 #include "data/bignum.h"
 #include "data/powers.h"
 #include "value/error.h"
@@ -13,10 +14,8 @@ namespace {
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
-char downcase_ascii(char byte) { return byte >= 'A' && byte <= 'Z' ? byte - 'A' + 'a' : byte; }
-
 bool is_digit_in_radix(char byte, int radix) {
-  if (byte >= '0' && byte <= '9') return byte - '0' < radix;
+  if (is_ascii_digit(byte)) return byte - '0' < radix;
   return downcase_ascii(byte) >= 'a' && downcase_ascii(byte) - 'a' + 10 < radix;
 }
 
@@ -89,10 +88,6 @@ std::optional<Value> parse_magnitude(Heap& heap, std::string_view text, int radi
   const Value denominator = parse_digits(heap, denominator_digits, radix);
   if (is_zero(denominator)) return std::nullopt;
   return divide_numbers(heap, parse_digits(heap, numerator_digits, radix), denominator);
-}
-
-bool equals_ignoring_case(std::string_view text, std::string_view lowercase) {
-  return std::ranges::equal(text, lowercase, {}, downcase_ascii);
 }
 
 void append_integer(std::string& output, Value integer, int radix) {

@@ -2,8 +2,8 @@
 
 #include <span>
 
-/// Statistics on doubles. The order of operations is fixed, so results are the same on every CPU.
-/// No sample may be empty or contain NaN.
+// Statistics on doubles. The order of operations is fixed, so results are the same on every CPU.
+// No sample may be empty or contain NaN.
 namespace alate {
 
 /// Uses compensated summation: the error does not grow with the size of `sample`.

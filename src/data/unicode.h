@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-/// Unicode properties and case conversion. Nothing here depends on the locale.
+// Unicode properties and case conversion. Nothing here depends on the locale.
 namespace alate {
 
 constexpr bool is_unicode_scalar(int64_t code) {

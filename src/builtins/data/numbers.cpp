@@ -15,7 +15,7 @@ constexpr Value kOne = Value::from_fixnum(1);
 
 template <auto kOperation>
 Value fold_operands(Heap& heap, Value first, RestArguments rest) {
-  if (rest.empty() && !is_number(first)) throw_type_error("a number", first);
+  if (rest.empty()) check_number(first);
   for (const Value operand : rest) first = kOperation(heap, first, operand);
   return first;
 }
@@ -46,7 +46,7 @@ struct NumberKey {
 };
 
 NumberKey get_number_key(Value value) {
-  if (!is_number(value)) throw_type_error("a number", value);
+  check_number(value);
   return {value};
 }
 

@@ -1,6 +1,6 @@
-#include <xxhash.h>
 
 #include "data/arithmetic.h"
+#include "data/hashing.h"
 #include "data/number_text.h"
 #include "math/functions.h"
 #include "math/random_generator.h"
@@ -22,13 +22,11 @@ class GeneratorRef : public ArrayRef<ObjectType::kRng, RandomGenerator> {
   RandomGenerator& get_writable_state() const { return Heap::get_writable_elements(*this)[0]; }
 };
 
-uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
-
 uint64_t convert_key_atom(Value atom) {
   if (atom.is_fixnum()) return atom.get_fixnum();
-  if (is_exact_integer(atom)) return hash_text("#x" + format_number(atom, 16));
-  if (is_symbol(atom)) return hash_text(get_symbol_name(atom));
-  if (StringRef::matches(atom)) return hash_text(encode_utf8(StringRef(atom)));
+  if (is_exact_integer(atom)) return compute_bytes_hash("#x" + format_number(atom, 16));
+  if (is_symbol(atom)) return compute_bytes_hash(get_symbol_name(atom));
+  if (StringRef::matches(atom)) return compute_bytes_hash(encode_utf8(StringRef(atom)));
   throw_type_error("an exact integer, a symbol, a string or a list of them", atom);
 }
 
@@ -87,11 +85,7 @@ void set_generator_state(GeneratorRef generator, Value state) {
 double compute_normal_cdf(Value number) { return math::normal_cdf(convert_to_double(number)); }
 
 double compute_normal_quantile(Value number) {
-  const double probability = convert_to_double(number);
-  if (!(probability >= 0 && probability <= 1)) {
-    throw_type_error("a probability in [0, 1]", number);
-  }
-  return math::normal_quantile(probability);
+  return math::normal_quantile(convert_to_probability(number));
 }
 
 constexpr Builtin kRandomBuiltins[] = {

@@ -66,12 +66,6 @@ class NumberSequence {
   std::span<const double> values_;
 };
 
-double check_probability(Value number) {
-  const double probability = convert_to_double(number);
-  if (probability >= 0 && probability <= 1) return probability;
-  throw_type_error("a probability in [0, 1]", number);
-}
-
 double find_mean(Heap& heap, Value sequence) {
   return compute_mean(NumberSequence(heap, sequence).check_sample(1));
 }
@@ -86,7 +80,7 @@ double find_standard_deviation(Heap& heap, Value sequence) {
 
 double find_quantile(Heap& heap, Value sequence, Value probability) {
   return compute_quantile(NumberSequence(heap, sequence).check_sample(1),
-                          check_probability(probability));
+                          convert_to_probability(probability));
 }
 
 double find_median(Heap& heap, Value sequence) {
@@ -95,7 +89,7 @@ double find_median(Heap& heap, Value sequence) {
 
 double find_tail_mean(Heap& heap, Value sequence, Value probability) {
   return compute_tail_mean(NumberSequence(heap, sequence).check_sample(1),
-                           check_probability(probability));
+                           convert_to_probability(probability));
 }
 
 /// Returns the elements of a sequence of numbers if they are all exact; otherwise none.

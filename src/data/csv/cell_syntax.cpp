@@ -20,10 +20,8 @@ constexpr std::string_view kUnitNames[] = {"%", "bp", "bps", "usd", "eur", "gbp"
 constexpr std::string_view kTotalLabels[] = {"total", "totals", "grand total", "sum"};
 
 bool matches_ignoring_case(std::string_view text, Alternatives lowercase_words) {
-  const auto lower = [](char byte) { return byte >= 'A' && byte <= 'Z' ? byte - 'A' + 'a' : byte; };
-  return std::ranges::any_of(lowercase_words, [&](std::string_view word) {
-    return std::ranges::equal(text, word, {}, lower);
-  });
+  return std::ranges::any_of(
+      lowercase_words, [&](std::string_view word) { return equals_ignoring_case(text, word); });
 }
 
 /// Removes one of `prefixes` from `text` and returns its index, or -1.

@@ -5,8 +5,10 @@
 #include <string>
 #include <string_view>
 
-/// Numbers as spreadsheets display them: either decimal separator, digit groups, a currency symbol,
-/// a percent sign, and accounting negatives.
+#include "base/ascii.h"
+
+// Numbers as spreadsheets display them: either decimal separator, digit groups, a currency symbol,
+// a percent sign, and accounting negatives.
 namespace alate {
 
 /// What the text of a cell allows. A column's traits are the union of its cells' traits. An empty
@@ -46,8 +48,6 @@ inline std::string_view remove_formula_guard(std::string_view text) {
 /// Rewrites a cell as `[-]digits[.digits][e[-]digits]`, `[-]inf` or `nan` into `output`.
 /// Returns false if it is not a number with that `decimal_separator`.
 bool normalize_number(std::string_view text, char decimal_separator, std::string& output);
-
-inline bool is_ascii_digit(char byte) { return byte >= '0' && byte <= '9'; }
 
 /// A cell of the form `[-]digits[{.,}digits]`, which most numeric cells are.
 struct PlainDecimal {

@@ -1,4 +1,5 @@
 #include "node/monitoring/usage_tables.h"
+#include "base/ascii.h"
 
 #include <fmt/format.h>
 
@@ -146,7 +147,7 @@ std::string format_heading(std::string column) {
     if (const size_t index = column.find(suffix); index != std::string::npos)
       column.replace(index, suffix.size(), symbol);
   }
-  for (char& character : column) character = static_cast<char>(std::toupper(character));
+  for (char& character : column) character = upcase_ascii(character);
   return column;
 }
 
