@@ -53,6 +53,7 @@ class ProxyService final : public Service {
   /// Reports that the object no longer exists.
   void refuse_request(const ProxyRequest& request);
 
+  Endpoint& get_endpoint() { return endpoint_; }
   uint64_t get_served_request_count() const { return served_request_count_; }
 
   void handle_frame(NodeId source, ByteView frame) override;
