@@ -15,7 +15,7 @@ add_fuzzer(reader compiler)
 add_fuzzer(value codec)
 add_fuzzer(verifier vm)
 add_fuzzer(frame cluster ../unit/cluster/simulated_network.cpp
-           ../unit/cluster/tasks/task_cluster.cpp)
+           ../unit/cluster/tasks/task_cluster.cpp ../unit/cluster/tasks/task_node.cpp)
 target_link_libraries(frame_fuzzer PRIVATE GTest::gtest)
 
 add_executable(write_value_seeds write_value_seeds.cpp)

@@ -2,73 +2,16 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "cluster/directory/process_groups.h"
-#include "cluster/tasks/job_client.h"
-#include "cluster/tasks/job_keeper.h"
-#include "cluster/tasks/task_executor.h"
-#include "cluster/transfer/transfer.h"
-#include "unit/cluster/fake_blob_store.h"
-#include "unit/cluster/simulated_network.h"
+#include "unit/cluster/tasks/task_node.h"
 
 namespace alate {
-
-/// What a simulated task does, in this order. It then returns its argument.
-struct TaskScript {
-  Duration time_before_effect{};
-  /// Runs this script, one level less deep, as a nested task instead of causing the effect itself.
-  uint32_t nesting_depth = 0;
-  uint32_t has_effect = 0;
-  Duration time_after_effect{};
-
-  Payload encode() const;
-};
-
-/// The production task, dataset and job services of one node, with scripts in place of processes.
-class TaskNode final : private TaskHost {
- public:
-  /// `effect_counts` counts the effects of all nodes by the argument of their task.
-  TaskNode(SimulatedNode& simulated, std::map<Bytes, int>& effect_counts);
-
-  NodeId get_id() const { return node.get_id(); }
-  /// Returns whether the drain is complete.
-  bool continue_drain();
-
-  SimulatedNode& node;
-  FakeBlobStore blobs;
-  Transfer transfer{node.endpoint, node.membership, blobs};
-  PayloadRequests payload_requests{node.endpoint, node.requests, transfer};
-  Directory directory{node.endpoint, node.membership, node.requests};
-  DatasetLocator locator{node.endpoint, directory};
-  ClusterServices services{node.endpoint,    node.membership, node.requests, transfer,
-                           payload_requests, directory,       locator};
-  DatasetStore datasets{services};
-  ProcessGroups groups{node.endpoint, directory};
-  TaskDispatcher dispatcher{services};
-  TaskExecutor executor{services, dispatcher, datasets, *this};
-  JobKeeper job_keeper{services, dispatcher};
-  JobClient job_client{services};
-  size_t started_count = 0;
-
- private:
-  struct Process;
-  class ProcessHandle;
-
-  std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
-                                                  bool is_permitted) override;
-  void kill_untracked_attempt(const AttemptId& /*id*/) override {}
-  uint8_t get_load() override { return 0; }
-  void cause_effect(const std::shared_ptr<Process>& process);
-  void run_nested_task(const std::shared_ptr<Process>& process);
-  void finish_process(const std::shared_ptr<Process>& process, ResultKind kind);
-
-  std::map<Bytes, int>& effect_counts_;
-};
 
 class TaskCluster {
  public:
@@ -108,6 +51,7 @@ class TaskCluster {
  private:
   TaskNode& attach_services(SimulatedNode& node);
 
+  std::deque<FakeBlobStore> blob_stores_;
   std::map<NodeId, std::unique_ptr<TaskNode>> nodes_;
   size_t task_count_ = 0;
 };

@@ -1,0 +1,145 @@
+#include "unit/cluster/tasks/task_node.h"
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+
+Payload TaskScript::encode() const {
+  Payload payload;
+  ByteWriter(payload.bytes).write_fixed(*this);
+  return payload;
+}
+
+struct TaskNode::Process {
+  AttemptRequest request;
+  TaskScript script;
+  bool is_permitted = false;
+  bool is_killed = false;
+  bool awaits_permission = false;
+  bool is_child = false;
+};
+
+class TaskNode::ProcessHandle final : public AttemptProcesses {
+ public:
+  ProcessHandle(TaskNode& node, std::shared_ptr<Process> process)
+      : node_(node), process_(std::move(process)) {}
+
+  void permit_effects() override {
+    process_->is_permitted = true;
+    if (std::exchange(process_->awaits_permission, false)) node_.cause_effect(process_);
+  }
+  void kill_processes() override { process_->is_killed = true; }
+
+ private:
+  TaskNode& node_;
+  std::shared_ptr<Process> process_;
+};
+
+TaskNode::TaskNode(SimulatedNode& simulated, FakeBlobStore& store,
+                   std::map<Bytes, int>& effect_counts)
+    : node(simulated), blobs(store), effect_counts_(effect_counts) {
+  node.requests.register_method("spawn_child", std::bind_front(&TaskNode::handle_spawn, this));
+}
+
+bool TaskNode::continue_drain() {
+  std::vector<std::string> remaining;
+  node.endpoint.for_each_service([&](Service& service) { service.continue_drain(remaining); });
+  return remaining.empty();
+}
+
+std::unique_ptr<AttemptProcesses> TaskNode::start_attempt(AttemptRequest request,
+                                                          bool is_permitted) {
+  ++started_count;
+  const auto script = ByteReader(request.batch->procedure.bytes).read_fixed<TaskScript>();
+  const auto process = std::make_shared<Process>(Process{std::move(request), script, is_permitted});
+  if (script.job_number != 0) process->request.argument = process->request.batch->procedure;
+  node.endpoint.start_timer(script.time_before_effect, [=, this] { run_process(process); });
+  return std::make_unique<ProcessHandle>(*this, process);
+}
+
+void TaskNode::run_process(const std::shared_ptr<Process>& process) {
+  const TaskScript& script = process->script;
+  if (process->is_killed) return;
+  if (script.returns_dataset != 0) return read_dataset(process);
+  if (script.nesting_depth > 0) return run_nested_task(process);
+  if (script.child_node != kNoNode && script.child_node != get_id()) return spawn_child(process);
+  cause_effect(process);
+}
+
+void TaskNode::read_dataset(const std::shared_ptr<Process>& process) {
+  const AttemptRequest& request = process->request;
+  if (locator.check_hash(request.dataset_name, request.dataset_hash)) {
+    return finish_process(process, ResultKind::kRaised);
+  }
+  datasets.fetch_dataset(request.dataset_name, [=, this](const DatasetStore::FetchResult& result) {
+    const auto* value = std::get_if<Payload>(&result);
+    if (value != nullptr) process->request.argument = *value;
+    finish_process(process, value != nullptr ? ResultKind::kReturned : ResultKind::kRaised);
+  });
+}
+
+void TaskNode::spawn_child(const std::shared_ptr<Process>& process) {
+  const AttemptId id = process->request.id;
+  join_attempt(process);
+  node.requests.send_request(
+      process->script.child_node, "spawn_child",
+      encode_fields(id.task, id.number, process->script, process->is_permitted) +
+          process->request.argument.bytes,
+      [](auto) {});
+  finish_process(process, ResultKind::kReturned);
+}
+
+void TaskNode::handle_spawn(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto child = std::make_shared<Process>(
+      Process{.request = {{reader.read_fixed<GlobalId>(), reader.read_fixed<uint32_t>()}},
+              .script = reader.read_fixed<TaskScript>(),
+              .is_permitted = reader.read_byte() != 0,
+              .is_child = true});
+  child->request.argument.bytes = reader.get_remaining();
+  join_attempt(child);
+  node.endpoint.start_timer(child->script.time_before_effect, [=, this] { run_process(child); });
+  node.requests.send_reply(address, {});
+}
+
+void TaskNode::join_attempt(const std::shared_ptr<Process>& process) {
+  if (process->is_permitted) return;
+  executor.join_attempt(process->request.id, std::make_unique<ProcessHandle>(*this, process));
+}
+
+void TaskNode::cause_effect(const std::shared_ptr<Process>& process) {
+  if (process->script.has_effect != 0 && !process->is_permitted) {
+    process->awaits_permission = true;
+    return executor.request_claim(process->request.id);
+  }
+  if (process->script.has_effect != 0) ++effect_counts_[process->request.argument.bytes];
+  finish_process(process, ResultKind::kReturned);
+}
+
+void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
+  TaskScript script = process->script;
+  --script.nesting_depth;
+  const AttemptId id = process->request.id;
+  const auto group = std::make_shared<TaskGroup>();
+  group->procedure = script.encode();
+  group->add_task(process->request.argument, "");
+  group->parent = id;
+  join_attempt(process);
+  if (!process->is_permitted) {
+    group->request_parent_claim = [=, this] { executor.request_claim(id); };
+  }
+  group->on_done = [this, process, &nested = *group] {
+    finish_process(process, nested.failed_index ? ResultKind::kRaised : ResultKind::kReturned);
+  };
+  dispatcher.submit_group(group);
+}
+
+void TaskNode::finish_process(const std::shared_ptr<Process>& process, ResultKind kind) {
+  if (process->is_child) return;
+  node.endpoint.start_timer(process->script.time_after_effect, [=, this] {
+    executor.complete_attempt(process->request.id, process->is_killed ? ResultKind::kKilled : kind,
+                              process->request.argument, false);
+  });
+}
+
+}  // namespace alate
