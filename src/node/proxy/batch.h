@@ -18,7 +18,8 @@ class OperationBatch {
   void add_operation(const Operation& operation, RequestToken token);
   /// For a request whose payload the caller encodes, and that has one result.
   void add_waiter(RequestToken token) { waiters_.push_back(token); }
-  size_t get_waiter_count() const { return waiters_.size() + readers_.size(); }
+  bool is_empty() const { return waiters_.empty() && readers_.empty(); }
+  bool has_writes() const { return !waiters_.empty(); }
 
   // These need the NodeLock.
   Bytes encode_details() const;
