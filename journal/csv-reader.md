@@ -41,8 +41,9 @@ version, in three alternating runs on a dedicated 32-core AMD EPYC virtual machi
 - A `Total` row raises only if it equals a column's sum, because Total is also a company.
 - A row with several cells is a title only if a later row is clearly the header. The simple rule, "the first row with the usual
   width", would silently take the first data row for the header when decimal commas are unquoted.
-- One word among numbers makes the column strings and does not raise, because tickers mix the two (`7203`, `AAPL`).
-  The error from `mean` then says how to find the cell.
+- At first one word among integers made the column strings, because tickers mix the two (`7203`, `AAPL`). That hid a typing
+  error in a column of quantities. A needless error costs one column type in the call, so text now raises if numbers are the
+  majority, or four fifths when they are integers and the text has no lower-case letter.
 
 Of 72 generated variants of one file (encodings, delimiters, number formats, titles), three raise: an empty file, a totals row and a Markdown
 fence. Full-width digits are read as text, and dates are not parsed, so a date saved as a serial number is an integer.

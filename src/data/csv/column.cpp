@@ -104,10 +104,12 @@ bool CsvColumn::looks_numeric(char delimiter) const {
 }
 
 bool CsvColumn::has_stray_text() const {
-  constexpr size_t kMinNumbersPerText = 4;
-  return text_count > 0 && text_count <= kMaxStrayTextCount &&
-         number_count >= kMinNumbersPerText * text_count && has_trait(kCellFractional) &&
-         has_trait(kCellNeedsDecimalPoint | kCellNeedsDecimalComma) && !has_trait(kCellZeroPadded);
+  // Identifiers such as 7203 and IBM share a column, so they need a larger majority of numbers.
+  constexpr size_t kMinIntegersPerIdentifier = 4;
+  const bool may_be_identifiers = !has_lowercase_text && !has_trait(kCellFractional);
+  return text_count > 0 && !has_trait(kCellZeroPadded) &&
+         (may_be_identifiers ? number_count >= kMinIntegersPerIdentifier * text_count
+                             : number_count > text_count);
 }
 
 Value CsvColumn::convert_cell(Heap& heap, const CsvField& field) {

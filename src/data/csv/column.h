@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include <algorithm>
 #include "data/csv/cell_syntax.h"
 #include "data/csv/tokenizer.h"
 #include "heap/heap.h"
@@ -26,13 +27,15 @@ CsvColumnType parse_column_type(Value name);
 /// What the first pass learns about one column. It is trivially copyable, so it can be stored in a
 /// bytevector between steps.
 struct CsvColumn {
-  /// With more cells of text than this, a column is text whatever its other cells are.
-  static constexpr size_t kMaxStrayTextCount = 16;
+  /// Once this many cells are text, and they outnumber the numbers so far, the column is text.
+  static constexpr size_t kDecisiveTextCount = 16;
 
   CsvColumnType type = CsvColumnType::kInferred;
   char decimal_separator = '.';
   bool has_values = false;
   bool has_unquoted_value = false;
+  bool has_unquoted_number = false;
+  bool has_lowercase_text = false;
   uint32_t traits = 0;
   size_t text_count = 0;
   size_t number_count = 0;
@@ -56,10 +59,17 @@ struct CsvColumn {
   }
   void observe_cell(const CsvField& field, CsvCursor row) {
     observe_presence(field);
-    if (type == CsvColumnType::kInferred ? text_count > kMaxStrayTextCount : !is_numeric()) return;
+    const bool is_text = text_count >= kDecisiveTextCount && text_count > number_count;
+    if (type == CsvColumnType::kInferred ? is_text : !is_numeric()) return;
     const uint32_t cell_traits = classify_cell(field.text);
-    text_count += (cell_traits & kCellText) != 0;
-    number_count += (cell_traits & kCellNumber) != 0;
+    if ((cell_traits & kCellText) != 0) {
+      ++text_count;
+      has_lowercase_text |=
+          std::ranges::any_of(field.text, [](char byte) { return byte >= 'a' && byte <= 'z'; });
+    } else if ((cell_traits & kCellNumber) != 0) {
+      ++number_count;
+      has_unquoted_number |= !field.is_quoted;
+    }
     if ((cell_traits & ~traits) != 0) record_traits(cell_traits & ~traits, row);
   }
   void record_traits(uint32_t new_traits, CsvCursor row);
@@ -70,7 +80,7 @@ struct CsvColumn {
   /// Whether the cells are all numbers or missing, and lose nothing as numbers.
   bool looks_numeric(char delimiter) const;
 
-  /// Whether a few cells of text are among numbers with fractions, which are no identifiers.
+  /// Whether the column is mostly numbers, so that its cells of text may be mistakes.
   bool has_stray_text() const;
 
   /// Converts a cell to the resolved `type`. A missing value becomes #f, or "" in a string column.

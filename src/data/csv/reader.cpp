@@ -257,7 +257,10 @@ class CsvReader {
         const bool is_padding = layout_.has_header && names_.load_slot(index).is_false();
         column.type = is_padding ? CsvColumnType::kSkip : CsvColumnType::kNumber;
       } else {
-        if (column.has_stray_text() && !is_quoted_text) reject_stray_text(index);
+        const bool are_numbers_quoted = quote_rule != QuoteRule::kNeverText &&
+                                        !column.has_unquoted_number &&
+                                        !column.has_trait(kCellHasComma);
+        if (column.has_stray_text() && !are_numbers_quoted) reject_stray_text(index);
         const bool is_numeric = column.looks_numeric(layout_.delimiter) && !is_quoted_text;
         column.type = is_numeric ? CsvColumnType::kNumber : CsvColumnType::kString;
       }

@@ -101,8 +101,15 @@
 (check-error-message (parse-long-csv "a,b\n" "10,x\n" "2\n") "row 80002, column 2")
 (check-error-message (parse-long-csv "a,b\n" "x,10\n" "Total,800000\n\n") "row 80002, column 2")
 
-;; A word among decimals is an error. Among integers it may be an identifier.
+;; Text in a column that is mostly numbers is an error, unless the numbers may be identifiers.
 (check-error-message (parse-csv "a,b\n1,1.5\n2,2\n3,halted\n4,3\n5,4\n") "row 4, column 2 (b)")
 (check-error-message (parse-long-csv "a,b\n" "x,1.5\n" "y,halted\n") "row 80002, column 2 (b)")
 (check-equal (last (parse-csv "a,b\n1,1.5\n2,2\n3,halted\n4,3\n5,4\n" '((b . string)))) '(5 "4"))
-(check-equal (last (parse-csv "a,b\n1,7203\n2,6758\n3,IBM\n4,9984\n5,8306\n")) '(5 "8306"))
+(check-error-message (parse-csv "a,b\nx,10\ny,ten\nz,30\n") "row 3, column 2 (b): \"ten\" is not a")
+(check-error-message (parse-csv "a\n10\n20\nTBD\n30\n40\n") "row 4, column 1 (a): \"TBD\"")
+(check-error-message (parse-long-csv "a,b\n" "x,15\n" "y,halted\n") "row 80002, column 2 (b)")
+(check-error-message (parse-csv (string-concatenate (cons "a\n" (make-list 100 "1\n2\n3\nhalted\n"))))
+                     "row 5, column 1 (a)")
+(check-equal (parse-csv "a\n7203\nIBM\n9984\n") '((a) ("7203") ("IBM") ("9984")))
+(check-equal (last (parse-csv "a\n0700\n7203\n6758\nIBM\n9984\n8306\n")) '("8306"))
+(check-round-trip '((code "1" "2" "3" "4" "5" "none yet") (other "1" "2" "3" "4" "5" "a,b")))
