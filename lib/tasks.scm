@@ -5,6 +5,10 @@
          (arguments (%get-task-arguments)))
     (apply proc arguments)))
 
+;;; Reports the result of a task whose first process has migrated away.
+(define (%await-migrated-task)
+  (recv (('down _ pid reason) (%exit-like-process pid reason))))
+
 ;; Returns a procedure that behaves as `proc`. A task or job that is given this procedure is rerun
 ;; when its node fails, even if it has begun an outside effect.
 (define (idempotent proc)

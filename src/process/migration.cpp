@@ -7,7 +7,7 @@ namespace alate {
 void pause_process(Value pid, std::function<void(PauseStatus)> on_done) {
   PauseStatus status = PauseStatus::kNoProcess;
   if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
-    if (process->is_root()) {
+    if (!process->can_migrate()) {
       status = PauseStatus::kNotMigratable;
     } else if (process->flags.migration_phase != MigrationPhase::kNone) {
       status = PauseStatus::kAlreadyPaused;

@@ -15,7 +15,7 @@ enum class PauseStatus : uint8_t {
   kPaused,
   kNoProcess,
   kAlreadyPaused,
-  kNotMigratable,  ///< It has an exit callback: a task's root process or a client's main process.
+  kNotMigratable,  ///< See Process::can_migrate.
 };
 
 /// Stops running the process once it has no request that must finish on this node. It still accepts

@@ -1,9 +1,11 @@
 // The functions of process/migration.h that convert a process to and from a graph of Values.
 
+#include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
 #include "heap/condition.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
+#include "value/identity.h"
 #include "value/symbol.h"
 #include "value/utf8.h"
 
@@ -23,6 +25,7 @@ enum StateSlot : uint8_t {
   kAnswer,
   kFailedNode,
   kExitReason,
+  kResultRef,
   kStateSlotCount,
 };
 
@@ -61,6 +64,7 @@ Value export_process(Machine& machine, Process& process) {
                   .traps_exits = process.flags.traps_exits,
                   .must_exit = process.flags.must_exit,
                   .exit_kind = extension.exit_kind};
+  slots[kResultRef] = extension.result_ref;
   if (process.flags.must_exit) slots[kExitReason] = process.unpack_exit_reason(heap);
 
   std::vector<Value> fields;
@@ -102,6 +106,29 @@ Value export_process(Machine& machine, Process& process) {
   }
   slots[kScalars] = heap.make_bytevector(view_as_bytes(&scalars));
   return heap.make_object(ObjectType::kVector, slots);
+}
+
+/// Gives the exit callback of the paused `process` to a new process, which stays on this node and
+/// ends as `process` does.
+void delegate_exit_callback(Process& process) {
+  static const Value kEntryPoint = find_named_procedure("%await-migrated-task").value();
+  ProcessExtension& extension = *process.find_extension();
+  const Value ref = extension.result_ref = make_ref(generate_global_id());
+  ExitCallback on_exit;
+  {
+    const std::lock_guard guard(
+        process.lock);  // Process::is_root may be called with the lock alone.
+    on_exit = std::exchange(extension.on_exit, nullptr);
+  }
+  Process& delegate = get_runtime().create_process(make_message(kEntryPoint), *process.owner);
+  {
+    const std::lock_guard guard(delegate.lock);
+    delegate.get_extension().on_exit = std::move(on_exit);
+    delegate.add_watch(ref, {Watch::Kind::kMonitor, process.get_pid()});
+  }
+  const Value pid = get_runtime().publish_process(delegate, std::nullopt, RunClass::kWoken);
+  const std::lock_guard guard(process.lock);
+  process.add_watch(ref, {Watch::Kind::kWatcher, pid});
 }
 
 void check_state(bool is_valid) {
@@ -178,6 +205,7 @@ void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_
     if (machine == nullptr) return;
     Worker& worker = Worker::get_current();
     Process& process = worker.get_process();
+    if (process.has_exit_callback()) delegate_exit_callback(process);
     std::unique_lock guard(process.lock);
     if (process.flags.migration_phase != MigrationPhase::kPaused) return;
     process.flags.migration_phase = MigrationPhase::kSnapshotted;
@@ -212,6 +240,7 @@ void restore_process(Value pid, const OwnerId& owner, MessagePtr state) {
   process.child_count = scalars.child_count;
   process.get_extension().losses = std::move(losses);
   process.get_extension().clock_offset = Instant(Duration(scalars.clock_ns)) - Clock::now();
+  if (root[kResultRef].is_ref()) process.get_extension().result_ref = root[kResultRef];
   process.has_interrupt = true;
   process.flags.traps_exits = scalars.traps_exits;
   process.flags.has_name = true;  // From an earlier stay on this node, possibly.

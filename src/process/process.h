@@ -81,6 +81,8 @@ struct ProcessExtension {
 
   // These need the claim instead.
   ExitCallback on_exit;
+  /// The monitor of the process that has taken over `on_exit`. Its reason is (ExitKind . value).
+  Value result_ref = kFalse;
   Pinned recovery_procedure;
   size_t max_handler_bytes = 0;  ///< The size allowed while a limit error is being handled.
   std::vector<std::function<void()>> exit_handlers;
@@ -142,11 +144,14 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
     return find_extension() != nullptr && find_extension()->on_exit;
   }
 
-  /// A client's main process or a task's first process. It cannot migrate.
+  /// A client's main process, or the process that reports the result of a task.
   bool is_root() const {
     return has_exit_callback() || (find_extension() != nullptr &&
                                    !find_extension()->recovery_procedure.get_value().is_false());
   }
+
+  /// A task's root can, because another process then takes over its exit callback.
+  bool can_migrate() const { return !is_root() || owner->get_id().is_task(); }
 
   // These need the lock.
   ProcessExtension& get_extension();

@@ -41,11 +41,16 @@ class ExitNotifier {
     } else {
       signal.kind = watch.kind == Watch::Kind::kLink ? SignalKind::kExit : SignalKind::kDown;
       is_observed_ = true;
-      use_exit_value([&] { route_signal(runtime_, signal, get_reason(), &worker_.get_heap()); });
+      use_exit_value([&] { route_signal(runtime_, signal, get_reason(key), &worker_.get_heap()); });
     }
   }
 
-  Value get_reason() const {
+  Value get_reason(Value watch_key) const {
+    if (const ProcessExtension* extension = process_.find_extension();
+        extension != nullptr && extension->result_ref == watch_key) {
+      return worker_.get_heap().make_pair(Value::from_fixnum(static_cast<int>(kind_)),
+                                          worker_.rooted_value);
+    }
     return kind_ == ExitKind::kReturned ? get_process_symbols().normal : worker_.rooted_value;
   }
 

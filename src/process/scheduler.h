@@ -45,7 +45,7 @@ struct SpawnOptions {
   std::optional<Value> pid;
   /// A kLink or kMonitor from the parent, applied before the process runs.
   const Signal* watch = nullptr;
-  /// A process with a callback cannot migrate, and its uncaught error is not logged.
+  /// The uncaught error of a process with a callback is not logged. See Process::can_migrate.
   ExitCallback on_exit;
   /// Any C++ state for the process's builtins: see get_current_attachment. Not inherited.
   std::shared_ptr<void> attachment;

@@ -52,10 +52,6 @@ constexpr Builtin kErrorBuiltins[] = {
      "For a node-down error, returns `not-applied`, or `unknown` if the operation may be applied "
      "once. Otherwise returns #f.",
      invoke_builtin<get_error_slot<ConditionRef::kOutcome>>},
-    {"(error-task-index error)",
-     "Returns the index of the element of `parallel-map` or `dataset-map` that raised `error`, or "
-     "#f.",
-     invoke_builtin<get_error_slot<ConditionRef::kTaskIndex>>},
     {"(file-error? value)", "Recognizes a failure to open, read or write a file.",
      invoke_builtin<is_error_of_kind<ErrorKind::kFile>>},
     {"(read-error? value)", "Recognizes the error for a malformed datum.",

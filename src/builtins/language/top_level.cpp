@@ -146,8 +146,7 @@ CompiledForms ProcessTopLevel::run_compiler(ProgramSource& source,
                                   : &convert_datum_to_syntax(*arena, source.import_sets);
   CompiledForms compiled =
       namespace_->compile_forms(heap_, get_bindings(), *arena, forms, import_sets, replay_index);
-  // A root process does not migrate.
-  if (Worker::get_current().get_process().is_root()) compiled.replay_index.reset();
+  if (!Worker::get_current().get_process().can_migrate()) compiled.replay_index.reset();
   if (compiled.replay_index) source.files = list_bundled_files(heap_, bundle);
   return compiled;
 }

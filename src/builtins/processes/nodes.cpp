@@ -94,9 +94,8 @@ Value migrate_process(CallContext& call, Value first, std::optional<NodeNameRef>
       request_location(call, SignalKind::kMigrate, pid, encode_fields(destination));
   if (location == kSignal) return kSignal;
   if (location != name) {
-    throw SchemeError(
-        "the main process of a client, task or job cannot migrate; spawn a process to migrate",
-        {pid});
+    throw SchemeError("the main process of a client cannot migrate; spawn a process to migrate",
+                      {pid});
   }
   return kUnspecified;
 }

@@ -136,6 +136,18 @@ Value await_task(CallContext& call, Value task, Value timeout, Value proxy_marke
   return decode_value(call.get_heap(), group.tasks[0].result);
 }
 
+/// Names the process's (object . index) for the last map that raised an object with no index slot.
+Value get_failed_task_key() {
+  static const Value key = intern_permanent_symbol("%failed-task");
+  return key;
+}
+
+Value get_task_index(CallContext& call, Value raised) {
+  const Value failure = call.get_process_local(get_failed_task_key());
+  if (failure.is_pair() && get_car(failure) == raised) return get_cdr(failure);
+  return ConditionRef::matches(raised) ? load_slot(raised, ConditionRef::kTaskIndex) : kFalse;
+}
+
 Value run_group(CallContext& call, TaskHandle& handle) {
   const auto answer = await_request([&](RequestToken token) {
     // The tasks of a map end with their caller.
@@ -151,6 +163,9 @@ Value run_group(CallContext& call, TaskHandle& handle) {
   handle.group.reset();
   if (ConditionRef::matches(raised) && !is_shared_pointer(raised)) {
     call.get_heap().store_slot(raised, ConditionRef::kTaskIndex, Value::from_fixnum(*failed_index));
+  } else {
+    call.set_process_local(get_failed_task_key(),
+                           call.get_heap().make_pair(raised, Value::from_fixnum(*failed_index)));
   }
   return call.raise(raised);
 }
@@ -203,6 +218,19 @@ Value get_task_arguments(CallContext& call) {
                         take_arguments());
 }
 
+/// `reason` is that of a monitor with ProcessExtension::result_ref.
+Value exit_like_process(CallContext& call, PidRef pid, Value reason) {
+  if (!reason.is_pair()) throw_node_down_error(find_process_node_name(pid), ErrorOutcome::kUnknown);
+  const auto kind = static_cast<ExitKind>(convert_argument<size_t>(get_car(reason)));
+  if (kind == ExitKind::kReturned) return call.finish(get_cdr(reason));
+  if (kind != ExitKind::kKilled && kind != ExitKind::kMemoryLimit)
+    return call.fail(get_cdr(reason));
+  MessagePtr message = copy_to_message(call.get_heap(), get_cdr(reason));
+  const std::lock_guard guard(get_process(call).lock);
+  get_runtime().request_exit(get_process(call), kind, std::move(message));
+  return call.suspend();
+}
+
 bool have_same_code(Value first, Value second) {
   return first.is_closure() && second.is_closure() &&
          &ClosureRef(first).get_code() == &ClosureRef(second).get_code();
@@ -213,6 +241,12 @@ constexpr Builtin kTaskBuiltins[] = {
      invoke_builtin<await_task>},
     {"(%task-cancel! task proxy-marker)", "Returns `proxy-marker` away from the task's home.",
      invoke_builtin<cancel_task>},
+    {"(error-task-index raised)",
+     "Returns the index of the element of `parallel-map` or `dataset-map` that raised the object, "
+     "or #f.",
+     invoke_builtin<get_task_index>},
+    {"(%exit-like-process pid reason)", "Ends as the migrated first process of this task did.",
+     invoke_builtin<exit_like_process>},
     {"(task? value)", "Returns whether `value` is a result of `async`.", invoke_builtin<is_task>},
     {"(%make-task-group proc node idempotent?)", "Returns an empty group. `node` may be #f.",
      invoke_builtin<create_group>},

@@ -21,8 +21,9 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
     if (undecided == undecided_attempts_.end()) {
       const bool is_cancelled =
           cancelled_attempts_.contains(id) && is_enabled(Safeguard::kAttemptOwnership);
-      return send_attempt_frame(endpoint, source,
-                                is_cancelled ? ExecutorFrame::kCancel : ExecutorFrame::kPermit, id);
+      return send_attempt_frame(
+          endpoint, source, is_cancelled ? ExecutorFrame::kCancelPermitted : ExecutorFrame::kPermit,
+          id);
     }
     undecided->second.nodes.insert(source);
     if (is_claim) std::function(undecided->second.request_parent_claim)();

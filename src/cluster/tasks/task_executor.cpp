@@ -93,6 +93,11 @@ void TaskExecutor::join_attempt(const AttemptId& id, std::unique_ptr<AttemptProc
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kJoin, id);
 }
 
+void TaskExecutor::report_permitted_arrival(const AttemptId& id) {
+  if (services_.endpoint.has_exited(id.task.node)) return;
+  send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kJoin, id);
+}
+
 void TaskExecutor::request_claim(const AttemptId& id) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end() || std::exchange(entry->second.has_requested_claim, true)) return;

@@ -66,6 +66,8 @@ class TaskExecutor final : public Service {
   void join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes);
   /// Asks the caller to permit a tracked attempt, which forbids other attempts of its task.
   void request_claim(const AttemptId& id);
+  /// Asks to be told of the cancellation of a permitted attempt whose process has migrated here.
+  void report_permitted_arrival(const AttemptId& id);
 
   size_t get_attempt_count() const { return attempts_.size(); }
 

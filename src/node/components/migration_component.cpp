@@ -83,6 +83,8 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
     get_task_component().add_remote_process(owner, pid);
   } else if (!owner->may_cause_effects()) {
     get_scheduler().permit_effects(*owner);
+    get_task_component().get_executor().report_permitted_arrival(
+        {owner->get_id().task, owner->get_id().attempt});
   }
   alate::restore_process(make_pid(pid), owner->get_id(),
                          decode_to_message(reader.get_remaining(), snapshot.dependencies));

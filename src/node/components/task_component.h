@@ -23,6 +23,7 @@ class TaskComponent final : private TaskHost {
   DatasetLocator& get_locator() { return locator_; }
   DatasetStore& get_datasets() { return datasets_; }
   ProcessGroups& get_groups() { return groups_; }
+  TaskExecutor& get_executor() { return executor_; }
   TaskDispatcher& get_dispatcher() { return dispatcher_; }
   JobClient& get_job_client() { return job_client_; }
 
