@@ -92,8 +92,16 @@
     results))
 
 ;; (exit [status]) calls the pending `after` thunks of `dynamic-wind`, then ends the client with
-;; `status`: an integer, #t for 0 or #f for 1. On a server it ends only the calling process.
+;; `status`: an integer, #t for 0 or #f for 1. In a task or job, and on a server, it ends only the
+;; calling process, with an error unless `status` is 0.
 (define (exit #!optional (status #t))
   (%wind-to! '())
   (%set-handlers! '())
   (emergency-exit status))
+
+;; Returns the list of the program's file name and its arguments.
+(define (command-line)
+  (match (%get-command-line)
+    ((? symbol? client)
+     (call (spawn client (lambda () (recv (('call from _) (reply from (command-line)))))) #f))
+    (arguments arguments)))

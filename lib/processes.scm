@@ -54,3 +54,15 @@
                          (list-ref servers (hash (make-ref) (length servers))))
                      thunk)))
     ((node thunk) (%spawn-daemon node thunk))))
+
+;; Gives `pid` the symbol `name` on this node, until it exits. Raises if `name` is in use.
+(define (register! name pid)
+  (unless (%try-register! name pid)
+    (process-info pid)                  ; Raises if the process has exited or its node is down.
+    (call (spawn (lambda ()
+                   (%keep-remote-names! pid)
+                   (recv (('call from _) (reply from #t)))
+                   (monitor pid)
+                   (recv)))
+          #f)
+    (register! name pid)))

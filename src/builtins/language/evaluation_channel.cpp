@@ -6,6 +6,7 @@
 #include "compiler/name_suggestions.h"
 #include "data/lists.h"
 #include "heap/condition.h"
+#include "node/components/signal_conversion.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -148,10 +149,13 @@ Value exit_program(CallContext& call, std::optional<Value> status) {
   const Value code = status.value_or(kTrue);
   const int exit_code =
       code.is_fixnum() ? static_cast<int>(code.get_fixnum() & 0xFF) : code.is_false();
-  if (EvaluationChannel* channel = get_owner_channel()) {
+  EvaluationChannel* channel = get_owner_channel();
+  if (channel != nullptr && !get_current_owner().get_id().is_task()) {
     channel->deliver_result({.status = Status::kExited, .exit_code = exit_code});
   } else if (exit_code != 0) {
-    throw SchemeError("the process exited with the status", {code});
+    return call.fail(make_condition(call.get_heap(),
+                                    SchemeError("the process exited with the status", {code}),
+                                    call.capture_backtrace()));
   }
   return call.finish(kUnspecified);
 }
@@ -162,7 +166,11 @@ Value get_command_line(CallContext& call) {
   if (job_binding.is_pair()) return get_cdr(job_binding);
   Heap& heap = call.get_heap();
   const EvaluationChannel* channel = get_owner_channel();
-  if (!channel) return heap.make_list({heap.make_string("alate")});
+  if (!channel) {
+    const NodeId client = get_current_owner().get_id().client;
+    if (client != kNoNode && client != get_local_node_id()) return intern_node_name(client);
+    return heap.make_list({heap.make_string("alate")});
+  }
   ListBuilder list(heap);
   for (const std::string& argument : channel->get_command_line())
     list.append_element(heap.make_string(argument));
@@ -170,7 +178,7 @@ Value get_command_line(CallContext& call) {
 }
 
 constexpr Builtin kProgramBuiltins[] = {
-    {"(command-line)", "Returns the list of the program's file name and its arguments.",
+    {"(%get-command-line)", "Returns a list of strings, or the name of the client that has it.",
      invoke_builtin<get_command_line>},
     {"(emergency-exit [status])", "As `exit`, but calls no `after` thunk of `dynamic-wind`.",
      invoke_builtin<exit_program>},

@@ -134,9 +134,13 @@ Value get_process_info(CallContext& call, PidRef target) {
 Value register_name(CallContext& call, Symbol& name, PidRef pid) {
   if (!acquire_effect_permission()) return call.suspend();
   if (!check_memory_quota(get_worker(call))) return call.collect_and_retry(CollectionKind::kMajor);
-  get_runtime().names.register_name(name.get_value(), pid, get_runtime().processes,
-                                    get_process(call).get_account());
-  return kUnspecified;
+  return Value::from_boolean(get_runtime().names.try_register_name(
+      name.get_value(), pid, get_runtime().processes, get_process(call).get_account()));
+}
+
+void keep_remote_names(PidRef pid) {
+  get_runtime().names.add_remote_process(pid);
+  add_exit_handler([pid] { get_runtime().names.unregister_process(pid); });
 }
 
 Value unregister_name(CallContext& call, Symbol& name) {
@@ -179,9 +183,11 @@ constexpr Builtin kMessageBuiltins[] = {
      "`backtrace`, `user`, `job`, `links`, `monitors` and `monitored-by`. Raises a no-process "
      "error.",
      invoke_builtin<get_process_info>},
-    {"(register! name pid)",
-     "Gives a process of this node the symbol `name` until it exits. Raises if `name` is in use.",
+    {"(%try-register! name pid)", "Returns #f unless this node would learn of the exit of `pid`.",
      invoke_builtin<register_name>},
+    {"(%keep-remote-names! pid)",
+     "Allows names for `pid` until the caller leaves this node or exits.",
+     invoke_builtin<keep_remote_names>},
     {"(unregister! name)", "Removes `name` from this node's registered names.",
      invoke_builtin<unregister_name>},
     {"(whereis name [node])",

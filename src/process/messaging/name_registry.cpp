@@ -11,20 +11,26 @@ constexpr size_t kEntryBytes = 256;
 
 }  // namespace
 
-void NameRegistry::register_name(Value name, Value pid, ProcessTable& table, Account& account) {
+bool NameRegistry::try_register_name(Value name, Value pid, ProcessTable& table, Account& account) {
   const std::lock_guard guard(mutex_);
   if (const auto entry = entries_by_name_.find(name); entry != entries_by_name_.end()) {
-    if (entry->second.pid == pid) return;
+    if (entry->second.pid == pid) return true;
     throw SchemeError("the name is already registered", {name, entry->second.pid});
   }
   if (const LockedProcess process = table.find_process(pid)) {
     process->flags.has_name = true;
-  } else {
-    throw SchemeError(ErrorKind::kNoProcess, "the process is not running on this node", {pid});
+  } else if (!names_by_pid_.contains(pid)) {
+    return false;
   }
   const size_t byte_count = kEntryBytes + get_symbol_name(name).size();
   entries_by_name_.emplace(name, Entry{Pinned(name), pid, MemoryCharge(account, byte_count)});
   names_by_pid_[pid].push_back(name);
+  return true;
+}
+
+void NameRegistry::add_remote_process(Value pid) {
+  const std::lock_guard guard(mutex_);
+  names_by_pid_.try_emplace(pid);
 }
 
 void NameRegistry::unregister_name(Value name) {

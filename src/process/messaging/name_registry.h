@@ -11,9 +11,12 @@ namespace alate {
 /// The registered names of a node. A process may have several. Thread-safe.
 class NameRegistry {
  public:
-  /// Throws SchemeError if the symbol `name` names another process, or `pid` is not in `table`.
-  /// `account` is charged for the entry.
-  void register_name(Value name, Value pid, ProcessTable& table, Account& account);
+  /// Throws SchemeError if the symbol `name` names another process. Returns false unless `pid` is
+  /// in `table` or was passed to add_remote_process. `account` is charged for the entry.
+  [[nodiscard]] bool try_register_name(Value name, Value pid, ProcessTable& table,
+                                       Account& account);
+  /// Allows names for `pid`, which is on another node. The caller must call unregister_process.
+  void add_remote_process(Value pid);
   void unregister_name(Value name);
   void unregister_process(Value pid);
   /// Returns a pid or #f.
