@@ -39,3 +39,10 @@ def test_examples(cluster, page):
             assert "error: " not in errors, source
         if kind == "=>":
             assert output.rsplit("\n", 1)[-1] == expected, source
+
+
+def test_reference_is_current(alate):
+    # The order of a topic's entries is that of the static initializers, which the linker chooses.
+    actual = sorted((REPOSITORY_ROOT / "docs/reference.md").read_text().splitlines())
+    expected = sorted(alate.run_command("reference").stdout.splitlines())
+    assert actual == expected, "docs/reference.md is out of date; run `make reference`"
