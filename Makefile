@@ -12,11 +12,13 @@ configure:
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS) \
 	  $(if $(shell command -v ccache),-DCMAKE_CXX_COMPILER_LAUNCHER=ccache)
 
+# loadgroup assigns the tests one at a time. The default gives adjacent slow tests to one worker.
 test: configure
 	@scripts/install_packages.sh test
 	cmake --build $(BUILD) -j $(JOBS)
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
-	ALATE=$(abspath $(BUILD))/alate /usr/bin/python3 -m pytest -q -n $$(( ($(JOBS) + 3) / 4 ))
+	ALATE=$(abspath $(BUILD))/alate /usr/bin/python3 -m pytest -q -n $$(( ($(JOBS) + 3) / 4 )) \
+	  --dist loadgroup
 
 test-address:
 	$(MAKE) test BUILD=build-address CMAKE_FLAGS=-DALATE_SANITIZE=address,undefined

@@ -1,6 +1,7 @@
 # One GoogleTest executable per directory of tests/unit, and every test or benchmark directory that
-# has its own CMakeLists.txt.
+# has its own CMakeLists.txt. Each test case is a CTest test, so that the cases run in parallel.
 find_package(GTest REQUIRED)
+include(GoogleTest)
 foreach(layer ${ALATE_LAYERS})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS tests/unit/${layer}/*.cpp)
   if(sources)
@@ -14,7 +15,8 @@ foreach(layer ${ALATE_LAYERS})
     target_sources(${layer}_test PRIVATE ${sources})
     target_include_directories(${layer}_test PRIVATE tests)
     target_link_libraries(${layer}_test PRIVATE GTest::gmock GTest::gtest_main)
-    add_test(NAME ${layer} COMMAND ${layer}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. NO_PRETTY_VALUES
+      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
   endif()
 endforeach()
 

@@ -6,13 +6,14 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 seconds=${1:-10}
+job_count=${JOBS:-$(nproc)}
 targets=("${@:2}")
 ((${#targets[@]})) || targets=(reader value verifier frame)
 
 scripts/install_packages.sh build fuzz
 cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 \
   -DALATE_SANITIZE=address,undefined,fuzzer-no-link >/dev/null
-cmake --build build-fuzz -j "${JOBS:-$(nproc)}" --target write_value_seeds "${targets[@]/%/_fuzzer}"
+cmake --build build-fuzz -j "$job_count" --target write_value_seeds "${targets[@]/%/_fuzzer}"
 
 # LeakSanitizer does not scan the shared space, and so misses the pointers in node objects.
 export ASAN_OPTIONS=detect_leaks=0
@@ -20,7 +21,6 @@ cd build-fuzz
 mkdir -p corpus/{reader,value,verifier,frame}
 tests/fuzz/write_value_seeds corpus/value
 cat ../tests/scheme/*/*.scm | split --lines=20 --suffix-length=4 - corpus/reader/seed-
-for target in "${targets[@]}"; do
-  tests/fuzz/"$target"_fuzzer -max_total_time="$seconds" -max_len=2048 -timeout=30 -verbosity=0 \
-    -seed="${SEED:-1}" -print_final_stats=1 -artifact_prefix="$target-" corpus/"$target"
-done
+printf '%s\n' "${targets[@]}" | xargs -P "$job_count" -I{} \
+  env tests/fuzz/{}_fuzzer -max_total_time="$seconds" -max_len=2048 -timeout=30 -verbosity=0 \
+  -seed="${SEED:-1}" -print_final_stats=1 -artifact_prefix={}- corpus/{}

@@ -7,6 +7,10 @@ import pytest
 from harness import Alate
 
 
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.get_closest_marker("slow") is None)
+
+
 @pytest.fixture
 def alate(tmp_path_factory):
     """An isolated harness.Alate. Use its start_cluster() for a test that injects faults."""

@@ -8,6 +8,7 @@ import pytest
 from harness import EXECUTABLE, REPOSITORY_ROOT
 from network import are_namespaces_available
 
+pytestmark = pytest.mark.slow
 requires_namespaces = pytest.mark.skipif(not are_namespaces_available(),
                                          reason="this user cannot create network namespaces")
 SMALL_LOAD_OPTIONS = ["--nodes-per-machine=1", "--clients=1", "--round-duration=4",
