@@ -51,12 +51,56 @@
              (read-csv (open-input-string text)))
    (matrix-multiply ((matrix (make-vector 1000 (make-random-vector 1000))))
                     (matrix-multiply matrix matrix))
-   (make-vector () (make-vector 50000000 0))))
+   (make-vector () (make-vector 50000000 0))
+   (equal-shared ((left (make-list 1000000 (make-string 10000000 #\x)))
+                  (right (make-list 1000000 (make-string 10000000 #\x))))
+                 (equal? left right))
+   (symbols () (list-tabulate 3000000 (lambda (index) (string->symbol (number->string index)))))
+   (parallel-map ((numbers (iota 300000))) (parallel-map - numbers))
+   (dataset-put ((value (make-nested-lists 1000000)))
+                (let ((name (current-jiffy)))
+                  (dataset-put! name (cons name value))
+                  (dataset-drop! name)))
+   (task-cancel () (let* ((parent (self))
+                          (task (async (lambda ()
+                                         (list-tabulate 200000 (lambda (_) (spawn (lambda () (recv)))))
+                                         (send parent 'spawned)
+                                         (recv)))))
+                     (recv)
+                     (task-cancel! task)))))
 
-;; Prepares the workload `name` in a new process on `node`, and returns its pid once the process is
-;; about to repeat the work forever.
-(define (start-workload node name)
-  (let* ((prepare (cdr (assq name workloads)))
+(define (call-on-server thunk) (await (async (car (nodes)) thunk)))
+
+;; These run on the client, so the server's work starts in its network handlers.
+(define remote-workloads
+  (make-workloads
+   (remote-send ((sink (spawn (car (nodes)) (lambda () (let repeat () (recv) (repeat))))))
+                (send/ack sink (cons (current-jiffy) (make-nested-lists 1000000))))
+   (remote-spawn () (let ((value (cons (current-jiffy) (make-nested-lists 1000000))))
+                      (spawn-monitor (car (nodes)) (lambda () (length value)))
+                      (recv)))
+   (remote-task () (let ((value (cons (current-jiffy) (make-nested-lists 1000000))))
+                     (call-on-server (lambda () (reverse value)))))
+   (remote-migrate () (begin (spawn-monitor (lambda ()
+                                              (let ((value (make-nested-lists 1000000)))
+                                                (migrate! (car (nodes)))
+                                                (length value))))
+                             (recv)))
+   (remote-store ((cell (call-on-server (lambda () (box 0)))))
+                 (set-box! cell (cons (current-jiffy) (make-nested-lists 1000000))))
+   (remote-multiply ((cell (call-on-server (lambda () (box 0)))) (factor (expt 3 5000000)))
+                    (begin (set-box! cell factor) (set-box! cell (* (unbox cell) factor))))
+   (remote-compare ((cell (call-on-server (lambda () (box (make-list 1000 (make-string 1000000 #\x))))))
+                    (expected (make-list 1001 (make-string 1000000 #\x))))
+                   (box-cas! cell expected #f))
+   (remote-read () (read (call-on-server
+                          (lambda () (open-input-string (write-to-string (make-nested-lists 500000)))))))))
+
+;; Prepares the workload `name` in a new process and returns its pid once the process is about to
+;; repeat the work forever.
+(define (start-workload name)
+  (let* ((node (if (assq name workloads) (car (nodes)) (current-node)))
+         (prepare (cdr (assq name (append workloads remote-workloads))))
          (parent (self))
          (pid (spawn-link node
                           (lambda ()

@@ -11,8 +11,8 @@
   (display (format "~a ~0,2F~%" name (* 1000 seconds)))
   (flush-output-port))
 
-(define (run-hostile-client node name)
-  (let* ((pid (start-workload node name)) (ref (monitor pid)))
+(define (run-hostile-client name)
+  (let* ((pid (start-workload name)) (ref (monitor pid)))
     (display "started\n")
     (flush-output-port)
     (read-line)
@@ -44,5 +44,5 @@
       (print-milliseconds 'max (quantile latencies 1)))))
 
 (match (cdr (command-line))
-  (("hostile" name) (run-hostile-client (car (nodes)) (string->symbol name)))
+  (("hostile" name) (run-hostile-client (string->symbol name)))
   (("probe" seconds) (run-probe-client (car (nodes)) (string->number seconds))))

@@ -50,8 +50,8 @@ class Arena : public std::enable_shared_from_this<Arena> {
   }
 
   size_t get_allocated_bytes() const { return allocated_bytes_; }
-  /// The limit that check_expansion_size enforces. Expansion cannot be preempted, so the limit is
-  /// small, and grows with the source.
+  /// The limit that check_expansion_size enforces. An endless expansion should fail soon, so the
+  /// limit is small, and grows with the source.
   size_t get_max_bytes() const {
     constexpr size_t kBaseBytes = size_t{64} << 20;
     constexpr size_t kBytesPerSourceDatum = 4096;

@@ -10,6 +10,7 @@
 #include "compiler/library_index.h"
 #include "compiler/optimizer.h"
 #include "compiler/syntax_rules.h"
+#include "value/call_limits.h"
 
 namespace alate {
 namespace {
@@ -65,12 +66,17 @@ Expression* expand_library_definition(Arena& arena, const BuiltinDefinition& def
   return definition.clause_index ? value->operands[*definition.clause_index] : value;
 }
 
+struct LibraryAccess {
+  std::unique_lock<std::recursive_mutex> lock;
+  CallLimits::Scope unlimited{nullptr};  ///< The library belongs to all clients.
+};
+
 class BuiltinLibrary {
  public:
   /// Returns the library, locked until the end of the full expression that contains the call.
-  static BuiltinLibrary& acquire(std::unique_lock<std::recursive_mutex>&& lock = {}) {
+  static BuiltinLibrary& acquire(LibraryAccess&& access = {}) {
     static auto* library = new BuiltinLibrary;
-    lock = std::unique_lock(library->mutex_);
+    access.lock = std::unique_lock(library->mutex_);
     if (library->denotations_.empty()) library->index_names();
     return *library;
   }

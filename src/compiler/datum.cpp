@@ -5,6 +5,7 @@
 #include "codec/segments/freeze.h"
 #include "data/number_text.h"
 #include "data/numeric_vectors.h"
+#include "value/call_limits.h"
 #include "value/generated_symbol.h"
 #include "value/symbol.h"
 #include "value/utf8.h"
@@ -152,7 +153,10 @@ class SyntaxBuilder {
 
 }  // namespace
 
-LiteralHeap::LiteralHeap() { ++literal_heap_depth; }
+LiteralHeap::LiteralHeap() {
+  ++literal_heap_depth;
+  get_heap().set_allocation_limit(get_temporary_limit());
+}
 
 LiteralHeap::~LiteralHeap() {
   if (--literal_heap_depth == 0 && get_heap().get_size() > 0) get_heap().discard();

@@ -9,6 +9,7 @@
 
 #include "compiler/datum.h"
 #include "data/printer.h"
+#include "value/call_limits.h"
 #include "value/error.h"
 
 namespace alate {
@@ -101,6 +102,7 @@ void throw_compiler_limit_error(SourcePosition position, std::string_view messag
 }
 
 void check_stack_depth(SourcePosition position) {
+  check_cancellation();
   thread_local const char* const limit = compute_stack_limit();
   if (static_cast<const char*>(__builtin_frame_address(0)) < limit) {
     throw_compiler_limit_error(position, "the form or its macro expansion is nested too deeply");
@@ -108,6 +110,7 @@ void check_stack_depth(SourcePosition position) {
 }
 
 void check_expansion_size(const Arena& arena, SourcePosition position, size_t temporary_bytes) {
+  check_cancellation();
   if (arena.get_allocated_bytes() + temporary_bytes <= arena.get_max_bytes()) return;
   throw_compiler_limit_error(
       position, fmt::format("the source and its macro expansion exceed the limit of {} MiB",

@@ -95,7 +95,8 @@ std::string format_syntax(const Syntax& syntax, size_t max_length = 120);
 [[noreturn]] void throw_compiler_limit_error(SourcePosition position, std::string_view message);
 
 /// Throws a limit error if this thread's stack is nearly full. The user controls nesting depth, so
-/// every recursive function of the compiler calls this.
+/// every recursive function of the compiler calls this. Also calls check_cancellation, as the next
+/// does.
 void check_stack_depth(SourcePosition position);
 
 /// Throws a limit error if `arena` and `temporary_bytes` outside it exceed its limit.

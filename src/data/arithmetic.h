@@ -12,7 +12,7 @@
 
 namespace alate {
 
-/// Bounds the time of one operation, which cannot be preempted. About 5 million digits.
+/// Bounds the time of one operation, which cannot be cancelled. About 5 million digits.
 inline constexpr size_t kMaxIntegerBits = size_t{1} << 24;
 /// A greatest common divisor, which every ratio needs, costs tens of multiplications.
 inline constexpr size_t kMaxGcdBits = size_t{1} << 21;

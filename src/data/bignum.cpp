@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "data/errors.h"
+#include "value/call_limits.h"
 
 namespace alate {
 namespace {
@@ -28,6 +29,7 @@ IntegerView::IntegerView(Value integer) {
     return;
   }
   if (!is_bignum(integer)) throw_type_error("an exact integer", integer);
+  check_cancellation();  // One GMP call is bounded by kMaxIntegerBits, but a builtin may make many.
   const Header header = get_header(integer);
   const auto limb_count = static_cast<mp_size_t>(header.get_length() / sizeof(mp_limb_t));
   mpz_roinit_n(integer_, reinterpret_cast<const mp_limb_t*>(integer.get_address() + 1),

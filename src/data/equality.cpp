@@ -7,6 +7,7 @@
 #include "bytecode/named_procedure.h"
 #include "data/hash_table.h"
 #include "data/hashing.h"
+#include "value/call_limits.h"
 #include "value/error.h"
 
 namespace alate {
@@ -17,6 +18,7 @@ namespace {
 // kMergesPerRound merges, of which a finite graph has finitely many.
 constexpr int kUncheckedStepsPerRound = 1000;
 constexpr int kMergesPerRound = 20;
+constexpr size_t kMaxUncheckedLength = 256;
 
 /// Entries of hash tables whose keys collide are matched by nested comparisons down to some depth,
 /// and in insertion order below it. A difference that may be due to that order is checked again at
@@ -53,6 +55,7 @@ class GraphComparison {
   bool compare_graphs(Value left, Value right) {
     while (compare_values(left, right)) {
       if (pending_.empty()) return true;
+      check_cancellation();
       std::tie(left, right) = pending_.back();
       pending_.pop_back();
     }
@@ -71,6 +74,7 @@ class GraphComparison {
 
   bool defer_comparisons(std::span<const Value> left, std::span<const Value> right) {
     work_ += left.size();
+    check_temporary_size(pending_.size() * sizeof(pending_[0]), "the state of the comparison");
     return std::ranges::equal(left, right,
                               [this](Value x, Value y) { return defer_comparison(x, y); });
   }
@@ -106,7 +110,10 @@ class GraphComparison {
     }
     if (type == ObjectType::kParameter) return are_objects_eqv(left, right);
     if (left.is_closure() && (is_named_procedure(left) || is_named_procedure(right))) return false;
-    if (!assume_equal(left, right)) return true;
+    // Each unchecked visit of a long object would defer all of its slots again.
+    const bool is_long =
+        header.get_length() > kMaxUncheckedLength || type == ObjectType::kHashTable;
+    if (!(is_long ? merge_classes(left, right) : assume_equal(left, right))) return true;
     if (HashTableRef::matches(left) && HashTableRef::matches(right)) {
       return compare_tables(HashTableRef(left), HashTableRef(right));
     }
@@ -190,6 +197,7 @@ class GraphComparison {
   }
 
   [[gnu::noinline]] bool merge_classes(Value left, Value right) {
+    check_cancellation();
     unchecked_steps_ = 0;
     work_ += 32;
     left = find_representative(left);

@@ -5,6 +5,7 @@
 #include "bytecode/closure.h"
 #include "data/equality.h"
 #include "data/hash_table.h"
+#include "value/call_limits.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 
@@ -67,6 +68,7 @@ uint64_t hash_pointer(Value value, int& budget) {
 }  // namespace
 
 uint64_t compute_bytes_hash(std::string_view bytes) {
+  check_cancellation();
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 

@@ -7,6 +7,7 @@
 
 #include "data/atom_printer.h"
 #include "heap/condition.h"
+#include "value/call_limits.h"
 #include "value/record_type.h"
 
 namespace alate {
@@ -121,6 +122,7 @@ class Printer {
     }
     if (pass_ == Pass::kFindLabels) visited_.insert(object);
     path_.push_back(object);
+    check_temporary_size(frames_.size() * sizeof(Frame), "the nesting of the printed value");
   }
 
   Frame open_container(Value value) {
@@ -198,6 +200,8 @@ class Printer {
 }  // namespace
 
 void check_printed_size(size_t size) {
+  check_cancellation();
+  check_temporary_size(size, "the printed text");
   if (size <= kMaxPrintedSize) return;
   throw SchemeError(ErrorKind::kLimit,
                     "the printed text exceeds " + std::to_string(kMaxPrintedSize) + " bytes");

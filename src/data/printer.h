@@ -26,11 +26,11 @@ inline constexpr PrintOptions kBriefPrintOptions = {
 /// Shared structure can make the text of a small value exponentially long.
 inline constexpr size_t kMaxPrintedSize = size_t{128} << 20;
 
-/// Throws a limit error if `size` exceeds kMaxPrintedSize.
+/// Throws a limit error if `size` exceeds kMaxPrintedSize, or as value/call_limits.h requires.
 void check_printed_size(size_t size);
 
 /// Appends the external representation of `value` as UTF-8. It terminates on cycles and uses no
-/// recursion. Throws a limit error if the text exceeds kMaxPrintedSize.
+/// recursion. Throws as check_printed_size does.
 void print_value(std::string& output, Value value, const PrintOptions& options = {});
 
 std::string format_value(Value value, const PrintOptions& options = {});

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "value/call_limits.h"
 #include "value/error.h"
 #include "value/utf8.h"
 
@@ -30,7 +31,9 @@ Heap::~Heap() { munmap(registers.nursery_begin, kNurseryReservation); }
 void Heap::check_allocation_limit(size_t word_count) const {
   const size_t size = std::min(word_count, Header::kMaxLength) * sizeof(Value);
   const size_t total_size = get_nursery_size() + direct_size_ + size;
-  if (total_size > std::max(allocation_limit_, kRetainedNurserySize)) {
+  if (total_size <= kRetainedNurserySize || allocation_limit_ == SIZE_MAX) return;
+  check_cancellation();
+  if (total_size > allocation_limit_) {
     throw SchemeError(ErrorKind::kLimit,
                       fmt::format("allocating {} bytes exceeds the available memory of {} bytes",
                                   total_size, allocation_limit_));

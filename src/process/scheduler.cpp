@@ -55,9 +55,9 @@ void Scheduler::set_error_logger(
 }
 
 void Scheduler::start_workers() {
-  runtime_->watchdog = std::make_unique<Watchdog>(*runtime_);
   for (WorkerSlot& slot : runtime_->pool.get_slots())
     runtime_->workers.start_primary_worker(*runtime_, slot);
+  runtime_->watchdog = std::make_unique<Watchdog>(*runtime_);
 }
 
 void Scheduler::stop_workers() {

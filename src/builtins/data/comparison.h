@@ -1,5 +1,6 @@
 #pragma once
 
+#include "value/call_limits.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -11,6 +12,7 @@ template <auto kGetKey, typename Relation>
   auto previous = kGetKey(first);
   bool result = true;
   for (const Value argument : rest) {
+    check_cancellation();
     auto key = kGetKey(argument);
     result = result && Relation{}(previous, key);
     previous = std::move(key);

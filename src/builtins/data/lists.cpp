@@ -3,6 +3,7 @@
 #include "data/arithmetic.h"
 #include "data/equality.h"
 #include "data/errors.h"
+#include "value/call_limits.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -161,6 +162,7 @@ Value search_for_key(Heap& heap, Value key, Value list, auto get_key) {
     return search_list(heap, list, [&](Value element) { return get_key(element) == key; });
   }
   return search_list(heap, list, [&](Value element) {
+    check_cancellation();
     return kEquivalence == Equivalence::kEqv ? is_eqv(key, get_key(element))
                                              : is_equal(heap, key, get_key(element));
   });

@@ -71,6 +71,7 @@ std::string format_csv_header(std::span<const Value> names, std::span<const Vect
     if (index > 0) output += ',';
     append_text(output, get_cell_text(names[index]),
                 quotes_names && is_numeric_text(columns[index]));
+    check_printed_size(output.size());
   }
   return output + '\n';
 }
@@ -82,6 +83,7 @@ std::string format_csv_rows(std::span<const VectorRef> columns, size_t start, si
     for (size_t index = 0; index < columns.size(); ++index) {
       if (index > 0) output += ',';
       append_cell(output, columns[index].load_slot(row), row == 0);
+      check_printed_size(output.size());
     }
     const bool looks_blank = output.size() - row_offset < columns.size();
     if (looks_blank) output.insert(row_offset, 2, '"');

@@ -41,8 +41,8 @@ class Account : public std::enable_shared_from_this<Account> {
   void record_idle() {
     idle_cpu_time_.store((idle_cpu_time_.load(kOrder) + get_cpu_time()) / 2, kOrder);
   }
-  /// Call when the account has stalled a worker. See Watchdog.
-  void record_stall(Instant now) { watched_until_.store(now + kWatchDuration, kOrder); }
+  /// Call when the account has kept a worker from its safepoints. See Watchdog.
+  void record_long_call(Instant now) { watched_until_.store(now + kWatchDuration, kOrder); }
   bool is_watched(Instant now) const { return now < watched_until_.load(kOrder); }
   Duration get_cpu_time() const { return Duration(cpu_time_.load(kOrder)); }
   uint64_t get_messages_sent() const { return messages_sent_.load(kOrder); }

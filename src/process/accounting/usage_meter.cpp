@@ -12,14 +12,18 @@ void UsageMeter::switch_account(Account* account, Instant now) {
   if (account_) flush_memory();
 }
 
-void UsageMeter::flush_usage(Instant now) {
+Duration UsageMeter::flush_usage(Instant now) {
   const Duration elapsed = now - std::exchange(last_flush_, now);
-  if (!account_) return;
-  account_->charge_cpu(exclude_preempted_time(elapsed));
+  if (!account_) return Duration::zero();
+  const Duration cpu_time = exclude_preempted_time(elapsed);
+  account_->charge_cpu(cpu_time);
   account_->count_messages(get_message_count() - flushed_message_count_);
   flushed_message_count_ = get_message_count();
   flush_memory();
+  return cpu_time;
 }
+
+void UsageMeter::synchronize_clock() { estimated_thread_time_ = get_thread_cpu_time(); }
 
 // A worker flushes about every 100 us, so a much longer interval is a long builtin or a preemption
 // by the OS. Only then is the thread's CPU clock worth its system call.

@@ -11,8 +11,10 @@ class UsageMeter {
   /// Null while the worker is idle.
   Account* get_account() const { return account_.get(); }
   void switch_account(Account* account, Instant now);
-  /// Adds what has accumulated to the account.
-  void flush_usage(Instant now);
+  /// Adds what has accumulated to the account, and returns the CPU time among it.
+  Duration flush_usage(Instant now);
+  /// Forgets the CPU time that the thread has used for no account. Call just after a flush.
+  void synchronize_clock();
 
   void charge_memory(Account& account, int64_t byte_count) {
     if (&account != get_account()) return account.charge_memory(byte_count);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <system_error>
+#include <tuple>
 
 #include "base/resource_usage.h"
 
@@ -22,9 +23,9 @@ void DeadlineTimer::set_deadline(Instant deadline) const {
   timerfd_settime(descriptor_, TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
-bool DeadlineTimer::take_expiry() const {
+void DeadlineTimer::clear_expiry() const {
   uint64_t expiry_count = 0;
-  return read(descriptor_, &expiry_count, sizeof(expiry_count)) > 0;
+  std::ignore = read(descriptor_, &expiry_count, sizeof(expiry_count));
 }
 
 }  // namespace alate

@@ -17,8 +17,8 @@ class DeadlineTimer {
   int get_descriptor() const { return descriptor_; }
   /// Instant::max() disarms the timer.
   void set_deadline(Instant deadline) const;
-  /// Returns true once for each deadline that has passed.
-  bool take_expiry() const;
+  /// Makes the descriptor unreadable until the next deadline.
+  void clear_expiry() const;
 
  private:
   int descriptor_;

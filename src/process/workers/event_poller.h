@@ -7,7 +7,7 @@ namespace alate {
 /// The node's network loop, which workers drive so that a message needs no thread switch.
 ///
 /// One idle worker blocks in poll_events. Busy workers call it with a zero timeout between
-/// processes, and a watchdog thread calls it when no worker has for 10 ms. No process is running on
+/// processes, and a watchdog thread calls it when every worker is stalled. No process is running on
 /// the calling thread, and the watchdog thread has no Machine.
 class EventPoller {
  public:

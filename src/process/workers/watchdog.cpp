@@ -11,9 +11,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// The period of checks while a worker is late.
 constexpr Duration kBusyInterval = 10ms;
-/// After this many consecutive checks of an idle node, the thread sleeps until a process runs.
-constexpr int kMaxIdleCheckCount = 3;
+constexpr Duration kIdleInterval = 1h;
 /// A late worker that uses no CPU in this time has only been preempted by the OS, or is blocked.
 constexpr Duration kConfirmationInterval = 400us;
 /// Such a worker is marked as stalled after this time.
@@ -35,30 +35,19 @@ void Watchdog::join_thread() {
 
 void Watchdog::run_until_stopped() {
   std::vector<Sample> samples;
-  bool needs_confirmation = false;
-  for (int idle_count = 0; !runtime_.pool.is_stopping();) {
-    is_dormant_ = idle_count == kMaxIdleCheckCount;
-    const bool is_idle = runtime_.pool.is_idle();
-    const Duration interval = needs_confirmation ? kConfirmationInterval : kBusyInterval;
-    const std::vector<int> expired =
-        wait_for_timers(is_idle && idle_count == kMaxIdleCheckCount ? 1h : interval);
-    idle_count = is_idle && idle_count < kMaxIdleCheckCount ? idle_count + 1 : 0;
-
+  for (Duration timeout = kIdleInterval; !runtime_.pool.is_stopping();) {
+    wait_for_timers(timeout);
     const Instant now = Clock::now();
     const std::span<Worker* const> workers = runtime_.workers.get_workers();
     samples.resize(workers.size());
-    needs_confirmation = false;
-    for (size_t index = 0; index < workers.size(); ++index) {
-      Worker& worker = *workers[index];
-      const bool has_timer_expired =
-          std::ranges::count(expired, worker.get_stall_timer().get_descriptor()) != 0;
-      needs_confirmation |= check_worker(worker, samples[index], has_timer_expired, now);
-    }
-    poll_if_overdue(now);
+    timeout = kIdleInterval;
+    for (size_t index = 0; index < workers.size(); ++index)
+      timeout = std::min(timeout, check_worker(*workers[index], samples[index], now));
+    if (poll_if_overdue(now)) timeout = std::min(timeout, kBusyInterval);
   }
 }
 
-std::vector<int> Watchdog::wait_for_timers(Duration timeout) {
+void Watchdog::wait_for_timers(Duration timeout) {
   std::vector<const DeadlineTimer*> timers = {&wake_timer_};
   for (Worker* worker : runtime_.workers.get_workers())
     timers.push_back(&worker->get_stall_timer());
@@ -67,37 +56,33 @@ std::vector<int> Watchdog::wait_for_timers(Duration timeout) {
   for (const DeadlineTimer* timer : timers) entries.push_back({timer->get_descriptor(), POLLIN, 0});
   const timespec duration = make_timespec(timeout);
   ppoll(entries.data(), entries.size(), &duration, nullptr);
-
-  std::vector<int> expired;
   for (size_t index = 0; index < timers.size(); ++index) {
-    if (entries[index].revents != 0 && timers[index]->take_expiry())
-      expired.push_back(entries[index].fd);
+    if (entries[index].revents != 0) timers[index]->clear_expiry();
   }
-  return expired;
 }
 
-bool Watchdog::check_worker(Worker& worker, Sample& sample, bool has_timer_expired, Instant now) {
+Duration Watchdog::check_worker(Worker& worker, Sample& sample, Instant now) {
   WorkerStatus& status = worker.get_status();
   const Instant last_service = status.get_last_service();
   const Duration delay = now - last_service;
-  if (delay < kStallTimeout) return false;
+  if (delay < kStallTimeout) return kIdleInterval;
 
   const Sample current{last_service, now, worker.get_priority().read_cpu_time()};
   const bool is_first_sample = sample.last_service != last_service;
   if (is_first_sample) sample = current;
   const bool is_computing = current.cpu_time - sample.cpu_time >= kConfirmationInterval / 2;
   const bool is_new_stall =
-      !status.is_stalled() && (has_timer_expired || is_computing || delay >= kBlockedTimeout);
+      !status.is_stalled() && (status.is_watched || is_computing || delay >= kBlockedTimeout);
   if (is_new_stall) status.mark_stalled(last_service);
 
   const bool is_sample_old = now - sample.time >= kBusyInterval;
   if (!status.is_stalled()) {
     if (delay >= kBusyInterval && !is_first_sample) worker.get_priority().restore_normal_class(now);
-    return is_first_sample;
+    return is_first_sample ? kConfirmationInterval : kBusyInterval;
   }
   if (is_sample_old) adjust_priority(worker, std::exchange(sample, current), current);
   if (is_new_stall || is_sample_old) relieve_worker(worker);
-  return false;
+  return kBusyInterval;
 }
 
 void Watchdog::adjust_priority(Worker& worker, const Sample& previous, const Sample& current) {
@@ -114,6 +99,7 @@ void Watchdog::relieve_worker(Worker& worker) {
   WorkerPool& pool = runtime_.pool;
   WorkerSlot& slot = worker.get_slot();
   worker.get_machine().interrupt();
+  worker.is_call_overdue = true;
   worker.cancel_handoff();
   if (slot.queue.get_size() > 0) pool.offer_surplus(slot);
   if (WorkerStatus* server = slot.find_server()) {
@@ -134,12 +120,13 @@ void Watchdog::add_spare_worker(WorkerSlot& slot) {
 }
 
 // Heartbeats continue even when every worker is stalled.
-void Watchdog::poll_if_overdue(Instant now) {
+bool Watchdog::poll_if_overdue(Instant now) {
   WorkerPool& pool = runtime_.pool;
-  if (!pool.is_poll_overdue(now, kBusyInterval)) return;
+  if (!pool.is_poll_overdue(now, kBusyInterval)) return false;
   const std::lock_guard guard(poll_mutex_);
   pool.poll_once(now);
   pool.wake_any_worker();  // A parked worker takes over the polling and the timers.
+  return true;
 }
 
 }  // namespace alate

@@ -36,6 +36,7 @@ void Worker::run_until_stopped() {
   current_worker_ = this;
   message_allocator_.attach_thread();
   priority_.attach_thread();
+  const CallLimits::Scope limits(this);
   if (status_.is_spare) wait_in_retirement();
   wait_for_work();
   while (!runtime_.pool.is_stopping()) {
@@ -73,9 +74,9 @@ bool Worker::is_preemption_due(Instant now) {
 }
 
 void Worker::serve_node(Instant now) {
+  const CallLimits::Scope unlimited(nullptr);
   next_service_ = now + kServiceInterval;
   report_progress(now, now);
-  update_stall_timer(now);
   if (now >= slice_end_) {
     slice_end_ = now + kTimeSlice;
     ++slice_count_;
@@ -83,7 +84,8 @@ void Worker::serve_node(Instant now) {
   policy_.preferred_class = kClassRotation[slice_count_ % std::size(kClassRotation)];
   cancel_handoff();
   requeue_process(std::exchange(next_process_, nullptr));
-  meter_.flush_usage(now);
+  flush_usage(now);
+  update_stall_timer(now);
   runtime_.owners.decay_usage(now);
   runtime_.expire_timers(now);
   WorkerPool& pool = runtime_.pool;
@@ -108,7 +110,7 @@ void Worker::serve_node(Instant now) {
 
 void Worker::change_metered_account(Account* account, Instant now) {
   report_progress(account != nullptr ? now : Instant::max(), now);
-  meter_.flush_usage(now);
+  flush_usage(now);
   if (Account* previous = meter_.get_account(); previous && !slot_.queue.has_account(*previous))
     previous->record_idle();
   meter_.switch_account(account, now);
@@ -149,7 +151,9 @@ void Worker::end_idle_period(Instant now) {
 void Worker::wait_for_work() {
   Instant now = begin_idle_period();
   if (!find_work(now) && !spin_for_work(now)) {
-    update_stall_timer(now);
+    const Instant sleep_start = now;
+    // Through short sleeps the timer stays armed, which saves two system calls.
+    if (stall_deadline_ - now < 2 * last_sleep_duration_) disarm_stall_timer();
     do {
       // Whatever is queued here waits for a core token, or is excluded.
       const Instant deadline = waiting_count_ > 0 ? now + kTokenRetryInterval : Instant::max();
@@ -157,6 +161,7 @@ void Worker::wait_for_work() {
                                 [this] { return runtime_.timers.get_next_deadline(); });
       now = Clock::now();
     } while (!find_work(now));
+    last_sleep_duration_ = now - sleep_start;
   }
   end_idle_period(now);
 }

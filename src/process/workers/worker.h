@@ -5,12 +5,13 @@
 #include "process/runtime.h"
 #include "process/workers/deadline_timer.h"
 #include "process/workers/thread_priority.h"
+#include "value/call_limits.h"
 #include "vm/machine.h"
 
 namespace alate {
 
 /// One thread that runs processes. Only that thread uses it, except where noted.
-class Worker final : public MachineHost {
+class Worker final : public MachineHost, public CallLimits {
  public:
   Worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status);
 
@@ -25,7 +26,7 @@ class Worker final : public MachineHost {
   ThreadPriority& get_priority() { return priority_; }
   WorkerSlot& get_slot() { return slot_; }
   WorkerStatus& get_status() { return status_; }
-  /// Expires if the worker stalls in a watched account. Thread-safe.
+  /// Expires when the worker is late for a safepoint. Thread-safe.
   const DeadlineTimer& get_stall_timer() const { return stall_timer_; }
   Machine& get_machine() { return machine_; }
   Heap& get_heap() { return machine_.get_heap(); }
@@ -136,10 +137,16 @@ class Worker final : public MachineHost {
   // worker_stalls.cpp
   /// `service_time` is as in WorkerStatus::get_last_service.
   void report_progress(Instant service_time, Instant now);
+  /// As UsageMeter::flush_usage. Makes the account watched if a long call has just ended.
+  void flush_usage(Instant now);
+  /// Needs an account.
   void update_stall_timer(Instant now);
+  void disarm_stall_timer();
   void update_excluded_accounts(Instant now);
   void pass_safepoint();
   void wait_in_retirement();
+  bool is_call_cancelled() override;
+  size_t get_temporary_limit() override;
 
   static inline thread_local constinit Worker* current_worker_ = nullptr;
 
@@ -170,6 +177,7 @@ class Worker final : public MachineHost {
   Instant next_service_;
   Instant slice_end_;
   Instant busy_since_;
+  Duration last_sleep_duration_{};
   uint64_t slice_count_ = 0;
   size_t waiting_count_ = 0;  // Queued processes that wait for a core token.
   int spin_failure_count_ = 0;

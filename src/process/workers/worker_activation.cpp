@@ -3,7 +3,6 @@
 #include "heap/condition.h"
 #include "process/accounting/memory_quota.h"
 #include "process/process_exit.h"
-#include "process/workers/watchdog.h"
 #include "process/workers/worker.h"
 #include "value/allocation_count.h"
 
@@ -101,6 +100,7 @@ void Worker::start_process(Process& process) {
 }
 
 bool Worker::handle_interrupts(Process& process) {
+  const CallLimits::Scope unlimited(nullptr);
   std::unique_lock guard(process.lock);
   ProcessExtension& extension = process.get_extension();
   while (!extension.actions.empty() || can_pause(process)) {
@@ -184,13 +184,12 @@ bool Worker::update_memory_charge() {
 }
 
 void Worker::switch_account() {
-  runtime_.watchdog->end_dormancy();
   // The remainder carries over, so an account whose time slices each allocate less than the
   // threshold still crosses it in proportion to what it allocates.
   uncharged_shared_bytes %= kMaxUnchargedSharedBytes;
   const Instant now = Clock::now();
   change_metered_account(&process_->get_account(), now);
-  if (process_->get_account().is_watched(now)) update_stall_timer(now);
+  update_stall_timer(now);
   update_allocation_limit();
 }
 

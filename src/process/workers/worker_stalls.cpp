@@ -8,8 +8,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The stall timer is moved once in this time, since that takes a system call.
-constexpr Duration kStallTimerStep = 500us;
+/// The stall timer stays between `timeout` and `timeout` + `step` ahead, so that moving it takes
+/// one system call per `step`.
+struct StallTimerSetting {
+  Duration timeout;
+  Duration step;
+};
+constexpr StallTimerSetting kDefaultSetting = {5ms, 5ms};
+constexpr StallTimerSetting kWatchedSetting = {Watchdog::kStallTimeout, 500us};
+/// This much CPU time between two safepoints makes an account watched.
+constexpr Duration kLongCallDuration = 1500us;
 /// An account waits for its own stall for this long, so that ordinary collections do not give it
 /// more threads than `--threads`.
 constexpr Duration kOwnStallTimeout = 10ms;
@@ -22,21 +30,28 @@ void Worker::report_progress(Instant service_time, Instant now) {
   const bool was_stalled = status_.record_service(service_time);
   if (status_.is_spare) update_excluded_accounts(now);
   if (!was_stalled) return;
-  if (Account* account = meter_.get_account()) account->record_stall(now);
+  is_call_overdue = false;
   if (status_.is_spare) status_.is_safepoint_requested = true;
   for (WorkerStatus* spare = status_.next_spare; spare != nullptr; spare = spare->next_spare) {
     if (spare->state != WorkerStatus::State::kRetired) runtime_.pool.request_safepoint(*spare);
   }
 }
 
-void Worker::update_stall_timer(Instant now) {
-  const Account* account = meter_.get_account();
-  const bool is_watched = account != nullptr && account->is_watched(now);
-  const bool is_armed = stall_deadline_ != Instant::max();
-  if (is_watched == is_armed && stall_deadline_ - now >= Watchdog::kStallTimeout) return;
-  stall_deadline_ = is_watched ? now + Watchdog::kStallTimeout + kStallTimerStep : Instant::max();
-  stall_timer_.set_deadline(stall_deadline_);
+void Worker::flush_usage(Instant now) {
+  if (meter_.flush_usage(now) >= kLongCallDuration) meter_.get_account()->record_long_call(now);
 }
+
+void Worker::update_stall_timer(Instant now) {
+  const bool is_watched = meter_.get_account()->is_watched(now);
+  const auto [timeout, step] = is_watched ? kWatchedSetting : kDefaultSetting;
+  const Duration remaining = stall_deadline_ - now;
+  if (remaining >= timeout && remaining <= timeout + step) return;
+  if (!is_watched) meter_.synchronize_clock();
+  status_.is_watched.store(is_watched, std::memory_order_relaxed);
+  stall_timer_.set_deadline(stall_deadline_ = now + timeout + step);
+}
+
+void Worker::disarm_stall_timer() { stall_timer_.set_deadline(stall_deadline_ = Instant::max()); }
 
 void Worker::update_excluded_accounts(Instant now) {
   policy_.excluded_accounts.clear();
@@ -60,7 +75,7 @@ void Worker::pass_safepoint() {
 void Worker::wait_in_retirement() {
   WorkerPool& pool = runtime_.pool;
   const Instant start = begin_idle_period();
-  update_stall_timer(start);
+  disarm_stall_timer();
   // The server takes over what this worker has queued, and the polling, even if it is about to
   // park.
   if (WorkerStatus* server = slot_.find_server(); server && !pool.wake_worker(*server))
@@ -79,6 +94,17 @@ void Worker::wait_in_retirement() {
     }
   }
   end_idle_period(Clock::now());
+}
+
+bool Worker::is_call_cancelled() {
+  if (process_ == nullptr || !process_->has_interrupt.load(std::memory_order_relaxed)) return false;
+  const std::unique_lock guard(process_->lock, std::try_to_lock);
+  return guard && process_->flags.must_exit && !process_->flags.is_exiting;
+}
+
+size_t Worker::get_temporary_limit() {
+  // A buffer that grows by doubling briefly needs twice its size.
+  return process_ != nullptr ? meter_.get_account()->get_memory_limit() / 2 : SIZE_MAX;
 }
 
 }  // namespace alate

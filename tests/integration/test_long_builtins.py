@@ -1,0 +1,168 @@
+"""A call of one built-in procedure, however long, stops no other work, and a kill ends it."""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+
+# Shared structure makes each of these a single call that would last for many minutes.
+DEFINITIONS = """
+(define (repeat-text suffix)
+  (make-list 1000000 (string-append (make-string 4000000 #\\x) suffix)))
+(define (prepare-equal)
+  (let ((left (repeat-text "")) (right (repeat-text ""))) (lambda () (equal? left right))))
+(define (prepare-member)
+  (let ((key (car (repeat-text "a"))) (texts (repeat-text "b"))) (lambda () (member key texts))))
+(define (prepare-comparison)
+  (let ((texts (take (repeat-text "") 100000))) (lambda () (apply string-ci=? texts))))
+(define (prepare-ratios)
+  (let* ((ratio (expt 3/2 2000000))
+         (ratios (take (circular-list ratio (* ratio 4/3)) 100000)))
+    (lambda () (apply max ratios))))
+
+;; Returns the pid of a process on the server that is about to make the call.
+(define (start-long-call prepare)
+  (let* ((parent (self))
+         (pid (spawn (car (nodes))
+                     (lambda ()
+                       (let ((call (prepare)))
+                         (send parent 'started)
+                         (guard (error (#t (send parent 'handled))) (call)))))))
+    (recv ('started pid))))
+(define (kill-and-wait pid)
+  (monitor pid)
+  (kill pid)
+  (recv (('down _ _ reason) reason) (other other)))
+"""
+SHORT_REQUEST = "(await (async (car (nodes)) (lambda () (sleep 0.05) (+ 1 2))))"
+
+
+@pytest.fixture
+def server(alate):
+    return alate.start_node("server", "--max-memory", "2G", thread_count=1)
+
+
+def start_client(runner, *options):
+    repl = runner.start_repl(*options)
+    repl.evaluate(DEFINITIONS)
+    return repl
+
+
+def list_threads(server, name):
+    threads = Path(f"/proc/{server.process.pid}/task").iterdir()
+    return [thread for thread in threads if (thread / "comm").read_text().strip() == name]
+
+
+@pytest.mark.parametrize("call", ["equal", "member", "comparison", "ratios"])
+def test_other_client_is_served_until_kill_ends_the_call(server, call):
+    client = start_client(server)
+    client.evaluate(f"(define pid (start-long-call prepare-{call}))")
+    assert server.evaluate(SHORT_REQUEST) == "3"
+    assert client.evaluate("(kill-and-wait pid)") == "killed"
+
+
+def test_process_kills_its_sibling_on_the_same_worker(server):
+    client = start_client(server)
+    assert client.evaluate("""
+        (await (async (lambda ()
+                        (let ((pid (start-long-call prepare-equal)))
+                          (sleep 0.1)
+                          (kill-and-wait pid)))))""") == "killed"
+
+
+def test_one_client_stalls_at_most_two_threads(server):
+    client = start_client(server, "--user", "hostile")
+    client.evaluate("""
+        (define parent (self))
+        (define (run-call)
+          (let ((call (prepare-equal)))
+            (send parent 'prepared)
+            (recv)
+            (send (whereis 'counter) 'started)
+            (call)))
+        (define pids (list-tabulate 6 (lambda (_) (spawn 'server run-call))))
+        (for-each (lambda (pid) (monitor pid) (recv ('prepared #t))) pids)""")
+    observer = server.start_repl()
+    observer.evaluate("""
+        (define (count-starts count)
+          (recv ('started (count-starts (+ count 1)))
+                (('call from _) (reply from count) (count-starts count))))
+        (define counter (spawn 'server (lambda () (register! 'counter (self)) (count-starts 0))))
+        (call counter 'count)""")
+    client.evaluate("(for-each (lambda (pid) (send pid 'start)) pids)")
+    wait_until(lambda: int(observer.evaluate("(call counter 'count)")) >= 2)
+    assert server.evaluate(SHORT_REQUEST) == "3"
+
+    def count_running_threads():
+        threads = list_threads(server, "alate-worker") + list_threads(server, "alate-spare")
+        return sum(") R " in (thread / "stat").read_text() for thread in threads)
+
+    wait_until(lambda: count_running_threads() == 2)
+    server.run_client("kill", "--user", "hostile")
+    wait_until(lambda: count_running_threads() == 0)
+
+
+def test_each_of_several_clients_may_stall(server):
+    clients = [start_client(server) for _ in range(3)]
+    for client in clients:
+        client.evaluate("(define pid (start-long-call prepare-equal))")
+    assert server.evaluate(SHORT_REQUEST) == "3"
+    for client in clients[1], clients[0], clients[2]:
+        assert client.evaluate("(kill-and-wait pid)") == "killed"
+        assert server.evaluate(SHORT_REQUEST) == "3"
+
+
+def test_interrupt_ends_the_call_and_keeps_definitions(alate):
+    repl = start_client(alate, "--threads", 1)
+    repl.evaluate("(define call (prepare-equal)) (define kept 42)")
+    repl.send_input("(begin (display 'started) (newline) (flush-output-port) (call))")
+    assert repl.read_line() == "started"
+    repl.process.send_signal(signal.SIGINT)
+    assert repl.evaluate("kept") == "42"
+
+
+def test_messages_stay_in_order_across_stalls(server):
+    neighbor = server.start_repl()
+    neighbor.evaluate("""
+        (spawn 'server (lambda () (let repeat ((index 0))
+                                    (expt 3 (* 100000 (modulo index 20)))
+                                    (repeat (+ index 1)))))""")
+    assert server.evaluate("""
+        (define count 20000)
+        (define (start-relay next)
+          (spawn 'server (lambda ()
+                           (do () (#f)
+                             (let ((index (recv)))
+                               (when (= (modulo index 2000) 0) (expt 3 (+ 3000000 index)))
+                               (send next index))))))
+        (define head (start-relay (start-relay (start-relay (self)))))
+        (for-each (lambda (index) (send head index) (when (= (modulo index 100) 0) (sleep 0.001)))
+                  (iota count))
+        (every (lambda (index) (= (recv) index)) (iota count))""") == "#t"
+
+
+@pytest.mark.parametrize("expression", [
+    "(write tree (open-output-string))",
+    '(format "~a~y" 1 tree)',
+    "(write-csv (make-table `((text . ,(make-vector 1000 text)))) (open-output-string))",
+    "(eval `(quote ,(make-list 1000 text)) (interaction-environment))",
+    "(read (open-input-string (string-append \"(\" (string-join numerals) \")\")))",
+])
+def test_temporary_buffers_are_limited_by_the_memory_share(alate, expression):
+    server = alate.start_node("server", "--max-memory", "32M", thread_count=1)
+    message = server.evaluate(f"""
+        (await (async (lambda ()
+          (define tree (fold (lambda (_ child) (list child child)) "leaf" (iota 60)))
+          (define text (make-string 100000 #\\x))
+          (define numerals (make-list 10000 "#e1e50000"))
+          (guard (error ((limit-error? error) (error-object-message error))) {expression}))))""")
+    assert "available memory" in message or "limit of 16 MiB" in message
+
+
+def test_equal_needs_little_memory_for_long_cyclic_vectors(alate):
+    server = alate.start_node("server", "--max-memory", "64M", thread_count=1)
+    assert server.evaluate("""
+        (define (make-cycle) (let ((cycle (make-vector 200000))) (vector-fill! cycle cycle) cycle))
+        (await (async (lambda () (equal? (make-cycle) (make-cycle)))))""") == "#t"
