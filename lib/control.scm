@@ -1,4 +1,4 @@
-;;; Continuations, dynamic-wind, parameters and promises.
+;;; Procedure application, continuations and dynamic-wind.
 
 ;;; The operands are the numbers of DynamicRegister in src/bytecode/instruction.h.
 (define-syntax %get-handlers (syntax-rules () ((_) (%get-dynamic 0))))
@@ -7,6 +7,8 @@
 (define-syntax %set-parameters! (syntax-rules () ((_ bindings) (%set-dynamic! bindings 1))))
 (define-syntax %get-winder (syntax-rules () ((_) (%get-dynamic 2))))
 (define-syntax %set-winder! (syntax-rules () ((_ winder) (%set-dynamic! winder 2))))
+(define-syntax %get-process-locals (syntax-rules () ((_) (%get-dynamic 3))))
+(define-syntax %set-process-locals! (syntax-rules () ((_ alist) (%set-dynamic! alist 3))))
 
 ;; (apply procedure argument ... list) calls `procedure` with each `argument` followed by the
 ;; elements of `list`.
@@ -108,93 +110,3 @@
       (%set-winder! parent)
       (after)
       results)))
-
-;; (make-parameter value [converter]) returns a parameter. `converter` is applied to `value` and to
-;; each value that `parameterize` gives it.
-(define (make-parameter value #!optional converter)
-  (%make-parameter (if converter (converter value) value) converter))
-
-;; (parameterize ((parameter value) ...) body ...) binds the parameters during `body`. A process
-;; that is spawned meanwhile inherits the bindings.
-(define-syntax parameterize
-  (syntax-rules ()
-    ((_ ((parameter value) ...) . body)
-     (let ((outer (%get-parameters)))
-       (%set-parameters!
-        (%add-parameter-bindings (list (%make-parameter-binding parameter value) ...) outer))
-       (let ((results (let () . body)))
-         (%set-parameters! outer)
-         results)))))
-
-;;; Drops shadowed bindings, which would lengthen every look-up and travel with every spawn.
-(define (%add-parameter-bindings bindings outer)
-  (if (null? bindings)
-      outer
-      (let ((shadowed (assq (caar bindings) outer)))
-        (%add-parameter-bindings
-         (cdr bindings)
-         (cons (car bindings) (if shadowed (delete shadowed outer eq?) outer))))))
-
-(define (%make-parameter-binding parameter value)
-  (if (or (eq? parameter current-output-port)
-          (eq? parameter current-error-port)
-          (eq? parameter current-input-port))
-      (cons parameter
-            (if (port? value) value (error "parameterize: expected a port, but got" value)))
-      (let ((converter (%parameter-converter parameter)))
-        (cons (%parameter-key parameter) (if converter (converter value) value)))))
-
-;; (delay-force expression) returns a promise for the value of the promise that `expression`
-;; returns. A chain of them is forced in constant space.
-(define-syntax delay-force
-  (syntax-rules ()
-    ((_ expression) (%make-promise (cons 'chained (lambda () expression))))))
-
-;; (delay expression) returns a promise, which evaluates `expression` when it is first forced.
-(define-syntax delay
-  (syntax-rules ()
-    ((_ expression) (%make-promise (cons 'delayed (lambda () expression))))))
-
-;; Returns `value` if it is a promise, and otherwise a forced promise for it.
-(define (make-promise value)
-  (if (promise? value) value (%make-promise (cons 'forced value))))
-
-;; Returns the value of `promise`, computing it once. A read-only promise, such as one that a task
-;; has captured, is computed once per process.
-(define (force promise)
-  (if (promise? promise) (%force-promise promise) promise))
-
-;;; The state of a promise is (forced . value), (delayed . thunk) or (chained . thunk). A thunk may
-;;; force its own promise, and then the first result stands.
-(define (%force-promise promise)
-  (let ((state (%promise-state promise)))
-    (cond ((eq? (car state) 'forced) (cdr state))
-          ((frozen? state) (%force-promise (%get-promise-copy state)))
-          (else
-           (let* ((kind (car state))
-                  (result ((cdr state)))
-                  (state (%promise-state promise)))
-             (cond ((eq? (car state) 'forced) (cdr state))
-                   ((eq? kind 'delayed) (set-car! state 'forced) (set-cdr! state result) result)
-                   (else (%merge-promise! state result) (%force-promise promise))))))))
-
-(define (%merge-promise! state next)
-  (let* ((next-state (%promise-state next))
-         (forced? (eq? (car next-state) 'forced)))
-    (if (or forced? (not (frozen? next-state)))
-        (begin (set-car! state (car next-state))
-               (set-cdr! state (cdr next-state))
-               (unless forced? (%set-promise-state! next state)))
-        (%merge-promise! state (%get-promise-copy next-state)))))
-
-;;; Returns this process's writable promise for the read-only `state`.
-(define (%get-promise-copy state)
-  (let ((copies (%get-promise-copies)))
-    (unless (hash-table-exists? copies state)
-      (hash-table-set! copies state (%make-promise (cons (car state) (cdr state)))))
-    (hash-table-ref/default copies state #f)))
-
-(define (%get-promise-copies)
-  (unless (assq '%promise-copies (%get-dynamic 3))
-    (%set-dynamic! (alist-cons '%promise-copies (make-hash-table eq?) (%get-dynamic 3)) 3))
-  (cdr (assq '%promise-copies (%get-dynamic 3))))

@@ -2,8 +2,7 @@
 
 ;; Calls `thunk` with `handler` installed as the current exception handler.
 (define (with-exception-handler handler thunk)
-  (unless (procedure? handler)
-    (error "with-exception-handler: expected a procedure, but got" handler))
+  (%check-procedure 'with-exception-handler handler)
   (let ((outer (%get-handlers)))
     (%set-handlers! (cons handler outer))
     (let ((results (thunk)))

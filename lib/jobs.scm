@@ -3,7 +3,7 @@
 ;; Starts `thunk` as the job `name` on a server and returns `name`, which can be used only once.
 ;; The job outlives this client, and its output goes to its log.
 (define (job-submit name thunk)
-  (unless (procedure? thunk) (error "job-submit: expected a procedure, but got" thunk))
+  (%check-procedure 'job-submit thunk)
   (%submit-job name
                (lambda ()
                  (let ((log-port (%open-job-log)))

@@ -51,7 +51,7 @@
     (process-exit reason))
 
   (define (record-failure failure-times)
-    (let ((now (current-second)))
+    (let ((now (/ (current-jiffy) (jiffies-per-second))))
       (cons now (filter (lambda (failed-at) (< (- now failed-at) period)) failure-times))))
 
   (trap-exits! #t)

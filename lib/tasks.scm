@@ -12,7 +12,7 @@
 ;; Returns a procedure that behaves as `proc`. A task or job that is given this procedure is rerun
 ;; when its node fails, even if it has begun an outside effect.
 (define (idempotent proc)
-  (unless (procedure? proc) (error "idempotent: expected a procedure, but got" proc))
+  (%check-procedure 'idempotent proc)
   ;; Equal code is shared, so the literal keeps this lambda distinct from any of a user.
   (lambda arguments
     (if proc (apply proc arguments) '%idempotent)))
@@ -21,7 +21,7 @@
   (%same-code? proc (idempotent list)))
 
 (define (%make-checked-task-group caller proc node)
-  (unless (procedure? proc) (error (format "~a: expected a procedure, but got" caller) proc))
+  (%check-procedure caller proc)
   (%make-task-group proc node (%idempotent? proc)))
 
 ;; (async [node] thunk)
@@ -70,8 +70,7 @@
 ;; adds the task for the elements at one position.
 (define (%map-tasks caller proc lists add-task!)
   (for-each (lambda (elements)
-              (unless (list? elements)
-                (error (format "~a: expected a list, but got" caller) elements)))
+              (unless (list? elements) (%raise-argument-error caller "a list" elements)))
             lists)
   (let ((group (%make-checked-task-group caller proc #f))
         (task-count (apply min (map length lists))))

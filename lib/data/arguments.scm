@@ -11,6 +11,12 @@
   (unless (and (exact-integer? count) (>= count 0))
     (%raise-argument-error caller "a non-negative exact integer" count)))
 
+;; A macro, so that the test is inline on paths such as `guard`.
+(define-syntax %check-procedure
+  (syntax-rules ()
+    ((_ caller variable)
+     (unless (procedure? variable) (%raise-argument-error caller "a procedure" variable)))))
+
 ;; As `null?`, but raises on behalf of `caller` unless `tail` is a pair or the empty list.
 (define-syntax %end-of-list?
   (syntax-rules ()

@@ -4,7 +4,7 @@
 ;; returns the stored result. Each process has a cache of its own, which is never sent, so the
 ;; procedure also works inside tasks.
 (define (memoize procedure)
-  (unless (procedure? procedure) (%raise-argument-error 'memoize "a procedure" procedure))
+  (%check-procedure 'memoize procedure)
   (let ((owner (list (make-ref))))
     (lambda arguments
       (let* ((cache (%get-memo-cache owner))

@@ -46,7 +46,7 @@
 (define (random-source-randomize! source)
   (random-source-pseudo-randomize! source (current-jiffy) (%draw-bits! (%default-rng) 60)))
 
-;; Splits a non-negative integer that is too large for `make-rng` into a list of 60-bit digits.
+;; Splits a non-negative integer of more than 60 bits into a list of 60-bit digits.
 (define (%convert-source-index index)
   (let loop ((index index) (digits '()))
     (cond ((> (integer-length index) 60)
