@@ -168,8 +168,10 @@ unsigned char LineEditor::complete_name() {
   if (names.empty()) return CC_REFRESH_BEEP;
   std::ranges::sort(names);
   names.erase(std::unique(names.begin(), names.end()), names.end());
-  const auto common_end = std::ranges::mismatch(names.front(), names.back()).in1;
-  const std::string extension(names.front().begin() + std::ssize(prefix), common_end);
+  const std::u32string first = decode_utf8(names.front());
+  const std::u32string last = decode_utf8(names.back());
+  const std::u32string_view common(first.begin(), std::ranges::mismatch(first, last).in1);
+  const std::string extension = encode_utf8(common).substr(prefix.size());
   if (!extension.empty() || names.size() == 1) {
     el_insertstr(editor_, extension.c_str());
     return CC_REFRESH;

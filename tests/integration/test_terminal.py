@@ -66,6 +66,11 @@ def test_completion_knows_built_ins_and_definitions(terminal):
     terminal.type_keys(" dataset-\t", "dataset-ref\n> (list volatility-scale dataset-")
 
 
+def test_completion_lists_names_that_differ_within_a_multibyte_character(terminal):
+    terminal.type_keys("(define greek-α 1) (define greek-β 2) 0\r", "0\n>")
+    terminal.type_keys("greek-\t", "greek-β\n> greek-")
+
+
 def test_interrupt_discards_input_or_stops_the_evaluation(terminal):
     terminal.type_keys("(define x 4) 0\r", "0\n>")
     terminal.type_keys("(unfinished", "(unfinished")
