@@ -2,7 +2,8 @@
 
 #include "base/log.h"
 #include "cli/cluster_launcher.h"
-#include "cli/private_files.h"
+#include "cli/cluster_secret.h"
+#include "cli/host_environment.h"
 #include "cli/router_process.h"
 #include "cli/shared_options.h"
 #include "cli/termination_watcher.h"

@@ -5,8 +5,8 @@
 
 #include "base/log.h"
 #include "cli/cluster_launcher.h"
+#include "cli/cluster_secret.h"
 #include "cli/commands.h"
-#include "cli/private_files.h"
 #include "cli/router_process.h"
 #include "cli/shared_options.h"
 

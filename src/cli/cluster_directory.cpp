@@ -5,6 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "cli/host_environment.h"
 #include "cli/private_files.h"
 #include "net/socket.h"
 

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/child_process.h"
+#include "cli/host_environment.h"
 #include "cli/private_files.h"
 #include "cli/router_process.h"
 #include "net/node_id.h"
@@ -158,16 +159,6 @@ fs::path create_temporary_directory() {
 }
 
 }  // namespace
-
-std::string get_host_name() {
-  char name[HOST_NAME_MAX + 1] = {};
-  ::gethostname(name, HOST_NAME_MAX);
-  return name[0] != '\0' ? name : "localhost";
-}
-
-std::string get_default_advertised_host(const std::string& listen_host) {
-  return listen_host == "0.0.0.0" || listen_host == "::" ? get_host_name() : listen_host;
-}
 
 std::vector<pid_t> start_cluster(const ClusterDirectory& directory,
                                  ClusterConfiguration configuration, ByteView secret) {

@@ -13,11 +13,6 @@ namespace alate {
 /// The start-up report of a node that has joined. Any other report is an error message.
 inline constexpr const char* kJoinedReport = "joined";
 
-std::string get_host_name();
-
-/// The host for peers to dial: `listen_host`, or the host name if that is a wildcard.
-std::string get_default_advertised_host(const std::string& listen_host);
-
 /// Fills in the defaults, starts the router and the nodes, and returns the nodes' pids once every
 /// node lists all of them. After a failure it stops what it started, and throws.
 std::vector<pid_t> start_cluster(const ClusterDirectory& directory,

@@ -1,13 +1,10 @@
 #include "cli/private_files.h"
 
 #include <fcntl.h>
-#include <pwd.h>
 #include <sys/stat.h>
 
 #include <system_error>
 
-#include "base/check.h"
-#include "base/content_hash.h"
 #include "base/log.h"
 
 namespace alate {
@@ -15,33 +12,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMinSecretSize = 16;
 constexpr size_t kMaxFileSize = size_t{1} << 20;
 
 [[noreturn]] void throw_file_error(const std::string& action, const fs::path& path) {
   throw std::system_error(errno, std::generic_category(), "cannot " + action + " " + path.string());
-}
-
-void generate_secret_file(const fs::path& path) {
-  create_private_directory(path.parent_path());
-  ContentHash random_bytes;
-  ALATE_CHECK(::getentropy(random_bytes.data(), random_bytes.size()) == 0);
-  const fs::path temporary_path = path.string() + "." + std::to_string(::getpid());
-  write_private_file(temporary_path, format_hex(random_bytes) + "\n");
-  // link() does not replace a file, so concurrent first uses agree on one secret.
-  if (::link(temporary_path.c_str(), path.c_str()) != 0 && errno != EEXIST) {
-    throw_file_error("create", path);
-  }
-  fs::remove(temporary_path);
-}
-
-fs::path locate_secret_file(const std::string& path) {
-  if (!path.empty()) return path;
-  const char* const variable = std::getenv("ALATE_SECRET_FILE");
-  if (variable != nullptr && *variable != '\0') return variable;
-  fs::path default_path = get_user_directory("XDG_CONFIG_HOME", ".config") / "secret";
-  if (!fs::exists(default_path)) generate_secret_file(default_path);
-  return default_path;
 }
 
 }  // namespace
@@ -72,49 +46,22 @@ Bytes read_private_file(const fs::path& path) {
   return content;
 }
 
+void publish_private_file(const fs::path& path, ByteView content) {
+  const fs::path temporary_path = path.string() + "." + std::to_string(::getpid());
+  write_private_file(temporary_path, content);
+  // Unlike rename(), link() does not replace a file.
+  if (::link(temporary_path.c_str(), path.c_str()) != 0 && errno != EEXIST) {
+    throw_file_error("create", path);
+  }
+  fs::remove(temporary_path);
+}
+
 void write_private_file(const fs::path& path, ByteView content) {
   ::unlink(path.c_str());  // An existing file would keep its mode.
   const FileDescriptor file = open_private_file(path, O_WRONLY | O_CREAT | O_EXCL);
   if (::write(file.get(), content.data(), content.size()) != std::ssize(content)) {
     throw_file_error("write", path);
   }
-}
-
-fs::path get_user_directory(const char* variable, const char* default_parent) {
-  const char* const parent = std::getenv(variable);
-  if (parent != nullptr && *parent == '/') return fs::path(parent) / "alate";
-  const char* home = std::getenv("HOME");
-  if (home == nullptr) {
-    const passwd* const account = ::getpwuid(::getuid());
-    if (account == nullptr) throw std::runtime_error("the variable HOME is not set");
-    home = account->pw_dir;
-  }
-  return fs::path(home) / default_parent / "alate";
-}
-
-std::string get_login_name() {
-  const passwd* const account = ::getpwuid(::getuid());
-  return account != nullptr ? account->pw_name : std::to_string(::getuid());
-}
-
-Bytes load_cluster_secret(const std::string& path) {
-  const fs::path secret_path = locate_secret_file(path);
-  Bytes secret;
-  try {
-    secret = read_private_file(secret_path);
-  } catch (const std::exception& error) {
-    throw std::runtime_error(std::string("cluster secret: ") + error.what());
-  }
-  if (secret.ends_with('\n')) secret.pop_back();
-  if (secret.size() < kMinSecretSize) {
-    throw std::runtime_error("the cluster secret in " + secret_path.string() + " has " +
-                             std::to_string(secret.size()) + " bytes; it needs at least " +
-                             std::to_string(kMinSecretSize));
-  }
-  if ((fs::status(secret_path).permissions() & fs::perms::others_all) != fs::perms::none) {
-    log_warning("secret_file_not_private", {{"path", secret_path.string()}, {"fix", "chmod 600"}});
-  }
-  return secret;
 }
 
 }  // namespace alate

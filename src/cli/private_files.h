@@ -19,13 +19,7 @@ void create_private_directory(const std::filesystem::path& path);
 Bytes read_private_file(const std::filesystem::path& path);
 void write_private_file(const std::filesystem::path& path, ByteView content);
 
-/// Returns `$VARIABLE/alate`, or `~/DEFAULT_PARENT/alate` if the variable is not set.
-std::filesystem::path get_user_directory(const char* variable, const char* default_parent);
-
-std::string get_login_name();
-
-/// Reads the cluster secret from `path`; if that is empty, from $ALATE_SECRET_FILE; and otherwise
-/// from the per-user file, which is generated on first use.
-Bytes load_cluster_secret(const std::string& path);
+/// Atomically creates `path` unless it exists, so concurrent callers all read the same content.
+void publish_private_file(const std::filesystem::path& path, ByteView content);
 
 }  // namespace alate

@@ -1,0 +1,56 @@
+#include "cli/cluster_secret.h"
+
+#include <unistd.h>
+
+#include "base/check.h"
+#include "base/content_hash.h"
+#include "base/log.h"
+#include "cli/host_environment.h"
+#include "cli/private_files.h"
+
+namespace alate {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMinSecretSize = 16;
+
+void generate_secret_file(const fs::path& path) {
+  create_private_directory(path.parent_path());
+  ContentHash random_bytes;
+  ALATE_CHECK(::getentropy(random_bytes.data(), random_bytes.size()) == 0);
+  publish_private_file(path, format_hex(random_bytes) + "\n");
+}
+
+fs::path locate_secret_file(const std::string& path) {
+  if (!path.empty()) return path;
+  const char* const variable = std::getenv("ALATE_SECRET_FILE");
+  if (variable != nullptr && *variable != '\0') return variable;
+  fs::path default_path = get_user_directory("XDG_CONFIG_HOME", ".config") / "secret";
+  if (!fs::exists(default_path)) generate_secret_file(default_path);
+  return default_path;
+}
+
+}  // namespace
+
+Bytes load_cluster_secret(const std::string& path) {
+  const fs::path secret_path = locate_secret_file(path);
+  Bytes secret;
+  try {
+    secret = read_private_file(secret_path);
+  } catch (const std::exception& error) {
+    throw std::runtime_error(std::string("cluster secret: ") + error.what());
+  }
+  if (secret.ends_with('\n')) secret.pop_back();
+  if (secret.size() < kMinSecretSize) {
+    throw std::runtime_error("the cluster secret in " + secret_path.string() + " has " +
+                             std::to_string(secret.size()) + " bytes; it needs at least " +
+                             std::to_string(kMinSecretSize));
+  }
+  if ((fs::status(secret_path).permissions() & fs::perms::others_all) != fs::perms::none) {
+    log_warning("secret_file_not_private", {{"path", secret_path.string()}, {"fix", "chmod 600"}});
+  }
+  return secret;
+}
+
+}  // namespace alate
