@@ -82,6 +82,20 @@ MessagePtr Message::create(const FlatGraph& graph,
   return message;
 }
 
+MessagePtr Message::create_raw(uint8_t kind, ByteView prefix, ByteView suffix) {
+  const Header header(ObjectType::kBytevector, prefix.size() + suffix.size());
+  const size_t word_count = header.get_word_count();
+  void* memory = MessageAllocator::allocate_block(sizeof(Message) + word_count * sizeof(Value));
+  MessagePtr message(new (memory) Message);
+  message->kind = kind;
+  message->root_ = Value{};
+  message->word_count_ = word_count;
+  auto* const words = reinterpret_cast<Value*>(message.get() + 1);
+  words[0] = header.get_word();
+  copy_bytes(suffix, copy_bytes(prefix, reinterpret_cast<char*>(words + 1)));
+  return message;
+}
+
 FlatGraph Message::get_graph() const { return {root_, get_words()}; }
 
 void Message::trace() const {

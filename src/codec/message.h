@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 
+#include "base/bytes.h"
 #include "codec/send_options.h"
 #include "heap/heap.h"
 
@@ -27,6 +28,17 @@ class alignas(16) Message {
   /// `mutable_segments` are those of which the receiver gets a copy-on-write instance.
   static Pointer create(const FlatGraph& graph,
                         std::span<const SegmentInstance* const> mutable_segments);
+
+  /// A message of `kind` that holds `prefix` and `suffix` instead of a value, and is not unpacked.
+  static Pointer create_raw(uint8_t kind, ByteView prefix, ByteView suffix);
+  /// These two are for a result of create_raw, which is one bytevector and a read offset.
+  ByteView get_raw_bytes() const {
+    const char* bytes = reinterpret_cast<const char*>(get_words().data() + 1);
+    return {bytes + root_.get_fixnum(), bytes + Header(get_words()[0]).get_length()};
+  }
+  void keep_last_raw_bytes(size_t size) {
+    root_ = Value::from_fixnum(static_cast<int64_t>(Header(get_words()[0]).get_length() - size));
+  }
 
   /// In bytes, excluding the segments that it refers to.
   size_t get_size() const {

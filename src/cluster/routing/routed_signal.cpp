@@ -10,6 +10,7 @@ enum HeaderFlag : uint8_t {
   kHasFailure = 8,
   kHasDependencies = 16,
   kIsLossSilent = 32,
+  kIsBurst = 64,
 };
 
 }  // namespace
@@ -35,7 +36,7 @@ void SignalHeader::write(HeaderBuffer& buffer, NodeId source, NodeId destination
                         ((target_version | sender_version) != 0 ? kHasVersions : 0) |
                         (signal.failure != SignalFailure::kNone ? kHasFailure : 0) |
                         (has_dependencies ? kHasDependencies : 0) |
-                        (signal.is_loss_silent ? kIsLossSilent : 0);
+                        (signal.is_loss_silent ? kIsLossSilent : 0) | (is_burst ? kIsBurst : 0);
   buffer.write_fixed(signal.kind);
   buffer.write_fixed(flags);
   buffer.write_varint(signal.sender.serial);
@@ -76,6 +77,11 @@ SignalHeader SignalHeader::read(ByteReader& reader, NodeId source, NodeId destin
   }
   header.has_dependencies = (flags & kHasDependencies) != 0;
   signal.is_loss_silent = (flags & kIsLossSilent) != 0;
+  header.is_burst = (flags & kIsBurst) != 0;
+  if (header.is_burst &&
+      (signal.kind != SignalKind::kMessage || header.has_dependencies || reader.is_at_end())) {
+    throw DecodeError("a burst has no messages");
+  }
   if (signal.kind > SignalKind::kMoved || signal.failure > SignalFailure::kNodeDownUnknown) {
     throw DecodeError("signal has an unknown kind or failure");
   }

@@ -74,6 +74,8 @@ struct SignalHeader {
   uint64_t sender_version = 0;
   /// Whether length-prefixed dependencies precede the payload's bytes.
   bool has_dependencies = false;
+  /// Whether the frame has several kMessage payloads, each with a length prefix.
+  bool is_burst = false;
 
   void write(HeaderBuffer& buffer, NodeId source, NodeId destination) const;
   /// Throws DecodeError.

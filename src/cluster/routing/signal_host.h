@@ -10,7 +10,7 @@
 namespace alate {
 
 /// What signal routing needs from the scheduler and the transfer protocol. The simulator
-/// substitutes model processes. Only deliver_signal() may call the router.
+/// substitutes model processes. Only a delivery may call the router.
 class SignalHost {
  public:
   virtual ~SignalHost() = default;
@@ -19,6 +19,11 @@ class SignalHost {
   /// does not exist. Throws DecodeError.
   virtual bool deliver_signal(const RoutedSignal& signal, ByteView bytes,
                               const Dependencies& dependencies) = 0;
+  /// As deliver_signal() for each length-prefixed kMessage in `payloads`. If it returns false, it
+  /// has delivered none, and the router passes them singly.
+  virtual bool deliver_burst(const RoutedSignal& /*signal*/, ByteView /*payloads*/) {
+    return false;
+  }
   /// Starts `signal.target`, with the link or monitor of an is_spawn() kind. Throws DecodeError.
   virtual void spawn_process(const RoutedSignal& signal, ByteView bytes,
                              const Dependencies& dependencies, bool accepts_direct_delivery) = 0;

@@ -90,14 +90,12 @@ void SignalRouter::end_burst(const RoutedSignal& signal, ByteView payloads) {
                                                            needs_lookup(route.node) ||
                                                            find_hold(signal.target) != nullptr) {
     while (!reader.is_at_end()) route_signal(signal, reader.read_bytes());
-  } else {
+  } else if (!payloads.empty()) {
     send_fences(route.node);
     HeaderBuffer header;
-    write_header(header, signal, route, /*has_dependencies=*/false);
-    while (!reader.is_at_end()) {
-      endpoint_.send_frame(route.node, ServiceId::kSignals, header.get_bytes(), Lane::kNormal,
-                           reader.read_bytes());
-    }
+    write_header(header, {.signal = signal, .is_burst = true}, route);
+    endpoint_.send_frame(route.node, ServiceId::kSignals, header.get_bytes(), Lane::kNormal,
+                         payloads);
   }
   burst_targets_.erase(std::ranges::find(burst_targets_, signal.target));
   update_direct_delivery(signal.target);
@@ -194,7 +192,7 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
   }
 
   HeaderBuffer header;
-  write_header(header, signal, route, has_dependencies);
+  write_header(header, {.signal = signal, .has_dependencies = has_dependencies}, route);
   if (!has_dependencies) {
     endpoint_.send_frame(route.node, ServiceId::kSignals, header.get_bytes(), Lane::kNormal, bytes);
     return true;
@@ -206,12 +204,12 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
   return true;
 }
 
-void SignalRouter::write_header(HeaderBuffer& header, const RoutedSignal& signal, Route route,
-                                bool has_dependencies) {
-  const Route sender_route = get_route(signal.sender);
-  const uint64_t sender_version = sender_route.node == self_ ? sender_route.version : 0;
-  SignalHeader{signal, route.version, sender_version, has_dependencies}.write(header, self_,
-                                                                              route.node);
+/// Adds the versions to `header`, and writes it.
+void SignalRouter::write_header(HeaderBuffer& buffer, SignalHeader&& header, Route route) {
+  const Route sender_route = get_route(header.signal.sender);
+  header.sender_version = sender_route.node == self_ ? sender_route.version : 0;
+  header.target_version = route.version;
+  header.write(buffer, self_, route.node);
 }
 
 void SignalRouter::send_fences(NodeId peer) {
@@ -246,6 +244,7 @@ void SignalRouter::handle_frame(NodeId source, ByteView payload) {
                                                   !is_enabled(Safeguard::kRouteVersionCheck));
   const bool must_retry = is_frozen(signal.target) && is_enabled(Safeguard::kFrozenBounce);
   if (is_current && !must_retry) {
+    if (header.is_burst) return accept_burst(signal, source, reader.get_remaining());
     return accept_signal(signal, source, reader.get_remaining(), dependencies);
   }
   if (must_retry) frozen_processes_[signal.target].bounced_nodes.insert(source);
@@ -282,6 +281,13 @@ void SignalRouter::accept_signal(const RoutedSignal& signal, NodeId source, Byte
   }
   if (starts_watch(signal.kind))
     route_signal(make_failure_answer(signal, SignalFailure::kNoProcess));
+}
+
+void SignalRouter::accept_burst(const RoutedSignal& signal, NodeId source, ByteView payloads) {
+  if (host_.deliver_burst(signal, payloads)) return;
+  for (ByteReader reader(payloads); !reader.is_at_end();) {
+    accept_signal(signal, source, reader.read_bytes(), {});
+  }
 }
 
 void SignalRouter::apply_spawn(const RoutedSignal& signal, NodeId source, ByteView bytes,

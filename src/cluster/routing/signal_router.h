@@ -170,11 +170,11 @@ class SignalRouter final : public Service {
                     const Dependencies& dependencies = {});
   bool transmit_signal(const RoutedSignal& signal, Route route, ByteView bytes,
                        const Dependencies& dependencies);
-  void write_header(HeaderBuffer& header, const RoutedSignal& signal, Route route,
-                    bool has_dependencies);
+  void write_header(HeaderBuffer& buffer, SignalHeader&& header, Route route);
   void send_fences(NodeId peer);
   void accept_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
                      const Dependencies& dependencies);
+  void accept_burst(const RoutedSignal& signal, NodeId source, ByteView payloads);
   void apply_spawn(const RoutedSignal& signal, NodeId source, ByteView bytes,
                    const Dependencies& dependencies);
   void accept_link(const RoutedSignal& link);

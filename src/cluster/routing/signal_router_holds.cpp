@@ -165,18 +165,21 @@ void SignalRouter::handle_bounce(NodeId source, uint64_t frame_offset, Route rou
     held.payload.dependencies = *static_cast<const Dependencies*>(frame->attachment.get());
   }
   if (!is_enabled(Safeguard::kDependencyRetention)) held.payload.dependencies = {};
-  held.payload.bytes = reader.get_remaining();
 
   const GlobalId pid = header.signal.target;
   if (starts_watch(header.signal.kind)) watches_.remove_watch(header.signal);
   Hold& hold = get_hold(pid);
-  hold.bounced.push_back(std::move(held));
+  const bool starts_round = hold.bounced.empty();
+  do {
+    hold.bounced.emplace_back(held).payload.bytes =
+        header.is_burst ? reader.read_bytes() : reader.get_remaining();
+  } while (header.is_burst && !reader.is_at_end());
   if (route.version == header.target_version) hold.frozen_version = route.version;
   settle_route(pid, source);
   update_route(pid, route);
 
   constexpr int kBounceCountBeforePin = 3;
-  if (hold.bounced.size() == 1 && ++routes_.get_entry(pid).bounce_count == kBounceCountBeforePin) {
+  if (starts_round && ++routes_.get_entry(pid).bounce_count == kBounceCountBeforePin) {
     routes_.get_entry(pid).bounce_count = 0;
     listener_->request_pin(pid);
   }

@@ -4,13 +4,9 @@
 
 #include "bytecode/named_procedure.h"
 #include "codec/wire/code_blob.h"
-#include "codec/wire/object_validation.h"
+#include "codec/wire/leaf_encoding.h"
 #include "codec/wire/segment_blob.h"
 #include "objects/bound_object.h"
-#include "value/identity.h"
-#include "value/record_type.h"
-#include "value/symbol.h"
-#include "value/utf8.h"
 
 namespace alate {
 namespace {
@@ -20,24 +16,6 @@ const auto& read_element(ByteReader& reader, const Table& table) {
   const uint64_t index = reader.read_varint();
   if (index >= table.size()) throw DecodeError("an index in a value is out of range");
   return table[index];
-}
-
-/// As intern_symbol, but without a lock for a name that this thread has read recently.
-Value intern_recent_symbol(ByteView key) {
-  struct Entry {
-    const Symbol* symbol;
-    uint32_t mark;
-  };
-  thread_local std::array<Entry, 256> cache{};
-  if (key.empty()) return intern_symbol(key);
-  const uint8_t index = key.front() * 31 + key[key.size() / 2] * 7 + key.back() * 3 + key.size();
-  Entry& entry = cache[index];
-  const uint32_t mark = NodeObject::get_current_mark();
-  if (entry.mark != mark || entry.symbol->get_key() != key) {
-    entry = {&Symbol::intern(key), mark};
-    entry.symbol->mark();  // The entry is valid for the whole cycle.
-  }
-  return entry.symbol->get_value();
 }
 
 }  // namespace
@@ -92,7 +70,7 @@ void GraphReader::allocate_words(size_t word_count) {
     } else if (const Header header(*object); header.has_slots()) {
       for (Value& slot : std::span(object + 1, header.get_length())) slot = read_value();
     } else {
-      read_raw_contents(object);
+      read_raw_contents(reader_, object);
     }
     index += get_object_word_count(*object);
   }
@@ -104,10 +82,8 @@ void GraphReader::allocate_words(size_t word_count) {
 }
 
 Value GraphReader::read_new_object() {
-  const auto type = static_cast<ObjectType>(reader_.read_byte());
-  const uint64_t signed_length = reader_.read_varint();
-  const Header header(Header(type, std::min<uint64_t>(signed_length / 2, Header::kMaxLength))
-                          .add_flags(signed_length % 2 == 0 ? 0 : Header::kNegativeFlag));
+  const Header header = read_object_header(reader_);
+  const ObjectType type = header.get_type();
   const size_t index = introduced_word_count_;
   check_header(header, words_.size() - index);
   needs_content_check_ |= type != ObjectType::kString && has_constrained_contents(type);
@@ -116,45 +92,11 @@ Value GraphReader::read_new_object() {
   return introduce_object(header.get_word_count(), get_pointer_tag(header.get_word()));
 }
 
-void GraphReader::read_raw_contents(Value* object) {
-  const size_t size = Header(*object).get_length();
-  if (size % sizeof(Value) != 0) object[1 + size / sizeof(Value)] = Value{};
-  if (Header(*object).get_type() != ObjectType::kString) {
-    reader_.read_raw(size).copy(reinterpret_cast<char*>(object + 1), size);
-    return;
-  }
-  const std::span characters(reinterpret_cast<char32_t*>(object + 1), size / sizeof(char32_t));
-  if (is_ascii(reader_.get_remaining().substr(0, characters.size()))) {
-    std::ranges::copy(reader_.read_raw(characters.size()), characters.begin());
-    return;
-  }
-  for (char32_t& character : characters) character = check_code_point(reader_.read_varint());
-}
-
 Value GraphReader::read_external_value(Token token) {
-  const auto token_number = static_cast<int64_t>(token);
-  if (token >= Token::kFirstSmallFixnum) {
-    return Value::from_fixnum(token_number - static_cast<int64_t>(Token::kFirstSmallFixnum));
-  }
-  if (token <= Token::kLastConstant) {
-    return Value::from_bits(token_number << 8 | Value::kImmediateTag);
-  }
-  switch (token) {
-    case Token::kFixnum: {
-      const uint64_t zigzag = reader_.read_varint();
-      return Value::from_fixnum(static_cast<int64_t>(zigzag >> 1 ^ -(zigzag & 1)));
-    }
-    case Token::kFloat:
-      return Value::from_bits(reader_.read_fixed<uint64_t>() | 3);
-    case Token::kCharacter:
-      return Value::from_character(check_code_point(reader_.read_varint()));
-    case Token::kRepeat:
-      return read_element(reader_, identities_);
-    case Token::kSymbol:
-      return identities_.emplace_back(intern_recent_symbol(reader_.read_bytes()));
-    default:
-      return identities_.emplace_back(read_identity(token));
-  }
+  if (is_immediate_token(token)) return read_immediate(reader_, token);
+  if (token == Token::kRepeat) return read_element(reader_, identities_);
+  return identities_.emplace_back(token == Token::kSymbol ? read_symbol(reader_)
+                                                          : read_identity(token));
 }
 
 std::vector<Value> GraphReader::read_external_values() {
@@ -166,11 +108,10 @@ std::vector<Value> GraphReader::read_external_values() {
 [[gnu::noinline]] Value GraphReader::read_identity(Token token) {
   switch (token) {
     case Token::kPid:
-      return make_pid({reader_.read_fixed<NodeId>(), reader_.read_varint()});
     case Token::kRef:
-      return make_ref({reader_.read_fixed<NodeId>(), reader_.read_varint()});
+      return read_pid_or_ref(reader_, token);
     case Token::kRecordType:
-      return RecordType::intern_key(reader_.read_bytes()).get_value();
+      return read_record_type(reader_);
     case Token::kNamedProcedure: {
       const ByteView name = reader_.read_bytes();
       if (const std::optional<Value> procedure = find_named_procedure(name)) return *procedure;

@@ -43,7 +43,6 @@ class GraphReader {
   Value read_value();
   Value introduce_object(size_t word_count, uint8_t tag);
   Value read_new_object();
-  void read_raw_contents(Value* object);
   Value read_external_value(Token token);
   Value read_identity(Token token);
   const NodeObject& read_blob_owner(ObjectType type);

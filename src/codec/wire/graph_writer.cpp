@@ -6,23 +6,17 @@
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
 #include "codec/wire/code_blob.h"
+#include "codec/wire/leaf_encoding.h"
 #include "objects/bound_object.h"
 #include "value/error.h"
-#include "value/generated_symbol.h"
-#include "value/identity.h"
-#include "value/record_type.h"
-#include "value/symbol.h"
 
 namespace alate {
 
 inline void GraphWriter::introduce_next_object() {
   const Value first_word = words_[introduced_word_count_];
   introduced_word_count_ += get_object_word_count(first_word);
-  if (!first_word.is_header()) return write_token(Token::kNewPair);
-  const Header header(first_word);
-  write_token(Token::kNewObject);
-  writer_.write_byte(static_cast<uint8_t>(header.get_type()));
-  writer_.write_varint(2 * header.get_length() + header.has_flag(Header::kNegativeFlag));
+  if (!first_word.is_header()) return write_token(writer_, Token::kNewPair);
+  write_object_header(writer_, Header(first_word));
 }
 
 inline void GraphWriter::write_value(Value value) {
@@ -30,7 +24,7 @@ inline void GraphWriter::write_value(Value value) {
   if (!value.is_pointer() || index >= words_.size()) return write_leaf(value);
   if (index == introduced_word_count_) return introduce_next_object();
   ALATE_CHECK(index < introduced_word_count_);
-  write_token(Token::kBackReference);
+  write_token(writer_, Token::kBackReference);
   writer_.write_varint(index / 2);
 }
 
@@ -59,40 +53,14 @@ void GraphWriter::write_segment(std::span<const Value> words) {
     } else if (const Header header(*object); header.has_slots()) {
       for (const Value slot : std::span(object + 1, header.get_length())) write_value(slot);
     } else {
-      write_raw_contents(object);
+      write_raw_contents(writer_, object);
     }
-  }
-}
-
-void GraphWriter::write_raw_contents(const Value* object) {
-  const Value value = Value::from_address(object, Value::kObjectTag);
-  if (StringRef::matches(value)) {
-    for (const char32_t character : StringRef(value).get_elements())
-      writer_.write_varint(character);
-  } else {
-    writer_.write_raw({reinterpret_cast<const char*>(object + 1), Header(*object).get_length()});
   }
 }
 
 void GraphWriter::write_leaf(Value value) {
-  if (value.is_fixnum()) {
-    const int64_t number = value.get_fixnum();
-    if (number >= 0 && number < kSmallFixnumCount) {
-      return writer_.write_byte(static_cast<uint8_t>(Token::kFirstSmallFixnum) + number);
-    }
-    write_token(Token::kFixnum);
-    writer_.write_varint(static_cast<uint64_t>(number) << 1 ^ static_cast<uint64_t>(number >> 63));
-  } else if (value.is_immediate_float()) {
-    write_token(Token::kFloat);
-    writer_.write_fixed(value);
-  } else if (value.is_pointer() || value.is_pid() || value.is_ref()) {
-    write_identity(value);
-  } else if (value.is_character()) {
-    write_token(Token::kCharacter);
-    writer_.write_varint(value.get_character());
-  } else {
-    writer_.write_byte(value.get_bits() >> 8);
-  }
+  if (value.is_pointer() || value.is_pid() || value.is_ref()) return write_identity(value);
+  write_immediate(writer_, value);
 }
 
 void GraphWriter::write_external_values(std::span<const Value> values) {
@@ -108,39 +76,36 @@ void GraphWriter::write_external_value(Value value) {
 
 [[gnu::noinline]] void GraphWriter::write_identity(Value value) {
   if (const auto [number, is_new] = identities_.assign_number(value); !is_new) {
-    write_token(Token::kRepeat);
+    write_token(writer_, Token::kRepeat);
     writer_.write_varint(number);
   } else if (is_symbol(value)) {
-    write_token(Token::kSymbol);
+    write_token(writer_, Token::kSymbol);
     writer_.write_bytes(export_symbol_key(Symbol::from_value(value)));
   } else if (value.is_pointer()) {
     write_shared_pointer(value);
   } else {
-    const GlobalId id = get_global_id(value);
-    write_token(value.is_pid() ? Token::kPid : Token::kRef);
-    writer_.write_fixed(id.node);
-    writer_.write_varint(id.serial);
+    write_pid_or_ref(writer_, value);
   }
 }
 
 [[gnu::noinline]] void GraphWriter::write_shared_pointer(Value pointer) {
   const NodeObject& owner = find_owner(pointer);
   if (is_shared_closure(pointer)) {
-    write_token(Token::kSharedClosure);
+    write_token(writer_, Token::kSharedClosure);
     write_blob_index(ClosureRef(pointer).get_code());
   } else if (owner.get_type() == ObjectType::kSegment) {
     write_segment_object(static_cast<const SegmentInstance&>(owner), pointer);
   } else if (owner.get_type() == ObjectType::kNamedProcedure) {
-    write_token(Token::kNamedProcedure);
+    write_token(writer_, Token::kNamedProcedure);
     writer_.write_bytes(static_cast<const NamedProcedure&>(owner).get_name());
   } else if (Code::matches(pointer)) {
-    write_token(Token::kCode);
+    write_token(writer_, Token::kCode);
     write_blob_index(owner);
   } else if (RecordType::matches(pointer)) {
-    write_token(Token::kRecordType);
+    write_token(writer_, Token::kRecordType);
     writer_.write_bytes(RecordType::from_value(pointer).get_key());
   } else if (BoundObject::matches(pointer)) {
-    write_token(Token::kBoundObject);
+    write_token(writer_, Token::kBoundObject);
     writer_.write_varint(dependencies_.references.size());
     dependencies_.references.push_back(BoundObject::from_value(pointer).get_reference());
   } else {
@@ -151,7 +116,7 @@ void GraphWriter::write_external_value(Value value) {
 
 void GraphWriter::write_segment_object(const SegmentInstance& segment, Value pointer) {
   const auto [number, is_new] = segments_.assign_number(segment.get_value());
-  write_token(Token::kSegmentObject);
+  write_token(writer_, Token::kSegmentObject);
   writer_.write_varint(number);
   if (is_new) {
     write_blob_index(segment.get_primary());

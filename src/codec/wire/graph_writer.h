@@ -30,12 +30,10 @@ class GraphWriter {
   void write_external_values(std::span<const Value> values);
 
  private:
-  void write_token(Token token) { writer_.write_byte(static_cast<uint8_t>(token)); }
   void write_objects();
   void write_value(Value value);
   void write_leaf(Value value);
   void introduce_next_object();
-  void write_raw_contents(const Value* object);
   void write_identity(Value value);
   void write_shared_pointer(Value pointer);
   void write_segment_object(const SegmentInstance& segment, Value pointer);

@@ -8,6 +8,7 @@
 #include "codec/wire/graph_reader.h"
 #include "codec/wire/graph_writer.h"
 #include "codec/wire/node_blob.h"
+#include "codec/wire/small_value.h"
 #include "objects/bound_object.h"
 
 namespace alate {
@@ -58,9 +59,15 @@ ByteView resolve_encoding(ByteView bytes, const Dependencies& dependencies) {
   return get_bytes(BytevectorRef(object));
 }
 
-}  // namespace
+[[gnu::noinline]] MessagePtr decode_graph(ByteView bytes, const Dependencies& dependencies) {
+  ByteReader input(resolve_encoding(bytes, dependencies));
+  GraphReader reader(input, dependencies, SegmentKind::kCopyOnWrite);
+  const FlatGraph graph = reader.read_graph();
+  return Message::create(graph, reader.get_mutable_segments());
+}
 
-Dependencies encode_value(Heap& heap, Value value, Bytes& output, SendOptions options) {
+[[gnu::noinline]] Dependencies encode_graph(Heap& heap, Value value, Bytes& output,
+                                            SendOptions options) {
   const size_t start_offset = output.size();
   Dependencies dependencies;
   GraphCopy copy(make_send_policy(options));
@@ -84,6 +91,16 @@ Dependencies encode_value(Heap& heap, Value value, Bytes& output, SendOptions op
   return dependencies;
 }
 
+}  // namespace
+
+Dependencies encode_value(Heap& heap, Value value, Bytes& output, SendOptions options) {
+  char buffer[kSmallEncodingCapacity];
+  const size_t size = options.keeps_read_only ? 0 : try_encode_small_value(value, buffer);
+  if (size == 0) return encode_graph(heap, value, output, options);
+  output.append(buffer, size);
+  return {};
+}
+
 Payload encode_value(Heap& heap, Value value, SendOptions options) {
   Payload payload;
   payload.dependencies = encode_value(heap, value, payload.bytes, options);
@@ -97,10 +114,23 @@ Payload encode_frozen(Value frozen) {
 }
 
 MessagePtr decode_to_message(ByteView bytes, const Dependencies& dependencies) {
-  ByteReader input(resolve_encoding(bytes, dependencies));
-  GraphReader reader(input, dependencies, SegmentKind::kCopyOnWrite);
-  const FlatGraph graph = reader.read_graph();
-  return Message::create(graph, reader.get_mutable_segments());
+  const size_t word_count = peek_small_word_count(bytes);
+  if (word_count <= kMaxSmallWordCount && dependencies.is_empty()) {
+    alignas(16) Value words[kMaxSmallWordCount];
+    const Value root = try_decode_small_value(bytes, {words, word_count}, nullptr);
+    if (root != kSignal) return Message::create({root, {words, word_count}}, {});
+  }
+  return decode_graph(bytes, dependencies);
+}
+
+Value decode_value(Heap& heap, ByteView bytes) {
+  if (const size_t word_count = peek_small_word_count(bytes); word_count <= kMaxSmallWordCount) {
+    // After a failure the words are unreachable, and the nursery is never scanned linearly.
+    Value* const words = heap.allocate_words(word_count);
+    const Value root = try_decode_small_value(bytes, {words, word_count}, words);
+    if (root != kSignal) return root;
+  }
+  return unpack_message(heap, *decode_graph(bytes, {}));
 }
 
 Value decode_value(Heap& heap, const Payload& payload) {

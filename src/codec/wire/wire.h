@@ -28,6 +28,8 @@ inline MessagePtr decode_to_message(const Payload& payload) {
   return decode_to_message(payload.bytes, payload.dependencies);
 }
 Value decode_value(Heap& heap, const Payload& payload);
+/// For `bytes` that have no dependencies.
+Value decode_value(Heap& heap, ByteView bytes);
 
 /// Decodes any payload to a shared pointer or non-pointer. Whatever would be mutable is put in a
 /// read-only segment, as by freeze_value. For a result of encode_frozen it takes constant time.

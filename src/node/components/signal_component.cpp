@@ -2,6 +2,8 @@
 
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
+#include "codec/wire/encoded_messages.h"
+#include "codec/wire/small_value.h"
 #include "codec/wire/wire.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/task_component.h"
@@ -28,24 +30,41 @@ Bytes& get_encoding_buffer() {
 }
 
 /// Consecutive plain messages from the running process to one target. From the third on, a worker
-/// collects them here and takes the node's lock once for all, while Worker::has_buffered_signals.
+/// collects them here, while Worker::has_buffered_signals, and sends them as one frame.
 struct MessageBurst {
-  static constexpr size_t kMaxSize = 4 << 10;
+  static constexpr size_t kCapacity = 8 << 10;
 
   bool is_continued_by(const Signal& next) const {
     return next.kind == SignalKind::kMessage && next.target == signal.target &&
            next.sender == signal.sender && next.is_loss_silent == signal.is_loss_silent;
   }
 
-  Signal signal{.sender = kFalse, .target = kFalse};
+  bool try_append(ByteView encoding) {
+    if (size + kMaxVarintSize + encoding.size() > kCapacity) return false;
+    UncheckedWriter writer(payloads + size);
+    writer.write_bytes(encoding);
+    size = writer.get_cursor() - payloads;
+    return true;
+  }
+
+  /// Encodes `value` in place, if it is small enough for a length prefix of one byte.
+  bool try_append_short_value(Value value) {
+    if (kCapacity - size <= 0x80) return false;
+    const size_t encoded_size = try_encode_small_value(value, {payloads + size + 1, 0x7F});
+    if (encoded_size == 0) return has_short_values = false;
+    payloads[size] = static_cast<char>(encoded_size);
+    size += 1 + encoded_size;
+    return true;
+  }
+
+  Signal signal{.failed_node = {}};
   uint64_t activation = 0;
-  Bytes payloads;
+  bool has_short_values = false;  ///< The burst has begun, and no value has been too long so far.
+  size_t size = 0;
+  char payloads[kCapacity] = {};
 };
 
-MessageBurst& get_message_burst() {
-  thread_local MessageBurst burst;
-  return burst;
-}
+thread_local constinit MessageBurst burst;
 
 SendStatus convert_to_send_status(SendResult result) {
   if (result.status == SendResult::kSent) return SendStatus::kSent;
@@ -77,21 +96,31 @@ SignalComponent::SignalComponent(Node& node)
 }
 
 SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
+  if (burst.has_short_values && burst.is_continued_by(signal) &&
+      burst.try_append_short_value(payload)) {
+    return SendStatus::kSent;
+  }
+  return encode_and_send(signal, payload);
+}
+
+[[gnu::noinline]] SendStatus SignalComponent::encode_and_send(const Signal& signal, Value payload) {
   // No bytes stand for #f. The signals that a delivery sends have no other payload, so they leave
   // the buffer of the signal being delivered alone, and need no heap.
-  ByteView bytes;
-  Dependencies dependencies;
-  if (!payload.is_false()) {
-    Bytes& buffer = get_encoding_buffer();
-    dependencies = encode_value(Worker::get_current().get_heap(), payload, buffer);
-    bytes = buffer;
+  if (payload.is_false()) return send_encoded_signal(signal, {}, {});
+  char encoding[kSmallEncodingCapacity];
+  if (const size_t size = try_encode_small_value(payload, encoding); size != 0) {
+    return send_encoded_signal(signal, {encoding, size}, {});
   }
+  Bytes& buffer = get_encoding_buffer();
+  const Dependencies dependencies = encode_value(Worker::get_current().get_heap(), payload, buffer);
+  return send_encoded_signal(signal, buffer, dependencies);
+}
+
+SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView bytes,
+                                                const Dependencies& dependencies) {
   Worker* worker = Worker::find_current();
-  MessageBurst& burst = get_message_burst();
   const bool is_repeated = burst.is_continued_by(signal) && dependencies.is_empty();
-  if (is_repeated && worker->has_buffered_signals &&
-      burst.payloads.size() + bytes.size() <= MessageBurst::kMaxSize) {
-    ByteWriter(burst.payloads).write_bytes(bytes);
+  if (is_repeated && worker->has_buffered_signals && burst.try_append(bytes)) {
     return SendStatus::kSent;
   }
 
@@ -105,7 +134,7 @@ SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
   const uint64_t activation = worker->get_activation_count();
   if (std::exchange(burst.activation, activation) == activation && is_repeated) {
     router_.begin_burst(routed.target);
-    worker->has_buffered_signals = true;
+    worker->has_buffered_signals = burst.has_short_values = true;
   }
   return status;
 }
@@ -113,10 +142,10 @@ SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
 void SignalComponent::flush_signals() {
   Worker* worker = Worker::find_current();
   if (worker == nullptr || !std::exchange(worker->has_buffered_signals, false)) return;
-  MessageBurst& burst = get_message_burst();
+  burst.has_short_values = false;
   const std::lock_guard lock(event_loop_);
-  router_.end_burst(convert_to_routed_signal(burst.signal), burst.payloads);
-  burst.payloads.clear();
+  router_.end_burst(convert_to_routed_signal(burst.signal),
+                    {burst.payloads, std::exchange(burst.size, 0)});
 }
 
 RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Value parent,
@@ -195,7 +224,9 @@ void SignalComponent::handle_process_exit(Value pid) {
 bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
                                      const Dependencies& dependencies) {
   MessagePtr message;
-  if (!bytes.empty()) {
+  if (signal.kind <= SignalKind::kCall && dependencies.is_empty()) {
+    message = wrap_encoded_value(bytes);
+  } else if (!bytes.empty()) {
     message = signal.kind == SignalKind::kResult
                   ? make_message(intern_node_name(ByteReader(bytes).read_fixed<NodeId>()))
                   : decode_to_message(bytes, dependencies);
@@ -203,6 +234,11 @@ bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
   // The router freezes a process before the scheduler does, so kRetry does not occur.
   return scheduler_.deliver_signal(convert_to_local_signal(signal), std::move(message)) ==
          DeliveryStatus::kDelivered;
+}
+
+bool SignalComponent::deliver_burst(const RoutedSignal& signal, ByteView payloads) {
+  return scheduler_.deliver_signal(convert_to_local_signal(signal),
+                                   wrap_encoded_values(payloads)) == DeliveryStatus::kDelivered;
 }
 
 void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,

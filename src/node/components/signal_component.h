@@ -38,6 +38,7 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
 
   bool deliver_signal(const RoutedSignal& signal, ByteView bytes,
                       const Dependencies& dependencies) override;
+  bool deliver_burst(const RoutedSignal& signal, ByteView payloads) override;
   void spawn_process(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies,
                      bool accepts_direct_delivery) override;
   bool has_process(GlobalId pid) override;
@@ -51,6 +52,9 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   Dependencies decode_dependencies(NodeId source, ByteView bytes) override;
 
  private:
+  SendStatus encode_and_send(const Signal& signal, Value payload);
+  SendStatus send_encoded_signal(const Signal& signal, ByteView bytes,
+                                 const Dependencies& dependencies);
   OwnerPtr intern_owner(ByteView encoded_owner);
 
   Node& node_;

@@ -1,5 +1,7 @@
 #include "process/messaging/mailbox.h"
 
+#include "codec/wire/encoded_messages.h"
+
 namespace alate {
 
 void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last) {
@@ -11,7 +13,14 @@ void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last) {
   push_message(std::move(last));
 }
 
-Value Mailbox::unpack_list(Heap& heap) {
+Value Mailbox::unpack_special(Heap& heap) {
+  if (taken_->kind == kListPrefix) return unpack_list(heap);
+  const ByteView encoding = take_encoded_value(*taken_);
+  const MessagePtr exhausted = taken_->get_raw_bytes().empty() ? pop_taken() : nullptr;
+  return decode_received_value(heap, encoding);
+}
+
+[[gnu::noinline]] Value Mailbox::unpack_list(Heap& heap) {
   std::vector<Value> elements;
   while (taken_->kind == kListPrefix) elements.push_back(unpack_message(heap, *pop_taken()));
   elements.push_back(unpack_message(heap, *pop_taken()));
@@ -19,8 +28,9 @@ Value Mailbox::unpack_list(Heap& heap) {
 }
 
 Value Mailbox::append_entry(Heap& heap) {
-  const size_t byte_count = taken_->get_size();
+  const Value* const first_word = heap.registers.top;
   const Value entry = heap.make_pair(unpack_taken(heap), kNull);
+  const size_t byte_count = sizeof(Message) + (entry.get_address() - first_word) * sizeof(Value);
   heap.store_cdr(last_entry_, entry);
   set_examined_bytes(get_examined_bytes() + byte_count);
   ++examined_count_;
@@ -51,7 +61,10 @@ void Mailbox::unlink_entry(Heap& heap, Value previous, Value entry) {
 size_t Mailbox::count_messages() const {
   size_t count = 0;
   for (Value entry = first_entry_; entry.is_pair(); entry = get_cdr(entry)) ++count;
-  visit_taken([&](const Message& message) { count += message.kind != kListPrefix; });
+  visit_taken([&](const Message& message) {
+    count += message.kind == kEncodedMessagesKind ? count_encoded_values(message)
+                                                  : message.kind != kListPrefix;
+  });
   return count;
 }
 

@@ -61,7 +61,7 @@ class Mailbox {
   size_t get_taken_bytes() const { return taken_bytes_; }
   /// Removes the oldest taken message and returns its value.
   Value unpack_taken(Heap& heap) {
-    return taken_->kind == kListPrefix ? unpack_list(heap) : unpack_message(heap, *pop_taken());
+    return taken_->kind != 0 ? unpack_special(heap) : unpack_message(heap, *pop_taken());
   }
 
   /// The entry after `previous`, or () if there is none. Starts again from the first entry if
@@ -114,6 +114,7 @@ class Mailbox {
   void set_examined_bytes(size_t byte_count) {
     examined_units_.store(byte_count / alignof(Message), std::memory_order_relaxed);
   }
+  Value unpack_special(Heap& heap);
   Value unpack_list(Heap& heap);
   Value append_entry(Heap& heap);
   void unlink_entry(Heap& heap, Value previous, Value entry);

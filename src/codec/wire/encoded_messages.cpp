@@ -1,0 +1,35 @@
+#include "codec/wire/encoded_messages.h"
+
+#include "codec/wire/wire.h"
+#include "value/error.h"
+
+namespace alate {
+
+MessagePtr wrap_encoded_value(ByteView encoding) {
+  char prefix[kMaxVarintSize];
+  UncheckedWriter writer(prefix);
+  writer.write_varint(encoding.size());
+  return Message::create_raw(kEncodedMessagesKind, {prefix, writer.get_cursor()}, encoding);
+}
+
+MessagePtr wrap_encoded_values(ByteView encodings) {
+  for (ByteReader reader(encodings); !reader.is_at_end();) reader.read_bytes();
+  return Message::create_raw(kEncodedMessagesKind, {}, encodings);
+}
+
+size_t count_encoded_values(const Message& message) {
+  size_t count = 0;
+  for (ByteReader reader(message.get_raw_bytes()); !reader.is_at_end(); ++count)
+    reader.read_bytes();
+  return count;
+}
+
+Value decode_received_value(Heap& heap, ByteView encoding) {
+  try {
+    return encoding.empty() ? kFalse : decode_value(heap, encoding);
+  } catch (const DecodeError& error) {
+    throw SchemeError(std::string("cannot decode a message from another node: ") + error.what());
+  }
+}
+
+}  // namespace alate
