@@ -21,7 +21,7 @@
                   (%set-parameters! (cons (cons* '%command-line path arguments) (%get-parameters)))
                   (%run-program (%compile-file path #f files))))))
 
-;; Returns the names of all jobs, finished ones included.
+;; Returns the names of all jobs, finished ones included until they are dropped.
 (define (jobs)
   (%read-names (%list-job-names)))
 

@@ -35,8 +35,10 @@ using BlobPtr = boost::intrusive_ptr<const Blob>;
 struct Dependencies {
   std::vector<BlobPtr> blobs;
   std::vector<BoundReference> references;
+  /// This node had no memory for one of the blobs, so the bytes cannot be decoded or forwarded.
+  bool is_refused = false;
 
-  bool is_empty() const { return blobs.empty() && references.empty(); }
+  bool is_empty() const { return blobs.empty() && references.empty() && !is_refused; }
 };
 
 /// An encoded value. It is independent of any destination or channel, so it may be kept, sent to
@@ -55,6 +57,7 @@ struct BlobManifest {
   uint64_t body_size = 0;
   std::vector<ContentHash> chunk_hashes;  ///< One per kChunkSize bytes of the body.
 
+  uint64_t get_size() const { return head.size() + body_size; }
   size_t get_chunk_size(size_t chunk_index) const;
   ContentHash compute_hash() const;
   void write(ByteWriter& writer) const;
@@ -72,6 +75,11 @@ class Blob : public Retainable {
   virtual Dependencies get_dependencies() const = 0;
   /// Appends one chunk of the body to `output`.
   virtual void read_chunk(size_t chunk_index, Bytes& output) const = 0;
+  /// The memory that it occupies, without its dependencies. Constant.
+  virtual int64_t get_memory_size() const { return get_manifest().get_size(); }
+  /// While the calls with true outnumber those with false, a StorageQuota is charged for the blob
+  /// and no process is. Needs the node's lock.
+  virtual void set_stored(bool /*is_stored*/) const {}
 
  protected:
   ~Blob() = default;

@@ -22,6 +22,7 @@ Code::Code(CodeDefinition definition, std::vector<uint64_t> liveness)
   needs_environment_ = !definition_.global_names.empty() ||
                        std::ranges::any_of(definition_.children, &Code::needs_environment);
   total_code_bytes += get_size();
+  count_external_allocation(get_size());
   Code::trace();
 }
 

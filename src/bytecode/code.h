@@ -64,6 +64,8 @@ class Code final : public TypedNodeObject<Code, ObjectType::kCode> {
 
   ~Code() override;
   void trace() const override;
+  /// Its blob and its native entries are about as large as the code itself.
+  size_t get_memory_size() const override { return 2 * get_size(); }
   std::string describe() const override { return "code"; }
 
   const CodeDefinition& get_definition() const { return definition_; }

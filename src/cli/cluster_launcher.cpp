@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/machine_memory.h"
 #include "cli/child_process.h"
 #include "cli/host_environment.h"
 #include "cli/private_files.h"
@@ -92,7 +93,7 @@ class NodeLauncher {
 };
 
 uint64_t get_default_node_memory(int node_count) {
-  const uint64_t total_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  const uint64_t total_bytes = read_machine_memory().total_bytes;
   const uint64_t share_bytes = kMemoryOvercommitFactor * total_bytes / node_count;
   return std::min(std::max(share_bytes, kMinDefaultMemoryBytes), total_bytes / 2);
 }

@@ -2,7 +2,6 @@
 
 #include "codec/flatten.h"
 #include "codec/message_allocator.h"
-#include "codec/segments/segment_memory.h"
 #include "codec/segments/segment_rebinding.h"
 
 namespace alate {
@@ -16,7 +15,6 @@ namespace {
   use.is_freshly_collected = false;
   SegmentRebinding rebinding;
   for (const SegmentInstance* segment : segments) {
-    if (use.held_segments.contains(segment)) check_segment_memory();
     const SegmentInstance& instance = segment->obtain_instance(
         SegmentKind::kCopyOnWrite,
         [&](const SegmentInstance& candidate) { return use.held_segments.contains(&candidate); });

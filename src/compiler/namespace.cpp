@@ -91,10 +91,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   const VectorRef thunks =
       link_forms(heap, bindings, arena, expand_with_dependents(context, bindings));
   environment_scopes_[key] = scope;
-  if (count_names() > old_name_count) {
-    retained_bytes_ += arena.get_allocated_bytes();
-    count_external_allocation(arena.get_allocated_bytes());
-  }
+  if (count_names() > old_name_count) retained_bytes_ += arena.get_allocated_bytes();
   heap.charge_fuel(arena.get_allocated_bytes());
   const bool must_replay = context.has_changed_syntax() || count_hidden_state() != old_hidden_count;
   return {thunks, must_replay ? std::optional(first_index) : std::nullopt};

@@ -32,6 +32,9 @@ class Namespace {
                               const Syntax* import_sets = nullptr,
                               std::optional<size_t> replay_index = std::nullopt);
 
+  /// An upper bound of the syntax and scopes that it keeps outside the heap.
+  size_t get_retained_bytes() const { return retained_bytes_; }
+
   bool needs_replay() const { return needs_replay_; }
   void finish_replay();
 

@@ -8,11 +8,10 @@
 #include "base/resource_usage.h"
 
 #include "codec/segments/segment_instance.h"
-#include "codec/segments/segment_memory.h"
 #include "node/node.h"
+#include "node/share_census.h"
 #include "objects/proxy.h"
-#include "process/accounting/owner_table.h"
-#include "process/scheduler.h"
+#include "process/runtime.h"
 #include "value/collection_cycle.h"
 #include "vm/fiber.h"
 
@@ -45,8 +44,8 @@ class CycleSchedule {
     const bool is_busy = allocated_bytes_ - previous_bytes > kMinGrowthSize / 16;
     poll_interval_ = is_busy ? kBusyPollInterval : std::min(2 * poll_interval_, kIdlePollInterval);
     const size_t growth_limit = std::max(
-        kMinGrowthSize,
-        std::min((last_usage_.live_bytes + heap_bytes) / 2, get_segment_memory_limit() / 16));
+        kMinGrowthSize, std::min<size_t>((last_usage_.live_bytes + heap_bytes) / 2,
+                                         get_runtime().owners.get_budget()->max_bytes / 20));
     const size_t growth = allocated_bytes_ - last_usage_.allocated_bytes;
     const bool is_urgent = Proxy::get_live_count() != 0 || growth >= kCostlyGarbageSize ||
                            last_cycle_growth_ >= kCostlyGarbageSize;
@@ -96,14 +95,14 @@ bool mark_fiber(const Fiber& fiber) {
 }  // namespace
 
 NodeCollector::NodeCollector(Node& node) : scheduler_(node.get_scheduler()) {
-  const size_t max_memory = node.get_options().max_memory_bytes;
-  configure_segment_memory((max_memory != 0 ? max_memory : get_default_memory_limit()) / 4 * 3,
-                           [] { get_node().get_component<NodeCollector>().wakeup_.notify_one(); });
+  set_large_allocation_listener(
+      [] { get_node().get_component<NodeCollector>().wakeup_.notify_one(); });
+  get_runtime().request_census = std::bind_front(&NodeCollector::request_cycle, this);
 }
 
 NodeCollector::~NodeCollector() {
   stop_thread();
-  configure_segment_memory(SIZE_MAX, nullptr);
+  set_large_allocation_listener(nullptr);
 }
 
 void NodeCollector::start_thread() {
@@ -174,6 +173,7 @@ bool NodeCollector::visit_fiber(const Fiber& fiber) {
 }
 
 void NodeCollector::run_cycle() {
+  ShareCensus census;
   CollectionCycle cycle;
   await_safepoints();
   cycle.mark_new_objects();
@@ -183,7 +183,9 @@ void NodeCollector::run_cycle() {
   heap_bytes_ = 0;
   scheduler_.visit_roots({.visit_fiber = [this](const Fiber& fiber) { return visit_fiber(fiber); },
                           .visit_message = &Message::trace,
-                          .visit_value = mark_if_collecting});
+                          .visit_value = mark_if_collecting,
+                          .begin_process = std::bind_front(&ShareCensus::begin_process, &census),
+                          .end_process = std::bind_front(&ShareCensus::end_process, &census)});
   std::erase_if(large_heaps_, [this](const auto& entry) {
     return entry.second.last_visit_cycle != cycle_count_;
   });
@@ -191,6 +193,7 @@ void NodeCollector::run_cycle() {
   await_safepoints();
   while (!cycle.trace_objects(kStepSize) || !cycle.try_finish_marking()) continue;
   while (!cycle.sweep_pages(kStepSize)) continue;
+  census.apply_results();
   malloc_trim(0);  // Returns the chunks of collected heaps to the operating system.
 }
 

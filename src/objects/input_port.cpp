@@ -40,7 +40,7 @@ void set_datum_parser(DatumParser parser) { datum_parser = parser; }
 
 InputPort::InputPort(Bytes content, bool is_binary)
     : Port(kInput | (is_binary ? kBinary : 0), {}), buffer_(std::move(content)) {
-  count_external_allocation(buffer_.size());
+  set_buffer_size(buffer_.capacity());
 }
 
 InputPort::InputPort(int descriptor, std::string_view name, bool is_binary,
@@ -157,6 +157,7 @@ bool InputPort::fill_buffer(const Heap& heap) {
   }
   // Doubling keeps the repeated scans of a long line or datum linear in total.
   buffer_.resize(old_size + std::max(old_size, kReadSize));
+  set_buffer_size(buffer_.capacity());
   const ssize_t read_size = read(descriptor_, buffer_.data() + old_size, buffer_.size() - old_size);
   buffer_.resize(old_size + std::max<ssize_t>(read_size, 0));
   if (read_size < 0 && errno != EINTR && errno != EAGAIN) throw_system_error("read from");

@@ -45,9 +45,9 @@ void MemoryOutputPort::append(const Heap& heap, ByteView bytes) {
           ErrorKind::kLimit,
           fmt::format("{} bytes of collected output exceed the available memory", size));
     }
-    count_external_allocation(size);
   }
   output_.append(bytes);
+  set_buffer_size(output_.capacity());
 }
 
 FileOutputPort& FileOutputPort::open(const std::string& path, bool is_binary) {

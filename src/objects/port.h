@@ -13,6 +13,7 @@ class Port : public BoundObject {
   std::optional<Value> apply(const OperationContext& context, const Operation& operation) final;
   /// `reservation` is destroyed when the port is closed or collected. Call it before any operation.
   void set_reservation(std::shared_ptr<void> reservation) { reservation_ = std::move(reservation); }
+  size_t get_memory_size() const final { return BoundObject::get_memory_size() + buffer_size_; }
 
  protected:
   /// How much an open file counts towards the next node collection, which closes unused ports.
@@ -30,6 +31,12 @@ class Port : public BoundObject {
   /// Called at most once.
   virtual void close() {}
 
+  /// Call when the capacity of the port's buffer may have changed.
+  void set_buffer_size(size_t size) {
+    if (size == buffer_size_) return;
+    const size_t previous_size = buffer_size_.exchange(size);
+    if (size > previous_size) count_external_allocation(size - previous_size);
+  }
   void require_open() const;
   /// Throws a file error for `errno`, such as "cannot write to NAME: No space left on device".
   [[noreturn]] void throw_system_error(std::string_view action) const;
@@ -38,6 +45,7 @@ class Port : public BoundObject {
 
  private:
   bool is_open_ = true;
+  std::atomic<size_t> buffer_size_ = 0;
   std::shared_ptr<void> reservation_;
 };
 

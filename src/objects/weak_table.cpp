@@ -98,8 +98,10 @@ void WeakTable::insert_entry(Value key, Value value) {
   }
   mark_if_collecting(key);
   mark_if_collecting(value);
-  const bool is_new = entries_.insert_or_assign(encode_key(key), entry).second;
-  if (is_new) count_external_allocation(sizeof(Bytes) + sizeof(Entry));
+  const auto [position, is_new] = entries_.insert_or_assign(encode_key(key), entry);
+  if (!is_new) return;
+  entry_bytes_ += get_entry_size(position->first);
+  count_external_allocation(get_entry_size(position->first));
 }
 
 void WeakTable::remove_dead_entries() const {
@@ -116,10 +118,16 @@ void WeakTable::remove_dead_entries() const {
 void WeakTable::trace() const {
   const std::lock_guard lock(mutex_);
   remove_dead_entries();
+  size_t entry_bytes = 0;
   for (const auto& [bytes, entry] : entries_) {
+    entry_bytes += get_entry_size(bytes);
     mark_if_collecting(entry.key);
     mark_if_collecting(entry.value);
   }
+  entry_bytes_ = entry_bytes;
+  if (entries_.bucket_count() > 256 + 8 * entries_.size()) entries_.rehash(0);
 }
+
+size_t WeakTable::get_memory_size() const { return BoundObject::get_memory_size() + entry_bytes_; }
 
 }  // namespace alate

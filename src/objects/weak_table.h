@@ -27,6 +27,7 @@ class WeakTable final : public BoundObject {
 
   std::optional<Value> apply(const OperationContext& context, const Operation& operation) override;
   void trace() const override;
+  size_t get_memory_size() const override;
 
  private:
   struct Entry {
@@ -36,11 +37,16 @@ class WeakTable final : public BoundObject {
     bool has_weak_symbol = false;
   };
 
+  /// The table has up to three times the needed capacity while it grows.
+  static size_t get_entry_size(ByteView key) {
+    return 3 * (sizeof(Bytes) + sizeof(Entry)) + key.size();
+  }
   void insert_entry(Value key, Value value);
   void remove_dead_entries() const;
 
   mutable std::mutex mutex_;
   mutable boost::unordered_flat_map<Bytes, Entry> entries_;
+  mutable std::atomic<size_t> entry_bytes_ = 0;  ///< Each trace subtracts the removed entries.
   mutable uint64_t checked_collection_count_ = 0;
 };
 

@@ -78,6 +78,7 @@ struct ProcessExtension {
   std::vector<std::pair<Signal, MessagePtr>> early_signals;
   FlowState flow;
   Instant last_limit_error;
+  bool was_far_over_limit = false;  ///< When a memory review last stopped it.
 
   // These need the claim instead.
   ExitCallback on_exit;
@@ -89,6 +90,7 @@ struct ProcessExtension {
   /// The process groups that it has joined. They migrate with it: see Runtime::rejoin_group.
   std::unique_ptr<std::map<std::string, MemoryCharge>> group_names;
   std::shared_ptr<void> attachment;
+  size_t namespace_bytes = 0;  ///< What the compiler keeps for its top level.
   std::shared_ptr<void> critical_section;
   /// The process's clock minus the node's. Deadlines in its frames stay valid after migration.
   Duration clock_offset{};
@@ -191,9 +193,12 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   }
   /// The bytes that the claim's holder controls: all but the incoming messages and the nursery.
   size_t get_memory_size() const {
+    const ProcessExtension* extension = find_extension();
     return sizeof(Process) + fiber.get_memory_size() + mailbox.get_taken_bytes() +
            own_watch_count_.load(std::memory_order_relaxed) * kWatchBytes +
-           (find_extension() != nullptr && find_extension()->attachment ? kTaskBytes : 0);
+           (extension == nullptr
+                ? 0
+                : extension->namespace_bytes + (extension->attachment ? kTaskBytes : 0));
   }
   Duration get_clock_offset() const {
     return find_extension() != nullptr ? find_extension()->clock_offset : Duration::zero();

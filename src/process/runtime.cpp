@@ -20,7 +20,7 @@ Runtime::Runtime(const SchedulerOptions& options)
       owners(options.max_memory_bytes),
       core_tokens(options.machine_load_path, count_available_cores()),
       workers(pool.get_slots().size()) {
-  owners.set_machine_buckets(core_tokens.get_usage_buckets());
+  owners.attach_machine(core_tokens);
 }
 
 Runtime::~Runtime() = default;

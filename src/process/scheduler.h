@@ -157,6 +157,9 @@ class Scheduler {
     std::function<bool(Fiber&)> visit_fiber;
     std::function<void(const Message&)> visit_message;
     std::function<void(Value)> visit_value;
+    /// Called before and after the others for each process, with the payer of its MemoryShare.
+    std::function<void(PayerId)> begin_process;
+    std::function<void(PayerId, Value pid)> end_process;
   };
   void visit_roots(const RootVisitor& visitor);
   /// Blocks until each worker has been between two processes, or idle. An idle worker may

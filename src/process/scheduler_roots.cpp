@@ -45,6 +45,8 @@ void Scheduler::visit_roots(const RootVisitor& visitor) {
     if (!process.get_pid().is_pid()) continue;
     std::unique_lock guard(process.lock);
     if (!claim_process(process, guard)) continue;
+    const PayerId payer = process.get_account().get_share().get_payer();
+    visitor.begin_process(payer);
     visit_locked_state(process, visitor);
     const Message* newest = process.mailbox.get_newest_incoming();
     guard.unlock();
@@ -52,6 +54,7 @@ void Scheduler::visit_roots(const RootVisitor& visitor) {
     process.mailbox.visit_taken(visitor.visit_message);
     const bool needs_collection = visitor.visit_fiber(process.fiber) && !process.flags.is_collected;
     process.flags.needs_collection |= needs_collection;
+    visitor.end_process(payer, process.get_pid());
     guard.lock();
     process.flags.is_ready |= needs_collection;
     runtime_->release_claim(process);

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <vector>
 
-#include "value/node_object.h"
+#include "value/census.h"
 
 namespace alate {
 namespace {
@@ -31,9 +31,11 @@ NodeObject::NodeObject(ObjectType type) : header_(type, 0) { mark_.store(birth_m
   if (mark_ == current_mark_) return true;
   if (!is_marking_) return false;
   mark_ = current_mark_.load();
-  if (header_.get_type() != ObjectType::kSymbol) queue.objects.push_back(this);
+  queue.objects.push_back(this);
   return true;
 }
+
+void NodeObject::report_reference() const { current_census_->record_reference(*this); }
 
 CollectionCycle::CollectionCycle() {
   const std::lock_guard lock(get_mark_queue().mutex);
@@ -62,6 +64,7 @@ bool CollectionCycle::trace_objects(size_t object_count) {
     const NodeObject* object = queue.objects.back();
     queue.objects.pop_back();
     lock.unlock();
+    if (Census* census = NodeObject::current_census_) census->record_object(*object);
     object->trace();
   }
   return false;

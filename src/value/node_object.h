@@ -4,10 +4,13 @@
 #include <string>
 #include <utility>
 
+#include "value/allocation_count.h"
 #include "value/header.h"
 #include "value/shared_space.h"
 
 namespace alate {
+
+class Census;
 
 /// Extra bytes after a NodeObject: `new (TrailingBytes{n}) T(...)`.
 struct TrailingBytes {
@@ -40,6 +43,15 @@ class NodeObject {
   virtual void trace() const {}
   /// What the printer shows between `#<` and `>`.
   virtual std::string describe() const { return "object"; }
+  /// The bytes that deleting it would free. It is called as trace is.
+  virtual size_t get_memory_size() const { return get_shared_block_size(this) + kOverheadSize; }
+
+  /// Who is charged for get_memory_size; see Census.
+  PayerId get_payer() const { return payer_.load(std::memory_order_relaxed); }
+  void set_payer(PayerId payer) const { payer_.store(payer, std::memory_order_relaxed); }
+  bool replace_payer(PayerId expected, PayerId desired) const {
+    return payer_.compare_exchange_strong(expected, desired, std::memory_order_relaxed);
+  }
 
   ObjectType get_type() const { return header_.get_type(); }
   Value get_value() const { return Value::from_address(&header_, Value::kObjectTag); }
@@ -49,7 +61,12 @@ class NodeObject {
   }
 
   /// Keeps a reachable object alive in the current cycle.
-  void mark() const { static_cast<void>(try_retain()); }
+  void mark() const {
+    if (current_census_ != nullptr) [[unlikely]] {
+      report_reference();
+    }
+    static_cast<void>(try_retain());
+  }
   bool is_marked() const {
     return mark_.load(std::memory_order_relaxed) == current_mark_.load(std::memory_order_relaxed);
   }
@@ -76,13 +93,19 @@ class NodeObject {
   static constexpr size_t kHeaderOffset = 16;
 
  protected:
+  /// Roughly what the node's tables and the collector keep for each object.
+  static constexpr size_t kOverheadSize = 64;
+
   explicit NodeObject(ObjectType type);
 
  private:
+  friend class Census;
   friend class CollectionCycle;
 
   bool mark_for_tracing() const;
+  void report_reference() const;
 
+  static inline thread_local constinit Census* current_census_ = nullptr;
   static inline std::atomic<uint32_t> current_mark_ = 1;
   static inline std::atomic<bool> is_marking_ = false;
 
@@ -95,6 +118,7 @@ class NodeObject {
     mutable std::atomic<uint32_t> pin_count_;
   };
   Header header_;
+  mutable std::atomic<PayerId> payer_ = current_payer;
 };
 
 /// A NodeObject whose ObjectType identifies its class. `Derived&` can then be a parameter of a

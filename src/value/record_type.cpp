@@ -31,6 +31,7 @@ RecordType& RecordType::intern_key(ByteView key) {
     const ByteView name = reader.read_bytes();
     std::vector<std::string> field_names;
     while (!reader.is_at_end()) field_names.emplace_back(reader.read_bytes());
+    count_external_allocation(2 * key.size());
     return new RecordType(key, name, std::move(field_names));
   });
 }

@@ -22,6 +22,9 @@ class RecordType final : public TypedNodeObject<RecordType, ObjectType::kRecordT
 
   ~RecordType() override;
   std::string describe() const override;
+  size_t get_memory_size() const override {
+    return NodeObject::get_memory_size() + 2 * key_.size() + field_names_.size() * sizeof(name_);
+  }
 
   ByteView get_key() const { return key_; }
   std::string_view get_name() const { return name_; }

@@ -25,6 +25,7 @@ constexpr size_t kPageSize = size_t{64} << 10;
 constexpr size_t kHugePageSize = size_t{2} << 20;
 constexpr uint32_t kPageCount = kSharedSpaceSize / kPageSize;
 constexpr size_t kMaxSmallSize = kPageSize / 4;
+constexpr size_t kLargeAllocationSize = size_t{256} << 10;
 
 struct FreeBlock {
   FreeBlock* next;
@@ -44,6 +45,7 @@ struct Page {
 };
 
 Page* pages;
+std::atomic<void (*)()> large_allocation_listener = nullptr;
 
 [[gnu::constructor(101)]] void reserve_shared_space() {
   shared_space_base = reinterpret_cast<uintptr_t>(reserve_address_space(kSharedSpaceSize));
@@ -234,8 +236,15 @@ void* reserve_address_space(size_t size) {
 
 void* allocate_shared_block(size_t size) {
   uncharged_shared_bytes += size;
-  return get_allocator().allocate_block(size);
+  void* block = get_allocator().allocate_block(size);
+  if (const auto listener = large_allocation_listener.load();
+      listener != nullptr && size >= kLargeAllocationSize) {
+    listener();
+  }
+  return block;
 }
+
+void set_large_allocation_listener(void (*listener)()) { large_allocation_listener = listener; }
 
 void free_shared_block(void* block) { get_allocator().free_block(block); }
 
@@ -247,6 +256,11 @@ void* find_shared_block(const void* address) {
   if (page.block_size == 0) return start;
   const uint32_t offset = static_cast<const char*>(address) - start;
   return start + (offset - offset % page.block_size);
+}
+
+size_t get_shared_block_size(const void* block) {
+  const Page& page = pages[get_page_index(block)];
+  return page.block_size != 0 ? page.block_size : page.run_length * kPageSize;
 }
 
 size_t visit_shared_page(size_t page_index, const std::function<void(void*)>& visit) {

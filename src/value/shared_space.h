@@ -40,6 +40,9 @@ void shrink_shared_block(void* block, size_t size);
 /// Returns the start of the allocated block that contains `address`, in constant time.
 void* find_shared_block(const void* address);
 
+/// The size of an allocated block, rounding included.
+size_t get_shared_block_size(const void* block);
+
 /// Calls `visit` on each block, allocated or free, that starts in the page at `page_index`, and
 /// returns the index of the next page, or 0 after the last. The second word of a free block is
 /// zero. `visit` runs under the allocator's lock.
@@ -48,6 +51,9 @@ size_t visit_shared_page(size_t page_index, const std::function<void(void*)>& vi
 /// Counts memory that a NodeObject has allocated elsewhere towards
 /// SharedSpaceUsage::allocated_bytes, which paces the node collector.
 void count_external_allocation(size_t size);
+
+/// Sets what is called, on the allocating thread, for each large block. It may be null.
+void set_large_allocation_listener(void (*listener)());
 
 struct SharedSpaceUsage {
   size_t live_bytes;       ///< In allocated blocks.

@@ -49,6 +49,13 @@ std::shared_ptr<Arena> make_limited_arena(const Heap& heap) {
   return arena;
 }
 
+void charge_namespace(const Namespace& top_level) {
+  constexpr size_t kEmptyNamespaceBytes = 4096;
+  Process& process = Worker::get_current().get_process();
+  const std::lock_guard guard(process.lock);
+  process.get_extension().namespace_bytes = kEmptyNamespaceBytes + top_level.get_retained_bytes();
+}
+
 Value compile_datum(CallContext& call, Value datum, Value import_sets) {
   return ProcessTopLevel(call).compile_source({.datum = datum, .import_sets = import_sets});
 }
@@ -180,6 +187,7 @@ void ProcessTopLevel::replay_compilations() const {
 }
 
 Value ProcessTopLevel::make_program(VectorRef thunks) const {
+  charge_namespace(*namespace_);
   if (thunks.get_length() == 1) return thunks.load_slot(0);
   const Value program = heap_.make_pair(Value::from_fixnum(std::ssize(thunks.get_slots())),
                                         make_ref(generate_global_id()));

@@ -1,6 +1,5 @@
 #include "codec/procedure_hash.h"
 #include "codec/segments/freeze.h"
-#include "codec/segments/segment_memory.h"
 #include "codec/wire/wire.h"
 #include "node/node.h"
 #include "node/node_collector.h"
@@ -28,12 +27,8 @@ Value collect_node(CallContext& call) {
   return await_request(start_cycle, {.is_restartable = true}) ? kUnspecified : call.suspend();
 }
 
-Value freeze_argument(CallContext& call, Value value) {
-  // Only what survives a collection counts against the limit.
-  if (has_started_request() || is_segment_memory_exhausted()) {
-    if (const Value result = collect_node(call); result == kSignal) return result;
-  }
-  return freeze_value(call.get_heap(), value, SegmentKind::kFrozen);
+Value freeze_argument(Heap& heap, Value value) {
+  return freeze_value(heap, value, SegmentKind::kFrozen);
 }
 
 constexpr Builtin kSharingBuiltins[] = {

@@ -60,7 +60,7 @@ std::optional<JobRecord> query_job(Value name, JobQuery query) {
 }
 
 Value get_job_status(CallContext& call, Value name) {
-  constexpr std::array kStateNames{"running", "failed", "cancelled", "failed", "done"};
+  constexpr std::array kStateNames{"running", "failed", "failed", "cancelled", "failed", "done"};
   const std::optional<JobRecord> job = query_job(name, JobQuery::kStatus);
   if (!job) return call.suspend();
   Heap& heap = call.get_heap();
@@ -78,6 +78,12 @@ Value poll_job_result(CallContext& call, Value name) {
   if (!job) return call.suspend();
   if (job->state == JobState::kRunning) return kFalse;
   if (job->state == JobState::kCancelled) throw SchemeError("the job was cancelled:", {name});
+  if (job->state == JobState::kOverLimit) {
+    throw SchemeError(ErrorKind::kLimit,
+                      "the result of job " + job->name +
+                          " was not kept: a node had too little memory left for user " +
+                          job->binding.user + "; drop datasets or jobs, or raise --max-memory");
+  }
   if (job->state == JobState::kLost) {
     throw make_failure_error({FailureKind::kNodeDownUnknown,
                               "job " + job->name +
@@ -104,6 +110,18 @@ Value cancel_job(CallContext& call, Value name) {
   return query_job(name, JobQuery::kCancel) ? kUnspecified : call.suspend();
 }
 
+Value drop_job(CallContext& call, Value name) {
+  const std::string written_name = format_datum_name(name);
+  if (!acquire_effect_permission()) return call.suspend();
+  const auto failure = await_result<std::optional<Failure>>([&](auto on_done) {
+    get_task_component().get_job_client().drop_job(written_name, get_current_owner().get_id().user,
+                                                   on_done);
+  });
+  if (!failure) return call.suspend();
+  if (*failure) throw make_failure_error(**failure, ErrorKind::kGeneral);
+  return kUnspecified;
+}
+
 Value list_job_names(CallContext& call) { return list_directory_names(call, kJobKeyPrefix); }
 
 constexpr Builtin kJobBuiltins[] = {
@@ -115,6 +133,10 @@ constexpr Builtin kJobBuiltins[] = {
      invoke_builtin<get_job_log>},
     {"(job-cancel! name)", "Kills the job and its tasks and processes, unless it has finished.",
      invoke_builtin<cancel_job>},
+    {"(job-drop! name)",
+     "Frees the result and log of a finished job. Only the user who submitted it may do so, and "
+     "the name cannot be used again.",
+     invoke_builtin<drop_job>},
     {"(%submit-job name thunk idempotent?)", "Stores the job on its keepers and returns `name`.",
      invoke_builtin<submit_job>},
     {"(%open-job-log)", "Returns a port to the running job's log.", invoke_builtin<open_job_log>},

@@ -4,17 +4,42 @@
 
 #include "builtins/tasks/task_support.h"
 #include "bytecode/closure.h"
+#include "codec/wire/node_blob.h"
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "objects/bound_object.h"
 #include "process/accounting/memory_quota.h"
+#include "process/accounting/memory_review.h"
 #include "process/migration.h"
 #include "value/identity.h"
 
 namespace alate {
 namespace {
 
+/// Roughly what the dispatcher and the executor keep for one group.
+constexpr size_t kTaskOverheadBytes = 2048;
+
 struct AwaitedGroup : TaskGroup {
+  /// Charges the caller for a result that has arrived.
+  void charge_result(const Task& task) {
+    *held_bytes += task.result.bytes.size() - task.argument.bytes.size();
+    uncharged_bytes += task.result.bytes.size();
+    for (const BlobPtr& blob : task.result.dependencies.blobs) {
+      if (NodeBlob::from_pointer(blob).get_owner().replace_payer(kNoPayer, share->get_payer())) {
+        uncharged_bytes += blob->get_memory_size();
+      }
+    }
+    if (tasks.size() == 1 || uncharged_bytes > kMaxUnchargedSharedBytes) {
+      charge_shared_allocation(get_runtime(), *share, caller, std::exchange(uncharged_bytes, 0));
+    }
+  }
+
+  MemorySharePtr share = get_current_owner().get_account().get_share().shared_from_this();
+  Value caller = get_current_pid();
+  /// The size of the group without its blobs. The node collector may read it after the group is
+  /// gone.
+  std::shared_ptr<std::atomic<size_t>> held_bytes = std::make_shared<std::atomic<size_t>>();
+  size_t uncharged_bytes = 0;
   std::vector<RequestToken> waiters;   // Guarded by the NodeLock.
   std::optional<MemoryCharge> charge;  // For an `async` that has not finished.
 };
@@ -31,13 +56,21 @@ class TaskHandle final : public BoundObject {
   static bool matches(Value value) { return is_task(value) && !is_task_proxy(value); }
 
   explicit TaskHandle(std::shared_ptr<AwaitedGroup> tasks)
-      : BoundObject(ObjectType::kTask, 0, {}), group(std::move(tasks)) {}
+      : BoundObject(ObjectType::kTask, 0, {}),
+        group(std::move(tasks)),
+        held_bytes_(group->held_bytes) {}
+
+  size_t get_memory_size() const override { return BoundObject::get_memory_size() + *held_bytes_; }
+  void release_group() {
+    group.reset();
+    *held_bytes_ = 0;
+  }
 
   std::shared_ptr<AwaitedGroup> group;
-};
 
-/// Roughly what the dispatcher and the executor keep for one group.
-constexpr size_t kTaskOverheadBytes = 2048;
+ private:
+  const std::shared_ptr<std::atomic<size_t>> held_bytes_;
+};
 
 Value create_group(CallContext& call, Value procedure, Value node, bool is_idempotent) {
   const auto group = std::make_shared<AwaitedGroup>();
@@ -47,8 +80,12 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
   count_external_allocation(kTaskOverheadBytes + group->procedure.bytes.size());
   group->lineage = take_child_lineage();
   group->is_idempotent = is_idempotent;
+  *group->held_bytes = kTaskOverheadBytes / 2 + group->procedure.bytes.size();
+  group->on_result = [&target = *group](const Task& task) { target.charge_result(task); };
   group->on_done = [&done = *group] {
     done.charge.reset();
+    done.on_result = nullptr;
+    done.share.reset();
     // Only the node collector frees the result of an `async`.
     if (done.tasks.size() == 1)
       count_external_allocation(sizeof(done) + done.tasks[0].result.bytes.size());
@@ -66,6 +103,9 @@ void add_task(Heap& heap, TaskHandle& handle, Value arguments, std::optional<Val
     set_migration_deferred(false);
     throw;
   }
+  const size_t byte_count = sizeof(Task) + handle.group->tasks.back().argument.bytes.size();
+  *handle.group->held_bytes += byte_count;
+  uncharged_shared_bytes += byte_count;
 }
 
 void submit_group(TaskHandle& handle) {
@@ -160,7 +200,7 @@ Value run_group(CallContext& call, TaskHandle& handle) {
   set_migration_deferred(!failed_index && !handle.group->tasks.empty());
   if (!failed_index) return kUnspecified;
   const Value raised = get_raised_object(call, *handle.group);
-  handle.group.reset();
+  handle.release_group();
   if (ConditionRef::matches(raised) && !is_shared_pointer(raised)) {
     call.get_heap().store_slot(raised, ConditionRef::kTaskIndex, Value::from_fixnum(*failed_index));
   } else {
@@ -177,8 +217,9 @@ Value take_last_result(Heap& heap, TaskHandle& handle) {
   const Value result = decode_value(heap, tasks.back().result);
   if (tasks.size() > 1) set_migration_deferred(true);
   const NodeLock lock;
+  *handle.group->held_bytes -= tasks.back().result.bytes.size();
   tasks.pop_back();
-  if (tasks.empty()) handle.group.reset();
+  if (tasks.empty()) handle.release_group();
   return result;
 }
 

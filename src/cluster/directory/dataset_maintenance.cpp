@@ -22,8 +22,6 @@ constexpr uint64_t kCacheByteLimit = 1 << 30;
 constexpr int kHotIntervalCount = 5;
 constexpr size_t kHotTaskCount = 4;
 constexpr size_t kMaxHolderCount = 16;
-/// Roughly what the store and the directory use for an empty dataset.
-constexpr size_t kDatasetOverheadBytes = 1024;
 
 }  // namespace
 
@@ -86,27 +84,17 @@ void DatasetStore::run_maintenance() {
   if (!held_.empty() || !cached_.empty()) schedule_maintenance();
 }
 
-bool DatasetStore::reserve_memory(const Payload& value) {
-  const uint64_t byte_count =
-      held_byte_count_ + kDatasetOverheadBytes + compute_payload_size(value);
-  if (byte_count > max_byte_count_) return false;
-  held_byte_count_ = byte_count;
-  return true;
-}
-
-void DatasetStore::release_memory(const Payload& value) {
-  held_byte_count_ -= kDatasetOverheadBytes + compute_payload_size(value);
-}
-
 // The most recently used value stays even if it alone exceeds the limit.
 void DatasetStore::evict_cached_datasets() {
   std::vector<std::pair<Instant, std::string>> uses;
   for (const auto& [name, cached] : cached_) uses.emplace_back(cached.last_use_time, name);
   std::ranges::sort(uses, std::greater());
+  if (uses.empty()) return;
+  const uint64_t max_byte_count =
+      std::min(kCacheByteLimit, services_.directory.get_quota().get_free_bytes() / 2);
   uint64_t byte_count = 0;
   for (const auto& [use_time, name] : uses) {
-    if (byte_count >
-            std::min<uint64_t>(kCacheByteLimit, (max_byte_count_ - held_byte_count_) / 2) ||
+    if (byte_count > max_byte_count ||
         services_.endpoint.get_now() - use_time > kUnusedCopyLifetime) {
       cached_.erase(name);
     } else {

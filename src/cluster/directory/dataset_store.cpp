@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kDefaultHolderCount = 2;
 constexpr int kStoreRetryCount = 2;
+/// Roughly what the store uses for an empty dataset.
+constexpr size_t kDatasetOverheadBytes = 768;
 constexpr std::string_view kMemoryLimitReply = "memory-limit";
 // A put may fail before its other holders have the value. An earlier review would race with it.
 constexpr std::chrono::seconds kFirstReviewDelay{30};
@@ -59,29 +61,46 @@ void DatasetStore::put_dataset(const std::string& name, const ContentHash& hash,
                                const std::vector<NodeId>& holders,
                                const CompletionCallback& on_done) {
   const std::string key = kDatasetKeyPrefix + name;
+  const auto has_unknown_outcome = std::make_shared<bool>();
+  const auto finish_put = [=, this](const std::optional<Failure>& failure) {
+    if (!failure || failure->kind != FailureKind::kMemoryLimit || *has_unknown_outcome) {
+      return on_done(failure);
+    }
+    services_.directory.cancel_reservation(key, hash, [=] { on_done(failure); });
+  };
   const auto store_value = [=, this](const std::optional<NameBinding>& binding) {
+    if (binding && binding->state == BindingState::kUnbound) {
+      return finish_put(make_name_limit_failure("dataset " + name, user));
+    }
     if (auto failure = check_put_binding(name, hash, binding)) return on_done(failure);
     services_.locator.invalidate_location(name);
     Description description{name, *binding, holders.size(), !holders.empty()};
+    description.has_unknown_outcome = has_unknown_outcome;
     if (binding->state == BindingState::kDropped) {
       ++description.binding.generation;
       description.binding.user = user;
     }
     description.binding.state = BindingState::kStored;
-    if (!holders.empty()) return store_on_holders(description, value, holders, on_done);
-
-    description.required_holder_count = kDefaultHolderCount;
-    if (binding->state != BindingState::kStored) {
-      return store_on_default_holders(description, value, {}, kStoreRetryCount, on_done);
-    }
-    services_.locator.refresh_location(name, [=, this](const std::optional<Failure>& failure) {
-      std::vector<NodeId> existing;
-      if (!failure) existing = services_.locator.find_location(name)->holders;
-      if (existing.size() >= kDefaultHolderCount) return on_done(std::nullopt);
-      store_on_default_holders(description, value, existing, kStoreRetryCount, on_done);
-    });
+    store_bound_value(description, binding->state == BindingState::kStored, value, holders,
+                      finish_put);
   };
   services_.directory.bind_key(key, {BindingState::kReserved, hash, user}, store_value);
+}
+
+void DatasetStore::store_bound_value(Description description, bool was_stored, const Payload& value,
+                                     const std::vector<NodeId>& holders,
+                                     const CompletionCallback& on_done) {
+  if (!holders.empty()) return store_on_holders(description, value, holders, on_done);
+  description.required_holder_count = kDefaultHolderCount;
+  if (!was_stored)
+    return store_on_default_holders(description, value, {}, kStoreRetryCount, on_done);
+  services_.locator.refresh_location(
+      description.name, [=, this](const std::optional<Failure>& failure) {
+        std::vector<NodeId> existing;
+        if (!failure) existing = services_.locator.find_location(description.name)->holders;
+        if (existing.size() >= kDefaultHolderCount) return on_done(std::nullopt);
+        store_on_default_holders(description, value, existing, kStoreRetryCount, on_done);
+      });
 }
 
 // Among the nodes that got the fewest copies from this one, this node is first: it needs no
@@ -126,15 +145,17 @@ void DatasetStore::store_on_holders(const Description& description, const Payloa
   for (const NodeId node : holders) {
     const auto handle_reply = [=, this, name = description.name](std::optional<ByteView> reply) {
       if (!reply) {
+        if (description.has_unknown_outcome) *description.has_unknown_outcome = true;
         *failure = Failure{FailureKind::kNodeDownUnknown,
                            "cannot store dataset " + name + ": node " +
                                services_.membership.get_name(node) + " is down",
                            node};
       } else if (*reply == kMemoryLimitReply) {
         *failure = Failure{FailureKind::kMemoryLimit,
-                           "cannot store dataset " + name + ": the memory of node " +
+                           "cannot store dataset " + name + ": node " +
                                services_.membership.get_name(node) +
-                               " is full; drop other datasets, or raise --max-memory",
+                               " has too little memory left for user " + description.binding.user +
+                               "; drop datasets or jobs, or raise --max-memory",
                            node};
       } else if (!reply->empty()) {
         *failure = Failure{FailureKind::kInvalidName, std::string(*reply)};
@@ -151,16 +172,23 @@ void DatasetStore::handle_store(ReplyAddress address, ByteView request) {
   Payload value = services_.payload_requests.read_payload(reader, address.node);
   const Description description = Description::read(reader);
   const std::string& name = description.name;
+  const std::string& user = description.binding.user;
+  const size_t overhead_bytes = kDatasetOverheadBytes + 2 * name.size();
+  StorageQuota& quota = services_.directory.get_quota();
+  if (!held_.contains(name) &&
+      (value.dependencies.is_refused || !quota.has_room(user, overhead_bytes, value))) {
+    return services_.requests.send_reply(address, kMemoryLimitReply);
+  }
   if (const auto failure = services_.locator.check_hash(name, description.binding.hash)) {
     return services_.requests.send_reply(address, failure->message);
-  }
-  if (!held_.contains(name) && !reserve_memory(value)) {
-    return services_.requests.send_reply(address, kMemoryLimitReply);
   }
   const auto [entry, is_new] = held_.try_emplace(name);
   HeldDataset& dataset = entry->second;
   if (is_new || !description.is_temporary) dataset.description = description;
-  if (is_new) dataset.value = std::move(value);
+  if (is_new) {
+    dataset.charge = quota.charge_value(user, overhead_bytes, value);
+    dataset.value = std::move(value);
+  }
   dataset.last_use_time = services_.endpoint.get_now();
   dataset.review_time =
       std::min(dataset.review_time, services_.endpoint.get_now() + kFirstReviewDelay);
@@ -236,7 +264,8 @@ void DatasetStore::complete_fetch(const std::string& name, const FetchResult& re
   cached_.erase(name);
   if (const auto* value = std::get_if<Payload>(&result)) {
     evict_cached_datasets();
-    cached_[name] = {*value, services_.endpoint.get_now()};
+    cached_[name] = {*value, services_.endpoint.get_now(),
+                     cache_quota_.charge_value({}, 0, *value)};
     schedule_maintenance();
   }
   const auto callbacks = fetches_.extract(name);
@@ -303,7 +332,6 @@ void DatasetStore::handle_frame(NodeId /*source*/, ByteView payload) {
 
 void DatasetStore::release_dataset(const std::string& name) {
   const auto dataset = held_.extract(name);
-  release_memory(dataset.mapped().value);
   services_.directory.announce_entry(kDatasetKeyPrefix + name, dataset.mapped().description.binding,
                                      {});
 }

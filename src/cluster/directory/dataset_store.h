@@ -23,9 +23,6 @@ class DatasetStore final : public Service {
 
   explicit DatasetStore(const ClusterServices& services);
 
-  /// Bounds the total size of the values that this node holds. Call it before the first store.
-  void set_memory_limit(uint64_t byte_count) { max_byte_count_ = byte_count; }
-
   /// Binds `name` to `hash` and stores `value` on `holders`, or on two nodes if that is empty.
   void put_dataset(const std::string& name, const ContentHash& hash, const Payload& value,
                    const std::string& user, const std::vector<NodeId>& holders,
@@ -54,6 +51,8 @@ class DatasetStore final : public Service {
     uint64_t required_holder_count = 0;
     bool has_fixed_holders = false;  // The user chose them, so load adds none.
     bool is_temporary = false;       // This copy was added for load, and goes when it is unused.
+    // Of one put, and not encoded: a holder did not answer, so it may have the value.
+    std::shared_ptr<bool> has_unknown_outcome;
 
     Bytes encode() const;
     static Description read(ByteReader& reader);
@@ -61,6 +60,7 @@ class DatasetStore final : public Service {
   struct HeldDataset {
     Description description;
     Payload value;
+    StorageQuota::Charge charge;
     std::set<NodeId> caching_nodes;
     Instant last_use_time;
     size_t recent_task_count = 0;
@@ -72,8 +72,11 @@ class DatasetStore final : public Service {
   struct CachedDataset {
     Payload value;
     Instant last_use_time;
+    StorageQuota::Charge charge;
   };
 
+  void store_bound_value(Description description, bool was_stored, const Payload& value,
+                         const std::vector<NodeId>& holders, const CompletionCallback& on_done);
   std::vector<NodeId> select_new_holders(size_t count, const std::vector<NodeId>& existing);
   void store_on_holders(const Description& description, const Payload& value,
                         const std::vector<NodeId>& holders, const CompletionCallback& on_done);
@@ -92,8 +95,6 @@ class DatasetStore final : public Service {
   // In dataset_maintenance.cpp.
   void schedule_maintenance();
   void run_maintenance();
-  bool reserve_memory(const Payload& value);
-  void release_memory(const Payload& value);
   void evict_cached_datasets();
   void review_holders(HeldDataset& dataset);
   void adjust_holders(HeldDataset& dataset, const DirectoryRecord& record);
@@ -104,12 +105,12 @@ class DatasetStore final : public Service {
 
   ClusterServices services_;
   ServerView& servers_;
+  /// Has no limit: it only keeps the processes that read a cached value from being charged.
+  StorageQuota cache_quota_;
   std::map<std::string, HeldDataset> held_;
   std::map<std::string, CachedDataset> cached_;
   std::map<std::string, std::vector<FetchCallback>> fetches_;
   std::map<NodeId, uint32_t> placement_counts_;  // The copies that this node has placed.
-  uint64_t max_byte_count_ = UINT64_MAX;
-  uint64_t held_byte_count_ = 0;
   Instant next_copy_time_;
   Instant last_failure_time_;
   std::set<NodeId> recently_lost_nodes_;

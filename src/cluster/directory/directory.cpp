@@ -38,6 +38,7 @@ Directory::Directory(Endpoint& endpoint, Membership& membership, RequestService&
       servers_(endpoint, membership) {
   endpoint.register_service(ServiceId::kDirectory, *this);
   requests.register_method("directory.bind", std::bind_front(&Directory::handle_bind, this));
+  requests.register_method("directory.cancel", std::bind_front(&Directory::handle_cancel, this));
   requests.register_method("directory.lookup", std::bind_front(&Directory::handle_lookup, this));
   requests.register_method("directory.list", std::bind_front(&Directory::handle_list, this));
   requests.register_method("directory.catch_up",
@@ -83,19 +84,57 @@ void Directory::handle_bind(ReplyAddress address, ByteView request) {
   ByteReader reader(request);
   const NameBinding requested = NameBinding::read(reader);
   run_after_catch_up([=, this, key = std::string(reader.get_remaining())] {
-    NameBinding& binding = keys_[key].record.binding;
+    if (requested.state == BindingState::kReserved && !keys_.contains(key) &&
+        !quota_.has_room_for_name(requested.user)) {
+      return requests_.send_reply(address, encode_message(NameBinding()));
+    }
+    KeyState& state = keys_[key];
+    const NameBinding& binding = state.record.binding;
     if (binding.state == BindingState::kUnbound || binding.hash == requested.hash) {
-      binding.merge(requested);
+      state.is_cancellable = binding.state == BindingState::kUnbound;
+      merge_binding(key, requested);
     }
     if (membership_.get_self().is_draining) schedule_repair();
     requests_.send_reply(address, encode_message(binding));
   });
 }
 
-void Directory::announce_entry(const std::string& key, const NameBinding& binding, Bytes entry,
-                               std::function<void()> on_done) {
+Directory::KeyState& Directory::merge_binding(const std::string& key, const NameBinding& binding) {
   KeyState& state = keys_[key];
   state.record.binding.merge(binding);
+  if (binding.state != BindingState::kUnbound && state.name_charge.is_empty()) {
+    state.name_charge = quota_.charge_name(binding.user, key);
+  }
+  return state;
+}
+
+void Directory::cancel_reservation(const std::string& key, const ContentHash& hash,
+                                   std::function<void()> on_done) {
+  const std::vector<NodeId> registrars = select_registrars(key);
+  const auto arrive = make_completion_barrier(registrars.size(), std::move(on_done));
+  Bytes request;
+  ByteWriter(request).write_fixed(hash);
+  for (const NodeId node : registrars) {
+    requests_.send_request(node, "directory.cancel", request + key, [arrive](auto) { arrive(); });
+  }
+}
+
+void Directory::handle_cancel(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto hash = reader.read_fixed<ContentHash>();
+  if (const auto entry = keys_.find(std::string(reader.get_remaining())); entry != keys_.end()) {
+    const KeyState& state = entry->second;
+    if (state.is_cancellable && state.record.binding.state == BindingState::kReserved &&
+        state.record.binding.hash == hash && !state.is_update_in_flight) {
+      keys_.erase(entry);
+    }
+  }
+  requests_.send_reply(address, {});
+}
+
+void Directory::announce_entry(const std::string& key, const NameBinding& binding, Bytes entry,
+                               std::function<void()> on_done) {
+  KeyState& state = merge_binding(key, binding);
   state.record.entries.erase(endpoint_.get_node_id());
   if (!entry.empty()) state.record.entries.emplace(endpoint_.get_node_id(), std::move(entry));
   state.has_unsent_change = true;
@@ -121,8 +160,7 @@ void Directory::apply_updates(NodeId source, ByteView updates) {
   }
   for (ByteReader reader(updates); !reader.is_at_end();) {
     const std::string key(reader.read_bytes());
-    DirectoryRecord& record = keys_[key].record;
-    record.binding.merge(NameBinding::read(reader));
+    DirectoryRecord& record = merge_binding(key, NameBinding::read(reader)).record;
     if (const ByteView entry = reader.read_bytes(); !entry.empty()) {
       record.entries[source] = entry;
     } else {

@@ -10,6 +10,7 @@
 
 #include "cluster/directory/directory_record.h"
 #include "cluster/directory/server_view.h"
+#include "cluster/directory/storage_quota.h"
 #include "cluster/request_service.h"
 
 namespace alate {
@@ -25,7 +26,8 @@ inline constexpr std::chrono::milliseconds kLookupGracePeriod{200};
 /// one key can meet, and the key then becomes kConflicting.
 class Directory final : public Service {
  public:
-  /// Gets the key's binding, or nothing if this node reaches no majority of the servers.
+  /// Gets the key's binding, or nothing if this node reaches no majority of the servers. It is
+  /// kUnbound if a reservation is refused because its user has too many names.
   using BindCallback = std::function<void(const std::optional<NameBinding>&)>;
   /// Gets nothing if no registrar answered. Entries of nodes that are down are left out.
   using LookupCallback = std::function<void(const std::optional<DirectoryRecord>&)>;
@@ -35,9 +37,15 @@ class Directory final : public Service {
   Directory(Endpoint& endpoint, Membership& membership, RequestService& requests);
 
   ServerView& get_server_view() { return servers_; }
+  StorageQuota& get_quota() { return quota_; }
 
   /// Merges `binding` into the key's binding at every registrar, unless that has another hash.
   void bind_key(const std::string& key, const NameBinding& binding, const BindCallback& on_done);
+  /// Undoes the reservation of `key` for `hash`, once it is certain that no node stores the value.
+  /// A registrar ignores it if the key has been reserved twice, because the other put may be
+  /// running.
+  void cancel_reservation(const std::string& key, const ContentHash& hash,
+                          std::function<void()> on_done);
   /// Sets this node's entry, or withdraws it if `entry` is empty. `on_done` may be null; it runs
   /// once every registrar has applied the change or failed.
   void announce_entry(const std::string& key, const NameBinding& binding, Bytes entry,
@@ -66,6 +74,8 @@ class Directory final : public Service {
   struct KeyState {
     DirectoryRecord record;  // Includes this node's own entry.
     std::vector<NodeId> updated_registrars;
+    StorageQuota::Charge name_charge;
+    bool is_cancellable = false;
     bool has_unsent_change = false;
     bool is_update_in_flight = false;
     std::vector<std::function<void()>> waiting_callbacks;
@@ -75,6 +85,7 @@ class Directory final : public Service {
   void bind_at_registrars(const std::string& key, const NameBinding& binding,
                           std::vector<NodeId> registrars, int retry_count,
                           const BindCallback& on_done);
+  KeyState& merge_binding(const std::string& key, const NameBinding& binding);
   void write_update(ByteWriter& writer, const std::string& key, bool includes_entry) const;
   void apply_updates(NodeId source, ByteView updates);
   void update_registrars(const std::string& key);
@@ -82,6 +93,7 @@ class Directory final : public Service {
 
   void run_after_catch_up(std::function<void()> action);
   void handle_bind(ReplyAddress address, ByteView request);
+  void handle_cancel(ReplyAddress address, ByteView request);
   void handle_lookup(ReplyAddress address, ByteView request);
   void handle_catch_up(ReplyAddress address);
   void handle_list(ReplyAddress address, ByteView request);
@@ -92,6 +104,7 @@ class Directory final : public Service {
   Membership& membership_;
   RequestService& requests_;
   ServerView servers_;
+  StorageQuota quota_;
   std::map<std::string, KeyState> keys_;
   std::set<NodeId> watched_clients_;
   bool is_caught_up_ = false;

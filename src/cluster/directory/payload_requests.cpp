@@ -60,7 +60,7 @@ void PayloadRequests::handle_epoch_end(NodeId peer) {
 uint64_t compute_payload_size(const Payload& payload) {
   uint64_t size = payload.bytes.size();
   for (const BlobPtr& blob : payload.dependencies.blobs) {
-    size += blob->get_manifest().head.size() + blob->get_manifest().body_size;
+    size += blob->get_manifest().get_size();
   }
   return size;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/directory/completion_barrier.h"
 #include "cluster/tasks/job_keeper.h"
 
 namespace alate {
@@ -10,20 +11,40 @@ namespace {
 
 constexpr int kSubmitRetryCount = 2;
 
+std::optional<Failure> check_job_state(const std::string& name, BindingState state) {
+  if (state == BindingState::kStored) return std::nullopt;
+  std::string reason = "does not exist";
+  if (state == BindingState::kDropped) reason = "was dropped";
+  if (state == BindingState::kConflicting) reason = "was submitted twice during a failure";
+  return Failure{FailureKind::kInvalidName, "job " + name + " " + reason};
+}
+
+Failure make_drop_failure(const std::string& name) {
+  return {FailureKind::kNodeDownUnknown,
+          "cannot drop job " + name + ": no majority of the servers is reachable"};
+}
+
 }  // namespace
 
 void JobClient::submit_job(JobRecord job, const CompletionCallback& on_done) {
   job.binding.state = BindingState::kReserved;
   for (uint8_t& byte : job.binding.hash) byte = services_.endpoint.generate_random();
+  const auto finish_submission = [=, this, key = kJobKeyPrefix + job.name,
+                                  hash = job.binding.hash](const std::optional<Failure>& failure) {
+    if (!failure || failure->kind != FailureKind::kMemoryLimit) return on_done(failure);
+    services_.directory.cancel_reservation(key, hash, [=] { on_done(failure); });
+  };
   const auto handle_binding = [=, this](const std::optional<NameBinding>& binding) {
     if (!binding) {
       on_done(Failure{FailureKind::kNodeDownNotApplied,
                       "cannot name job " + job.name + ": no majority of the servers is reachable"});
+    } else if (binding->state == BindingState::kUnbound) {
+      finish_submission(make_name_limit_failure("job " + job.name, job.binding.user));
     } else if (binding->hash != job.binding.hash) {
       on_done(Failure{FailureKind::kInvalidName,
                       "job " + job.name + " already exists; submit it under a new name"});
     } else {
-      send_to_keepers(job, kSubmitRetryCount, on_done);
+      send_to_keepers(job, kSubmitRetryCount, finish_submission);
     }
   };
   services_.directory.bind_key(kJobKeyPrefix + job.name, job.binding, handle_binding);
@@ -41,16 +62,16 @@ void JobClient::send_to_keepers(JobRecord job, int retry_count, const Completion
   job.binding.state = BindingState::kStored;
   job.runner = keepers.front();
   services_.payload_requests.send_request(
-      keepers.back(), "job.update", job.value, encode_job_update(job, kNoNode, 0),
+      keepers.back(), "job.update", job.value, encode_job_update(job, kNoNode, 0, true),
       [=, this](std::optional<ByteView> reply) {
         if (reply == kJobRefusedReply) {
           // A keeper that did not answer an earlier request may have started the job.
           return on_done(Failure{retry_count == kSubmitRetryCount ? FailureKind::kMemoryLimit
                                                                   : FailureKind::kNodeDownUnknown,
-                                 "cannot submit job " + job.name + ": the jobs of user " +
-                                     job.binding.user +
-                                     " would exceed half of the --max-memory of node " +
-                                     services_.membership.get_name(keepers.back()),
+                                 "cannot submit job " + job.name + ": node " +
+                                     services_.membership.get_name(keepers.back()) +
+                                     " has too little memory left for user " + job.binding.user +
+                                     "; cancel or drop jobs, drop datasets, or raise --max-memory",
                                  keepers.back()});
         }
         reply ? on_done(std::nullopt) : send_to_keepers(job, retry_count - 1, on_done);
@@ -60,12 +81,8 @@ void JobClient::send_to_keepers(JobRecord job, int retry_count, const Completion
 void JobClient::query_job(const std::string& name, JobQuery query, const QueryCallback& on_done,
                           int retry_count) {
   const auto ask_keeper = [=, this](const std::optional<DirectoryRecord>& record) {
-    if (record && record->binding.state != BindingState::kStored) {
-      const bool is_conflicting = record->binding.state == BindingState::kConflicting;
-      return on_done(Failure{
-          FailureKind::kInvalidName,
-          "job " + name +
-              (is_conflicting ? " was submitted twice during a failure" : " does not exist")});
+    if (auto failure = record ? check_job_state(name, record->binding.state) : std::nullopt) {
+      return on_done(*failure);
     }
     if (!record || record->entries.empty() || retry_count < 0) {
       return on_done(Failure{FailureKind::kNodeDownUnknown,
@@ -86,6 +103,41 @@ void JobClient::query_job(const std::string& name, JobQuery query, const QueryCa
                                     });
   };
   services_.directory.look_up_name(kJobKeyPrefix + name, ask_keeper);
+}
+
+void JobClient::drop_job(const std::string& name, const std::string& user,
+                         const CompletionCallback& on_done) {
+  services_.directory.look_up_name(
+      kJobKeyPrefix + name, [=, this](const std::optional<DirectoryRecord>& record) {
+        if (!record) return on_done(make_drop_failure(name));
+        if (auto failure = check_job_state(name, record->binding.state)) return on_done(failure);
+        if (record->binding.user != user) {
+          return on_done(Failure{FailureKind::kInvalidName,
+                                 "only the user " + record->binding.user + ", who submitted job " +
+                                     name + ", may drop it"});
+        }
+        query_job(name, JobQuery::kStatus, [=, this](const QueryResult& status) {
+          if (const auto* failure = std::get_if<Failure>(&status)) return on_done(*failure);
+          if (std::get<JobRecord>(status).state == JobState::kRunning) {
+            return on_done(Failure{FailureKind::kInvalidName,
+                                   "job " + name + " is running; wait for it, or cancel it first"});
+          }
+          send_drops(name, record->binding, record->entries, on_done);
+        });
+      });
+}
+
+void JobClient::send_drops(const std::string& name, NameBinding binding,
+                           const std::map<NodeId, Bytes>& keepers,
+                           const CompletionCallback& on_done) {
+  binding.state = BindingState::kDropped;
+  services_.directory.bind_key(kJobKeyPrefix + name, binding, [=, this](const auto& result) {
+    if (!result) return on_done(make_drop_failure(name));
+    const auto arrive = make_completion_barrier(keepers.size(), [=] { on_done(std::nullopt); });
+    for (const auto& keeper : keepers) {
+      services_.requests.send_request(keeper.first, "job.drop", name, [arrive](auto) { arrive(); });
+    }
+  });
 }
 
 }  // namespace alate

@@ -22,8 +22,13 @@ class JobClient {
   /// with a running job after about a second, so that a waiting client follows new keepers.
   void query_job(const std::string& name, JobQuery query, const QueryCallback& on_done,
                  int retry_count = 2);
+  /// Frees the result and log of a finished job, which `user` must have submitted.
+  void drop_job(const std::string& name, const std::string& user,
+                const CompletionCallback& on_done);
 
  private:
+  void send_drops(const std::string& name, NameBinding binding,
+                  const std::map<NodeId, Bytes>& keepers, const CompletionCallback& on_done);
   void send_to_keepers(JobRecord job, int retry_count, const CompletionCallback& on_done);
 
   ClusterServices services_;

@@ -13,14 +13,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReviewInterval = 200ms;
 constexpr Duration kMaxResultWait = 1s;
-constexpr size_t kMaxLogSize = 16 << 20;
-/// Roughly what the keeper and the directory use for an empty job.
-constexpr size_t kJobOverheadBytes = 2048;
-
-uint64_t estimate_record_bytes(const JobRecord& record) {
-  return kJobOverheadBytes + 3 * record.name.size() + record.log.size() +
-         compute_payload_size(record.value);
-}
 
 std::string make_claim_key(const std::string& name) { return "job-claim:" + name; }
 
@@ -36,31 +28,16 @@ void assign_next_run(JobRecord& record, NodeId runner) {
 }  // namespace
 
 JobKeeper::JobKeeper(const ClusterServices& services, TaskDispatcher& dispatcher)
-    : services_(services), dispatcher_(dispatcher) {
+    : services_(services), dispatcher_(dispatcher), quota_(services.directory.get_quota()) {
   services.endpoint.register_service(ServiceId::kJobs, *this);
   services.requests.register_method("job.update", std::bind_front(&JobKeeper::handle_update, this));
   services.requests.register_method("job.query", std::bind_front(&JobKeeper::handle_query, this));
+  services.requests.register_method("job.drop", std::bind_front(&JobKeeper::handle_drop, this));
 }
 
 JobKeeper::Job* JobKeeper::find_job(const std::string& name) {
   const auto job = jobs_.find(name);
   return job == jobs_.end() ? nullptr : &job->second;
-}
-
-bool JobKeeper::is_admitted(const JobRecord& record) {
-  const std::string& user = record.binding.user;
-  return !admission_check_ || jobs_.contains(record.name) ||
-         admission_check_(user, record_bytes_by_user_[user] + estimate_record_bytes(record));
-}
-
-void JobKeeper::update_charge(Job& job) {
-  release_charge(job);
-  job.charged_bytes = estimate_record_bytes(job.record);
-  record_bytes_by_user_[job.record.binding.user] += job.charged_bytes;
-}
-
-void JobKeeper::release_charge(Job& job) {
-  record_bytes_by_user_[job.record.binding.user] -= std::exchange(job.charged_bytes, 0);
 }
 
 std::shared_ptr<TaskCounts> JobKeeper::find_progress(const std::string& name) const {
@@ -77,9 +54,17 @@ void JobKeeper::collect_run_output(Job& job) {
   JobRecord& record = job.record;
   job.has_unsent_change |= std::exchange(record.progress, *job.run->progress) != *job.run->progress;
   const Bytes text = job.run->take_log_text ? job.run->take_log_text() : Bytes();
-  if (text.empty() || record.log.size() >= kMaxLogSize) return;
-  record.log.append(text, 0, kMaxLogSize - record.log.size());
-  if (record.log.size() == kMaxLogSize) record.log += "\n[output after 16 MiB is dropped]\n";
+  if (text.empty() || job.run->is_log_full) return;
+  const size_t size = std::min(text.size(), kMaxJobLogSize - record.log.size());
+  const bool has_room = quota_.has_room(record.binding.user, 2 * size + record.log.size());
+  if (has_room) record.log.append(text, 0, size);
+  job.run->is_log_full = !has_room || record.log.size() == kMaxJobLogSize;
+  if (job.run->is_log_full) {
+    record.log +=
+        has_room ? "\n[output after 16 MiB is dropped]\n"
+                 : "\n[further output is dropped: the node has no memory left for this user]\n";
+    record.log.shrink_to_fit();
+  }
   job.has_unsent_change = true;
 }
 
@@ -89,8 +74,8 @@ void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
   JobRecord record = JobRecord::read(reader, std::move(value));
   const auto partner = reader.read_fixed<NodeId>();
   const size_t log_offset = reader.read_varint();
-  const bool is_submission = partner == kNoNode && record.state == JobState::kRunning;
-  if (is_submission && !is_admitted(record)) {
+  const bool is_refusable = reader.read_byte() != 0;
+  if (record.value.dependencies.is_refused || (is_refusable && !is_admitted(record))) {
     return services_.requests.send_reply(address, kJobRefusedReply);
   }
 
@@ -98,25 +83,30 @@ void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
   Job& job = entry->second;
   if (is_new || get_rank(record) > get_rank(job.record) ||
       (get_rank(record) == get_rank(job.record) && address.node == record.runner)) {
-    stop_run(job);
-    job.record.log.resize(std::min(log_offset, job.record.log.size()));
-    record.log = std::move(job.record.log.append(record.log));
-    release_charge(job);
-    job.record = std::move(record);
-    const NodeId previous_partner = job.partner;
-    // A submission names no partner, because the runner lacks the job even if its node sent it.
-    if (job.record.state == JobState::kRunning) job.partner = job.record.runner;
-    if (partner != kNoNode) job.partner = partner;
-    // A displaced partner still answers queries, so it must learn the end of the job.
-    if (previous_partner != kNoNode && previous_partner != job.partner) {
-      job.lost_partners.push_back(previous_partner);
-    }
-    job.replicated_log_size = 0;
+    adopt_record(job, std::move(record), log_offset, partner);
     job.has_unsent_change = address.node != partner;
   }
   const auto reply = [=, this] { services_.requests.send_reply(address, {}); };
   if (!announce_role(job, reply)) reply();
   review_job(job);
+  if (is_new && job.record.state != JobState::kRunning) remove_if_dropped(job.record.name);
+}
+
+void JobKeeper::adopt_record(Job& job, JobRecord record, size_t log_offset, NodeId partner) {
+  stop_run(job);
+  job.record.log.resize(std::min(log_offset, job.record.log.size()));
+  record.log = std::move(job.record.log.append(record.log));
+  job.record = std::move(record);
+  set_value(job, std::move(job.record.value));
+  const NodeId previous_partner = job.partner;
+  // A submission names no partner, because the runner lacks the job even if its node sent it.
+  if (job.record.state == JobState::kRunning) job.partner = job.record.runner;
+  if (partner != kNoNode) job.partner = partner;
+  // A displaced partner still answers queries, so it must learn the end of the job.
+  if (previous_partner != kNoNode && previous_partner != job.partner) {
+    job.lost_partners.push_back(previous_partner);
+  }
+  job.replicated_log_size = 0;
 }
 
 bool JobKeeper::announce_role(Job& job, std::function<void()> on_done) {
@@ -136,7 +126,7 @@ void JobKeeper::handle_query(ReplyAddress address, ByteView request) {
   if (query == JobQuery::kCancel && job->record.state == JobState::kRunning) {
     stop_run(*job);
     job->record.state = JobState::kCancelled;
-    job->record.value = {};
+    set_value(*job, {});
     job->has_unsent_change = true;
   }
   const Duration wait = query >= JobQuery::kResult ? kMaxResultWait : Duration::zero();
@@ -156,16 +146,18 @@ void JobKeeper::answer_query(const Job& job, ReplyAddress address, JobQuery quer
 void JobKeeper::handle_frame(NodeId source, ByteView payload) {
   const std::string name(payload);
   Job* job = find_job(name);
-  if (job == nullptr || job->partner != source || job->run) return;
-  for (const Waiter& waiter : job->waiters) services_.requests.send_reply(waiter.address, {});
-  services_.directory.announce_entry(kJobKeyPrefix + name, job->record.binding, {});
-  release_charge(*job);
-  jobs_.erase(name);
+  if (job != nullptr && job->partner == source && !job->run) remove_job(name);
 }
 
-void JobKeeper::handle_peer_reachable(NodeId /*peer*/) { schedule_review(); }
+void JobKeeper::handle_peer_reachable(NodeId peer) {
+  may_have_missed_drop_ |= !services_.membership.get_clients().contains(peer);
+  schedule_review();
+}
 
-void JobKeeper::handle_member_change(const Member& /*member*/) { schedule_review(); }
+void JobKeeper::handle_member_change(const Member& member) {
+  may_have_missed_drop_ |= !member.is_client;
+  schedule_review();
+}
 
 void JobKeeper::continue_drain(std::vector<std::string>& remaining) {
   for (auto& [name, job] : jobs_) {
@@ -178,7 +170,13 @@ void JobKeeper::schedule_review() {
   if (jobs_.empty() || std::exchange(is_review_scheduled_, true)) return;
   services_.endpoint.start_timer(kReviewInterval, [this] {
     is_review_scheduled_ = false;
-    for (auto& entry : jobs_) review_job(entry.second);
+    std::vector<std::string> unverified_names;
+    const bool may_have_missed_drop = std::exchange(may_have_missed_drop_, false);
+    for (auto& [name, job] : jobs_) {
+      review_job(job);
+      if (may_have_missed_drop) unverified_names.push_back(name);
+    }
+    for (const std::string& name : unverified_names) remove_if_dropped(name);
   });
 }
 
@@ -201,6 +199,7 @@ void JobKeeper::review_job(Job& job) {
   announce_role(job, nullptr);
   select_partner(job);
   replicate_job(job);
+  job.is_result_refusable &= job.is_request_in_flight;
 
   // The end of a job is disclosed only once both keepers have it. The partner of a node that is
   // leaving has already started another run.
@@ -217,6 +216,7 @@ void JobKeeper::review_job(Job& job) {
 void JobKeeper::update_lost_partners(Job& job) {
   std::erase_if(job.lost_partners, [&](NodeId node) {
     if (services_.membership.is_down(node)) return services_.endpoint.has_exited(node);
+    job.is_result_refusable = false;
     services_.payload_requests.send_request(node, "job.update", job.record.value,
                                             encode_job_update(job.record, kNoNode, 0), [](auto) {});
     return true;
@@ -261,11 +261,15 @@ void JobKeeper::replicate_job(Job& job) {
   if (job.record.state != JobState::kRunning) job.replicated_log_size = 0;
   const size_t log_size = job.record.log.size();
   const size_t log_offset = std::min(std::exchange(job.replicated_log_size, log_size), log_size);
-  const auto handle_reply = [this, name = job.record.name](std::optional<ByteView> reply) {
+  const bool is_refusable = job.is_result_refusable;
+  const auto handle_reply = [=, this, name = job.record.name](std::optional<ByteView> reply) {
     Job* current = find_job(name);
     if (current == nullptr) return;
     current->is_request_in_flight = false;
-    if (!reply) {
+    const bool is_undisclosed = is_refusable && std::exchange(current->is_result_refusable, false);
+    if (reply == kJobRefusedReply && is_undisclosed) {
+      refuse_result(*current);
+    } else if (!reply || reply == kJobRefusedReply) {
       current->replicated_log_size = 0;
       current->has_unsent_change = true;
     } else if (current->former_partner != kNoNode) {
@@ -276,7 +280,8 @@ void JobKeeper::replicate_job(Job& job) {
   };
   services_.payload_requests.send_request(
       job.partner, "job.update", job.record.value,
-      encode_job_update(job.record, services_.endpoint.get_node_id(), log_offset), handle_reply);
+      encode_job_update(job.record, services_.endpoint.get_node_id(), log_offset, is_refusable),
+      handle_reply);
 }
 
 void JobKeeper::take_over_job(Job& job) {
@@ -333,6 +338,7 @@ void JobKeeper::request_claim(const std::string& name, const AttemptId& run_id) 
 
 void JobKeeper::bind_claim(const std::string& name, const AttemptId& run_id) {
   NameBinding claim{.state = BindingState::kStored};
+  if (const Job* job = find_job(name)) claim.user = job->record.binding.user;
   std::memcpy(claim.hash.data(), &run_id.task, sizeof(run_id.task));
   services_.directory.bind_key(make_claim_key(name), claim, [=, this](const auto& binding) {
     if (!binding) {
@@ -361,7 +367,13 @@ void JobKeeper::finish_run(const std::string& name) {
   JobRecord& record = job->record;
   record.state = run.group->failed_index ? JobState::kRaised : JobState::kReturned;
   if (run.group->failure) record.state = JobState::kCancelled;
-  record.value = std::move(run.group->tasks[0].result);
+  Payload& result = run.group->tasks[0].result;
+  if (has_room_for_result(record, result)) {
+    set_value(*job, std::move(result));
+    job->is_result_refusable = true;
+  } else {
+    refuse_result(*job);
+  }
   job->has_unsent_change = true;
   review_job(*job);
 }

@@ -14,7 +14,8 @@ namespace alate {
 /// The directory entries of a job's keepers.
 inline constexpr char kJobRunnerEntry[] = "r";
 inline constexpr char kJobBackupEntry[] = "b";
-/// The reply to a refused submission.
+inline constexpr size_t kMaxJobLogSize = 16 << 20;
+/// The reply to a refused submission or result.
 inline constexpr std::string_view kJobRefusedReply = "memory-limit";
 
 /// The jobs that this node runs or backs up. The two keepers of a job are partners: each replaces
@@ -22,13 +23,15 @@ inline constexpr std::string_view kJobRefusedReply = "memory-limit";
 ///
 /// A job has no caller to grant its claim. A run obtains it by binding a write-once directory key
 /// to itself, so two runs on the sides of a partition cannot both cause outside effects.
+///
+/// A finished job stays until it is dropped. Its result can be refused for lack of memory only
+/// before any node but the runner has it, so one that a client may have seen is never given up.
 class JobKeeper final : public Service {
  public:
   JobKeeper(const ClusterServices& services, TaskDispatcher& dispatcher);
 
-  /// Decides whether to accept a submission, given the size of all records of its user, the new one
-  /// included.
-  using AdmissionCheck = std::function<bool(const std::string& user, uint64_t record_bytes)>;
+  /// Decides whether `user` may start the processes of another job.
+  using AdmissionCheck = std::function<bool(const std::string& user)>;
   void set_admission_check(AdmissionCheck check) { admission_check_ = std::move(check); }
 
   /// Until the current run of the job `name` ends, `take_text` is polled for its new output.
@@ -48,6 +51,7 @@ class JobKeeper final : public Service {
     std::shared_ptr<TaskCounts> progress = std::make_shared<TaskCounts>();
     std::function<Bytes()> take_log_text;
     bool has_requested_claim = false;
+    bool is_log_full = false;
   };
   struct Waiter {
     ReplyAddress address;
@@ -62,7 +66,9 @@ class JobKeeper final : public Service {
     // Replaced while they were down. They may have kept the job, so they are told how it ends.
     std::vector<NodeId> lost_partners;
     size_t replicated_log_size = 0;
-    uint64_t charged_bytes = 0;
+    StorageQuota::Charge record_charge;
+    StorageQuota::Charge value_charge;
+    bool is_result_refusable = false;
     bool has_unsent_change = false;
     bool is_request_in_flight = false;
     Bytes announced_entry;
@@ -70,10 +76,20 @@ class JobKeeper final : public Service {
   };
 
   Job* find_job(const std::string& name);
+
+  // In job_retention.cpp.
+  bool has_room_for_result(const JobRecord& record, const Payload& result);
   bool is_admitted(const JobRecord& record);
   void update_charge(Job& job);
-  void release_charge(Job& job);
+  void set_value(Job& job, Payload value);
+  void refuse_result(Job& job);
+  void remove_job(const std::string& name);
+  void remove_if_dropped(
+      const std::string& name, const std::function<void()>& on_done = [] {});
+  void handle_drop(ReplyAddress address, ByteView request);
+
   void handle_update(ReplyAddress address, ByteView request);
+  void adopt_record(Job& job, JobRecord record, size_t log_offset, NodeId partner);
   void handle_query(ReplyAddress address, ByteView request);
   void answer_query(const Job& job, ReplyAddress address, JobQuery query);
 
@@ -87,7 +103,7 @@ class JobKeeper final : public Service {
   void take_over_job(Job& job);
 
   void start_run(Job& job);
-  static void collect_run_output(Job& job);
+  void collect_run_output(Job& job);
   void finish_run(const std::string& name);
   void stop_run(Job& job);
   void request_claim(const std::string& name, const AttemptId& run_id);
@@ -95,11 +111,12 @@ class JobKeeper final : public Service {
 
   ClusterServices services_;
   TaskDispatcher& dispatcher_;
+  StorageQuota& quota_;
   std::map<std::string, Job> jobs_;
-  std::map<std::string, uint64_t> record_bytes_by_user_;
   AdmissionCheck admission_check_;
   uint64_t run_count_ = 0;
   bool is_review_scheduled_ = false;
+  bool may_have_missed_drop_ = false;
 };
 
 }  // namespace alate

@@ -34,11 +34,13 @@ JobRecord JobRecord::read(ByteReader& reader, Payload value) {
           .value = std::move(value)};
 }
 
-Bytes encode_job_update(const JobRecord& record, NodeId partner, size_t log_offset) {
+Bytes encode_job_update(const JobRecord& record, NodeId partner, size_t log_offset,
+                        bool is_refusable) {
   Bytes fields = record.encode(log_offset);
   ByteWriter writer(fields);
   writer.write_fixed(partner);
   writer.write_varint(log_offset);
+  writer.write_byte(is_refusable);
   return fields;
 }
 

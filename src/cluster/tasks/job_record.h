@@ -13,7 +13,8 @@ inline constexpr char kJobKeyPrefix[] = "job:";
 /// Of two records of one job, that with the later state is the better one.
 enum class JobState : uint8_t {
   kRunning,
-  kLost,  ///< Its node failed after it had begun an outside effect.
+  kLost,       ///< Its node failed after it had begun an outside effect.
+  kOverLimit,  ///< A keeper had no room for its result.
   kCancelled,
   kRaised,
   kReturned,
@@ -47,7 +48,9 @@ struct JobRecord {
 };
 
 /// The fields of a request that makes its receiver a keeper of `record`, together with `partner`.
-/// With kNoNode the receiver keeps the partner that it has.
-Bytes encode_job_update(const JobRecord& record, NodeId partner, size_t log_offset);
+/// With kNoNode the receiver keeps the partner that it has. With `is_refusable` it may answer that
+/// it has no room for the value.
+Bytes encode_job_update(const JobRecord& record, NodeId partner, size_t log_offset,
+                        bool is_refusable = false);
 
 }  // namespace alate

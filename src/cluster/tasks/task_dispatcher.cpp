@@ -209,8 +209,9 @@ void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind k
 
   Task& task = group->tasks[location.index];
   task.live_attempts.clear();
-  task.argument = {};
   task.result = std::move(result);
+  if (group->on_result) group->on_result(task);
+  task.argument = {};
   if (kind == ResultKind::kRaised) return fail_group(group, location.index, std::nullopt);
   if (group->shared_counts) ++group->shared_counts->completed;
   if (++group->completed_count == group->tasks.size()) return finish_group(group);

@@ -70,6 +70,8 @@ struct TaskGroup {
   std::function<void()> request_parent_claim;
   /// If set, it accumulates the progress of this and other groups.
   std::shared_ptr<TaskCounts> shared_counts;
+  /// Gets each task when it has its result, and still has its argument. May be null.
+  std::function<void(const Task&)> on_result;
   std::function<void()> on_done;
 
   // Set by the dispatcher. None changes once `is_done` is true.

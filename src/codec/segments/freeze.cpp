@@ -4,7 +4,6 @@
 
 #include "codec/flatten.h"
 #include "codec/segments/read_only_error.h"
-#include "codec/segments/segment_memory.h"
 #include "codec/segments/segment_rebinding.h"
 #include "objects/bound_object.h"
 #include "value/error.h"
@@ -69,7 +68,6 @@ Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance*
 Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view subject) {
   if (!value.is_pointer()) return value;
   if (kind == SegmentKind::kDataset) return freeze_dataset(value, subject);
-  if (kind == SegmentKind::kFrozen || kind == SegmentKind::kCellContent) check_segment_memory();
   GraphCopy copy(make_freeze_policy(kind));
   const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
   heap.charge_fuel(copy.get_words().size());

@@ -7,7 +7,6 @@
 #include "codec/flatten.h"
 #include "codec/page_prefault.h"
 #include "codec/segments/cell_sharing.h"
-#include "codec/segments/segment_memory.h"
 #include "codec/segments/snapshot.h"
 
 namespace alate {
@@ -169,8 +168,7 @@ void request_private_copy(Heap& heap, const SegmentInstance& segment) {
 
 void move_large_parts(Heap& heap, Value value) {
   SegmentUse& use = heap.get_segment_use();
-  if (++use.consecutive_move_count > kMaxConsecutiveMoveCount || is_segment_memory_exhausted())
-    return;
+  if (++use.consecutive_move_count > kMaxConsecutiveMoveCount) return;
   const std::vector<Value> parts = find_large_parts(
       value, std::clamp(heap.get_size() / 512, kMinMovedSize / 2, kImmediateMoveSize / 4));
   size_t moved_size = 0;

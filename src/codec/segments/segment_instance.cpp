@@ -5,7 +5,6 @@
 
 #include "codec/flat_graph.h"
 #include "codec/segments/read_only_error.h"
-#include "codec/segments/segment_memory.h"
 #include "codec/wire/segment_blob.h"
 #include "value/symbol.h"
 
@@ -28,9 +27,7 @@ SecondaryTable& get_secondary_table() {
 }  // namespace
 
 SegmentInstance& SegmentInstance::allocate(size_t word_count, SegmentKind kind) {
-  auto* segment = new (TrailingBytes{word_count * sizeof(Value)}) SegmentInstance(word_count, kind);
-  report_segment_allocation(segment->get_size());
-  return *segment;
+  return *new (TrailingBytes{word_count * sizeof(Value)}) SegmentInstance(word_count, kind);
 }
 
 SegmentInstance& SegmentInstance::create(std::span<const Value> flat_words, SegmentKind kind,
@@ -80,6 +77,13 @@ void SegmentInstance::trace() const {
   if (blob != nullptr) blob->trace();
   if (is_filled_later_ || (blob != nullptr && blob->has_import_table())) return;
   scan_slots(get_base(), get_base() + word_count_, mark_if_collecting);
+}
+
+size_t SegmentInstance::get_memory_size() const {
+  const SegmentBlob* blob = get_attached_blob();
+  return sizeof(*this) + get_size() +
+         (blob != nullptr ? sizeof(*blob) + 4 * kOverheadSize + blob->get_manifest().head.size()
+                          : 0);
 }
 
 void SegmentInstance::check_write(Value object) const {

@@ -41,6 +41,7 @@ class alignas(16) SegmentInstance final : public Segment {
 
   ~SegmentInstance() override;
   void trace() const override;
+  size_t get_memory_size() const override;
   std::span<const Value> get_words() const override { return {get_base(), word_count_}; }
   void check_write(Value object) const override;
   const Segment& acquire_writable_instance() const override;

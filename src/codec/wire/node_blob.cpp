@@ -103,6 +103,11 @@ bool NodeBlob::is_published(const ContentHash& hash) {
   return entry != table.blobs.end() && entry->first.first == hash;
 }
 
+void NodeBlob::set_stored(bool is_stored) const {
+  storage_count_ += is_stored ? 1 : -1;
+  owner_.set_payer(storage_count_ > 0 ? kStoragePayer : kNoPayer);
+}
+
 void NodeBlob::trace() const {
   for (const NodeBlob* blob : blobs_) blob->owner_.mark();
   std::ranges::for_each(bound_objects_, mark_if_collecting);

@@ -44,12 +44,15 @@ class NodeBlob : public Blob {
   const BlobManifest& get_manifest() const final { return manifest_; }
   Dependencies get_dependencies() const final;
   void read_chunk(size_t /*chunk_index*/, Bytes& /*output*/) const override {}
+  int64_t get_memory_size() const final { return owner_.get_memory_size(); }
+  void set_stored(bool is_stored) const final;
 
  private:
   const NodeObject& owner_;
   BlobManifest manifest_;
   ContentHash hash_;
   uint64_t serial_ = 0;
+  mutable int storage_count_ = 0;
   std::vector<const NodeBlob*> blobs_;
   std::vector<Value> bound_objects_;
 };

@@ -4,12 +4,12 @@
 
 #include "codec/flatten.h"
 #include "codec/segments/freeze.h"
-#include "codec/segments/segment_memory.h"
 #include "codec/wire/graph_reader.h"
 #include "codec/wire/graph_writer.h"
 #include "codec/wire/node_blob.h"
 #include "codec/wire/small_value.h"
 #include "objects/bound_object.h"
+#include "value/error.h"
 
 namespace alate {
 namespace {
@@ -18,9 +18,10 @@ namespace {
 /// the last dependency. The payload's bytes are then kIndirectMarker, which is no word count.
 constexpr size_t kMaxInlineSize = size_t{1} << 20;
 constexpr ByteView kIndirectMarker = "\x01";
+constexpr char kRefusalMessage[] =
+    "a value does not fit in this client's share of the receiving node's --max-memory";
 
 void move_encoding_to_blob(Bytes& output, size_t start_offset, Dependencies& dependencies) {
-  check_segment_memory();
   const auto& segment = SegmentInstance::create_bytevector(ByteView(output).substr(start_offset));
   dependencies.blobs.emplace_back(&obtain_blob(segment));
   output.resize(start_offset);
@@ -50,6 +51,7 @@ void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
 }
 
 ByteView resolve_encoding(ByteView bytes, const Dependencies& dependencies) {
+  if (dependencies.is_refused) throw DecodeError(kRefusalMessage);
   if (dependencies.blobs.empty() || bytes != kIndirectMarker) return bytes;
   const NodeObject& owner = NodeBlob::from_pointer(dependencies.blobs.back()).get_owner();
   const Value object = owner.get_type() == ObjectType::kSegment
@@ -134,6 +136,7 @@ Value decode_value(Heap& heap, ByteView bytes) {
 }
 
 Value decode_value(Heap& heap, const Payload& payload) {
+  if (payload.dependencies.is_refused) throw SchemeError(ErrorKind::kLimit, kRefusalMessage);
   return unpack_message(heap, *decode_to_message(payload));
 }
 

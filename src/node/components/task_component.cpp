@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "bytecode/named_procedure.h"
-#include "codec/segments/segment_memory.h"
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/components/transfer_component.h"
@@ -34,32 +33,55 @@ class OwnedProcesses final : public AttemptProcesses {
   OwnerPtr owner_;
 };
 
-/// Each job has its own account, so this limits the jobs of one user together to one share.
-class JobAdmissionCheck {
+/// Returns how much more the machine can store and still have a reserve for processes.
+class MachineRoomReader {
  public:
-  explicit JobAdmissionCheck(const Node& node)
-      : max_node_bytes_(node.get_options().max_memory_bytes) {
-    if (max_node_bytes_ == 0) max_node_bytes_ = get_default_memory_limit();
-  }
-
-  bool operator()(const std::string& user, uint64_t record_bytes) {
-    if (Clock::now() >= next_scan_) scan_accounts();
-    return record_bytes + process_bytes_by_user_[user] <= max_node_bytes_ / 2;
+  int64_t operator()() {
+    if (const Instant now = Clock::now(); now >= next_read_time_) {
+      next_read_time_ = now + std::chrono::milliseconds(20);
+      const MachineMemory memory = read_machine_memory();
+      room_bytes_ = memory.available_bytes - std::min(memory.total_bytes / 5, int64_t{4} << 30);
+    }
+    return room_bytes_;
   }
 
  private:
-  void scan_accounts() {
-    const Instant start = Clock::now();
-    process_bytes_by_user_.clear();
-    for (const AccountStats& account : get_scheduler().get_account_stats()) {
-      if (!account.job.empty()) process_bytes_by_user_[account.user] += account.memory_bytes;
+  Instant next_read_time_;
+  int64_t room_bytes_ = 0;
+};
+
+/// The output of a job that its keeper has not taken yet. Thread-safe.
+class LogBuffer {
+ public:
+  void append_text(std::string_view text) {
+    const std::lock_guard guard(mutex_);
+    text = text.substr(0, remaining_size_);
+    if (text.empty()) return;
+    remaining_size_ -= text.size();
+    if (text_.size() + text.size() > kUncheckedSize &&
+        account_->get_memory_pressure() > kMaxSpawnPressure) {
+      text = "\n[further output is dropped: this user's jobs fill their share of --max-memory]\n";
+      remaining_size_ = 0;
     }
-    next_scan_ = start + 10 * (Clock::now() - start);
+    const size_t capacity = text_.capacity();
+    text_ += text;
+    if (text_.capacity() != capacity) charge_.emplace(*account_, text_.capacity());
   }
 
-  size_t max_node_bytes_;
-  std::map<std::string, size_t> process_bytes_by_user_;
-  Instant next_scan_;
+  std::string take_text() {
+    const std::lock_guard guard(mutex_);
+    charge_.reset();
+    return std::exchange(text_, {});
+  }
+
+ private:
+  static constexpr size_t kUncheckedSize = 64 << 10;
+
+  const std::shared_ptr<Account> account_ = get_current_owner().get_account().shared_from_this();
+  std::mutex mutex_;
+  std::string text_;
+  size_t remaining_size_ = kMaxJobLogSize;
+  std::optional<MemoryCharge> charge_;
 };
 
 std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value value) {
@@ -100,8 +122,10 @@ TaskComponent::TaskComponent(Node& node)
       executor_(services_, dispatcher_, datasets_, *this),
       job_keeper_(services_, dispatcher_),
       job_client_(services_) {
-  datasets_.set_memory_limit(get_segment_memory_limit());
-  job_keeper_.set_admission_check(JobAdmissionCheck(node));
+  directory_.get_quota().set_limits(get_runtime().owners.get_budget(), MachineRoomReader());
+  job_keeper_.set_admission_check([](const std::string& user) {
+    return get_runtime().owners.obtain_share(kNoNode, user)->get_pressure() <= kMaxSpawnPressure;
+  });
   scheduler_.set_claim_handler([this](const OwnerPtr& owner) {
     const NodeLock lock;
     join_attempt(owner);
@@ -202,20 +226,10 @@ uint8_t TaskComponent::get_load() {
 
 // A port's sink may not take the NodeLock, so the keeper reads the text from a buffer.
 Value TaskComponent::create_job_log_port(const std::string& name) {
-  struct LogBuffer {
-    std::mutex mutex;
-    std::string text;
-  };
   const auto buffer = std::make_shared<LogBuffer>();
-  job_keeper_.set_log_source(name, [buffer] {
-    const std::lock_guard guard(buffer->mutex);
-    return std::exchange(buffer->text, {});
-  });
+  job_keeper_.set_log_source(name, [buffer] { return buffer->take_text(); });
   const auto append_text = [weak_buffer = std::weak_ptr(buffer)](std::string_view text) {
-    if (const auto open_buffer = weak_buffer.lock()) {
-      const std::lock_guard guard(open_buffer->mutex);
-      open_buffer->text += text;
-    }
+    if (const auto open_buffer = weak_buffer.lock()) open_buffer->append_text(text);
   };
   return (new ConsolePort(append_text, "job-log"))->get_value();
 }

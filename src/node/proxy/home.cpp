@@ -13,6 +13,19 @@ namespace {
 
 using Results = std::vector<OperationResult>;
 
+/// Throws a limit error if the payer of `object` is nearly full. The writer is on another node and
+/// may be another client, so it is refused before any process of the payer would be.
+void check_growth(const BoundObject& object) {
+  constexpr double kMaxPressure = 0.7;
+  const MemorySharePtr share = get_runtime().owners.find_share(object.get_payer());
+  if (share && share->get_pressure() > kMaxPressure &&
+      share->get_retained_bytes() > share->get_limit() / 8) {
+    throw SchemeError(ErrorKind::kLimit,
+                      "the owner of " + object.get_subject() +
+                          " has nearly filled its share of --max-memory at the home node");
+  }
+}
+
 /// Applies a batch as one step, so only its final content is frozen.
 std::optional<Results> apply_to_cell(Heap& heap, SharedCell& cell,
                                      std::span<const Operation> operations) {
@@ -34,6 +47,7 @@ std::optional<Results> apply_to_cell(Heap& heap, SharedCell& cell,
     }
   }
   try {
+    if (content != old_content && content.is_pointer()) check_growth(cell);
     if (content != old_content) cell.store_content(freeze_content(heap, content, cell));
   } catch (const SchemeError& error) {
     std::ranges::fill(results, OperationResult{make_condition(heap, error), true});
@@ -43,7 +57,12 @@ std::optional<Results> apply_to_cell(Heap& heap, SharedCell& cell,
 }
 
 std::optional<Results> apply_to_object(Heap& heap, BoundObject& object, Operation operation) {
+  constexpr size_t kSmallPortSize = 4096;
   try {
+    if (operation.kind == OperationKind::kInsert || (operation.kind == OperationKind::kWriteBytes &&
+                                                     object.get_memory_size() > kSmallPortSize)) {
+      check_growth(object);
+    }
     if (object.get_type() == ObjectType::kWeakTable) {
       operation.first = freeze_content(heap, operation.first, object);
       operation.second = freeze_content(heap, operation.second, object);
@@ -71,7 +90,9 @@ bool ProxyHome::try_apply_request(const ProxyRequest& request) {
   ByteReader details(request.details);
   const ScratchHeap scratch;
   Heap& heap = scratch.get_heap();
-  if (object.is_proxy()) {
+  heap.set_allocation_limit(get_runtime().owners.get_budget()->max_bytes / 2);
+  const PayerScope payer(object.get_payer());
+  if (object.is_proxy() || request.payload.dependencies.is_refused) {
     service_.refuse_request(request);
   } else if (details.read_fixed<RequestKind>() == RequestKind::kUpdate) {
     start_update(request, details);

@@ -16,7 +16,7 @@ bool is_same_operation(const Operation& left, const Operation& right) {
 }
 
 std::span<const Value> decode_vector(Heap& heap, const Payload& payload) {
-  const Value vector = decode_value(heap, payload);
+  const Value vector = unpack_message(heap, *decode_to_message(payload));
   if (!VectorRef::matches(vector)) throw DecodeError("proxy payload is not a vector");
   return VectorRef(vector).get_slots();
 }

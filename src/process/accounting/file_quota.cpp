@@ -19,16 +19,17 @@ int64_t get_max_file_count() {
 }  // namespace
 
 std::shared_ptr<void> reserve_file_descriptor(Account& account) {
-  if (const int64_t count = account.open_file_count;
+  MemoryShare& share = account.get_share();
+  if (const int64_t count = share.open_file_count;
       count >= get_max_file_count() - total_file_count) {
     throw SchemeError(
         ErrorKind::kLimit,
         fmt::format("this client has {} open files, which is its share of the node's ulimit -n",
                     count));
   }
-  ++account.open_file_count;
+  ++share.open_file_count;
   ++total_file_count;
-  return {nullptr, [owner = account.shared_from_this()](void*) {
+  return {nullptr, [owner = share.shared_from_this()](void*) {
             --owner->open_file_count;
             --total_file_count;
           }};

@@ -2,29 +2,15 @@
 
 #include <fmt/format.h>
 
-#include "base/resource_usage.h"
+#include "process/accounting/memory_review.h"
 #include "process/symbols.h"
 #include "value/allocation_count.h"
 
 namespace alate {
 namespace {
 
-/// A collection must bring the account below this, or else the next would follow at once.
-constexpr double kTargetPressure = 0.9;
 constexpr std::chrono::milliseconds kScanInterval{50};
 constexpr std::chrono::milliseconds kLimitErrorInterval{200};
-
-#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
-extern "C" size_t __sanitizer_get_current_allocated_bytes();
-
-/// The resident size would include shadow memory and quarantined blocks.
-bool is_node_full(size_t max_bytes) {
-  return get_shared_space_usage().live_bytes + __sanitizer_get_current_allocated_bytes() >
-         max_bytes;
-}
-#else
-bool is_node_full(size_t max_bytes) { return read_resident_bytes() > max_bytes; }
-#endif
 
 bool is_within_handler_limit(const Process& process) {
   return process.flags.has_memory_warning &&
@@ -53,41 +39,60 @@ void reclaim_memory(Machine* machine) {
   }
   if (is_within_handler_limit(process)) {
     process.flags.needs_collection = true;
-    Worker::get_current().inject_error(
-        ErrorKind::kLimit,
-        fmt::format("{} bytes are in use, but this client's share of --max-memory is {} bytes",
-                    process.get_account().get_memory_bytes(),
-                    process.get_account().get_memory_limit()));
+    worker.inject_error(ErrorKind::kLimit, describe_memory_use(process.get_account().get_share()));
   } else {
     const std::lock_guard guard(process.lock);
     request_memory_exit(worker.get_runtime(), process);
   }
 }
 
-/// The largest processes of `account`, which together cover its excess.
-std::vector<Value> select_victims(Runtime& runtime, const Account& account) {
+}  // namespace
+
+std::string describe_memory_use(const MemoryShare& share) {
+  std::string text =
+      fmt::format("this client uses {} bytes, and its share of --max-memory is {} bytes",
+                  share.get_used_bytes(), share.get_limit());
+  if (share.get_retained_bytes() > share.get_used_bytes() / 8) {
+    text +=
+        fmt::format("; {} bytes are frozen or sent values, symbols, code, cells, ports or tasks",
+                    share.get_retained_bytes());
+  }
+  return text;
+}
+
+std::vector<Value> select_largest_processes(Runtime& runtime, MemoryShare& share,
+                                            int64_t extra_bytes) {
+  std::unique_lock guard(share.mutex);
+  const auto recent_bytes = share.recent_bytes_by_pid;
+  guard.unlock();
   std::vector<std::pair<size_t, Value>> candidates;
   for (const OwnerPtr& owner : runtime.owners.list_owners()) {
-    if (&owner->get_account() != &account) continue;
+    if (&owner->get_account().get_share() != &share) continue;
     for (const Value pid : owner->list_pids()) {
-      if (const LockedProcess process = runtime.processes.find_process(pid)) {
-        candidates.emplace_back(
-            process->get_charged_bytes() + process->mailbox.get_incoming_bytes(), pid);
-      }
+      const LockedProcess process = runtime.processes.find_process(pid);
+      if (!process) continue;
+      const auto recent = recent_bytes.find(pid.get_bits());
+      candidates.emplace_back(process->get_charged_bytes() + process->mailbox.get_incoming_bytes() +
+                                  (recent == recent_bytes.end() ? 0 : recent->second),
+                              pid);
     }
   }
   std::ranges::sort(candidates, std::greater(), &std::pair<size_t, Value>::first);
-  std::vector<Value> victims;
-  double excess = account.get_memory_bytes() - kTargetPressure * account.get_memory_limit();
+  // Memory that no process accounts for is attributed to all in proportion, so that it does not
+  // make every small process a victim.
+  double total_size = 0;
+  for (const auto& candidate : candidates) total_size += candidate.first;
+  const double used_bytes = share.get_used_bytes() + extra_bytes + 1;
+  double excess =
+      (used_bytes - kTargetPressure * share.get_limit()) * std::min(1.0, total_size / used_bytes);
+  std::vector<Value> pids;
   for (const auto& [size, pid] : candidates) {
     if (excess <= 0) break;
-    victims.push_back(pid);
+    pids.push_back(pid);
     excess -= size;
   }
-  return victims;
+  return pids;
 }
-
-}  // namespace
 
 bool check_memory_quota(Worker& worker) {
   Process& process = worker.get_process();
@@ -97,14 +102,12 @@ bool check_memory_quota(Worker& worker) {
   worker.update_memory_charge();
   worker.get_meter().flush_memory();
   if (worker.get_meter().get_memory_pressure() <= kMaxSpawnPressure) return true;
-  const Account& account = process.get_account();
-  if (!has_collected && process.get_charged_bytes() > account.get_memory_bytes() / 8) {
+  const MemoryShare& share = process.get_account().get_share();
+  if (!has_collected && process.get_charged_bytes() > share.get_used_bytes() / 8) {
     process.flags.has_collected_for_spawn = true;
     return false;
   }
-  throw SchemeError(ErrorKind::kLimit,
-                    fmt::format("this client uses {} of the {} bytes in its share of --max-memory",
-                                account.get_memory_bytes(), account.get_memory_limit()));
+  throw SchemeError(ErrorKind::kLimit, describe_memory_use(share));
 }
 
 void request_memory_exit(Runtime& runtime, Process& process) {
@@ -114,9 +117,13 @@ void request_memory_exit(Runtime& runtime, Process& process) {
 
 void enforce_memory_quota(Worker& worker) {
   Process& process = worker.get_process();
-  Account& account = process.get_account();
-  const bool is_dominant = process.get_charged_bytes() > account.get_memory_bytes() / 2;
-  const bool is_far_over = account.get_memory_pressure() > kHardPressure;
+  MemoryShare& share = process.get_account().get_share();
+  if (share.get_retained_bytes() > share.get_limit() / 8) {
+    start_memory_review(worker.get_runtime(), share);
+    return worker.get_meter().flush_memory();
+  }
+  const bool is_dominant = process.get_charged_bytes() > share.get_used_bytes() / 2;
+  const bool is_far_over = share.get_pressure() > kHardPressure;
   if (is_dominant || (is_far_over && (process.owner->get_id().is_task() || !process.is_root()))) {
     if (!is_within_handler_limit(process)) {
       get_scheduler().run_on_process(process.get_pid(), reclaim_memory);
@@ -124,15 +131,15 @@ void enforce_memory_quota(Worker& worker) {
     return;
   }
   const Instant start = Clock::now();
-  Instant due = account.next_memory_scan;
-  if (start < due || !account.next_memory_scan.compare_exchange_strong(due, Instant::max())) return;
-  for (const Value pid : select_victims(worker.get_runtime(), account)) {
+  Instant due = share.next_memory_scan;
+  if (start < due || !share.next_memory_scan.compare_exchange_strong(due, Instant::max())) return;
+  for (const Value pid : select_largest_processes(worker.get_runtime(), share)) {
     get_scheduler().run_on_process(pid, reclaim_memory);
   }
-  account.next_memory_scan = start + kScanInterval + 10 * (Clock::now() - start);
+  share.next_memory_scan = start + kScanInterval + 10 * (Clock::now() - start);
 }
 
-void stop_process(Runtime& runtime, Process& process, const char* message) {
+void stop_process(Runtime& runtime, Process& process, const std::string& message) {
   if (!process.is_root()) return request_memory_exit(runtime, process);
   // Messages that were already in transit report the same flood again.
   ProcessExtension& extension = process.get_extension();
@@ -140,21 +147,18 @@ void stop_process(Runtime& runtime, Process& process, const char* message) {
   if (now - extension.last_limit_error < kLimitErrorInterval) return;
   extension.last_limit_error = now;
   extension.actions.emplace_back([message](Machine* machine) {
-    if (machine != nullptr) Worker::get_current().inject_error(ErrorKind::kLimit, message);
+    if (machine == nullptr) return;
+    Worker::get_current().get_process().flags.needs_collection = true;
+    Worker::get_current().inject_error(ErrorKind::kLimit, message);
   });
   runtime.interrupt_process(process);
 }
 
-void enforce_shared_quota(Worker& worker) {
-  Process& process = worker.get_process();
-  Account& account = process.get_account();
-  if (!account.charge_shared_allocation(std::exchange(uncharged_shared_bytes, 0)) ||
-      !is_node_full(account.get_node_memory_limit()))
-    return;
-  const std::lock_guard guard(process.lock);
-  stop_process(
-      worker.get_runtime(), process,
-      "frozen values, datasets, tasks, symbols, cells or ports fill this node's --max-memory");
+void charge_shared_allocations(Worker& worker) {
+  const Process& process = worker.get_process();
+  charge_shared_allocation(worker.get_runtime(), process.get_account().get_share(),
+                           process.get_pid(), std::exchange(uncharged_shared_bytes, 0));
+  worker.get_meter().flush_memory();
 }
 
 }  // namespace alate

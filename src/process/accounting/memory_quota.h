@@ -7,6 +7,8 @@ namespace alate {
 /// `spawn` raises a limit error above this Account::get_memory_pressure, before any process is
 /// killed for the account's size.
 inline constexpr double kMaxSpawnPressure = 0.8;
+/// A collection must bring the share below this, or else the next would follow at once.
+inline constexpr double kTargetPressure = 0.9;
 /// A process whose parent cannot be told exits with `memory-limit` above this, instead of running.
 inline constexpr double kMaxRemoteSpawnPressure = 0.95;
 /// Above this, any process that grows or spawns is stopped.
@@ -24,12 +26,18 @@ void request_memory_exit(Runtime& runtime, Process& process);
 /// enough. A task's root process or a client's main process first gets a limit error instead.
 void enforce_memory_quota(Worker& worker);
 
-/// Charges `uncharged_shared_bytes` to the worker's process. Stops it, as above, if its account is
-/// the main allocator and the node's resident memory exceeds --max-memory.
-void enforce_shared_quota(Worker& worker);
+/// The largest processes of `share`, which together cover its use above kTargetPressure if that
+/// were greater by `extra_bytes`.
+std::vector<Value> select_largest_processes(Runtime& runtime, MemoryShare& share,
+                                            int64_t extra_bytes = 0);
+/// The message of a limit error.
+std::string describe_memory_use(const MemoryShare& share);
+
+/// Charges `uncharged_shared_bytes` to the worker's process; see memory_review.h.
+void charge_shared_allocations(Worker& worker);
 inline constexpr size_t kMaxUnchargedSharedBytes = 256 << 10;
 
 /// Raises a limit error in the locked `process` if it is a root, and otherwise ends it.
-void stop_process(Runtime& runtime, Process& process, const char* message);
+void stop_process(Runtime& runtime, Process& process, const std::string& message);
 
 }  // namespace alate

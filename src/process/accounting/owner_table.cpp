@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <cmath>
-#include <fstream>
 
 #include "base/mix_bits.h"
 #include "process/accounting/machine_usage.h"
@@ -18,22 +17,82 @@ constexpr std::chrono::microseconds kNegligibleUsage{100};
 
 constexpr std::chrono::minutes kKilledScopeRetention{2};
 
+/// A smaller share is not worth reading the machine's memory for.
+constexpr int64_t kMinPublishedDemand = 16 << 20;
+constexpr size_t kNegligibleRetainedBytes = 256 << 10;
+
+/// Memory in the shared space counts half, because no collection copies it.
+int64_t get_discounted_bytes(const MemoryShare& share) { return share.get_retained_bytes() / 2; }
+
 }  // namespace
 
-size_t get_default_memory_limit() {
-  size_t available = static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE) / 2;
-  if (size_t group_limit = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> group_limit) {
-    available = std::min(available, group_limit / 2);
-  }
-  return available;
-}
-
 OwnerTable::OwnerTable(size_t max_memory_bytes) : budget_(std::make_shared<MemoryBudget>()) {
-  budget_->max_bytes = max_memory_bytes != 0 ? max_memory_bytes : get_default_memory_limit();
+  budget_->max_bytes =
+      max_memory_bytes != 0 ? max_memory_bytes : read_machine_memory().total_bytes / 2;
 }
 
 OwnerTable::~OwnerTable() {
   for (const OwnerPtr& owner : list_owners()) owner->self_reference_.reset();
+}
+
+void OwnerTable::attach_machine(const CoreTokenTable& table) {
+  machine_buckets_ = table.get_usage_buckets();
+  machine_limit_ = MachineLimit(table.get_memory_slots(), getpid());
+}
+
+const MemorySharePtr& OwnerTable::intern_share(NodeId client, const std::string& user) {
+  const auto [entry, is_new] =
+      payers_.try_emplace({client, client == kNoNode ? user : ""}, next_payer_);
+  MemorySharePtr& share = shares_[entry->second];
+  if (is_new) share = std::make_shared<MemoryShare>(budget_, next_payer_++);
+  return share;
+}
+
+MemorySharePtr OwnerTable::obtain_share(NodeId client, const std::string& user) {
+  const std::lock_guard guard(mutex_);
+  return intern_share(client, user);
+}
+
+MemorySharePtr OwnerTable::find_share(PayerId payer) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = shares_.find(payer);
+  return entry == shares_.end() ? nullptr : entry->second;
+}
+
+OwnerTable::ShareList OwnerTable::prune_shares(const std::function<bool(NodeId)>& has_exited) {
+  const std::lock_guard guard(mutex_);
+  std::erase_if(accounts_, [&](const auto& entry) {
+    const NodeId client = std::get<NodeId>(entry.first);
+    return entry.second.use_count() == 1 && client != kNoNode && has_exited(client);
+  });
+  ShareList list{.next_payer = next_payer_};
+  std::erase_if(payers_, [&](const auto& entry) {
+    const NodeId client = entry.first.first;
+    const MemorySharePtr& share = shares_[entry.second];
+    if (share.use_count() == 1 &&
+        (share->get_retained_bytes() + share->unverified_bytes < kNegligibleRetainedBytes ||
+         (client != kNoNode && has_exited(client)))) {
+      shares_.erase(entry.second);
+      return true;
+    }
+    list.shares.push_back(share);
+    return false;
+  });
+  return list;
+}
+
+void OwnerTable::update_share_limits(Instant now) {
+  int64_t demand = 0;
+  for (const auto& [payer, share] : shares_) {
+    demand = std::max<int64_t>(demand, share->get_used_bytes() - get_discounted_bytes(*share));
+  }
+  const int64_t max_demand = demand < kMinPublishedDemand ? budget_->max_bytes
+                                                          : machine_limit_.exchange_demand(
+                                                                demand, read_machine_memory(), now);
+  for (const auto& [payer, share] : shares_) {
+    share->machine_limit = max_demand + get_discounted_bytes(*share);
+    share->update_reservation();
+  }
 }
 
 OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
@@ -46,7 +105,9 @@ OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
   OwnerPtr owner = entry.lock();
   if (!owner) {
     std::shared_ptr<Account>& account = accounts_[{id.client, id.user, id.job}];
-    if (!account) account = std::make_shared<Account>(budget_);
+    if (!account) {
+      account = std::make_shared<Account>(intern_share(id.client, id.user), id.client != kNoNode);
+    }
     entry = owner = std::make_shared<Owner>(id, account);
     owner->is_killed_ = killed_scope_expiries_.contains({id.client, id.scope}) ||
                         killed_scope_expiries_.contains({id.client, std::nullopt});

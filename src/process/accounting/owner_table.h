@@ -6,22 +6,21 @@
 #include <span>
 
 #include "process/accounting/account.h"
+#include "process/accounting/machine_limit.h"
 #include "process/scheduler.h"
+#include "process/workers/core_tokens.h"
 
 namespace alate {
 
-/// Half of the memory of the machine or control group.
-size_t get_default_memory_limit();
-
-/// Interns the owners and accounts of a node. Thread-safe.
+/// Interns the owners, accounts and memory shares of a node. Thread-safe.
 class OwnerTable {
  public:
-  /// Zero `max_memory_bytes` selects a default from the machine's memory.
+  /// Zero `max_memory_bytes` selects half of the memory of the machine or control group.
   explicit OwnerTable(size_t max_memory_bytes);
   ~OwnerTable();
 
-  /// Before the workers start. See record_machine_usage.
-  void set_machine_buckets(std::span<std::atomic<uint64_t>> buckets) { machine_buckets_ = buckets; }
+  /// Before the workers start. See record_machine_usage and MachineLimit.
+  void attach_machine(const CoreTokenTable& table);
 
   OwnerPtr intern_owner(const OwnerId& id);
   /// For some minutes, new owners with this `client` and `scope` (default: any) are born killed.
@@ -29,6 +28,19 @@ class OwnerTable {
   std::vector<OwnerPtr> list_owners();
   std::vector<AccountStats> get_account_stats();
   size_t get_memory_bytes() const { return std::max<int64_t>(budget_->used_bytes, 0); }
+  const std::shared_ptr<MemoryBudget>& get_budget() const { return budget_; }
+
+  /// The share of `client`, or for kNoNode that of the jobs and daemons of `user`.
+  MemorySharePtr obtain_share(NodeId client, const std::string& user = {});
+  /// Returns null if `payer` has exited.
+  MemorySharePtr find_share(PayerId payer);
+  struct ShareList {
+    std::vector<MemorySharePtr> shares;
+    PayerId next_payer;
+  };
+  /// Removes each share that has no account, if it retains almost nothing or `has_exited` holds for
+  /// its client. Returns the others.
+  ShareList prune_shares(const std::function<bool(NodeId)>& has_exited);
 
   /// Decays recent usage and drops unused accounts, if that is due. Cheap otherwise.
   void decay_usage(Instant now) {
@@ -39,12 +51,20 @@ class OwnerTable {
   static constexpr std::chrono::milliseconds kDecayInterval{100};
 
   void decay_accounts(Instant now);
+  // These need `mutex_`.
+  const MemorySharePtr& intern_share(NodeId client, const std::string& user);
+  void update_share_limits(Instant now);
 
   const std::shared_ptr<MemoryBudget> budget_;
   std::atomic<Instant> last_decay_ = Clock::now();
   std::mutex mutex_;
   std::map<std::tuple<NodeId, std::string, std::string>, std::shared_ptr<Account>> accounts_;
   std::span<std::atomic<uint64_t>> machine_buckets_;
+  /// The user is empty for a client.
+  std::map<std::pair<NodeId, std::string>, PayerId> payers_;
+  std::map<PayerId, MemorySharePtr> shares_;
+  PayerId next_payer_ = kStoragePayer + 1;
+  MachineLimit machine_limit_{{}, 0};
   boost::unordered_flat_map<OwnerId, std::weak_ptr<Owner>> owners_;
   size_t prune_threshold_ = 0;
   std::map<std::pair<NodeId, std::optional<uint64_t>>, Instant> killed_scope_expiries_;

@@ -9,6 +9,7 @@ namespace alate {
 void UsageMeter::switch_account(Account* account, Instant now) {
   flush_usage(now);
   account_ = account != nullptr ? account->shared_from_this() : nullptr;
+  current_payer = account_ ? account_->get_share().get_payer() : kNoPayer;
   if (account_) flush_memory();
 }
 
@@ -40,6 +41,7 @@ Duration UsageMeter::exclude_preempted_time(Duration elapsed) {
 void UsageMeter::flush_memory() {
   if (pending_bytes_ != 0) account_->charge_memory(std::exchange(pending_bytes_, 0));
   memory_pressure_ = account_->get_memory_pressure();
+  is_under_review_ = account_->get_share().is_under_review.load(std::memory_order_relaxed);
 }
 
 }  // namespace alate

@@ -23,6 +23,8 @@ class UsageMeter {
   }
   /// Account::get_memory_pressure as of the last flush.
   double get_memory_pressure() const { return memory_pressure_; }
+  /// MemoryShare::is_under_review as of the last flush.
+  bool is_under_review() const { return is_under_review_; }
   void flush_memory();
 
   void count_message() { increment_count(message_count_); }
@@ -46,6 +48,7 @@ class UsageMeter {
   Instant last_flush_;
   int64_t pending_bytes_ = 0;
   double memory_pressure_ = 0;
+  bool is_under_review_ = false;
   uint64_t flushed_message_count_ = 0;
   std::atomic<uint64_t> message_count_ = 0;
   std::atomic<uint64_t> spawn_count_ = 0;

@@ -19,7 +19,7 @@ using std::chrono::milliseconds;
 
 constexpr std::chrono::microseconds kCpuCheckInterval{500};
 constexpr std::chrono::microseconds kHandoverTime{120};
-constexpr size_t kFileBytes = 8192;
+constexpr size_t kFileBytes = 32768;
 
 struct Token {
   uint16_t renewed_at_ms;  // The monotonic clock, which all nodes of a machine share; wraps.
@@ -56,8 +56,9 @@ CoreTokenTable::CoreTokenTable(const std::string& path, size_t core_count) {
     return;
   }
   const std::span words(static_cast<std::atomic<uint64_t>*>(memory), kFileBytes / sizeof(uint64_t));
-  tokens_ = words.first(std::min(core_count, words.size() / 2));
-  usage_buckets_ = words.last(words.size() / 2);
+  tokens_ = words.first(std::min(core_count, words.size() / 8));
+  usage_buckets_ = words.subspan(words.size() / 8, words.size() / 8);
+  memory_slots_ = words.subspan(words.size() / 4);
 }
 
 CoreTokenTable::~CoreTokenTable() {

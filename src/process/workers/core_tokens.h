@@ -26,12 +26,14 @@ class CoreTokenTable {
   CoreTokenTable& operator=(const CoreTokenTable&) = delete;
 
   std::span<std::atomic<uint64_t>> get_tokens() const { return tokens_; }
-  /// The rest of the file, for record_machine_usage.
+  /// Other parts of the file, for record_machine_usage and MachineLimit.
   std::span<std::atomic<uint64_t>> get_usage_buckets() const { return usage_buckets_; }
+  std::span<std::atomic<uint64_t>> get_memory_slots() const { return memory_slots_; }
 
  private:
   std::span<std::atomic<uint64_t>> tokens_;
   std::span<std::atomic<uint64_t>> usage_buckets_;
+  std::span<std::atomic<uint64_t>> memory_slots_;
 };
 
 /// One worker's lease on at most one token. Not thread-safe.

@@ -118,6 +118,8 @@ class Worker final : public MachineHost, public CallLimits {
   void start_process(Process& process);
   /// Returns whether the process is still attached and may run.
   bool handle_interrupts(Process& process);
+  /// Returns whether it has detached the process until a memory review ends.
+  bool suspend_for_review(Process& process);
   void update_allocation_limit();
   void check_quotas();
 

@@ -2,6 +2,7 @@
 
 #include "heap/condition.h"
 #include "process/accounting/memory_quota.h"
+#include "process/accounting/memory_review.h"
 #include "process/process_exit.h"
 #include "process/workers/worker.h"
 #include "value/allocation_count.h"
@@ -62,6 +63,7 @@ void Worker::run_process(Process& process) {
   machine_.attach(process.fiber);
   if (!process.flags.is_started) start_process(process);
   if (process.has_interrupt.load(std::memory_order_relaxed) && !handle_interrupts(process)) return;
+  if (meter_.is_under_review() && suspend_for_review(process)) return;
 
   may_hand_off_ = true;
   const RunStatus status = machine_.run();
@@ -134,9 +136,16 @@ bool Worker::handle_interrupts(Process& process) {
   return false;
 }
 
+bool Worker::suspend_for_review(Process& process) {
+  meter_.flush_memory();
+  if (!wait_for_memory_review(process.get_account().get_share(), process.get_pid())) return false;
+  detach_process(process, false);
+  return true;
+}
+
 [[gnu::flatten, gnu::always_inline]] inline void Worker::check_quotas() {
   if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
-  if (uncharged_shared_bytes > kMaxUnchargedSharedBytes) enforce_shared_quota(*this);
+  if (uncharged_shared_bytes > kMaxUnchargedSharedBytes) charge_shared_allocations(*this);
 }
 
 void Worker::detach_process(Process& process, bool is_preempted) {
@@ -156,7 +165,8 @@ void Worker::detach_process(Process& process, bool is_preempted) {
 
 bool Worker::should_yield() {
   check_quotas();
-  return is_preemption_due(Clock::now()) || process_->has_interrupt.load(std::memory_order_relaxed);
+  return is_preemption_due(Clock::now()) || meter_.is_under_review() ||
+         process_->has_interrupt.load(std::memory_order_relaxed);
 }
 
 void Worker::scan_roots(Collector& collector) {

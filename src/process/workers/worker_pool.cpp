@@ -151,9 +151,8 @@ void WorkerPool::poll_once(Instant now) {
   if (!try_begin_poll()) return;
   last_poll_.store(now, std::memory_order_relaxed);
   // What the network allocates is not charged to the process that the worker is running.
-  const size_t process_bytes = uncharged_shared_bytes;
+  const PayerScope scope(kNoPayer);
   poller_->poll_events(Duration::zero());
-  uncharged_shared_bytes = process_bytes;
   is_polling_ = false;
 }
 

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/memory_budget.h"
+#include "base/payload.h"
+
+namespace alate {
+
+/// Limits what each user stores on this node: datasets, the records of jobs, and their write-once
+/// names. It only refuses additions; nothing that is stored is ever evicted.
+class StorageQuota {
+  struct Usage;
+
+ public:
+  /// Charges a user until it is destroyed. It must not outlive its StorageQuota.
+  class Charge {
+   public:
+    Charge() = default;
+    Charge(Charge&& other) noexcept { swap(other); }
+    Charge& operator=(Charge other) noexcept {
+      swap(other);
+      return *this;
+    }
+    ~Charge();
+
+    bool is_empty() const { return usage_ == nullptr; }
+
+   private:
+    friend class StorageQuota;
+    void swap(Charge& other) noexcept;
+
+    Usage* usage_ = nullptr;
+    int64_t byte_count_ = 0;
+    bool is_name_ = false;
+    std::vector<BlobPtr> blobs_;
+  };
+
+  /// Until this call, which must precede every charge, there is no limit. `get_machine_room`
+  /// returns how many more bytes the machine can store.
+  void set_limits(std::shared_ptr<MemoryBudget> budget, std::function<int64_t()> get_machine_room);
+
+  /// Whether `user` may store `byte_count` bytes and `value`. A blob counts once per user.
+  bool has_room(const std::string& user, size_t byte_count, const Payload& value = {});
+  bool has_room_for_name(const std::string& user);
+  /// How much all users together may still store.
+  uint64_t get_free_bytes() const;
+
+  // These do not check the limits.
+  Charge charge_value(const std::string& user, size_t byte_count, const Payload& value = {});
+  Charge charge_name(const std::string& user, const std::string& name);
+
+ private:
+  struct Usage {
+    void add_bytes(int64_t byte_count);
+
+    MemoryBudget& budget;
+    int64_t total_bytes = 0;
+    int64_t name_bytes = 0;
+    boost::unordered_flat_map<const Blob*, size_t> charge_counts;
+  };
+
+  Usage& get_usage(const std::string& user);
+
+  std::shared_ptr<MemoryBudget> budget_ = std::make_shared<MemoryBudget>();
+  std::function<int64_t()> get_machine_room_ = [] { return INT64_MAX; };
+  std::map<std::string, Usage> usages_;
+};
+
+}  // namespace alate

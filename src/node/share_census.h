@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "process/accounting/memory_review.h"
+#include "value/census.h"
+
+namespace alate {
+
+/// Measures every MemoryShare during one cycle of the node collector, on the collector's thread.
+class ShareCensus {
+ public:
+  /// Construct it before the cycle starts.
+  ShareCensus();
+
+  // See Scheduler::RootVisitor.
+  void begin_process(PayerId payer) { census_.set_adopter(payer); }
+  void end_process(PayerId payer, Value pid);
+
+  /// Call after the sweep.
+  void apply_results();
+
+ private:
+  OwnerTable::ShareList list_;
+  Census census_;
+  std::map<PayerId, CensusResult> results_;
+};
+
+}  // namespace alate

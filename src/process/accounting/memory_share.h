@@ -1,0 +1,87 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/memory_budget.h"
+#include "base/time.h"
+#include "value/allocation_count.h"
+#include "value/value.h"
+
+namespace alate {
+
+/// The memory that one client, or all jobs and daemons of one user, use on this node. Thread-safe.
+///
+/// Private memory (heaps, stacks, mailboxes) is charged as it changes. The shared space is charged
+/// by what the node collector's last Census found. What was allocated there since may be garbage,
+/// so it can start a review (see memory_review.h) but never causes an error by itself.
+class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
+ public:
+  MemoryShare(std::shared_ptr<MemoryBudget> budget, PayerId payer)
+      : budget_(std::move(budget)), payer_(payer) {}
+  ~MemoryShare() { set_retained_bytes(0); }
+
+  PayerId get_payer() const { return payer_; }
+  size_t get_used_bytes() const { return std::max<int64_t>(used_bytes_.load(kOrder), 0); }
+  /// The part of get_used_bytes that is in the shared space.
+  size_t get_retained_bytes() const { return retained_bytes_.load(kOrder); }
+
+  /// At most half of the budget, because a major collection copies a heap. The growth of others
+  /// never lowers it to less than a third above what is in use.
+  size_t get_limit() const {
+    const auto used_bytes = static_cast<int64_t>(get_used_bytes());
+    const int64_t max_limit = std::min(budget_->max_bytes / 2, machine_limit.load(kOrder));
+    return std::max(budget_->compute_limit(used_bytes, max_limit),
+                    std::min(reserved_bytes_.load(kOrder), used_bytes / 3 * 4));
+  }
+  /// The fraction of get_limit that is in use.
+  double get_pressure() const {
+    return static_cast<double>(get_used_bytes()) / static_cast<double>(get_limit() + 1);
+  }
+  /// How much more may be allocated in the shared space before a census is needed.
+  int64_t get_unverified_headroom() const {
+    return static_cast<int64_t>(get_limit() - get_used_bytes()) - unverified_bytes.load(kOrder);
+  }
+
+  void charge_memory(int64_t byte_count) {
+    used_bytes_.fetch_add(byte_count, kOrder);
+    budget_->used_bytes.fetch_add(byte_count, kOrder);
+  }
+  void set_retained_bytes(int64_t byte_count) {
+    charge_memory(byte_count - retained_bytes_.exchange(byte_count));
+  }
+  /// Call periodically. Records how much of the present limit is protected from others' growth.
+  void update_reservation() {
+    reserved_bytes_.store(std::min(get_limit(), get_used_bytes() / 3 * 4), kOrder);
+  }
+
+  /// Allocated in the shared space since the last census began.
+  std::atomic<int64_t> unverified_bytes = 0;
+  /// See MachineLimit.
+  std::atomic<int64_t> machine_limit = INT64_MAX;
+  /// When a worker may next search for the largest processes.
+  std::atomic<Instant> next_memory_scan = Instant();
+  std::atomic<int64_t> open_file_count = 0;  ///< See reserve_file_descriptor.
+
+  // The state of memory_review.cpp.
+  std::atomic<bool> is_under_review = false;
+  std::mutex mutex;  ///< Guards the end of a review, and the next two members.
+  /// By the bits of a pid, roughly what the process has lately added to the shared space.
+  boost::unordered_flat_map<uint64_t, size_t> recent_bytes_by_pid;
+  std::vector<Value> suspended_pids;
+
+ private:
+  static constexpr std::memory_order kOrder = std::memory_order_relaxed;
+
+  const std::shared_ptr<MemoryBudget> budget_;
+  const PayerId payer_;
+  std::atomic<int64_t> used_bytes_ = 0;
+  std::atomic<int64_t> retained_bytes_ = 0;
+  std::atomic<int64_t> reserved_bytes_ = 0;
+};
+
+using MemorySharePtr = std::shared_ptr<MemoryShare>;
+
+}  // namespace alate
