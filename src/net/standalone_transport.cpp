@@ -25,6 +25,8 @@ class StandaloneTransport final : public ReactorTransport, private LocalNodes {
         router_(get_reactor(), *this, make_router_options(get_node_id(), options)) {}
   ~StandaloneTransport() override { drain_output(); }
 
+  Duration get_tick_phase() const override { return Duration(get_router_id(get_node_id())); }
+
  private:
   void send_to_router(const RoutedFrame& frame) override { router_.handle_local_frame(frame); }
   void deliver_frame(const RoutedFrame& frame) override { receive_from_router(frame); }

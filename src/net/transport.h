@@ -67,6 +67,10 @@ class Transport {
   /// The HOST:PORT for membership to gossip. Empty for a client.
   virtual const std::string& get_address() const = 0;
 
+  /// An offset for periodic traffic. It is equal for nodes whose frames a router can combine, and
+  /// random otherwise, so that hundreds of clients on one machine do not all wake at once.
+  virtual Duration get_tick_phase() const { return {}; }
+
   /// Records the gossiped address of a server. Repeated calls are cheap. A client connects to it.
   virtual void set_node_address(NodeId node, const std::string& address) = 0;
 

@@ -13,7 +13,8 @@ EventLoop::EventLoop(std::unique_ptr<Transport> transport)
     : transport_(std::move(transport)),
       endpoint_({.node_id = transport_->get_node_id(),
                  .random_seed = transport_->get_node_id() ^ std::random_device()(),
-                 .start_time = Clock::now()},
+                 .start_time = Clock::now(),
+                 .tick_phase = transport_->get_tick_phase()},
                 *this) {}
 
 void EventLoop::publish_and_unlock() {

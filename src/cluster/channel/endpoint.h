@@ -41,6 +41,7 @@ struct EndpointOptions {
   NodeId node_id = kNoNode;
   uint64_t random_seed = 0;
   Instant start_time;
+  Duration tick_phase{};  ///< Endpoints with one clock and one phase send heartbeats together.
 };
 
 struct EndpointCounters {
@@ -191,6 +192,7 @@ class Endpoint {
   void flush_loopback(Channel& channel);
   void send_packet(NodeId peer, const PacketHeader& header, ByteView body);
 
+  Duration get_tick_clock() const { return now_.time_since_epoch() + options_.tick_phase; }
   void schedule_tick(Duration interval);
   void handle_tick();
   bool check_channel(Channel& channel);

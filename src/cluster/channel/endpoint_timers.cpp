@@ -75,7 +75,7 @@ void Endpoint::handle_timeout() {
 void Endpoint::schedule_tick(Duration interval) {
   if (next_tick_ - interval <= now_) return;
   next_tick_ = now_ + interval;
-  if (is_enabled(Safeguard::kTickAlignment)) next_tick_ -= now_.time_since_epoch() % interval;
+  if (is_enabled(Safeguard::kTickAlignment)) next_tick_ -= get_tick_clock() % interval;
 }
 
 void Endpoint::mark_active(Channel& channel) {
@@ -117,7 +117,7 @@ bool Endpoint::check_channel(Channel& channel) {
     end_epoch(channel, channel.epoch + 1);
     return true;
   }
-  const bool is_idle_tick = now_.time_since_epoch() % kIdleTickInterval < kTickInterval;
+  const bool is_idle_tick = get_tick_clock() % kIdleTickInterval < kTickInterval;
   if (unconfirmed_duration >=
       (is_idle_tick && channel.is_idle() ? kTickInterval : kHeartbeatInterval)) {
     channel.get_lane(Lane::kNormal).request_reply();
