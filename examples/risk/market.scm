@@ -36,13 +36,13 @@
       (else (reject-cell 'kind "stock, call or put")))))
 
 ;; Publishes the column `symbol` of `prices` and returns the dataset name. A name is write-once, so
-;; it includes a checksum of the prices: a corrected file gets new names.
+;; it includes a hash of the prices: a corrected file gets new names.
 (define (publish-shard! prices symbol)
   (let* ((cells (vector->list (table-column prices symbol)))
          (indexes (iota (length cells)))
          (history (map (lambda (cell index) (check-positive cell symbol index)) cells indexes))
          (returns (map (lambda (previous next) (log (/ next previous))) history (cdr history)))
-         (name (list 'prices symbol (dot-product history (iota (length history) 1)))))
+         (name (list 'prices symbol (hash (list->f64vector history)))))
     (dataset-put! name (make-shard (last history) (list->f64vector returns)))
     name))
 

@@ -27,6 +27,11 @@ class ClosureRef : public ValueRef {
   }
 };
 
+/// The procedure that a verified kCallBuiltin of `code` calls.
+inline const Builtin& get_called_builtin(const Code& code, BuiltinOperand operand) {
+  return *ClosureRef(code.constants[operand.constant_index]).get_code().builtin;
+}
+
 /// The top-level variables of one lambda, shared by all of its closures. After the fixed slots come
 /// one slot per global name, then one per child.
 ///

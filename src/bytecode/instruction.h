@@ -26,11 +26,26 @@ enum class Operand : uint8_t {
   kCount,     ///< An argument count.
   kOffset,    ///< The jump target minus the index of the next instruction.
   kConstant,  ///< An index into the constants.
-  kBuiltin,   ///< (index of a constant that is a built-in procedure) * 256 + argument count.
+  kBuiltin,   ///< A BuiltinOperand.
   kFree,      ///< An index into the running closure's free variables.
   kGlobal,    ///< An index into the top-level variables that this code names.
   kChild,     ///< An index into the nested lambdas.
   kDynamic,   ///< A DynamicRegister.
+};
+
+/// Operand c of kCallBuiltin.
+struct BuiltinOperand {
+  static constexpr size_t kMaxArgumentCount = 0xFF;
+
+  static constexpr BuiltinOperand decode(int64_t operand) {
+    return {static_cast<size_t>(operand >> 8), static_cast<size_t>(operand) & kMaxArgumentCount};
+  }
+  constexpr int64_t encode() const {
+    return static_cast<int64_t>(constant_index << 8 | argument_count);
+  }
+
+  size_t constant_index;  ///< Of the closure of a built-in procedure.
+  size_t argument_count;
 };
 
 /// Per-process registers for Scheme code in lib/. Each starts as the empty list. Continuations do

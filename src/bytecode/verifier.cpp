@@ -37,11 +37,12 @@ void verify_tables(const CodeDefinition& code) {
 }
 
 bool is_valid_builtin_call(const CodeDefinition& code, int64_t operand) {
-  if (!is_index(operand >> 8, code.constants.size())) return false;
-  const Value callee = code.constants[operand >> 8];
+  const auto [constant_index, argument_count] = BuiltinOperand::decode(operand);
+  if (!is_index(constant_index, code.constants.size())) return false;
+  const Value callee = code.constants[constant_index];
   if (!callee.is_closure()) return false;
   const Builtin* builtin = ClosureRef(callee).get_code().builtin;
-  return builtin != nullptr && builtin->accepts(operand & 0xFF);
+  return builtin != nullptr && builtin->accepts(argument_count);
 }
 
 bool is_valid_operand(const CodeDefinition& code, size_t index, Operand kind, int64_t operand) {
@@ -181,7 +182,7 @@ size_t get_range_length(const CodeDefinition& definition, Instruction instructio
     case Opcode::kMakeRecord:
       return RecordType::from_value(definition.constants[c]).get_field_names().size();
     case Opcode::kCallBuiltin:
-      return c & 0xFF;
+      return BuiltinOperand::decode(c).argument_count;
     default:
       return c + 1;
   }

@@ -29,11 +29,6 @@ Value make_variable_cell(Heap& heap, std::string_view name, Value content) {
   return heap.make_object(ObjectType::kVariable, {content, intern_symbol(name)});
 }
 
-bool BindingRef::is_cell() const {
-  return has_type(get_content(), ObjectType::kVariable) ||
-         has_type(get_content(), ObjectType::kSharedVariable);
-}
-
 void BindingRef::set_content(Heap& heap, Value content) const {
   // An environment that a large graph reaches may have moved into a copy-on-write segment.
   for (const Value dependent : ListElements(load_slot(kDependents))) {

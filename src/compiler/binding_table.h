@@ -13,7 +13,7 @@ class BindingRef : public VectorRef {
 
   /// The value, the cell if the variable is assigned, or kUnbound.
   Value get_content() const { return load_slot(kContent); }
-  bool is_cell() const;
+  bool is_cell() const { return is_variable_cell(get_content()); }
   /// True once a procedure or file assigns it, because that code may run after a redefinition.
   bool is_always_cell() const { return !load_slot(kIsAlwaysCell).is_false(); }
   void set_always_cell(Heap& heap) const { heap.store_slot(*this, kIsAlwaysCell, kTrue); }

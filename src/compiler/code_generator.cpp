@@ -16,8 +16,6 @@ using Register = size_t;
 using Label = Assembler::Label;
 using Arguments = std::span<Expression* const>;
 
-constexpr size_t kMaxBuiltinArgumentCount = 255;
-
 /// The procedures of lib/ that call an argument in tail position. A program calls the others with
 /// its own frame intact, so that the backtrace of an error in them shows the call.
 constexpr std::string_view kTailCallingProcedures[] = {"apply",
@@ -352,7 +350,7 @@ class LambdaGenerator {
       return generate_primitive(*builtin->instruction, arguments, context);
     }
     if (builtin && builtin->native && builtin->native->accepts(arguments.size()) &&
-        arguments.size() <= kMaxBuiltinArgumentCount) {
+        arguments.size() <= BuiltinOperand::kMaxArgumentCount) {
       return generate_native_call(*builtin, arguments, context);
     }
     if (context.kind == Context::kTail && !(builtin && should_keep_frame(*builtin))) {
@@ -391,7 +389,8 @@ class LambdaGenerator {
     const size_t procedure_index = assembler_.add_constant(get_procedure_closure(builtin));
     const Register first =
         arguments.size() == 1 ? generate_operand(*arguments[0]) : push_values(arguments);
-    deliver_result(context, Opcode::kCallBuiltin, first, procedure_index << 8 | arguments.size());
+    deliver_result(context, Opcode::kCallBuiltin, first,
+                   BuiltinOperand{procedure_index, arguments.size()}.encode());
   }
 
   /// `arguments` supply the operands of `opcode` in order. One that is not a register is a literal.

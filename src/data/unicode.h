@@ -26,6 +26,7 @@ bool is_lower_case(char32_t character);
 /// False for control, format, separator, private-use and unassigned characters.
 bool is_graphic(char32_t character);
 std::optional<int> get_digit_value(char32_t character);
+inline bool is_decimal_digit(char32_t character) { return get_digit_value(character).has_value(); }
 
 char32_t upcase_character(char32_t character);
 char32_t downcase_character(char32_t character);

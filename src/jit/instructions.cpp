@@ -201,10 +201,12 @@ bool compile_sequential_instruction(Compiler& compiler, Instruction instruction)
     case Opcode::kLoop:
       compiler.compile_loop_head();
       return true;
-    case Opcode::kCallBuiltin:
-      compile_builtin(compiler, *ClosureRef(constants[c >> 8]).get_code().builtin,
-                      {list_slots(b, c & 0xFF), a});
+    case Opcode::kCallBuiltin: {
+      const auto operand = BuiltinOperand::decode(c);
+      compile_builtin(compiler, get_called_builtin(compiler.get_scope().get_code(), operand),
+                      {list_slots(b, operand.argument_count), a});
       return true;
+    }
     case Opcode::kCaptureFrames:
       compile_capture(compiler, a);
       return true;

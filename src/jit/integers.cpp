@@ -213,8 +213,6 @@ bool compile_ascii_lookup(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
-bool is_digit(char32_t character) { return get_digit_value(character).has_value(); }
-
 /// A comparison of three fixnums, such as `(<= 0 index limit)`.
 template <Condition kCondition>
 bool compile_range_test(Compiler& compiler, const Operation& operation) {
@@ -235,7 +233,7 @@ constexpr Intrinsic kIntrinsics[] = {
     {"<", 3, compile_range_test<Condition::kL>},
     {"<=", 3, compile_range_test<Condition::kLE>},
     {"char-alphabetic?", 1, compile_ascii_lookup<is_alphabetic>},
-    {"char-numeric?", 1, compile_ascii_lookup<is_digit>},
+    {"char-numeric?", 1, compile_ascii_lookup<is_decimal_digit>},
     {"char-whitespace?", 1, compile_ascii_lookup<is_whitespace>},
     {"char-upper-case?", 1, compile_ascii_lookup<is_upper_case>},
     {"char-lower-case?", 1, compile_ascii_lookup<is_lower_case>},

@@ -38,6 +38,11 @@ inline bool is_procedure(Value value) {
   return value.is_closure() || has_type(value, ObjectType::kParameter);
 }
 
+/// Whether `value` is the cell of an assigned variable, shared or not.
+inline bool is_variable_cell(Value value) {
+  return has_type(value, ObjectType::kVariable) || has_type(value, ObjectType::kSharedVariable);
+}
+
 class ValueRef {
  public:
   explicit ValueRef(Value value) : value_(value) {}
@@ -129,6 +134,12 @@ using ParameterRef = SlotsRef<ObjectType::kParameter>;
 using StringRef = ArrayRef<ObjectType::kString, char32_t>;
 using BytevectorRef = ArrayRef<ObjectType::kBytevector, uint8_t>;
 using F64VectorRef = ArrayRef<ObjectType::kF64Vector, double>;
+
+/// The results that `values` stands for. The span may refer to `values` itself.
+inline std::span<const Value> spread_values(const Value& values) {
+  return MultipleValuesRef::matches(values) ? MultipleValuesRef(values).get_slots()
+                                            : std::span(&values, 1);
+}
 
 /// The content of an object that holds raw bytes.
 inline std::string_view get_raw_bytes(Value object) {

@@ -83,6 +83,13 @@ class CallContext {
   Value get_process_local(Value key) const;
   void set_process_local(Value key, Value content);
 
+  /// As get_process_local, but first stores the result of `create()` under an unknown `key`.
+  Value ensure_process_local(Value key, auto&& create) {
+    Value content = get_process_local(key);
+    if (content.is_false()) set_process_local(key, content = create());
+    return content;
+  }
+
   /// A vector with three elements for each of the innermost frames that have a file: the
   /// procedure's name (a symbol or #f), the file (a symbol) and the line.
   virtual Value capture_backtrace() = 0;

@@ -47,6 +47,11 @@ Value make_variable(Heap& heap, Value content, Value name) {
   return variable;
 }
 
+[[gnu::always_inline]] inline Value call_builtin(CallContext& call, const Code& code,
+                                                 BuiltinOperand operand, const Value* arguments) {
+  return get_called_builtin(code, operand).entry.function(call, arguments, operand.argument_count);
+}
+
 Value load_global_slot(const Value* frame, size_t index) {
   return load_slot(ClosureRef(frame[0]).get_environment(),
                    EnvironmentRef::kFirstGlobalSlot + index);
@@ -221,9 +226,7 @@ HandleTailCall:
   DISPATCH();
 HandleCallBuiltin:
   exit_with(Step::kSignal);  // The built-in procedure may inspect the stack.
-  result = ClosureRef(code->constants[instruction.get_c() >> 8])
-               .get_code()
-               .builtin->entry.function(*this, &R_B, instruction.get_c() & 0xFF);
+  result = call_builtin(*this, *code, BuiltinOperand::decode(instruction.get_c()), &R_B);
   if (result == kSignal) [[unlikely]]
     return Step::kSignal;
   if (is_interrupted_.load(std::memory_order_relaxed)) [[unlikely]]

@@ -192,9 +192,9 @@ std::string_view Machine::get_current_builtin_name() const {
     case Opcode::kAddInteger:
       return instruction.get_c() < 0 ? "-" : "+";
     case Opcode::kCallBuiltin:
-      callee = Stack::get_code(stack_.frame).constants[instruction.get_c() >> 8];
-      argument_count &= 0xFF;
-      break;
+      return get_called_builtin(Stack::get_code(stack_.frame),
+                                BuiltinOperand::decode(instruction.get_c()))
+          .get_name();
     case Opcode::kCall:
     case Opcode::kTailCall:
       callee = stack_.frame[instruction.get_b()];

@@ -11,8 +11,6 @@ bool is_character(Value value) { return value.is_character(); }
 char32_t get_character(Value value) { return convert_argument<char32_t>(value); }
 char32_t get_folded_character(Value value) { return foldcase_character(get_character(value)); }
 int64_t get_code_point(char32_t character) { return character; }
-bool is_numeric(char32_t character) { return get_digit_value(character).has_value(); }
-
 char32_t make_character(int64_t code_point) {
   if (!is_unicode_scalar(code_point)) throw_error("{} is not a Unicode scalar value", code_point);
   return static_cast<char32_t>(code_point);
@@ -38,7 +36,7 @@ constexpr Builtin kCharacterBuiltins[] = {
      .entry = invoke_builtin<is_alphabetic>},
     {.signature = "(char-numeric? char)",
      .summary = "Returns #t if `char` is a decimal digit in any script.",
-     .entry = invoke_builtin<is_numeric>},
+     .entry = invoke_builtin<is_decimal_digit>},
     {.signature = "(char-whitespace? char)",
      .summary = "Returns #t if `char` is white space.",
      .entry = invoke_builtin<is_whitespace>},

@@ -15,10 +15,8 @@ constexpr size_t kCacheSlot = 1;
 
 HashTableRef get_cache_directory(CallContext& call) {
   static const Value key = intern_permanent_symbol("memoize");
-  if (call.get_process_local(key).is_false()) {
-    call.set_process_local(key, HashTableRef::create(call.get_heap(), KeyEquivalence::kEqv));
-  }
-  return convert_argument<HashTableRef>(call.get_process_local(key));
+  return convert_argument<HashTableRef>(call.ensure_process_local(
+      key, [&] { return HashTableRef::create(call.get_heap(), KeyEquivalence::kEqv); }));
 }
 
 void delete_freed_caches(Heap& heap, HashTableRef directory) {

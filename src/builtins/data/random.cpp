@@ -63,11 +63,10 @@ Value draw_fixnum(GeneratorRef generator, Value bound) {
 
 Value get_default_generator(CallContext& call) {
   static const Value key = intern_permanent_symbol("%default-rng");
-  if (call.get_process_local(key).is_false()) {
+  return call.ensure_process_local(key, [&] {
     const Value seed = Value::from_fixnum(get_current_lineage() & Value::kMaxFixnum);
-    call.set_process_local(key, make_generator(call.get_heap(), seed, std::nullopt));
-  }
-  return call.get_process_local(key);
+    return make_generator(call.get_heap(), seed, std::nullopt);
+  });
 }
 
 Value get_generator_state(Heap& heap, GeneratorRef generator) {

@@ -95,9 +95,7 @@ void report_results(Value results, std::optional<Value> rendering = std::nullopt
     result.svg = convert_argument<std::string>(*rendering);
   }
   if (request && request->print_options) {
-    const bool is_multiple = MultipleValuesRef::matches(results);
-    for (const Value value :
-         is_multiple ? MultipleValuesRef(results).get_slots() : std::span(&results, 1)) {
+    for (const Value value : spread_values(results)) {
       if (value == kUnspecified) continue;
       result.written_values.push_back(format_value(value, *request->print_options));
     }

@@ -114,13 +114,11 @@ const BuiltinTopic kTopic("Evaluation", kTopLevelBuiltins);
 
 ProcessTopLevel::ProcessTopLevel(CallContext& call) : heap_(call.get_heap()) {
   static const Value key = intern_permanent_symbol("%top-level");
-  state_ = call.get_process_local(key);
-  if (state_.is_false()) {
-    state_ = heap_.make_object(ObjectType::kVector,
-                               {make_ref(generate_global_id()), BindingTable::create(heap_), kNull,
-                                kFalse, kFalse, kNull});
-    call.set_process_local(key, state_);
-  }
+  state_ = call.ensure_process_local(key, [&] {
+    return heap_.make_object(ObjectType::kVector,
+                             {make_ref(generate_global_id()), BindingTable::create(heap_), kNull,
+                              kFalse, kFalse, kNull});
+  });
   namespace_ = &NamespaceTable::get_instance().find_or_create(get_id(), get_bindings());
 }
 

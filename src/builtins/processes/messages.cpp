@@ -162,8 +162,7 @@ Value find_name(CallContext& call, Symbol& name, std::optional<NodeNameRef> node
 constexpr Builtin kMessageBuiltins[] = {
     {"(send pid value)",
      "Puts a copy of `value` in the mailbox of `pid`, asynchronously. Raises a node-down error if "
-     "its "
-     "node is down or an earlier message to it may have been lost.",
+     "its node is down or an earlier message to it may have been lost.",
      invoke_builtin<send_message>},
     {"(try-send pid value)",
      "As `send`, but returns #f instead of raising a node-down error, and #t otherwise.",

@@ -25,10 +25,6 @@ Value list_nodes(Heap& heap) {
   return names.finish_list();
 }
 
-[[noreturn]] void throw_not_applied(Value node_name) {
-  throw_node_down_error(std::string(get_symbol_name(node_name)), ErrorOutcome::kNotApplied);
-}
-
 Value get_node_statistics(CallContext& call, std::optional<NodeNameRef> node) {
   using Statistics = std::optional<std::vector<Statistic>>;
   const Value name = node ? node->get_value() : get_local_node_name();
@@ -41,7 +37,7 @@ Value get_node_statistics(CallContext& call, std::optional<NodeNameRef> node) {
   const auto answer = await_request(start_request, {.is_restartable = true});
   if (!answer) return call.suspend();
   const auto& statistics = std::any_cast<const Statistics&>(answer->data);
-  if (!statistics) throw_not_applied(name);
+  if (!statistics) throw_unreachable_node(name);
 
   Heap& heap = call.get_heap();
   ListBuilder entries(heap);
@@ -87,7 +83,7 @@ Value migrate_process(CallContext& call, Value first, std::optional<NodeNameRef>
   const Value name = second ? *second : convert_argument<NodeNameRef>(first);
   const NodeId destination = get_node().find_node(get_symbol_name(name));
   if (!has_started_request()) {
-    if (destination == kNoNode) throw_not_applied(name);
+    if (destination == kNoNode) throw_unreachable_node(name);
     if (!acquire_signal_permission(call, pid)) return call.suspend();
   }
   const Value location =

@@ -2,7 +2,11 @@
 
 #include <cmath>
 
+#include "cluster/membership/membership.h"
+#include "codec/wire/wire.h"
 #include "data/arithmetic.h"
+#include "node/node.h"
+#include "objects/bound_object.h"
 #include "process/messaging/signal_delivery.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -61,10 +65,24 @@ Value await_reply(CallContext& call, Value subject) {
                                                          : ErrorOutcome::kNotApplied);
 }
 
+void throw_unreachable_node(Value node_name) {
+  throw_node_down_error(std::string(get_symbol_name(node_name)), ErrorOutcome::kNotApplied);
+}
+
+std::optional<Value> find_client_object(const Payload& payload) {
+  const NodeLock lock;
+  const Membership& membership = get_node().get_membership();
+  if (membership.get_servers().empty()) return std::nullopt;
+  for (const Value object : list_bound_objects(payload.dependencies)) {
+    const Member* home = membership.find_member(BoundObject::from_value(object).get_id().node);
+    if (home == nullptr || home->is_client) return object;
+  }
+  return std::nullopt;
+}
+
 RemoteTransport& get_transport_to(NodeNameRef node) {
   RemoteTransport* transport = get_runtime().transport;
-  if (transport == nullptr)
-    throw_node_down_error(std::string(get_symbol_name(node)), ErrorOutcome::kNotApplied);
+  if (transport == nullptr) throw_unreachable_node(node);
   return *transport;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/payload.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -42,6 +43,13 @@ Value return_unless_exiting(CallContext& call, Value result = kUnspecified);
 
 /// Suspends until the running request about `subject` is answered, then returns or raises.
 Value await_reply(CallContext& call, Value subject);
+
+/// Throws a node-down error with the outcome `not-applied`.
+[[noreturn]] void throw_unreachable_node(Value node_name);
+
+/// Returns a node-bound object in `payload` whose home is not a server, unless there are no
+/// servers.
+std::optional<Value> find_client_object(const Payload& payload);
 
 /// Throws a node-down error for `node` if this node has no transport.
 RemoteTransport& get_transport_to(NodeNameRef node);

@@ -2,7 +2,6 @@
 #include "cluster/membership/membership.h"
 #include "codec/wire/wire.h"
 #include "node/node.h"
-#include "objects/bound_object.h"
 #include "process/accounting/memory_quota.h"
 #include "process/messaging/signal_delivery.h"
 #include "process/symbols.h"
@@ -56,8 +55,7 @@ Value spawn_remotely(CallContext& call, NodeNameRef node, Value start, const Own
   const auto [status, pid] =
       get_transport_to(node).spawn_remote(node, parent.get_pid(), owner, start, watch);
   if (status == SendStatus::kNeedsCollection) throw CollectionRequest();
-  if (status == SendStatus::kNodeDown)
-    throw_node_down_error(std::string(get_symbol_name(node)), ErrorOutcome::kNotApplied);
+  if (status == SendStatus::kNodeDown) throw_unreachable_node(node);
   if (status == SendStatus::kBufferFull) return call.suspend();
   add_parent_watch(parent, watch, pid);
   return pid;
@@ -101,13 +99,11 @@ void check_daemon_placement(Heap& heap, NodeNameRef node, Value thunk) {
       target != nullptr && target->is_client) {
     throw SchemeError("spawn-daemon: node must be a server, but is the client", {node});
   }
-  for (const Value object : list_bound_objects(payload.dependencies)) {
-    const Member* home = membership.find_member(BoundObject::from_value(object).get_id().node);
-    if (home != nullptr && !home->is_client) continue;
+  if (const std::optional<Value> object = find_client_object(payload)) {
     throw SchemeError(
         "spawn-daemon: thunk reaches an object whose home is a client; create it inside the thunk "
         "instead:",
-        {object});
+        {*object});
   }
 }
 

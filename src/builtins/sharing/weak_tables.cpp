@@ -29,10 +29,8 @@ Value apply_to_table(CallContext& call, WeakTableRef table, std::optional<Value>
 /// The running process's entries, for all of its weak tables, under keys in its heap.
 EphemeronTable get_private_entries(CallContext& call) {
   static const Value name = intern_permanent_symbol("%weak-entries");
-  if (call.get_process_local(name).is_false()) {
-    call.set_process_local(name, EphemeronTable::create(call.get_heap()));
-  }
-  return EphemeronTable(call.get_process_local(name));
+  return EphemeronTable(
+      call.ensure_process_local(name, [&] { return EphemeronTable::create(call.get_heap()); }));
 }
 
 Value find_key_entries(CallContext& call, WeakTableRef table, Value key) {
@@ -40,8 +38,8 @@ Value find_key_entries(CallContext& call, WeakTableRef table, Value key) {
       get_global_id(get_current_pid())) {
     throw SchemeError(
         "a weak table that another process made cannot have this key, because a copy is never eq? "
-        "to "
-        "its original; use a key with cluster-wide identity, such as a symbol, number, ref or box:",
+        "to its original; use a key with cluster-wide identity, such as a symbol, number, ref or "
+        "box:",
         {key});
   }
   const Value entries = get_private_entries(call).find_value(call.get_heap(), key);

@@ -4,22 +4,16 @@
 #include "builtins/tasks/task_support.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
-#include "objects/bound_object.h"
 
 namespace alate {
 namespace {
 
 void check_independent_of_clients(const Payload& thunk) {
-  for (const Value object : list_bound_objects(thunk.dependencies)) {
-    const NodeLock lock;
-    const Membership& membership = get_node().get_membership();
-    const Member* home = membership.find_member(BoundObject::from_value(object).get_id().node);
-    if ((home == nullptr || home->is_client) && !membership.get_servers().empty()) {
-      throw SchemeError(
-          "job-submit: a job outlives its client, so the thunk may not reach a cell or port whose "
-          "home is a client; create it inside the thunk instead:",
-          {object});
-    }
+  if (const std::optional<Value> object = find_client_object(thunk)) {
+    throw SchemeError(
+        "job-submit: a job outlives its client, so the thunk may not reach a cell or port whose "
+        "home is a client; create it inside the thunk instead:",
+        {*object});
   }
 }
 

@@ -61,9 +61,8 @@ std::string format_datum_name(Value name) {
 }
 
 NodeId resolve_node_name(NodeNameRef name) {
-  const std::string text(get_symbol_name(name));
-  const NodeId node = get_node().find_node(text);
-  if (node == kNoNode) throw_node_down_error(text, ErrorOutcome::kNotApplied);
+  const NodeId node = get_node().find_node(get_symbol_name(name));
+  if (node == kNoNode) throw_unreachable_node(name);
   return node;
 }
 
