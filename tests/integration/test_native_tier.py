@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import REPOSITORY_ROOT, wait_until
+from harness import IS_SANITIZED, REPOSITORY_ROOT, wait_until
 from random_programs import generate_program
 
 SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 24))
@@ -80,3 +80,12 @@ def test_code_memory_is_bounded_and_reclaimed(alate):
 def test_deep_recursion_returns(alate):
     source = "(define (count n) (if (= n 0) 0 (+ 1 (count (- n 1))))) (count 10000000)"
     assert alate.evaluate(source) == "10000000"
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer multiplies the 2 GiB of frames")
+def test_endless_recursion_raises_at_the_frame_limit(alate):
+    path = write_program(alate, """
+        (define (recurse) (+ 1 (recurse)))
+        (guard (error ((limit-error? error) (display (error-object-message error)))) (recurse))""")
+    assert run_in_mode(alate, "on", "--max-memory", "32G", path) == [
+        "the recursion is deeper than the limit of 2 GiB of stack frames"]
