@@ -1,7 +1,6 @@
 """Drives real `alate` processes. The fixtures in conftest.py create these objects."""
 
 import fcntl
-import json
 import os
 import queue
 import random
@@ -10,9 +9,10 @@ import subprocess
 import tempfile
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
-from testbed import create_secret_file, is_port_free
+from testbed import NodeGroup, create_secret_file, is_port_free
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 EXECUTABLE = str(Path(os.environ.get("ALATE", REPOSITORY_ROOT / "build/alate")).resolve())
@@ -137,32 +137,29 @@ class Cluster(ClientRunner):
 
     def __init__(self, alate):
         super().__init__(alate, [])
-        self.directories = []
+        self.machines = []
         self.address = ""  # The first node of each machine, separated by commas.
 
+    @property
+    def directories(self):
+        return [machine.directory for machine in self.machines]
+
     def add_machine(self, node_count, *options):
-        directory = self.alate.create_path("cluster")
+        machine = NodeGroup([EXECUTABLE], self.alate.create_path("cluster"), self.alate.environment)
         base_port = self.alate.allocate_ports(node_count)
         join_options = ["--join", self.address] if self.address else []
-        self.directories.append(directory)
-        self.alate.run_command("cluster", "start", "--nodes", node_count, "--dir", directory,
-                               "--base-port", base_port, *join_options, *options)
+        self.machines.append(machine)
+        machine.start_nodes(node_count, base_port, *join_options, *map(str, options))
         self.address = f"{self.address},127.0.0.1:{base_port}".lstrip(",")
         self.client_options = ["--connect", self.address]
 
-    def get_status(self, machine_index=0):
-        directory = self.directories[machine_index]
-        result = self.alate.run_command("cluster", "status", "--json", "--dir", directory)
-        return json.loads(result.stdout)
-
     def get_nodes(self):
         """Maps each name to its `address`, `os_pid`, `up` and `directory`."""
-        return {node["name"]: {**node, "directory": directory}
-                for index, directory in enumerate(self.directories)
-                for node in self.get_status(index)["nodes"]}
+        return {node["name"]: {**node, "directory": machine.directory}
+                for machine in self.machines for node in machine.get_status()["nodes"]}
 
     def get_router_pid(self, machine_index=0):
-        return self.get_status(machine_index)["router"]["os_pid"]
+        return self.machines[machine_index].get_status()["router"]["os_pid"]
 
     def signal_node(self, name, signal_number):
         os.kill(self.get_nodes()[name]["os_pid"], signal_number)
@@ -183,14 +180,15 @@ class Cluster(ClientRunner):
 
     def restart_node(self, name):
         directory = self.get_nodes()[name]["directory"]
-        self.alate.run_command("cluster", "restart", name, "--dir", directory)
+        self.machines[self.directories.index(directory)].restart_node(name)
 
     def read_log(self, name):
         return (self.get_nodes()[name]["directory"] / f"{name}.log").read_text()
 
     def stop(self):
-        for directory in self.directories:
-            self.alate.run_command("cluster", "stop", "--dir", directory, check=False)
+        for machine in self.machines:
+            with suppress(subprocess.CalledProcessError):  # Its start may have failed.
+                machine.close()
 
 
 class Alate(ClientRunner):

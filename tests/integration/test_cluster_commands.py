@@ -62,7 +62,7 @@ def test_machines_and_single_nodes_form_one_cluster(alate):
 
 def test_name_prefix_defaults_to_the_host_name_when_joining(cluster):
     cluster.add_machine(1)
-    assert cluster.get_status(1)["nodes"][0]["name"].startswith(socket.gethostname())
+    assert cluster.machines[1].get_status()["nodes"][0]["name"].startswith(socket.gethostname())
 
 
 def test_live_name_is_refused(cluster):
@@ -186,7 +186,7 @@ def test_machines_are_replaced_one_at_a_time(alate):
     for index, label in enumerate("ab"):
         assert repl.evaluate("(call server 'count)") == str(index), repl.get_errors()
         cluster.run_client("drain", f"{label}0", f"{label}1")
-        alate.run_command("cluster", "stop", "--dir", cluster.directories[index])
+        cluster.machines[index].close()
         cluster.add_machine(2, "--threads", 1, "--name-prefix", label, "--machine", label)
     assert repl.evaluate("(cons (call server 'count) (dataset-ref 'prices))") == "(2 1 2 3)", (
         repl.get_errors())

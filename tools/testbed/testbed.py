@@ -5,6 +5,7 @@ import secrets
 import socket
 import subprocess
 from pathlib import Path
+from typing import Any
 
 COMMAND_TIMEOUT = 180
 
@@ -29,26 +30,33 @@ def is_port_free(port: int) -> bool:
 class NodeGroup:
     """The nodes and the router of one `alate cluster start`.
 
-    `command` is the executable, after any prefix such as taskset or nsenter.
+    `command` is the executable, after any prefix such as taskset or nsenter. `environment` defaults
+    to that of this process.
     """
 
-    def __init__(self, command: list[str], directory: Path) -> None:
+    def __init__(self, command: list[str], directory: Path,
+                 environment: dict[str, str] | None = None) -> None:
+        self.directory = directory
         self._command = command
-        self._directory = directory
+        self._environment = environment
         self._has_started = False
 
     def _run_cluster_command(self, action: str, *arguments: str) -> bytes:
-        command = [*self._command, "cluster", action, f"--dir={self._directory}", *arguments]
-        return subprocess.check_output(command, timeout=COMMAND_TIMEOUT)
+        command = [*self._command, "cluster", action, f"--dir={self.directory}", *arguments]
+        return subprocess.check_output(command, env=self._environment, timeout=COMMAND_TIMEOUT)
 
     def start_nodes(self, node_count: int, base_port: int, *options: str) -> None:
         self._has_started = True
         self._run_cluster_command("start", f"--nodes={node_count}", f"--base-port={base_port}",
                                   *options)
 
+    def get_status(self) -> Any:
+        """Returns the output of `alate cluster status --json`."""
+        return json.loads(self._run_cluster_command("status", "--json"))
+
     def get_pids(self) -> dict[str, int]:
         """Maps the name of each running node, and then "router", to its OS pid."""
-        status = json.loads(self._run_cluster_command("status", "--json"))
+        status = self.get_status()
         entries = [*status["nodes"], {**status["router"], "name": "router"}]
         return {entry["name"]: entry["os_pid"] for entry in entries if entry["up"]}
 
