@@ -31,7 +31,7 @@ struct ClusterConfiguration {
   int base_port = 0;
   std::string listen_host = "127.0.0.1";
   std::string advertised_host;
-  int batch_microseconds = 2000;
+  int batch_microseconds = 4000;
   bool uses_sockets_for_frames = false;
   /// Nonzero for the servers of --nodes: the client, which has the slot after the last server.
   /// Such a cluster has no TCP listener.

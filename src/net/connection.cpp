@@ -9,6 +9,8 @@ namespace {
 
 /// Per lane. Dropping instead of blocking keeps a paused receiver from stalling other traffic.
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+/// A larger batch would save little, and could fill a ring.
+constexpr size_t kMaxDeferredBytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ void Connection::send_frame(const RoutedFrame& frame) {
   ByteQueue& queue = frame.lane == TransportLane::kBulk ? bulk_output_ : normal_output_;
   if (is_closed_ || queue.get_size() > kMaxQueuedBytes) return;
   append_frame(queue, frame);
+  has_urgent_output_ |= !frame.is_deferrable || queue.get_size() > kMaxDeferredBytes;
   if (!awaits_socket_) schedule_flush();
 }
 
@@ -89,6 +92,13 @@ void Connection::flush_output() {
   close_on_error([this] {
     write_queued_frames();
     const bool awaits_socket = stream_->finish_writing(has_queued_frames());
+    if (ring_ != nullptr) {
+      const bool is_urgent =
+          has_urgent_output_ ||
+          ring_->get_written_size() - ring_->get_delivered_size() > kMaxDeferredBytes;
+      ring_->notify_reader(is_urgent ? Urgency::kUrgent : Urgency::kDeferrable);
+    }
+    has_urgent_output_ = awaits_socket || has_queued_frames();
     if (awaits_socket == std::exchange(awaits_socket_, awaits_socket)) return;
     reactor_.set_watched_events(stream_->get_socket(),
                                 awaits_socket ? EPOLLIN | EPOLLOUT : EPOLLIN);

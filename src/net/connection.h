@@ -38,6 +38,9 @@ class Connection {
   bool is_closed() const { return is_closed_; }
   bool has_unsent_output() const { return !is_closed_ && (has_queued_frames() || awaits_socket_); }
 
+  /// Whether the output should not wait for the next batch.
+  bool has_urgent_output() const { return has_urgent_output_; }
+
   /// Null unless the stream is a RingStream.
   RingStream* get_ring() const { return ring_; }
 
@@ -63,6 +66,7 @@ class Connection {
   ByteQueue bulk_output_;
   size_t bulk_frame_remainder_ = 0;  // Unwritten bytes of a partly written bulk frame.
   bool awaits_socket_ = false;
+  bool has_urgent_output_ = true;
   bool is_flush_scheduled_ = false;
   bool is_polled_ = false;
   bool is_closed_ = false;

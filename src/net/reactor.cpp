@@ -111,13 +111,16 @@ void Reactor::start_polling(Connection& connection) {
   if (!std::exchange(connection.is_polled_, true)) polled_connections_.push_back(&connection);
 }
 
-Duration Reactor::prepare_wait(Duration timeout) {
+Duration Reactor::prepare_wait(Duration timeout, Urgency urgency) {
   if (timeout <= Duration::zero()) return Duration::zero();
-  std::erase_if(polled_connections_, [](Connection* connection) {
-    connection->is_polled_ = !connection->ring_->request_notification();
+  bool has_input = false;
+  std::erase_if(polled_connections_, [&](Connection* connection) {
+    const bool is_empty = connection->ring_->request_notification(urgency);
+    has_input |= !is_empty;
+    connection->is_polled_ = !is_empty || urgency != Urgency::kDeferrable;
     return !connection->is_polled_;
   });
-  if (!polled_connections_.empty()) return Duration::zero();
+  if (has_input) return Duration::zero();
   const Instant now = Clock::now();
   wait_deadline_ = now + std::min(timeout, kMaxWait);
   if (!timers_.empty()) wait_deadline_ = std::clamp(timers_.begin()->first, now, wait_deadline_);

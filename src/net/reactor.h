@@ -34,8 +34,9 @@ class Reactor {
   void set_watched_events(int descriptor, uint32_t epoll_events);
   void unwatch_descriptor(int descriptor);
 
-  /// Returns how long the next wait may last, which is at most `timeout`.
-  Duration prepare_wait(Duration timeout);
+  /// Returns how long the next wait may last, which is at most `timeout`. Input on a ring ends
+  /// the wait only if it has at least `urgency`.
+  Duration prepare_wait(Duration timeout, Urgency urgency = Urgency::kDeferrable);
   void wait_for_events(Duration timeout);
   /// Runs callbacks and due timers. Returns whether there was any I/O event.
   bool dispatch_events();

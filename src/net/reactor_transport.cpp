@@ -31,9 +31,19 @@ void report_frame(const RoutedFrame& frame, TransportHandler& handler) {
 }  // namespace
 
 void ReactorTransport::submit_frame(const RoutedFrame& frame) {
-  const std::lock_guard lock(mutex_);
-  send_to_router(frame);
-  has_unflushed_frames_.store(true, std::memory_order_release);
+  const std::lock_guard lock(submission_mutex_);
+  if (submitted_frames_.is_empty()) has_unflushed_frames_ = true;
+  append_frame(submitted_frames_, frame);
+}
+
+void ReactorTransport::transmit_submitted_frames() {
+  {
+    const std::lock_guard lock(submission_mutex_);
+    has_unflushed_frames_.store(false, std::memory_order_relaxed);
+    std::swap(submitted_frames_, transmitted_frames_);
+  }
+  consume_frames(transmitted_frames_, [this](const RoutedFrame& frame) { send_to_router(frame); });
+  reactor_.flush_connections();
 }
 
 void ReactorTransport::set_node_address(NodeId node, const std::string& address) {
@@ -48,16 +58,21 @@ void ReactorTransport::resolve_address(const std::string& address) {
 }
 
 void ReactorTransport::send_frame(NodeId destination, TransportLane lane, ByteView payload,
-                                  ByteView payload_suffix) {
+                                  ByteView payload_suffix, bool is_deferrable) {
   ALATE_CHECK(payload.size() + payload_suffix.size() <= kMaxFramePayloadSize);
-  submit_frame({RoutedKind::kData, lane, node_id_, destination, payload, payload_suffix});
+  submit_frame(
+      {RoutedKind::kData, lane, node_id_, destination, payload, payload_suffix, is_deferrable});
 }
 
 void ReactorTransport::flush_frames() {
-  if (!has_unflushed_frames_.load(std::memory_order_acquire)) return;
-  const std::lock_guard lock(mutex_);
-  has_unflushed_frames_.store(false, std::memory_order_relaxed);
-  reactor_.flush_connections();
+  constexpr int kMaxPassCount = 3;
+  for (int pass_count = 0; has_unflushed_frames_; ++pass_count) {
+    // Busy senders must not keep this thread here. The next poll flushes instead.
+    if (pass_count == kMaxPassCount) return interrupt_poll();
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock.owns_lock()) return;
+    transmit_submitted_frames();
+  }
 }
 
 void ReactorTransport::receive_from_router(const RoutedFrame& frame) {
@@ -79,22 +94,24 @@ bool ReactorTransport::poll(Duration timeout, TransportHandler& handler) {
     timeout = received_frames_.is_empty() ? reactor_.prepare_wait(timeout) : Duration::zero();
     is_waiting_ = true;
   }
+  flush_frames();
   reactor_.wait_for_events(timeout);
   {
     const std::lock_guard lock(mutex_);
     is_waiting_ = false;
     reactor_.dispatch_events();
     reactor_.flush_connections();
-    if (received_frames_.is_empty()) return false;
     std::swap(received_frames_, reported_frames_);
   }
+  flush_frames();
+  if (reported_frames_.is_empty()) return false;
   consume_frames(reported_frames_, [&](const RoutedFrame& frame) { report_frame(frame, handler); });
   return true;
 }
 
 void ReactorTransport::drain_output() {
   const Instant deadline = Clock::now() + kDrainTimeout;
-  reactor_.flush_connections();
+  transmit_submitted_frames();
   while (reactor_.has_unsent_output() && Clock::now() < deadline) {
     reactor_.wait_for_events(reactor_.prepare_wait(deadline - Clock::now()));
     reactor_.dispatch_events();

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/adaptive_mutex.h"
 #include "net/reactor.h"
 #include "net/transport.h"
 
@@ -16,8 +17,8 @@ class ReactorTransport : public Transport {
   const std::string& get_address() const final { return address_; }
   void set_node_address(NodeId node, const std::string& address) final;
   void resolve_address(const std::string& address) final;
-  void send_frame(NodeId destination, TransportLane lane, ByteView payload,
-                  ByteView payload_suffix) final;
+  void send_frame(NodeId destination, TransportLane lane, ByteView payload, ByteView payload_suffix,
+                  bool is_deferrable) final;
   void flush_frames() final;
   bool poll(Duration timeout, TransportHandler& handler) final;
   void interrupt_poll() final { reactor_.interrupt_wait(); }
@@ -39,13 +40,22 @@ class ReactorTransport : public Transport {
 
  private:
   void submit_frame(const RoutedFrame& frame);
+  /// Needs the lock.
+  void transmit_submitted_frames();
 
   const NodeId node_id_;
   const std::string address_;
   std::atomic<bool> has_unflushed_frames_ = false;
   ByteQueue reported_frames_;  // Owned by the thread in poll().
 
-  std::mutex mutex_;  // Guards the members below and those of the subclass.
+  // A sender holds the node's lock, so it must not wait for encryption or a system call.
+  AdaptiveMutex submission_mutex_;
+  ByteQueue submitted_frames_;
+
+  // Guards the members below and those of the subclass. Whoever releases it must then transmit the
+  // frames that were submitted meanwhile.
+  AdaptiveMutex mutex_;
+  ByteQueue transmitted_frames_;
   Reactor reactor_;
   ByteQueue received_frames_;
   Instant next_batch_time_;

@@ -23,7 +23,7 @@ bool take_flag(std::atomic<bool>& flag) { return flag && flag.exchange(false); }
 struct RingStream::Ring {
   alignas(kCacheLineSize) std::atomic<uint64_t> write_position;
   alignas(kCacheLineSize) std::atomic<uint64_t> read_position;
-  alignas(kCacheLineSize) std::atomic<bool> is_reader_waiting;
+  alignas(kCacheLineSize) std::atomic<Urgency> awaited_urgency;  // Zero if the reader is awake.
   std::atomic<bool> is_writer_waiting;
   alignas(kCacheLineSize) char bytes[kRingCapacity];
 };
@@ -70,8 +70,8 @@ bool RingStream::read_ring(ByteQueue& input) {
   return true;
 }
 
-bool RingStream::request_notification() {
-  input_->is_reader_waiting = true;
+bool RingStream::request_notification(Urgency urgency) {
+  if (input_->awaited_urgency != urgency) input_->awaited_urgency = urgency;
   return input_->write_position == input_->read_position;
 }
 
@@ -104,11 +104,12 @@ size_t RingStream::write_some(ByteView bytes) {
   return size + write_ring(bytes.substr(size));
 }
 
-bool RingStream::finish_writing(bool) {
-  if (std::exchange(has_new_output_, false) && take_flag(output_->is_reader_waiting)) {
-    ::eventfd_write(peer_event_.get(), 1);
-  }
-  return false;
+void RingStream::notify_reader(Urgency urgency) {
+  if (!std::exchange(has_new_output_, false)) return;
+  const Urgency awaited_urgency = output_->awaited_urgency;
+  if (awaited_urgency == Urgency{} || urgency < awaited_urgency) return;
+  output_->awaited_urgency = Urgency{};
+  ::eventfd_write(peer_event_.get(), 1);
 }
 
 }  // namespace alate

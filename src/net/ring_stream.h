@@ -7,6 +7,8 @@
 
 namespace alate {
 
+enum class Urgency : uint8_t { kDeferrable = 1, kUrgent };
+
 /// A stream between two processes of one machine, over two single-producer rings in shared memory.
 ///
 /// Neither side ever waits for the other, so a paused or killed peer is harmless. The socket
@@ -29,8 +31,11 @@ class RingStream final : public Stream {
   /// Appends the ring's content to `input` with no system call. Returns whether there was any.
   bool read_ring(ByteQueue& input);
 
-  /// Requests one notification of later input. Returns false if there is input already.
-  bool request_notification();
+  /// Requests one notification of later input of at least `urgency`. Returns false if there is
+  /// input already.
+  bool request_notification(Urgency urgency);
+  /// Notifies the peer of the bytes written since the last call, if it has requested that.
+  void notify_reader(Urgency urgency);
 
   /// The bytes that this side has ever written, and how many of them the peer has read.
   uint64_t get_written_size() const;
@@ -38,7 +43,7 @@ class RingStream final : public Stream {
 
   void read_some(ByteQueue& input) override;
   size_t write_some(ByteView bytes) override;
-  bool finish_writing(bool has_more_output) override;
+  bool finish_writing(bool /*has_more_output*/) override { return false; }
 
  private:
   struct Ring;

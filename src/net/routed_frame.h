@@ -36,7 +36,8 @@ enum class RoutedKind : uint8_t {
 /// The wire form of a frame's header, little-endian.
 struct [[gnu::packed]] RoutedHeader {
   uint32_t payload_size : 24;
-  uint32_t kind : 7;
+  uint32_t kind : 6;
+  uint32_t is_deferrable : 1;
   uint32_t lane : 1;
   NodeId source;
   NodeId destination;
@@ -51,12 +52,14 @@ struct RoutedFrame {
   NodeId destination = kNoNode;
   ByteView payload;
   ByteView payload_suffix;  ///< Empty in a parsed frame.
+  bool is_deferrable = false;
 };
 
 inline void append_frame(ByteQueue& queue, const RoutedFrame& frame) {
   const uint32_t payload_size = frame.payload.size() + frame.payload_suffix.size();
-  const RoutedHeader header{payload_size, static_cast<uint32_t>(frame.kind),
-                            static_cast<uint32_t>(frame.lane), frame.source, frame.destination};
+  const RoutedHeader header{payload_size,        static_cast<uint32_t>(frame.kind),
+                            frame.is_deferrable, static_cast<uint32_t>(frame.lane),
+                            frame.source,        frame.destination};
   char* output = queue.reserve(sizeof(header) + payload_size);
   std::memcpy(output, &header, sizeof(header));
   output += sizeof(header);
@@ -75,8 +78,13 @@ inline std::optional<RoutedFrame> parse_frame(ByteView& input) {
   if (input.size() < sizeof(header) + payload_size) return std::nullopt;
   const ByteView payload(input.data() + sizeof(header), payload_size);
   input.remove_prefix(sizeof(header) + payload_size);
-  return RoutedFrame{static_cast<RoutedKind>(header.kind), static_cast<TransportLane>(header.lane),
-                     header.source, header.destination, payload};
+  return RoutedFrame{static_cast<RoutedKind>(header.kind),
+                     static_cast<TransportLane>(header.lane),
+                     header.source,
+                     header.destination,
+                     payload,
+                     {},
+                     header.is_deferrable != 0};
 }
 
 /// Calls `visit` on each complete frame of `queue`, and removes them. `visit` may not change it.

@@ -1,7 +1,5 @@
 #include "net/router_server.h"
 
-#include <thread>
-
 #include "base/log.h"
 #include "net/attached_transport.h"
 #include "net/node_id.h"
@@ -50,10 +48,13 @@ void RouterServer::run() {
   }
 }
 
-bool RouterServer::forward_frames(Duration timeout, bool (*is_flushed)(const Connection&)) {
-  reactor_.wait_for_events(reactor_.prepare_wait(timeout));
+bool RouterServer::forward_frames(Duration timeout, Urgency urgency) {
+  reactor_.wait_for_events(reactor_.prepare_wait(timeout, urgency));
   const bool had_events = reactor_.dispatch_events();
-  reactor_.flush_connections(is_flushed);
+  const auto is_urgent = [](const Connection& connection) {
+    return connection.has_urgent_output();
+  };
+  reactor_.flush_connections(urgency == Urgency::kUrgent ? +is_urgent : nullptr);
   return had_events;
 }
 
@@ -71,23 +72,29 @@ bool RouterServer::spin_for_frames() {
 }
 
 // Delivering first and transmitting a little later lets most replies leave in the same interval.
-// No notification is requested, so the nodes' writes cost no system call.
+// Only urgent frames notify the router, so the nodes' other writes cost no system call.
 void RouterServer::forward_batch(Duration interval) {
   const Instant start_time = Clock::now();
-  forward_frames(Duration::zero(), [](const Connection&) { return false; });
-  const Instant next_batch_deadline = start_time + 2 * interval;
+  const Instant next_batch_deadline = start_time + interval * 3 / 2;
   for (const Slot& slot : slots_) {
     if (slot.connection == nullptr || !slot.connection->has_unsent_output()) continue;
     slot.connection->send_frame(
         {.kind = RoutedKind::kNextBatch,
          .source = static_cast<uint64_t>(next_batch_deadline.time_since_epoch().count())});
   }
+  reactor_.flush_connections([](const Connection& connection) {
+    return connection.is_attached_node || connection.has_urgent_output();
+  });
+  forward_urgent_frames(start_time + interval * 3 / 10);
   reactor_.flush_connections(
-      [](const Connection& connection) { return connection.is_attached_node; });
-  std::this_thread::sleep_until(start_time + interval * 2 / 5);
-  forward_frames(Duration::zero(),
-                 [](const Connection& connection) { return !connection.is_attached_node; });
-  std::this_thread::sleep_until(start_time + interval);
+      [](const Connection& connection) { return !connection.is_attached_node; });
+  forward_urgent_frames(start_time + interval);
+}
+
+void RouterServer::forward_urgent_frames(Instant deadline) {
+  do {
+    forward_frames(deadline - Clock::now(), Urgency::kUrgent);
+  } while (Clock::now() < deadline);
 }
 
 void RouterServer::stop() {

@@ -43,10 +43,12 @@ class RouterServer final : private LocalNodes {
   void deliver_frame(const RoutedFrame& frame) override;
   NodeId select_server(size_t address_index) const override;
 
-  /// Runs one iteration of the reactor. Returns whether it had events.
-  bool forward_frames(Duration timeout, bool (*is_flushed)(const Connection&) = nullptr);
+  /// Runs one iteration of the reactor, and writes the output that has at least `urgency`. Returns
+  /// whether it had events.
+  bool forward_frames(Duration timeout, Urgency urgency = Urgency::kDeferrable);
   bool spin_for_frames();
   void forward_batch(Duration interval);
+  void forward_urgent_frames(Instant deadline);
 
   void accept_socket(FileDescriptor socket);
   void read_attach_request(int descriptor);

@@ -78,12 +78,14 @@ class Transport {
   /// the caller retries after an error or a timeout.
   virtual void resolve_address(const std::string& address) = 0;
 
-  /// Queues a frame of `payload` followed by `payload_suffix`. Makes no system call.
+  /// Queues a frame of `payload` followed by `payload_suffix`. Makes no system call. A router
+  /// that batches may hold a frame that `is_deferrable` until its next batch or urgent frame.
   virtual void send_frame(NodeId destination, TransportLane lane, ByteView payload,
-                          ByteView payload_suffix = {}) = 0;
+                          ByteView payload_suffix = {}, bool is_deferrable = false) = 0;
 
   /// Transmits the queued frames without blocking; poll() transmits what did not fit. Costs one
-  /// atomic load when nothing is queued, and otherwise up to one system call per connection.
+  /// atomic load when nothing is queued, and otherwise up to one system call per connection. If
+  /// another thread is doing I/O, that thread transmits them instead.
   virtual void flush_frames() = 0;
 
   /// Flushes, waits up to `timeout` for an event or interrupt_poll(), and reports the events.

@@ -62,7 +62,7 @@ void EventLoop::flush_output() {
 void EventLoop::send_packet(NodeId destination, Lane lane, ByteView header, ByteView body) {
   transport_->send_frame(destination,
                          lane == Lane::kBulk ? TransportLane::kBulk : TransportLane::kNormal,
-                         header, body);
+                         header, body, /*is_deferrable=*/!is_urgent_packet(header));
 }
 
 void EventLoop::handle_frame(NodeId source, TransportLane /*lane*/, ByteView payload) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/adaptive_mutex.h"
 #include "cluster/channel/endpoint.h"
 #include "net/transport.h"
 #include "process/workers/event_poller.h"
@@ -51,7 +52,7 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
   static inline thread_local constinit bool is_polling_ = false;
 
   std::unique_ptr<Transport> transport_;
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   Endpoint endpoint_;
   Joiner* joiner_ = nullptr;
 

@@ -2,14 +2,9 @@
 
 #include <atomic>
 
-namespace alate {
+#include "base/adaptive_mutex.h"
 
-/// Tells the CPU that the caller is spinning.
-inline void relax_cpu() {
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#endif
-}
+namespace alate {
 
 /// A one-byte lock for critical sections of a few instructions. A waiter sleeps after a short spin,
 /// because the holder may have been preempted.

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "cluster/channel/header_buffer.h"
 #include "cluster/channel/stream.h"
+#include "cluster/channel/urgency.h"
 #include "cluster/safeguards.h"
 #include "cluster/service.h"
 
@@ -25,6 +26,7 @@ struct PacketHeader {
     kReportsGap = 4,      ///< Bytes from `received_offset` on are missing.
     kReleasesFrames = 8,  ///< No bounce follows this packet in the stream.
     kAnnouncesExit = 16,
+    kIsUrgent = kUrgentPacketFlag,
   };
 
   uint8_t flags = 0;

@@ -21,6 +21,7 @@ void Endpoint::register_service(ServiceId id, Service& service) {
   Service*& slot = services_[static_cast<size_t>(id)];
   ALATE_CHECK(slot == nullptr);
   slot = &service;
+  urgency_limiters_[static_cast<size_t>(id)] = make_urgency_limiter(id);
 }
 
 void Endpoint::for_each_service(const std::function<void(Service&)>& visit) {
@@ -62,6 +63,16 @@ void Endpoint::send_frame(NodeId destination, ServiceId service, ByteView payloa
   channel.has_used_bulk_lane |= lane == Lane::kBulk;
   channel.get_lane(lane).output.append_frame(service, payload, payload_suffix);
   mark_dirty(channel);
+  if (lane == Lane::kNormal) {
+    request_urgency(destination, urgency_limiters_[static_cast<size_t>(service)]);
+  }
+}
+
+void Endpoint::request_urgency(NodeId peer, UrgencyLimiter& limiter) {
+  uint8_t& flags = get_channel(peer).get_lane(Lane::kNormal).pending_flags;
+  if ((flags & PacketHeader::kIsUrgent) == 0 && limiter.admit_packet(now_)) {
+    flags |= PacketHeader::kIsUrgent;
+  }
 }
 
 bool Endpoint::is_congested(NodeId peer, Lane lane) {

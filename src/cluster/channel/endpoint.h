@@ -16,6 +16,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "cluster/channel/urgency.h"
 #include "cluster/safeguards.h"
 #include "cluster/service.h"
 
@@ -86,6 +87,10 @@ class Endpoint {
   /// Service::handle_epoch_end() follows within kFailureTimeout of the peer's failure.
   void send_frame(NodeId destination, ServiceId service, ByteView payload,
                   Lane lane = Lane::kNormal, ByteView payload_suffix = {});
+
+  /// Makes the frame just sent to `peer` urgent if `limiter` admits it. send_frame() does that with
+  /// the service's own limiter.
+  void request_urgency(NodeId peer, UrgencyLimiter& limiter);
 
   /// Whether over 1 MiB is unacknowledged. If so, a sender of unbounded data should wait for
   /// Service::handle_writable() or Service::handle_epoch_end().
@@ -206,6 +211,7 @@ class Endpoint {
   uint64_t tick_count_ = 0;
   uint64_t random_state_;
   std::array<Service*, static_cast<size_t>(ServiceId::kCount)> services_{};
+  std::array<UrgencyLimiter, static_cast<size_t>(ServiceId::kCount) + 1> urgency_limiters_;
   uint32_t flush_requests_ = 0;  // A bit per service.
   Bytes greeting_;
 

@@ -62,8 +62,13 @@ void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteVi
   }
   apply_acknowledgement(channel, lane, header, is_in_order);
 
-  lane.needs_packet |= !is_in_order || (header.flags & PacketHeader::kRequestsReply) != 0 ||
-                       lane.received_offset - lane.reported_offset >= kAcknowledgementThreshold;
+  const bool opens_window =
+      lane.received_offset - lane.reported_offset >= kAcknowledgementThreshold;
+  lane.needs_packet |=
+      !is_in_order || (header.flags & PacketHeader::kRequestsReply) != 0 || opens_window;
+  if (opens_window || (lane.needs_packet && (header.flags & PacketHeader::kIsUrgent) != 0)) {
+    lane.pending_flags |= PacketHeader::kIsUrgent;
+  }
   if (lane.needs_packet || lane.output.has_sendable_bytes()) mark_dirty(channel);
 }
 
@@ -165,7 +170,7 @@ void Endpoint::flush_lane(Channel& channel, Lane lane_id) {
                         .partial_size = lane.partial_frame.size()};
     const ByteView body = lane.output.take_packet_body();
     const uint64_t end_offset = lane.output.get_sent_offset();
-    if (lane_id == Lane::kBulk) header.flags |= PacketHeader::kBulk;
+    if (lane_id == Lane::kBulk) header.flags |= PacketHeader::kBulk | PacketHeader::kIsUrgent;
     if (end_offset >= lane.release_barrier) header.flags |= PacketHeader::kReleasesFrames;
     const bool is_awaited = lane.waiters != nullptr && !lane.waiters->callbacks.empty() &&
                             lane.waiters->callbacks.back().end_offset > header.body_offset;

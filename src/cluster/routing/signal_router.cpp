@@ -195,12 +195,13 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
   write_header(header, {.signal = signal, .has_dependencies = has_dependencies}, route);
   if (!has_dependencies) {
     endpoint_.send_frame(route.node, ServiceId::kSignals, header.get_bytes(), Lane::kNormal, bytes);
-    return true;
+  } else {
+    Bytes prefix(header.get_bytes());
+    ByteWriter(prefix).write_bytes(host_.encode_dependencies(route.node, dependencies));
+    endpoint_.send_frame(route.node, ServiceId::kSignals, prefix, Lane::kNormal, bytes);
+    endpoint_.retain_until_acknowledged(route.node, std::make_shared<Dependencies>(dependencies));
   }
-  Bytes prefix(header.get_bytes());
-  ByteWriter(prefix).write_bytes(host_.encode_dependencies(route.node, dependencies));
-  endpoint_.send_frame(route.node, ServiceId::kSignals, prefix, Lane::kNormal, bytes);
-  endpoint_.retain_until_acknowledged(route.node, std::make_shared<Dependencies>(dependencies));
+  if (signal.kind != SignalKind::kMessage) endpoint_.request_urgency(route.node, request_urgency_);
   return true;
 }
 

@@ -226,6 +226,7 @@ class SignalRouter final : public Service {
   ControlService control_service_{*this};
   RouteTable routes_;
   LossTable losses_;
+  UrgencyLimiter request_urgency_;  // Keeps calls and spawns fast beside a stream of messages.
   WatchTable watches_;
   SerialLeases leases_;
   LocationDirectory directory_;

@@ -1,3 +1,5 @@
+#include <sys/eventfd.h>
+
 #include <gmock/gmock.h>
 
 #include "unit/net/test_network.h"
@@ -109,9 +111,11 @@ TEST_F(NetworkTest, BatchingKeepsEveryFrameInOrder) {
 
   std::vector<Bytes> expected;
   for (const Instant end = Clock::now() + 300ms; Clock::now() < end;) {
-    nodes[0]->send_to(remote, expected.emplace_back(std::to_string(expected.size())));
+    const ByteView payload = expected.emplace_back(std::to_string(expected.size()));
+    expected.size() % 3 == 0 ? nodes[0]->send_to(remote, payload)
+                             : nodes[0]->send_deferrable(remote, payload);
     for (const TestNode* sender : nodes) {
-      for (const TestNode* receiver : nodes) sender->send_to(*receiver, "diffuse");
+      for (const TestNode* receiver : nodes) sender->send_deferrable(*receiver, "diffuse");
     }
     for (const TestNode* node : nodes) {
       ASSERT_TRUE(
@@ -120,6 +124,28 @@ TEST_F(NetworkTest, BatchingKeepsEveryFrameInOrder) {
   }
   ASSERT_TRUE(poll_until([&] { return remote.payloads.size() == expected.size(); }));
   EXPECT_EQ(remote.payloads, expected);
+}
+
+TEST(RingStreamTest, NotifiesOnlyForTheRequestedUrgency) {
+  RingStream::Resources resources = RingStream::create_resources();
+  RingStream::Resources copies;
+  for (size_t index = 0; index < copies.size(); ++index) {
+    copies[index] = FileDescriptor(::dup(resources[index].get()));
+  }
+  RingStream writer({}, std::move(resources), RingStream::kCreator);
+  RingStream reader({}, std::move(copies), RingStream::kAcceptor);
+  const auto is_notified = [&](Urgency requested, Urgency written) {
+    EXPECT_TRUE(reader.request_notification(requested));
+    writer.write_some("x");
+    writer.notify_reader(written);
+    ByteQueue input;
+    EXPECT_TRUE(reader.read_ring(input));
+    eventfd_t count = 0;
+    return ::eventfd_read(reader.get_notification_descriptor(), &count) == 0;
+  };
+  EXPECT_FALSE(is_notified(Urgency::kUrgent, Urgency::kDeferrable));
+  EXPECT_TRUE(is_notified(Urgency::kDeferrable, Urgency::kDeferrable));
+  EXPECT_TRUE(is_notified(Urgency::kUrgent, Urgency::kUrgent));
 }
 
 TEST_F(NetworkTest, PausedNodeStallsNoNeighborAndItsBulkFramesAreOvertaken) {

@@ -38,6 +38,9 @@ struct TestNode final : TransportHandler {
                TransportLane lane = TransportLane::kNormal) const {
     transport->send_frame(destination.get_id(), lane, payload);
   }
+  void send_deferrable(const TestNode& destination, ByteView payload) const {
+    transport->send_frame(destination.get_id(), TransportLane::kNormal, payload, {}, true);
+  }
 
   std::unique_ptr<Transport> transport;
   bool is_paused = false;
