@@ -10,7 +10,7 @@ constexpr Duration kSweepInterval = std::chrono::seconds(1);
 constexpr uint32_t kMaxIdleSweepCount = 120;
 /// The limit for a blob that a peer has pinned here, since such pins can form a cycle.
 constexpr uint32_t kMaxIdleSweepCountIfPinned = 3;
-/// Peers that have pins here are sent a frame this often, so that their failure ends the epoch.
+/// Peers that have pins here are probed in rounds, so that their failure ends the epoch.
 constexpr uint64_t kSweepsPerProbe = 15;
 
 }  // namespace
@@ -188,7 +188,9 @@ void Transfer::schedule_sweep() {
   sweep_timer_ = endpoint_.start_timer(kSweepInterval, [this] {
     sweep_timer_ = {};
     release_idle_blobs();
-    if (++sweep_count_ % kSweepsPerProbe == 0) receiver_.probe_senders();
+    // Nodes that start together get different phases.
+    const uint64_t sweep = ++sweep_count_ + mix_bits(endpoint_.get_node_id());
+    if (sweep % kSweepsPerProbe == 0) receiver_.probe_senders(sweep / kSweepsPerProbe);
     if (get_entry_count() != 0) schedule_sweep();
   });
 }

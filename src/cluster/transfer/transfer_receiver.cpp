@@ -228,11 +228,21 @@ void TransferReceiver::add_awaited_peers(std::set<NodeId>& peers) const {
   for (const ContentHash& hash : body_hashes_) peers.insert(downloads_.at(hash).source);
 }
 
-void TransferReceiver::probe_senders() {
-  std::set<NodeId> senders;
-  for (const auto& [hash, pin] : pins_) senders.insert(pin.senders.begin(), pin.senders.end());
+// Every server has code of every client. Probing all those pairs in one round would be a burst that
+// delays the clients' results; see journal/fleet-load.md.
+void TransferReceiver::probe_senders(uint64_t round) {
+  constexpr uint64_t kSmallPinnedSize = 1 << 20;
+  constexpr uint64_t kRoundsPerSmallProbe = 20;
+  boost::unordered_flat_map<NodeId, uint64_t> pinned_sizes;
+  for (const auto& [hash, pin] : pins_) {
+    const uint64_t size = pin.blob->get_manifest().get_size();
+    for (const NodeId sender : pin.senders) pinned_sizes[sender] += size;
+  }
   const Bytes empty_release(1, static_cast<char>(TransferFrameKind::kRelease));
-  for (const NodeId sender : senders) host_.send_ordered_frame(sender, empty_release);
+  for (const auto& [sender, size] : pinned_sizes) {
+    if (size >= kSmallPinnedSize || (mix_bits(sender) + round) % kRoundsPerSmallProbe == 0)
+      host_.send_ordered_frame(sender, empty_release);
+  }
 }
 
 }  // namespace alate

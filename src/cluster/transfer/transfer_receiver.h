@@ -34,8 +34,9 @@ class TransferReceiver {
   void handle_timeout();
   /// Adds the peers from which chunks are due.
   void add_awaited_peers(std::set<NodeId>& peers) const;
-  /// Sends an empty frame to each peer that has a pin here.
-  void probe_senders();
+  /// Sends an empty frame to each peer that has pinned 1 MiB here, and to any other peer with a pin
+  /// in one of 20 consecutive rounds.
+  void probe_senders(uint64_t round);
 
   bool is_pinned(const ContentHash& hash) const { return pins_.contains(hash); }
   /// The number of pinned blobs, downloads and uploads.

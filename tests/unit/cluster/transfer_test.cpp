@@ -162,6 +162,30 @@ TEST_F(TransferTest, DropsPinsAndDownloadsOfACrashedSender) {
   EXPECT_TRUE(run_until_released(seconds(5)));
 }
 
+TEST_F(TransferTest, SpreadsItsProbesOfIdleSendersAndDropsTheirPins) {
+  constexpr size_t kClientCount = 100;
+  start_nodes(40);
+  std::vector<BlobPtr> blobs;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    TransferNode& client = nodes_.emplace_back(network_.add_client());
+    client.send_blob(nodes_[0], "frame",
+                     blobs.emplace_back(client.store.create_blob(std::to_string(index))));
+  }
+  network_.run_for(seconds(5));
+  const Transfer& transfer = nodes_[0].transfer;
+  ASSERT_EQ(transfer.get_entry_count(), kClientCount);
+  for (TransferNode& node : nodes_) {
+    if (node.node.membership.get_self().is_client) network_.crash_node(node.node);
+  }
+  // A pin is dropped when the probe of its sender fails.
+  for (int round = 0; round < 21; ++round) {
+    const size_t previous_count = transfer.get_entry_count();
+    network_.run_for(seconds(15));
+    EXPECT_LE(previous_count - transfer.get_entry_count(), kClientCount / 4);
+  }
+  EXPECT_EQ(transfer.get_entry_count(), 0);
+}
+
 TEST_F(TransferTest, ReleasesABlobThatTwoNodesPinForEachOther) {
   start_nodes(2);
   nodes_[0].send_blob(nodes_[1], "frame", nodes_[0].store.create_blob("code"));
