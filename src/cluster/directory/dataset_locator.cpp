@@ -7,7 +7,8 @@ namespace {
 
 constexpr std::chrono::seconds kRefreshAge{2};
 
-// A prefetch costs one request per server, so it waits until the current map is probably done.
+// A refresh and a prefetch wait until the current map is probably done.
+constexpr std::chrono::milliseconds kRefreshDelay{100};
 constexpr size_t kLookupCountBeforePrefetch = 3;
 constexpr std::chrono::milliseconds kPrefetchDelay{500};
 constexpr size_t kMaxPrefetchServerCount = 256;
@@ -39,7 +40,10 @@ const DatasetLocation* DatasetLocator::find_location(const std::string& name) {
   const auto is_valid = [&] { return entry.location && !entry.location->holders.empty(); };
   if (is_valid() && entry.waiting_callbacks.empty() &&
       endpoint_.get_now() - entry.refresh_time > kRefreshAge) {
-    refresh_location(name, [](const std::optional<Failure>&) {});
+    entry.refresh_time = endpoint_.get_now();
+    endpoint_.start_timer(kRefreshDelay, [this, name] {
+      refresh_location(name, [](const std::optional<Failure>&) {});
+    });
   }
   return is_valid() ? &*entry.location : nullptr;
 }
@@ -117,6 +121,12 @@ std::optional<Failure> DatasetLocator::check_hash(const std::string& name,
     location = DatasetLocation{.hash = hash};
   if (location->hash == hash) return std::nullopt;
   return check_dataset_state(name, BindingState::kConflicting);
+}
+
+void DatasetLocator::remove_holder(const std::string& name, NodeId node) {
+  const auto entry = entries_.find(name);
+  if (entry != entries_.end() && entry->second.location)
+    std::erase(entry->second.location->holders, node);
 }
 
 void DatasetLocator::invalidate_location(const std::string& name) {

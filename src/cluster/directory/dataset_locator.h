@@ -38,6 +38,7 @@ class DatasetLocator {
   void refresh_location(const std::string& name, CompletionCallback on_done);
   /// Fails if this node has seen `name` with another hash, and otherwise keeps `hash` for it.
   std::optional<Failure> check_hash(const std::string& name, const ContentHash& hash);
+  void remove_holder(const std::string& name, NodeId node);
   void invalidate_location(const std::string& name);
 
  private:

@@ -22,6 +22,9 @@ class ExecutorTable {
   void add_attempt(NodeId node);
   void remove_attempt(NodeId node);
   size_t get_attempt_count(NodeId node) { return get_executor(node).attempt_count; }
+  bool is_on_same_machine(NodeId first, NodeId second) {
+    return get_executor(first).machine_attempt_count == get_executor(second).machine_attempt_count;
+  }
   void record_load(NodeId node, uint8_t load);
 
   /// Returns the node on which one more task should finish first. `candidates` is not empty. Of
@@ -33,6 +36,7 @@ class ExecutorTable {
   /// How long a probe of `node` has been overdue, or zero. A node with an overdue probe is suspect:
   /// that is a reason to hedge, and never a failure.
   Duration get_overdue_duration(NodeId node) const;
+  bool has_unanswered_probe(NodeId node) { return get_executor(node).probe_time.has_value(); }
   bool is_suspect(NodeId node) const { return get_overdue_duration(node) > Duration::zero(); }
 
  private:

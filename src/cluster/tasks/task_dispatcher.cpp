@@ -44,6 +44,7 @@ void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
     group->tasks[index].target->second.unplaced_indexes.push_back(index);
   }
   place_tasks(group);
+  start_tied_attempts(group);
   schedule_tick();
 }
 
@@ -180,7 +181,7 @@ void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
   executors_.record_load(source, reader.read_byte());
   while (!reader.is_at_end()) {
     const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
-    const ResultKind kind = read_enum(reader, ResultKind::kAbandoned);
+    const ResultKind kind = read_enum(reader, ResultKind::kMisplaced);
     const bool has_survivors = reader.read_byte() != 0;
     Payload result = services_.transfer.read_payload(reader, source);
     const AttemptLocation location = find_attempt(id);
@@ -188,6 +189,8 @@ void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
     if (kind == ResultKind::kAbandoned) {
       handle_lost_attempt(location);
       place_tasks(location.group);
+    } else if (kind == ResultKind::kMisplaced) {
+      handle_misplaced_attempt(location);
     } else {
       complete_task(location, kind, std::move(result), has_survivors);
     }
@@ -223,13 +226,26 @@ void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind k
   }
 }
 
+TaskAttempt TaskDispatcher::remove_attempt(const AttemptLocation& location) {
+  auto& attempts = location.group->tasks[location.index].live_attempts;
+  TaskAttempt removed = *location.attempt;
+  attempts.erase(std::ranges::find(attempts, removed.number, &TaskAttempt::number));
+  cancel_attempt(*location.group, location.index, removed);
+  return removed;
+}
+
+void TaskDispatcher::handle_misplaced_attempt(const AttemptLocation& location) {
+  Task& task = location.group->tasks[location.index];
+  services_.locator.remove_holder(task.target->first, remove_attempt(location).node);
+  if (!task.live_attempts.empty()) return;
+  task.target->second.unplaced_indexes.push_back(location.index);
+  place_tasks(location.group);
+}
+
 void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location) {
   const TaskGroupPtr& group = location.group;
   Task& task = group->tasks[location.index];
-  TaskAttempt lost = *location.attempt;
-  task.live_attempts.erase(
-      std::ranges::find(task.live_attempts, lost.number, &TaskAttempt::number));
-  cancel_attempt(*group, location.index, lost);
+  const TaskAttempt lost = remove_attempt(location);
   task.target->second.lost_node = lost.node;
 
   const auto fail = [&](const std::string& reason) {

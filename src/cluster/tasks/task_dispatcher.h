@@ -67,6 +67,9 @@ class TaskDispatcher final : public Service {
   void handle_results(NodeId source, ByteReader& reader);
   void complete_task(const AttemptLocation& location, ResultKind kind, Payload result,
                      bool has_survivors);
+  /// Cancels a live attempt and returns it.
+  TaskAttempt remove_attempt(const AttemptLocation& location);
+  void handle_misplaced_attempt(const AttemptLocation& location);
   void handle_lost_attempt(const AttemptLocation& location);
   void fail_group(const TaskGroupPtr& group, size_t index, std::optional<Failure> failure);
   void finish_group(const TaskGroupPtr& group);
@@ -89,6 +92,8 @@ class TaskDispatcher final : public Service {
   void handle_blocked_target(const TaskGroupPtr& group, TaskTarget& target, Failure failure);
   void schedule_tick(Instant latest_time = Instant::max());
   void handle_tick();
+  void start_tied_attempts(const TaskGroupPtr& group);
+  void cancel_tied_attempts(const TaskGroupPtr& group);
   void hedge_tasks(TaskGroup& group, bool checks_stragglers);
 
   ClusterServices services_;
@@ -102,6 +107,7 @@ class TaskDispatcher final : public Service {
   boost::unordered_flat_set<AttemptId> cancelled_attempts_;
   std::deque<std::pair<Instant, AttemptId>> cancellation_times_;
   std::optional<TimerId> tick_timer_;
+  Instant next_tie_time_;
   DispatcherCounters counters_;
 };
 

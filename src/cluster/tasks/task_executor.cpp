@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr Duration kResultBatchDelay = 5ms;
 // A draining node lets younger attempts finish.
 constexpr Duration kAbandonAge = 1s;
+// A later attempt fetches its dataset, so that a directory that stays stale cannot stop the task.
+constexpr uint32_t kMaxMisplacedAttemptNumber = 3;
 
 }  // namespace
 
@@ -49,6 +51,11 @@ void TaskExecutor::handle_run(NodeId caller, ByteReader& reader) {
     if (!request.dataset_name.empty()) request.dataset_hash = reader.read_fixed<ContentHash>();
     request.argument = services_.transfer.read_payload(reader, caller);
 
+    if (is_misplaced(request)) {
+      unsent_results_[caller].push_back({request.id, ResultKind::kMisplaced, false, {}});
+      flush_results(caller);
+      continue;
+    }
     const auto [entry, is_new] = attempts_.try_emplace(request.id);
     if (!is_new) throw DecodeError("task attempt is already running");
     services_.endpoint.watch_peer(caller);
@@ -65,6 +72,11 @@ void TaskExecutor::handle_run(NodeId caller, ByteReader& reader) {
       throw;
     }
   }
+}
+
+bool TaskExecutor::is_misplaced(const AttemptRequest& request) const {
+  return !request.dataset_name.empty() && request.id.number <= kMaxMisplacedAttemptNumber &&
+         datasets_.find_held_value(request.dataset_name) == nullptr;
 }
 
 void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payload result,

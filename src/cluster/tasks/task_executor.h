@@ -95,6 +95,7 @@ class TaskExecutor final : public Service {
   };
 
   void handle_run(NodeId caller, ByteReader& reader);
+  bool is_misplaced(const AttemptRequest& request) const;
   void permit_attempt(const AttemptId& id);
   void cancel_attempt(const AttemptId& id);
   void forget_attempt(const AttemptId& id);

@@ -38,6 +38,7 @@ enum class ResultKind : uint8_t {
   kRaised,
   kKilled,
   kAbandoned,  ///< A draining node gave the attempt up before any effect.
+  kMisplaced,  ///< The node does not hold the dataset, and has not started the attempt.
 };
 
 /// The load of a node whose every worker has a runnable process. An idle node reports zero.

@@ -14,6 +14,10 @@ constexpr Duration kTickInterval = 10ms;
 // stays under the 5 s within which a failure must be reported.
 constexpr Duration kPlacementTimeout = 600ms;
 constexpr size_t kMaxLiveAttemptCount = 4;
+// Together these limit a caller's tied attempts to one core on average.
+constexpr size_t kMaxTiedTaskCount = 4;
+constexpr Duration kTieDuration = 50ms;
+constexpr Duration kMinTieInterval = 200ms;
 
 /// Keeps only the `nodes` that satisfy `is_preferred`, unless none does.
 template <typename Predicate>
@@ -137,6 +141,40 @@ void TaskDispatcher::handle_tick() {
       hedge_tasks(*group, checks_stragglers);
   }
   schedule_tick();
+}
+
+// A short map would be over before a straggler could be found, so each of its tasks also starts on
+// a holder of another machine.
+void TaskDispatcher::start_tied_attempts(const TaskGroupPtr& group) {
+  const Instant now = services_.endpoint.get_now();
+  if (group->tasks.size() > kMaxTiedTaskCount || group->parent || now < next_tie_time_) return;
+  const uint64_t initial_count = counters_.hedged_count;
+  for (size_t index = 0; index < group->tasks.size(); ++index) {
+    const Task& task = group->tasks[index];
+    if (task.target->first.empty() || task.live_attempts.empty()) continue;
+    std::vector<NodeId> candidates = list_candidates(*group, task.target->first);
+    std::erase_if(candidates, [&](NodeId node) {
+      return executors_.is_on_same_machine(node, task.live_attempts.front().node);
+    });
+    if (candidates.empty() || !is_enabled(Safeguard::kHedging)) continue;
+    start_attempt(*group, index, executors_.select_node(candidates));
+    ++counters_.hedged_count;
+  }
+  if (counters_.hedged_count == initial_count) return;
+  next_tie_time_ = now + kMinTieInterval;
+  services_.endpoint.start_timer(kTieDuration, [this, weak_group = std::weak_ptr(group)] {
+    if (const TaskGroupPtr tied_group = weak_group.lock()) cancel_tied_attempts(tied_group);
+  });
+}
+
+void TaskDispatcher::cancel_tied_attempts(const TaskGroupPtr& group) {
+  for (size_t index = 0; index < group->tasks.size(); ++index) {
+    auto& attempts = group->tasks[index].live_attempts;
+    if (attempts.size() != 2) continue;
+    const bool is_first_silent = executors_.has_unanswered_probe(attempts.front().node) &&
+                                 !executors_.has_unanswered_probe(attempts.back().node);
+    remove_attempt({group, index, is_first_silent ? &attempts.front() : &attempts.back()});
+  }
 }
 
 // Tasks are visited backwards: a node runs its queue forwards, so both copies of a backlog meet in

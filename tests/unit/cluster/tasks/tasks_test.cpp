@@ -40,6 +40,52 @@ TEST(Tasks, OnASilentNodeAreHedgedLongBeforeTheFailureTimeout) {
   }
 }
 
+TEST(Tasks, OfASmallDatasetMapDoNotWaitForAPausedHolder) {
+  TaskCluster cluster(6, 3);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({}, 1, "a")));
+  cluster.network.run_for(1s);
+  cluster.network.pause_node(cluster.list_holders("a")[0]->node);
+  EXPECT_TRUE(cluster.wait_for_group(cluster.submit_tasks({.has_effect = 1}, 4, "a"), 10ms));
+  cluster.network.resume_node(cluster.list_holders("a")[0]->node);
+  cluster.network.run_for(1s);
+  EXPECT_EQ(cluster.effect_counts.size(), 4);
+  for (const auto& [argument, count] : cluster.effect_counts) EXPECT_EQ(count, 1);
+}
+
+TEST(Tasks, ThatRunLongKeepOneOfTheirTiedAttempts) {
+  TaskCluster cluster(6, 3);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({}, 1, "a")));
+  cluster.network.run_for(1s);
+  const auto count_attempts = [holders = cluster.list_holders("a")] {
+    return holders[0]->executor.get_attempt_count() + holders[1]->executor.get_attempt_count();
+  };
+  const TaskGroupPtr group = cluster.submit_tasks({.time_before_effect = 1s}, 1, "a");
+  cluster.network.run_for(10ms);
+  EXPECT_EQ(count_attempts(), 2);
+  cluster.network.run_for(60ms);
+  EXPECT_EQ(count_attempts(), 1);
+  ASSERT_TRUE(cluster.wait_for_group(group, 1s));
+  EXPECT_FALSE(group->failed_index);
+}
+
+TEST(Tasks, AreNotStartedByAFormerHolderOfTheirDataset) {
+  TaskCluster cluster(6, 3);
+  TaskNode& former_holder = *cluster.servers[0];
+  TaskNode& holder = *cluster.servers[1];
+  ASSERT_FALSE(cluster.put_dataset(holder, "a", "value", {former_holder.get_id()}));
+  ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({}, 1, "a")));
+  ASSERT_FALSE(cluster.wait_for_result<std::optional<Failure>>(
+      [&](auto on_done) { holder.datasets.drop_dataset("a", "owner", on_done); }));
+  ASSERT_FALSE(cluster.put_dataset(holder, "a", "value", {holder.get_id()}));
+  const TaskGroupPtr group = cluster.submit_tasks({.returns_dataset = 1}, 8, "a");
+  ASSERT_TRUE(cluster.wait_for_group(group));
+  EXPECT_EQ(group->tasks.back().result.bytes, "value");
+  EXPECT_EQ(former_holder.started_count, 1);
+  EXPECT_EQ(holder.started_count, 8);
+}
+
 TEST(Tasks, ThatHaveClaimedFailWithinFiveSecondsInsteadOfRunningAgain) {
   TaskCluster cluster(3);
   const TaskGroupPtr group = cluster.submit_tasks({.has_effect = 1, .time_after_effect = 1s}, 1);
