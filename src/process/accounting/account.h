@@ -17,16 +17,16 @@ class Account : public std::enable_shared_from_this<Account> {
   explicit Account(MemorySharePtr share, bool is_sole_member = true)
       : share_(std::move(share)), is_sole_member_(is_sole_member) {}
 
-  /// Exponentially decayed CPU time. The account with the least runs first.
+  /// Exponentially decayed CPU time.
   Duration get_recent_usage() const { return Duration(recent_usage_.load(kOrder)); }
   /// The usage by which the account competes for core tokens with the machine's other nodes. One
   /// node sees too little of a batch job to tell it from a steady stream of short activations by
   /// recent usage alone, so an account counts as light until it has been runnable for a while.
-  Duration get_token_usage() const {
-    const Duration surcharge =
-        std::max(machine_usage.load(kOrder) - kFreeMachineUsage, Duration::zero());
-    return std::min(get_recent_usage() + surcharge,
-                    kBacklogWeight * (get_cpu_time() - idle_cpu_time_.load(kOrder)));
+  Duration get_token_usage() const { return compute_usage(Duration::zero()); }
+  /// The account with the least of this runs first on its node. It is the token usage, except that
+  /// an account that uses over a quarter of a core here gains nothing from its pauses.
+  Duration get_queue_usage() const {
+    return compute_usage(std::max(get_recent_usage() - kMaxLightUsage, Duration::zero()));
   }
   /// Call when a worker has run out of the account's processes. It only halves the backlog, so a
   /// batch job is not light again at the start of its next map.
@@ -67,6 +67,14 @@ class Account : public std::enable_shared_from_this<Account> {
   Duration published_cpu_time{};  ///< Guarded by the OwnerTable.
 
  private:
+  Duration compute_usage(Duration extra_backlog) const {
+    const Duration surcharge =
+        std::max(machine_usage.load(kOrder) - kFreeMachineUsage, Duration::zero());
+    const Duration backlog = get_cpu_time() - idle_cpu_time_.load(kOrder) + extra_backlog;
+    return std::min(get_recent_usage() + surcharge, kBacklogWeight * backlog);
+  }
+
+  static constexpr Duration kMaxLightUsage = std::chrono::milliseconds(1400);
   static constexpr Duration kFreeMachineUsage = std::chrono::milliseconds(500);
   static constexpr Duration kWatchDuration = std::chrono::seconds(10);
   static constexpr int kBacklogWeight = 8;

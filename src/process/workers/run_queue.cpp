@@ -61,7 +61,7 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
   Duration best_usage = Duration::max();
   for (size_t index = 0; index < active_count_; ++index) {
     AccountQueue& queue = queues_[index];
-    const Duration usage = queue.account->get_recent_usage();
+    const Duration usage = queue.account->get_queue_usage();
     if (usage < best_usage && std::ranges::count(excluded, queue.account) == 0 &&
         (queue.account->get_token_usage() <= usage_limit || queue.lists[kWokenIndex].length != 0)) {
       best = &queue;
@@ -101,7 +101,7 @@ bool RunQueue::steal_from(RunQueue& victim, Duration usage_limit) {
   {
     const std::lock_guard guard(victim.lock_);
     AccountQueue* queue = victim.find_least_served(Duration::max(), {});
-    if (queue == nullptr || queue->account->get_recent_usage() >= usage_limit) return false;
+    if (queue == nullptr || queue->account->get_queue_usage() >= usage_limit) return false;
     stolen = *queue;
     for (size_t index = 0; index < kRunClassCount; ++index) {
       const size_t count = std::min((stolen.lists[index].length + 1) / 2, kMaxStolenCount);
@@ -140,7 +140,7 @@ Duration RunQueue::get_least_token_usage(const Policy& policy) {
 Duration RunQueue::get_least_usage(const Policy& policy) {
   const std::lock_guard guard(lock_);
   const AccountQueue* queue = find_least_served(Duration::max(), policy.excluded_accounts);
-  return queue != nullptr ? queue->account->get_recent_usage() : Duration::max();
+  return queue != nullptr ? queue->account->get_queue_usage() : Duration::max();
 }
 
 }  // namespace alate

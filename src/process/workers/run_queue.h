@@ -35,17 +35,17 @@ class RunQueue {
 
   /// Returns the new size. `account` must outlive the entry.
   size_t push_node(RunQueueNode& node, Account& account, RunClass run_class);
-  /// Removes a process of the eligible account with the least recent usage, or returns null.
+  /// Removes a process of the eligible account with the least queue usage, or returns null.
   RunQueueNode* pop_node(const Policy& policy);
   bool has_eligible_node(const Policy& policy);
   /// Moves up to half of the processes of `victim`'s least served account to this queue, if that
-  /// account's recent usage is below `usage_limit`. Returns whether it moved any.
+  /// account's queue usage is below `usage_limit`. Returns whether it moved any.
   bool steal_from(RunQueue& victim, Duration usage_limit);
 
   size_t get_size() const { return size_.load(std::memory_order_relaxed); }
   /// As get_size, but ordered with every push.
   size_t get_size_synchronized();
-  /// The least recent usage of a queued account that `policy` does not exclude, or Duration::max().
+  /// The least queue usage of a queued account that `policy` does not exclude, or Duration::max().
   Duration get_least_usage(const Policy& policy);
   /// Likewise for Account::get_token_usage.
   Duration get_least_token_usage(const Policy& policy);

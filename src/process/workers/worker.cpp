@@ -67,7 +67,7 @@ bool Worker::is_preemption_due(Instant now) {
   serve_node(now);
   may_hand_off_ = true;
   if (runtime_.pool.is_stopping() || status_.is_safepoint_requested) return true;
-  const Duration usage = meter_.get_account()->get_recent_usage();
+  const Duration usage = meter_.get_account()->get_queue_usage();
   if (meter_.get_account()->get_token_usage() > policy_.usage_limit) return true;
   return slot_.queue.get_size() > 0 &&
          (has_slice_ended || slot_.queue.get_least_usage(policy_) < usage - kTimeSlice);
@@ -94,7 +94,7 @@ void Worker::serve_node(Instant now) {
   if (pool.is_poll_overdue(now, kServiceInterval)) pool.poll_once(now);
 
   Duration usage = slot_.queue.get_least_usage(policy_);
-  if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_recent_usage());
+  if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_queue_usage());
   if (usage == Duration::max()) return;
   if (meter_.get_account() != nullptr) update_allocation_limit();
   if (!status_.is_spare) pool.steal_work(slot_, usage / 2 - kTimeSlice);
