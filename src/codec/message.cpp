@@ -1,7 +1,7 @@
 #include "codec/message.h"
 
+#include "base/block_allocator.h"
 #include "codec/flatten.h"
-#include "codec/message_allocator.h"
 #include "codec/segments/segment_rebinding.h"
 
 namespace alate {
@@ -64,13 +64,13 @@ MessagePtr try_copy_atom_list(Value list) {
 }  // namespace
 
 void Message::Deleter::operator()(Message* message) const {
-  MessageAllocator::free_block(message, message->get_size());
+  BlockAllocator::free_block(message, message->get_size());
 }
 
 MessagePtr Message::create(const FlatGraph& graph,
                            std::span<const SegmentInstance* const> mutable_segments) {
-  void* memory = MessageAllocator::allocate_block(sizeof(Message) + graph.words.size_bytes() +
-                                                  mutable_segments.size_bytes());
+  void* memory = BlockAllocator::allocate_block(sizeof(Message) + graph.words.size_bytes() +
+                                                mutable_segments.size_bytes());
   MessagePtr message(new (memory) Message);
   message->root_ = graph.root;
   message->word_count_ = graph.words.size();

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <cstdlib>
 #include <memory>
 #include <new>
 
+#include "base/block_allocator.h"
 #include "value/value.h"
 
 namespace alate {
@@ -17,7 +17,7 @@ class alignas(16) Chunk {
   struct Deleter {
     void operator()(Chunk* chunk) const {
       const size_t size = chunk->get_size();
-      size < kMappedSize ? std::free(chunk) : unmap_memory(chunk, size);
+      size < kMappedSize ? BlockAllocator::free_block(chunk, size) : unmap_memory(chunk, size);
     }
   };
   using Pointer = std::unique_ptr<Chunk, Deleter>;
@@ -25,7 +25,7 @@ class alignas(16) Chunk {
   /// Returns an empty chunk with room for `word_count` words, which must be even.
   static Pointer create(size_t word_count) {
     const size_t size = sizeof(Chunk) + word_count * sizeof(Value);
-    void* memory = size < kMappedSize ? std::malloc(size) : map_memory(size);
+    void* memory = size < kMappedSize ? BlockAllocator::allocate_block(size) : map_memory(size);
     if (memory == nullptr) throw std::bad_alloc();
     return Pointer(new (memory) Chunk(word_count));
   }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/block_allocator.h"
 #include "base/resource_usage.h"
 
 #include "codec/segments/segment_instance.h"
@@ -194,6 +195,7 @@ void NodeCollector::run_cycle() {
   while (!cycle.trace_objects(kStepSize) || !cycle.try_finish_marking()) continue;
   while (!cycle.sweep_pages(kStepSize)) continue;
   census.apply_results();
+  BlockAllocator::release_shared_pool();
   malloc_trim(0);  // Returns the chunks of collected heaps to the operating system.
 }
 

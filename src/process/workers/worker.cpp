@@ -34,7 +34,7 @@ Worker::Worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status)
 
 void Worker::run_until_stopped() {
   current_worker_ = this;
-  message_allocator_.attach_thread();
+  block_allocator_.attach_thread();
   priority_.attach_thread();
   const CallLimits::Scope limits(this);
   if (status_.is_spare) wait_in_retirement();

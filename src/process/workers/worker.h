@@ -1,6 +1,6 @@
 #pragma once
 
-#include "codec/message_allocator.h"
+#include "base/block_allocator.h"
 #include "process/accounting/usage_meter.h"
 #include "process/runtime.h"
 #include "process/workers/deadline_timer.h"
@@ -165,7 +165,7 @@ class Worker final : public MachineHost, public CallLimits {
   std::atomic<Process*> handoff_ = nullptr;
   Process* next_process_ = nullptr;  // The handoff, after its source has been detached.
   UsageMeter meter_;
-  MessageAllocator message_allocator_;
+  BlockAllocator block_allocator_;
   ProcessTable::Cache table_cache_;
   CoreLease core_lease_;
   ThreadPriority priority_;
