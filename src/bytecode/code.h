@@ -100,7 +100,7 @@ class Code final : public TypedNodeObject<Code, ObjectType::kCode> {
   const Value* constants = nullptr;
   /// Set for a procedure that is written in C++, which has no instructions and gets no frame.
   const Builtin* builtin = nullptr;
-  /// Set by the native tier: for each instruction, an address for NativeTier::run, or nullptr.
+  /// Set by the native tier: for each instruction, an address for NativeTier::enter, or nullptr.
   mutable std::atomic<std::atomic<const void*>*> native_entries = nullptr;
   /// Set by the native tier: where native callers enter.
   mutable std::atomic<const void*> native_call_entry = nullptr;

@@ -23,6 +23,8 @@ class PrivateHeap {
     segment_use_.reset();
   }
 
+  void prefetch_objects() const { __builtin_prefetch(chunks_); }
+
   /// In bytes, including garbage and unused capacity.
   size_t get_size() const { return size_; }
 

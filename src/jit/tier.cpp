@@ -75,17 +75,11 @@ class Tier final : public NativeTier {
  public:
   Tier(Trampoline trampoline, uint32_t hot_threshold, size_t max_cache_size)
       : trampoline_(trampoline), max_cache_size_(max_cache_size) {
+    enter = trampoline.enter;
     threshold = hot_threshold;
     interpreter_return_address = trampoline.return_address;
   }
 
-  Result run(Machine& machine, const void* entry) override {
-    return trampoline_.enter(machine, entry, kFalse);
-  }
-  Result run_return(Machine& machine, Value result) override {
-    const FrameLink& link = Stack::get_link(machine.get_stack().frame);
-    return trampoline_.enter(machine, link.return_address, result);
-  }
   // The sanitizer cannot see that running a call's code is ordered after compiling it.
   [[gnu::no_sanitize("thread")]] const Instruction* get_call_instruction(
       const void* return_address) const override {

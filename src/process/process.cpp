@@ -65,8 +65,7 @@ void Process::reset_state() {
   watches.reset();
   delete find_extension();
   extension_.store(nullptr, std::memory_order_relaxed);
-  std::destroy_at(&fiber);
-  std::construct_at(&fiber);
+  fiber.clear();
   has_interrupt.store(false, std::memory_order_relaxed);
   flags = {};
   child_count = 0;

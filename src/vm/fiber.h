@@ -1,15 +1,35 @@
 #pragma once
 
-#include <memory>
-
+#include "base/block_allocator.h"
 #include "heap/private_heap.h"
 
 namespace alate {
 
 /// The Scheme state of one process while no Machine is attached to it: its heap, dynamic registers
-/// and innermost frames. It holds only Values, never a machine address.
+/// and innermost frames. It holds no address of native code that could be discarded.
 class Fiber {
  public:
+  Fiber() = default;
+  Fiber(const Fiber&) = delete;
+  Fiber& operator=(const Fiber&) = delete;
+  ~Fiber() { replace_words(nullptr, 0); }
+
+  /// Frees the heap and the frames.
+  void clear() {
+    heap_.clear();
+    replace_words(nullptr, 0);
+    word_count_ = 0;
+    detach_count_ = 0;
+    is_packed_ = false;
+  }
+
+  /// Starts to load what Machine::attach and the first instructions will read.
+  void prefetch_state() const {
+    __builtin_prefetch(words_);
+    __builtin_prefetch(words_ + word_count_);
+    heap_.prefetch_objects();
+  }
+
   /// In bytes, excluding sizeof(Fiber).
   size_t get_memory_size() const { return heap_.get_size() + capacity_ * sizeof(Value); }
 
@@ -26,23 +46,20 @@ class Fiber {
  private:
   friend class Machine;
 
-  struct WordsDeleter {
-    void operator()(Value* words) const { std::free(words); }
-  };
-
-  /// Takes ownership of `memory`, which has room for `capacity` words.
+  /// Takes ownership of `memory`, a block of `capacity` words from the BlockAllocator.
   void replace_words(void* memory, size_t capacity) {
-    if (memory == nullptr) throw std::bad_alloc();
-    words_.reset(static_cast<Value*>(memory));
+    if (words_ != nullptr) BlockAllocator::free_block(words_, capacity_ * sizeof(Value));
+    words_ = static_cast<Value*>(memory);
     capacity_ = capacity;
   }
 
   PrivateHeap heap_;
-  /// The dynamic registers, then the slots of a FramesRef.
-  std::unique_ptr<Value[], WordsDeleter> words_;
+  /// The dynamic registers, then the result of Stack::pack_frames or the slots of a FramesRef.
+  Value* words_ = nullptr;
   uint32_t word_count_ = 0;
   uint16_t capacity_ = 0;  ///< A few callers and one frame of at most kMaxRegisterCount.
-  uint16_t detach_count_ = 0;
+  uint8_t detach_count_ = 0;
+  bool is_packed_ = false;
 };
 
 }  // namespace alate

@@ -11,8 +11,6 @@ namespace {
 
 /// A deeper stack moves to the heap on detach, so that each later activation copies only its top.
 constexpr ptrdiff_t kMaxSavedCallerWords = 96;
-constexpr int kDetachesPerTuning = 256;
-constexpr size_t kMaxSmallStateWords = 48;
 constexpr size_t kMaxBacktraceLength = 24;
 constexpr size_t kMaxBacktraceSearch = 256;
 
@@ -77,31 +75,14 @@ Machine::Machine(MachineHost& host)
 
 void Machine::set_native_tier(NativeTier* native_tier) { default_native_tier = native_tier; }
 
-void Machine::attach(Fiber& fiber) {
-  fiber_ = &fiber;
-  heap_.attach(fiber.heap_);
-  heap_.registers.fuel = kFuelPerPoll;
-  operand_ = kFalse;
-  if (fiber.word_count_ == 0) {
+void Machine::load_state() {
+  if (fiber_->word_count_ == 0) {
     std::ranges::fill(dynamic_, kNull);
     return stack_.clear();
   }
-  const std::span<const Value> words(fiber.words_.get(), fiber.word_count_);
+  const std::span<const Value> words(fiber_->words_, fiber_->word_count_);
   std::memcpy(dynamic_, words.data(), sizeof(dynamic_));
   stack_.load_frames(words.subspan(kDynamicRegisterCount));
-  heap_.resume_overlay(*this);
-}
-
-[[gnu::always_inline]] inline bool Machine::try_save_small_state() {
-  Fiber& fiber = *fiber_;
-  if (fiber.capacity_ == 0 || fiber.capacity_ > kMaxSmallStateWords) return false;
-  for (int index = 0; index < kDynamicRegisterCount; ++index) {
-    if (heap_.is_young(fiber.words_[index] = dynamic_[index])) return false;
-  }
-  const size_t slot_count = stack_.try_save_only_frame(
-      std::span(fiber.words_.get(), fiber.capacity_).subspan(kDynamicRegisterCount), heap_);
-  fiber.word_count_ = kDynamicRegisterCount + slot_count;
-  return slot_count != 0;
 }
 
 void Machine::tune_busy_fiber() {
@@ -112,43 +93,39 @@ void Machine::tune_busy_fiber() {
   constexpr size_t kLineWords = kLineBytes / sizeof(Value);
   if (fiber_->capacity_ % kLineWords == 0) return;
   const size_t line_count = fiber_->capacity_ / kLineWords + 1;
-  fiber_->replace_words(std::aligned_alloc(kLineBytes, line_count * kLineBytes),
+  fiber_->replace_words(BlockAllocator::allocate_aligned_block(line_count * kLineBytes),
                         line_count * kLineWords);
 }
 
-void Machine::detach() {
-  if (++fiber_->detach_count_ % kDetachesPerTuning == 0) tune_busy_fiber();
+void Machine::collect_and_detach() {
   if (stack_.frame - stack_.bottom > kMaxSavedCallerWords) stack_.spill_callers(heap_);
-  stack_.release_extension();
-  operand_ = kFalse;
-  // A process that has handled a message usually keeps nothing of it, and needs no collection.
-  const bool has_young_word = !try_save_small_state() && save_state();
-  if (has_young_word || host_.may_hold_young_root() || !heap_.try_detach_without_survivors()) {
-    heap_.detach(*this);
-    save_state();
+  heap_.detach(*this);
+  const uint64_t live_mask = stack_.prepare_packing();
+  if (live_mask != 0) {
+    reserve_state(Stack::get_packed_word_count(live_mask), kMaxPackedCapacity);
+    if (try_pack_state(live_mask)) return;
   }
-  fiber_ = nullptr;
+  const size_t slot_count = stack_.get_saved_word_count();
+  reserve_state(slot_count, SIZE_MAX);
+  std::memcpy(fiber_->words_, dynamic_, sizeof(dynamic_));
+  stack_.save_frames({fiber_->words_ + kDynamicRegisterCount, slot_count});
+  fiber_->word_count_ = kDynamicRegisterCount + slot_count;
+  fiber_->is_packed_ = false;
 }
 
-bool Machine::save_state() {
-  Fiber& fiber = *fiber_;
-  const size_t slot_count = stack_.get_saved_word_count();
-  fiber.word_count_ = kDynamicRegisterCount + slot_count;
-  if (fiber.word_count_ > fiber.capacity_ || fiber.word_count_ * 3 < fiber.capacity_) [[unlikely]] {
-    const size_t capacity = fiber.word_count_ | 1;  // The allocator would round it up anyway.
-    fiber.replace_words(std::malloc(capacity * sizeof(Value)), capacity);
-  }
-  std::memcpy(fiber.words_.get(), dynamic_, sizeof(dynamic_));
-  return stack_.save_frames({fiber.words_.get() + kDynamicRegisterCount, slot_count}, heap_) ||
-         std::ranges::any_of(dynamic_, [&](Value content) { return heap_.is_young(content); });
+void Machine::reserve_state(size_t frame_word_count, size_t max_capacity) {
+  const size_t word_count = kDynamicRegisterCount + frame_word_count;
+  if (word_count <= fiber_->capacity_ &&
+      fiber_->capacity_ <= std::min(3 * word_count, max_capacity))
+    return;
+  const size_t capacity = word_count | 1;  // The allocator would round it up anyway.
+  fiber_->replace_words(BlockAllocator::allocate_block(capacity * sizeof(Value)), capacity);
 }
 
 void Machine::discard() {
   heap_.discard();
   stack_.release_extension();
-  Fiber& fiber = *std::exchange(fiber_, nullptr);
-  fiber.words_.reset();
-  fiber.word_count_ = fiber.capacity_ = 0;
+  std::exchange(fiber_, nullptr)->clear();
 }
 
 void Machine::start(Value procedure, Value arguments) {
@@ -168,8 +145,7 @@ Value Machine::export_state() {
   const Value state = heap_.allocate_object(ObjectType::kVector,
                                             kDynamicRegisterCount + stack_.get_saved_word_count());
   stack_.save_frames({std::copy_n(dynamic_, kDynamicRegisterCount, state.get_address() + 1),
-                      stack_.get_saved_word_count()},
-                     heap_);
+                      stack_.get_saved_word_count()});
   return state;
 }
 
@@ -212,7 +188,12 @@ void Machine::scan_roots(Collector& collector) {
 }
 
 RunStatus Machine::run() {
-  for (Step step = Step::kResume;;) {
+  // A procedure that is only ever started or resumed, never called, must also become hot.
+  count_entry(Stack::get_code(stack_.frame));
+  Step step = resume_frame();
+  if (step == Step::kSignal && request_ == Request::kSuspend) [[likely]]
+    return RunStatus::kSuspended;
+  for (;;) {
     switch (step) {
       case Step::kPoll:
         if (poll()) return RunStatus::kYielded;
@@ -266,7 +247,7 @@ bool Machine::poll() {
   return host_.should_yield();
 }
 
-Machine::Step Machine::resume_frame() {
+[[gnu::always_inline]] inline Machine::Step Machine::resume_frame() {
   if (native_tier_ == nullptr) return Step::kInterpret;
   const Code& code = Stack::get_code(stack_.frame);
   const size_t index = stack_.pc - code.instructions;
@@ -275,19 +256,20 @@ Machine::Step Machine::resume_frame() {
   if (entry == nullptr && code.entry_count.load(std::memory_order_relaxed) >= native_threshold_) {
     entry = native_tier_->compile_entry(*this, code, index);
   }
-  return entry == nullptr ? Step::kInterpret : convert_exit(native_tier_->run(*this, entry));
+  return entry == nullptr ? Step::kInterpret
+                          : convert_exit(native_tier_->enter(*this, entry, kFalse));
 }
 
-Machine::Step Machine::convert_exit(NativeTier::Result result) {
+[[gnu::always_inline]] inline Machine::Step Machine::convert_exit(NativeTier::Result result) {
   switch (result.exit) {
     case NativeTier::Exit::kInterpret:
       return Step::kInterpret;
     case NativeTier::Exit::kResume:
+      count_entry(Stack::get_code(stack_.frame));
       return Step::kResume;
     case NativeTier::Exit::kPoll:
       return Step::kPoll;
-    case NativeTier::Exit::kSignal:
-      return Step::kSignal;
+      [[likely]] case NativeTier::Exit::kSignal : return Step::kSignal;
     case NativeTier::Exit::kReturn:
       break;
   }
@@ -299,7 +281,7 @@ Machine::Step Machine::return_from_frame() {
   const Value result = std::exchange(operand_, kFalse);
   const FrameLink link = Stack::get_link(stack_.frame);
   if (link.return_address != stack_.interpreter_return_address) {
-    return convert_exit(native_tier_->run_return(*this, result));
+    return convert_exit(native_tier_->enter(*this, link.return_address, result));
   }
   if (link.call != nullptr) {
     stack_.frame -= link.call->get_b();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstring>
 #include <vector>
 
 #include "vm/call_context.h"
@@ -28,9 +29,33 @@ class Machine final : public CallContext, private RootScanner {
   /// Applies to Machines that are created afterwards. `native_tier` must outlive them.
   static void set_native_tier(NativeTier* native_tier);
 
-  void attach(Fiber& fiber);
+  void attach(Fiber& fiber) {
+    fiber_ = &fiber;
+    heap_.attach(fiber.heap_);
+    heap_.registers.fuel = kFuelPerPoll;
+    operand_ = kFalse;
+    if (fiber.is_packed_) {
+      std::memcpy(dynamic_, fiber.words_, sizeof(dynamic_));
+      stack_.unpack_frames(fiber.words_ + kDynamicRegisterCount);
+    } else {
+      load_state();
+    }
+    heap_.resume_overlay(*this);
+  }
   /// Saves the state in the fiber, and empties the nursery.
-  void detach();
+  void detach() {
+    if (++fiber_->detach_count_ == 0) [[unlikely]]
+      tune_busy_fiber();
+    operand_ = kFalse;
+    // A process that has handled a message usually keeps nothing of it, and needs no collection.
+    const uint64_t live_mask = stack_.prepare_packing();
+    if (live_mask == 0 || !try_pack_state(live_mask) || host_.may_hold_young_root() ||
+        !heap_.try_detach_without_survivors()) [[unlikely]] {
+      collect_and_detach();
+    }
+    stack_.release_extension();
+    fiber_ = nullptr;
+  }
   /// Frees the fiber's heap and frames, and detaches.
   void discard();
 
@@ -73,6 +98,8 @@ class Machine final : public CallContext, private RootScanner {
  private:
   /// Roughly 10 to 50 microseconds.
   static constexpr int64_t kFuelPerPoll = 4096;
+  /// A larger buffer is not reused for a packed state, so that an idle process stays small.
+  static constexpr size_t kMaxPackedCapacity = 72;
 
   friend struct MachineLayout;
 
@@ -94,12 +121,29 @@ class Machine final : public CallContext, private RootScanner {
     return count >= native_threshold_;
   }
 
+  /// Fails if the fiber's buffer has the wrong size, or a word may point into the nursery.
+  bool try_pack_state(uint64_t live_mask) {
+    Fiber& fiber = *fiber_;
+    if (fiber.capacity_ == 0 || fiber.capacity_ > kMaxPackedCapacity) return false;
+    const std::span words(fiber.words_, fiber.capacity_);
+#pragma GCC unroll 4
+    for (const Value content : dynamic_) {
+      if (heap_.is_young(content)) return false;
+    }
+    std::memcpy(words.data(), dynamic_, sizeof(dynamic_));
+    const size_t count = stack_.pack_frames(live_mask, words.subspan(kDynamicRegisterCount), heap_);
+    fiber.word_count_ = kDynamicRegisterCount + count;
+    fiber.is_packed_ = true;
+    return count != 0;
+  }
+
   // machine.cpp
   void scan_roots(Collector& collector) override;
-  /// Writes the fiber's words, and returns whether one of them may point into the nursery.
-  bool save_state();
-  bool try_save_small_state();
-  /// May discard the fiber's words, so call it only before they are saved.
+  void load_state();
+  void collect_and_detach();
+  /// Gives the fiber room for its dynamic registers and `frame_word_count` more words.
+  void reserve_state(size_t frame_word_count, size_t max_capacity);
+  /// For every 256th detach. May discard the fiber's words, so call it only before they are saved.
   void tune_busy_fiber();
   Step resume_frame();
   Step convert_exit(NativeTier::Result result);

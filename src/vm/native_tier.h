@@ -25,17 +25,15 @@ class NativeTier {
 
   /// Called once Code::entry_count reaches `threshold`, for an instruction that has no entry in
   /// Code::native_entries: instruction 0, a kLoop, the one after a kCall, or one that is resumed.
-  /// Returns an address for `run`, or nullptr to keep interpreting.
+  /// Returns an address for `enter`, or nullptr to keep interpreting.
   virtual const void* compile_entry(Machine& machine, const Code& code, size_t index) = 0;
-
-  /// Runs the stack's current frame from `entry`.
-  virtual Result run(Machine& machine, const void* entry) = 0;
-  /// Returns `result` from the stack's current frame, whose link is native.
-  virtual Result run_return(Machine& machine, Value result) = 0;
 
   /// The kCall instruction that a native return address belongs to.
   virtual const Instruction* get_call_instruction(const void* return_address) const = 0;
 
+  /// Runs the stack's current frame from `address`: an entry, or the return address in the frame's
+  /// native link, which receives `result`.
+  Result (*enter)(Machine& machine, const void* address, Value result) = nullptr;
   uint32_t threshold = 0;
   /// The return address in a link that is not native. Code there exits with Exit::kReturn.
   const void* interpreter_return_address = nullptr;

@@ -50,23 +50,20 @@ size_t count_used_registers(const Code& code, size_t index) {
   return word * 64 + std::bit_width(words[word]);
 }
 
-/// Writes the `size` words of the heap form of a frame. Returns whether one may be young.
-[[gnu::always_inline]] inline bool save_frame(const Value* registers,
+/// Writes the `size` words of the heap form of a frame.
+[[gnu::always_inline]] inline void save_frame(const Value* registers,
                                               const Instruction* instruction, size_t size,
-                                              Value* __restrict words, const Heap& heap) {
+                                              Value* __restrict words) {
   const Code& code = Stack::get_code(registers);
   const size_t instruction_index = instruction - code.instructions;
   const uint64_t* live = code.get_live_registers(instruction_index).data();
   uint64_t live_bits = 0;
-  bool has_young_word = false;
   for (size_t index = 0; index < size - kLinkWords; ++index, live_bits >>= 1) {
     if (index % 64 == 0) live_bits = *live++;
     words[index] = Value::from_bits(registers[index].get_bits() & -(live_bits & 1));
-    has_young_word |= heap.is_young(words[index]);
   }
   words[size - 2] = Value::from_fixnum(instruction_index);
   words[size - 1] = Value::from_fixnum(size);
-  return has_young_word;
 }
 
 /// The heap form of the frame that ends just before `end`.
@@ -129,17 +126,29 @@ const Instruction* Stack::get_call(Value* registers) const {
              : native_tier_->get_call_instruction(link.return_address);
 }
 
-[[gnu::always_inline]] inline bool Stack::save_callers(Value* slots, const Heap& heap) const {
-  bool has_young_word = heap.is_young(parent_);
+[[gnu::always_inline]] inline void Stack::save_callers(Value* slots) const {
   slots[FramesRef::kParentSlot] = parent_;
   slots[FramesRef::kParentEndSlot] = Value::from_fixnum(parent_end_);
   for (Value* registers = frame; registers != bottom;) {
     const Instruction* call = get_call(registers);
     registers -= call->get_b();
-    has_young_word |= save_frame(registers, call, call->get_b(),
-                                 slots + FramesRef::kFirstFrameSlot + (registers - bottom), heap);
+    save_frame(registers, call, call->get_b(),
+               slots + FramesRef::kFirstFrameSlot + (registers - bottom));
   }
-  return has_young_word;
+}
+
+uint64_t Stack::prepare_callers(uint64_t live_mask) {
+  for (Value* registers = frame; registers != bottom;) {
+    const Instruction* call = get_call(registers);
+    get_link(registers) = {call, interpreter_return_address};
+    const size_t size = call->get_b();
+    registers -= size;
+    const Code& code = get_code(registers);
+    const uint64_t link_mask = uint64_t{3} << (size - kLinkWords);
+    const uint64_t register_mask = code.get_live_registers(call - code.instructions)[0];
+    live_mask = live_mask << size | link_mask | (register_mask & (link_mask - 1));
+  }
+  return live_mask;
 }
 
 bool Stack::try_extend() {
@@ -166,7 +175,7 @@ void Stack::spill_callers(Heap& heap) {
   const Header header(ObjectType::kFrames, FramesRef::kFirstFrameSlot + (frame - bottom));
   const Value frames = Heap::initialize_object(heap.allocate_unchecked(header.get_word_count()),
                                                Header(header.add_flags(Header::kVerifiedFlag)));
-  save_callers(frames.get_address() + 1, heap);
+  save_callers(frames.get_address() + 1);
   parent_ = frames;
   parent_end_ = header.get_length();
   restored_word_count_ = 0;
@@ -192,7 +201,7 @@ size_t Stack::estimate_spilled_size() const {
   if (FramesRef::matches(parent_) && FramesRef(parent_).get_length() == parent_end_) return parent_;
   const Value frames = Heap::initialize_object(heap.allocate_unchecked(4),
                                                {ObjectType::kFrames, FramesRef::kFirstFrameSlot});
-  save_callers(frames.get_address() + 1, heap);
+  save_callers(frames.get_address() + 1);
   return frames;
 }
 
@@ -272,11 +281,11 @@ size_t Stack::get_saved_word_count() const {
          count_used_registers(code, pc - code.instructions) + kLinkWords;
 }
 
-bool Stack::save_frames(std::span<Value> slots, const Heap& heap) const {
-  const bool has_young_caller = save_callers(slots.data(), heap);
-  if (pc == nullptr) return has_young_caller;
+void Stack::save_frames(std::span<Value> slots) const {
+  save_callers(slots.data());
+  if (pc == nullptr) return;
   const size_t offset = FramesRef::kFirstFrameSlot + (frame - bottom);
-  return save_frame(frame, pc, slots.size() - offset, &slots[offset], heap) || has_young_caller;
+  save_frame(frame, pc, slots.size() - offset, &slots[offset]);
 }
 
 [[gnu::flatten]] void Stack::load_frames(std::span<const Value> slots) {

@@ -73,34 +73,54 @@ class Stack {
   /// The number of words that save_frames writes.
   size_t get_saved_word_count() const;
   /// Writes the slots of a FramesRef whose last frame is the current one, stopped before `pc`.
-  /// Returns whether one of them may point into the nursery of `heap`.
-  bool save_frames(std::span<Value> slots, const Heap& heap) const;
-  /// The common case of save_frames: one small frame with no young word. Returns the number of
-  /// slots that it has written, or 0 if the general case is needed.
-  size_t try_save_only_frame(std::span<Value> slots, const Heap& heap) const {
-    if (frame != bottom || pc == nullptr || heap.is_young(parent_)) return 0;
-    const Code& code = get_code(frame);
-    if (code.register_count > 64) return 0;
-    const size_t instruction_index = pc - code.instructions;
-    uint64_t live_bits = code.get_live_registers(0).data()[instruction_index];
-    const size_t frame_size = std::bit_width(live_bits) + kLinkWords;
-    if (FramesRef::kFirstFrameSlot + frame_size > slots.size()) return 0;
-    Value* __restrict word = slots.data() + FramesRef::kFirstFrameSlot;
-    for (const Value* source = frame; live_bits != 0; live_bits >>= 1, ++source) {
-      const Value content = (live_bits & 1) != 0 ? *source : Value{};
-      if (heap.is_young(content)) return 0;
-      *word++ = content;
-    }
-    word[0] = Value::from_fixnum(instruction_index);
-    word[1] = Value::from_fixnum(frame_size);
-    slots[FramesRef::kParentSlot] = parent_;
-    slots[FramesRef::kParentEndSlot] = Value::from_fixnum(parent_end_);
-    return FramesRef::kFirstFrameSlot + frame_size;
-  }
+  void save_frames(std::span<Value> slots) const;
   /// The inverse of save_frames, for trusted `slots`.
   void load_frames(std::span<const Value> slots);
   /// Throws SchemeError unless load_frames may be called on `slots`.
   static void validate_frames(std::span<const Value> slots);
+
+  // The packed form is a faster alternative to save_frames for a shallow stack, valid only on this
+  // node: a header, then only the live words. Its instruction and return addresses point into no
+  // heap, so every word may be scanned as a Value.
+
+  /// A bit for each live word from `bottom` on, or 0 if the stack is too deep to be packed. Makes
+  /// each link interpreted, so native code must not be running.
+  uint64_t prepare_packing() {
+    if (pc == nullptr) return 0;
+    const Code& code = get_code(frame);
+    if (frame - bottom + code.register_count > kMaxPackedDepth) return 0;
+    const uint64_t live_mask = code.get_live_registers(0).data()[pc - code.instructions];
+    return frame == bottom ? live_mask : prepare_callers(live_mask);
+  }
+  static size_t get_packed_word_count(uint64_t live_mask) {
+    return kPackedHeaderWords + std::popcount(live_mask);
+  }
+  /// Returns the number of `words` written, or 0 if they are too few or a live word may point into
+  /// the nursery of `heap`.
+  size_t pack_frames(uint64_t live_mask, std::span<Value> words, const Heap& heap) const {
+    if (words.size() <= kPackedHeaderWords || heap.is_young(parent_)) return 0;
+    Value* __restrict word = words.data();
+    new (word) PackedHeader{parent_, parent_end_ << 8 | (frame - bottom) << 1, live_mask << 1, pc};
+    word += kPackedHeaderWords;
+    for (; live_mask != 0; live_mask &= live_mask - 1) {
+      const Value content = bottom[std::countr_zero(live_mask)];
+      if (heap.is_young(content) || word == words.data() + words.size()) return 0;
+      *word++ = content;
+    }
+    return word - words.data();
+  }
+  void unpack_frames(const Value* words) {
+    const auto& header = *reinterpret_cast<const PackedHeader*>(words);
+    Value* const registers = bottom;
+    parent_ = header.parent;
+    parent_end_ = header.positions >> 8;
+    frame = registers + (static_cast<uint8_t>(header.positions) >> 1);
+    pc = header.pc;
+    restored_word_count_ = 0;
+    words += kPackedHeaderWords;
+    for (uint64_t live_mask = header.live_mask >> 1; live_mask != 0; live_mask &= live_mask - 1)
+      registers[std::countr_zero(live_mask)] = *words++;
+  }
 
   void scan_roots(Collector& collector);
 
@@ -118,10 +138,21 @@ class Stack {
  private:
   friend struct MachineLayout;
 
+  /// The integers are shifted left by one, so that they read as fixnums.
+  struct PackedHeader {
+    Value parent;
+    uint64_t positions;  ///< `parent_end_`, above 7 bits of the distance from `bottom` to `frame`.
+    uint64_t live_mask;
+    const Instruction* pc;
+  };
+  static constexpr size_t kPackedHeaderWords = sizeof(PackedHeader) / sizeof(Value);
+  static constexpr ptrdiff_t kMaxPackedDepth = 63;
+
+  uint64_t prepare_callers(uint64_t live_mask);
   bool restore_callers();
   void pop_exhausted_parent();
   const Instruction* get_call(Value* registers) const;
-  bool save_callers(Value* slots, const Heap& heap) const;
+  void save_callers(Value* slots) const;
   void shrink_buffer();
   void link_frames(std::span<const Value> words);
 

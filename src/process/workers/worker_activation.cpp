@@ -49,14 +49,14 @@ void Worker::cancel_handoff() {
   requeue_process(process);
 }
 
-void Worker::requeue_process(Process* claimed) {
+[[gnu::noinline]] void Worker::requeue_process(Process* claimed) {
   if (claimed == nullptr) return;
   const std::lock_guard guard(claimed->lock);
   claimed->flags.is_ready = true;
   runtime_.release_claim(*claimed);
 }
 
-void Worker::run_process(Process& process) {
+[[gnu::flatten]] void Worker::run_process(Process& process) {
   process_ = &process;
   wakes_on_message_ = false;
   if (&process.get_account() != meter_.get_account()) switch_account();
@@ -81,7 +81,7 @@ void Worker::run_process(Process& process) {
   }
 }
 
-void Worker::start_process(Process& process) {
+[[gnu::noinline]] void Worker::start_process(Process& process) {
   process.flags.is_started = true;
   Value start = kFalse;
   try {
@@ -101,7 +101,7 @@ void Worker::start_process(Process& process) {
   }
 }
 
-bool Worker::handle_interrupts(Process& process) {
+[[gnu::noinline]] bool Worker::handle_interrupts(Process& process) {
   const CallLimits::Scope unlimited(nullptr);
   std::unique_lock guard(process.lock);
   ProcessExtension& extension = process.get_extension();
@@ -193,7 +193,7 @@ bool Worker::update_memory_charge() {
   return growth > 0;
 }
 
-void Worker::switch_account() {
+[[gnu::noinline]] void Worker::switch_account() {
   // The remainder carries over, so an account whose time slices each allocate less than the
   // threshold still crosses it in proportion to what it allocates.
   uncharged_shared_bytes %= kMaxUnchargedSharedBytes;
