@@ -176,12 +176,6 @@ inline Value GraphCopy::copy_private_object(Value object) {
   return copy_private_object(value);
 }
 
-/// Returns the current snapshot of a private `environment`, or #f.
-Value GraphCopy::find_snapshot(Value environment) const {
-  const Value entry = load_slot(environment, EnvironmentRef::kSnapshotSlot);
-  return entry.is_pair() && get_car(entry) == epoch_ ? get_cdr(entry) : kFalse;
-}
-
 Value GraphCopy::keep_object(Value object) {
   std::vector<Value>& kept_objects = add_finding().kept_objects;
   kept_objects.push_back(object);
@@ -199,11 +193,7 @@ Value GraphCopy::keep_object(Value object) {
 }
 
 Value GraphCopy::copy_closure(Value object) {
-  const ClosureRef closure(object);
-  if (!policy_.uses_snapshots || closure.get_free_count() != 0) return copy_private_object(object);
-  const Value environment = closure.get_environment();
-  const Value snapshot =
-      environment.is_false() ? get_shared_closure(closure.get_code()) : find_snapshot(environment);
+  const Value snapshot = policy_.uses_snapshots ? find_snapshot(object, epoch_) : kFalse;
   mark_if_collecting(snapshot);
   return snapshot.is_false() ? copy_private_object(object) : snapshot;
 }
@@ -213,9 +203,8 @@ Value GraphCopy::copy_environment(Value object) {
   if (policy_.keeps_private_state && is_bound) return keep_object(object);
   if (policy_.omits_environments) return kFalse;
   if (policy_.uses_snapshots && load_slot(object, EnvironmentRef::kSnapshotSlot) != epoch_) {
-    const Value snapshot = find_snapshot(object);
+    const Value snapshot = find_snapshot(object, epoch_);
     mark_if_collecting(snapshot);
-    if (snapshot.is_closure()) return ClosureRef(snapshot).get_environment();
     if (!snapshot.is_false()) return snapshot;
     add_finding().stale_environments.push_back(object);
   }

@@ -133,7 +133,6 @@ class GraphCopy {
   Value copy_closure(Value object);
   Value copy_environment(Value object);
   Value keep_object(Value object);
-  Value find_snapshot(Value environment) const;
   Value translate_shared_pointer(Value pointer);
   bool should_reference_part(const SegmentInstance& segment, Value pointer);
 

@@ -1,8 +1,8 @@
 #include "codec/message.h"
 
-#include "base/block_allocator.h"
 #include "codec/flatten.h"
 #include "codec/segments/segment_rebinding.h"
+#include "value/error.h"
 
 namespace alate {
 namespace {
@@ -24,34 +24,6 @@ namespace {
   return rebinding.rebind_graph(root, words);
 }
 
-/// Copies words that have just been written singly. The wide loads of memcpy would have to wait for
-/// those stores to retire, which takes longer than copying a small message.
-Value* copy_fresh_words(std::span<const Value> words, Value* destination) {
-  if (words.size() > 32) return std::ranges::copy(words, destination).out;
-  for (const Value word : words) {
-    *destination++ = word;
-    asm("" ::: "memory");  // Keeps the compiler from turning the loop into memcpy.
-  }
-  return destination;
-}
-
-/// The commonest message, a short list of atoms, can have no sharing. Returns null for any other.
-MessagePtr try_copy_atom_list(Value list) {
-  constexpr size_t kMaxWordCount = 16;
-  const auto is_atom = [](Value value) { return !value.is_pointer() || is_node_object(value); };
-  Value words[kMaxWordCount];
-  size_t count = 0;
-  for (; list.is_pair(); list = get_cdr(list), count += 2) {
-    if (count == kMaxWordCount || is_in_shared_space(list) || !is_atom(get_car(list)))
-      return nullptr;
-    words[count] = get_car(list);
-    words[count + 1] = Value::from_bits((count + 2) * sizeof(Value) + Value::kPairTag);
-  }
-  if (count == 0 || !is_atom(list) || NodeObject::is_collecting()) return nullptr;
-  words[count - 1] = list;
-  return Message::create({Value::from_bits(Value::kPairTag), {words, count}}, {});
-}
-
 [[gnu::flatten, gnu::noinline]] MessagePtr copy_graph(Heap& heap, Value value,
                                                       SendOptions options) {
   GraphCopy copy(make_send_policy(options));
@@ -63,31 +35,39 @@ MessagePtr try_copy_atom_list(Value list) {
 
 }  // namespace
 
-void Message::Deleter::operator()(Message* message) const {
-  BlockAllocator::free_block(message, message->get_size());
-}
-
 MessagePtr Message::create(const FlatGraph& graph,
                            std::span<const SegmentInstance* const> mutable_segments) {
-  void* memory = BlockAllocator::allocate_block(sizeof(Message) + graph.words.size_bytes() +
-                                                mutable_segments.size_bytes());
-  MessagePtr message(new (memory) Message);
-  message->root_ = graph.root;
-  message->word_count_ = graph.words.size();
+  const size_t word_count = graph.words.size() + mutable_segments.size();
+  if (word_count > UINT32_MAX) throw SchemeError(ErrorKind::kLimit, "the message exceeds 32 GiB");
+  MessagePtr message = allocate(graph.root, word_count);
+  message->is_small_ = false;
   message->segment_count_ = mutable_segments.size();
-  Value* end = copy_fresh_words(graph.words, reinterpret_cast<Value*>(message.get() + 1));
+  Value* end = std::copy_n(graph.words.data(), graph.words.size(),
+                           reinterpret_cast<Value*>(message.get() + 1));
   std::ranges::copy(mutable_segments, reinterpret_cast<const SegmentInstance**>(end));
+  return message;
+}
+
+MessagePtr Message::create(const SmallGraph& graph) {
+  const size_t word_count = graph.word_count;
+  MessagePtr message = allocate(graph.get_root(), word_count);
+  message->offset_mask_ = graph.offset_mask;
+  auto* words = reinterpret_cast<Value*>(message.get() + 1);
+  for (size_t index = 0; index < word_count; index += 2) {
+    // A wider load would wait until the stores that wrote these words have retired.
+    words[index] = graph.get_words()[index];
+    asm("" ::: "memory");
+    words[index + 1] = graph.get_words()[index + 1];
+  }
   return message;
 }
 
 MessagePtr Message::create_raw(uint8_t kind, ByteView prefix, ByteView suffix) {
   const Header header(ObjectType::kBytevector, prefix.size() + suffix.size());
-  const size_t word_count = header.get_word_count();
-  void* memory = MessageAllocator::allocate_block(sizeof(Message) + word_count * sizeof(Value));
-  MessagePtr message(new (memory) Message);
+  MessagePtr message = allocate(Value{}, header.get_word_count());
   message->kind = kind;
-  message->root_ = Value{};
-  message->word_count_ = word_count;
+  message->is_small_ = false;
+  message->segment_count_ = 0;
   auto* const words = reinterpret_cast<Value*>(message.get() + 1);
   words[0] = header.get_word();
   copy_bytes(suffix, copy_bytes(prefix, reinterpret_cast<char*>(words + 1)));
@@ -98,31 +78,26 @@ FlatGraph Message::get_graph() const { return {root_, get_words()}; }
 
 void Message::trace() const {
   mark_if_collecting(root_);
-  scan_slots(get_words().data(), get_words().data() + word_count_, mark_if_collecting);
+  scan_slots(get_words().data(), get_words().data() + get_words().size(), mark_if_collecting);
 }
 
-[[gnu::flatten]] MessagePtr copy_to_message(Heap& heap, Value value, SendOptions options) {
-  if (!value.is_pointer()) return make_message(value);
-  if (MessagePtr message = try_copy_atom_list(value)) return message;
-  return copy_graph(heap, value, options);
+[[gnu::flatten]] MessagePtr copy_object_to_message(Heap& heap, Value object, SendOptions options) {
+  SmallGraph graph;
+  if (options.is_migration || NodeObject::is_collecting() || !graph.try_copy_value(object))
+    return copy_graph(heap, object, options);
+  return Message::create(graph);
 }
 
-[[gnu::flatten]] MessagePtr make_message(Value value) {
-  mark_if_collecting(value);
-  return Message::create({.root = value}, {});
-}
-
-Value unpack_message(Heap& heap, const Message& message) {
-  if (NodeObject::is_collecting()) [[unlikely]] {
-    message.trace();
-  }
-  Value* words = heap.allocate_words(message.word_count_);
-  place_words(message.get_words(), words);
-  const Value root = resolve_offset(message.root_, words);
-  if (message.segment_count_ == 0) [[likely]] {
+Value Message::unpack_graph(Heap& heap) const {
+  if (NodeObject::is_collecting()) [[unlikely]]
+    trace();
+  const std::span<const Value> source = get_words();
+  Value* words = heap.allocate_words(source.size());
+  place_words(source, words);
+  const Value root = resolve_offset(root_, words);
+  if (get_segment_count() == 0) [[likely]]
     return root;
-  }
-  return bind_segments(heap, message.get_mutable_segments(), root, {words, message.word_count_});
+  return bind_segments(heap, get_mutable_segments(), root, {words, source.size()});
 }
 
 bool Message::would_collection_save_instance(Heap& heap) const {

@@ -3,8 +3,10 @@
 #include <memory>
 #include <span>
 
+#include "base/block_allocator.h"
 #include "base/bytes.h"
 #include "codec/send_options.h"
+#include "codec/small_graph.h"
 #include "heap/heap.h"
 
 namespace alate {
@@ -21,7 +23,9 @@ class SegmentInstance;
 class alignas(16) Message {
  public:
   struct Deleter {
-    void operator()(Message* message) const;
+    void operator()(Message* message) const {
+      BlockAllocator::free_block(message, message->get_size());
+    }
   };
   using Pointer = std::unique_ptr<Message, Deleter>;
 
@@ -40,15 +44,27 @@ class alignas(16) Message {
     root_ = Value::from_fixnum(static_cast<int64_t>(Header(get_words()[0]).get_length() - size));
   }
 
+  static Pointer create(const SmallGraph& graph);
+
   /// In bytes, excluding the segments that it refers to.
-  size_t get_size() const {
-    return sizeof(Message) + (word_count_ + segment_count_) * sizeof(Value);
-  }
+  size_t get_size() const { return sizeof(Message) + size_t{trailing_word_count_} * sizeof(Value); }
   /// Calls mark_if_collecting on every Value in the message.
   void trace() const;
   FlatGraph get_graph() const;
   /// Whether the message is exactly `atom`, a node object or no pointer.
-  bool is_atom(Value atom) const { return word_count_ == 0 && root_ == atom; }
+  bool is_atom(Value atom) const { return trailing_word_count_ == 0 && root_ == atom; }
+
+  /// Whether the message holds a SmallGraph, or just an atom.
+  bool is_small() const { return is_small_; }
+  /// Copies the words of a small message to `destination`, and returns its root. Offsets are
+  /// increased by `base`.
+  Value place_small_value(Value* destination, uint64_t base) const {
+    const size_t word_count = trailing_word_count_;
+    if (word_count == 0) return root_;
+    place_small_graph(reinterpret_cast<const Value*>(this + 1), word_count, offset_mask_, base,
+                      destination);
+    return Value::from_bits(root_.get_bits() + base);
+  }
 
   // For the mailbox that holds the message.
   Message* next = nullptr;
@@ -56,40 +72,69 @@ class alignas(16) Message {
 
  private:
   friend Value unpack_message(Heap& heap, const Message& message);
+  friend Pointer make_message(Value value);
   friend bool should_collect_before_unpacking(Heap& heap, const Message& message);
 
+  static Pointer allocate(Value root, uint32_t trailing_word_count) {
+    void* memory =
+        BlockAllocator::allocate_block(sizeof(Message) + trailing_word_count * sizeof(Value));
+    return Pointer(new (memory) Message(root, trailing_word_count));
+  }
+  Message(Value root, uint32_t trailing_word_count)
+      : trailing_word_count_(trailing_word_count), root_(root) {}
+
+  size_t get_segment_count() const { return is_small_ ? 0 : segment_count_; }
   std::span<const Value> get_words() const {
-    return {reinterpret_cast<const Value*>(this + 1), word_count_};
+    return {reinterpret_cast<const Value*>(this + 1), trailing_word_count_ - get_segment_count()};
   }
   std::span<const SegmentInstance* const> get_mutable_segments() const {
-    return {reinterpret_cast<const SegmentInstance* const*>(this + 1) + word_count_,
-            segment_count_};
+    return {reinterpret_cast<const SegmentInstance* const*>(this + 1) + get_words().size(),
+            get_segment_count()};
   }
+  Value unpack_graph(Heap& heap) const;
   bool would_collection_save_instance(Heap& heap) const;
 
-  uint32_t segment_count_ = 0;
+  bool is_small_ = true;
+  uint32_t trailing_word_count_;  // Those of the graph, then one per mutable segment.
   Value root_;
-  size_t word_count_ = 0;
+  union {
+    uint64_t offset_mask_ = 0;  // If `is_small_`.
+    size_t segment_count_;
+  };
 };
 
 using MessagePtr = Message::Pointer;
 
+/// A message that unpacks to exactly `value`, which is a shared pointer or no pointer.
+inline MessagePtr make_message(Value value) {
+  mark_if_collecting(value);
+  return Message::allocate(value, 0);
+}
+
+/// copy_to_message for a pointer.
+MessagePtr copy_object_to_message(Heap& heap, Value object, SendOptions options);
+
 /// Copies `value` by the rules of a send, in time linear in the size of its private part.
 /// May throw CollectionRequest: see SendOptions.
-MessagePtr copy_to_message(Heap& heap, Value value, SendOptions options = {});
-
-/// A message that unpacks to exactly `value`, which is a shared pointer or no pointer.
-MessagePtr make_message(Value value);
+inline MessagePtr copy_to_message(Heap& heap, Value value, SendOptions options = {}) {
+  return value.is_pointer() ? copy_object_to_message(heap, value, options) : make_message(value);
+}
 
 /// Builds a copy of the message's value in `heap`. May be called many times. Never requests a
 /// collection; throws a limit error if the heap's allocation limit is exceeded.
-Value unpack_message(Heap& heap, const Message& message);
+inline Value unpack_message(Heap& heap, const Message& message) {
+  if (!message.is_small_ || NodeObject::is_collecting()) [[unlikely]]
+    return message.unpack_graph(heap);
+  if (message.trailing_word_count_ == 0) return message.root_;
+  Value* words = heap.allocate_words(message.trailing_word_count_);
+  return message.place_small_value(words, reinterpret_cast<uint64_t>(words));
+}
 
 /// Whether a major collection is likely to save unpack_message a copy of a large segment, by
 /// showing that the process has dropped an earlier receipt. It is false just after such a
 /// collection.
 inline bool should_collect_before_unpacking(Heap& heap, const Message& message) {
-  return message.segment_count_ != 0 && message.would_collection_save_instance(heap);
+  return message.get_segment_count() != 0 && message.would_collection_save_instance(heap);
 }
 
 }  // namespace alate

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "bytecode/closure.h"
+#include "codec/wire/code_blob.h"
 #include "heap/heap.h"
 
 // An environment that reaches no mutable or node-bound data is sent as a pointer to a cached frozen
@@ -27,6 +28,23 @@ inline Value get_snapshot_epoch() {
 /// Call whenever a slot of `environment` is replaced after it may have been sent.
 inline void invalidate_snapshots(EnvironmentRef environment) {
   if (!environment.load_slot(EnvironmentRef::kSnapshotSlot).is_false()) ++snapshot_epoch;
+}
+
+/// The shared object that a send substitutes for the private closure or environment `object`, or
+/// #f.
+inline Value find_snapshot(Value object, Value epoch) {
+  Value environment = object;
+  if (object.is_closure()) {
+    const ClosureRef closure(object);
+    if (closure.get_free_count() != 0) return kFalse;
+    environment = closure.get_environment();
+    if (environment.is_false()) return get_shared_closure(closure.get_code());
+  }
+  const Value entry = load_slot(environment, EnvironmentRef::kSnapshotSlot);
+  if (!entry.is_pair() || get_car(entry) != epoch) return kFalse;
+  const Value snapshot = get_cdr(entry);
+  return snapshot.is_closure() && !object.is_closure() ? ClosureRef(snapshot).get_environment()
+                                                       : snapshot;
 }
 
 /// Brings the entries of the private `environments`, and of those that they name, up to `epoch`.

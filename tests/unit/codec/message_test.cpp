@@ -39,6 +39,28 @@ TEST_F(MessageTest, PreservesRandomGraphsAndTheirSource) {
   }
 }
 
+TEST_F(MessageTest, PreservesRandomGraphsAroundTheSmallGraphLimit) {
+  int small_count = 0;
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    const Value graph = generate_graph(heap_, seed, 1 + seed % 30);
+    const MessagePtr message = copy_to_message(heap_, graph, {.moves_large_graphs = false});
+    small_count += message->is_small() && graph.is_pointer();
+    ASSERT_TRUE(are_isomorphic(graph, unpack_message(receiver_.heap, *message))) << "seed " << seed;
+  }
+  EXPECT_GT(small_count, 500);
+}
+
+TEST_F(MessageTest, ASmallGraphKeepsSharingAtAnyDistanceBetweenItsObjects) {
+  for (size_t padding_length = 0; padding_length < 300; ++padding_length) {
+    const Value first = heap_.make_pair(kTrue, kNull);
+    heap_.make_vector(padding_length, kFalse);
+    const Value second = heap_.make_pair(kTrue, first);
+    heap_.store_cdr(first, second);
+    const Value list = heap_.make_list({first, second, first, second});
+    ASSERT_TRUE(are_isomorphic(list, transfer_value(list))) << "padding " << padding_length;
+  }
+}
+
 TEST_F(MessageTest, ACopyStopsAtAnySizeLimit) {
   const Value list = heap_.make_list(std::vector<Value>(100, kTrue));
   for (size_t size_limit = 0; size_limit < 64; ++size_limit) {
