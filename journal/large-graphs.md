@@ -44,3 +44,21 @@ zeroing fresh pages, 220-310 ms in this virtual machine. Then come the copy (120
 - Relaying nodes grew by 44 MB: a 4 MB window, in send buffers that compacted at five times their content.
 - An odd word limit let the pair loop step past it, so a long list was often encoded inline at its first send. Only a profile showed it.
 - A moved graph that became a cell's content stayed writable, which would have lost the write.
+
+## Literals inside a moved graph
+
+A moved graph kept its pointers to literals, while the small part of the same message copied them. The receiver's literals were read-only, and
+`(eq? (vector-ref column 0) missing)` was true for a short column and false for a long one.
+
+| Option | Problem |
+| --- | --- |
+| Copy the literals when the graph moves | The sender's own `eq?` tests change. |
+| Do not move such a graph | One `"USD"` makes every send a full copy. |
+| Copy at the receiver's first write | `eq?` is still wrong. |
+| Send a cached second segment with the copies appended (chosen) | One more copy on the sender's node. |
+
+Two such segments in one message may have copies of the same literal. The smaller is then copied into the message, and the two are merged once
+those copies have cost as much as a merge.
+
+A cell's content was kept read-only when it was sent with its cell, so that a cycle through the cell kept its shape. A node cannot see the content
+of a proxy, so the rule applied to any proxy and depended on the sender's node. A send now stops at a cell, and copies the content like any value.

@@ -1,30 +1,36 @@
 #include "codec/flatten.h"
 
 #include "codec/segments/cell_sharing.h"
+#include "codec/segments/closed_segment.h"
 #include "codec/segments/large_graph.h"
 #include "codec/segments/snapshot.h"
-#include "objects/shared_cell.h"
 #include "value/error.h"
 
 namespace alate {
 namespace {
 
-/// Whether `copy` has both a shared cell and objects that may be its content. Those must stay
-/// read-only, or the send would not preserve their sharing.
-bool has_cell_and_its_content(const GraphCopy& copy) {
-  const std::vector<const SegmentInstance*>& segments = copy.get_findings().copied_cell_segments;
-  if (segments.empty() || segments.size() > kMaxCellSegmentCount) return false;
-  bool has_both = false;
-  const std::span<const Value> words = copy.get_words();
-  scan_slots(words.data(), words.data() + words.size(), [&](Value slot) {
-    if (!is_shared_pointer(slot) || !is_shared_cell(slot)) return;
-    const BoundObject& cell = BoundObject::from_value(slot);
-    has_both |=
-        cell.is_proxy() ||
-        std::ranges::count(segments, SegmentInstance::find_containing(
-                                         static_cast<const SharedCell&>(cell).get_content())) != 0;
-  });
-  return has_both;
+bool may_reach_open_segment(const GraphCopy& copy) {
+  return !copy.get_policy().referenced_kinds.contains(SegmentKind::kLiteral) &&
+         std::ranges::any_of(copy.get_findings().large_segments, [](const auto* segment) {
+           return !segment->is_examined() || segment->find_closed_segment() != nullptr;
+         });
+}
+
+/// Repeats the copy of `value` with a ClosedSegment in place of each open one. Returns the root.
+Value copy_with_closed_segments(Heap& heap, GraphCopy& copy, Value value) {
+  std::vector<const SegmentInstance*> segments = copy.get_findings().large_segments;
+  copy.clear();
+  std::ranges::for_each(segments, &SegmentInstance::examine);
+  const SegmentPlan plan(std::move(segments));
+  for (const auto& [referenced, excluded] : plan.get_conflicts()) {
+    record_conflict(heap, *referenced, *excluded);
+  }
+  copy.set_segment_plan(&plan);
+  copy.set_size_limit(SIZE_MAX);
+  const Value root = copy.add_root(value);
+  copy.restore_source();
+  copy.set_segment_plan(nullptr);
+  return root;
 }
 
 }  // namespace
@@ -59,10 +65,7 @@ Value finish_flattening(Heap& heap, GraphCopy& copy, Value value, Value root,
     refresh_snapshots(heap, stale, copy.get_epoch());
     copy_again(SIZE_MAX);
   }
-  if (has_cell_and_its_content(copy)) {
-    copy.add_referenced_kind(SegmentKind::kCellContent);
-    copy_again(SIZE_MAX);
-  }
+  if (may_reach_open_segment(copy)) root = copy_with_closed_segments(heap, copy, value);
   if (moves_large_graphs) record_send(heap, copy);
   return root;
 }

@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "codec/segments/closed_segment.h"
 #include "codec/segments/snapshot.h"
 #include "codec/wire/code_blob.h"
 
@@ -93,6 +94,10 @@ void GraphCopy::set_size_limit(size_t size) {
 
 const GraphCopy::Findings& GraphCopy::get_findings() const { return buffers_.findings; }
 
+const boost::unordered_flat_map<Value, Value>& GraphCopy::get_segment_object_copies() const {
+  return buffers_.segment_object_copies;
+}
+
 GraphCopy::Findings& GraphCopy::add_finding() {
   has_findings_ = true;
   return buffers_.findings;
@@ -109,7 +114,6 @@ GraphCopy::Findings& GraphCopy::add_finding() {
   buffers_.findings.unshared_cells.clear();
   buffers_.findings.stale_environments.clear();
   buffers_.findings.kept_objects.clear();
-  buffers_.findings.copied_cell_segments.clear();
   clear_table(buffers_.segment_object_copies);
 }
 
@@ -222,6 +226,15 @@ Value GraphCopy::copy_environment(Value object) {
 [[gnu::noinline]] Value GraphCopy::translate_shared_pointer(Value pointer) {
   const SegmentInstance* segment = SegmentInstance::find_containing(pointer);
   if (segment == nullptr) return pointer;  // A built-in procedure, which is immortal.
+  if (const auto replacement = plan_ ? plan_->find_replacement(*segment, pointer) : std::nullopt) {
+    segment = SegmentInstance::find_containing(*replacement);
+    if (buffers_.segment_visits.try_emplace(segment).second) {
+      add_finding().large_segments.push_back(segment);
+    }
+    referenced_kinds_.insert(SegmentKind::kCopyOnWrite);
+    mark_if_collecting(*replacement);
+    return *replacement;
+  }
   // A number has no identity, and copying one is cheaper than transferring its segment.
   const bool is_small_number =
       policy_.uses_snapshots && segment->get_size() < kMinReferencedSize &&
@@ -231,13 +244,6 @@ Value GraphCopy::copy_environment(Value object) {
     auto& copies = buffers_.segment_object_copies;
     if (const auto entry = copies.find(pointer); entry != copies.end()) return entry->second;
     if (!should_reference_part(*segment, pointer)) {
-      if (segment->get_kind() == SegmentKind::kCellContent && policy_.uses_snapshots &&
-          !is_small_number) {
-        auto& segments = add_finding().copied_cell_segments;
-        if (segments.size() <= kMaxCellSegmentCount && std::ranges::count(segments, segment) == 0) {
-          segments.push_back(segment);
-        }
-      }
       return copies[pointer] = append_object(pointer, *pointer.get_address());
     }
   } else if (segment->get_kind() == SegmentKind::kCopyOnWrite &&
@@ -259,7 +265,8 @@ Value GraphCopy::copy_environment(Value object) {
 /// result would not preserve sharing.
 bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value pointer) {
   const size_t size = segment.get_size();
-  if (!policy_.references_large_parts || size < kMinReferencedSize) return false;
+  if (!policy_.references_large_parts || plan_ != nullptr || size < kMinReferencedSize)
+    return false;
   // The first object of a task's capture refers to further segments, which must not stay read-only.
   if (segment.get_kind() == SegmentKind::kTaskCapture && segment.get_first_object().is_closure()) {
     return false;

@@ -10,6 +10,8 @@
 
 namespace alate {
 
+class SegmentPlan;
+
 class SegmentKindSet {
  public:
   constexpr SegmentKindSet(std::initializer_list<SegmentKind> kinds = {}) {
@@ -67,8 +69,6 @@ class GraphCopy {
     /// Copy-on-write segments that the copy refers to, and those of which it reaches a large part.
     std::vector<const SegmentInstance*> large_segments;
     std::vector<Value> kept_objects;
-    /// The kCellContent segments that objects were copied from, until there are too many.
-    std::vector<const SegmentInstance*> copied_cell_segments;
   };
   using CellMap = boost::unordered_flat_map<Value, Value>;
 
@@ -83,7 +83,8 @@ class GraphCopy {
 
   /// Copying stops, with an unusable result, once the copy would exceed `size` bytes.
   void set_size_limit(size_t size);
-  void add_referenced_kind(SegmentKind kind) { policy_.referenced_kinds.insert(kind); }
+  /// While `plan` is not null, it alone decides which large parts are referenced.
+  void set_segment_plan(const SegmentPlan* plan) { plan_ = plan; }
   /// Each unshared cell is replaced by its value in `shared_cells`.
   void set_cell_map(const CellMap& shared_cells) { shared_cells_ = &shared_cells; }
 
@@ -101,6 +102,9 @@ class GraphCopy {
   bool has_exceeded_limit() const { return has_exceeded_limit_; }
   bool has_findings() const { return has_findings_; }
   const Findings& get_findings() const;
+  CopyPolicy get_policy() const { return policy_; }
+  /// The value in the flat graph of each object that was copied from a segment.
+  const boost::unordered_flat_map<Value, Value>& get_segment_object_copies() const;
   SegmentKindSet get_referenced_kinds() const { return referenced_kinds_; }
   bool has_copied_environment() const { return has_copied_environment_; }
   /// An estimate from above of how many kCellContent segments the copy reaches. Saturates.
@@ -147,6 +151,7 @@ class GraphCopy {
   const SegmentInstance* last_cell_segment_ = nullptr;
   const Value epoch_;
   const CellMap* shared_cells_ = nullptr;
+  const SegmentPlan* plan_ = nullptr;
   Buffers& buffers_;
   Value* const begin_;
   Value* top_;

@@ -55,23 +55,27 @@ void Collector::collect(CollectionKind kind, RootScanner& roots) {
   }
 }
 
+void Collector::replace_roots(RootScanner& roots, const std::function<Value(Value)>& replace_root) {
+  replace_root_ = &replace_root;
+  condemned_begin_ = 0;
+  condemned_size_ = UINT64_MAX;
+  roots.scan_roots(*this);
+  replace_root_ = nullptr;
+}
+
 void Collector::update_held_segments(RootScanner& roots) {
   SegmentUse& use = *heap_.old_->segment_use_;
   use.is_freshly_collected = true;
   if (use.held_segments.empty()) return;
-  std::vector<Value> shared_roots;
-  shared_roots_ = &shared_roots;
-  condemned_begin_ = shared_space_base;
-  condemned_size_ = kSharedSpaceSize;
-  roots.scan_roots(*this);
-  shared_roots_ = nullptr;
-
   const auto candidates = std::exchange(use.held_segments, {});
   const auto retain_owner = [&](Value pointer) {
     const NodeObject* owner = &find_owner(pointer);
     if (candidates.contains(owner)) use.held_segments.insert(owner);
   };
-  std::ranges::for_each(shared_roots, retain_owner);
+  replace_roots(roots, [&](Value root) {
+    if (is_in_shared_space(root)) retain_owner(root);
+    return root;
+  });
   heap_.old_->visit_chunks(retain_owner);
   if (heap_.overlay_ == nullptr) return;
   if (!use.held_segments.contains(&heap_.overlay_->get_instance())) return heap_.remove_overlay();
@@ -81,8 +85,8 @@ void Collector::update_held_segments(RootScanner& roots) {
 }
 
 Value Collector::evacuate(Value pointer) {
-  if (shared_roots_ != nullptr) [[unlikely]] {
-    return shared_roots_->emplace_back(pointer);
+  if (replace_root_ != nullptr) [[unlikely]] {
+    return (*replace_root_)(pointer);
   }
   if (relocation_copy_ != nullptr) [[unlikely]] {
     pointer = relocate_value(pointer, relocation_source_, relocation_copy_);

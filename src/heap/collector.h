@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include <functional>
 #include "heap/chunk.h"
 #include "value/header.h"
 
@@ -53,6 +54,7 @@ class Collector {
   bool is_reachable(Value value) const;
   void process_ephemerons();
   void sweep_large_objects();
+  void replace_roots(RootScanner& roots, const std::function<Value(Value)>& replace_root);
   void update_held_segments(RootScanner& roots);
 
   Heap& heap_;
@@ -62,8 +64,8 @@ class Collector {
   uint64_t condemned_size_ = 0;
   std::span<const Value> relocation_source_;
   const Value* relocation_copy_ = nullptr;
-  /// While this is set, `visit` moves nothing and appends each shared pointer.
-  std::vector<Value>* shared_roots_ = nullptr;
+  /// While this is set, `visit` moves nothing and applies it to each pointer.
+  const std::function<Value(Value)>* replace_root_ = nullptr;
 
   // Within the chunk that receives survivors.
   Value* scan_ = nullptr;

@@ -21,6 +21,7 @@ constexpr size_t kRetainedNurserySize = size_t{8} << 20;
 Heap::Heap() {
   auto* nursery = static_cast<Value*>(reserve_address_space(kNurseryReservation));
   registers = {.top = nursery, .fuel = 0, .nursery_begin = nursery};
+  attach_scratch();
   std::random_device device;
   last_epoch_ = std::uniform_int_distribution<int64_t>(1, Value::kMaxFixnum / 2)(device);
   reset_nursery();
@@ -127,9 +128,17 @@ void Heap::remember_slot(Value* slot) {
 }
 
 void Heap::collect(CollectionKind kind, RootScanner& roots) {
-  if (SegmentUse* use = old_->segment_use_.get(); use != nullptr && use->segment_to_copy) {
-    return copy_segment(*std::exchange(use->segment_to_copy, nullptr), roots);
+  SegmentUse* use = old_->segment_use_.get();
+  if (use == nullptr || use->segments_to_copy.empty()) return collect_generations(kind, roots);
+  auto segments = std::exchange(use->segments_to_copy, {});
+  // The instance of an overlay that has overflowed holds pointers that no collection would update.
+  if (overlay_ != nullptr && segments.erase(&overlay_->get_instance()) != 0) {
+    copy_segment(overlay_->get_instance(), roots);
   }
+  for (const Segment* segment : segments) copy_segment(*segment, roots);
+}
+
+void Heap::collect_generations(CollectionKind kind, RootScanner& roots) {
   // A small heap may also grow by what was just allocated, so that a busy process does not copy its
   // old generation at every collection. An idle one stays within twice its live size.
   constexpr size_t kMinGrowth = 256;
@@ -142,7 +151,9 @@ void Heap::collect(CollectionKind kind, RootScanner& roots) {
   const bool is_nursery_full = needs_collection();
   if (is_nursery_full && 4 * old_->live_size_ < promoted_size_) kind = CollectionKind::kMajor;
   const size_t initial_size = old_->size_;
+  if (has_referrer_index() && kind == CollectionKind::kMajor) remove_referrer_index();
   collector_.collect(kind, roots);
+  if (has_referrer_index()) update_referrer_index(roots);
   if (is_nursery_full) {
     promoted_size_ = kind == CollectionKind::kMinor ? old_->size_ - initial_size
                                                     : promoted_size_ - promoted_size_ / 32;
@@ -153,7 +164,8 @@ void Heap::collect(CollectionKind kind, RootScanner& roots) {
 void Heap::discard() {
   if (overlay_ != nullptr) remove_overlay();
   old_->clear();
-  old_ = &scratch_;
+  if (has_referrer_index()) redirections_.clear();
+  attach_scratch();
   reset_nursery();
 }
 

@@ -44,6 +44,9 @@ class Heap {
     int64_t fuel;
     Value* nursery_begin;
     Value* soft_limit;
+    /// A store to an old object is remembered if its content is less than this far past
+    /// `nursery_begin`, modulo 2^64. SIZE_MAX exactly while the process has a ReferrerIndex.
+    size_t remembered_range;
   };
 
 #if defined(__SANITIZE_THREAD__)
@@ -139,6 +142,31 @@ class Heap {
     ensure_writable(array);
     return {const_cast<T*>(array.get_elements().data()), array.get_length()};
   }
+  /// Unlike get_writable_elements, this does not need a private copy of a large segment.
+  template <ObjectType kType, typename T>
+  void store_element(ArrayRef<kType, T> array, size_t index, std::type_identity_t<T> element) {
+    if (is_in_shared_space(array)) [[unlikely]] {
+      const T elements[] = {element};
+      return store_shared_bytes(array, index * sizeof(T), std::as_bytes(std::span(elements)));
+    }
+    const_cast<T&>(array.get_elements()[index]) = element;
+  }
+
+  /// As store_slot, and faster, for a `content` that is no pointer.
+  void store_immediate(Value object, size_t index, Value content) {
+    if (is_in_shared_space(object)) [[unlikely]] {
+      return store_shared_word(object, object.get_address() + 1 + index, content);
+    }
+    initialize_slot(object, index, content);
+  }
+
+  /// As ensure_writable, for a caller that writes to `object` only with the store functions.
+  void ensure_storable(Value object) {
+    if (is_in_shared_space(object)) [[unlikely]] {
+      require_overlay(object);
+    }
+  }
+
   /// Records that `slot`, in an old object, is about to point into the nursery.
   void remember_slot(Value* slot);
 
@@ -183,8 +211,9 @@ class Heap {
   /// The nursery must be empty.
   void attach(PrivateHeap& old) { old_ = &old; }
   /// Follows `attach`, once the roots are in place and before any object is read. May collect.
-  void resume_overlay(RootScanner& roots) {
+  void resume_segment_use(RootScanner& roots) {
     if (old_->segment_use_) [[unlikely]] {
+      if (old_->segment_use_->referrer_index) registers.remembered_range = SIZE_MAX;
       activate_overlay(roots);
     }
   }
@@ -196,7 +225,7 @@ class Heap {
     if (overlay_ != nullptr) [[unlikely]] {
       std::exchange(overlay_, nullptr)->deactivate();
     }
-    old_ = &scratch_;
+    attach_scratch();
   }
   /// As detach, given that no root points into the nursery. Returns false, with no effect, if an
   /// old object may.
@@ -206,7 +235,7 @@ class Heap {
       return false;
     registers.top = registers.nursery_begin;
     young_epoch_ = ++last_epoch_;
-    old_ = &scratch_;
+    attach_scratch();
     return true;
   }
   /// Frees every object in both generations, and detaches.
@@ -230,6 +259,9 @@ class Heap {
     object.get_address()[1] = replacement;
   }
 
+  /// As forward_object, but a few old objects of a large heap need only a minor collection.
+  void redirect_object(Value object, Value replacement);
+
   Registers registers;
 
  private:
@@ -241,11 +273,18 @@ class Heap {
         return store_shared_word(object, slot, content);
       }
       const bool is_remembered = is_young(*slot) && slot->is_pointer();
-      if (is_young(content) && !is_remembered) remember_slot(slot);
+      const uint64_t distance =
+          content.get_bits() - reinterpret_cast<uint64_t>(registers.nursery_begin);
+      if (distance < registers.remembered_range && !is_remembered) remember_slot(slot);
     }
     *slot = content;
   }
 
+  void attach_scratch() {
+    old_ = &scratch_;
+    registers.remembered_range = kNurseryReservation;
+  }
+  bool has_referrer_index() const { return registers.remembered_range == SIZE_MAX; }
   size_t get_nursery_size() const {
     return (registers.top - registers.nursery_begin) * sizeof(Value);
   }
@@ -255,10 +294,17 @@ class Heap {
   void lower_soft_limit(size_t word_count);
   Value allocate_long_object(ObjectType type, size_t length);
   Value make_boxed_float(double number);
+  void collect_generations(CollectionKind kind, RootScanner& roots);
   void reset_nursery();
 
+  // referrer_index.cpp
+  void update_referrer_index(RootScanner& roots);
+  void remove_referrer_index();
+
   // segment_overlay.cpp
-  void store_shared_word(Value object, Value* slot, Value content);
+  void require_overlay(Value object);
+  void store_shared_word(Value object, Value* slot, Value content, bool is_raw = false);
+  void store_shared_bytes(Value object, size_t offset, std::span<const std::byte> bytes);
   bool is_overlay_worthwhile(const Segment& segment) const;
   void activate_overlay(RootScanner& roots);
   void remove_overlay();
@@ -271,6 +317,7 @@ class Heap {
   const NodeObject* overlay_candidate_ = nullptr;  ///< The last that a store_word threw for.
   std::vector<Value*> remembered_slots_;
   std::vector<Chunk*> unscanned_chunks_;
+  Redirections redirections_;  ///< For the next collection.
   /// The bytes added directly to the old generation since the last collection.
   size_t direct_size_ = 0;
   /// The bytes that survived the last minor collection of a full nursery; decays while none runs.

@@ -17,7 +17,7 @@ constexpr size_t kCopiedWordsPerWrite = 8;
 }  // namespace
 
 void SegmentOverlay::swap_values() {
-  for (auto& [index, value] : other_values_) std::swap(get_slot(index), value);
+  for (auto& [index, word] : other_values_) std::swap(get_slot(index), word.value);
 }
 
 void SegmentOverlay::activate() {
@@ -31,22 +31,33 @@ void SegmentOverlay::deactivate() {
   instance_->release_writable_instance();
 }
 
-bool SegmentOverlay::store_word(Value* slot, Value content) {
+bool SegmentOverlay::store_word(Value* slot, Value content, bool is_raw) {
   const std::span<const Value> words = instance_->get_words();
   has_overflowed_ |= other_values_.size() == kMaxSlotCount;
-  if (!has_overflowed_) other_values_.try_emplace(slot - words.data(), *slot);
+  if (!has_overflowed_) other_values_.try_emplace(slot - words.data(), Word{*slot, is_raw});
   *slot = content;
   return !has_overflowed_ && ++write_count_ < words.size() / kCopiedWordsPerWrite;
 }
 
-void Heap::store_shared_word(Value object, Value* slot, Value content) {
+void Heap::require_overlay(Value object) {
   const NodeObject& owner = find_owner(object);
-  if (overlay_ == nullptr || &owner != &overlay_->get_instance()) {
-    overlay_candidate_ = &owner;
-    throw_for_shared_write(object);
-  }
-  if (!overlay_->store_word(slot, content)) {
-    old_->segment_use_->segment_to_copy = &overlay_->get_instance();
+  if (overlay_ != nullptr && &owner == &overlay_->get_instance()) return;
+  overlay_candidate_ = &owner;
+  throw_for_shared_write(object);
+}
+
+/// `bytes` must lie within one word.
+void Heap::store_shared_bytes(Value object, size_t offset, std::span<const std::byte> bytes) {
+  Value* word = object.get_address() + 1 + offset / sizeof(Value);
+  Value content = *word;
+  std::ranges::copy(bytes, reinterpret_cast<std::byte*>(&content) + offset % sizeof(Value));
+  store_shared_word(object, word, content, true);
+}
+
+void Heap::store_shared_word(Value object, Value* slot, Value content, bool is_raw) {
+  require_overlay(object);
+  if (!overlay_->store_word(slot, content, is_raw)) {
+    old_->segment_use_->segments_to_copy.insert(&overlay_->get_instance());
     lower_soft_limit(SIZE_MAX);
   }
 }
@@ -59,7 +70,8 @@ bool Heap::is_overlay_worthwhile(const Segment& segment) const {
 void Heap::make_segment_writable(const Segment& segment, RootScanner& roots) {
   if (std::exchange(overlay_candidate_, nullptr) != &segment || overlay_ != nullptr ||
       !is_overlay_worthwhile(segment)) {
-    return copy_segment(segment, roots);
+    get_segment_use().segments_to_copy.insert(&segment);
+    return collect(CollectionKind::kMajor, roots);
   }
   get_segment_use().overlay.emplace(segment);
   activate_overlay(roots);
@@ -84,8 +96,6 @@ void Heap::remove_overlay() {
 }
 
 void Heap::copy_segment(const Segment& segment, RootScanner& roots) {
-  const Segment*& pending = get_segment_use().segment_to_copy;
-  if (pending == &segment) pending = nullptr;
   const Chunk::Pointer copy = Chunk::create(segment.get_words().size());
   relocate_objects(segment.get_words(), copy->get_begin());
   if (overlay_ != nullptr && &overlay_->get_instance() == &segment) remove_overlay();
@@ -94,7 +104,7 @@ void Heap::copy_segment(const Segment& segment, RootScanner& roots) {
 
 void Heap::redirect_pointers(const Segment& segment, const Value* copy, RootScanner& roots) {
   collector_.set_relocation(segment.get_words(), copy);
-  collect(CollectionKind::kMajor, roots);
+  collect_generations(CollectionKind::kMajor, roots);
   collector_.set_relocation({}, nullptr);
 }
 

@@ -28,26 +28,35 @@ class SegmentOverlay {
 
   /// Stores into the active instance. Returns false if the overlay has become too large or too
   /// slow: the write has been made, but the next collection must be Heap::copy_segment.
-  bool store_word(Value* slot, Value content);
+  bool store_word(Value* slot, Value content, bool is_raw);
 
   /// Calls `visit(Value&)` on each written value, while the overlay is active.
   template <typename Visitor>
   void visit_applied_values(Visitor&& visit) const {
-    for (const auto& [index, value] : other_values_) visit(get_slot(index));
+    for (const auto& [index, word] : other_values_) {
+      if (!word.is_raw) visit(get_slot(index));
+    }
   }
   /// Calls `visit(Value)` on each written value, while the overlay is not active.
   template <typename Visitor>
   void visit_saved_values(Visitor&& visit) const {
-    for (const auto& [index, value] : other_values_) visit(value);
+    for (const auto& [index, word] : other_values_) {
+      if (!word.is_raw) visit(word.value);
+    }
   }
 
  private:
+  struct Word {
+    Value value;
+    bool is_raw;  ///< It is part of a string or numeric vector, so `value` is only bits.
+  };
+
   Value& get_slot(size_t index) const { return const_cast<Value&>(instance_->get_words()[index]); }
   void swap_values();
 
   const Segment* instance_;
   /// By word index: the original value while active, and otherwise the written one.
-  boost::container::flat_map<size_t, Value> other_values_;
+  boost::container::flat_map<size_t, Word> other_values_;
   size_t write_count_ = 0;
   bool has_overflowed_ = false;
 };

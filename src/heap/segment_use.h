@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <optional>
 
+#include <memory>
+#include "heap/referrer_index.h"
 #include "heap/segment_overlay.h"
 
 namespace alate {
@@ -16,14 +18,16 @@ struct SegmentUse {
   boost::container::flat_set<const NodeObject*> held_segments;
   /// Whether nothing has been added or received since the last major collection.
   bool is_freshly_collected = false;
-  /// If set, the next collection also replaces this segment with a private copy.
-  const Segment* segment_to_copy = nullptr;
+  /// The next collection also replaces each of these with a private copy.
+  boost::container::flat_set<const Segment*> segments_to_copy;
   std::optional<SegmentOverlay> overlay;
+  std::unique_ptr<ReferrerIndex> referrer_index;
 
   // The history from which src/codec decides whether to move a large graph into a segment.
   std::array<size_t, 8> recent_copy_sizes{};
   size_t copied_bytes_since_move = 0;
   size_t reference_count_since_move = 0;
+  size_t conflict_copy_bytes = 0;
   size_t last_moved_bytes = 0;
   size_t unprofitable_moved_bytes = 0;
   uint32_t unprofitable_move_count = 0;

@@ -2,6 +2,7 @@
 #include "jit/operations.h"
 #include "value/object.h"
 #include "value/shared_space.h"
+#include "vm/machine_layout.h"
 
 namespace alate::jit {
 
@@ -47,11 +48,13 @@ void emit_barrier_store(Compiler& compiler, const x86::Mem& address, int content
   const x86::Gp value = compiler.state.load_gpr(content);
   if (compiler.state[content].type == Type::kFloat) {
     code.test(value.r8(), 2);  // Clear in the tag of a boxed float.
+    code.jz(cold.get_address());
   } else {
     code.mov(rax, value);
-    emit_nursery_test(code, rax);
+    code.sub(rax, address_machine_field(MachineLayout::kNurseryBegin));
+    code.cmp(rax, address_machine_field(MachineLayout::kRememberedRange));
+    code.jb(cold.get_address());
   }
-  code.jz(cold.get_address());
   cold.mov(rax, x86::gpq(address.baseId()));
   emit_nursery_test(cold, rax);
   cold.jz(code.get_address());

@@ -157,7 +157,7 @@ void Machine::import_state(Value state) {
   Stack::validate_frames(words.subspan(kDynamicRegisterCount));
   std::copy_n(words.data(), kDynamicRegisterCount, dynamic_);
   stack_.load_frames(words.subspan(kDynamicRegisterCount));
-  heap_.resume_overlay(*this);
+  heap_.resume_segment_use(*this);
 }
 
 Value Machine::capture_backtrace() {

@@ -40,7 +40,7 @@ class Machine final : public CallContext, private RootScanner {
     } else {
       load_state();
     }
-    heap_.resume_overlay(*this);
+    heap_.resume_segment_use(*this);
   }
   /// Saves the state in the fiber, and empties the nursery.
   void detach() {

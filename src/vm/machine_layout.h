@@ -14,6 +14,7 @@ struct MachineLayout {
   static constexpr size_t kHeapTop = offsetof(Machine, heap_.registers.top);
   static constexpr size_t kFuel = offsetof(Machine, heap_.registers.fuel);
   static constexpr size_t kNurseryBegin = offsetof(Machine, heap_.registers.nursery_begin);
+  static constexpr size_t kRememberedRange = offsetof(Machine, heap_.registers.remembered_range);
   static constexpr size_t kDynamicRegisters = offsetof(Machine, dynamic_);
   static constexpr size_t kFrame = offsetof(Machine, stack_.frame);
   static constexpr size_t kPc = offsetof(Machine, stack_.pc);

@@ -92,10 +92,10 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
     const Value shared_cell = shared_cells.at(cells[index]);
     static_cast<SharedCell&>(BoundObject::from_value(shared_cell))
         .initialize(resolve_offset(contents[index], base));
-    heap.forward_object(cells[index], shared_cell);
+    heap.redirect_object(cells[index], shared_cell);
   }
   for (size_t index = 0; index < moved_objects.size(); ++index) {
-    heap.forward_object(moved_objects[index], Value::from_address(base, offsets[index]));
+    heap.redirect_object(moved_objects[index], Value::from_address(base, offsets[index]));
   }
   throw CollectionRequest{};
 }

@@ -48,7 +48,7 @@ Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance*
   boost::container::flat_set<const SegmentInstance*> used_instances(segments.begin(),
                                                                     segments.end());
   for (const SegmentInstance* segment : segments) {
-    if (segment->get_kind() != SegmentKind::kCopyOnWrite && kind != SegmentKind::kFrozen) continue;
+    if (segment->get_kind() < SegmentKind::kCopyOnWrite && kind != SegmentKind::kFrozen) continue;
     const SegmentInstance& instance = segment->obtain_instance(
         kind,
         [&](const SegmentInstance& candidate) { return used_instances.contains(&candidate); });

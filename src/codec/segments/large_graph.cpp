@@ -7,6 +7,7 @@
 #include "codec/flatten.h"
 #include "codec/page_prefault.h"
 #include "codec/segments/cell_sharing.h"
+#include "codec/segments/closed_segment.h"
 #include "codec/segments/snapshot.h"
 
 namespace alate {
@@ -118,6 +119,8 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
   if (copy.has_exceeded_limit() || !check_movable(heap, copy, parts.front())) return 0;
   segment.finish_in_place(copy.get_words().size());
   heap.get_segment_use().held_segments.insert(&segment);
+  if (!copy.get_referenced_kinds().contains(SegmentKind::kLiteral))
+    segment.set_closed_segment(nullptr);
   segment.large_part_root = segment.get_first_object();
   // A moved environment loses the entry through which `define` invalidates snapshots.
   if (copy.has_copied_environment()) ++snapshot_epoch;
@@ -162,8 +165,20 @@ void record_send(Heap& heap, const GraphCopy& copy) {
 }
 
 void request_private_copy(Heap& heap, const SegmentInstance& segment) {
-  heap.get_segment_use().segment_to_copy = &segment;
+  heap.get_segment_use().segments_to_copy.insert(&segment);
   throw CollectionRequest{};
+}
+
+void record_conflict(Heap& heap, const SegmentInstance& referenced,
+                     const SegmentInstance& excluded) {
+  constexpr SegmentKind kMergeableKind = SegmentKind::kCopyOnWrite;
+  if (referenced.get_kind() != kMergeableKind || excluded.get_kind() != kMergeableKind) return;
+  SegmentUse& use = heap.get_segment_use();
+  use.conflict_copy_bytes += excluded.get_size();
+  if (use.conflict_copy_bytes <= referenced.get_size()) return;
+  use.conflict_copy_bytes = 0;
+  use.segments_to_copy.insert(&excluded);
+  request_private_copy(heap, referenced);
 }
 
 void move_large_parts(Heap& heap, Value value) {

@@ -16,6 +16,11 @@ bool is_worth_moving(Heap& heap, size_t size);
 /// Adds a completed send to the history that those decisions use.
 void record_send(Heap& heap, const GraphCopy& copy);
 
+/// Records a send that copies `excluded` because of a SegmentPlan::Conflict. Once such copies have
+/// cost as much as merging the two segments, throws a CollectionRequest that starts the merge.
+void record_conflict(Heap& heap, const SegmentInstance& referenced,
+                     const SegmentInstance& excluded);
+
 /// Moves the large structures that `value` reaches and throws CollectionRequest, or returns if none
 /// can be moved. The closures and small containers above them stay private, with their other
 /// contents, so that a write to those does not copy a segment.

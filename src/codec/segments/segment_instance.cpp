@@ -4,6 +4,7 @@
 #include <set>
 
 #include "codec/flat_graph.h"
+#include "codec/segments/closed_segment.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/wire/segment_blob.h"
 #include "value/symbol.h"
@@ -63,6 +64,7 @@ SegmentInstance& SegmentInstance::create_incomplete(size_t word_count) {
 
 SegmentInstance::~SegmentInstance() {
   delete blob_.load();
+  delete closed_.load();
   if (primary_ == this) return;
   SecondaryTable& table = get_secondary_table();
   const std::lock_guard lock(table.mutex);
@@ -73,6 +75,7 @@ void SegmentInstance::trace() const {
   mark_if_collecting(subject_);
   if (primary_ != this) return primary_->mark();
   if (spare_ != nullptr && Clock::now() < spare_deadline_.load()) spare_.load()->mark();
+  if (const ClosedSegment* closed = closed_) closed->instance->mark();
   const SegmentBlob* blob = get_attached_blob();
   if (blob != nullptr) blob->trace();
   if (is_filled_later_ || (blob != nullptr && blob->has_import_table())) return;
@@ -147,6 +150,16 @@ const SegmentInstance& SegmentInstance::obtain_secondary(
   relocate_objects(primary_->get_words(), instance.get_incomplete_words().data());
   table.entries.emplace(primary_, &instance);
   return instance;
+}
+
+void SegmentInstance::examine() const {
+  if (!is_examined()) primary_->set_closed_segment(ClosedSegment::create(*primary_));
+}
+
+void SegmentInstance::set_closed_segment(std::unique_ptr<ClosedSegment> closed) const {
+  ClosedSegment* existing = nullptr;
+  if (closed_.compare_exchange_strong(existing, closed.get())) std::ignore = closed.release();
+  is_examined_.store(true, std::memory_order_release);
 }
 
 const SegmentBlob& SegmentInstance::attach_blob(std::unique_ptr<SegmentBlob> blob) const {

@@ -11,6 +11,7 @@
 
 namespace alate {
 
+struct ClosedSegment;
 class SegmentBlob;
 
 /// The one implementation of Segment. Thread-safe.
@@ -77,6 +78,13 @@ class alignas(16) SegmentInstance final : public Segment {
   const SegmentInstance& obtain_instance(
       SegmentKind kind, const std::function<bool(const SegmentInstance&)>& is_excluded) const;
 
+  /// Creates the ClosedSegment of this content if it needs one, unless is_examined().
+  void examine() const;
+  bool is_examined() const { return primary_->is_examined_.load(std::memory_order_acquire); }
+  /// For the primary. Records the result of an examination, unless another thread has.
+  void set_closed_segment(std::unique_ptr<ClosedSegment> closed) const;
+  const ClosedSegment* find_closed_segment() const { return primary_->closed_.load(); }
+
   /// For the primary. Null until a blob is attached.
   const SegmentBlob* get_attached_blob() const { return blob_.load(std::memory_order_acquire); }
   /// Stores and publishes `blob` unless another thread has stored one; returns the stored one.
@@ -84,6 +92,8 @@ class alignas(16) SegmentInstance final : public Segment {
 
   /// GraphCopy::get_cell_segment_count of a kCellContent segment that was made on this node.
   uint32_t reached_cell_segment_count = 0;
+  /// Whether the objects are in the order of a FlatGraph, which the compact encoding needs.
+  bool is_in_traversal_order = true;
   // GraphCopy's memory of which parts of this segment are too large to copy.
   mutable std::atomic<Value> large_part_root = kFalse;
   mutable std::atomic<size_t> wasted_copy_cost = 0;
@@ -101,6 +111,7 @@ class alignas(16) SegmentInstance final : public Segment {
   mutable std::atomic<SegmentKind> kind_;
   bool is_filled_later_ = false;
   bool is_writable_ = false;
+  mutable std::atomic<bool> is_examined_ = false;
   mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
   size_t word_count_;
   const SegmentInstance* primary_ = this;
@@ -110,6 +121,7 @@ class alignas(16) SegmentInstance final : public Segment {
   mutable std::atomic<Instant> spare_deadline_ = Instant();
   mutable std::atomic<Value> subject_ = kFalse;  ///< A symbol or #f.
   mutable std::atomic<SegmentBlob*> blob_ = nullptr;
+  mutable std::atomic<ClosedSegment*> closed_ = nullptr;
 };
 
 }  // namespace alate

@@ -17,7 +17,7 @@ enum class SegmentKind : uint8_t {
   kCellContent,
 
   kCopyOnWrite,  ///< A write gives the writer a private copy.
-  kUnassigned,   ///< It has arrived from another node, and nothing refers to its objects yet.
+  kUnassigned,   ///< It is received or is a ClosedSegment, and no process refers to it yet.
 };
 
 constexpr bool stays_read_only_when_sent(SegmentKind kind) {

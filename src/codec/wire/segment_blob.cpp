@@ -31,7 +31,7 @@ size_t SegmentLayout::add_object(size_t index, Value first_word) {
 
 void encode_segment_blob(const SegmentInstance& segment) {
   SegmentLayout layout = SegmentLayout::compute(segment.get_words());
-  if (segment.get_size() <= kMaxCompactSegmentSize) {
+  if (segment.is_in_traversal_order && segment.get_size() <= kMaxCompactSegmentSize) {
     NodeBlob::Content content;
     ByteWriter(content.manifest.head).write_fixed(BlobFormat::kCompactSegment);
     GraphWriter(content.manifest.head, content.dependencies).write_segment(segment.get_words());

@@ -90,12 +90,17 @@
   (check-raises read-only-error? (vector-set! (unbox cell) 0 1))
   (check-raises read-only-error? (vector-set! content 0 1)))
 
-;; A cycle through a cell is preserved, and content that is sent without its cell is mutable.
+;; A cell's content is copied like any value, with or without its cell, whose own cycle is intact.
 (let* ((content (vector #f (list 1))) (cell (box content)))
   (vector-set! content 0 cell)
-  (check-true (run-on (get-server 0) (lambda () (eq? (unbox (vector-ref content 0)) content))))
-  (check-true (eq? (relay-value content (nodes)) (unbox cell)))
-  (check-equal (frozen? (relay-value (vector-ref content 1) (nodes))) #f))
+  (for-each (lambda (route)
+              (let ((copy (relay-value content route)))
+                (check-equal copy content)
+                (check-true (eq? (unbox (vector-ref copy 0)) content))
+                (set-car! (vector-ref copy 1) 2)
+                (check-equal (vector-ref (unbox cell) 1) '(1))))
+            (list (list (current-node)) (nodes)))
+  (check-true (run-on (get-server 0) (lambda () (eq? (vector-ref (unbox cell) 0) cell)))))
 
 (let ((long-list (iota 1000000))
       (deep-list (fold (lambda (index nested) (list nested)) '() (iota 1000000))))

@@ -18,7 +18,7 @@ class TestProcess final : private RootScanner {
   void deschedule() { heap.detach(*this); }
   void reschedule() {
     heap.attach(old_generation_);
-    heap.resume_overlay(*this);
+    heap.resume_segment_use(*this);
   }
 
   /// The result stays valid, and collections update it.
