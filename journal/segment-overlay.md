@@ -27,7 +27,8 @@ The compute benchmarks were not rerun for this, because option 3 changes no gene
 ## Decision
 
 Option 3, with option 1 where it is cheaper or the only one that works: a segment under 256 KB, a heap over a sixteenth of the segment, more than 512 slots, more writes than
-an eighth of the segment's words, a second segment, a string, numeric vector or hash table, and a send of the written graph.
+an eighth of the segment's words, a second segment, a fill or block copy into a string or numeric vector, an insertion or deletion in a hash table
+that hashes addresses, and a send of the written graph.
 
 A write that overflows the overlay cannot restart its built-in, which may have made other writes. It succeeds, the instance is retired, and the next collection copies it.
 

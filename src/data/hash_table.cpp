@@ -73,12 +73,14 @@ inline bool HashTableRef::is_hashed_by_address(Value key) const {
   return key.is_object() && is_compared_by_identity(get_header(key));
 }
 
+inline size_t HashTableRef::get_bucket_index(uint64_t hash) const {
+  return reduce_to_mask(hash & kHashMask, get_capacity() - 1);
+}
+
 /// Entry numbers decrease along a chain, so the bound also ends the search of a corrupt table.
 inline size_t HashTableRef::search_bucket(uint64_t hash, auto&& is_match) const {
   size_t bound = get_field(kEntryCount);
-  size_t entry =
-      size_t{get_buckets().get_elements()[reduce_to_mask(hash & kHashMask, get_capacity() - 1)]} -
-      1;
+  size_t entry = size_t{get_buckets().get_elements()[get_bucket_index(hash)]} - 1;
   while (entry < bound) {
     const Link link = Link::decode_word(get_entry_words(entry)[kLinkWord]);
     if (link.hash == (hash & kHashMask) && is_match(entry)) return entry;
@@ -136,11 +138,13 @@ void HashTableRef::store_value(Heap& heap, Value key, Value value) const {
   uint64_t hash = 0;
   const size_t entry = find_entry(heap, key, hash);
   if (entry != kNoEntry) return store_entry_value(heap, entry, value);
+  if (!is_hashed_by_address(key)) return append_entry(heap, hash, key, value);
+  Heap::ensure_writable(value_);
   append_entry(heap, hash, key, value);
-  if (!is_hashed_by_address(key)) return;
   if (get_field(kOwnAddress) == 0) record_epochs(heap);
   if (heap.is_young(key)) {
-    set_field(kFirstYoungEntry, std::min(get_field(kFirstYoungEntry), get_field(kEntryCount) - 1));
+    set_field(heap, kFirstYoungEntry,
+              std::min(get_field(kFirstYoungEntry), get_field(kEntryCount) - 1));
   }
 }
 
@@ -165,59 +169,57 @@ std::vector<size_t> HashTableRef::find_candidates(uint64_t hash) const {
 }
 
 void HashTableRef::store_entry_value(Heap& heap, size_t entry, Value value) const {
-  Heap::ensure_writable(value_);
+  heap.ensure_storable(value_);
   heap.store_slot(get_entries(), kWordsPerEntry * entry + kValueWord, value);
 }
 
 void HashTableRef::append_entry(Heap& heap, uint64_t hash, Value key, Value value) const {
-  ensure_writable();
+  ensure_storable(heap);
   if (get_field(kEntryCount) == get_capacity()) rebuild_storage(heap);
   const size_t entry = get_field(kEntryCount);
   heap.store_slot(get_entries(), kWordsPerEntry * entry + kKeyWord, key);
   heap.store_slot(get_entries(), kWordsPerEntry * entry + kValueWord, value);
-  link_entry(entry, hash);
-  set_field(kEntryCount, entry + 1);
-  set_field(kSize, get_size() + 1);
+  link_entry(heap, entry, hash);
+  set_field(heap, kEntryCount, entry + 1);
+  set_field(heap, kSize, get_size() + 1);
 }
 
 void HashTableRef::delete_entry(Heap& heap, size_t entry) const {
-  ensure_writable();
+  ensure_storable(heap);
   heap.store_slot(get_entries(), kWordsPerEntry * entry + kKeyWord, kAbsent);
   heap.store_slot(get_entries(), kWordsPerEntry * entry + kValueWord, kFalse);
-  unlink_entry(entry);
-  set_field(kSize, get_size() - 1);
+  unlink_entry(heap, entry);
+  set_field(heap, kSize, get_size() - 1);
   // Shrinking keeps iteration proportional to the size.
   if (get_size() < get_capacity() / 16) rebuild_storage(heap);
 }
 
-inline void HashTableRef::ensure_writable() const {
-  Heap::ensure_writable(value_);
-  Heap::ensure_writable(get_entries());
-  Heap::ensure_writable(get_buckets());
-}
-
-inline uint32_t& HashTableRef::get_writable_bucket(uint64_t hash) const {
-  return Heap::get_writable_elements(
-      get_buckets())[reduce_to_mask(hash & kHashMask, get_capacity() - 1)];
+inline void HashTableRef::ensure_storable(Heap& heap) const {
+  // A segment's side index does not follow an overlay.
+  if (get_field(kOwnAddress) != 0) Heap::ensure_writable(value_);
+  heap.ensure_storable(value_);
+  heap.ensure_storable(get_entries());
+  heap.ensure_storable(get_buckets());
 }
 
 /// `entry` must be newer than every entry that is linked.
-inline void HashTableRef::link_entry(size_t entry, uint64_t hash) const {
-  const uint32_t previous = std::exchange(get_writable_bucket(hash), entry + 1);
-  get_entry_words(entry)[kLinkWord] =
-      Link{static_cast<uint32_t>(hash & kHashMask), previous}.encode_word();
+inline void HashTableRef::link_entry(Heap& heap, size_t entry, uint64_t hash) const {
+  const size_t bucket = get_bucket_index(hash);
+  const uint32_t previous = get_buckets().get_elements()[bucket];
+  heap.store_element(get_buckets(), bucket, entry + 1);
+  store_link(heap, entry, Link{static_cast<uint32_t>(hash & kHashMask), previous}.encode_word());
 }
 
-void HashTableRef::unlink_entry(size_t entry) const {
+void HashTableRef::unlink_entry(Heap& heap, size_t entry) const {
   const Link removed = Link::decode_word(get_entry_words(entry)[kLinkWord]);
-  uint32_t& bucket = get_writable_bucket(removed.hash);
+  const size_t bucket = get_bucket_index(removed.hash);
   size_t bound = get_field(kEntryCount);
-  size_t newer = size_t{bucket} - 1;
-  if (newer == entry) bucket = removed.previous;
+  size_t newer = size_t{get_buckets().get_elements()[bucket]} - 1;
+  if (newer == entry) heap.store_element(get_buckets(), bucket, removed.previous);
   while (newer > entry && newer < bound) {
-    Value& word = get_entry_words(newer)[kLinkWord];
-    const Link link = Link::decode_word(word);
-    if (link.previous == entry + 1) word = Link{link.hash, removed.previous}.encode_word();
+    const Link link = Link::decode_word(get_entry_words(newer)[kLinkWord]);
+    if (link.previous == entry + 1)
+      store_link(heap, newer, Link{link.hash, removed.previous}.encode_word());
     bound = std::exchange(newer, size_t{link.previous} - 1);
   }
 }
@@ -230,33 +232,33 @@ void HashTableRef::refresh_address_hashes(Heap& heap) const {
                               (have_young_moved && heap.is_young(value_));
   if (!have_young_moved && !have_all_moved) return;
 
-  ensure_writable();
+  ensure_storable(heap);
   const size_t end = get_field(kEntryCount);
   const size_t start = have_all_moved ? 0 : std::min(get_field(kFirstYoungEntry), end);
   record_epochs(heap);
   // Going from newest to oldest, each entry is the first of its chain.
   for (size_t entry = end; entry-- > start;) {
-    if (has_entry(entry)) unlink_entry(entry);
+    if (has_entry(entry)) unlink_entry(heap, entry);
   }
   for (size_t entry = start; entry < end; ++entry) {
     const Value key = get_entry_key(entry);
     if (is_hashed_by_address(key)) {
-      link_entry(entry, hash_address(key));
+      link_entry(heap, entry, hash_address(key));
       if (heap.is_young(key) && entry < get_field(kFirstYoungEntry)) {
-        set_field(kFirstYoungEntry, entry);
+        set_field(heap, kFirstYoungEntry, entry);
       }
     } else if (key != kAbsent) {
-      link_entry(entry, Link::decode_word(get_entry_words(entry)[kLinkWord]).hash);
+      link_entry(heap, entry, Link::decode_word(get_entry_words(entry)[kLinkWord]).hash);
     }
   }
   heap.charge_fuel(4 * (end - start));
 }
 
 void HashTableRef::record_epochs(Heap& heap) const {
-  set_field(kOwnAddress, value_.get_bits());
-  set_field(kOldEpoch, heap.get_old_epoch());
-  set_field(kYoungEpoch, heap.get_young_epoch());
-  set_field(kFirstYoungEntry, kMaxCapacity);
+  set_field(heap, kOwnAddress, value_.get_bits());
+  set_field(heap, kOldEpoch, heap.get_old_epoch());
+  set_field(heap, kYoungEpoch, heap.get_young_epoch());
+  set_field(heap, kFirstYoungEntry, kMaxCapacity);
 }
 
 void HashTableRef::allocate_storage(Heap& heap, size_t min_capacity) const {
@@ -269,9 +271,9 @@ void HashTableRef::allocate_storage(Heap& heap, size_t min_capacity) const {
   std::ranges::fill(Heap::get_writable_elements(buckets), 0);
   heap.store_slot(value_, kEntries, entries);
   heap.store_slot(value_, kBuckets, buckets);
-  set_field(kEntryCount, 0);
-  set_field(kSize, 0);
-  set_field(kFirstYoungEntry, 0);
+  set_field(heap, kEntryCount, 0);
+  set_field(heap, kSize, 0);
+  set_field(heap, kFirstYoungEntry, 0);
 }
 
 void HashTableRef::rebuild_storage(Heap& heap) const {
@@ -283,10 +285,10 @@ void HashTableRef::rebuild_storage(Heap& heap) const {
     const Value* words = source + kWordsPerEntry * entry;
     if (words[kKeyWord] == kAbsent) continue;
     std::copy_n(words, size_t{kLinkWord}, get_entry_words(count));
-    link_entry(count++, Link::decode_word(words[kLinkWord]).hash);
+    link_entry(heap, count++, Link::decode_word(words[kLinkWord]).hash);
   }
-  set_field(kEntryCount, count);
-  set_field(kSize, count);
+  set_field(heap, kEntryCount, count);
+  set_field(heap, kSize, count);
   heap.charge_fuel(2 * source_count);
 }
 

@@ -91,8 +91,8 @@ class HashTableRef : public ValueRef {
   using BucketsRef = ArrayRef<ObjectType::kU32Vector, uint32_t>;
 
   size_t get_field(Slot slot) const { return load_slot(value_, slot).get_fixnum(); }
-  void set_field(Slot slot, size_t number) const {
-    initialize_slot(value_, slot, Value::from_fixnum(static_cast<int64_t>(number)));
+  void set_field(Heap& heap, Slot slot, size_t number) const {
+    heap.store_immediate(value_, slot, Value::from_fixnum(static_cast<int64_t>(number)));
   }
   VectorRef get_entries() const { return VectorRef(load_slot(value_, kEntries)); }
   BucketsRef get_buckets() const { return BucketsRef(load_slot(value_, kBuckets)); }
@@ -110,10 +110,13 @@ class HashTableRef : public ValueRef {
   size_t search_bucket(uint64_t hash, auto&& is_match) const;
   size_t find_entry(Heap& heap, Value key, uint64_t& hash) const;
   size_t find_in_side_index(Value key) const;
-  void ensure_writable() const;
-  uint32_t& get_writable_bucket(uint64_t hash) const;
-  void link_entry(size_t entry, uint64_t hash) const;
-  void unlink_entry(size_t entry) const;
+  void ensure_storable(Heap& heap) const;
+  size_t get_bucket_index(uint64_t hash) const;
+  void store_link(Heap& heap, size_t entry, Value link) const {
+    heap.store_immediate(get_entries(), kWordsPerEntry * entry + kLinkWord, link);
+  }
+  void link_entry(Heap& heap, size_t entry, uint64_t hash) const;
+  void unlink_entry(Heap& heap, size_t entry) const;
   void refresh_address_hashes(Heap& heap) const;
   void record_epochs(Heap& heap) const;
   void allocate_storage(Heap& heap, size_t min_capacity) const;

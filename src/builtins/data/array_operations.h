@@ -85,7 +85,7 @@ void store_array_element(Heap& heap, Array array, int64_t index, Value element) 
   if constexpr (std::same_as<Array, VectorRef>) {
     heap.store_slot(array, index, element);
   } else {
-    Heap::get_writable_elements(array)[index] = unbox_element<ElementOf<Array>>(element);
+    heap.store_element(array, index, unbox_element<ElementOf<Array>>(element));
   }
 }
 
