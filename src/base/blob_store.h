@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/payload.h"
+#include "base/time.h"
 
 namespace alate {
 
@@ -30,8 +31,14 @@ class BlobStore {
   virtual BlobPtr find_blob(const ContentHash& hash) = 0;
   /// Unlike find_blob, does not delay the blob's collection.
   virtual bool contains_blob(const ContentHash& hash) = 0;
+
+  enum class Admission : uint8_t { kAccept, kWait, kRefuse };
+  /// Whether there is memory for a blob that has waited `wait_time`. Only one with a body may wait.
+  virtual Admission admit_blob(NodeId sender, const BlobManifest& manifest, Duration wait_time) = 0;
+  /// The size of the blobs pinned for `sender` above which it is asked to release them.
+  virtual uint64_t get_pin_limit(NodeId sender) = 0;
   /// `manifest` must outlive the result. Throws DecodeError if it is malformed.
-  virtual std::unique_ptr<BlobAssembler> begin_blob(const ContentHash& hash,
+  virtual std::unique_ptr<BlobAssembler> begin_blob(NodeId sender, const ContentHash& hash,
                                                     const BlobManifest& manifest) = 0;
 
   /// Writes `reference` into a frame that is about to be sent to `destination`.

@@ -3,6 +3,7 @@
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
 #include "heap/condition.h"
+#include "process/accounting/memory_quota.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -248,6 +249,9 @@ void restore_process(Value pid, const OwnerId& owner, MessagePtr state) {
   process.flags.migration_phase = MigrationPhase::kPaused;
   process.flags.is_restored = true;
   process.flags.has_used_transport = true;
+  if (process.get_account().get_memory_pressure() > kHardPressure) {
+    request_memory_exit(runtime, process);
+  }
   runtime.publish_process(process, pid, RunClass::kWoken);
 }
 

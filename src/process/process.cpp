@@ -14,8 +14,7 @@ ProcessExtension& Process::get_extension() {
 void Process::add_watch(Value key, Watch watch) {
   if (!watches) watches = std::make_unique<WatchMap>();
   mark_if_collecting(watch.peer);
-  if (watches->emplace(key, watch).second && watch.kind != Watch::Kind::kWatcher)
-    ++own_watch_count_;
+  if (watches->emplace(key, watch).second) ++watch_count_;
 }
 
 void Process::accept_watch(const Signal& signal) {
@@ -27,7 +26,7 @@ void Process::accept_watch(const Signal& signal) {
 std::optional<Watch> Process::remove_watch(Value key) {
   if (!watches) return std::nullopt;
   const auto entry = watches->extract(key);
-  if (entry && entry.mapped().kind != Watch::Kind::kWatcher) --own_watch_count_;
+  if (entry) --watch_count_;
   return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
@@ -69,7 +68,7 @@ void Process::reset_state() {
   has_interrupt.store(false, std::memory_order_relaxed);
   flags = {};
   child_count = 0;
-  own_watch_count_.store(0, std::memory_order_relaxed);
+  watch_count_.store(0, std::memory_order_relaxed);
   charged_granules_.store(0, std::memory_order_relaxed);
 }
 

@@ -90,6 +90,7 @@ struct ProcessExtension {
   /// The process groups that it has joined. They migrate with it: see Runtime::rejoin_group.
   std::unique_ptr<std::map<std::string, MemoryCharge>> group_names;
   std::shared_ptr<void> attachment;
+  size_t attachment_bytes = 0;
   size_t namespace_bytes = 0;  ///< What the compiler keeps for its top level.
   std::shared_ptr<void> critical_section;
   /// The process's clock minus the node's. Deadlines in its frames stay valid after migration.
@@ -132,6 +133,9 @@ struct ProcessFlags {
 /// compare `pid`.
 class alignas(64) Process : public RunQueueNode, public TimerNode {
  public:
+  /// Roughly one end of a link or monitor, with what the router keeps if the other is remote.
+  static constexpr size_t kWatchBytes = 160;
+
   Value get_pid() const { return pid.load(std::memory_order_acquire); }
   Account& get_account() const { return owner->get_account(); }
 
@@ -195,10 +199,8 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   size_t get_memory_size() const {
     const ProcessExtension* extension = find_extension();
     return sizeof(Process) + fiber.get_memory_size() + mailbox.get_taken_bytes() +
-           own_watch_count_.load(std::memory_order_relaxed) * kWatchBytes +
-           (extension == nullptr
-                ? 0
-                : extension->namespace_bytes + (extension->attachment ? kTaskBytes : 0));
+           watch_count_.load(std::memory_order_relaxed) * kWatchBytes +
+           (extension == nullptr ? 0 : extension->namespace_bytes + extension->attachment_bytes);
   }
   Duration get_clock_offset() const {
     return find_extension() != nullptr ? find_extension()->clock_offset : Duration::zero();
@@ -239,15 +241,11 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
  private:
   /// Incoming messages are charged in whole units, so that most sends write no shared counter.
   static constexpr int64_t kChargeUnit = 1024;
-  /// Both ends of a monitor are charged to the process that made it.
-  static constexpr size_t kWatchBytes = 128;
-  /// Roughly what the node keeps for a task besides its first process.
-  static constexpr size_t kTaskBytes = 3072;
   static constexpr size_t kGranuleBytes = 128;
 
   std::atomic<ProcessExtension*> extension_ = nullptr;
   std::atomic<uint32_t> charged_granules_ = 0;
-  std::atomic<uint32_t> own_watch_count_ = 0;
+  std::atomic<uint32_t> watch_count_ = 0;
 };
 
 static_assert(sizeof(Process) <= 256, "an idle process must fit in 512 bytes with its heap");

@@ -1,6 +1,7 @@
 #include "process/process_exit.h"
 
 #include "heap/condition.h"
+#include "process/accounting/memory_quota.h"
 #include "process/messaging/signal_delivery.h"
 #include "process/process_info.h"
 #include "process/symbols.h"
@@ -146,6 +147,7 @@ void exit_process(Worker& worker, ExitKind kind, Value value) {
   worker.rooted_value = value;
   ExitNotifier(worker, kind).notify_all();
   worker.rooted_value = kFalse;
+  if (uncharged_shared_bytes > kMaxUnchargedSharedBytes) charge_shared_allocations(worker);
   if (process.flags.has_used_transport && runtime.transport != nullptr) {
     runtime.transport->handle_process_exit(process.get_pid());
   }

@@ -49,6 +49,7 @@ struct SpawnOptions {
   ExitCallback on_exit;
   /// Any C++ state for the process's builtins: see get_current_attachment. Not inherited.
   std::shared_ptr<void> attachment;
+  size_t attachment_bytes = 0;  ///< Charged to the process.
   /// See get_current_lineage. Zero derives it from the pid.
   uint64_t lineage = 0;
   /// For the REPL: a closure in the shared space, or #f. Unless the process returns, it does not
@@ -56,6 +57,8 @@ struct SpawnOptions {
   Value recovery_procedure = kFalse;
   /// See set_direct_delivery.
   bool accepts_direct_delivery = true;
+  /// The process exits with `memory-limit` instead of running.
+  bool is_refused = false;
 };
 
 enum class DeliveryStatus : uint8_t {

@@ -16,8 +16,12 @@ void apply_options(Runtime& runtime, Process& process, SpawnOptions& options) {
   }
   if (options.watch != nullptr) process.accept_watch(*options.watch);
   if (options.on_exit) process.get_extension().on_exit = std::move(options.on_exit);
-  if (options.attachment) process.get_extension().attachment = std::move(options.attachment);
-  if (process.get_account().get_memory_pressure() > kMaxRemoteSpawnPressure)
+  if (options.attachment) {
+    process.get_extension().attachment = std::move(options.attachment);
+    process.get_extension().attachment_bytes = options.attachment_bytes;
+    process.get_account().charge_memory(process.update_charged_bytes());
+  }
+  if (options.is_refused || process.get_account().get_memory_pressure() > kMaxRemoteSpawnPressure)
     request_memory_exit(runtime, process);
 }
 

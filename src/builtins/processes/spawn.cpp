@@ -121,8 +121,13 @@ Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
   check_daemon_placement(call.get_heap(), node, start);
   const OwnerId owner{.user = get_current_owner().get_id().user};
   if (!node.is_local()) return spawn_remotely(call, node, start, owner, nullptr);
+  const OwnerPtr local_owner = get_scheduler().intern_owner(owner);
+  if (const MemoryShare& share = local_owner->get_account().get_share();
+      share.get_pressure() > kMaxSpawnPressure) {
+    throw SchemeError(ErrorKind::kLimit, describe_memory_use(share));
+  }
   return get_scheduler().spawn_process(copy_to_message(call.get_heap(), start, kSpawnOptions),
-                                       {.owner = get_scheduler().intern_owner(owner)});
+                                       {.owner = local_owner});
 }
 
 Value get_own_pid(CallContext& call) { return get_process(call).get_pid(); }

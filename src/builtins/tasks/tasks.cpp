@@ -10,6 +10,7 @@
 #include "objects/bound_object.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/memory_review.h"
+#include "process/accounting/result_backlog.h"
 #include "process/migration.h"
 #include "value/identity.h"
 
@@ -228,6 +229,9 @@ AttemptRequest& get_current_attempt() {
 }
 
 Value get_task_procedure(CallContext& call) {
+  if (wait_for_result_backlog(get_process(call).get_account().get_share(), get_current_pid())) {
+    return call.suspend();
+  }
   const Value start = decode_value(call.get_heap(), get_current_attempt().batch->procedure);
   if (!start.is_pair()) throw_type_error("a task's procedure and parameters", start);
   call.set_dynamic(DynamicRegister::kParameters, get_cdr(start));

@@ -32,6 +32,8 @@ void Migration::handle_frame(NodeId source, ByteView payload) {
 void Migration::handle_state(NodeId source, ByteReader& reader) {
   PreparedState prepared{source};
   prepared.snapshot.dependencies = signal_host_.decode_dependencies(source, reader.read_bytes());
+  if (prepared.snapshot.dependencies.is_refused)
+    throw DecodeError("a migrating process does not fit in --max-memory");
   prepared.state = MigrationState::read(reader);
   prepared.snapshot.bytes = reader.get_remaining();
   const Location location{prepared.state.pid, {self_, prepared.state.version}};

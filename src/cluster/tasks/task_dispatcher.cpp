@@ -13,6 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// The executor holds a whole frame before it can refuse any of its tasks.
+constexpr size_t kMaxBatchSize = 4 << 20;
 // A task that crashes its node must not take the whole cluster down.
 constexpr uint8_t kMaxLossCount = 8;
 constexpr Duration kMinStragglerAge = 30ms;
@@ -164,6 +166,7 @@ void TaskDispatcher::send_attempts(NodeId node, std::vector<AttemptId>& queue) {
     transfer.write_payload(writer, node, task.argument);
     task.is_claimed = is_permitted;
     attempt->is_sent = true;
+    if (frame.size() > kMaxBatchSize) send_frame();
     return true;
   });
   send_frame();

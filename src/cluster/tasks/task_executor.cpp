@@ -80,14 +80,15 @@ bool TaskExecutor::is_misplaced(const AttemptRequest& request) const {
 }
 
 void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payload result,
-                                    bool has_survivors) {
+                                    bool has_survivors, std::shared_ptr<void> charge) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end() || !entry->second.batch) return;
   Attempt& attempt = entry->second;
   const bool is_batch_done = --std::exchange(attempt.batch, nullptr)->running_count == 0;
   datasets_.record_task(attempt.dataset_name, services_.endpoint.get_now() - attempt.start_time);
   const bool awaits_decision = !attempt.is_permitted && (has_survivors || attempt.has_dependents);
-  unsent_results_[id.task.node].push_back({id, kind, awaits_decision, std::move(result)});
+  unsent_results_[id.task.node].push_back(
+      {id, kind, awaits_decision, std::move(result), std::move(charge)});
   if (is_batch_done || kind != ResultKind::kReturned) {
     flush_results(id.task.node);
   } else {
@@ -173,15 +174,20 @@ void TaskExecutor::handle_flush() {
     writer.write_fixed(DispatcherFrame::kResults);
     writer.write_byte(host_.get_load());
     std::vector<Result>& results = unsent_results_[caller];
+    std::vector<std::shared_ptr<void>> charges;
     const size_t sent_count = std::erase_if(results, [&](const Result& result) {
       if (!services_.transfer.prepare_dependencies(caller, result.value.dependencies)) return false;
       write_attempt_id(writer, result.id);
       writer.write_fixed(result.kind);
       writer.write_byte(result.has_survivors);
       services_.transfer.write_payload(writer, caller, result.value);
+      if (result.charge) charges.push_back(result.charge);
       return true;
     });
     if (sent_count > 0) services_.endpoint.send_frame(caller, ServiceId::kTaskDispatcher, frame);
+    for (auto& charge : charges) {
+      services_.endpoint.retain_until_acknowledged(caller, std::move(charge));
+    }
     if (results.empty()) unsent_results_.erase(caller);
   }
 }

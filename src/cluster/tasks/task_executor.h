@@ -60,7 +60,9 @@ class TaskExecutor final : public Service {
                TaskHost& host);
 
   /// The attempt's first process has exited. `has_survivors` is whether it has others here.
-  void complete_attempt(const AttemptId& id, ResultKind kind, Payload result, bool has_survivors);
+  /// `charge` is kept until the caller has the result.
+  void complete_attempt(const AttemptId& id, ResultKind kind, Payload result, bool has_survivors,
+                        std::shared_ptr<void> charge = nullptr);
   /// Call when an attempt that is not yet permitted starts a task or a remote process here, or
   /// when one of its processes arrives here.
   void join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes);
@@ -92,6 +94,7 @@ class TaskExecutor final : public Service {
     ResultKind kind;
     bool has_survivors;
     Payload value;
+    std::shared_ptr<void> charge;
   };
 
   void handle_run(NodeId caller, ByteReader& reader);

@@ -12,6 +12,7 @@ constexpr uint32_t kMaxIdleSweepCount = 120;
 constexpr uint32_t kMaxIdleSweepCountIfPinned = 3;
 /// Peers that have pins here are probed in rounds, so that their failure ends the epoch.
 constexpr uint64_t kSweepsPerProbe = 15;
+constexpr Duration kReclaimDelay = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -72,9 +73,12 @@ Dependencies Transfer::read_dependencies(ByteReader& reader, NodeId source) {
     dependencies.references.push_back(store_.read_reference(reader, source));
   }
   for (size_t count = reader.read_count(); count > 0; --count) {
-    dependencies.blobs.push_back(store_.find_blob(reader.read_fixed<ContentHash>()));
-    if (!dependencies.blobs.back()) throw DecodeError("a payload needs an undefined blob");
+    const auto hash = reader.read_fixed<ContentHash>();
+    if (dependencies.blobs.emplace_back(store_.find_blob(hash))) continue;
+    if (!receiver_.is_refused(hash)) throw DecodeError("a payload needs an undefined blob");
+    dependencies.is_refused = true;
   }
+  if (dependencies.is_refused) dependencies.blobs.clear();
   return dependencies;
 }
 
@@ -152,10 +156,26 @@ void Transfer::handle_frame(NodeId source, ByteView frame) {
     case TransferFrameKind::kMissing:
       receiver_.handle_missing(source, reader);
       break;
+    case TransferFrameKind::kReclaim:
+      handle_reclaim(source);
+      break;
     default:
       throw DecodeError("unknown transfer frame kind");
   }
   update_watched_peers();
+}
+
+// Every holder of a frame prepares it again when it is told that the peer is ready, which shows the
+// blobs that are needed. Releasing those would be safe, but could keep the frame from ever leaving.
+void Transfer::handle_reclaim(NodeId peer) {
+  if (!reclaiming_peers_.insert(peer).second) return;
+  sender_.mark_unneeded(peer);
+  answered_peers_.insert(peer);
+  endpoint_.request_flush(ServiceId::kTransfer);
+  endpoint_.start_timer(kReclaimDelay, [this, peer] {
+    reclaiming_peers_.erase(peer);
+    sender_.release_unneeded(peer);
+  });
 }
 
 void Transfer::handle_flush() {
@@ -191,6 +211,7 @@ void Transfer::schedule_sweep() {
     // Nodes that start together get different phases.
     const uint64_t sweep = ++sweep_count_ + mix_bits(endpoint_.get_node_id());
     if (sweep % kSweepsPerProbe == 0) receiver_.probe_senders(sweep / kSweepsPerProbe);
+    receiver_.request_releases();
     if (get_entry_count() != 0) schedule_sweep();
   });
 }

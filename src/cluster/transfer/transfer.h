@@ -22,6 +22,9 @@ class Membership;
 /// A small blob is sent just ahead of the first frame that needs it, at no cost in latency. A large
 /// one is fetched by the destination in verified chunks on the bulk lane, while the frame waits at
 /// the sender. The destination pins each blob until the sender releases it or the epoch ends.
+///
+/// A destination that is short of memory delays a download and asks for releases. If it refuses a
+/// blob, the frames that need it still arrive, with Dependencies::is_refused.
 class Transfer final : public Service, private TransferHost {
  public:
   /// Registers itself with `endpoint`. The arguments must outlive it.
@@ -80,6 +83,7 @@ class Transfer final : public Service, private TransferHost {
   void update_watched_peers();
   void schedule_sweep();
   void release_idle_blobs();
+  void handle_reclaim(NodeId peer);
 
   Endpoint& endpoint_;
   const Membership& membership_;
@@ -90,6 +94,7 @@ class Transfer final : public Service, private TransferHost {
   std::vector<std::function<void(NodeId)>> ready_listeners_;
   std::set<NodeId> answered_peers_;  ///< Since the last flush.
   std::set<NodeId> watched_peers_;
+  std::set<NodeId> reclaiming_peers_;
   /// What the frames that this node has sent to itself refer to, by serial number.
   std::map<uint64_t, Dependencies> loopback_dependencies_;
   uint64_t last_loopback_serial_ = 0;

@@ -28,11 +28,12 @@ class TransferHost {
 /// The first byte of each frame of the transfer protocol.
 enum class TransferFrameKind : uint8_t {
   kDefine,   ///< Manifest, references, whether to answer, and for a body its source and rank.
-  kSettled,  ///< Hash. The answer to kDefine: the blob is pinned, or it was malformed.
+  kSettled,  ///< Hash. The answer to kDefine: the blob is pinned, malformed or refused.
   kRelease,  ///< Hashes that the sender will define again before it next uses them.
   kFetch,    ///< Hash, the requester's tree position, and a range of chunk indexes.
   kChunk,    ///< Hash, chunk index, bytes.
   kMissing,  ///< Hash. The answer to a kFetch that will not be served.
+  kReclaim,  ///< Asks for a kRelease of every blob that no held frame needs.
 };
 
 /// Returns a frame that holds `kind` and `hash`, to which further fields may be appended.

@@ -5,6 +5,14 @@
 #include "base/log.h"
 
 namespace alate {
+namespace {
+
+constexpr Duration kAdmissionRetryInterval = std::chrono::milliseconds(25);
+constexpr uint64_t kMinReclaimedSize = 1 << 20;
+/// Roughly what a node keeps for an empty blob.
+constexpr uint64_t kPinOverheadSize = 1024;
+
+}  // namespace
 
 void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
   Download definition{.manifest = BlobManifest::read(reader), .position = {.origin = peer}};
@@ -21,37 +29,56 @@ void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
 
   const ContentHash hash = definition.manifest.compute_hash();
   if (const BlobPtr blob = store_.find_blob(hash)) {
-    settle_blob(peer, hash, blob, needs_answer);
+    pin_blob(peer, hash, blob, definition.manifest.get_size());
+    if (needs_answer) {
+      host_.send_ordered_frame(peer, make_transfer_frame(TransferFrameKind::kSettled, hash));
+    }
     return;
   }
+  definition.start_time = host_.get_time();
   const auto entry = downloads_.try_emplace(hash, std::move(definition)).first;
   entry->second.senders[peer] = needs_answer;
   if (entry->second.manifest.body_size > 0) body_hashes_.insert(hash);
   advance_downloads({hash});
 }
 
-void TransferReceiver::settle_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob,
-                                   bool needs_answer) {
-  if (blob && is_enabled(Safeguard::kBlobPin)) {
-    Pin& pin = pins_[hash];
-    pin.blob = blob;
-    pin.senders.insert(sender);
+void TransferReceiver::pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob,
+                                uint64_t size) {
+  if (!is_enabled(Safeguard::kBlobPin)) return;
+  Pin& pin = pins_[hash];
+  pin.blob = blob;
+  if (!blob) refused_hashes_.insert(hash);
+  pin.size = size + kPinOverheadSize;
+  if (pin.senders.insert(sender).second) pinned_sizes_[sender] += pin.size;
+  if (pinned_sizes_[sender] > kMinReclaimedSize) request_releases();
+}
+
+void TransferReceiver::request_releases() {
+  if (host_.get_time() < next_reclaim_time_) return;
+  next_reclaim_time_ = host_.get_time() + kAdmissionRetryInterval;
+  std::set<NodeId> senders = std::exchange(waiting_senders_, {});
+  std::erase_if(refused_hashes_, [this](const ContentHash& hash) { return !is_refused(hash); });
+  for (const ContentHash& hash : refused_hashes_) {
+    senders.insert(pins_[hash].senders.begin(), pins_[hash].senders.end());
   }
-  if (needs_answer) {
-    host_.send_ordered_frame(sender, make_transfer_frame(TransferFrameKind::kSettled, hash));
+  for (const auto& [sender, size] : pinned_sizes_) {
+    if (size > kMinReclaimedSize && size > store_.get_pin_limit(sender)) senders.insert(sender);
   }
+  const Bytes frame(1, static_cast<char>(TransferFrameKind::kReclaim));
+  for (const NodeId sender : senders) host_.send_ordered_frame(sender, frame);
 }
 
 void TransferReceiver::handle_release(NodeId peer, ByteReader& reader) {
   while (!reader.is_at_end()) {
     const auto pin = pins_.find(reader.read_fixed<ContentHash>());
-    if (pin == pins_.end()) continue;
-    pin->second.senders.erase(peer);
+    if (pin == pins_.end() || pin->second.senders.erase(peer) == 0) continue;
+    if ((pinned_sizes_[peer] -= pin->second.size) == 0) pinned_sizes_.erase(peer);
     if (pin->second.senders.empty()) pins_.erase(pin);
   }
 }
 
 void TransferReceiver::request_chunks(const ContentHash& hash, Download& download) {
+  if (!download.assembler) return;
   const size_t end_index = std::min(download.manifest.chunk_hashes.size(),
                                     download.received_chunk_count + kWindowChunkCount);
   if (end_index == download.requested_chunk_count ||
@@ -114,27 +141,56 @@ bool TransferReceiver::resolve_dependencies(const ContentHash& hash, Download& d
   return awaited_download == nullptr;
 }
 
+BlobStore::Admission TransferReceiver::admit_download(const ContentHash& hash, Download& download) {
+  using enum BlobStore::Admission;
+  const auto is_missing = [this](const ContentHash& dependency) {
+    return is_refused(dependency) && !downloads_.contains(dependency) &&
+           !store_.find_blob(dependency);
+  };
+  if (!refused_hashes_.empty() &&
+      std::ranges::any_of(download.manifest.dependency_hashes, is_missing))
+    return kRefuse;
+  if (download.assembler) return kAccept;
+  const NodeId sender = download.senders.begin()->first;
+  const auto admission =
+      store_.admit_blob(sender, download.manifest, host_.get_time() - download.start_time);
+  if (admission == kAccept) download.assembler = store_.begin_blob(sender, hash, download.manifest);
+  if (admission == kWait) {
+    waiting_senders_.insert(sender);
+    request_releases();
+    host_.request_timeout(host_.get_time() + kAdmissionRetryInterval);
+  }
+  return admission;
+}
+
+BlobPtr TransferReceiver::assemble_blob(const ContentHash& hash, Download& download) {
+  request_chunks(hash, download);
+  if (!resolve_dependencies(hash, download) ||
+      download.received_chunk_count < download.manifest.chunk_hashes.size()) {
+    return nullptr;
+  }
+  download.is_completing = true;
+  BlobPtr blob = download.assembler->advance_completion(download.dependencies);
+  if (!blob) host_.request_timeout(host_.get_time() + std::chrono::microseconds(1));
+  return blob;
+}
+
 bool TransferReceiver::advance_download(const ContentHash& hash, Download& download) {
-  BlobPtr blob;
   try {
-    if (!download.assembler) download.assembler = store_.begin_blob(hash, download.manifest);
-    request_chunks(hash, download);
-    if (!resolve_dependencies(hash, download) ||
-        download.received_chunk_count < download.manifest.chunk_hashes.size()) {
-      return false;
-    }
-    download.is_completing = true;
-    blob = download.assembler->advance_completion(download.dependencies);
-    if (!blob) {
-      host_.request_timeout(host_.get_time() + std::chrono::microseconds(1));
-      return false;
+    const BlobStore::Admission admission = admit_download(hash, download);
+    const BlobPtr blob =
+        admission == BlobStore::Admission::kAccept ? assemble_blob(hash, download) : nullptr;
+    if (!blob && admission != BlobStore::Admission::kRefuse) return false;
+    for (const auto& sender : download.senders) {
+      pin_blob(sender.first, hash, blob, download.manifest.get_size());
     }
   } catch (const DecodeError& error) {
     // The senders learn of it when a frame that needs the blob is rejected.
     log_warning("blob_rejected", {{"hash", format_hex(hash)}, {"cause", error.what()}});
   }
   for (const auto& [sender, needs_answer] : download.senders) {
-    settle_blob(sender, hash, blob, needs_answer);
+    if (!needs_answer) continue;
+    host_.send_ordered_frame(sender, make_transfer_frame(TransferFrameKind::kSettled, hash));
   }
   return true;
 }
@@ -182,9 +238,10 @@ bool TransferReceiver::advance_upload(const UploadKey& key, Upload& upload) {
   if (const auto entry = downloads_.find(key.first); entry != downloads_.end()) {
     const Download& download = entry->second;
     if (download.is_completing) return false;
-    if (download.received_chunk_count == download.manifest.chunk_hashes.size() ||
-        (download.position.origin == upload.requester_position.origin &&
-         download.position.rank < upload.requester_position.rank)) {
+    if (download.assembler &&
+        (download.received_chunk_count == download.manifest.chunk_hashes.size() ||
+         (download.position.origin == upload.requester_position.origin &&
+          download.position.rank < upload.requester_position.rank))) {
       send_chunks(*download.assembler, download.received_chunk_count);
       return upload.next_chunk_index >= upload.end_chunk_index;
     }
@@ -203,6 +260,8 @@ void TransferReceiver::advance_uploads() {
 }
 
 void TransferReceiver::handle_epoch_end(NodeId peer) {
+  pinned_sizes_.erase(peer);
+  waiting_senders_.erase(peer);
   if (is_enabled(Safeguard::kBlobPinExpiry)) {
     for (auto& [hash, pin] : pins_) pin.senders.erase(peer);
   }
@@ -233,13 +292,8 @@ void TransferReceiver::add_awaited_peers(std::set<NodeId>& peers) const {
 void TransferReceiver::probe_senders(uint64_t round) {
   constexpr uint64_t kSmallPinnedSize = 1 << 20;
   constexpr uint64_t kRoundsPerSmallProbe = 20;
-  boost::unordered_flat_map<NodeId, uint64_t> pinned_sizes;
-  for (const auto& [hash, pin] : pins_) {
-    const uint64_t size = pin.blob->get_manifest().get_size();
-    for (const NodeId sender : pin.senders) pinned_sizes[sender] += size;
-  }
   const Bytes empty_release(1, static_cast<char>(TransferFrameKind::kRelease));
-  for (const auto& [sender, size] : pinned_sizes) {
+  for (const auto& [sender, size] : pinned_sizes_) {
     if (size >= kSmallPinnedSize || (mix_bits(sender) + round) % kRoundsPerSmallProbe == 0)
       host_.send_ordered_frame(sender, empty_release);
   }

@@ -37,8 +37,15 @@ class TransferReceiver {
   /// Sends an empty frame to each peer that has pinned 1 MiB here, and to any other peer with a pin
   /// in one of 20 consecutive rounds.
   void probe_senders(uint64_t round);
+  /// Sends kReclaim to each peer that has too much pinned here, or a blob that waits or is refused.
+  void request_releases();
 
   bool is_pinned(const ContentHash& hash) const { return pins_.contains(hash); }
+  /// Whether there was no memory for the blob, and its sender has not released it since.
+  bool is_refused(const ContentHash& hash) const {
+    const auto pin = pins_.find(hash);
+    return pin != pins_.end() && !pin->second.blob;
+  }
   /// The number of pinned blobs, downloads and uploads.
   size_t get_entry_count() const { return pins_.size() + downloads_.size() + uploads_.size(); }
 
@@ -59,6 +66,7 @@ class TransferReceiver {
     NodeId source = kNoNode;
     size_t received_chunk_count = 0;
     size_t requested_chunk_count = 0;
+    Instant start_time;
     bool is_completing = false;
   };
   struct Upload {
@@ -68,16 +76,21 @@ class TransferReceiver {
     Instant deadline;  ///< Applies while the blob is unknown.
   };
   struct Pin {
-    BlobPtr blob;
+    BlobPtr blob;  ///< Null if it was refused.
+    uint64_t size = 0;
     boost::container::flat_set<NodeId> senders;
   };
   using UploadKey = std::pair<ContentHash, NodeId>;
 
-  void settle_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob, bool needs_answer);
+  void pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob, uint64_t size);
+  /// Calls BlobStore::begin_blob if the result is kAccept.
+  BlobStore::Admission admit_download(const ContentHash& hash, Download& download);
   void request_chunks(const ContentHash& hash, Download& download);
   void fetch_from_sender(const ContentHash& hash, Download& download);
   /// Returns false if a dependency is still downloading. Throws DecodeError if one is unknown.
   bool resolve_dependencies(const ContentHash& hash, Download& download);
+  /// Returns null until the blob is complete. Throws DecodeError.
+  BlobPtr assemble_blob(const ContentHash& hash, Download& download);
   /// Returns whether the download has ended, and its senders have been answered.
   bool advance_download(const ContentHash& hash, Download& download);
   /// Advances the downloads of `hashes`, and those that wait for any that ends.
@@ -92,6 +105,10 @@ class TransferReceiver {
   std::set<ContentHash> body_hashes_;  ///< Of the downloads that have chunks, which are few.
   std::map<UploadKey, Upload> uploads_;
   boost::unordered_flat_map<ContentHash, Pin, ContentHashHasher> pins_;
+  std::map<NodeId, uint64_t> pinned_sizes_;
+  std::set<NodeId> waiting_senders_;  ///< Since the last request_releases.
+  std::set<ContentHash> refused_hashes_;
+  Instant next_reclaim_time_;
 };
 
 }  // namespace alate

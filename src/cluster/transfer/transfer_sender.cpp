@@ -10,7 +10,9 @@ TransferSender::Recipient* TransferSender::find_recipient(NodeId peer, const Con
   if (distribution == distributions_.end()) return nullptr;
   distribution->second.idle_sweep_count = 0;
   const auto recipient = distribution->second.recipients.find(peer);
-  return recipient == distribution->second.recipients.end() ? nullptr : &recipient->second;
+  if (recipient == distribution->second.recipients.end()) return nullptr;
+  recipient->second.is_needed = true;
+  return &recipient->second;
 }
 
 bool TransferSender::prepare_blob(NodeId peer, const BlobPtr& blob) {
@@ -102,6 +104,30 @@ void TransferSender::handle_epoch_end(NodeId peer) {
   pending_counts_.erase(peer);
   for (auto& [hash, distribution] : distributions_) distribution.recipients.erase(peer);
   erase_if(distributions_, [](const auto& entry) { return entry.second.recipients.empty(); });
+}
+
+void TransferSender::mark_unneeded(NodeId peer) {
+  for (auto& [hash, distribution] : distributions_) {
+    const auto recipient = distribution.recipients.find(peer);
+    if (recipient != distribution.recipients.end()) recipient->second.is_needed = false;
+  }
+}
+
+void TransferSender::release_unneeded(NodeId peer) {
+  Bytes frame;
+  ByteWriter writer(frame);
+  writer.write_fixed(TransferFrameKind::kRelease);
+  erase_if(distributions_, [&](auto& entry) {
+    auto& recipients = entry.second.recipients;
+    const auto recipient = recipients.find(peer);
+    if (recipient == recipients.end() || recipient->second.is_needed ||
+        recipient->second.pending_blob)
+      return false;
+    writer.write_fixed(entry.first);
+    recipients.erase(recipient);
+    return recipients.empty();
+  });
+  if (frame.size() > 1) host_.send_ordered_frame(peer, frame);
 }
 
 void TransferSender::release_blobs(

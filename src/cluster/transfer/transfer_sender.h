@@ -30,6 +30,9 @@ class TransferSender {
   /// Releases the blobs for which `should_release(hash, n)` holds, where n is the number of calls
   /// of this method since the blob was last prepared.
   void release_blobs(const std::function<bool(const ContentHash&, uint32_t)>& should_release);
+  /// release_unneeded releases the blobs at `peer` that were not prepared since mark_unneeded.
+  void mark_unneeded(NodeId peer);
+  void release_unneeded(NodeId peer);
   /// Adds the peers from which an answer is due.
   void add_awaited_peers(std::set<NodeId>& peers) const;
   size_t get_blob_count() const { return distributions_.size(); }
@@ -38,6 +41,7 @@ class TransferSender {
   struct Recipient {
     BlobPtr pending_blob;  ///< Set until the recipient answers.
     uint32_t child_count = 0;
+    bool is_needed = true;
     uint64_t rank = 0;
   };
   struct Distribution {

@@ -221,8 +221,27 @@ void SignalComponent::handle_process_exit(Value pid) {
   exit_listener_(id);
 }
 
+bool SignalComponent::limit_sender(const RoutedSignal& message, const Dependencies& dependencies) {
+  // A sender that waits is stopped before it can leave a gap. A plain message that is refused fails
+  // to decode, which ends the epoch and so reports the loss.
+  const bool is_dropped = dependencies.is_refused && message.kind != SignalKind::kMessage;
+  const std::optional<SignalKind> kind =
+      is_dropped ? SignalKind::kStopFlood
+                 : node_.get_component<TransferComponent>().get_admission().take_flow_signal(
+                       message.sender.node);
+  if (kind) {
+    send_signal(
+        {.kind = *kind, .sender = make_pid(message.target), .target = make_pid(message.sender)},
+        kFalse);
+  }
+  return !is_dropped;
+}
+
 bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
                                      const Dependencies& dependencies) {
+  if (!dependencies.is_empty() && signal.kind <= SignalKind::kCall &&
+      !limit_sender(signal, dependencies))
+    return true;
   MessagePtr message;
   if (signal.kind <= SignalKind::kCall && dependencies.is_empty()) {
     message = wrap_encoded_value(bytes);
@@ -250,15 +269,19 @@ void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,
   SpawnOptions options{.owner = intern_owner(reader.read_bytes()),
                        .pid = watch.target,
                        .watch = starts_watch(signal.kind) ? &watch : nullptr,
-                       .accepts_direct_delivery = accepts_direct_delivery};
+                       .accepts_direct_delivery = accepts_direct_delivery,
+                       .is_refused = dependencies.is_refused};
   if (options.owner->get_id().is_task()) {
     options.lineage = reader.read_fixed<uint64_t>();
     get_task_component().add_remote_process(options.owner, signal.sender);
   }
   // A link or monitor reports a refusal, so its parent is stopped only if it carries on regardless.
-  const bool is_flood = options.owner->get_account().get_memory_pressure() >
-                        (options.watch != nullptr ? kHardPressure : kMaxRemoteSpawnPressure);
-  scheduler_.spawn_process(decode_to_message(reader.get_remaining(), dependencies),
+  const bool is_flood = (options.is_refused && options.watch == nullptr) ||
+                        options.owner->get_account().get_memory_pressure() >
+                            (options.watch != nullptr ? kHardPressure : kMaxRemoteSpawnPressure);
+  scheduler_.spawn_process(dependencies.is_refused
+                               ? make_message(kFalse)
+                               : decode_to_message(reader.get_remaining(), dependencies),
                            std::move(options));
   if (is_flood) {
     send_signal({.kind = SignalKind::kStopFlood, .sender = watch.target, .target = watch.sender},

@@ -55,6 +55,8 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   SendStatus encode_and_send(const Signal& signal, Value payload);
   SendStatus send_encoded_signal(const Signal& signal, ByteView bytes,
                                  const Dependencies& dependencies);
+  /// Applies BlobAdmission to the sender of `message`, and returns whether to deliver it.
+  bool limit_sender(const RoutedSignal& message, const Dependencies& dependencies);
   OwnerPtr intern_owner(ByteView encoded_owner);
 
   Node& node_;

@@ -10,6 +10,7 @@
 #include "node/components/transfer_component.h"
 #include "objects/console_port.h"
 #include "process/accounting/memory_quota.h"
+#include "process/accounting/result_backlog.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
 
@@ -19,6 +20,10 @@ namespace {
 /// Roughly what the process, ProcessGroups and the directory keep for a group's first member.
 constexpr size_t kMembershipBytes = 1024;
 constexpr size_t kGroupNameCopyCount = 4;
+/// Roughly what the node keeps for a task besides its first process and its argument.
+constexpr size_t kAttemptBytes = 3072;
+/// About what the task was charged while it ran.
+constexpr size_t kMaxUnchargedResultBytes = 6 << 10;
 
 AttemptId get_attempt_id(const OwnerId& owner) { return {owner.task, owner.attempt}; }
 
@@ -202,6 +207,7 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   options.on_exit = [this, owner](ExitKind kind, Value value) {
     handle_attempt_exit(*owner, kind, value);
   };
+  options.attachment_bytes = kAttemptBytes + request.argument.bytes.size();
   options.attachment = std::make_shared<AttemptRequest>(std::move(request));
   scheduler_.spawn_process(make_message(kEntryPoint), std::move(options));
   return std::make_unique<OwnedProcesses>(std::move(owner));
@@ -209,10 +215,16 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
 
 void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value value) {
   auto [result_kind, result] = encode_result(Worker::get_current().get_heap(), kind, value);
+  std::shared_ptr<void> charge;
+  if (const size_t size = compute_payload_size(result); size > kMaxUnchargedResultBytes) {
+    charge = add_to_result_backlog(get_runtime(), owner.get_account().get_share(), size);
+    // Tasks that are already running are held back by a review, if many finish at once.
+    uncharged_shared_bytes += result.bytes.size();
+  }
   const NodeLock lock;
   if (kind == ExitKind::kMemoryLimit) memory_limit_result_ = result;
   executor_.complete_attempt(get_attempt_id(owner.get_id()), result_kind, std::move(result),
-                             owner.get_process_count() > 1);
+                             owner.get_process_count() > 1, std::move(charge));
 }
 
 void TaskComponent::kill_untracked_attempt(const AttemptId& id) {

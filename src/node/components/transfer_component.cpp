@@ -1,6 +1,5 @@
 #include "node/components/transfer_component.h"
 
-#include "codec/wire/blob_assembly.h"
 #include "codec/wire/node_blob.h"
 #include "node/node.h"
 #include "node/proxy/reference_component.h"
@@ -9,6 +8,7 @@ namespace alate {
 
 TransferComponent::TransferComponent(Node& node)
     : references_(node.get_component<ReferenceComponent>().get_service()),
+      admission_(node),
       transfer_(node.get_endpoint(), node.get_membership(), *this) {}
 
 BlobPtr TransferComponent::find_blob(const ContentHash& hash) {
@@ -19,9 +19,9 @@ bool TransferComponent::contains_blob(const ContentHash& hash) {
   return NodeBlob::is_published(hash);
 }
 
-std::unique_ptr<BlobAssembler> TransferComponent::begin_blob(const ContentHash& hash,
+std::unique_ptr<BlobAssembler> TransferComponent::begin_blob(NodeId sender, const ContentHash& hash,
                                                              const BlobManifest& manifest) {
-  return make_blob_assembler(hash, manifest);
+  return admission_.begin_blob(sender, hash, manifest);
 }
 
 void TransferComponent::write_reference(ByteWriter& writer, NodeId destination,

@@ -2,6 +2,7 @@
 
 #include "base/blob_store.h"
 #include "cluster/transfer/transfer.h"
+#include "node/components/blob_admission.h"
 
 namespace alate {
 
@@ -15,17 +16,23 @@ class TransferComponent final : private BlobStore {
   explicit TransferComponent(Node& node);
 
   Transfer& get_transfer() { return transfer_; }
+  BlobAdmission& get_admission() { return admission_; }
 
  private:
   BlobPtr find_blob(const ContentHash& hash) override;
   bool contains_blob(const ContentHash& hash) override;
-  std::unique_ptr<BlobAssembler> begin_blob(const ContentHash& hash,
+  Admission admit_blob(NodeId sender, const BlobManifest& manifest, Duration wait_time) override {
+    return admission_.admit_blob(sender, manifest, wait_time);
+  }
+  uint64_t get_pin_limit(NodeId sender) override { return admission_.get_pin_limit(sender); }
+  std::unique_ptr<BlobAssembler> begin_blob(NodeId sender, const ContentHash& hash,
                                             const BlobManifest& manifest) override;
   void write_reference(ByteWriter& writer, NodeId destination,
                        const BoundReference& reference) override;
   BoundReference read_reference(ByteReader& reader, NodeId source) override;
 
   ReferenceService& references_;
+  BlobAdmission admission_;
   Transfer transfer_;
 };
 

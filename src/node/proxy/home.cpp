@@ -16,10 +16,10 @@ using Results = std::vector<OperationResult>;
 /// Throws a limit error if the payer of `object` is nearly full. The writer is on another node and
 /// may be another client, so it is refused before any process of the payer would be.
 void check_growth(const BoundObject& object) {
-  constexpr double kMaxPressure = 0.7;
+  constexpr double kMaxPressure = 0.5;
   const MemorySharePtr share = get_runtime().owners.find_share(object.get_payer());
   if (share && share->get_pressure() > kMaxPressure &&
-      share->get_retained_bytes() > share->get_limit() / 8) {
+      share->get_retained_bytes() > share->get_limit() / 4) {
     throw SchemeError(ErrorKind::kLimit,
                       "the owner of " + object.get_subject() +
                           " has nearly filled its share of --max-memory at the home node");

@@ -7,6 +7,7 @@
 #include "node/proxy/proxy_component.h"
 #include "objects/console_port.h"
 #include "objects/shared_cell.h"
+#include "process/accounting/memory_charge.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -118,6 +119,9 @@ Value write_to_port(CallContext& call, BoundObject& port, ByteView bytes) {
   const int64_t ordinal = count.is_fixnum() ? count.get_fixnum() : 0;
   const auto writer = static_cast<int64_t>(get_current_lineage());
   const auto start = [&](RequestToken token) {
+    constexpr size_t kCopyCount = 4;  // In the relay, the request and the channel.
+    set_request_state(std::make_shared<MemoryCharge>(get_current_owner().get_account(),
+                                                     kCopyCount * bytes.size()));
     const NodeLock lock;
     get_node().get_component<ProxyComponent>().get_console_relay().write_text(
         {port.get_reference(), Bytes(bytes), writer, ordinal}, [token] { token.complete(); });

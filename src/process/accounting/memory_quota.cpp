@@ -32,26 +32,42 @@ void reclaim_memory(Machine* machine) {
   machine->collect(CollectionKind::kMajor);
   if (!is_over_target()) return;
 
-  if (process.is_root() && !process.flags.has_memory_warning) {
+  // Each of many roots would otherwise keep its memory until its handler has had a turn.
+  const MemoryShare& share = process.get_account().get_share();
+  const bool may_handle =
+      share.get_used_bytes() < process.get_charged_bytes() + kHardPressure * share.get_limit() ||
+      !process.owner->get_id().is_task();
+  if (may_handle && process.is_root() && !process.flags.has_memory_warning) {
     process.flags.has_memory_warning = true;
     process.find_extension()->max_handler_bytes =
         process.get_charged_bytes() + process.get_account().get_memory_limit() / 4;
   }
-  if (is_within_handler_limit(process)) {
+  if (may_handle && is_within_handler_limit(process)) {
     process.flags.needs_collection = true;
-    worker.inject_error(ErrorKind::kLimit, describe_memory_use(process.get_account().get_share()));
+    worker.inject_error(ErrorKind::kLimit, describe_memory_use(share));
   } else {
     const std::lock_guard guard(process.lock);
     request_memory_exit(worker.get_runtime(), process);
   }
 }
 
+void reclaim_largest_processes(Runtime& runtime, MemoryShare& share) {
+  const Instant start = Clock::now();
+  Instant due = share.next_memory_scan;
+  if (start < due || !share.next_memory_scan.compare_exchange_strong(due, Instant::max())) return;
+  for (const Value pid : select_largest_processes(runtime, share)) {
+    get_scheduler().run_on_process(pid, reclaim_memory);
+  }
+  share.next_memory_scan = start + kScanInterval + 10 * (Clock::now() - start);
+}
+
 }  // namespace
 
 std::string describe_memory_use(const MemoryShare& share) {
-  std::string text =
-      fmt::format("this client uses {} bytes, and its share of --max-memory is {} bytes",
-                  share.get_used_bytes(), share.get_limit());
+  std::string text = fmt::format(
+      "{} bytes are in use, and the share of --max-memory for {} is {} bytes",
+      share.get_used_bytes(), share.is_of_client() ? "this client" : "this user's jobs and daemons",
+      share.get_limit());
   if (share.get_retained_bytes() > share.get_used_bytes() / 8) {
     text +=
         fmt::format("; {} bytes are frozen or sent values, symbols, code, cells, ports or tasks",
@@ -115,28 +131,23 @@ void request_memory_exit(Runtime& runtime, Process& process) {
                        make_message(get_process_symbols().memory_limit));
 }
 
-void enforce_memory_quota(Worker& worker) {
+bool enforce_memory_quota(Worker& worker) {
   Process& process = worker.get_process();
   MemoryShare& share = process.get_account().get_share();
-  if (share.get_retained_bytes() > share.get_limit() / 8) {
-    start_memory_review(worker.get_runtime(), share);
-    return worker.get_meter().flush_memory();
-  }
   const bool is_dominant = process.get_charged_bytes() > share.get_used_bytes() / 2;
   const bool is_far_over = share.get_pressure() > kHardPressure;
-  if (is_dominant || (is_far_over && (process.owner->get_id().is_task() || !process.is_root()))) {
-    if (!is_within_handler_limit(process)) {
-      get_scheduler().run_on_process(process.get_pid(), reclaim_memory);
-    }
-    return;
+  if (share.get_retained_bytes() > share.get_limit() / 8) {
+    start_memory_review(worker.get_runtime(), share);
+    worker.get_meter().flush_memory();
+  } else if (is_dominant ||
+             (is_far_over && (process.owner->get_id().is_task() || !process.is_root()))) {
+    if (is_within_handler_limit(process)) return false;
+    get_scheduler().run_on_process(process.get_pid(), reclaim_memory);
+    return true;
+  } else {
+    reclaim_largest_processes(worker.get_runtime(), share);
   }
-  const Instant start = Clock::now();
-  Instant due = share.next_memory_scan;
-  if (start < due || !share.next_memory_scan.compare_exchange_strong(due, Instant::max())) return;
-  for (const Value pid : select_largest_processes(worker.get_runtime(), share)) {
-    get_scheduler().run_on_process(pid, reclaim_memory);
-  }
-  share.next_memory_scan = start + kScanInterval + 10 * (Clock::now() - start);
+  return false;
 }
 
 void stop_process(Runtime& runtime, Process& process, const std::string& message) {

@@ -24,7 +24,8 @@ void request_memory_exit(Runtime& runtime, Process& process);
 /// Called when the worker's process has grown and its account is over its limit. Makes the
 /// account's largest processes collect their heaps, and exit with `memory-limit` if that is not
 /// enough. A task's root process or a client's main process first gets a limit error instead.
-void enforce_memory_quota(Worker& worker);
+/// Returns whether the worker's own process has been interrupted for that.
+bool enforce_memory_quota(Worker& worker);
 
 /// The largest processes of `share`, which together cover its use above kTargetPressure if that
 /// were greater by `extra_bytes`.

@@ -19,11 +19,12 @@ namespace alate {
 /// so it can start a review (see memory_review.h) but never causes an error by itself.
 class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
  public:
-  MemoryShare(std::shared_ptr<MemoryBudget> budget, PayerId payer)
-      : budget_(std::move(budget)), payer_(payer) {}
+  MemoryShare(std::shared_ptr<MemoryBudget> budget, PayerId payer, bool is_of_client)
+      : budget_(std::move(budget)), payer_(payer), is_of_client_(is_of_client) {}
   ~MemoryShare() { set_retained_bytes(0); }
 
   PayerId get_payer() const { return payer_; }
+  bool is_of_client() const { return is_of_client_; }
   size_t get_used_bytes() const { return std::max<int64_t>(used_bytes_.load(kOrder), 0); }
   /// The part of get_used_bytes that is in the shared space.
   size_t get_retained_bytes() const { return retained_bytes_.load(kOrder); }
@@ -64,19 +65,23 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   /// When a worker may next search for the largest processes.
   std::atomic<Instant> next_memory_scan = Instant();
   std::atomic<int64_t> open_file_count = 0;  ///< See reserve_file_descriptor.
+  Instant last_admission_time;  ///< Of a large blob from its client. Guarded by the NodeLock.
 
-  // The state of memory_review.cpp.
+  // The state of memory_review.cpp and result_backlog.cpp.
+  std::atomic<size_t> result_backlog_bytes = 0;
   std::atomic<bool> is_under_review = false;
-  std::mutex mutex;  ///< Guards the end of a review, and the next two members.
+  std::mutex mutex;  ///< Guards the end of a review, and the next three members.
   /// By the bits of a pid, roughly what the process has lately added to the shared space.
   boost::unordered_flat_map<uint64_t, size_t> recent_bytes_by_pid;
   std::vector<Value> suspended_pids;
+  std::vector<Value> unstarted_task_pids;
 
  private:
   static constexpr std::memory_order kOrder = std::memory_order_relaxed;
 
   const std::shared_ptr<MemoryBudget> budget_;
   const PayerId payer_;
+  const bool is_of_client_;
   std::atomic<int64_t> used_bytes_ = 0;
   std::atomic<int64_t> retained_bytes_ = 0;
   std::atomic<int64_t> reserved_bytes_ = 0;

@@ -33,6 +33,7 @@ OwnerTable::OwnerTable(size_t max_memory_bytes) : budget_(std::make_shared<Memor
 
 OwnerTable::~OwnerTable() {
   for (const OwnerPtr& owner : list_owners()) owner->self_reference_.reset();
+  for (const auto& [payer, share] : shares_) share->unstarted_task_pids.clear();
 }
 
 void OwnerTable::attach_machine(const CoreTokenTable& table) {
@@ -44,7 +45,7 @@ const MemorySharePtr& OwnerTable::intern_share(NodeId client, const std::string&
   const auto [entry, is_new] =
       payers_.try_emplace({client, client == kNoNode ? user : ""}, next_payer_);
   MemorySharePtr& share = shares_[entry->second];
-  if (is_new) share = std::make_shared<MemoryShare>(budget_, next_payer_++);
+  if (is_new) share = std::make_shared<MemoryShare>(budget_, next_payer_++, client != kNoNode);
   return share;
 }
 
@@ -161,6 +162,7 @@ void OwnerTable::decay_accounts(Instant now) {
         record_machine_usage(machine_buckets_, mix_bits(boost::hash_value(key)),
                              cpu_time - std::exchange(account->published_cpu_time, cpu_time), now);
   }
+  update_share_limits(now);
   std::erase_if(killed_scope_expiries_, [&](const auto& entry) { return entry.second < now; });
   std::erase_if(accounts_, [](const auto& entry) {
     return entry.second.use_count() == 1 && entry.second->get_recent_usage() < kNegligibleUsage;

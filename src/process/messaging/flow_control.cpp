@@ -49,11 +49,24 @@ std::optional<SignalKind> check_backlog(Process& receiver, Value sender, size_t 
   return std::nullopt;
 }
 
-void apply_flow_signal(Runtime& runtime, Process& sender, SignalKind kind) {
-  if (kind == SignalKind::kStopFlood) {
+bool check_watch_flood(Runtime& runtime, Process& target) {
+  constexpr size_t kSampleCount = 1024;
+  const size_t count = target.watches ? target.watches->size() : 0;
+  if (count < kSampleCount) return false;
+  if (count % kSampleCount == 0) runtime.make_ready(target);  // An activation updates its charge.
+  const Account& account = target.get_account();
+  return count * Process::kWatchBytes > account.get_memory_limit() / 2;
+}
+
+void apply_flow_signal(Runtime& runtime, Process& sender, const Signal& signal) {
+  if (signal.kind == SignalKind::kStopFlood) {
+    // This may be the only answer to a refused request, so it must not be taken for a repetition.
+    if (sender.request && sender.request->target == signal.sender) {
+      sender.get_extension().last_limit_error = {};
+    }
     return stop_process(runtime, sender,
-                        "unreceived messages or spawns from this process fill the receiver's share "
-                        "of --max-memory");
+                        "the messages, spawns, links or monitors of this process exceed a share of "
+                        "--max-memory at their receiver");
   }
   sender.get_extension().flow.throttle_end = Clock::now() + kThrottleDelay;
   sender.is_throttled = true;

@@ -14,8 +14,12 @@ inline constexpr size_t kMinBacklogBytes = 64 << 10;
 /// Returns the kThrottle or kStopFlood that is due to `sender`, if any.
 std::optional<SignalKind> check_backlog(Process& receiver, Value sender, size_t message_bytes);
 
+/// Called under the lock of `target` for a new link or monitor. Returns whether its links and
+/// monitors take half of its share, so that kStopFlood is due to the sender.
+bool check_watch_flood(Runtime& runtime, Process& target);
+
 /// Applies one of those signals to the locked process `sender`.
-void apply_flow_signal(Runtime& runtime, Process& sender, SignalKind kind);
+void apply_flow_signal(Runtime& runtime, Process& sender, const Signal& signal);
 
 /// For a running process with Process::is_throttled. Returns whether it must suspend before it
 /// sends.

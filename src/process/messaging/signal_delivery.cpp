@@ -94,7 +94,7 @@ bool is_early_signal(const Process& process, const Signal& signal) {
       return runtime.request_kill(process);
     case kThrottle:
     case kStopFlood:
-      return apply_flow_signal(runtime, process, signal.kind);
+      return apply_flow_signal(runtime, process, signal);
     case kInspect:
       return request_process_info(runtime, process, signal);
     default:
@@ -128,13 +128,19 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
   // A killed process may run until its next safepoint, but must not see a later message.
   const bool is_accepted = is_message && !process->flags.must_exit;
   if (signal.kind == kCall) process->accept_watch(signal);
+  std::optional<SignalKind> flow_signal;
   if (is_accepted) {
     mailbox.push_message(std::move(payload));
   } else if (!is_message) {
-    apply_control_signal(runtime, *process, signal, std::move(payload));
+    if ((signal.kind == kLink || signal.kind == kMonitor) && check_watch_flood(runtime, *process)) {
+      flow_signal = kStopFlood;
+    }
+    // A link would pass the sender's exit on to the target.
+    if (!flow_signal || signal.kind != kLink) {
+      apply_control_signal(runtime, *process, signal, std::move(payload));
+    }
   }
   process->charge_incoming_bytes(previous_bytes);
-  std::optional<SignalKind> flow_signal;
   if (is_accepted && previous_bytes + mailbox.get_examined_bytes() > kMinBacklogBytes) {
     flow_signal =
         check_backlog(*process, signal.sender, mailbox.get_incoming_bytes() - previous_bytes);

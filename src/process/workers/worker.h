@@ -121,7 +121,9 @@ class Worker final : public MachineHost, public CallLimits {
   /// Returns whether it has detached the process until a memory review ends.
   bool suspend_for_review(Process& process);
   void update_allocation_limit();
-  void check_quotas();
+  /// Returns the result of enforce_memory_quota, or false.
+  bool check_quotas();
+  void reclaim_detached_process(Process& process);
 
   bool is_preemption_due(Instant now);
   /// The periodic work of a busy worker: accounting, timers, the network and load balancing.

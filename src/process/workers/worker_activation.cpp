@@ -143,9 +143,16 @@ bool Worker::suspend_for_review(Process& process) {
   return true;
 }
 
-[[gnu::flatten, gnu::always_inline]] inline void Worker::check_quotas() {
-  if (update_memory_charge() && meter_.get_memory_pressure() > 1) enforce_memory_quota(*this);
+[[gnu::flatten, gnu::always_inline]] inline bool Worker::check_quotas() {
   if (uncharged_shared_bytes > kMaxUnchargedSharedBytes) charge_shared_allocations(*this);
+  return update_memory_charge() && meter_.get_memory_pressure() > 1 && enforce_memory_quota(*this);
+}
+
+// Not after a pass through the queue, in which every other process could grow as much.
+[[gnu::noinline]] void Worker::reclaim_detached_process(Process& process) {
+  cancel_handoff();
+  machine_.attach(process.fiber);
+  if (handle_interrupts(process)) detach_process(process, true);
 }
 
 void Worker::detach_process(Process& process, bool is_preempted) {
@@ -155,7 +162,7 @@ void Worker::detach_process(Process& process, bool is_preempted) {
   process.flags.needs_collection &= is_unwinding;
   if (process.flags.is_collected) machine_.collect(CollectionKind::kMajor);
   machine_.detach();
-  check_quotas();
+  if (check_quotas()) return reclaim_detached_process(process);
   const std::lock_guard guard(process.lock);
   next_process_ = take_handoff();
   process.flags.wakes_on_message = wakes_on_message_;

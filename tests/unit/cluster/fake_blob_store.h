@@ -36,7 +36,15 @@ class FakeBlobStore : public BlobStore {
     return blobs_.contains(hash) ? blobs_.at(hash) : nullptr;
   }
   bool contains_blob(const ContentHash& hash) override { return blobs_.contains(hash); }
-  std::unique_ptr<BlobAssembler> begin_blob(const ContentHash& /*hash*/,
+  Admission admit_blob(NodeId /*sender*/, const BlobManifest& manifest,
+                       Duration /*wait_time*/) override {
+    return manifest.body_size == 0 ? Admission::kAccept : body_admission;
+  }
+  uint64_t get_pin_limit(NodeId /*sender*/) override { return pin_limit; }
+  Admission body_admission = Admission::kAccept;
+  uint64_t pin_limit = UINT64_MAX;
+
+  std::unique_ptr<BlobAssembler> begin_blob(NodeId /*sender*/, const ContentHash& /*hash*/,
                                             const BlobManifest& manifest) override {
     return std::make_unique<FakeAssembler>(*this, manifest);
   }

@@ -12,6 +12,7 @@ namespace {
 
 using std::chrono::milliseconds;
 using std::chrono::seconds;
+using namespace std::chrono_literals;
 using testing::ElementsAre;
 
 constexpr size_t kBodySize = 80 * BlobManifest::kChunkSize + 17;
@@ -32,7 +33,7 @@ struct TransferNode final : Service {
   void handle_frame(NodeId source, ByteView frame) override {
     ByteReader reader(frame);
     const Payload payload = transfer.read_payload(reader, source);
-    labels.push_back(payload.bytes);
+    labels.push_back(payload.dependencies.is_refused ? "refused" : payload.bytes);
     for (const BlobPtr& blob : payload.dependencies.blobs) {
       last_body_hash = compute_content_hash(FakeBlobStore::get_body(blob));
     }
@@ -103,6 +104,39 @@ TEST_F(TransferTest, HoldsOnlyFramesWithTheSameOrderKey) {
   nodes_[0].send_blob(nodes_[1], "unrelated", nullptr, 2);
   ASSERT_TRUE(run_until_received(nodes_[1], 3));
   EXPECT_THAT(nodes_[1].labels, ElementsAre("unrelated", "first", "second"));
+}
+
+TEST_F(TransferTest, DelayedDownloadReclaimsOnlyThePinsThatNoHeldFrameNeeds) {
+  start_nodes(2);
+  FakeBlobStore& store = nodes_[0].store;
+  const BlobPtr unused = store.create_blob("unused");
+  const BlobPtr needed = store.create_blob("needed");
+  nodes_[0].send_blob(nodes_[1], "first", unused);
+  nodes_[1].store.body_admission = BlobStore::Admission::kWait;
+  const Payload payload{"second", {.blobs = {needed, store.create_blob("large", body_)}}};
+  nodes_[0].transfer.send_payload_frame(nodes_[1].node.get_id(), ServiceId::kProxy, "",
+                                        {&payload, 1});
+  network_.run_for(1s);
+  EXPECT_THAT(nodes_[1].labels, ElementsAre("first"));
+  EXPECT_EQ(nodes_[1].store.collect_blobs(), 1);
+  nodes_[1].store.body_admission = BlobStore::Admission::kAccept;
+  nodes_[0].send_blob(nodes_[1], "third", unused);
+  ASSERT_TRUE(run_until_received(nodes_[1], 3));
+  EXPECT_THAT(nodes_[1].labels, ElementsAre("first", "second", "third"));
+}
+
+TEST_F(TransferTest, RefusalEndsNoEpochAndCanBeRetried) {
+  start_nodes(2);
+  const BlobPtr large = nodes_[0].store.create_blob("large", body_);
+  const BlobPtr parent = nodes_[0].store.create_blob("parent", {}, {.blobs = {large}});
+  nodes_[1].store.body_admission = BlobStore::Admission::kRefuse;
+  nodes_[0].send_blob(nodes_[1], "first", parent);
+  network_.run_for(2s);
+  nodes_[1].store.body_admission = BlobStore::Admission::kAccept;
+  nodes_[0].send_blob(nodes_[1], "second", parent);
+  ASSERT_TRUE(run_until_received(nodes_[1], 2));
+  EXPECT_THAT(nodes_[1].labels, ElementsAre("refused", "second"));
+  EXPECT_TRUE(nodes_[0].ended_epochs.empty());
 }
 
 TEST_F(TransferTest, DeliversToTheSendingNode) {

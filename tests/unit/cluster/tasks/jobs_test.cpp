@@ -19,6 +19,19 @@ class Jobs : public testing::Test {
     return std::get<JobRecord>(cluster_.wait_for_result<JobClient::QueryResult>(
         [&](auto on_done) { cluster_.client->job_client.query_job("nightly", query, on_done); }));
   }
+  std::optional<Failure> drop_job(const std::string& user = "") {
+    return cluster_.wait_for_result<std::optional<Failure>>(
+        [&](auto on_done) { cluster_.client->job_client.drop_job("nightly", user, on_done); });
+  }
+  std::vector<TaskNode*> list_keepers() {
+    std::vector<TaskNode*> keepers = cluster_.servers;
+    std::erase_if(keepers, [](TaskNode* server) {
+      std::vector<std::string> jobs;
+      server->job_keeper.continue_drain(jobs);
+      return jobs.empty();
+    });
+    return keepers;
+  }
   TaskNode& get_runner() { return cluster_.get_node(get_job().runner); }
 
   TaskCluster cluster_{7};
@@ -84,6 +97,29 @@ TEST_F(Jobs, KeepTheResultAndLogOfARunThatEndsAfterATakeover) {
   network_.run_for(5s);
   EXPECT_EQ(get_job().state, JobState::kReturned);
   EXPECT_EQ(get_job(JobQuery::kLog).log, "first run");
+}
+
+TEST_F(Jobs, AreDroppedOnlyByTheirUserAndOnlyOnceFinished) {
+  ASSERT_FALSE(submit_job({2s}));
+  EXPECT_EQ(drop_job().value().message, "job nightly is running; wait for it, or cancel it first");
+  network_.run_for(3s);
+  EXPECT_EQ(drop_job("other").value().kind, FailureKind::kInvalidName);
+  EXPECT_EQ(list_keepers().size(), 2);
+  EXPECT_FALSE(drop_job());
+  EXPECT_TRUE(list_keepers().empty());
+  EXPECT_EQ(drop_job().value().message, "job nightly was dropped");
+  EXPECT_EQ(submit_job({}).value().kind, FailureKind::kInvalidName);
+}
+
+TEST_F(Jobs, AreFreedByAKeeperThatMissedTheDrop) {
+  ASSERT_FALSE(submit_job({}));
+  network_.isolate_node(get_runner().get_id());
+  network_.run_for(10s);
+  EXPECT_FALSE(drop_job());
+  EXPECT_EQ(list_keepers().size(), 1);
+  network_.heal_partitions();
+  network_.run_for(30s);
+  EXPECT_TRUE(list_keepers().empty());
 }
 
 TEST_F(Jobs, StopWhenCancelled) {

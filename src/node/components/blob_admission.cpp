@@ -1,0 +1,127 @@
+#include "node/components/blob_admission.h"
+
+#include "cluster/membership/membership.h"
+#include "codec/wire/blob_assembly.h"
+#include "node/node.h"
+#include "process/accounting/memory_quota.h"
+
+namespace alate {
+namespace {
+
+using enum BlobStore::Admission;
+
+constexpr std::chrono::seconds kMaxWaitTime{3};
+/// Above this, downloads are spaced out, so that the tasks that consume them have room to run.
+constexpr double kMaxUndelayedPressure = 0.6;
+constexpr std::chrono::milliseconds kBriefWaitTime{200};
+
+class ChargedAssembler final : public BlobAssembler {
+ public:
+  ChargedAssembler(PayerId payer, const ContentHash& hash, const BlobManifest& manifest)
+      : payer_(payer) {
+    const PayerScope scope(payer_);
+    assembler_ = make_blob_assembler(hash, manifest);
+  }
+
+  void write_chunk(size_t chunk_index, ByteView bytes) override {
+    assembler_->write_chunk(chunk_index, bytes);
+  }
+  void read_chunk(size_t chunk_index, Bytes& output) const override {
+    assembler_->read_chunk(chunk_index, output);
+  }
+  BlobPtr advance_completion(const Dependencies& dependencies) override {
+    const PayerScope scope(payer_);
+    return assembler_->advance_completion(dependencies);
+  }
+
+ private:
+  PayerId payer_;
+  std::unique_ptr<BlobAssembler> assembler_;
+};
+
+/// The pressure of `share` with `size` more bytes, if none of its recent allocations is garbage.
+double compute_possible_pressure(const MemoryShare& share, int64_t size) {
+  return 1 + static_cast<double>(size - share.get_unverified_headroom()) / share.get_limit();
+}
+
+/// How much the shared space may grow, with its garbage and what nobody is charged for.
+int64_t get_shared_space_room() {
+  return get_runtime().owners.get_budget()->max_bytes / 8 * 7 -
+         static_cast<int64_t>(get_shared_space_usage().live_bytes);
+}
+
+}  // namespace
+
+MemorySharePtr BlobAdmission::find_client_share(NodeId sender) {
+  const Member* member = node_.get_membership().find_member(sender);
+  if (member != nullptr && !member->is_client) return nullptr;
+  return get_runtime().owners.obtain_share(sender);
+}
+
+void BlobAdmission::request_census() {
+  if (std::exchange(is_census_requested_, true)) return;
+  get_runtime().request_census([this] { is_census_requested_ = false; });
+}
+
+BlobStore::Admission BlobAdmission::admit_blob(NodeId sender, const BlobManifest& manifest,
+                                               Duration wait_time) {
+  const auto size = static_cast<int64_t>(manifest.get_size());
+  const MemorySharePtr share = find_client_share(sender);
+  if (!share) return manifest.body_size == 0 ? kAccept : admit_from_server(size, wait_time);
+  const auto admission = manifest.body_size == 0 ? admit_small_blob(sender, *share)
+                                                 : admit_large_blob(*share, size, wait_time);
+  if (admission == kAccept) share->unverified_bytes += size;
+  return admission;
+}
+
+BlobStore::Admission BlobAdmission::admit_from_server(int64_t size, Duration wait_time) {
+  if (size > get_runtime().owners.get_budget()->max_bytes) return kRefuse;
+  if (size > get_shared_space_room()) {
+    request_census();
+    if (std::min(wait_time, Clock::now() - last_server_admission_time_) < kMaxWaitTime)
+      return kWait;
+  }
+  last_server_admission_time_ = Clock::now();
+  return kAccept;
+}
+
+BlobStore::Admission BlobAdmission::admit_large_blob(MemoryShare& share, int64_t size,
+                                                     Duration wait_time) {
+  if (size > kTargetPressure * share.get_limit()) return kRefuse;
+  if (const double pressure = compute_possible_pressure(share, size);
+      pressure > kMaxUndelayedPressure) {
+    request_census();
+    const Duration stall_time = std::min(wait_time, Clock::now() - share.last_admission_time);
+    if (pressure > kTargetPressure) return stall_time < kMaxWaitTime ? kWait : kRefuse;
+    if (stall_time < kBriefWaitTime) return kWait;
+  }
+  share.last_admission_time = Clock::now();
+  return kAccept;
+}
+
+BlobStore::Admission BlobAdmission::admit_small_blob(NodeId sender, const MemoryShare& share) {
+  if (compute_possible_pressure(share, 0) <= kTargetPressure ||
+      share.get_retained_bytes() + share.unverified_bytes < share.get_limit() / 4)
+    return kAccept;
+  request_census();
+  const size_t limit = share.get_limit();
+  flow_signal_ =
+      share.get_retained_bytes() > limit ? SignalKind::kStopFlood : SignalKind::kThrottle;
+  flow_signal_node_ = sender;
+  return share.get_retained_bytes() > kHardPressure * limit ? kRefuse : kAccept;
+}
+
+uint64_t BlobAdmission::get_pin_limit(NodeId sender) {
+  const int64_t max_bytes = get_runtime().owners.get_budget()->max_bytes;
+  if (get_shared_space_room() < max_bytes / 8) return 0;
+  const MemorySharePtr share = find_client_share(sender);
+  return share ? share->get_limit() / 2 : max_bytes / 4;
+}
+
+std::unique_ptr<BlobAssembler> BlobAdmission::begin_blob(NodeId sender, const ContentHash& hash,
+                                                         const BlobManifest& manifest) {
+  const MemorySharePtr share = find_client_share(sender);
+  return std::make_unique<ChargedAssembler>(share ? share->get_payer() : kNoPayer, hash, manifest);
+}
+
+}  // namespace alate

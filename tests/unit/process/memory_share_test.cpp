@@ -1,0 +1,46 @@
+#include "process/accounting/memory_share.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "process/accounting/machine_limit.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(MemoryShareTest, OthersCannotPushItOverItsLimit) {
+  const auto budget = std::make_shared<MemoryBudget>();
+  budget->max_bytes = 6400;
+  MemoryShare steady(budget, 2, true);
+  MemoryShare runaway(budget, 3, true);
+  const MemoryShare late(budget, 4, true);
+  steady.charge_memory(2100);
+  steady.update_reservation();
+  EXPECT_EQ(steady.get_limit(), 3200);
+  EXPECT_EQ(runaway.get_limit(), 2700);
+  runaway.set_retained_bytes(5000);
+  EXPECT_EQ(steady.get_limit(), 2800);
+  EXPECT_EQ(late.get_limit(), 100);
+  // A reservation does not grow while the node is full.
+  steady.charge_memory(600);
+  steady.update_reservation();
+  EXPECT_EQ(steady.get_limit(), 2800);
+}
+
+TEST(MachineLimitTest, NodesWithLargeSharesDivideHalfOfTheAvailableMemory) {
+  constexpr int64_t kGib = int64_t{1} << 30;
+  constexpr MachineMemory kMemory{16 * kGib, 12 * kGib};
+  std::array<std::atomic<uint64_t>, 8> slots{};
+  const Instant now(100s);
+  EXPECT_EQ(MachineLimit(slots, 0).exchange_demand(kGib, kMemory, now), 6 * kGib);
+  EXPECT_EQ(MachineLimit(slots, 1).exchange_demand(5 * kGib, kMemory, now), 5 * kGib);
+  EXPECT_EQ(MachineLimit(slots, 2).exchange_demand(kGib, kMemory, now), 2 * kGib);
+  EXPECT_EQ(MachineLimit(slots, 2).exchange_demand(kGib, kMemory, now + 10s), 6 * kGib);
+  EXPECT_EQ(MachineLimit({}, 0).exchange_demand(kGib, {16 * kGib, 0}, now), 2 * kGib);
+}
+
+}  // namespace
+}  // namespace alate
