@@ -2,6 +2,7 @@
 
 #include "codec/flatten.h"
 #include "codec/segments/segment_rebinding.h"
+#include "codec/wire/deferred_message.h"
 #include "value/error.h"
 
 namespace alate {
@@ -74,11 +75,30 @@ MessagePtr Message::create_raw(uint8_t kind, ByteView prefix, ByteView suffix) {
   return message;
 }
 
-FlatGraph Message::get_graph() const { return {root_, get_words()}; }
+MessagePtr Message::create_deferred(std::span<const Value> words, size_t decoded_word_count,
+                                    std::span<const SegmentInstance* const> mutable_segments) {
+  const size_t word_count = std::max(words.size(), decoded_word_count);
+  if (word_count + mutable_segments.size() > UINT32_MAX) throw DecodeError("a message is too large");
+  MessagePtr message =
+      allocate(Value::from_fixnum(std::ssize(words)), word_count + mutable_segments.size());
+  message->is_small_ = false;
+  message->is_deferred_ = true;
+  message->segment_count_ = mutable_segments.size();
+  auto* const storage = reinterpret_cast<Value*>(message.get() + 1);
+  std::ranges::copy(words, storage);
+  std::ranges::copy(mutable_segments,
+                    reinterpret_cast<const SegmentInstance**>(storage + word_count));
+  return message;
+}
+
+FlatGraph Message::get_graph() const {
+  return {root_, is_deferred_ ? get_words().first(root_.get_fixnum()) : get_words()};
+}
 
 void Message::trace() const {
   mark_if_collecting(root_);
-  scan_slots(get_words().data(), get_words().data() + get_words().size(), mark_if_collecting);
+  const std::span<const Value> words = get_graph().words;
+  scan_slots(words.data(), words.data() + words.size(), mark_if_collecting);
 }
 
 [[gnu::flatten]] MessagePtr copy_object_to_message(Heap& heap, Value object, SendOptions options) {
@@ -91,6 +111,8 @@ void Message::trace() const {
 Value Message::unpack_graph(Heap& heap) const {
   if (NodeObject::is_collecting()) [[unlikely]]
     trace();
+  if (is_deferred_) [[unlikely]]
+    return unpack_deferred_message(heap, *this);
   const std::span<const Value> source = get_words();
   Value* words = heap.allocate_words(source.size());
   place_words(source, words);

@@ -32,6 +32,10 @@ class alignas(16) Message {
   /// `mutable_segments` are those of which the receiver gets a copy-on-write instance.
   static Pointer create(const FlatGraph& graph,
                         std::span<const SegmentInstance* const> mutable_segments);
+  /// See codec/wire/deferred_message.h. The message has the size of at least `decoded_word_count`
+  /// words, but touches only the memory for `words`, which get_graph returns.
+  static Pointer create_deferred(std::span<const Value> words, size_t decoded_word_count,
+                                 std::span<const SegmentInstance* const> mutable_segments);
 
   /// A message of `kind` that holds `prefix` and `suffix` instead of a value, and is not unpacked.
   static Pointer create_raw(uint8_t kind, ByteView prefix, ByteView suffix);
@@ -95,6 +99,7 @@ class alignas(16) Message {
   bool would_collection_save_instance(Heap& heap) const;
 
   bool is_small_ = true;
+  bool is_deferred_ = false;  // Then `root_` is the number of words in use.
   uint32_t trailing_word_count_;  // Those of the graph, then one per mutable segment.
   Value root_;
   union {

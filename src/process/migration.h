@@ -32,6 +32,8 @@ struct ProcessSnapshot {
   /// The stack, mailbox, timers, links and monitors as one graph in the running heap. Valid only
   /// during the callback, which encodes it in the codec's migration mode.
   Value state;
+  /// The part of `state` that restore_process reads, which is usually small.
+  Value summary;
 };
 
 /// Calls `on_snapshot` on a worker with the state of a paused process. From just before that call,
@@ -47,8 +49,9 @@ void remove_migrated_process(Value pid);
 void unregister_names(Value pid);
 
 /// Creates a paused process from a copy of ProcessSnapshot::state. It accepts signals at once.
-/// Throws DecodeError if `state` is malformed.
-void restore_process(Value pid, const OwnerId& owner, MessagePtr state);
+/// `summary` is a decoded copy of ProcessSnapshot::summary or of the state. Throws DecodeError if
+/// it is malformed.
+void restore_process(Value pid, const OwnerId& owner, const Message& summary, MessagePtr state);
 
 /// For the worker that first attaches a restored process.
 void import_snapshot(Value state);

@@ -48,7 +48,7 @@ struct Scalars {
 };
 
 /// The snapshot leaves the process intact, because the migration may abort.
-Value export_process(Machine& machine, Process& process) {
+ProcessSnapshot export_process(Machine& machine, Process& process) {
   Heap& heap = machine.get_heap();
   const Instant now = Clock::now();
   StateSlots slots;
@@ -106,7 +106,10 @@ Value export_process(Machine& machine, Process& process) {
     }
   }
   slots[kScalars] = heap.make_bytevector(view_as_bytes(&scalars));
-  return heap.make_object(ObjectType::kVector, slots);
+  const Value state = heap.make_object(ObjectType::kVector, slots);
+  for (const StateSlot slot : {kMachineState, kEntries, kGroupNames, kAnswer, kExitReason})
+    slots[slot] = kFalse;
+  return {process.owner->get_id(), state, heap.make_object(ObjectType::kVector, slots)};
 }
 
 /// Gives the exit callback of the paused `process` to a new process, which stays on this node and
@@ -136,13 +139,16 @@ void check_state(bool is_valid) {
   if (!is_valid) throw DecodeError("the state of a migrated process is malformed");
 }
 
+void check_slot_count(Value state) {
+  check_state(VectorRef::matches(state) && VectorRef(state).get_length() == kStateSlotCount);
+}
+
 StateSlots read_slots(const FlatGraph& graph) {
   const Value state = resolve_offset(graph.root, graph.words.data());
-  check_state(VectorRef::matches(state) && VectorRef(state).get_length() == kStateSlotCount);
+  check_slot_count(state);
   StateSlots slots;
   std::ranges::transform(VectorRef(state).get_slots(), slots.begin(),
                          [&](Value slot) { return resolve_offset(slot, graph.words.data()); });
-  check_state(VectorRef::matches(slots[kGroupNames]));
   return slots;
 }
 
@@ -215,16 +221,14 @@ void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_
     Heap& heap = machine->get_heap();
     heap.set_allocation_limit(SIZE_MAX);  // The messages are charged already.
     while (process.mailbox.has_taken()) process.mailbox.examine_taken(heap);
-    worker.retry_after_collection([&] {
-      on_snapshot({process.owner->get_id(), export_process(*machine, process)});
-    });
+    worker.retry_after_collection([&] { on_snapshot(export_process(*machine, process)); });
     worker.switch_account();
   });
 }
 
-void restore_process(Value pid, const OwnerId& owner, MessagePtr state) {
+void restore_process(Value pid, const OwnerId& owner, const Message& summary, MessagePtr state) {
   // Signals need these at once. A worker unpacks the rest in import_snapshot.
-  const StateSlots root = read_slots(state->get_graph());
+  const StateSlots root = read_slots(summary.get_graph());
   const Scalars scalars = read_scalars(root[kScalars]);
   auto watches = read_watches(root);
   auto losses = read_losses(root);
@@ -259,11 +263,14 @@ void import_snapshot(Value state) {
   Worker& worker = Worker::get_current();
   Process& process = worker.get_process();
   Heap& heap = worker.get_heap();
-  const Scalars scalars = read_scalars(load_slot(state, kScalars));
+  Scalars scalars{.exit_kind = ExitKind::kRaised};
   MessagePtr answer;
   MessagePtr exit_reason;
   try {
     worker.get_machine().start(kFalse);  // Leaves a valid stack if the import fails.
+    check_slot_count(state);
+    check_state(VectorRef::matches(load_slot(state, kGroupNames)));
+    scalars = read_scalars(load_slot(state, kScalars));
     worker.get_machine().import_state(load_slot(state, kMachineState));
     process.mailbox.set_entries(load_slot(state, kEntries));
     for (const Value name : VectorRef(load_slot(state, kGroupNames)).get_slots()) {
@@ -276,8 +283,8 @@ void import_snapshot(Value state) {
       if (scalars.must_exit)
         exit_reason = copy_to_message(heap, load_slot(worker.rooted_value, kExitReason));
     });
-  } catch (const SchemeError& error) {
-    exit_reason = copy_to_message(heap, make_condition(heap, SchemeError(error.message)));
+  } catch (const std::exception& error) {
+    exit_reason = copy_to_message(heap, make_condition(heap, SchemeError(error.what())));
   }
   worker.rooted_value = kFalse;
   const std::lock_guard guard(process.lock);

@@ -3,6 +3,7 @@
 #include "process/accounting/owner_table.h"
 #include "process/messaging/name_registry.h"
 #include "process/process_table.h"
+#include "process/workers/background_pool.h"
 #include "process/workers/core_tokens.h"
 #include "process/workers/timer_service.h"
 #include "process/workers/worker_threads.h"
@@ -61,6 +62,7 @@ struct Runtime {
   std::function<void(const OwnerId&, const std::string&)> log_error;
 
   WorkerThreads workers;
+  BackgroundPool background;
   std::unique_ptr<Watchdog> watchdog;
 
   // For threads that are not workers.

@@ -13,6 +13,10 @@
 namespace alate {
 namespace {
 
+/// Killing this many processes takes about half a millisecond, for which the caller may hold the
+/// node's lock.
+constexpr size_t kMaxInlineKillCount = 5000;
+
 Scheduler* current_scheduler = nullptr;
 Runtime* current_runtime = nullptr;
 
@@ -64,13 +68,18 @@ void Scheduler::stop_workers() {
   runtime_->pool.request_stop();
   if (runtime_->watchdog) runtime_->watchdog->join_thread();
   runtime_->workers.join_threads();
+  runtime_->background.stop_threads();
 }
 
 OwnerPtr Scheduler::intern_owner(const OwnerId& id) { return runtime_->owners.intern_owner(id); }
 
 void Scheduler::kill_owner(Owner& owner) {
   owner.is_killed_ = true;
-  for (const Value pid : owner.list_pids()) kill_process(pid);
+  auto kill_processes = [this, retained = owner.shared_from_this()] {
+    for (const Value pid : retained->list_pids()) kill_process(pid);
+  };
+  if (owner.get_process_count() <= kMaxInlineKillCount) return kill_processes();
+  runtime_->background.submit_work(&owner, std::move(kill_processes));
 }
 
 size_t Scheduler::kill_owners(const std::function<bool(const OwnerId&)>& matches) {

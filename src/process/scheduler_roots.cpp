@@ -76,6 +76,7 @@ void Scheduler::await_safepoints() {
     }
   }
   runtime_->watchdog->await_safepoint();
+  runtime_->background.await_safepoint();
 }
 
 }  // namespace alate

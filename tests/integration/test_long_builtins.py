@@ -55,6 +55,10 @@ def list_threads(server, name):
     return [thread for thread in threads if (thread / "comm").read_text().strip() == name]
 
 
+def is_running(thread):
+    return ") R " in (thread / "stat").read_text()
+
+
 @pytest.mark.parametrize("call", ["equal", "member", "comparison", "ratios"])
 def test_other_client_is_served_until_kill_ends_the_call(server, call):
     client = start_client(server)
@@ -97,7 +101,7 @@ def test_one_client_stalls_at_most_two_threads(server):
 
     def count_running_threads():
         threads = list_threads(server, "alate-worker") + list_threads(server, "alate-spare")
-        return sum(") R " in (thread / "stat").read_text() for thread in threads)
+        return sum(map(is_running, threads))
 
     wait_until(lambda: count_running_threads() == 2)
     server.run_client("kill", "--user", "hostile")
@@ -166,3 +170,42 @@ def test_equal_needs_little_memory_for_long_cyclic_vectors(alate):
     assert server.evaluate("""
         (define (make-cycle) (let ((cycle (make-vector 200000))) (vector-fill! cycle cycle) cycle))
         (await (async (lambda () (equal? (make-cycle) (make-cycle)))))""") == "#t"
+
+
+def test_long_operation_on_a_remote_cell_does_not_hold_the_node(server):
+    client = start_client(server)
+    client.evaluate("""
+        (define cell (await (async 'server (lambda () (box (repeat-text ""))))))
+        (define expected (freeze (repeat-text "")))
+        (await (async 'server (lambda () (length expected))))
+        (spawn (lambda () (box-cas! cell expected #f)))""")
+    wait_until(lambda: any(map(is_running, list_threads(server, "alate-offload"))))
+    assert server.evaluate(SHORT_REQUEST) == "3"
+    assert server.evaluate("""
+        (read (await (async (lambda () (open-input-string "(other port)")))))""") == "(other port)"
+
+
+def test_large_message_keeps_its_dependencies_until_it_is_received(server):
+    assert server.evaluate("""
+        (define parent (self))
+        (define gate (await (async (lambda () (box #f)))))
+        (define receiver
+          (spawn 'server
+                 (lambda ()
+                   (do () ((unbox gate)) (sleep 0.01))
+                   (do ((count 0 (+ count 1))) ((= count 3)) (collect-garbage))
+                   (let* ((first (recv)) (large (recv)) (last (recv)))
+                     (match large
+                       ((cell procedure frozen . numbers)
+                        (set-car! numbers 1)
+                        (send parent (list first (unbox cell) (procedure 1) (apply + frozen)
+                                           (fold + 0 numbers) last))))))))
+        (send receiver 'first)
+        (send receiver (cons* (box 'content)
+                              (eval '(lambda (x) (cons x 'rare-symbol)) (interaction-environment))
+                              (freeze (iota 100))
+                              (iota 400000)))
+        (send/ack receiver 'last)
+        (collect-garbage)
+        (set-box! gate #t)
+        (recv)""") == "(first content (1 . rare-symbol) 4950 79999800001 last)"

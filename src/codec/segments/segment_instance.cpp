@@ -1,8 +1,10 @@
 #include "codec/segments/segment_instance.h"
 
+#include <array>
 #include <mutex>
 #include <set>
 
+#include "base/mix_bits.h"
 #include "codec/flat_graph.h"
 #include "codec/segments/closed_segment.h"
 #include "codec/segments/read_only_error.h"
@@ -16,6 +18,8 @@ constexpr std::chrono::seconds kSpareLifetime{60};
 
 /// Holds every instance other than a primary, weakly, after its primary.
 struct SecondaryTable {
+  /// Selected by the primary, so that copying one segment rarely delays the receivers of another.
+  std::array<std::mutex, 256> copy_mutexes;
   std::mutex mutex;
   std::set<std::pair<const SegmentInstance*, const SegmentInstance*>> entries;
 };
@@ -133,9 +137,12 @@ const Segment& SegmentInstance::acquire_writable_instance() const {
 const SegmentInstance& SegmentInstance::obtain_secondary(
     SegmentKind kind, bool is_writable,
     const std::function<bool(const SegmentInstance&)>& accept) const {
-  // The copy is made under the lock, so that processes that receive at the same time share it.
+  // The copy is made under a lock, so that processes that receive at the same time share it.
   SecondaryTable& table = get_secondary_table();
-  const std::lock_guard lock(table.mutex);
+  const std::lock_guard copy_lock(
+      table.copy_mutexes[mix_bits(reinterpret_cast<uintptr_t>(primary_)) %
+                         table.copy_mutexes.size()]);
+  std::unique_lock lock(table.mutex);
   for (auto entry = table.entries.lower_bound({primary_, nullptr});
        entry != table.entries.end() && entry->first == primary_; ++entry) {
     const SegmentInstance& instance = *entry->second;
@@ -144,10 +151,12 @@ const SegmentInstance& SegmentInstance::obtain_secondary(
       return instance;
     }
   }
+  lock.unlock();
   SegmentInstance& instance = allocate(word_count_, kind);
   instance.primary_ = primary_;
   instance.is_writable_ = is_writable;
   relocate_objects(primary_->get_words(), instance.get_incomplete_words().data());
+  lock.lock();
   table.entries.emplace(primary_, &instance);
   return instance;
 }

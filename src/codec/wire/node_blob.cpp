@@ -108,6 +108,11 @@ void NodeBlob::set_stored(bool is_stored) const {
   owner_.set_payer(storage_count_ > 0 ? kStoragePayer : kNoPayer);
 }
 
+const SegmentInstance* NodeBlob::find_segment() const {
+  if (owner_.get_type() != ObjectType::kSegment) return nullptr;
+  return static_cast<const SegmentInstance*>(&owner_);
+}
+
 void NodeBlob::trace() const {
   for (const NodeBlob* blob : blobs_) blob->owner_.mark();
   std::ranges::for_each(bound_objects_, mark_if_collecting);

@@ -7,6 +7,8 @@
 
 namespace alate {
 
+class SegmentInstance;
+
 /// The blob of a Code or a segment, which owns it. A BlobPtr pins that owner.
 class NodeBlob : public Blob {
  public:
@@ -37,6 +39,8 @@ class NodeBlob : public Blob {
   /// Marks the dependencies.
   virtual void trace() const;
   const NodeObject& get_owner() const { return owner_; }
+  /// The owner, or null if that is a Code.
+  const SegmentInstance* find_segment() const;
 
   void add_reference() const final { owner_.pin(); }
   void remove_reference() const final { owner_.unpin(); }

@@ -50,17 +50,6 @@ void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
   GraphWriter(output, dependencies, mutable_segments).write_graph({root, words});
 }
 
-ByteView resolve_encoding(ByteView bytes, const Dependencies& dependencies) {
-  if (dependencies.is_refused) throw DecodeError(kRefusalMessage);
-  if (dependencies.blobs.empty() || bytes != kIndirectMarker) return bytes;
-  const NodeObject& owner = NodeBlob::from_pointer(dependencies.blobs.back()).get_owner();
-  const Value object = owner.get_type() == ObjectType::kSegment
-                           ? static_cast<const SegmentInstance&>(owner).get_first_object()
-                           : kFalse;
-  if (!BytevectorRef::matches(object)) throw DecodeError("an indirect encoding has no bytevector");
-  return get_bytes(BytevectorRef(object));
-}
-
 [[gnu::noinline]] MessagePtr decode_graph(ByteView bytes, const Dependencies& dependencies) {
   ByteReader input(resolve_encoding(bytes, dependencies));
   GraphReader reader(input, dependencies, SegmentKind::kCopyOnWrite);
@@ -150,6 +139,15 @@ Value decode_frozen(const Payload& payload, SegmentKind kind, std::string_view s
     segment->set_subject(subject);
   }
   return root;
+}
+
+ByteView resolve_encoding(ByteView bytes, const Dependencies& dependencies) {
+  if (dependencies.is_refused) throw DecodeError(kRefusalMessage);
+  if (dependencies.blobs.empty() || bytes != kIndirectMarker) return bytes;
+  const SegmentInstance* segment = NodeBlob::from_pointer(dependencies.blobs.back()).find_segment();
+  const Value object = segment != nullptr ? segment->get_first_object() : kFalse;
+  if (!BytevectorRef::matches(object)) throw DecodeError("an indirect encoding has no bytevector");
+  return get_bytes(BytevectorRef(object));
 }
 
 ContentHash compute_frozen_hash(Value frozen) {

@@ -36,6 +36,9 @@ Value decode_value(Heap& heap, ByteView bytes);
 Value decode_frozen(const Payload& payload, SegmentKind kind = SegmentKind::kFrozen,
                     std::string_view subject = {});
 
+/// The encoding of a payload: `bytes`, or for a large one the content of its last dependency.
+ByteView resolve_encoding(ByteView bytes, const Dependencies& dependencies);
+
 /// A hash of the content of a shared pointer or non-pointer. Values with the same structure that
 /// were frozen as kDataset have the same hash on every node.
 ContentHash compute_frozen_hash(Value frozen);

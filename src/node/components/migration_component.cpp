@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "cluster/transfer/transfer.h"
+#include "codec/wire/deferred_message.h"
 #include "codec/wire/wire.h"
 #include "node/components/signal_component.h"
 #include "node/components/signal_conversion.h"
@@ -21,8 +22,11 @@ std::optional<Payload> encode_snapshot(const ProcessSnapshot& snapshot) {
   write_owner_id(writer, snapshot.owner);
   writer.write_byte(get_current_owner().may_cause_effects());
   try {
-    payload.dependencies = encode_value(Worker::get_current().get_heap(), snapshot.state,
-                                        payload.bytes, kMigrationOptions);
+    Heap& heap = Worker::get_current().get_heap();
+    // A summary that is too large to be inline is omitted, because the state contains it.
+    const Payload summary = encode_value(heap, snapshot.summary, kMigrationOptions);
+    writer.write_bytes(summary.dependencies.is_empty() ? ByteView(summary.bytes) : ByteView());
+    payload.dependencies = encode_value(heap, snapshot.state, payload.bytes, kMigrationOptions);
   } catch (const SchemeError& error) {
     log_warning("snapshot_failed", {{"reason", error.message}});
     return std::nullopt;
@@ -86,8 +90,12 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
     get_task_component().get_executor().report_permitted_arrival(
         {owner->get_id().task, owner->get_id().attempt});
   }
-  alate::restore_process(make_pid(pid), owner->get_id(),
-                         decode_to_message(reader.get_remaining(), snapshot.dependencies));
+  const ByteView summary_bytes = reader.read_bytes();
+  const MessagePtr summary = summary_bytes.empty() ? nullptr : decode_to_message(summary_bytes, {});
+  MessagePtr state = summary ? decode_or_defer(reader.get_remaining(), snapshot.dependencies)
+                             : decode_to_message(reader.get_remaining(), snapshot.dependencies);
+  const Message& decoded = summary ? *summary : *state;
+  alate::restore_process(make_pid(pid), owner->get_id(), decoded, std::move(state));
 }
 
 void MigrationComponent::handle_departed_exit(GlobalId pid) { unregister_names(make_pid(pid)); }

@@ -2,6 +2,7 @@
 
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
+#include "codec/wire/deferred_message.h"
 #include "codec/wire/encoded_messages.h"
 #include "codec/wire/small_value.h"
 #include "codec/wire/wire.h"
@@ -248,7 +249,7 @@ bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
   } else if (!bytes.empty()) {
     message = signal.kind == SignalKind::kResult
                   ? make_message(intern_node_name(ByteReader(bytes).read_fixed<NodeId>()))
-                  : decode_to_message(bytes, dependencies);
+                  : decode_or_defer(bytes, dependencies);
   }
   // The router freezes a process before the scheduler does, so kRetry does not occur.
   return scheduler_.deliver_signal(convert_to_local_signal(signal), std::move(message)) ==
@@ -281,7 +282,7 @@ void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,
                             (options.watch != nullptr ? kHardPressure : kMaxRemoteSpawnPressure);
   scheduler_.spawn_process(dependencies.is_refused
                                ? make_message(kFalse)
-                               : decode_to_message(reader.get_remaining(), dependencies),
+                               : decode_or_defer(reader.get_remaining(), dependencies),
                            std::move(options));
   if (is_flood) {
     send_signal({.kind = SignalKind::kStopFlood, .sender = watch.target, .target = watch.sender},

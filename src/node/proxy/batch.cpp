@@ -4,6 +4,8 @@
 #include "node/node.h"
 #include "node/proxy/home.h"
 #include "node/proxy/messages.h"
+#include "node/proxy/work_estimate.h"
+#include "process/runtime.h"
 #include "vm/call_context.h"
 
 namespace alate {
@@ -61,10 +63,17 @@ void OperationBatch::complete(const BoundObject& proxy, const ProxyReply& reply)
     const bool is_unknown = reply.status == ProxyReply::Status::kUnknown;
     return fail(proxy, is_unknown ? ErrorOutcome::kUnknown : ErrorOutcome::kNotApplied);
   }
+  if (is_small_payload(reply.payload)) return deliver_results(proxy, reply.payload);
+  get_runtime().background.submit_work(&proxy, [*this, pinned = Pinned(proxy), reply] {
+    deliver_results(pinned.get_object<BoundObject>(), reply.payload);
+  });
+}
+
+void OperationBatch::deliver_results(const BoundObject& proxy, const Payload& payload) const {
   const ScratchHeap scratch;
   Heap& heap = scratch.get_heap();
   try {
-    const auto results = decode_results(heap, reply.payload, waiters_.size() + !readers_.empty());
+    const auto results = decode_results(heap, payload, waiters_.size() + !readers_.empty());
     for (size_t index = 0; index < waiters_.size(); ++index) {
       answer_waiters(heap, proxy, results[index], {&waiters_[index], 1});
     }

@@ -1,8 +1,10 @@
 #include "node/proxy/home.h"
 
-#include "codec/wire/wire.h"
+#include "base/log.h"
+#include "codec/wire/deferred_message.h"
 #include "heap/condition.h"
 #include "node/node.h"
+#include "node/proxy/work_estimate.h"
 #include "objects/cell_activity.h"
 #include "objects/shared_cell.h"
 #include "process/scheduler.h"
@@ -77,48 +79,63 @@ std::optional<Results> apply_to_object(Heap& heap, BoundObject& object, Operatio
 }  // namespace
 
 void ProxyHome::handle_request(ProxyRequest&& request) {
-  if (try_apply_request(request)) return;
   BoundObject& object = BoundObject::from_reference(request.object);
-  object.call_when_ready([this, request = std::move(request)]() mutable {
+  if (object.is_proxy() || request.payload.dependencies.is_refused)
+    return service_.refuse_request(request);
+  // A request does not overtake an earlier one that was reported to have an unknown outcome.
+  if (get_runtime().background.has_work(&object) || !is_small_payload(request.payload))
+    return offload_request(request);
+  apply_request(request, true);
+}
+
+void ProxyHome::offload_request(const ProxyRequest& request) {
+  const BoundObject& object = BoundObject::from_reference(request.object);
+  get_runtime().background.submit_work(&object, [this, request] {
+    if (const NodeLock lock; !service_.is_awaited(request)) return;
+    try {
+      apply_request(request, false);
+    } catch (const DecodeError& error) {
+      log_error("malformed_frame", {{"peer", request.source}, {"reason", error.what()}});
+      const NodeLock lock;
+      service_.refuse_request(request);
+    }
+  });
+}
+
+void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
+  BoundObject& object = BoundObject::from_reference(request.object);
+  const PayerScope payer(object.get_payer());
+  ByteReader details(request.details);
+  if (details.read_fixed<RequestKind>() == RequestKind::kUpdate)
+    return start_update(request, details);
+
+  const ScratchHeap scratch;
+  Heap& heap = scratch.get_heap();
+  heap.set_allocation_limit(get_runtime().owners.get_budget()->max_bytes / 2);
+  const size_t combined_read_count = details.read_varint();
+  const std::vector<Operation> operations = decode_operations(heap, request.payload);
+  const bool is_cell = is_shared_cell(object.get_value());
+  if (!is_cell && operations.size() != 1) throw DecodeError("only cell operations are batched");
+  if (must_be_brief && !are_operations_brief(object, operations)) return offload_request(request);
+  const std::optional<Results> results =
+      is_cell ? apply_to_cell(heap, static_cast<SharedCell&>(object), operations)
+              : apply_to_object(heap, object, operations[0]);
+  if (results)
+    return send_results(request, heap, *results, operations.size() + combined_read_count);
+  object.call_when_ready([this, request = request]() mutable {
     const NodeLock lock;
     if (service_.is_awaited(request)) handle_request(std::move(request));
   });
 }
 
-bool ProxyHome::try_apply_request(const ProxyRequest& request) {
-  BoundObject& object = BoundObject::from_reference(request.object);
-  ByteReader details(request.details);
-  const ScratchHeap scratch;
-  Heap& heap = scratch.get_heap();
-  heap.set_allocation_limit(get_runtime().owners.get_budget()->max_bytes / 2);
-  const PayerScope payer(object.get_payer());
-  if (object.is_proxy() || request.payload.dependencies.is_refused) {
-    service_.refuse_request(request);
-  } else if (details.read_fixed<RequestKind>() == RequestKind::kUpdate) {
-    start_update(request, details);
-  } else {
-    const size_t combined_read_count = details.read_varint();
-    const std::vector<Operation> operations = decode_operations(heap, request.payload);
-    const bool is_cell = is_shared_cell(object.get_value());
-    if (!is_cell && operations.size() != 1) throw DecodeError("only cell operations are batched");
-    const std::optional<Results> results =
-        is_cell ? apply_to_cell(heap, static_cast<SharedCell&>(object), operations)
-                : apply_to_object(heap, object, operations[0]);
-    if (!results) return false;
-    send_results(request, heap, *results, operations.size() + combined_read_count);
-  }
-  return true;
-}
-
 void ProxyHome::start_update(const ProxyRequest& request, ByteReader& details) {
   const auto reply = [this, request](ExitKind kind, Value value) {
-    const NodeLock lock;
     const OperationResult result = {value, kind != ExitKind::kReturned};
     send_results(request, Worker::get_current().get_heap(), {&result, 1}, 1);
   };
   Scheduler& scheduler = get_scheduler();
   scheduler.spawn_process(
-      decode_to_message(request.payload),
+      decode_or_defer(request.payload.bytes, request.payload.dependencies),
       {.owner = scheduler.intern_owner(read_owner_id(details)), .on_exit = reply});
 }
 
@@ -132,6 +149,7 @@ void ProxyHome::send_results(const ProxyRequest& request, Heap& heap,
         heap, Results(results.size(),
                       {make_condition(heap, SchemeError(error.kind, error.message)), true}));
   }
+  const NodeLock lock;
   service_.send_reply(request, payload);
 
   const BoundObject& object = BoundObject::from_reference(request.object);

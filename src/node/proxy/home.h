@@ -7,7 +7,8 @@
 
 namespace alate {
 
-/// Applies other nodes' requests to the objects of this node. Guarded by the NodeLock.
+/// Applies other nodes' requests to the objects of this node. Long operations run in the
+/// BackgroundPool, outside the NodeLock.
 class ProxyHome {
  public:
   /// The first byte of ProxyRequest::details.
@@ -18,11 +19,13 @@ class ProxyHome {
 
   ProxyHome(Endpoint& endpoint, ProxyService& service) : endpoint_(endpoint), service_(service) {}
 
+  /// Needs the NodeLock.
   void handle_request(ProxyRequest&& request);
 
  private:
-  /// Returns false, with no effect, if the object is not ready.
-  bool try_apply_request(const ProxyRequest& request);
+  void offload_request(const ProxyRequest& request);
+  /// Needs no lock. With `must_be_brief`, long work goes to offload_request instead.
+  void apply_request(const ProxyRequest& request, bool must_be_brief);
   void start_update(const ProxyRequest& request, ByteReader& details);
   void send_results(const ProxyRequest& request, Heap& heap,
                     std::span<const OperationResult> results, size_t operation_count);

@@ -24,8 +24,8 @@ std::span<const Value> decode_vector(Heap& heap, const Payload& payload) {
 }  // namespace
 
 Heap& ScratchHeap::get_heap() const {
-  static auto* heap = new Heap;
-  return *heap;
+  thread_local Heap heap;
+  return heap;
 }
 
 Value freeze_content(Heap& heap, Value value, const BoundObject& container) {

@@ -14,7 +14,7 @@ namespace alate {
 inline constexpr SendOptions kProxySendOptions = {.keeps_read_only = true,
                                                   .moves_large_graphs = false};
 
-/// A heap for code that runs under the NodeLock with no process. It is emptied when the outermost
+/// A heap for code that runs with no process. It is emptied when the thread's outermost
 /// instance ends.
 class ScratchHeap {
  public:
@@ -28,7 +28,7 @@ class ScratchHeap {
   Heap& get_heap() const;
 
  private:
-  static inline int depth_ = 0;
+  static inline thread_local constinit int depth_ = 0;
 };
 
 struct OperationResult {

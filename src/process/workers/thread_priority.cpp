@@ -65,4 +65,10 @@ void ThreadPriority::restore_normal_class(Instant now) {
   set_scheduling_class(thread_id_, SCHED_OTHER);
 }
 
+void undo_inherited_idle_class(pthread_t thread) {
+  const sched_param parameters{};
+  if (sched_getscheduler(0) == SCHED_IDLE && sched_getscheduler(getpid()) == SCHED_OTHER)
+    pthread_setschedparam(thread, SCHED_OTHER, &parameters);
+}
+
 }  // namespace alate

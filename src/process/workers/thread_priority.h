@@ -1,5 +1,6 @@
 #pragma once
 
+#include <pthread.h>
 #include <sys/types.h>
 
 #include <atomic>
@@ -35,5 +36,8 @@ class ThreadPriority {
       false;  // The class that was last requested, other than by a restoration.
   std::atomic<Instant> normal_until_ = Instant();
 };
+
+/// Call for a thread that a worker has just created, and that has inherited the worker's class.
+void undo_inherited_idle_class(pthread_t thread);
 
 }  // namespace alate

@@ -1,0 +1,75 @@
+#include "process/workers/background_pool.h"
+
+#include <system_error>
+#include <utility>
+
+#include "base/log.h"
+#include "process/workers/thread_priority.h"
+
+namespace alate {
+
+void BackgroundPool::submit_work(const void* key, std::function<void()> work) {
+  const std::lock_guard guard(mutex_);
+  if (is_stopping_) return;
+  const auto [queue, is_new] = queues_.try_emplace(key);
+  queue->second.push_back(std::move(work));
+  if (is_new) ready_keys_.push_back(key);
+  work_added_.notify_one();
+  if (threads_.size() >= std::min(queues_.size(), kMaxThreadCount)) return;
+  try {
+    const pthread_t thread = threads_.emplace_back([this] { run_thread(); }).native_handle();
+    pthread_setname_np(thread, "alate-offload");
+    undo_inherited_idle_class(thread);
+  } catch (const std::system_error& error) {
+    // The next submission tries again.
+    log_warning("background_thread_unavailable", {{"reason", error.what()}});
+  }
+}
+
+bool BackgroundPool::has_work(const void* key) {
+  const std::lock_guard guard(mutex_);
+  return queues_.contains(key);
+}
+
+void BackgroundPool::run_thread() {
+  for (std::unique_lock guard(mutex_);;) {
+    work_added_.wait(guard, [this] { return is_stopping_ || !ready_keys_.empty(); });
+    if (is_stopping_) return;
+    const auto queue = queues_.find(ready_keys_.front());
+    ready_keys_.pop_front();
+    std::function<void()> work = std::move(queue->second.front());
+    queue->second.pop_front();
+    const auto serial = running_serials_.insert(++last_serial_).first;
+    guard.unlock();
+    std::exchange(work, nullptr)();
+    guard.lock();
+    running_serials_.erase(serial);
+    work_finished_.notify_all();
+    if (queue->second.empty()) {
+      queues_.erase(queue);
+    } else {
+      ready_keys_.push_back(queue->first);
+    }
+  }
+}
+
+void BackgroundPool::await_safepoint() {
+  std::unique_lock guard(mutex_);
+  work_finished_.wait(guard, [this, serial = last_serial_] {
+    return running_serials_.empty() || *running_serials_.begin() > serial;
+  });
+}
+
+void BackgroundPool::stop_threads() {
+  std::unique_lock guard(mutex_);
+  is_stopping_ = true;
+  std::vector<std::thread> threads = std::exchange(threads_, {});
+  guard.unlock();
+  work_added_.notify_all();
+  for (std::thread& thread : threads) thread.join();
+  guard.lock();
+  const auto dropped_queues = std::exchange(queues_, {});
+  guard.unlock();
+}
+
+}  // namespace alate

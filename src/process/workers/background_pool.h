@@ -1,0 +1,47 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+#include <vector>
+
+namespace alate {
+
+/// Runs work that starts in a network handler, belongs to no process, and takes too long for the
+/// thread that holds the node's lock. Threads start on demand. Thread-safe.
+class BackgroundPool {
+ public:
+  static constexpr size_t kMaxThreadCount = 8;
+
+  ~BackgroundPool() { stop_threads(); }
+
+  /// Functions with the same `key` run one at a time, in order. They may use Values as a built-in
+  /// procedure does, but have no worker.
+  void submit_work(const void* key, std::function<void()> work);
+  /// Whether a function with `key` is waiting or running.
+  bool has_work(const void* key);
+
+  /// For the node collector. Returns once the functions that are running have finished.
+  void await_safepoint();
+  /// Finishes the functions that are running, and drops all others.
+  void stop_threads();
+
+ private:
+  void run_thread();
+
+  std::mutex mutex_;
+  std::condition_variable work_added_;
+  std::condition_variable work_finished_;
+  std::map<const void*, std::deque<std::function<void()>>> queues_;
+  std::deque<const void*> ready_keys_;  // Those of `queues_` for which nothing is running.
+  std::set<uint64_t> running_serials_;
+  uint64_t last_serial_ = 0;
+  std::vector<std::thread> threads_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace alate
