@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <array>
+#include <cstdlib>
 #include <fstream>
 
 namespace alate {
@@ -21,6 +23,15 @@ size_t read_resident_bytes() {
   size_t page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count >> page_count;
   return page_count * ::sysconf(_SC_PAGESIZE);
+}
+
+// malloc_trim skips the end of every arena but the first. glibc shrinks that only when a free makes
+// it longer than a threshold, which rises to as much as 64 MiB.
+void trim_thread_arena() {
+  constexpr size_t kBlockSize = size_t{120} << 10;  // A larger block may be mapped separately.
+  std::array<void* volatile, (size_t{64} << 20) / kBlockSize> blocks;
+  for (void* volatile& block : blocks) block = std::malloc(kBlockSize);
+  for (void* block : blocks) std::free(block);
 }
 
 }  // namespace alate

@@ -15,4 +15,7 @@ timespec make_timespec(Duration duration);
 /// The resident set size of this OS process.
 size_t read_resident_bytes();
 
+/// For a thread that is about to end: returns the free end of its malloc arena to the OS.
+void trim_thread_arena();
+
 }  // namespace alate

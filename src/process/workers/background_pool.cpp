@@ -1,9 +1,11 @@
 #include "process/workers/background_pool.h"
 
+#include <algorithm>
 #include <system_error>
 #include <utility>
 
 #include "base/log.h"
+#include "base/resource_usage.h"
 #include "process/workers/thread_priority.h"
 
 namespace alate {
@@ -15,6 +17,11 @@ void BackgroundPool::submit_work(const void* key, std::function<void()> work) {
   queue->second.push_back(std::move(work));
   if (is_new) ready_keys_.push_back(key);
   work_added_.notify_one();
+  for (const std::thread::id id : std::exchange(ended_thread_ids_, {})) {
+    const auto thread = std::ranges::find(threads_, id, &std::thread::get_id);
+    thread->join();
+    threads_.erase(thread);
+  }
   if (threads_.size() >= std::min(queues_.size(), kMaxThreadCount)) return;
   try {
     const pthread_t thread = threads_.emplace_back([this] { run_thread(); }).native_handle();
@@ -32,8 +39,15 @@ bool BackgroundPool::has_work(const void* key) {
 }
 
 void BackgroundPool::run_thread() {
+  constexpr std::chrono::seconds kIdleTimeout{5};
+  const auto has_event = [this] { return is_stopping_ || !ready_keys_.empty(); };
   for (std::unique_lock guard(mutex_);;) {
-    work_added_.wait(guard, [this] { return is_stopping_ || !ready_keys_.empty(); });
+    if (!work_added_.wait_for(guard, kIdleTimeout, has_event)) {
+      guard.unlock();
+      trim_thread_arena();
+      guard.lock();
+      if (!has_event()) return ended_thread_ids_.push_back(std::this_thread::get_id());
+    }
     if (is_stopping_) return;
     const auto queue = queues_.find(ready_keys_.front());
     ready_keys_.pop_front();

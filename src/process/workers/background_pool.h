@@ -12,7 +12,7 @@
 namespace alate {
 
 /// Runs work that starts in a network handler, belongs to no process, and takes too long for the
-/// thread that holds the node's lock. Threads start on demand. Thread-safe.
+/// thread that holds the node's lock. Threads start on demand, and end when idle. Thread-safe.
 class BackgroundPool {
  public:
   static constexpr size_t kMaxThreadCount = 8;
@@ -41,6 +41,7 @@ class BackgroundPool {
   std::set<uint64_t> running_serials_;
   uint64_t last_serial_ = 0;
   std::vector<std::thread> threads_;
+  std::vector<std::thread::id> ended_thread_ids_;
   bool is_stopping_ = false;
 };
 

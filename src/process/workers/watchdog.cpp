@@ -102,7 +102,8 @@ void Watchdog::relieve_worker(Worker& worker) {
   worker.is_call_overdue = true;
   worker.cancel_handoff();
   if (slot.queue.get_size() > 0) pool.offer_surplus(slot);
-  if (WorkerStatus* server = slot.find_server()) {
+  WorkerStatus* server = slot.find_server();
+  if (server != nullptr && server->state != WorkerStatus::State::kStopped) {
     pool.wake_worker(*server);
   } else {
     add_spare_worker(slot);

@@ -2,6 +2,8 @@
 
 #include "process/workers/worker.h"
 
+#include "base/resource_usage.h"
+
 namespace alate {
 namespace {
 
@@ -37,10 +39,11 @@ void Worker::run_until_stopped() {
   block_allocator_.attach_thread();
   priority_.attach_thread();
   const CallLimits::Scope limits(this);
-  if (status_.is_spare) wait_in_retirement();
+  meter_.synchronize_clock();
+  if (status_.is_spare) status_.is_safepoint_requested = true;
   wait_for_work();
   while (!runtime_.pool.is_stopping()) {
-    if (status_.is_safepoint_requested) pass_safepoint();
+    if (status_.is_safepoint_requested && !pass_safepoint()) break;
     Process* process =
         next_process_ != nullptr ? std::exchange(next_process_, nullptr) : claim_next_process();
     if (process == nullptr) {
@@ -57,6 +60,10 @@ void Worker::run_until_stopped() {
     }
   }
   core_lease_.release_token();
+  if (!runtime_.pool.is_stopping()) {
+    get_heap().release_nursery_pages();
+    trim_thread_arena();
+  }
   status_.state = WorkerStatus::State::kStopped;
 }
 

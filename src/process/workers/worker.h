@@ -19,7 +19,8 @@ class Worker final : public MachineHost, public CallLimits {
   static Worker* find_current() { return current_worker_; }
   static Worker& get_current() { return *current_worker_; }
 
-  /// The body of the thread.
+  /// The body of the thread. That of a spare worker also ends when it is not needed, and a new
+  /// thread may then call this again.
   void run_until_stopped();
 
   Runtime& get_runtime() { return runtime_; }
@@ -147,8 +148,9 @@ class Worker final : public MachineHost, public CallLimits {
   void update_stall_timer(Instant now);
   void disarm_stall_timer();
   void update_excluded_accounts(Instant now);
-  void pass_safepoint();
-  void wait_in_retirement();
+  // These two return false if the thread must end.
+  bool pass_safepoint();
+  bool wait_in_retirement();
   bool is_call_cancelled() override;
   size_t get_temporary_limit() override;
 

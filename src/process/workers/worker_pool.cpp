@@ -166,15 +166,6 @@ bool WorkerPool::is_spinning_allowed(Instant now) {
   return has_idle_cores_ && searching_count_ <= kMaxSpinnerCount;
 }
 
-bool WorkerPool::is_idle() const {
-  for (const WorkerSlot& slot : slots_) {
-    for (const WorkerStatus* status = &slot.primary; status; status = status->next_spare) {
-      if (!WorkerStatus::is_sleeping(status->state)) return false;
-    }
-  }
-  return true;
-}
-
 size_t WorkerPool::get_runnable_count() const {
   size_t count = 0;
   for (const WorkerSlot& slot : slots_) {

@@ -75,7 +75,6 @@ class WorkerPool {
 
   /// Whether the machine has idle cores, and few workers are spinning already.
   bool is_spinning_allowed(Instant now);
-  bool is_idle() const;
   size_t get_runnable_count() const;
 
   void request_stop();

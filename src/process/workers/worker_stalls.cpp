@@ -21,8 +21,8 @@ constexpr Duration kLongCallDuration = 1500us;
 /// An account waits for its own stall for this long, so that ordinary collections do not give it
 /// more threads than `--threads`.
 constexpr Duration kOwnStallTimeout = 10ms;
-/// A spare worker that has been retired for this long frees its nursery.
-constexpr Duration kNurseryReleaseTimeout = 5s;
+/// A spare worker that has been retired for this long ends its thread.
+constexpr Duration kSpareThreadTimeout = 5s;
 
 }  // namespace
 
@@ -65,14 +65,14 @@ void Worker::update_excluded_accounts(Instant now) {
   }
 }
 
-void Worker::pass_safepoint() {
+bool Worker::pass_safepoint() {
   status_.is_safepoint_requested = false;
-  if (!status_.is_spare || slot_.is_due_to_serve(status_)) return;
+  if (!status_.is_spare || slot_.is_due_to_serve(status_)) return true;
   requeue_process(std::exchange(next_process_, nullptr));
-  wait_in_retirement();
+  return wait_in_retirement();
 }
 
-void Worker::wait_in_retirement() {
+bool Worker::wait_in_retirement() {
   WorkerPool& pool = runtime_.pool;
   const Instant start = begin_idle_period();
   disarm_stall_timer();
@@ -83,17 +83,15 @@ void Worker::wait_in_retirement() {
 
   const auto must_resume = [&] { return pool.is_stopping() || slot_.is_due_to_serve(status_); };
   // A worker that ends its stall skips retired ones, so the last check follows the change of state.
-  for (bool has_nursery = true; !must_resume();) {
+  while (!must_resume()) {
+    if (Clock::now() - start >= kSpareThreadTimeout) return false;
     status_.state = WorkerStatus::State::kRetired;
     status_.is_safepoint_requested = false;
-    if (!must_resume()) status_.parker.poll_events(has_nursery ? kNurseryReleaseTimeout : 1h);
+    if (!must_resume()) status_.parker.poll_events(kSpareThreadTimeout);
     status_.state = WorkerStatus::State::kSearching;
-    if (has_nursery && Clock::now() - start >= kNurseryReleaseTimeout) {
-      get_heap().release_nursery_pages();
-      has_nursery = false;
-    }
   }
   end_idle_period(Clock::now());
+  return true;
 }
 
 bool Worker::is_call_cancelled() {

@@ -55,7 +55,7 @@ class alignas(64) WorkerStatus {
   }
 
   const bool is_spare;
-  std::atomic<State> state = State::kRunning;
+  std::atomic<State> state = State::kStopped;
   std::atomic<bool> is_safepoint_requested = false;
   std::atomic<WorkerStatus*> next_spare = nullptr;
   /// The account that the worker is charging. Other threads may only compare it.

@@ -11,7 +11,8 @@ WorkerThreads::~WorkerThreads() = default;
 
 void WorkerThreads::start_primary_worker(Runtime& runtime, WorkerSlot& slot) {
   const std::lock_guard guard(mutex_);
-  start_worker(runtime, slot, slot.primary);
+  add_worker(runtime, slot, slot.primary);
+  start_thread(slot.primary);
 }
 
 void WorkerThreads::start_spare_worker(Runtime& runtime, WorkerSlot& slot) {
@@ -19,30 +20,44 @@ void WorkerThreads::start_spare_worker(Runtime& runtime, WorkerSlot& slot) {
   WorkerStatus* last = &slot.primary;
   size_t spare_count = 0;
   for (; last->next_spare != nullptr; last = last->next_spare) ++spare_count;
-  if (spare_count == kMaxSpareCount) return;
-  auto status = std::make_unique<WorkerStatus>(true);
-  start_worker(runtime, slot, *status);
-  last->next_spare = spare_statuses_.emplace_back(std::move(status)).get();
+  if (slot.find_server() == nullptr && spare_count < kMaxSpareCount) {
+    auto status = std::make_unique<WorkerStatus>(true);
+    add_worker(runtime, slot, *status);
+    last->next_spare = spare_statuses_.emplace_back(std::move(status)).get();
+  }
+  WorkerStatus* server = slot.find_server();
+  if (server != nullptr && server->state == WorkerStatus::State::kStopped) start_thread(*server);
 }
 
-void WorkerThreads::start_worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status) {
-  auto worker = std::make_unique<Worker>(runtime, slot, status);
-  std::thread& thread = threads_.emplace_back([this, worker = worker.get()] {
-    // The node collector must know of the worker before it touches a value.
-    { const std::lock_guard guard(mutex_); }
-    worker->run_until_stopped();
-  });
-  pthread_setname_np(thread.native_handle(), status.is_spare ? "alate-spare" : "alate-worker");
-  published_workers_[workers_.size()] = worker.get();
-  workers_.push_back(std::move(worker));
+void WorkerThreads::add_worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status) {
+  workers_.push_back(std::make_unique<Worker>(runtime, slot, status));
+  threads_.resize(workers_.size());
+  published_workers_[workers_.size() - 1] = workers_.back().get();
   published_count_ = workers_.size();
+}
+
+void WorkerThreads::start_thread(WorkerStatus& status) {
+  size_t index = 0;
+  while (&workers_[index]->get_status() != &status) ++index;
+  std::thread& thread = threads_[index];
+  if (thread.joinable()) thread.join();
+  status.state = WorkerStatus::State::kRunning;
+  try {
+    thread = std::thread(&Worker::run_until_stopped, workers_[index].get());
+  } catch (...) {
+    status.state = WorkerStatus::State::kStopped;
+    throw;
+  }
+  pthread_setname_np(thread.native_handle(), status.is_spare ? "alate-spare" : "alate-worker");
 }
 
 void WorkerThreads::join_threads() {
   std::unique_lock guard(mutex_);
   std::vector<std::thread> threads = std::exchange(threads_, {});
   guard.unlock();
-  for (std::thread& thread : threads) thread.join();
+  for (std::thread& thread : threads) {
+    if (thread.joinable()) thread.join();  // A stall may end before its spare has been started.
+  }
 }
 
 }  // namespace alate

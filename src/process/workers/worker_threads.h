@@ -26,14 +26,15 @@ class WorkerThreads {
 
   // These throw if the OS refuses a thread, a timer or address space.
   void start_primary_worker(Runtime& runtime, WorkerSlot& slot);
-  /// Does nothing if `slot` has kMaxSpareCount spare workers.
+  /// Gives `slot` a server with a thread, unless all of its kMaxSpareCount spares are stalled.
   void start_spare_worker(Runtime& runtime, WorkerSlot& slot);
 
   /// Call once the pool is stopping, and nothing starts a worker any more.
   void join_threads();
 
  private:
-  void start_worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status);
+  void add_worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status);
+  void start_thread(WorkerStatus& status);
 
   std::vector<Worker*> published_workers_;  // Has its final size from the start.
   std::atomic<size_t> published_count_ = 0;
@@ -41,7 +42,7 @@ class WorkerThreads {
   std::mutex mutex_;  // Guards the members below.
   std::vector<std::unique_ptr<WorkerStatus>> spare_statuses_;
   std::vector<std::unique_ptr<Worker>> workers_;
-  std::vector<std::thread> threads_;
+  std::vector<std::thread> threads_;  // Parallel to `workers_`.
 };
 
 }  // namespace alate
