@@ -27,3 +27,9 @@ machine at a load of 50 to 80, with 20 boxes before and 1,000 after. The times a
 | --- | --- | --- |
 | None | 38-113 ms | 0.07-0.13 ms |
 | One random pointer each | 125-192 ms | 1.3-2.9 ms |
+
+## String ports and weak tables
+
+Both were node objects from the start. A process that migrated left its string port behind, which blocked a drain, and a weak table froze its
+values and shared its box keys even if no other process ever saw it. Marking a node object as sent would have needed a test in every fast path
+that treats node objects as atoms, and a missed one would duplicate a port. They are now heap objects until their first send, like cells.

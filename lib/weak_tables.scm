@@ -9,8 +9,8 @@
       (let ((entry (assq table (%weak-key-entries table key))))
         (if entry (cddr entry) default))))
 
-;; Associates `key` with `value`. Under a key with cluster-wide identity, the table keeps a read-only
-;; copy of `value`. Only the process that made the table may use other keys.
+;; Associates `key` with `value`. Under a key with cluster-wide identity, a table that has been sent
+;; keeps a read-only copy of `value`. Only the process that made the table may use other keys.
 (define (weak-table-set! table key value)
   (if (%cluster-identity? key)
       (%weak-table-insert! table key value)

@@ -7,6 +7,7 @@
 #include "codec/segments/closed_segment.h"
 #include "codec/segments/snapshot.h"
 #include "codec/wire/code_blob.h"
+#include "objects/private_port.h"
 
 namespace alate {
 namespace {
@@ -45,6 +46,14 @@ void clear_partial_word(Value* object) {
   if (size % sizeof(Value) == 0) return;
   Value& word = object[1 + size / sizeof(Value)];
   word = Value::from_bits(word.get_bits() & ((uint64_t{1} << size % sizeof(Value) * 8) - 1));
+}
+
+/// If `copy` is a PrivatePort, makes it independent of this node.
+void save_port_state(Value copy) {
+  if (!PrivatePort::matches(copy)) return;
+  if (const std::optional<Bytes> state = PrivatePort(copy).encode_state()) {
+    initialize_slot(copy, 0, SegmentInstance::create_bytevector(*state).get_first_object());
+  }
 }
 
 template <typename Table>
@@ -174,7 +183,8 @@ inline Value GraphCopy::copy_private_object(Value object) {
   }
   if (Marker::matches(first_word)) return Value::from_bits(Marker::get_number(first_word));
   const ObjectType type = Header(first_word).get_type();
-  if (!value.is_pair() && type >= ObjectType::kClosure && type <= ObjectType::kVariable) {
+  if (!value.is_pair() && (type == ObjectType::kClosure || type == ObjectType::kEnvironment ||
+                           is_private_bound_type(type))) {
     return copy_special_object(value);
   }
   return copy_private_object(value);
@@ -186,14 +196,17 @@ Value GraphCopy::keep_object(Value object) {
   return Marker::create(kept_objects.size() - 1);
 }
 
-/// Copies a closure, an environment or an unshared cell.
+/// Copies a closure, an environment or a private node-bound value.
 [[gnu::noinline]] Value GraphCopy::copy_special_object(Value object) {
   if (object.is_closure()) return copy_closure(object);
   if (EnvironmentRef::matches(object)) return copy_environment(object);
   if (shared_cells_ != nullptr) return shared_cells_->at(object);
   if (policy_.keeps_private_state) return keep_object(object);
   if (!policy_.copies_process_state) add_finding().unshared_cells.push_back(object);
-  return copy_private_object(object);
+  const Value copy = copy_private_object(object);
+  if (policy_.copies_process_state && !copy.is_false())
+    save_port_state(resolve_offset(copy, begin_));
+  return copy;
 }
 
 Value GraphCopy::copy_closure(Value object) {

@@ -64,7 +64,7 @@ class GraphCopy {
   };
   /// What the caller may have to deal with before it can use the copy.
   struct Findings {
-    std::vector<Value> unshared_cells;
+    std::vector<Value> unshared_cells;      ///< Each satisfies is_private_bound_value.
     std::vector<Value> stale_environments;  ///< Those whose snapshot entry is out of date.
     /// Copy-on-write segments that the copy refers to, and those of which it reaches a large part.
     std::vector<const SegmentInstance*> large_segments;

@@ -148,6 +148,10 @@ std::string describe_opaque_value(Value value) {
       return "promise";
     case ObjectType::kParameter:
       return "parameter";
+    case ObjectType::kPrivatePort:
+      return load_slot(value, 1).is_false() ? "output-port" : "input-port";
+    case ObjectType::kPrivateWeakTable:
+      return "weak-table";
     case ObjectType::kRng:
       return "rng";
     default:

@@ -22,8 +22,7 @@ bool is_equal(Heap& heap, Value left, Value right);
 /// True for the objects on which `equal?` is `eq?`: symbols, record types and node-bound values.
 inline bool is_compared_by_identity(Header header) {
   const ObjectType type = header.get_type();
-  return header.is_node_object() || type == ObjectType::kBox || type == ObjectType::kVariable ||
-         type == ObjectType::kEphemeron;
+  return header.is_node_object() || is_private_bound_type(type) || type == ObjectType::kEphemeron;
 }
 
 }  // namespace alate

@@ -10,6 +10,7 @@ enum Slot : uint8_t {
   kYoungEntries,  ///< Those whose key was young when it was indexed.
   kBuckets,       ///< A vector of lists. An entry whose key has moved may be in several.
   kIndexedCount,
+  kEntryCount,
   kYoungEpoch,
   kOldEpoch,
 };
@@ -21,8 +22,8 @@ size_t get_bucket_index(VectorRef buckets, Value key) {
 }  // namespace
 
 EphemeronTable EphemeronTable::create(Heap& heap) {
-  return EphemeronTable(
-      heap.make_object(ObjectType::kVector, {kNull, kNull, kFalse, Value{}, Value{}, Value{}}));
+  return EphemeronTable(heap.make_object(
+      ObjectType::kVector, {kNull, kNull, kFalse, Value{}, Value{}, Value{}, Value{}}));
 }
 
 Value EphemeronTable::find_value(Heap& heap, Value key) const {
@@ -37,9 +38,36 @@ void EphemeronTable::set_value(Heap& heap, Value key, Value value) const {
   const Value entry = heap.make_object(ObjectType::kEphemeron, {key, value});
   push_entry(heap, kEntries, entry);
   index_entry(heap, entry);
+  add_to_count(kEntryCount, 1);
 }
 
-Value EphemeronTable::find_entry(Heap& heap, Value key) const {
+void EphemeronTable::remove_key(Heap& heap, Value key) const {
+  const Value entry = find_entry(heap, key);
+  if (entry.is_false()) return;
+  heap.store_slot(entry, 0, kAbsent);
+  heap.store_slot(entry, 1, kAbsent);
+  add_to_count(kEntryCount, -1);
+}
+
+size_t EphemeronTable::count_entries(Heap& heap) const {
+  refresh_index(heap);
+  return load_slot(value_, kEntryCount).get_fixnum();
+}
+
+std::vector<Value> EphemeronTable::list_entries() const {
+  std::vector<Value> entries;
+  for (Value rest = load_slot(value_, kEntries); rest.is_pair(); rest = get_cdr(rest)) {
+    if (load_slot(get_car(rest), 0) != kAbsent) entries.push_back(get_car(rest));
+  }
+  return entries;
+}
+
+void EphemeronTable::add_to_count(size_t count_slot, int64_t difference) const {
+  initialize_slot(value_, count_slot,
+                  Value::from_fixnum(load_slot(value_, count_slot).get_fixnum() + difference));
+}
+
+void EphemeronTable::refresh_index(Heap& heap) const {
   const Value young_epoch = Value::from_fixnum(heap.get_young_epoch());
   if (load_slot(value_, kOldEpoch).get_fixnum() != heap.get_old_epoch() ||
       static_cast<size_t>(load_slot(value_, kIndexedCount).get_fixnum()) >
@@ -51,7 +79,10 @@ Value EphemeronTable::find_entry(Heap& heap, Value key) const {
     for (; moved.is_pair(); moved = get_cdr(moved)) index_entry(heap, get_car(moved));
   }
   heap.store_slot(value_, kYoungEpoch, young_epoch);
+}
 
+Value EphemeronTable::find_entry(Heap& heap, Value key) const {
+  refresh_index(heap);
   const VectorRef buckets(load_slot(value_, kBuckets));
   for (Value rest = buckets.load_slot(get_bucket_index(buckets, key)); rest.is_pair();
        rest = get_cdr(rest)) {
@@ -66,21 +97,18 @@ void EphemeronTable::index_entry(Heap& heap, Value entry) const {
   const VectorRef buckets(load_slot(value_, kBuckets));
   const size_t index = get_bucket_index(buckets, key);
   heap.store_slot(buckets, index, heap.make_pair(entry, buckets.load_slot(index)));
-  heap.store_slot(value_, kIndexedCount,
-                  Value::from_fixnum(load_slot(value_, kIndexedCount).get_fixnum() + 1));
+  add_to_count(kIndexedCount, 1);
   if (heap.is_young(key)) push_entry(heap, kYoungEntries, entry);
 }
 
 void EphemeronTable::rebuild_index(Heap& heap) const {
-  std::vector<Value> entries;
-  for (Value rest = load_slot(value_, kEntries); rest.is_pair(); rest = get_cdr(rest)) {
-    if (load_slot(get_car(rest), 0) != kAbsent) entries.push_back(get_car(rest));
-  }
+  const std::vector<Value> entries = list_entries();
   heap.store_slot(value_, kOldEpoch, Value{});  // In case an allocation below exceeds the limit.
   heap.store_slot(value_, kEntries, heap.make_list(entries));
   heap.store_slot(value_, kYoungEntries, kNull);
   heap.store_slot(value_, kBuckets, heap.make_vector(2 * entries.size() + 7, kNull));
   heap.store_slot(value_, kIndexedCount, Value{});
+  heap.store_slot(value_, kEntryCount, Value::from_fixnum(std::ssize(entries)));
   for (const Value entry : entries) index_entry(heap, entry);
   heap.store_slot(value_, kOldEpoch, Value::from_fixnum(heap.get_old_epoch()));
 }

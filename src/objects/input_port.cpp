@@ -58,10 +58,24 @@ InputPort& InputPort::open(const std::string& path, bool is_binary) {
 
 InputPort::~InputPort() { InputPort::close(); }
 
+void InputPort::save_state(ByteWriter& state) const {
+  Port::save_state(state);
+  state.write_byte(folds_case_);
+  state.write_raw(get_unread());
+}
+
+void InputPort::load_state(ByteReader& state) {
+  Port::load_state(state);
+  folds_case_ = state.read_byte() != 0;
+  buffer_ = state.get_remaining();
+  set_buffer_size(buffer_.capacity());
+}
+
 void InputPort::close() {
   if (descriptor_ > STDIN_FILENO) ::close(descriptor_);
   descriptor_ = -1;
   Bytes().swap(buffer_);
+  offset_ = 0;
 }
 
 std::optional<Value> InputPort::transfer(const OperationContext& context,

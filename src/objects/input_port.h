@@ -19,6 +19,8 @@ class InputPort final : public Port {
   ~InputPort() override;
 
   void call_when_ready(std::function<void()>&& callback) override;
+  void save_state(ByteWriter& state) const override;
+  void load_state(ByteReader& state) override;
   /// Replaces the buffered input with `text` and returns it, for another reader of the descriptor.
   Bytes exchange_unread(Bytes text);
 

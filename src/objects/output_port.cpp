@@ -37,6 +37,17 @@ std::optional<Value> MemoryOutputPort::transfer(const OperationContext& context,
   return context.heap.make_string(output_);
 }
 
+void MemoryOutputPort::save_state(ByteWriter& state) const {
+  Port::save_state(state);
+  state.write_raw(output_);
+}
+
+void MemoryOutputPort::load_state(ByteReader& state) {
+  Port::load_state(state);
+  output_ = state.get_remaining();
+  set_buffer_size(output_.capacity());
+}
+
 void MemoryOutputPort::append(const Heap& heap, ByteView bytes) {
   if (const size_t size = output_.size() + bytes.size(); size > output_.capacity()) {
     // The result of get-output-string takes up to four times the space.

@@ -28,6 +28,9 @@ class MemoryOutputPort final : public OutputPort {
  public:
   explicit MemoryOutputPort(bool is_binary) : OutputPort(kOutput | (is_binary ? kBinary : 0), {}) {}
 
+  void save_state(ByteWriter& state) const override;
+  void load_state(ByteReader& state) override;
+
  private:
   std::optional<Value> transfer(const OperationContext& context,
                                 const Operation& operation) override;

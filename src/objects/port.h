@@ -15,6 +15,10 @@ class Port : public BoundObject {
   void set_reservation(std::shared_ptr<void> reservation) { reservation_ = std::move(reservation); }
   size_t get_memory_size() const final { return BoundObject::get_memory_size() + buffer_size_; }
 
+  /// For a PrivatePort, which no other thread uses.
+  virtual void save_state(ByteWriter& state) const { state.write_byte(is_open_); }
+  virtual void load_state(ByteReader& state) { is_open_ = state.read_byte() != 0; }
+
  protected:
   /// How much an open file counts towards the next node collection, which closes unused ports.
   static constexpr size_t kFileDescriptorCost = size_t{256} << 10;

@@ -8,15 +8,18 @@
 namespace alate {
 namespace {
 
-/// Appends bytes that are equal for two keys exactly if the keys are `eqv?`.
+// The first word of an encoded key.
+constexpr Value kBoundKeyTag = kAbsent;
+constexpr Value kGensymKeyTag = kUnbound;
+
 void write_key(ByteWriter& writer, Value key) {
   if (!has_cluster_identity(key)) throw_type_error("a key with cluster-wide identity", key);
   if (BoundObject::matches(key)) {
     // By id, because another object may reuse the address of a collected key.
-    writer.write_fixed(kAbsent);
+    writer.write_fixed(kBoundKeyTag);
     writer.write_fixed(BoundObject::from_value(key).get_id());
   } else if (is_symbol(key) && Symbol::from_value(key).is_generated()) {
-    writer.write_fixed(key);
+    writer.write_fixed(kGensymKeyTag);
     writer.write_raw(Symbol::from_value(key).get_key());
   } else if (!key.is_pointer() || is_node_object(key)) {
     writer.write_fixed(key);
@@ -27,13 +30,6 @@ void write_key(ByteWriter& writer, Value key) {
     write_key(writer, load_slot(key, 0));
     if (header.get_type() == ObjectType::kRatio) write_key(writer, load_slot(key, 1));
   }
-}
-
-Bytes encode_key(Value key) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  write_key(writer, key);
-  return bytes;
 }
 
 Bytes encode_creator(Value pid) {
@@ -47,9 +43,34 @@ Bytes encode_creator(Value pid) {
 bool has_cluster_identity(Value key) {
   if (!key.is_object()) return !key.is_pointer();
   const ObjectType type = get_header(key).get_type();
-  return is_node_object(key) || type == ObjectType::kBox || type == ObjectType::kFloat ||
+  return is_node_object(key) || is_private_bound_type(type) || type == ObjectType::kFloat ||
          type == ObjectType::kBignum || type == ObjectType::kRatio ||
          type == ObjectType::kParameter;
+}
+
+Bytes encode_weak_key(Value key) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_key(writer, key);
+  return bytes;
+}
+
+bool try_track_weak_key(Value key) {
+  if (is_symbol(key)) return try_register_weak_key(Symbol::from_value(key));
+  if (!BoundObject::matches(key) || BoundObject::from_value(key).is_proxy()) return false;
+  BoundObject::from_value(key).get_reference();
+  return true;
+}
+
+bool is_weak_key_alive(ByteView encoded_key) {
+  ByteReader reader(encoded_key);
+  return reader.read_fixed<Value>() == kGensymKeyTag
+             ? is_symbol_interned(reader.get_remaining())
+             : is_bound_object_registered(reader.read_fixed<GlobalId>());
+}
+
+uint64_t get_weak_key_epoch() {
+  return count_collected_bound_objects() + count_collected_weak_keys();
 }
 
 WeakTable::WeakTable(Value creator_pid)
@@ -65,7 +86,7 @@ std::optional<Value> WeakTable::apply(const OperationContext& context, const Ope
   const std::lock_guard lock(mutex_);
   switch (operation.kind) {
     case OperationKind::kLookUp: {
-      const auto entry = entries_.find(encode_key(operation.first));
+      const auto entry = entries_.find(encode_weak_key(operation.first));
       if (entry == entries_.end()) return kNull;
       mark_if_collecting(entry->second.value);
       return context.heap.make_pair(entry->second.value, kNull);
@@ -77,7 +98,7 @@ std::optional<Value> WeakTable::apply(const OperationContext& context, const Ope
       insert_entry(operation.first, operation.second);
       return kUnspecified;
     case OperationKind::kRemove:
-      entries_.erase(encode_key(operation.first));
+      entries_.erase(encode_weak_key(operation.first));
       return kUnspecified;
     case OperationKind::kAddToken: {
       const Value token = (new SharedCell(ObjectType::kSharedBox, {}))->get_value();
@@ -90,28 +111,24 @@ std::optional<Value> WeakTable::apply(const OperationContext& context, const Ope
 }
 
 void WeakTable::insert_entry(Value key, Value value) {
-  Entry entry = {key, value};
-  if (BoundObject::matches(key) && !BoundObject::from_value(key).is_proxy()) {
-    entry = {kFalse, value, get_handle(BoundObject::from_value(key).get_reference()).get_id()};
-  } else if (is_symbol(key) && try_register_weak_key(Symbol::from_value(key))) {
-    entry = {.key = kFalse, .value = value, .has_weak_symbol = true};
-  }
+  insert_encoded_entry(encode_weak_key(key), try_track_weak_key(key) ? kAbsent : key, value);
+}
+
+void WeakTable::insert_encoded_entry(Bytes encoded_key, Value key, Value value) {
   mark_if_collecting(key);
   mark_if_collecting(value);
-  const auto [position, is_new] = entries_.insert_or_assign(encode_key(key), entry);
+  const auto [position, is_new] =
+      entries_.insert_or_assign(std::move(encoded_key), Entry{key, value});
   if (!is_new) return;
   entry_bytes_ += get_entry_size(position->first);
   count_external_allocation(get_entry_size(position->first));
 }
 
 void WeakTable::remove_dead_entries() const {
-  const uint64_t count = count_collected_bound_objects() + count_collected_weak_keys();
+  const uint64_t count = get_weak_key_epoch();
   if (std::exchange(checked_collection_count_, count) == count) return;
   boost::unordered::erase_if(entries_, [](const auto& entry) {
-    if (entry.second.has_weak_symbol) {
-      return !is_symbol_interned(ByteView(entry.first).substr(sizeof(Value)));
-    }
-    return entry.second.weak_key && !is_bound_object_registered(*entry.second.weak_key);
+    return entry.second.key == kAbsent && !is_weak_key_alive(entry.first);
   });
 }
 

@@ -11,10 +11,22 @@ namespace alate {
 /// table.
 bool has_cluster_identity(Value key);
 
-/// A weak table at its home. It holds the entries whose keys have cluster-wide identity, with
-/// read-only values. An entry is dropped when its key is collected, if that is a node-bound object
-/// of this node or a gensym that has never left it. Other keys could come back from another node or
-/// be made again, so their entries stay.
+/// Returns bytes that are equal for two keys exactly if the keys are `eqv?`. Those of a gensym or a
+/// BoundObject are the same on every node, and do not keep it alive. Throws a type error unless
+/// has_cluster_identity(key).
+Bytes encode_weak_key(Value key);
+
+/// Returns whether `key` can never be used again once this node has collected it. If so,
+/// is_weak_key_alive accepts its encoding.
+bool try_track_weak_key(Value key);
+bool is_weak_key_alive(ByteView encoded_key);
+/// Changes whenever a tracked key is collected.
+uint64_t get_weak_key_epoch();
+
+/// A weak table that has been sent, at its home. It holds the entries whose keys have cluster-wide
+/// identity, with read-only values. An entry is dropped when its key is collected, if that is a
+/// node-bound object of this node or a gensym that has never left it. Other keys could come back
+/// from another node or be made again, so their entries stay.
 ///
 /// An entry whose key is an object in the creator's heap is kept in that heap (see EphemeronTable).
 /// It is represented here by a token, a box that lives exactly as long as that entry.
@@ -29,19 +41,20 @@ class WeakTable final : public BoundObject {
   void trace() const override;
   size_t get_memory_size() const override;
 
+  /// Needs the lock, or a table that no other thread has. `key` is kAbsent if it is tracked.
+  void insert_encoded_entry(Bytes encoded_key, Value key, Value value);
+  void insert_entry(Value key, Value value);
+
  private:
   struct Entry {
-    Value key;  ///< #f if the entry is weak.
+    Value key;  ///< kAbsent if it is tracked.
     Value value;
-    std::optional<GlobalId> weak_key;
-    bool has_weak_symbol = false;
   };
 
   /// The table has up to three times the needed capacity while it grows.
   static size_t get_entry_size(ByteView key) {
     return 3 * (sizeof(Bytes) + sizeof(Entry)) + key.size();
   }
-  void insert_entry(Value key, Value value);
   void remove_dead_entries() const;
 
   mutable std::mutex mutex_;

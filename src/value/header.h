@@ -8,19 +8,21 @@ namespace alate {
 enum class ObjectType : uint8_t {
   // Every word after the header is a Value, and the length is the slot count.
   kVector = 0x00,
-  kRecord,          ///< [RecordType, field...]
-  kClosure,         ///< [Code, environment or #f, free variable...]; see bytecode/closure.h
-  kEnvironment,     ///< See bytecode/closure.h
-  kBox,             ///< [content]; a box that has never been sent
-  kVariable,        ///< [content, name]; an assigned variable that has never been sent
-  kRatio,           ///< [numerator, denominator]
-  kHashTable,       ///< The layout belongs to src/data
-  kMultipleValues,  ///< [value...]; any count but one
-  kCondition,       ///< See heap/condition.h
-  kPromise,         ///< The layout belongs to the promise built-ins
-  kParameter,       ///< [ref, default value, converter]; `eqv?` compares the ref
-  kFrames,          ///< Stack frames in the heap; see bytecode/frames.h
-  kEphemeron,       ///< [key, value]; both become kAbsent once only ephemerons reach a heap key
+  kRecord,            ///< [RecordType, field...]
+  kClosure,           ///< [Code, environment or #f, free variable...]; see bytecode/closure.h
+  kEnvironment,       ///< See bytecode/closure.h
+  kBox,               ///< [content]; a box that has never been sent
+  kVariable,          ///< [content, name]; an assigned variable that has never been sent
+  kRatio,             ///< [numerator, denominator]
+  kHashTable,         ///< The layout belongs to src/data
+  kMultipleValues,    ///< [value...]; any count but one
+  kCondition,         ///< See heap/condition.h
+  kPromise,           ///< The layout belongs to the promise built-ins
+  kParameter,         ///< [ref, default value, converter]; `eqv?` compares the ref
+  kFrames,            ///< Stack frames in the heap; see bytecode/frames.h
+  kEphemeron,         ///< [key, value]; both become kAbsent once only ephemerons reach a heap key
+  kPrivatePort,       ///< See objects/private_port.h
+  kPrivateWeakTable,  ///< See objects/private_weak_table.h
 
   // The words after the header are raw bytes, and the length is the byte count.
   kFloat = 0x40,  ///< A double that Value::encode_float cannot represent
@@ -51,6 +53,13 @@ enum class ObjectType : uint8_t {
   kTask,
   kHandle,  ///< Any other NodeObject. It is valid on its own node only.
 };
+
+/// True for a node-bound value that has never been sent. It is a heap object, which migrates with
+/// its process, until its first send replaces it with a NodeObject.
+constexpr bool is_private_bound_type(ObjectType type) {
+  using enum ObjectType;
+  return type == kBox || type == kVariable || type == kPrivatePort || type == kPrivateWeakTable;
+}
 
 /// The first word of an object: from the low byte up, tag, type, flags and a 40-bit length.
 class Header {
@@ -100,6 +109,10 @@ inline Header get_header(Value object) { return Header(*object.get_address()); }
 /// Not for ObjectType::kClosure: use Value::is_closure.
 inline bool has_type(Value value, ObjectType type) {
   return value.is_object() && get_header(value).get_type() == type;
+}
+
+inline bool is_private_bound_value(Value value) {
+  return value.is_object() && is_private_bound_type(get_header(value).get_type());
 }
 
 /// Calls `visit(Value& slot)` on each slot of the consecutive pairs and objects in [begin, end).

@@ -39,6 +39,34 @@ def test_drain_moves_processes_and_stops_placement(cluster):
     assert repl.evaluate(POLL_MAILBOX) == "empty"
 
 
+def test_drain_moves_string_ports_and_weak_tables_that_were_never_sent(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define (serve-report port table)
+          (recv (('call from text)
+                 (write-string text port)
+                 (weak-table-set! table (string->symbol text) #t)
+                 (reply from (list (get-output-string port) (weak-table-count table)))
+                 (serve-report port table))))
+        (define server (spawn 'n1 (lambda () (serve-report (open-output-string) (make-weak-table)))))
+        (call server "a")""")
+    assert cluster.run_client("drain", "n1").stdout == "n1 is drained\n"
+    cluster.kill_node("n1")
+    assert repl.evaluate('(call server "b")') == '("ab" 2)'
+
+
+def test_migrated_task_reports_the_loss_of_its_new_node(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define client (self))
+        (define task (async 'n0 (lambda () (migrate! 'n1) (send client 'moved) (recv))))
+        (recv)""")
+    cluster.kill_node("n1")
+    assert repl.evaluate("""
+        (guard (raised ((node-down-error? raised) (list (error-node raised) (error-outcome raised))))
+          (await task))""") == "(n1 unknown)"
+
+
 def test_drain_lists_a_referenced_cell(cluster):
     repl = cluster.start_repl()
     repl.evaluate("(define total (await (async 'n1 (lambda () (box 0)))))")

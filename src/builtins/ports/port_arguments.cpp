@@ -1,14 +1,15 @@
 #include "builtins/ports/port_arguments.h"
 
 #include "bytecode/named_procedure.h"
+#include "objects/private_port.h"
 #include "vm/association.h"
 
 namespace alate {
 namespace {
 
-BoundObject& check_port(Value port, BoundObject::Flag direction, PortMode mode) {
+BoundObject& check_port(Heap& heap, Value port, BoundObject::Flag direction, PortMode mode) {
   if (is_port(port)) {
-    BoundObject& object = BoundObject::from_value(port);
+    BoundObject& object = get_port(heap, port);
     const PortMode actual_mode =
         object.has_flag(BoundObject::kBinary) ? PortMode::kBinary : PortMode::kTextual;
     if (object.has_flag(direction) && (mode == PortMode::kAny || mode == actual_mode))
@@ -23,6 +24,12 @@ BoundObject& check_port(Value port, BoundObject::Flag direction, PortMode mode) 
 
 }  // namespace
 
+BoundObject& get_port(Heap& heap, Value port) {
+  if (!is_port(port)) throw_type_error("a port", port);
+  if (PrivatePort::matches(port)) port = adopt_object(PrivatePort(port).obtain_port(heap));
+  return BoundObject::from_value(port);
+}
+
 Value get_current_port(CallContext& call, StandardStream stream) {
   // `parameterize` binds each of these under its own closure.
   static const Value keys[] = {get_builtin_closure(*find_builtin("current-input-port")),
@@ -34,12 +41,12 @@ Value get_current_port(CallContext& call, StandardStream stream) {
 }
 
 BoundObject& get_input_port(CallContext& call, std::optional<Value> port, PortMode mode) {
-  return check_port(port ? *port : get_current_port(call, StandardStream::kInput),
+  return check_port(call.get_heap(), port ? *port : get_current_port(call, StandardStream::kInput),
                     BoundObject::kInput, mode);
 }
 
 BoundObject& get_output_port(CallContext& call, std::optional<Value> port, PortMode mode) {
-  return check_port(port ? *port : get_current_port(call, StandardStream::kOutput),
+  return check_port(call.get_heap(), port ? *port : get_current_port(call, StandardStream::kOutput),
                     BoundObject::kOutput, mode);
 }
 

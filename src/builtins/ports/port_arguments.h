@@ -8,7 +8,12 @@ namespace alate {
 
 enum class PortMode : uint8_t { kTextual, kBinary, kAny };
 
-inline bool is_port(Value value) { return has_type(value, ObjectType::kPort); }
+inline bool is_port(Value value) {
+  return has_type(value, ObjectType::kPort) || has_type(value, ObjectType::kPrivatePort);
+}
+
+/// The Port or Proxy of `port`. Throws a type error unless is_port(port).
+BoundObject& get_port(Heap& heap, Value port);
 
 /// The value of `current-input-port`, `current-output-port` or `current-error-port`.
 Value get_current_port(CallContext& call, StandardStream stream);

@@ -5,6 +5,7 @@
 #include "builtins/ports/port_arguments.h"
 #include "objects/input_port.h"
 #include "objects/output_port.h"
+#include "objects/private_port.h"
 #include "process/accounting/file_quota.h"
 #include "process/scheduler.h"
 #include "vm/invoke_builtin.h"
@@ -15,8 +16,8 @@ namespace {
 using Flag = BoundObject::Flag;
 
 template <Flag kFlag, bool kExpected = true>
-bool is_port_with_flag(Value value) {
-  return is_port(value) && BoundObject::from_value(value).has_flag(kFlag) == kExpected;
+bool is_port_with_flag(Heap& heap, Value value) {
+  return is_port(value) && get_port(heap, value).has_flag(kFlag) == kExpected;
 }
 
 template <StandardStream kStream>
@@ -24,20 +25,15 @@ Value get_port_parameter(CallContext& call) {
   return get_current_port(call, kStream);
 }
 
-BoundObject& get_port(Value port) {
-  if (!is_port(port)) throw_type_error("a port", port);
-  return BoundObject::from_value(port);
-}
-
 template <Flag kDirection>
 Value is_port_open(CallContext& call, Value port) {
-  return get_port(port).has_flag(kDirection)
-             ? perform_operation(call, get_port(port), {OperationKind::kIsOpen})
+  return get_port(call.get_heap(), port).has_flag(kDirection)
+             ? perform_operation(call, get_port(call.get_heap(), port), {OperationKind::kIsOpen})
              : kFalse;
 }
 
 Value close_port(CallContext& call, Value port) {
-  return perform_operation(call, get_port(port), {OperationKind::kClose});
+  return perform_operation(call, get_port(call.get_heap(), port), {OperationKind::kClose});
 }
 Value close_input_port(CallContext& call, Value port) {
   return close_port(call, get_input_port(call, port, PortMode::kAny).get_value());
@@ -46,16 +42,16 @@ Value close_output_port(CallContext& call, Value port) {
   return close_port(call, get_output_port(call, port, PortMode::kAny).get_value());
 }
 
-Value open_input_string(std::string text) {
-  return adopt_object(*new InputPort(std::move(text), false));
+Value open_input_string(Heap& heap, std::string text) {
+  return PrivatePort::create(heap, *new InputPort(std::move(text), false));
 }
-Value open_input_bytevector(BytevectorRef bytes) {
-  return adopt_object(*new InputPort(Bytes(get_bytes(bytes)), true));
+Value open_input_bytevector(Heap& heap, BytevectorRef bytes) {
+  return PrivatePort::create(heap, *new InputPort(Bytes(get_bytes(bytes)), true));
 }
 
 template <bool kIsBinary>
-Value open_memory_output() {
-  return adopt_object(*new MemoryOutputPort(kIsBinary));
+Value open_memory_output(Heap& heap) {
+  return PrivatePort::create(heap, *new MemoryOutputPort(kIsBinary));
 }
 
 template <PortMode kMode>

@@ -73,7 +73,7 @@ Value find_node_of(CallContext& call, Value value) {
   if (BoundObject::matches(value)) {
     return intern_node_name(BoundObject::from_value(value).get_id().node);
   }
-  if (!value.is_object() || get_header(value).get_type() != ObjectType::kBox)
+  if (!is_private_bound_value(value))
     throw_type_error("a pid, a box, a port or a weak table", value);
   return get_local_node_name();
 }

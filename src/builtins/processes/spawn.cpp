@@ -1,3 +1,4 @@
+#include "builtins/ports/port_arguments.h"
 #include "builtins/processes/process_support.h"
 #include "cluster/membership/membership.h"
 #include "codec/wire/wire.h"
@@ -114,8 +115,7 @@ Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
   for (Value rest = call.get_dynamic(DynamicRegister::kParameters); rest.is_pair();
        rest = get_cdr(rest)) {
     const Value binding = get_car(rest);
-    if (binding.is_pair() && !has_type(get_cdr(binding), ObjectType::kPort))
-      bindings.push_back(binding);
+    if (binding.is_pair() && !is_port(get_cdr(binding))) bindings.push_back(binding);
   }
   const Value start = call.get_heap().make_list({thunk, call.get_heap().make_list(bindings)});
   check_daemon_placement(call.get_heap(), node, start);

@@ -2,6 +2,7 @@
 
 #include "node/proxy/operations.h"
 #include "objects/ephemeron_table.h"
+#include "objects/private_weak_table.h"
 #include "objects/weak_table.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
@@ -14,16 +15,20 @@ namespace {
 struct WeakTableRef : ValueRef {
   using ValueRef::ValueRef;
   static constexpr std::string_view kTypeName = "a weak table";
-  static bool matches(Value value) { return has_type(value, ObjectType::kWeakTable); }
+  static bool matches(Value value) {
+    return has_type(value, ObjectType::kWeakTable) || PrivateWeakTable::matches(value);
+  }
 };
 
-Value make_weak_table() { return adopt_object(*new WeakTable(get_current_pid())); }
+Value make_weak_table(Heap& heap) { return PrivateWeakTable::create(heap, get_current_pid()); }
 
 template <OperationKind kKind>
 Value apply_to_table(CallContext& call, WeakTableRef table, std::optional<Value> key,
                      std::optional<Value> value) {
-  return perform_operation(call, BoundObject::from_value(table),
-                           {kKind, key.value_or(kFalse), value.value_or(kFalse)});
+  const Operation operation = {kKind, key.value_or(kFalse), value.value_or(kFalse)};
+  if (PrivateWeakTable::matches(table))
+    return PrivateWeakTable(table.get_value()).apply(call.get_heap(), operation);
+  return perform_operation(call, BoundObject::from_value(table), operation);
 }
 
 /// The running process's entries, for all of its weak tables, under keys in its heap.
@@ -34,8 +39,8 @@ EphemeronTable get_private_entries(CallContext& call) {
 }
 
 Value find_key_entries(CallContext& call, WeakTableRef table, Value key) {
-  if (WeakTable::get_creator_pid(BoundObject::from_value(table)) !=
-      get_global_id(get_current_pid())) {
+  if (BoundObject::matches(table) && WeakTable::get_creator_pid(BoundObject::from_value(table)) !=
+                                         get_global_id(get_current_pid())) {
     throw SchemeError(
         "a weak table that another process made cannot have this key, because a copy is never eq? "
         "to its original; use a key with cluster-wide identity, such as a symbol, number, ref or "

@@ -8,6 +8,8 @@
 #include "codec/graph_copy.h"
 #include "codec/segments/large_graph.h"
 #include "codec/variable_names.h"
+#include "objects/private_port.h"
+#include "objects/private_weak_table.h"
 #include "objects/shared_cell.h"
 #include "value/symbol.h"
 
@@ -17,9 +19,34 @@ namespace {
 constexpr size_t kMaxNamedCellCount = 4;
 constexpr size_t kMaxNameSearchSlotCount = 4096;
 
-Value get_content(Value cell) { return load_slot(cell, 0); }
+/// What becomes read-only when `cell` is shared.
+std::vector<Value> list_contents(Value cell) {
+  if (PrivateWeakTable::matches(cell)) return PrivateWeakTable(cell).list_values();
+  if (PrivatePort::matches(cell)) return {};
+  return {load_slot(cell, 0)};
+}
 
-GraphCopy::CellMap create_shared_cells(std::span<const Value> cells, Value root) {
+BoundObject& create_shared_object(Heap& heap, Value cell, std::string_view box_name) {
+  if (is_private_cell(cell)) return SharedCell::create_from(cell, box_name);
+  if (PrivatePort::matches(cell)) return PrivatePort(cell).obtain_port(heap);
+  return *new WeakTable(load_slot(cell, PrivateWeakTable::kCreatorPid));
+}
+
+/// `replacements` has the shared form of each cell and content.
+void initialize_shared_object(Value cell, const GraphCopy::CellMap& replacements) {
+  const auto share = [&](Value value) {
+    const auto entry = replacements.find(value);
+    return entry == replacements.end() ? value : entry->second;
+  };
+  BoundObject& object = BoundObject::from_value(share(cell));
+  if (is_private_cell(cell)) {
+    static_cast<SharedCell&>(object).initialize(share(load_slot(cell, 0)));
+  } else if (PrivateWeakTable::matches(cell)) {
+    PrivateWeakTable(cell).copy_entries(static_cast<WeakTable&>(object), share);
+  }
+}
+
+GraphCopy::CellMap create_shared_cells(Heap& heap, std::span<const Value> cells, Value root) {
   boost::unordered_flat_map<Value, std::string_view> box_names;
   size_t visited_slot_count = 0;
   visit_with_variable_names(root, [&](Value object, Value name) {
@@ -30,7 +57,7 @@ GraphCopy::CellMap create_shared_cells(std::span<const Value> cells, Value root)
   });
   GraphCopy::CellMap shared_cells;
   for (const Value cell : cells) {
-    shared_cells[cell] = SharedCell::create_from(cell, box_names[cell]).get_value();
+    shared_cells[cell] = create_shared_object(heap, cell, box_names[cell]).get_value();
   }
   return shared_cells;
 }
@@ -39,7 +66,10 @@ GraphCopy::CellMap create_shared_cells(std::span<const Value> cells, Value root)
 std::string describe_cells(std::span<const Value> cells, const GraphCopy::CellMap& shared_cells) {
   std::vector<std::string> names;
   for (const Value cell : cells) {
-    if (!get_content(cell).is_pointer() || is_in_shared_space(get_content(cell))) continue;
+    const auto is_private = [](Value value) {
+      return value.is_pointer() && !is_in_shared_space(value);
+    };
+    if (std::ranges::none_of(list_contents(cell), is_private)) continue;
     const std::string name = BoundObject::from_value(shared_cells.at(cell)).get_subject();
     if (std::ranges::find(names, name) == names.end()) names.push_back(name);
     if (names.size() == kMaxNamedCellCount) break;
@@ -50,11 +80,11 @@ std::string describe_cells(std::span<const Value> cells, const GraphCopy::CellMa
 /// The objects whose other references are redirected to the read-only copy. That excludes whatever
 /// the contents reach only as top-level definitions, and the closures that read those, because the
 /// owner's procedures must keep seeing `define`.
-std::vector<Value> list_moved_objects(std::span<const Value> cells,
+std::vector<Value> list_moved_objects(std::span<const Value> contents,
                                       const GraphCopy::CellMap& shared_cells) {
   GraphCopy copy({.omits_environments = true});
   copy.set_cell_map(shared_cells);
-  for (const Value cell : cells) copy.add_root(get_content(cell));
+  for (const Value content : contents) copy.add_root(content);
   std::vector<Value> objects;
   for (const auto& [source, first_word] : copy.get_copied_objects()) {
     const Value object = Value::from_address(source, get_pointer_tag(first_word));
@@ -67,13 +97,17 @@ std::vector<Value> list_moved_objects(std::span<const Value> cells,
 }  // namespace
 
 void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
-  const GraphCopy::CellMap shared_cells = create_shared_cells(cells, root);
-  const std::vector<Value> moved_objects = list_moved_objects(cells, shared_cells);
+  const GraphCopy::CellMap shared_cells = create_shared_cells(heap, cells, root);
+  std::vector<Value> contents;
+  for (const Value cell : cells) {
+    std::ranges::copy_if(list_contents(cell), std::back_inserter(contents), &Value::is_pointer);
+  }
+  const std::vector<Value> moved_objects = list_moved_objects(contents, shared_cells);
 
   GraphCopy copy({});
   copy.set_cell_map(shared_cells);
-  std::vector<Value> contents;
-  for (const Value cell : cells) contents.push_back(copy.add_root(get_content(cell)));
+  GraphCopy::CellMap replacements = shared_cells;
+  for (const Value content : contents) replacements[content] = copy.add_root(content);
   std::vector<uint64_t> offsets;
   offsets.reserve(moved_objects.size());
   for (const Value object : moved_objects) {
@@ -88,12 +122,10 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
                                    describe_cells(cells, shared_cells))
                .get_base();
   }
-  for (size_t index = 0; index < cells.size(); ++index) {
-    const Value shared_cell = shared_cells.at(cells[index]);
-    static_cast<SharedCell&>(BoundObject::from_value(shared_cell))
-        .initialize(resolve_offset(contents[index], base));
-    heap.redirect_object(cells[index], shared_cell);
-  }
+  for (auto& [original, replacement] : replacements)
+    replacement = resolve_offset(replacement, base);
+  for (const Value cell : cells) initialize_shared_object(cell, replacements);
+  for (const auto& [cell, shared_cell] : shared_cells) heap.redirect_object(cell, shared_cell);
   for (size_t index = 0; index < moved_objects.size(); ++index) {
     heap.redirect_object(moved_objects[index], Value::from_address(base, offsets[index]));
   }

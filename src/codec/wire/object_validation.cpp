@@ -6,6 +6,7 @@
 #include "codec/wire/code_blob.h"
 #include "heap/condition.h"
 #include "math/random_generator.h"
+#include "objects/private_weak_table.h"
 #include "value/record_type.h"
 #include "value/symbol.h"
 
@@ -25,7 +26,8 @@ bool is_valid_length(ObjectType type, size_t length) {
     case kClosure: case kFrames: return length >= 2;
     case kEnvironment: return length >= EnvironmentRef::kFirstGlobalSlot;
     case kBox: return length == 1;
-    case kVariable: case kRatio: case kEphemeron: return length == 2;
+    case kVariable: case kRatio: case kEphemeron: case kPrivatePort: return length == 2;
+    case kPrivateWeakTable: return length == PrivateWeakTable::kSlotCount;
     case kMultipleValues: return length != 1;
     case kCondition: return length == ConditionRef::kSlotCount;
     case kParameter: return length == 3;

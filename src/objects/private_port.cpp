@@ -1,0 +1,44 @@
+#include "objects/private_port.h"
+
+#include "objects/input_port.h"
+#include "objects/output_port.h"
+
+namespace alate {
+namespace {
+
+Port* find_port(Value slot) {
+  if (!has_type(slot, ObjectType::kPort) || BoundObject::from_value(slot).is_proxy())
+    return nullptr;
+  return &static_cast<Port&>(BoundObject::from_value(slot));
+}
+
+}  // namespace
+
+PrivatePort PrivatePort::create(Heap& heap, const Port& port) {
+  return PrivatePort(heap.make_object(
+      kType, {port.get_value(), Value::from_boolean(port.has_flag(BoundObject::kInput))}));
+}
+
+Port& PrivatePort::obtain_port(Heap& heap) const {
+  if (Port* port = find_port(load_slot(0))) return *port;
+  if (!BytevectorRef::matches(load_slot(0))) throw DecodeError("the state of a port is malformed");
+  ByteReader state(get_raw_bytes(load_slot(0)));
+  const bool is_binary = state.read_byte() != 0;
+  Port& port = load_slot(1).is_false() ? static_cast<Port&>(*new MemoryOutputPort(is_binary))
+                                       : *new InputPort(Bytes(), is_binary);
+  port.load_state(state);
+  heap.store_slot(value_, 0, port.get_value());
+  return port;
+}
+
+std::optional<Bytes> PrivatePort::encode_state() const {
+  const Port* port = find_port(load_slot(0));
+  if (port == nullptr) return std::nullopt;
+  Bytes bytes;
+  ByteWriter state(bytes);
+  state.write_byte(port->has_flag(BoundObject::kBinary));
+  port->save_state(state);
+  return bytes;
+}
+
+}  // namespace alate

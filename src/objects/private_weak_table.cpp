@@ -1,0 +1,115 @@
+#include "objects/private_weak_table.h"
+
+#include "value/identity.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+Value make_table_key(Heap& heap, Value key) {
+  const bool is_collectable =
+      BoundObject::matches(key) || (is_symbol(key) && Symbol::from_value(key).is_generated());
+  return is_collectable ? heap.make_bytevector(encode_weak_key(key)) : key;
+}
+
+bool is_tracked_here(Value holder) {
+  const NodeId node = get_local_node_id();
+  return BytevectorRef::matches(holder) && get_raw_bytes(holder) == view_as_bytes(&node);
+}
+
+}  // namespace
+
+PrivateWeakTable PrivateWeakTable::create(Heap& heap, Value creator_pid) {
+  return PrivateWeakTable(heap.make_object(
+      kType, {creator_pid, EphemeronTable::create(heap),
+              HashTableRef::create(heap, KeyEquivalence::kEqual), Value{}, Value{}}));
+}
+
+Value PrivateWeakTable::apply(Heap& heap, const Operation& operation) const {
+  const Value key = operation.first;
+  switch (operation.kind) {
+    case OperationKind::kLookUp: {
+      const Value value = find_value(heap, key);
+      return value == kAbsent ? kNull : heap.make_pair(value, kNull);
+    }
+    case OperationKind::kInsert:
+      if (std::cmp_greater(get_other_entries().get_size(),
+                           2 * load_slot(kPrunedSize).get_fixnum())) {
+        remove_dead_entries(heap);
+      }
+      insert_entry(heap, key, operation.second);
+      return kUnspecified;
+    case OperationKind::kRemove:
+      if (key.is_pointer()) get_private_entries().remove_key(heap, key);
+      get_other_entries().delete_key(heap, make_table_key(heap, key));
+      return kUnspecified;
+    case OperationKind::kAddToken: {
+      const Value token = heap.make_object(ObjectType::kBox, {kFalse});
+      insert_entry(heap, token, kFalse);
+      return token;
+    }
+    default:
+      remove_dead_entries(heap);
+      return Value::from_fixnum(static_cast<int64_t>(get_private_entries().count_entries(heap) +
+                                                     get_other_entries().get_size()));
+  }
+}
+
+Value PrivateWeakTable::find_value(Heap& heap, Value key) const {
+  if (is_private_bound_value(key) || BoundObject::matches(key)) {
+    const Value value = get_private_entries().find_value(heap, key);
+    if (value != kAbsent) return value;
+  }
+  const Value entry = get_other_entries().find_value(heap, make_table_key(heap, key));
+  return entry == kAbsent ? kAbsent : get_cdr(entry);
+}
+
+void PrivateWeakTable::insert_entry(Heap& heap, Value key, Value value) const {
+  if (is_private_bound_value(key)) return get_private_entries().set_value(heap, key, value);
+  const NodeId node = get_local_node_id();
+  const Value holder = try_track_weak_key(key) ? heap.make_bytevector(view_as_bytes(&node)) : key;
+  get_other_entries().store_value(heap, make_table_key(heap, key), heap.make_pair(holder, value));
+  if (BoundObject::matches(key)) get_private_entries().remove_key(heap, key);
+}
+
+void PrivateWeakTable::remove_dead_entries(Heap& heap) const {
+  const Value epoch =
+      Value::from_fixnum(heap.get_old_epoch() + static_cast<int64_t>(get_weak_key_epoch()));
+  if (load_slot(kPrunedEpoch) == epoch) return;
+  // An ephemeron keeps a key alive once that key has been shared.
+  for (const Value entry : get_private_entries().list_entries()) {
+    const Value key = alate::load_slot(entry, 0);
+    if (BoundObject::matches(key)) insert_entry(heap, key, alate::load_slot(entry, 1));
+  }
+  std::vector<Value> dead_keys;
+  get_other_entries().visit_entries([&](Value key, Value entry) {
+    if (is_tracked_here(get_car(entry)) && !is_weak_key_alive(get_raw_bytes(key)))
+      dead_keys.push_back(key);
+  });
+  for (const Value key : dead_keys) get_other_entries().delete_key(heap, key);
+  heap.store_slot(value_, kPrunedEpoch, epoch);
+  heap.store_slot(value_, kPrunedSize,
+                  Value::from_fixnum(static_cast<int64_t>(get_other_entries().get_size())));
+}
+
+std::vector<Value> PrivateWeakTable::list_values() const {
+  std::vector<Value> values = get_private_entries().list_entries();
+  for (Value& entry : values) entry = alate::load_slot(entry, 1);
+  get_other_entries().visit_entries([&](Value, Value entry) { values.push_back(get_cdr(entry)); });
+  return values;
+}
+
+void PrivateWeakTable::copy_entries(WeakTable& table,
+                                    const std::function<Value(Value)>& share) const {
+  for (const Value entry : get_private_entries().list_entries()) {
+    table.insert_entry(share(alate::load_slot(entry, 0)), share(alate::load_slot(entry, 1)));
+  }
+  get_other_entries().visit_entries([&](Value key, Value entry) {
+    const Value holder = get_car(entry);
+    if (!BytevectorRef::matches(holder)) return table.insert_entry(holder, share(get_cdr(entry)));
+    table.insert_encoded_entry(Bytes(get_raw_bytes(key)),
+                               is_tracked_here(holder) ? kAbsent : kFalse, share(get_cdr(entry)));
+  });
+}
+
+}  // namespace alate

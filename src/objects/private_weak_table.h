@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "data/hash_table.h"
+#include "objects/ephemeron_table.h"
+#include "objects/weak_table.h"
+
+namespace alate {
+
+/// A weak table that has never been sent. It has the entries of a WeakTable, but in the heap of its
+/// process, so it neither copies a value nor shares a key.
+class PrivateWeakTable : public SlotsRef<ObjectType::kPrivateWeakTable> {
+ public:
+  enum Slot : uint8_t {
+    kCreatorPid,
+    /// An EphemeronTable, for the keys that were private node-bound values when they were inserted.
+    kPrivateEntries,
+    /// A hash table from each other key to (holder . value). A gensym or BoundObject is replaced by
+    /// a bytevector of its encoding. The holder is the key, or a bytevector with the id of the node
+    /// that tracks it.
+    kOtherEntries,
+    kPrunedEpoch,
+    kPrunedSize,
+    kSlotCount,
+  };
+
+  using SlotsRef::SlotsRef;
+  static PrivateWeakTable create(Heap& heap, Value creator_pid);
+
+  /// As WeakTable::apply.
+  Value apply(Heap& heap, const Operation& operation) const;
+
+  std::vector<Value> list_values() const;
+  /// Inserts every entry into `table`. `share` returns the replacement for a private key or a
+  /// value.
+  void copy_entries(WeakTable& table, const std::function<Value(Value)>& share) const;
+
+ private:
+  EphemeronTable get_private_entries() const { return EphemeronTable(load_slot(kPrivateEntries)); }
+  HashTableRef get_other_entries() const { return HashTableRef(load_slot(kOtherEntries)); }
+
+  Value find_value(Heap& heap, Value key) const;
+  void insert_entry(Heap& heap, Value key, Value value) const;
+  void remove_dead_entries(Heap& heap) const;
+};
+
+}  // namespace alate
