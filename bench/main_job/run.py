@@ -29,6 +29,7 @@ from report import Report
 from workload import BATCH, Job, Workload
 
 BYTES_PER_POSITION = 72
+MEMORY_SAMPLE_INTERVAL = 60
 BACKGROUND_KINDS = ("hot-cell", "large-graph", "code-churn", "migration")
 
 # Name, type, default, value with --fleet, description.
@@ -179,6 +180,13 @@ class Benchmark:
         events.enterabs(options.duration, 0, log_progress, ("waiting for unfinished jobs",))
         return events
 
+    def sample_memory(self, client: Client, sample_time: int) -> None:
+        def record_sample(request: Request) -> None:
+            if request.numbers:  # There are none while a server is unreachable.
+                self.report.figures[f"server MB at {sample_time} s"] = request.numbers[1] / 1e6
+
+        self.pool.start_request(client, "(measure-servers)", record_sample)
+
     def run_load(self) -> float:
         """Returns the CPU seconds that the servers used during the load."""
         options, pool = self.options, self.pool
@@ -219,6 +227,8 @@ class Benchmark:
                         f"{options.background_scale})")
             for kind, client in background_clients.items()
         }
+        for sample_time in range(0, int(options.duration), MEMORY_SAMPLE_INTERVAL)[1:]:
+            events.enterabs(sample_time, 0, self.sample_memory, (controller, sample_time))
         events.run()
         deadline = options.duration + options.timeout
         while self.unfinished_count and self.get_elapsed_time() < deadline:

@@ -28,6 +28,10 @@ class Account : public std::enable_shared_from_this<Account> {
   Duration get_queue_usage() const {
     return compute_usage(std::max(get_recent_usage() - kMaxLightUsage, Duration::zero()));
   }
+  /// Whether the account has lately used little of this node and of its machine.
+  bool is_interactive() const {
+    return std::max(get_recent_usage(), machine_usage.load(kOrder)) < kFreeMachineUsage * 3 / 4;
+  }
   /// Call when a worker has run out of the account's processes. It only halves the backlog, so a
   /// batch job is not light again at the start of its next map.
   void record_idle() {

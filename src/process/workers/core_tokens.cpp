@@ -56,17 +56,22 @@ CoreTokenTable::CoreTokenTable(const std::string& path, size_t core_count) {
     return;
   }
   const std::span words(static_cast<std::atomic<uint64_t>*>(memory), kFileBytes / sizeof(uint64_t));
-  tokens_ = words.first(std::min(core_count, words.size() / 8));
+  constexpr size_t kHeaderWordCount = 8;
+  batch_pause_ = static_cast<BatchPause*>(memory);
+  tokens_ =
+      words.subspan(kHeaderWordCount, std::min(core_count, words.size() / 8 - kHeaderWordCount));
   usage_buckets_ = words.subspan(words.size() / 8, words.size() / 8);
   memory_slots_ = words.subspan(words.size() / 4);
 }
 
 CoreTokenTable::~CoreTokenTable() {
-  if (tokens_.data() != nullptr) munmap(tokens_.data(), kFileBytes);
+  if (batch_pause_ != nullptr) munmap(batch_pause_, kFileBytes);  // It starts the mapping.
 }
 
 CoreLease::CoreLease(const CoreTokenTable& table)
-    : tokens_(table.get_tokens()), holder_id_(tokens_.empty() ? 0 : std::random_device()() | 1) {}
+    : tokens_(table.get_tokens()),
+      batch_pause_(table.get_batch_pause()),
+      holder_id_(tokens_.empty() ? 0 : std::random_device()() | 1) {}
 
 bool CoreLease::acquire_token(Duration recent_usage, Instant now, bool may_take_over) {
   if (tokens_.empty()) return true;
@@ -76,6 +81,11 @@ bool CoreLease::acquire_token(Duration recent_usage, Instant now, bool may_take_
                       std::clamp<int64_t>(recent_usage / milliseconds(1), 0, UINT16_MAX)),
                   .holder_id = holder_id_};
   const auto own_word = std::bit_cast<uint64_t>(own);
+  std::span candidates = tokens_;
+  if (recent_usage > kMinPausedUsage && batch_pause_->is_active(now)) {
+    candidates = tokens_.subspan(std::min(kPausedTokenCount, tokens_.size()));
+    if (held_token_ != nullptr && held_token_ < candidates.data()) release_token();
+  }
   if (held_token_ != nullptr) {
     if (own_word == held_word_ && held_token_->load(std::memory_order_relaxed) == own_word)
       return true;
@@ -90,7 +100,7 @@ bool CoreLease::acquire_token(Duration recent_usage, Instant now, bool may_take_
     const auto token = std::bit_cast<Token>(word);
     return std::pair(token.cpu_index == own.cpu_index, token.usage_ms);
   };
-  for (std::atomic<uint64_t>& candidate : tokens_) {
+  for (std::atomic<uint64_t>& candidate : candidates) {
     const uint64_t word = candidate.load(std::memory_order_relaxed);
     const auto token = std::bit_cast<Token>(word);
     if (has_expired(token, own.renewed_at_ms)) {

@@ -20,6 +20,8 @@ constexpr RunClass kClassRotation[] = {RunClass::kWoken, RunClass::kPreempted, R
 constexpr Duration kInteractiveUsage = 20ms;
 constexpr Duration kBatchUsage = 40ms;
 constexpr Duration kBriefWorkDuration = 700us;
+/// An interactive account pauses batch work once it has run for this long.
+constexpr Duration kPauseDelay = 300us;
 constexpr Duration kTokenRetryInterval = 4ms;
 
 constexpr Duration kSpinDuration = 100us;
@@ -121,6 +123,7 @@ void Worker::change_metered_account(Account* account, Instant now) {
   if (Account* previous = meter_.get_account(); previous && !slot_.queue.has_account(*previous))
     previous->record_idle();
   meter_.switch_account(account, now);
+  account_since_ = now;
   status_.account.store(account, std::memory_order_relaxed);
 }
 
@@ -129,6 +132,10 @@ void Worker::renew_core_lease(Instant now) {
   if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_token_usage());
   // Brief work ends before a displaced holder would notice, and would leave the token unused.
   const bool is_long_work = usage > kInteractiveUsage || now - busy_since_ >= kBriefWorkDuration;
+  if (const Account* account = meter_.get_account();
+      account != nullptr && account->is_interactive() && now - account_since_ >= kPauseDelay) {
+    core_lease_.pause_batch_work(now);
+  }
   const bool has_token = core_lease_.acquire_token(usage, now, is_long_work);
   if (is_long_work) core_lease_.move_to_unshared_cpu(now);
   const bool shares_machine = !runtime_.core_tokens.get_tokens().empty();

@@ -183,6 +183,7 @@ class Worker final : public MachineHost, public CallLimits {
   Instant next_service_;
   Instant slice_end_;
   Instant busy_since_;
+  Instant account_since_;
   Duration last_sleep_duration_{};
   uint64_t slice_count_ = 0;
   size_t waiting_count_ = 0;  // Queued processes that wait for a core token.
