@@ -20,7 +20,8 @@
     ((_ deadline-expression on-timeout clause ...)
      (let ((deadline deadline-expression))
        (let scan ((previous #f))
-         (let ((entry (%next-mailbox-entry previous deadline)))
+         (let* ((next (and previous (cdr previous)))
+                (entry (if (pair? next) next (%next-mailbox-entry previous deadline))))
            (if entry
                (%match-message (car entry) (%remove-mailbox-entry! previous entry) (scan entry)
                                (clause ...) ())

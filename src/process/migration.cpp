@@ -57,26 +57,26 @@ std::vector<Signal> list_watches(Value pid) {
     signals.push_back(
         {.kind = SignalKind::kCall, .sender = pid, .target = request->target, .ref = request->ref});
   }
-  if (!process->watches) return signals;
-  for (const auto& [key, watch] : *process->watches) {
+  process->watches.visit_watches([&](Value key, const Watch& watch) {
     const SignalKind kind =
         watch.kind == Watch::Kind::kLink ? SignalKind::kLink : SignalKind::kMonitor;
     Signal& signal =
         signals.emplace_back(Signal{.kind = kind, .sender = pid, .target = watch.peer, .ref = key});
     if (watch.kind == Watch::Kind::kWatcher) std::swap(signal.sender, signal.target);
-  }
+  });
   return signals;
 }
 
 bool has_watch(Value pid, Value key) {
   const LockedProcess process = get_runtime().processes.find_process(pid);
-  return process && ((process->watches && process->watches->contains(key)) ||
-                     (process->request && process->request->ref == key));
+  return process &&
+         (process->watches.contains(key) || (process->request && process->request->ref == key));
 }
 
 void set_direct_delivery(Value pid, bool is_enabled) {
   if (const LockedProcess process = get_runtime().processes.find_process(pid)) {
     process->flags.accepts_direct_delivery = is_enabled;
+    process->detach_send_buffers();
   }
 }
 

@@ -69,12 +69,10 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
   if (process.flags.must_exit) slots[kExitReason] = process.unpack_exit_reason(heap);
 
   std::vector<Value> fields;
-  if (process.watches) {
-    for (const auto& [key, watch] : *process.watches) {
-      fields.insert(fields.end(),
-                    {key, Value::from_fixnum(static_cast<int>(watch.kind)), watch.peer});
-    }
-  }
+  process.watches.visit_watches([&](Value key, const Watch& watch) {
+    fields.insert(fields.end(),
+                  {key, Value::from_fixnum(static_cast<int>(watch.kind)), watch.peer});
+  });
   slots[kWatches] = heap.make_object(ObjectType::kVector, fields);
   fields.clear();
   for (const Loss& loss : extension.losses)
@@ -164,15 +162,15 @@ std::span<const Value> get_fields(const StateSlots& state, StateSlot slot,
   return VectorRef(vector).get_slots();
 }
 
-std::unique_ptr<WatchMap> read_watches(const StateSlots& state) {
+std::vector<std::pair<Value, Watch>> read_watches(const StateSlots& state) {
   auto fields = get_fields(state, kWatches, 3);
-  auto watches = fields.empty() ? nullptr : std::make_unique<WatchMap>();
+  std::vector<std::pair<Value, Watch>> watches;
   for (; !fields.empty(); fields = fields.subspan(3)) {
     const Watch watch{static_cast<Watch::Kind>(fields[1].get_fixnum()), fields[2]};
     check_state(watch.kind == Watch::Kind::kLink ? fields[0].is_pid() : fields[0].is_ref());
     check_state(watch.kind == Watch::Kind::kNodeMonitor ? is_symbol(watch.peer)
                                                         : watch.peer.is_pid());
-    watches->emplace(fields[0], watch);
+    watches.emplace_back(fields[0], watch);
   }
   return watches;
 }
@@ -237,9 +235,7 @@ void restore_process(Value pid, const OwnerId& owner, const Message& summary, Me
   Runtime& runtime = get_runtime();
   const OwnerPtr interned_owner = runtime.owners.intern_owner(owner);
   Process& process = runtime.create_process(std::move(state), *interned_owner);
-  if (watches) {
-    for (const auto& [key, watch] : *watches) process.add_watch(key, watch);
-  }
+  for (const auto& [key, watch] : watches) process.add_watch(key, watch);
   process.request = std::move(request);
   process.lineage = scalars.lineage;
   process.child_count = scalars.child_count;

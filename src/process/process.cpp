@@ -12,9 +12,9 @@ ProcessExtension& Process::get_extension() {
 }
 
 void Process::add_watch(Value key, Watch watch) {
-  if (!watches) watches = std::make_unique<WatchMap>();
   mark_if_collecting(watch.peer);
-  if (watches->emplace(key, watch).second) ++watch_count_;
+  if (watches.insert_watch(key, watch))
+    watch_count_.store(watches.get_size(), std::memory_order_relaxed);
 }
 
 void Process::accept_watch(const Signal& signal) {
@@ -24,10 +24,9 @@ void Process::accept_watch(const Signal& signal) {
 }
 
 std::optional<Watch> Process::remove_watch(Value key) {
-  if (!watches) return std::nullopt;
-  const auto entry = watches->extract(key);
-  if (entry) --watch_count_;
-  return entry ? std::optional(entry.mapped()) : std::nullopt;
+  const std::optional<Watch> watch = watches.remove_watch(key);
+  watch_count_.store(watches.get_size(), std::memory_order_relaxed);
+  return watch;
 }
 
 void check_blocking_allowed(const Process& process) {
@@ -61,7 +60,7 @@ void Process::reset_state() {
   mailbox.append_taken(mailbox.detach_incoming());
   mailbox.clear();
   request.reset();
-  watches.reset();
+  watches.clear();
   delete find_extension();
   extension_.store(nullptr, std::memory_order_relaxed);
   fiber.clear();

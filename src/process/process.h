@@ -7,6 +7,8 @@
 
 #include "process/accounting/memory_charge.h"
 #include "process/messaging/mailbox.h"
+#include "process/messaging/send_buffer.h"
+#include "process/messaging/watch_map.h"
 #include "process/migration.h"
 #include "process/workers/run_queue.h"
 #include "process/workers/timer_wheel.h"
@@ -14,27 +16,8 @@
 
 namespace alate {
 
-/// One end of a link or monitor.
-struct Watch {
-  enum class Kind : uint8_t {
-    kLink,
-    kMonitor,      ///< This process monitors `peer`.
-    kWatcher,      ///< `peer` monitors this process, or has called it.
-    kNodeMonitor,  ///< This process monitors the node whose name is `peer`.
-  };
-  Kind kind;
-  Value peer;
-};
-
-struct ValueOrder {
-  bool operator()(Value left, Value right) const { return left.get_bits() < right.get_bits(); }
-};
-/// The key is the peer's pid for a link, and otherwise the ref. A tree is smaller than a hash table
-/// for the usual one or two entries.
-using WatchMap = std::map<Value, Watch, ValueOrder>;
-
 /// What a suspended builtin waits for.
-struct Request {
+struct Request : BlockAllocated {
   enum class Mobility : uint8_t { kFixed, kRestartable, kPortable };
 
   Value ref;
@@ -100,17 +83,18 @@ struct ProcessExtension {
 struct ProcessFlags {
   // Guarded by the process lock. A ready process is queued as soon as it is not claimed.
   bool is_claimed = false;
-  bool is_claim_requested = false;  ///< The next release passes the claim to the node collector.
-  bool is_claim_granted = false;
   bool is_queued = false;
   bool is_ready = false;
   bool wakes_on_message = false;
-  bool traps_exits = false;
   bool has_name = false;
   bool keeps_early_signals = false;  ///< See EarlySignalBuffer.
   bool must_exit = false;
   bool is_exiting = false;  ///< Lookups no longer find it.
-  bool accepts_direct_delivery = true;
+  bool accepts_direct_delivery : 1 = true;
+  bool traps_exits : 1 = false;
+  bool is_claim_requested : 1 =
+      false;  ///< The next release passes the claim to the node collector.
+  bool is_claim_granted : 1 = false;
   MigrationPhase migration_phase = MigrationPhase::kNone;
 
   // These need the claim instead.
@@ -146,6 +130,13 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   /// Null until get_extension. Needs the lock or the claim.
   ProcessExtension* find_extension() const { return extension_.load(std::memory_order_acquire); }
 
+  SendBuffer* get_send_buffers() const { return send_buffers.load(std::memory_order_acquire); }
+  /// Whether take_incoming_messages may find any. The buffers are tested first, because another
+  /// thread may be moving their messages to the mailbox.
+  bool has_incoming_messages() const {
+    return get_send_buffers() != nullptr || mailbox.has_incoming();
+  }
+
   bool has_exit_callback() const {
     return find_extension() != nullptr && find_extension()->on_exit;
   }
@@ -174,7 +165,18 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
                                static_cast<int64_t>(previous_bytes / kChargeUnit);
     if (unit_count != 0) get_account().charge_memory(unit_count * kChargeUnit);
   }
+  /// Must precede the delivery of any signal.
+  void drain_send_buffers() {
+    if (get_send_buffers() != nullptr) [[unlikely]]
+      SendBuffer::drain_buffers(*this, false);
+  }
+  /// Must accompany any change after which a message could be refused or rerouted.
+  void detach_send_buffers() {
+    if (get_send_buffers() != nullptr) [[unlikely]]
+      SendBuffer::drain_buffers(*this, true);
+  }
   Message* detach_incoming_messages() {
+    drain_send_buffers();
     const size_t previous_bytes = mailbox.get_incoming_bytes();
     Message* newest = mailbox.detach_incoming();
     charge_incoming_bytes(previous_bytes);
@@ -225,14 +227,15 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   uint32_t child_count = 0;  ///< Needs the claim.
 
   Mailbox mailbox;
-  Owner* owner = nullptr;            ///< Written with the claim and the lock.
+  std::atomic<SendBuffer*> send_buffers = nullptr;  ///< The open ones. Written under the lock.
+  Owner* owner = nullptr;                           ///< Written with the claim and the lock.
   std::unique_ptr<Request> request;  ///< Likewise. Its `answer` and `is_tracked` need the lock.
 
   // These need the claim.
   Fiber fiber;
   uint64_t lineage = 0;
 
-  std::unique_ptr<WatchMap> watches;  ///< Guarded by the lock.
+  WatchMap watches;  ///< Guarded by the lock.
 
   // Guarded by the owner's lock.
   Process* next_of_owner = nullptr;

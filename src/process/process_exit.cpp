@@ -21,9 +21,8 @@ class ExitNotifier {
   void notify_all() {
     const ProcessExtension* extension = process_.find_extension();
     const bool has_callback = process_.has_exit_callback();
-    if (process_.watches) {
-      for (const auto& [key, watch] : *process_.watches) notify_peer(key, watch);
-    }
+    process_.watches.visit_watches(
+        [this](Value key, const Watch& watch) { notify_peer(key, watch); });
     if (kind_ == ExitKind::kRaised && !is_observed_ && !has_callback) {
       runtime_.log_error(process_.owner->get_id(),
                          format_process_error(process_.get_pid(), worker_.rooted_value));
@@ -134,6 +133,7 @@ void exit_process(Worker& worker, ExitKind kind, Value value) {
   {
     const std::lock_guard guard(process.lock);
     process.flags.is_exiting = true;
+    process.detach_send_buffers();
   }
   // No other thread can reach the process now.
   if (process.flags.must_exit && (kind == ExitKind::kReturned || kind == ExitKind::kRaised)) {

@@ -16,11 +16,12 @@ namespace {
 
 Value list_peers(Heap& heap, Process& process, Watch::Kind kind) {
   std::vector<Value> peers;
-  const std::lock_guard guard(process.lock);
-  if (!process.watches) return kNull;
-  for (const auto& entry : *process.watches) {
-    if (entry.second.kind == kind) peers.push_back(entry.second.peer);
-  }
+  std::unique_lock guard(process.lock);
+  process.watches.visit_watches([&](Value, const Watch& watch) {
+    if (watch.kind == kind) peers.push_back(watch.peer);
+  });
+  guard.unlock();
+  std::ranges::sort(peers, {}, &Value::get_bits);
   return heap.make_list(peers);
 }
 

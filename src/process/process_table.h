@@ -53,6 +53,14 @@ class ProcessTable {
     return record.get_pid() == pid ? &record : nullptr;
   }
 
+  /// Returns null unless `process` still has `pid`, and is not exiting.
+  static LockedProcess lock_if_named(Process& process, Value pid) {
+    if (process.get_pid() != pid) return nullptr;
+    process.lock.lock();
+    LockedProcess locked(&process);
+    return process.get_pid() == pid && !process.flags.is_exiting ? std::move(locked) : nullptr;
+  }
+
   /// A cheaper test than find_process, which may also be true for an exiting process.
   bool may_contain(Value pid) {
     return get_first_record(pid).get_pid() == pid || search_bucket(pid) != nullptr;
@@ -80,12 +88,6 @@ class ProcessTable {
     __builtin_prefetch(&record.owner);
     __builtin_prefetch(&record.watches);
     return record;
-  }
-  static LockedProcess lock_if_named(Process& process, Value pid) {
-    if (process.get_pid() != pid) return nullptr;
-    process.lock.lock();
-    LockedProcess locked(&process);
-    return process.get_pid() == pid && !process.flags.is_exiting ? std::move(locked) : nullptr;
   }
   SpinLock& get_bucket_lock(size_t bucket_index) {
     return bucket_locks_[bucket_index / kSerialBlockSize % bucket_locks_.size()];

@@ -67,6 +67,7 @@ void Runtime::make_ready(Process& process, RunClass run_class) {
   process.flags.is_ready = true;
   if (process.flags.is_claimed || process.flags.is_queued) return;
   process.flags.is_queued = true;
+  process.fiber.prefetch_state();
   push_process(process, run_class);
 }
 
@@ -80,6 +81,7 @@ void Runtime::push_process(Process& process, RunClass run_class) {
 }
 
 void Runtime::interrupt_process(Process& process) {
+  process.detach_send_buffers();
   process.has_interrupt.store(true, std::memory_order_relaxed);
   make_ready(process);
 }

@@ -17,9 +17,8 @@ void visit_locked_state(const Process& process, const Scheduler::RootVisitor& vi
   const ProcessExtension* extension = process.find_extension();
   if (extension != nullptr && extension->exit_reason)
     visitor.visit_message(*extension->exit_reason);
-  if (process.watches) {
-    for (const auto& entry : *process.watches) visitor.visit_value(entry.second.peer);
-  }
+  process.watches.visit_watches(
+      [&](Value, const Watch& watch) { visitor.visit_value(watch.peer); });
 }
 
 /// Takes the claim on a process, from its worker if it is running. Returns false if it has exited.
@@ -35,7 +34,9 @@ bool claim_process(Process& process, std::unique_lock<SpinLock>& guard) {
     guard.lock();
   }
   // The record may hold the same pid again after two migrations.
-  return process.get_pid() == pid && std::exchange(process.flags.is_claim_granted, false);
+  if (process.get_pid() != pid || !process.flags.is_claim_granted) return false;
+  process.flags.is_claim_granted = false;
+  return true;
 }
 
 }  // namespace

@@ -43,25 +43,37 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
   return status == SendStatus::kSent ? kUnspecified : call.suspend();
 }
 
-[[gnu::flatten]] Value send_message(CallContext& call, PidRef target, Value value) {
+/// The common case of a send. Returns false, having sent nothing, if the general one is needed.
+[[gnu::always_inline]] inline bool try_send_locally(CallContext& call, Value target, Value value) {
   Worker& worker = get_worker(call);
   const Process& sender = worker.get_process();
-  Process* record = worker.get_runtime().processes.find_likely_record(target);
-  if (record == nullptr || sender.is_throttled || !sender.owner->may_cause_effects()) {
-    return send_by_any_route(call, target, value);
-  }
+  if (sender.is_throttled || !sender.owner->may_cause_effects()) return false;
+  SendBuffer& buffer = worker.get_send_buffer();
+  const bool is_buffered = buffer.has_target(target);
+  Process* record = is_buffered ? buffer.get_receiver()
+                                : worker.get_runtime().processes.find_likely_record(target);
+  if (record == nullptr) return false;
   MessagePtr message = copy_to_message(call.get_heap(), value);
-  if (!worker.try_hand_off_message(*record, target, message) &&
-      deliver_signal(worker.get_runtime(), {.sender = sender.get_pid(), .target = target},
-                     std::move(message), true) != DeliveryStatus::kDelivered) {
-    return send_by_any_route(call, target, value);
+  if (!is_buffered || !buffer.try_append_message(worker.get_runtime(), *message)) {
+    LockedProcess receiver = ProcessTable::lock_if_named(*record, target);
+    if (!receiver || receiver->has_interrupt.load(std::memory_order_relaxed) ||
+        receiver->flags.must_exit || !receiver->flags.accepts_direct_delivery)
+      return false;
+    if (!worker.try_hand_off_message(*receiver, message))
+      deliver_local_message(worker, std::move(receiver), std::move(message));
   }
   worker.get_meter().count_message();
   call.get_heap().charge_fuel(kFuelPerSend);
-  return kUnspecified;
+  return true;
+}
+
+[[gnu::flatten]] Value send_message(CallContext& call, PidRef target, Value value) {
+  return try_send_locally(call, target, value) ? kUnspecified
+                                               : send_by_any_route(call, target, value);
 }
 
 Value try_send_message(CallContext& call, PidRef target, Value message) {
+  if (try_send_locally(call, target, message)) return kTrue;
   if (!acquire_signal_permission(call, target)) return call.suspend();
   const SendStatus status = send_payload(
       call, {.sender = get_current_pid(), .target = target, .is_loss_silent = true}, message);

@@ -15,9 +15,13 @@ Value make_deadline(CallContext& call, Value seconds) {
 }
 
 /// Returns `result` if `deadline` has passed, and otherwise suspends.
-Value suspend_until(CallContext& call, int64_t deadline, Value result) {
+[[gnu::noinline]] Value suspend_until(CallContext& call, int64_t deadline, Value result) {
   if (deadline == Value::kMinFixnum) return result;
   const Instant instant = Instant(Duration(deadline)) - get_process(call).get_clock_offset();
+  // A timer that is armed by then has not been seen to expire, so the clock need not be read.
+  if (TimerService::is_armed_by(get_process(call), instant) &&
+      !get_process(call).is_in_critical_section())
+    return call.suspend();
   if (Clock::now() >= instant) return result;
   check_blocking_allowed(get_process(call));
   get_worker(call).wake_at(instant);
@@ -29,17 +33,18 @@ Value sleep_until(CallContext& call, int64_t deadline) {
 }
 
 bool is_loss_watched(const Process& process, const Loss& loss) {
-  return process.watches && std::ranges::any_of(*process.watches, [&](const auto& entry) {
-           const Watch& watch = entry.second;
-           return watch.kind != Watch::Kind::kWatcher &&
+  bool is_watched = false;
+  process.watches.visit_watches([&](Value, const Watch& watch) {
+    is_watched |= watch.kind != Watch::Kind::kWatcher &&
                   (watch.peer == loss.target || watch.peer == loss.node_name.get_value());
-         });
+  });
+  return is_watched;
 }
 
 /// Raises for a lost message that no link or monitor is about to report.
 [[gnu::noinline]] void raise_unreported_loss(Process& process) {
   std::unique_lock guard(process.lock);
-  if (process.mailbox.has_incoming()) return;
+  if (process.has_incoming_messages()) return;
   std::vector<Loss>& losses = process.get_extension().losses;
   const auto position = std::find_if(losses.rbegin(), losses.rend(), [&](const Loss& loss) {
     return !is_loss_watched(process, loss);
@@ -53,12 +58,18 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
                         ErrorOutcome::kUnknown);
 }
 
+[[gnu::noinline]] void take_incoming_messages(Worker& worker) {
+  worker.get_send_buffer().close_buffer(worker.get_runtime());
+  worker.get_process().take_incoming_messages();
+}
+
 /// Returns #t if a taken message is ready to be unpacked, #f once `deadline` has passed, or
 /// kSignal.
 [[gnu::always_inline]] inline Value await_message(CallContext& call, Value deadline) {
   Process& process = get_process(call);
   Mailbox& mailbox = process.mailbox;
-  if (!mailbox.has_taken() && mailbox.has_incoming()) process.take_incoming_messages();
+  if (!mailbox.has_taken() && process.has_incoming_messages())
+    take_incoming_messages(get_worker(call));
   if (mailbox.has_taken()) {
     return should_collect_before_unpacking(call.get_heap(), mailbox.get_oldest_taken())
                ? call.collect_and_retry(CollectionKind::kMajor)
@@ -68,13 +79,13 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
     if (suspend_until(call, deadline.get_fixnum(), kFalse).is_false()) return kFalse;
   } else if (process.find_extension() != nullptr) {
     check_blocking_allowed(process);
-    raise_unreported_loss(process);
+    if (process.flags.has_used_transport) raise_unreported_loss(process);
   }
   get_worker(call).wake_on_message();
   return call.suspend();
 }
 
-Value receive_message(CallContext& call) {
+[[gnu::flatten]] Value receive_message(CallContext& call) {
   Mailbox& mailbox = get_process(call).mailbox;
   if (const Value entry = mailbox.get_next_entry(kFalse); !entry.is_null()) {
     mailbox.remove_entry(call.get_heap(), kFalse, entry);
@@ -83,7 +94,7 @@ Value receive_message(CallContext& call) {
   return await_message(call, kFalse) == kTrue ? mailbox.unpack_taken(call.get_heap()) : kSignal;
 }
 
-Value get_next_entry(CallContext& call, Value previous, Value deadline) {
+[[gnu::flatten]] Value get_next_entry(CallContext& call, Value previous, Value deadline) {
   Mailbox& mailbox = get_process(call).mailbox;
   if (const Value entry = mailbox.get_next_entry(previous); !entry.is_null()) return entry;
   const Value status = await_message(call, deadline);

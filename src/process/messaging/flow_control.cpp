@@ -24,7 +24,7 @@ bool is_receiving(const Process& receiver, FlowState& flow) {
 
 }  // namespace
 
-std::optional<SignalKind> check_backlog(Process& receiver, Value sender, size_t message_bytes) {
+std::optional<SignalKind> sample_backlog(Process& receiver, Value sender, size_t message_bytes) {
   FlowState& flow = receiver.get_extension().flow;
   if (std::exchange(flow.last_sender, sender) != sender) flow.has_several_senders = true;
   if ((flow.sample_bytes += message_bytes) < kSampleBytes) return std::nullopt;
@@ -51,7 +51,7 @@ std::optional<SignalKind> check_backlog(Process& receiver, Value sender, size_t 
 
 bool check_watch_flood(Runtime& runtime, Process& target) {
   constexpr size_t kSampleCount = 1024;
-  const size_t count = target.watches ? target.watches->size() : 0;
+  const size_t count = target.watches.get_size();
   if (count < kSampleCount) return false;
   if (count % kSampleCount == 0) runtime.make_ready(target);  // An activation updates its charge.
   const Account& account = target.get_account();

@@ -10,9 +10,17 @@ namespace alate {
 /// A smaller mailbox needs no flow control.
 inline constexpr size_t kMinBacklogBytes = 64 << 10;
 
-/// Called under the lock of `receiver`, after it got a message of `message_bytes` from `sender`.
-/// Returns the kThrottle or kStopFlood that is due to `sender`, if any.
-std::optional<SignalKind> check_backlog(Process& receiver, Value sender, size_t message_bytes);
+/// check_backlog for a long mailbox.
+std::optional<SignalKind> sample_backlog(Process& receiver, Value sender, size_t message_bytes);
+
+/// Called under the lock of `receiver`, after `sender` has added to the `previous_bytes` of its
+/// incoming messages. Returns the kThrottle or kStopFlood that is due to `sender`, if any.
+inline std::optional<SignalKind> check_backlog(Process& receiver, Value sender,
+                                               size_t previous_bytes) {
+  const Mailbox& mailbox = receiver.mailbox;
+  if (previous_bytes + mailbox.get_examined_bytes() <= kMinBacklogBytes) return std::nullopt;
+  return sample_backlog(receiver, sender, mailbox.get_incoming_bytes() - previous_bytes);
+}
 
 /// Called under the lock of `target` for a new link or monitor. Returns whether its links and
 /// monitors take half of its share, so that kStopFlood is due to the sender.

@@ -1,8 +1,19 @@
 #include "process/messaging/mailbox.h"
 
+#include "codec/flat_graph.h"
 #include "codec/wire/encoded_messages.h"
 
 namespace alate {
+namespace {
+
+size_t count_list_elements(const FlatGraph& list) {
+  size_t count = 0;
+  for (Value rest = list.root; rest.is_pair(); ++count)
+    rest = get_cdr(resolve_offset(rest, list.words.data()));
+  return count;
+}
+
+}  // namespace
 
 void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last) {
   for (const Value element : prefix) {
@@ -15,6 +26,12 @@ void Mailbox::push_list(std::span<const Value> prefix, MessagePtr last) {
 
 Value Mailbox::unpack_special(Heap& heap) {
   if (taken_->kind == kListPrefix) return unpack_list(heap);
+  static_assert(kBatch != kEncodedMessagesKind);
+  if (taken_->kind == kBatch) {
+    const Value entry = examine_batch(heap);
+    remove_entry(heap, kFalse, entry);
+    return get_car(entry);
+  }
   const ByteView encoding = take_encoded_value(*taken_);
   const MessagePtr exhausted = taken_->get_raw_bytes().empty() ? pop_taken() : nullptr;
   return decode_received_value(heap, encoding);
@@ -27,7 +44,26 @@ Value Mailbox::unpack_special(Heap& heap) {
   return heap.make_list(elements);
 }
 
-Value Mailbox::append_entry(Heap& heap) {
+Value Mailbox::examine_batch(Heap& heap) {
+  const Value entries = unpack_message(heap, *taken_);
+  const size_t byte_count = pop_taken()->get_size();
+  size_t entry_count = 0;
+  if (first_entry_.is_null()) {
+    first_entry_ = entries;
+  } else {
+    heap.store_cdr(last_entry_, entries);
+    entry_count = 1;
+  }
+  Value last = entries;
+  for (; !get_cdr(last).is_null(); last = get_cdr(last)) ++entry_count;
+  last_entry_ = last;
+  examined_count_ += entry_count;
+  if (entry_count != 0) set_examined_bytes(get_examined_bytes() + byte_count);
+  return entries;
+}
+
+Value Mailbox::append_entries(Heap& heap) {
+  if (taken_->kind == kBatch) return examine_batch(heap);
   const Value* const first_word = heap.registers.top;
   const Value entry = heap.make_pair(unpack_taken(heap), kNull);
   const size_t byte_count = sizeof(Message) + (entry.get_address() - first_word) * sizeof(Value);
@@ -53,15 +89,17 @@ void Mailbox::unlink_entry(Heap& heap, Value previous, Value entry) {
   }
   if (last_entry_ == entry) last_entry_ = previous;
   heap.store_cdr(entry, kFalse);
-  if (examined_count_ == 0) return;
-  const size_t mean_bytes = get_examined_bytes() / examined_count_--;
-  set_examined_bytes(get_examined_bytes() - mean_bytes);
+  uncount_entry();
 }
 
 size_t Mailbox::count_messages() const {
   size_t count = 0;
   for (Value entry = first_entry_; entry.is_pair(); entry = get_cdr(entry)) ++count;
   visit_taken([&](const Message& message) {
+    if (message.kind == kBatch) {
+      count += count_list_elements(message.get_graph());
+      return;
+    }
     count += message.kind == kEncodedMessagesKind ? count_encoded_values(message)
                                                   : message.kind != kListPrefix;
   });

@@ -25,6 +25,11 @@ class Mailbox {
   }
   /// Pushes one message: the list of `prefix`, which has no heap objects, and then `last`.
   void push_list(std::span<const Value> prefix, MessagePtr last);
+  /// Pushes each element of the nonempty list in `batch` as a message.
+  void push_batch(MessagePtr batch) {
+    batch->kind = kBatch;
+    push_message(std::move(batch));
+  }
   /// The holder of the claim may follow `next` from here after it releases the lock.
   const Message* get_newest_incoming() const { return incoming_.load(std::memory_order_relaxed); }
   size_t get_incoming_bytes() const { return incoming_bytes_; }
@@ -69,18 +74,20 @@ class Mailbox {
   Value get_next_entry(Value previous) const {
     return is_entry_present(previous) ? get_cdr(previous) : first_entry_;
   }
-  /// Moves the oldest taken message to a new last entry, a pair whose car is the message.
+  /// Moves at least the oldest taken message to a new entry, a pair whose car is the message, and
+  /// returns that entry.
   Value examine_taken(Heap& heap) {
-    if (!first_entry_.is_null()) return append_entry(heap);
+    if (!first_entry_.is_null() || taken_->kind == kBatch) return append_entries(heap);
     return first_entry_ = last_entry_ = heap.make_pair(unpack_taken(heap), kNull);
   }
   /// Adopts the entries of a migrated process.
   void set_entries(Value entries);
   /// O(1) if `previous` still precedes `entry`.
   void remove_entry(Heap& heap, Value previous, Value entry) {
-    if (entry != first_entry_ || entry != last_entry_) return unlink_entry(heap, previous, entry);
+    if (entry != first_entry_) return unlink_entry(heap, previous, entry);
+    first_entry_ = get_cdr(entry);
     initialize_cdr(entry, kFalse);  // An immediate needs no barrier.
-    first_entry_ = kNull;
+    uncount_entry();
   }
 
   /// The number of taken and examined messages, in linear time.
@@ -103,6 +110,7 @@ class Mailbox {
   /// The Message::kind of the first messages of a list. They let any thread build a `down` or
   /// `exit` message around a reason that has already been copied.
   static constexpr uint8_t kListPrefix = 1;
+  static constexpr uint8_t kBatch = 3;
 
   static bool is_entry_present(Value entry) {
     return entry.is_pair() && !get_cdr(entry).is_false();
@@ -111,12 +119,18 @@ class Mailbox {
     taken_bytes_ -= taken_->get_size();
     return MessagePtr(std::exchange(taken_, taken_->next));
   }
+  void uncount_entry() {
+    if (examined_count_ == 0) return;
+    const uint32_t unit_count = examined_units_.load(std::memory_order_relaxed);
+    examined_units_.store(unit_count - unit_count / examined_count_--, std::memory_order_relaxed);
+  }
   void set_examined_bytes(size_t byte_count) {
     examined_units_.store(byte_count / alignof(Message), std::memory_order_relaxed);
   }
   Value unpack_special(Heap& heap);
   Value unpack_list(Heap& heap);
-  Value append_entry(Heap& heap);
+  Value append_entries(Heap& heap);
+  Value examine_batch(Heap& heap);
   void unlink_entry(Heap& heap, Value previous, Value entry);
 
   std::atomic<Message*> incoming_ = nullptr;

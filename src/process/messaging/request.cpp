@@ -11,7 +11,7 @@ RequestToken install_request(Request::Mobility mobility, std::optional<Duration>
                              Value target) {
   Process& process = Worker::get_current().get_process();
   check_blocking_allowed(process);
-  auto request = std::make_unique<Request>();
+  auto request = std::make_unique_for_overwrite<Request>();
   request->ref = make_ref(generate_global_id());
   request->target = target;
   request->is_tracked = target.is_pid();
@@ -73,13 +73,14 @@ void cancel_unsent_request() {
 std::optional<Answer> take_answer() {
   Worker& worker = Worker::get_current();
   Request& request = *worker.get_process().request;
-  const bool has_timed_out = request.deadline && Clock::now() >= *request.deadline;
   std::unique_lock guard(worker.get_process().lock);
-  if (has_timed_out && !request.answer) request.answer = Answer{.has_timed_out = true};
   if (!request.answer) {
-    guard.unlock();
-    if (request.deadline) worker.wake_at(*request.deadline);
-    return std::nullopt;
+    if (!request.deadline || Clock::now() < *request.deadline) {
+      guard.unlock();
+      if (request.deadline) worker.wake_at(*request.deadline);
+      return std::nullopt;
+    }
+    request.answer = Answer{.has_timed_out = true};
   }
   std::optional<Answer> answer = end_request(worker, std::move(guard));
   if (answer->error) std::rethrow_exception(answer->error);

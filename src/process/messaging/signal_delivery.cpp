@@ -66,8 +66,7 @@ void apply_exit(Runtime& runtime, Process& process, const Signal& signal, Messag
 bool is_early_signal(const Process& process, const Signal& signal) {
   if (!process.flags.keeps_early_signals || (signal.kind != kExit && signal.kind != kDown))
     return false;
-  return !process.watches ||
-         !process.watches->contains(signal.kind == kExit ? signal.sender : signal.ref);
+  return !process.watches.contains(signal.kind == kExit ? signal.sender : signal.ref);
 }
 
 [[gnu::noinline]] void apply_control_signal(Runtime& runtime, Process& process,
@@ -107,6 +106,24 @@ void wake_receiver(Runtime& runtime, Process& process) {
   if (worker == nullptr || !worker->try_hand_off(process)) runtime.make_ready(process);
 }
 
+[[gnu::always_inline]] inline void announce_incoming_messages(Runtime& runtime, Process& process,
+                                                              size_t previous_bytes) {
+  process.charge_incoming_bytes(previous_bytes);
+  if (process.flags.wakes_on_message && !process.flags.is_ready && process.mailbox.has_incoming())
+    wake_receiver(runtime, process);
+}
+
+/// Returns the result of check_backlog.
+[[gnu::always_inline]] inline std::optional<SignalKind> enqueue_message(Runtime& runtime,
+                                                                        Process& process,
+                                                                        Value sender,
+                                                                        MessagePtr message) {
+  const size_t previous_bytes = process.mailbox.get_incoming_bytes();
+  process.mailbox.push_message(std::move(message));
+  announce_incoming_messages(runtime, process, previous_bytes);
+  return check_backlog(process, sender, previous_bytes);
+}
+
 bool has_payload(const Signal& signal) {
   return signal.kind <= kCall ||
          ((signal.kind == kReply || signal.kind == kExit || signal.kind == kDown) &&
@@ -122,16 +139,18 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
   if (!process) return DeliveryStatus::kNoProcess;
   if (!process->accepts_signal(is_direct)) return DeliveryStatus::kRetry;
 
-  Mailbox& mailbox = process->mailbox;
-  const size_t previous_bytes = mailbox.get_incoming_bytes();
+  process->drain_send_buffers();
   const bool is_message = signal.kind <= kCall;
   // A killed process may run until its next safepoint, but must not see a later message.
   const bool is_accepted = is_message && !process->flags.must_exit;
   if (signal.kind == kCall) process->accept_watch(signal);
   std::optional<SignalKind> flow_signal;
   if (is_accepted) {
-    mailbox.push_message(std::move(payload));
+    Worker* worker = Worker::find_current();
+    if (worker == nullptr || !worker->try_hand_off_message(*process, payload))
+      flow_signal = enqueue_message(runtime, *process, signal.sender, std::move(payload));
   } else if (!is_message) {
+    const size_t previous_bytes = process->mailbox.get_incoming_bytes();
     if ((signal.kind == kLink || signal.kind == kMonitor) && check_watch_flood(runtime, *process)) {
       flow_signal = kStopFlood;
     }
@@ -139,13 +158,8 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
     if (!flow_signal || signal.kind != kLink) {
       apply_control_signal(runtime, *process, signal, std::move(payload));
     }
+    announce_incoming_messages(runtime, *process, previous_bytes);
   }
-  process->charge_incoming_bytes(previous_bytes);
-  if (is_accepted && previous_bytes + mailbox.get_examined_bytes() > kMinBacklogBytes) {
-    flow_signal =
-        check_backlog(*process, signal.sender, mailbox.get_incoming_bytes() - previous_bytes);
-  }
-  if (process->flags.wakes_on_message && mailbox.has_incoming()) wake_receiver(runtime, *process);
   process.reset();
 
   if (flow_signal) {
@@ -160,6 +174,25 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
                   .failure = is_accepted ? SignalFailure::kNone : SignalFailure::kNoProcess});
   }
   return DeliveryStatus::kDelivered;
+}
+
+void deliver_local_message(Worker& worker, LockedProcess receiver, MessagePtr message) {
+  Runtime& runtime = worker.get_runtime();
+  SendBuffer& buffer = worker.get_send_buffer();
+  const Value sender = worker.get_process().get_pid();
+  const Value target = receiver->get_pid();
+  // Each unbuffered send would drain the buffers of the other workers.
+  const bool is_burst =
+      message->is_small() && (buffer.record_send(target, worker.get_activation_count()) ||
+                              receiver->get_send_buffers() != nullptr);
+  receiver->drain_send_buffers();
+  const auto flow_signal = enqueue_message(runtime, *receiver, sender, std::move(message));
+  const bool has_other_target = buffer.is_in_use();
+  if (is_burst && !has_other_target) buffer.open_for_receiver(*receiver, sender);
+  receiver.reset();
+  if (is_burst && has_other_target) buffer.close_buffer(runtime);
+  if (flow_signal)
+    route_signal(runtime, {.kind = *flow_signal, .sender = target, .target = sender});
 }
 
 SendStatus route_signal(Runtime& runtime, const Signal& signal, Value payload, Heap* heap) {

@@ -15,6 +15,10 @@ SendStatus route_signal(Runtime& runtime, const Signal& signal, Value payload = 
 DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr&& payload,
                               bool is_direct = false);
 
+/// Appends a message of the running process to the mailbox of `receiver`, which accepts direct
+/// delivery and has no interrupt. Opens the worker's SendBuffer if more are likely to follow.
+void deliver_local_message(Worker& worker, LockedProcess receiver, MessagePtr message);
+
 /// The kExit, kDown or kReply that tells the sender of `signal` of `failure`, if its kind has one.
 std::optional<Signal> make_failure_answer(const Signal& signal, SignalFailure failure);
 

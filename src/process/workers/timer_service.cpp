@@ -8,16 +8,22 @@ namespace {
 constexpr Duration kTick = std::chrono::nanoseconds(1 << 16);
 constexpr size_t kMaxExpiredCount = 512;
 
+uint64_t get_expiry_tick(Instant deadline) { return deadline.time_since_epoch() / kTick + 1; }
+
 Instant convert_to_instant(uint64_t tick) {
   return tick == TimerWheel::kNever ? Instant::max() : Instant(static_cast<int64_t>(tick) * kTick);
 }
 
 }  // namespace
 
+bool TimerService::is_armed_by(const Process& process, Instant deadline) {
+  return process.is_timer_armed.load(std::memory_order_relaxed) &&
+         process.expiry_tick <= get_expiry_tick(deadline);
+}
+
 bool TimerService::arm_timer(Process& process, Instant deadline) {
-  const uint64_t tick = deadline.time_since_epoch() / kTick + 1;
-  if (process.is_timer_armed.load(std::memory_order_relaxed) && process.expiry_tick <= tick)
-    return false;
+  if (is_armed_by(process, deadline)) return false;
+  const uint64_t tick = get_expiry_tick(deadline);
   process.flags.has_used_timer = true;
   const std::lock_guard guard(lock_);
   TimerWheel::remove_timer(process);

@@ -17,6 +17,8 @@ class TimerService {
   /// This and cancel_timer need the claim on `process`.
   bool arm_timer(Process& process, Instant deadline);
   void cancel_timer(Process& process);
+  /// Whether arm_timer would have no effect. Needs the claim.
+  static bool is_armed_by(const Process& process, Instant deadline);
 
   /// Disarms a bounded number of expired timers, and returns the pids to wake.
   std::vector<Value> take_expired(Instant now);

@@ -2,6 +2,7 @@
 
 #include "base/block_allocator.h"
 #include "process/accounting/usage_meter.h"
+#include "process/messaging/flow_control.h"
 #include "process/runtime.h"
 #include "process/workers/deadline_timer.h"
 #include "process/workers/thread_priority.h"
@@ -32,6 +33,7 @@ class Worker final : public MachineHost, public CallLimits {
   Machine& get_machine() { return machine_; }
   Heap& get_heap() { return machine_.get_heap(); }
   uint64_t get_activation_count() const { return activation_count_; }
+  SendBuffer& get_send_buffer() { return send_buffer_; }
   UsageMeter& get_meter() { return meter_; }
   ProcessTable::Cache& get_table_cache() { return table_cache_; }
 
@@ -52,17 +54,14 @@ class Worker final : public MachineHost, public CallLimits {
   /// Ends the activation and releases the claim.
   void detach_process(Process& process, bool is_preempted);
 
-  /// The common case of `send`: `target` waits in `recv`, so it has no unexamined message. Consumes
-  /// `message` and returns true if it has handed off. `record` is from find_likely_record.
-  bool try_hand_off_message(Process& record, Value target, MessagePtr& message) {
-    if (!may_hand_off_) return false;
-    const std::lock_guard guard(record.lock);
-    if (record.get_pid() != target || !record.flags.wakes_on_message ||
-        !record.accepts_signal(true) || record.mailbox.get_examined_bytes() != 0 ||
-        !try_hand_off(record)) {
+  /// The common case of a delivery: the locked `receiver` waits in `recv`, so it has no unexamined
+  /// message. Consumes `message` and returns true if it has handed off.
+  bool try_hand_off_message(Process& receiver, MessagePtr& message) {
+    if (!receiver.flags.wakes_on_message ||
+        receiver.mailbox.get_examined_bytes() > kMinBacklogBytes || !try_hand_off(receiver)) {
       return false;
     }
-    record.mailbox.push_taken(std::move(message));
+    receiver.mailbox.push_taken(std::move(message));
     return true;
   }
   /// Claims the locked `receiver`, which the running process has woken, to run it next without a
@@ -74,6 +73,7 @@ class Worker final : public MachineHost, public CallLimits {
     may_hand_off_ = false;
     receiver.flags.is_claimed = true;
     receiver.flags.wakes_on_message = false;
+    receiver.fiber.prefetch_state();
     handoff_source_.store(process_, std::memory_order_relaxed);
     handoff_.store(&receiver, std::memory_order_release);
     return true;
@@ -189,6 +189,7 @@ class Worker final : public MachineHost, public CallLimits {
   size_t waiting_count_ = 0;  // Queued processes that wait for a core token.
   int spin_failure_count_ = 0;
   int skipped_spin_count_ = 0;
+  SendBuffer send_buffer_;
 };
 
 }  // namespace alate

@@ -68,6 +68,7 @@ void Worker::cancel_handoff() {
   may_hand_off_ = true;
   const RunStatus status = machine_.run();
   may_hand_off_ = false;
+  send_buffer_.close_buffer(runtime_);
   if (has_buffered_signals) runtime_.transport->flush_signals();
   if (status == RunStatus::kFinished || status == RunStatus::kFailed) {
     // Until the next service, its siblings run first, so that a parent takes their results in a
@@ -157,16 +158,19 @@ bool Worker::suspend_for_review(Process& process) {
 
 void Worker::detach_process(Process& process, bool is_preempted) {
   // After a limit error, the collection waits until the handler has dropped the frames.
-  const bool is_unwinding = is_preempted && process.flags.has_memory_warning;
-  process.flags.is_collected = !is_unwinding && process.flags.needs_collection;
-  process.flags.needs_collection &= is_unwinding;
-  if (process.flags.is_collected) machine_.collect(CollectionKind::kMajor);
+  process.flags.is_collected = false;
+  if (process.flags.needs_collection && !(is_preempted && process.flags.has_memory_warning))
+      [[unlikely]] {
+    process.flags.needs_collection = false;
+    process.flags.is_collected = true;
+    machine_.collect(CollectionKind::kMajor);
+  }
   machine_.detach();
   if (check_quotas()) return reclaim_detached_process(process);
   const std::lock_guard guard(process.lock);
   next_process_ = take_handoff();
   process.flags.wakes_on_message = wakes_on_message_;
-  process.flags.is_ready |= is_preempted || (wakes_on_message_ && process.mailbox.has_incoming());
+  process.flags.is_ready |= is_preempted || (wakes_on_message_ && process.has_incoming_messages());
   runtime_.release_claim(process, is_preempted ? RunClass::kPreempted : RunClass::kWoken);
 }
 
