@@ -114,17 +114,20 @@ int run_standalone_node(const NodeCommandOptions& options) {
   return serve_until_stopped(*node, address, options.server, [] {});
 }
 
-int count_nodes_of_router(Node& node) {
-  return std::ranges::count_if(node.get_membership().get_servers(), [&](const Member* member) {
+bool knows_nodes_of_router(Node& node, int node_count) {
+  const std::vector<const Member*>& servers = node.get_membership().get_servers();
+  const auto shares_router = [&](const Member* member) {
     return get_router_id(member->id) == get_router_id(node.get_id());
-  });
+  };
+  return std::ssize(servers) >= node_count &&
+         std::ranges::count_if(servers, shares_router) >= node_count;
 }
 
 void join_local_cluster(Node& node, int cluster_size) {
   const Duration timeout = kJoinTimeout + cluster_size * kJoinTimeoutPerNode;
   node.wait_until_joined(1, timeout);
   write_startup_report(kJoinedReport);
-  if (!wait_until([&] { return count_nodes_of_router(node) >= cluster_size; }, timeout)) {
+  if (!wait_until([&] { return knows_nodes_of_router(node, cluster_size); }, timeout)) {
     throw std::runtime_error("not every node joined in time");
   }
 }

@@ -25,8 +25,8 @@ bool is_ordered_before(const Member* left, const Member* right) {
 }  // namespace
 
 const Member* MemberTable::find_member(NodeId node) const {
-  const auto record = records_.find(node);
-  return record == records_.end() ? nullptr : &record->second.member;
+  const auto entry = members_by_id_.find(node);
+  return entry == members_by_id_.end() ? nullptr : entry->second;
 }
 
 const Member* MemberTable::find_member(std::string_view name) const {
@@ -52,6 +52,8 @@ bool MemberTable::merge_member(const Member& member, Instant change_time) {
     std::erase(live_members_, stored);
   }
   entry->second = {member, change_time};
+  members_by_id_[member.id] = stored;
+  ++version_;
   draining_nodes_.erase(member.id);
   if (member.is_live()) {
     if (member.is_draining) draining_nodes_.insert(member.id);
@@ -66,23 +68,31 @@ bool MemberTable::merge_member(const Member& member, Instant change_time) {
 
 void MemberTable::remove_members_down_since(Instant time) {
   erase_if(down_nodes_, [&](NodeId node) {
-    return records_.at(node).change_time <= time && records_.erase(node) > 0;
+    if (records_.at(node).change_time > time) return false;
+    members_by_id_.erase(node);
+    records_.erase(node);
+    return true;
   });
 }
 
 std::set<NodeId> MemberTable::select_neighbors(NodeId node) const {
   std::set<NodeId> neighbors;
-  if (live_members_.empty()) return neighbors;
+  std::vector<NodeId> live_nodes;
+  live_nodes.reserve(live_members_.size());
+  for (const auto& [id, member] : members_by_id_) {
+    if (!is_down(id)) live_nodes.push_back(id);
+  }
+  if (live_nodes.empty()) return neighbors;
   const uint64_t ring_count =
       is_enabled(Safeguard::kFixedDegree) ? kRingCount : live_members_.size() / 16 + 1;
   for (uint64_t ring = 1; ring <= ring_count; ++ring) {
     const uint64_t position = mix_bits(node * ring + ring);
     for (const uint64_t direction : {uint64_t{1}, UINT64_MAX}) {
       // Subtracting one makes the distance from `node` to itself the largest.
-      const auto get_distance = [&](const Member* member) {
-        return (mix_bits(member->id * ring + ring) - position) * direction - 1;
+      const auto get_distance = [&](NodeId other) {
+        return (mix_bits(other * ring + ring) - position) * direction - 1;
       };
-      neighbors.insert(std::ranges::min(live_members_, {}, get_distance)->id);
+      neighbors.insert(std::ranges::min(live_nodes, {}, get_distance));
     }
   }
   neighbors.erase(node);

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/time.h"
@@ -26,6 +27,9 @@ class MemberTable {
   bool is_draining(NodeId node) const {
     return !draining_nodes_.empty() && draining_nodes_.contains(node);
   }
+
+  /// Increases with every record that is stored.
+  uint64_t get_version() const { return version_; }
 
   /// Stores `member` if it supersedes the current record, and returns whether it did.
   bool merge_member(const Member& member, Instant change_time);
@@ -52,9 +56,11 @@ class MemberTable {
   };
 
   std::map<NodeId, Record> records_;
+  boost::unordered_flat_map<NodeId, const Member*> members_by_id_;  // Fewer cache misses.
   std::vector<const Member*> live_members_;
   boost::unordered_flat_set<NodeId> down_nodes_;
   boost::unordered_flat_set<NodeId> draining_nodes_;
+  uint64_t version_ = 0;
 };
 
 }  // namespace alate

@@ -16,7 +16,12 @@ constexpr Duration kMaxAntiEntropyDelay = 30s;
 constexpr auto kDownRetention = 24h;
 constexpr size_t kSubscriptionCount = 2;
 /// Neighbors are recomputed at most this often, which matters while hundreds of nodes join.
-constexpr auto kNeighborUpdateDelay = 20ms;
+constexpr Duration kMinNeighborUpdateDelay = 20ms;
+constexpr Duration kNeighborUpdateDelayPerServer = 200us;
+/// A change that follows a flood waits this long, so that thousands of joins or exits share frames.
+/// A refutation must still cross about 10 nodes within kSuspicionTimeout.
+constexpr Duration kFloodIntervalPerServer = 50us;
+constexpr Duration kMaxFloodInterval = 30ms;
 
 Bytes encode_member(const Member& member) {
   Bytes bytes;
@@ -286,6 +291,20 @@ void Membership::handle_peer_reachable(NodeId peer) {
 }
 
 void Membership::handle_flush() {
+  // A node that leaves may exit before a timer fires.
+  if (endpoint_.get_now() >= next_flood_time_ || changed_servers_.contains(self_.id)) {
+    return flood_changes();
+  }
+  if (flood_timer_.first == next_flood_time_) return;
+  flood_timer_ =
+      endpoint_.start_timer(next_flood_time_ - endpoint_.get_now(), [this] { flood_changes(); });
+}
+
+void Membership::flood_changes() {
+  endpoint_.cancel_timer(std::exchange(flood_timer_, {}));
+  next_flood_time_ =
+      endpoint_.get_now() +
+      std::min(kFloodIntervalPerServer * std::ssize(get_servers()), kMaxFloodInterval);
   if (!changed_servers_.empty() && anti_entropy_delay_ != kMinAntiEntropyDelay) {
     schedule_anti_entropy(kMinAntiEntropyDelay);
   }
@@ -307,7 +326,9 @@ void Membership::synchronize_with(NodeId server) {
 
 void Membership::schedule_neighbor_update() {
   if (std::exchange(is_neighbor_update_pending_, true)) return;
-  endpoint_.start_timer(neighbors_.size() < 2 ? 0ms : kNeighborUpdateDelay, [this] {
+  const Duration delay =
+      std::max(kMinNeighborUpdateDelay, kNeighborUpdateDelayPerServer * std::ssize(get_servers()));
+  endpoint_.start_timer(neighbors_.size() < 2 ? 0ms : delay, [this] {
     is_neighbor_update_pending_ = false;
     if (join_state_ == JoinState::kJoined) update_neighbors();
   });

@@ -40,6 +40,8 @@ class Membership final : public Service {
   /// The live servers, draining ones included, sorted by name. Empty on a client that is alone.
   /// The vector is valid until the endpoint is next driven; so is every Member pointer.
   const std::vector<const Member*>& get_servers() const { return servers_.get_live_members(); }
+  /// Increases whenever the record of a server changes.
+  uint64_t get_table_version() const { return servers_.get_version(); }
   /// This node, a server seen in the last day, or a client that has sent a frame here; else null.
   const Member* find_member(NodeId node) const;
   /// The live member called `name`, else the latest one that had the name, else null.
@@ -92,6 +94,7 @@ class Membership final : public Service {
   void store_server(const Member& member, Duration age);
   void set_member_state(NodeId node, MemberState state);
   void check_name_conflict(const Member& member);
+  void flood_changes();
   void synchronize_with(NodeId server);
   void schedule_neighbor_update();
   std::set<NodeId> select_subscriptions();
@@ -109,6 +112,8 @@ class Membership final : public Service {
   std::set<NodeId> changed_servers_;
   std::vector<NodeId> exited_clients_;
   std::vector<Member> deferred_joins_;  // Received before this node itself joined.
+  Instant next_flood_time_;
+  TimerId flood_timer_;
   TimerId anti_entropy_timer_;
   Duration anti_entropy_delay_{};  // Doubles while nothing changes.
   bool is_neighbor_update_pending_ = false;

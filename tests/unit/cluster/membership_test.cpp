@@ -108,5 +108,22 @@ TEST_F(MembershipTest, IdleTrafficDoesNotGrowWithTheCluster) {
   EXPECT_LE(servers_[1]->endpoint.get_counters().sent_packet_count - packet_count, 130);
 }
 
+TEST_F(MembershipTest, ExitsOfManyClientsShareFrames) {
+  constexpr size_t kClientCount = 100;
+  network_.add_servers(160);
+  std::vector<SimulatedNode*> clients(kClientCount);
+  for (SimulatedNode*& client : clients) client = &network_.add_client();
+  network_.run_for(3s);
+  const Endpoint& endpoint = servers_[1]->endpoint;
+  const uint64_t packet_count = endpoint.get_counters().sent_packet_count;
+  for (SimulatedNode* client : clients) {
+    network_.stop_node(*client);
+    network_.run_for(1ms);
+  }
+  network_.run_for(200ms);
+  for (SimulatedNode* client : clients) EXPECT_TRUE(endpoint.has_exited(client->get_id()));
+  EXPECT_LT(endpoint.get_counters().sent_packet_count - packet_count, kClientCount);
+}
+
 }  // namespace
 }  // namespace alate
