@@ -169,6 +169,7 @@ std::vector<NodeId> Endpoint::list_peers_with_retained_frames() const {
 void Endpoint::end_epoch(Channel& channel, uint64_t next_epoch) {
   Channel ended(channel.peer, {});
   std::swap(ended.lanes, channel.lanes);
+  ++reachability_version_;
   channel.epoch = next_epoch;
   channel.is_monitored = false;
   channel.has_sent_greeting = false;

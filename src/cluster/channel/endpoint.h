@@ -115,6 +115,8 @@ class Endpoint {
     return silent_peers_.contains(peer) || has_exited(peer);
   }
   bool has_exited(NodeId peer) const { return exited_peers_.contains(peer); }
+  /// Increases whenever is_unreachable() or has_exited() may have changed for some peer.
+  uint64_t get_reachability_version() const { return reachability_version_; }
   /// For how long a watched peer has not proved that it is live. At most 1.25 s if healthy.
   Duration get_unconfirmed_duration(NodeId peer) const;
   /// Increases at each end of an epoch with `peer`.
@@ -219,6 +221,7 @@ class Endpoint {
   boost::unordered_flat_map<NodeId, std::unique_ptr<DormantChannel>> dormant_channels_;
   boost::unordered_flat_map<NodeId, Instant> silent_peers_;  // With the time of the first timeout.
   boost::unordered_flat_set<NodeId> exited_peers_;
+  uint64_t reachability_version_ = 0;
   Channel* last_channel_ = nullptr;  // Consecutive calls usually name the same peer.
   const Channel* ended_channel_ = nullptr;
   std::vector<Channel*> dirty_channels_;

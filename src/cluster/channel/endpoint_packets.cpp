@@ -26,6 +26,7 @@ void Endpoint::handle_packet(NodeId source, ByteView packet) {
       return mark_dirty(channel);
     }
     const bool was_silent = silent_peers_.erase(source) > 0;
+    if (was_silent) ++reachability_version_;
     if (header.epoch > channel.epoch) end_epoch(channel, header.epoch);
     if (was_silent) {
       for_each_service([&](Service& service) { service.handle_peer_reachable(source); });

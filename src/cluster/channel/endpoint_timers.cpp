@@ -158,7 +158,8 @@ void Endpoint::probe_silent_peers() {
 
 void Endpoint::compact_idle_channels() {
   last_channel_ = nullptr;
-  erase_if(silent_peers_, [&](const auto& entry) { return now_ - entry.second > 24h; });
+  reachability_version_ +=
+      erase_if(silent_peers_, [&](const auto& entry) { return now_ - entry.second > 24h; });
   erase_if(channels_, [&](const auto& entry) {
     Channel& channel = *entry.second;
     const auto has_partial_frame = [](const LaneState& lane) {

@@ -359,7 +359,9 @@ void Directory::handle_catch_up(ReplyAddress address) {
 }
 
 void Directory::handle_epoch_end(NodeId peer) {
-  if (membership_.get_clients().contains(peer)) return;
+  // Every server hears of every client's exit, and that client is usually unknown to it.
+  const Member* member = membership_.find_member(peer);
+  if (member == nullptr || member->is_client) return;
   for (auto& entry : keys_) std::erase(entry.second.updated_registrars, peer);
   schedule_repair();
 }
@@ -373,11 +375,15 @@ void Directory::handle_peer_reachable(NodeId /*peer*/) { schedule_repair(); }
 
 void Directory::handle_member_change(const Member& member) {
   servers_.record_member_change(member);
-  // While this node was a minority or draining, the others used different registrars.
-  if (member.id == endpoint_.get_node_id() || (is_caught_up_ && !servers_.reaches_majority())) {
-    is_caught_up_ = false;
-  }
+  // While this node was draining or a minority, the others used different registrars.
+  if (member.id == endpoint_.get_node_id()) is_caught_up_ = false;
+  if (is_caught_up_) endpoint_.request_flush(ServiceId::kDirectory);
   schedule_repair();
+}
+
+// Counting visits every server, so it runs once for all the changes that arrive together.
+void Directory::handle_flush() {
+  if (!servers_.reaches_majority()) is_caught_up_ = false;
 }
 
 void Directory::continue_drain(std::vector<std::string>& remaining) {

@@ -68,6 +68,7 @@ class Directory final : public Service {
   void handle_peer_exit(NodeId peer) override;
   void handle_peer_reachable(NodeId peer) override;
   void handle_member_change(const Member& member) override;
+  void handle_flush() override;
   void continue_drain(std::vector<std::string>& remaining) override;
 
  private:

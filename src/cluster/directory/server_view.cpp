@@ -4,12 +4,16 @@
 #include <string_view>
 #include <utility>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 namespace alate {
 
 using namespace std::chrono_literals;
 
 void ServerView::record_member_change(const Member& member) {
   has_seen_server_ |= !member.is_client;
+  snapshot_version_.reset();
+  if (member.is_live() && down_times_.empty()) return;
   const Member* latest = membership_.find_member(member.name);
   if (latest != nullptr && latest->state == MemberState::kDown) {
     down_times_.emplace(member.name, endpoint_.get_now());
@@ -27,43 +31,52 @@ bool ServerView::is_draining(NodeId node) const {
   return member != nullptr && member->is_draining;
 }
 
-std::vector<const Member*> ServerView::list_reachable_servers() const {
-  std::vector<const Member*> servers = membership_.get_servers();
-  if (servers.empty() && !has_seen_server_) return {&membership_.get_self()};
+const ServerView::Snapshot& ServerView::get_snapshot() const {
+  const uint64_t version = membership_.get_table_version() + endpoint_.get_reachability_version();
+  if (snapshot_version_ == version) return snapshot_;
+  snapshot_version_ = version;
+  std::vector<const Member*>& servers = snapshot_.reachable_servers;
+  servers = membership_.get_servers();
+  snapshot_.live_count = std::ranges::count_if(
+      servers, [&](const Member* server) { return !endpoint_.has_exited(server->id); });
+  if (servers.empty() && !has_seen_server_) servers = {&membership_.get_self()};
   std::erase_if(servers,
                 [&](const Member* server) { return endpoint_.is_unreachable(server->id); });
-  return servers;
-}
 
-std::vector<const Member*> ServerView::list_placement_candidates() const {
-  std::vector<const Member*> servers = list_reachable_servers();
-  if (!std::ranges::all_of(servers, &Member::is_draining)) {
-    std::erase_if(servers, [](const Member* server) { return server->is_draining; });
+  const bool are_all_draining = std::ranges::all_of(servers, &Member::is_draining);
+  boost::unordered_flat_map<std::string_view, size_t> machine_indexes;
+  snapshot_.candidates.clear();
+  for (const Member* server : servers) {
+    if (server->is_draining && !are_all_draining) continue;
+    const auto machine = machine_indexes.try_emplace(server->machine, machine_indexes.size()).first;
+    snapshot_.candidates.push_back({server->id, machine->second});
   }
-  return servers;
+  snapshot_.machine_count = machine_indexes.size();
+  return snapshot_;
 }
 
 std::vector<NodeId> ServerView::select_on_distinct_machines(
     size_t count, const std::vector<NodeId>& existing,
     const std::function<uint64_t(NodeId)>& get_rank) const {
-  std::vector<std::string_view> used_machines;
-  std::vector<std::pair<uint64_t, const Member*>> candidates;
-  for (const Member* server : list_placement_candidates()) {
-    if (std::ranges::count(existing, server->id) > 0) {
-      used_machines.emplace_back(server->machine);
+  const Snapshot& snapshot = get_snapshot();
+  std::vector<size_t> machine_use_counts(snapshot.machine_count);
+  std::vector<std::pair<uint64_t, Candidate>> candidates;
+  candidates.reserve(snapshot.candidates.size());
+  for (const Candidate& candidate : snapshot.candidates) {
+    if (std::ranges::count(existing, candidate.node) > 0) {
+      ++machine_use_counts[candidate.machine_index];
     } else {
-      candidates.emplace_back(get_rank(server->id), server);
+      candidates.emplace_back(get_rank(candidate.node), candidate);
     }
   }
   std::vector<NodeId> selected;
   while (selected.size() < count && !candidates.empty()) {
-    if (!is_enabled(Safeguard::kDistinctMachines)) used_machines.clear();
+    if (!is_enabled(Safeguard::kDistinctMachines)) std::ranges::fill(machine_use_counts, 0);
     const auto best = std::ranges::min_element(candidates, {}, [&](const auto& candidate) {
-      return std::pair(std::ranges::count(used_machines, candidate.second->machine),
-                       candidate.first);
+      return std::pair(machine_use_counts[candidate.second.machine_index], candidate.first);
     });
-    selected.push_back(best->second->id);
-    used_machines.emplace_back(best->second->machine);
+    selected.push_back(best->second.node);
+    ++machine_use_counts[best->second.machine_index];
     candidates.erase(best);
   }
   return selected;
@@ -73,10 +86,7 @@ bool ServerView::reaches_majority() const {
   if (!is_enabled(Safeguard::kMajority)) return true;
   const size_t down_count = std::ranges::count_if(
       down_times_, [&](const auto& entry) { return endpoint_.get_now() - entry.second < 5min; });
-  const size_t live_count = std::ranges::count_if(
-      membership_.get_servers(),
-      [&](const Member* server) { return !endpoint_.has_exited(server->id); });
-  return 2 * list_reachable_servers().size() > live_count + down_count;
+  return 2 * list_reachable_servers().size() > get_snapshot().live_count + down_count;
 }
 
 }  // namespace alate

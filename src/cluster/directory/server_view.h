@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,13 +24,13 @@ class ServerView {
   /// Whether `node` is neither down nor draining.
   bool is_available(NodeId node) const;
   bool is_draining(NodeId node) const;
-  /// The servers that are not down, draining ones included.
-  std::vector<const Member*> list_reachable_servers() const;
-  /// The available servers, or the draining ones if there is no other.
-  std::vector<const Member*> list_placement_candidates() const;
+  /// The servers that are not down, draining ones included. Valid until a server's state changes.
+  const std::vector<const Member*>& list_reachable_servers() const {
+    return get_snapshot().reachable_servers;
+  }
 
-  /// Returns up to `count` placement candidates outside `existing`, by ascending `get_rank`, except
-  /// that a machine is used again only if no other is left.
+  /// Returns up to `count` available servers outside `existing`, by ascending `get_rank`, except
+  /// that a machine is used again only if no other is left. If all are draining, it selects those.
   std::vector<NodeId> select_on_distinct_machines(
       size_t count, const std::vector<NodeId>& existing,
       const std::function<uint64_t(NodeId)>& get_rank) const;
@@ -39,10 +40,27 @@ class ServerView {
   bool reaches_majority() const;
 
  private:
+  struct Candidate {
+    NodeId node;
+    size_t machine_index;
+  };
+  /// What every selection needs. A repair selects for each key, so this is computed once per
+  /// change.
+  struct Snapshot {
+    std::vector<const Member*> reachable_servers;
+    std::vector<Candidate> candidates;
+    size_t machine_count = 0;
+    size_t live_count = 0;
+  };
+
+  const Snapshot& get_snapshot() const;
+
   Endpoint& endpoint_;
   Membership& membership_;
   bool has_seen_server_ = false;
   std::map<std::string, Instant> down_times_;  // By name, so that a restart replaces the entry.
+  mutable Snapshot snapshot_;
+  mutable std::optional<uint64_t> snapshot_version_;
 };
 
 }  // namespace alate
