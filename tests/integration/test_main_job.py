@@ -122,3 +122,12 @@ def test_the_reports_of_two_drivers_merge(alate, tmp_path):
         [sys.executable, REPOSITORY_ROOT / "bench/main_job/merge.py", *paths], text=True)
     assert f"what-if calm {len(what_if_times)} " in " ".join(merged.split())
     assert "live positions: 100\n" in merged
+
+
+def test_the_many_nodes_benchmark_reports_a_paused_node(alate):
+    output = subprocess.check_output(
+        [sys.executable, REPOSITORY_ROOT / "bench/main_job/many_nodes.py", f"--alate={EXECUTABLE}",
+         "--nodes=4", "--machines=2", "--processes=20", "--sample-seconds=0.2",
+         "--scenarios", "idle", "hot-cell", "all-pairs", "failure"],
+        env=alate.environment, text=True)
+    assert "last report of a paused node" in output
