@@ -20,19 +20,46 @@
   (when (zero? (remainder expected batch-size)) (send sender expected))
   (receive-quotes sender (+ expected 1)))
 
-(define (measure-throughput remote)
-  (define pair-count 16)
-  (define count 500000)
+;; Runs `sender-count` processes that each call `run-sender`, which causes `count` messages.
+(define (measure-senders sender-count count run-sender)
   (define parent (self))
-  (define (run-pair)
-    (let ((sender (self)))
-      (send-quotes (spawn-link remote (lambda () (receive-quotes sender 1))) count)
-      (send parent 'done)))
+  (define (start-sender _) (spawn-link (lambda () (run-sender) (send parent 'done))))
   (let ((seconds (measure-seconds (lambda ()
-                                    (repeat-times pair-count (lambda (_) (spawn-link run-pair)))
-                                    (repeat-times pair-count (lambda (_) (recv ('done #t))))))))
-    `((message_count ,(* pair-count count))
-      (messages_per_second ,(/ (* pair-count count) seconds)))))
+                                    (repeat-times sender-count start-sender)
+                                    (repeat-times sender-count (lambda (_) (recv ('done #t))))))))
+    `((message_count ,(* sender-count count))
+      (messages_per_second ,(/ (* sender-count count) seconds)))))
+
+(define (spawn-quote-receiver remote)
+  (let ((sender (self)))
+    (spawn-link remote (lambda () (receive-quotes sender 1)))))
+
+(define (measure-throughput remote)
+  (define count 500000)
+  (measure-senders 16 count (lambda () (send-quotes (spawn-quote-receiver remote) count))))
+
+;; As `throughput`, but each sender alternates between 8 receivers, so it sends no bursts.
+(define (measure-scatter remote)
+  (define count 50000)
+  (define (run-sender)
+    (let ((receivers (map (lambda (_) (spawn-quote-receiver remote)) (iota 8))))
+      (do ((sequence 1 (+ sequence 1))) ((> sequence count))
+        (for-each (lambda (pid) (send pid (vector 'price sequence 'eurusd 101.25))) receivers)
+        (when (zero? (remainder sequence batch-size))
+          (for-each (lambda (_) (unless (eqv? (recv) sequence) (error "wrong acknowledgement")))
+                    receivers)))))
+  (measure-senders 16 (* 8 count) run-sender))
+
+;; Each of 4,000 pairs has one message in flight, so every message also wakes a process.
+(define (measure-many-pairs remote)
+  (define count 500)
+  (define (run-sender)
+    (let* ((sender (self))
+           (peer (spawn remote (lambda () (repeat-times count (lambda (_) (send sender (recv))))))))
+      (repeat-times count (lambda (index)
+                            (send peer (vector 'price index 'eurusd 101.25))
+                            (unless (eqv? (vector-ref (recv) 1) index) (error "wrong echo"))))))
+  (measure-senders 4000 (* 2 count) run-sender))
 
 (define (measure-round-trip remote)
   (define parent (self))
@@ -63,6 +90,8 @@
 
 (define benchmarks
   `(("throughput" . ,measure-throughput)
+    ("scatter" . ,measure-scatter)
+    ("many_pairs" . ,measure-many-pairs)
     ("round_trip" . ,measure-round-trip)
     ("remote_spawn" . ,measure-remote-spawn)))
 

@@ -21,7 +21,7 @@ from testbed import NodeGroup, create_secret_file  # noqa: E402
 
 PROGRAM_PATH = Path(__file__).with_name("node_pair.scm")
 PATHS = ("tcp", "same_machine", "routed")
-BENCHMARKS = ("throughput", "round_trip", "remote_spawn", "idle")
+BENCHMARKS = ("throughput", "scatter", "many_pairs", "round_trip", "remote_spawn", "idle")
 IDLE_SECONDS = 15
 
 

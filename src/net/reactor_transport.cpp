@@ -1,5 +1,7 @@
 #include "net/reactor_transport.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/check.h"
 
 namespace alate {
@@ -7,10 +9,8 @@ namespace {
 
 constexpr Duration kDrainTimeout = std::chrono::milliseconds(200);
 
-void report_frame(const RoutedFrame& frame, TransportHandler& handler) {
+void report_control_frame(const RoutedFrame& frame, TransportHandler& handler) {
   switch (frame.kind) {
-    case RoutedKind::kData:
-      return handler.handle_frame(frame.source, frame.lane, frame.payload);
     case RoutedKind::kNodeExit:
       return handler.handle_node_exit(frame.source);
     case RoutedKind::kRouteReset:
@@ -25,6 +25,23 @@ void report_frame(const RoutedFrame& frame, TransportHandler& handler) {
     }
     default:
       return;
+  }
+}
+
+void report_frames(ByteView bytes, TransportHandler& handler) {
+  constexpr size_t kMaxGroupSize = 64 << 10;
+  boost::container::static_vector<ReceivedFrame, TransportHandler::kMaxGroupFrameCount> group;
+  size_t group_size = 0;
+  while (const std::optional<RoutedFrame> frame = parse_frame(bytes)) {
+    const bool is_data = frame->kind == RoutedKind::kData;
+    if (is_data) group.push_back({frame->source, frame->lane, frame->payload});
+    group_size += frame->payload.size();
+    if (is_data && !bytes.empty() && group.size() < group.capacity() && group_size <= kMaxGroupSize)
+      continue;
+    if (!group.empty()) handler.handle_frames({group.data(), group.size()});
+    group.clear();
+    group_size = 0;
+    if (!is_data) report_control_frame(*frame, handler);
   }
 }
 
@@ -105,7 +122,8 @@ bool ReactorTransport::poll(Duration timeout, TransportHandler& handler) {
   }
   flush_frames();
   if (reported_frames_.is_empty()) return false;
-  consume_frames(reported_frames_, [&](const RoutedFrame& frame) { report_frame(frame, handler); });
+  report_frames(reported_frames_.get_content(), handler);
+  reported_frames_.clear();
   return true;
 }
 

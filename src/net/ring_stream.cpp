@@ -5,13 +5,13 @@
 
 #include <atomic>
 
+#include "base/prefetch.h"
 #include "net/socket.h"
 
 namespace alate {
 namespace {
 
 constexpr size_t kRingCapacity = size_t{256} << 10;
-constexpr size_t kCacheLineSize = 64;
 
 /// Clears `flag` and returns its value, without taking the cache line when it is clear.
 bool take_flag(std::atomic<bool>& flag) { return flag && flag.exchange(false); }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <stdexcept>
 #include <string>
 
@@ -24,14 +25,23 @@ class NetworkError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+struct ReceivedFrame {
+  NodeId source;
+  TransportLane lane;
+  ByteView payload;
+};
+
 /// Receives the events of Transport::poll(), on the calling thread and with no transport lock
 /// held, so it may call every other Transport method.
 class TransportHandler {
  public:
   virtual ~TransportHandler() = default;
 
-  /// `payload` is valid until the call returns.
-  virtual void handle_frame(NodeId source, TransportLane lane, ByteView payload) = 0;
+  /// A group has at most this many frames, and ends with the frame that takes it past 64 KiB.
+  static constexpr size_t kMaxGroupFrameCount = 32;
+
+  /// Receives a group of consecutive frames, which are valid until the call returns.
+  virtual void handle_frames(std::span<const ReceivedFrame> frames) = 0;
 
   /// Frames sent to the nodes of `router` (or kAllRouters) may have been lost, and a route to them
   /// exists again: retransmit now. It is a hint, so a channel also needs a retransmission timer.

@@ -65,9 +65,13 @@ void EventLoop::send_packet(NodeId destination, Lane lane, ByteView header, Byte
                          header, body, /*is_deferrable=*/!is_urgent_packet(header));
 }
 
-void EventLoop::handle_frame(NodeId source, TransportLane /*lane*/, ByteView payload) {
+void EventLoop::handle_frames(std::span<const ReceivedFrame> frames) {
   const NodeLock lock;
-  endpoint_.handle_packet(source, payload);
+  if (frames.front().source != frames.back().source) {
+    for (const ReceivedFrame& frame : frames) endpoint_.preview_packet(frame.source, frame.payload);
+    endpoint_.finish_preview();
+  }
+  for (const ReceivedFrame& frame : frames) endpoint_.handle_packet(frame.source, frame.payload);
 }
 
 void EventLoop::handle_route_reset(RouterId router) {

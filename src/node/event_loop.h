@@ -40,7 +40,7 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
  private:
   void publish_and_unlock();
 
-  void handle_frame(NodeId source, TransportLane lane, ByteView payload) override;
+  void handle_frames(std::span<const ReceivedFrame> frames) override;
   void handle_route_reset(RouterId router) override;
   void handle_node_exit(NodeId node) override;
   void handle_address_resolved(const std::string& address, NodeId node) override;

@@ -124,6 +124,14 @@ void ProcessTable::remove_process(Process& process) {
   process.pid.store(kAbsent, std::memory_order_relaxed);
 }
 
+void ProcessTable::prefetch_processes(std::span<const Value> pids) {
+  for (const Value pid : pids) prefetch_bytes(&get_first_record(pid), sizeof(Process));
+  for (const Value pid : pids) {
+    const LockedProcess process = lock_if_named(get_first_record(pid), pid);
+    if (process && !process->flags.is_claimed) process->fiber.prefetch_frames();
+  }
+}
+
 LockedProcess ProcessTable::search_bucket(Value pid) {
   const size_t bucket_index = get_bucket_index(pid);
   if (buckets_[bucket_index] == 0) return nullptr;

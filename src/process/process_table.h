@@ -66,6 +66,9 @@ class ProcessTable {
     return get_first_record(pid).get_pid() == pid || search_bucket(pid) != nullptr;
   }
 
+  /// Loads what a message to each of `pids` will touch, so that the cache misses overlap.
+  void prefetch_processes(std::span<const Value> pids);
+
   /// Every record that has ever been allocated, free ones included.
   std::span<Process> get_records() { return {records_, record_count_.load()}; }
 

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "cluster/channel/header_buffer.h"
 #include "cluster/channel/stream.h"
@@ -103,6 +104,7 @@ struct alignas(64) Channel {
   DormantChannel make_dormant() const;
 
   LaneState& get_lane(Lane lane) { return lanes[static_cast<size_t>(lane)]; }
+  void prefetch_normal_lane() const { prefetch_bytes(this, sizeof(Channel) - sizeof(LaneState)); }
   bool is_idle() const { return lanes[0].is_idle() && (!has_used_bulk_lane || lanes[1].is_idle()); }
   /// Whether a failure of the peer must be detected.
   bool has_dependents() const {

@@ -46,6 +46,7 @@ Channel& Endpoint::get_channel(NodeId peer) {
         peer, dormant == dormant_channels_.end() ? DormantChannel() : *dormant->second);
     dormant_channels_.erase(peer);
   }
+  channel->prefetch_normal_lane();
   last_channel_ = channel.get();
   return *channel;
 }

@@ -159,6 +159,10 @@ class Endpoint {
   /// Sets the time that later calls use. An earlier time than the current one is ignored.
   void advance_time(Instant now) { now_ = std::max(now_, now); }
   void handle_packet(NodeId source, ByteView packet);
+  /// Optional, before handle_packet() for several packets: loads the memory that they need in
+  /// parallel. With sparse traffic every channel and target process is a cache and TLB miss.
+  void preview_packet(NodeId source, ByteView packet);
+  void finish_preview();
   /// Runs the timers that are due.
   void handle_timeout();
   /// When handle_timeout() is next needed.
@@ -227,6 +231,7 @@ class Endpoint {
   std::vector<Channel*> dirty_channels_;
   std::vector<Channel*> active_channels_;
   std::vector<NodeId> reported_exits_;
+  std::vector<PreviewedFrame> previewed_signals_;
   uint64_t current_frame_offset_ = 0;
 
   std::map<TimerId, std::function<void()>> timers_;

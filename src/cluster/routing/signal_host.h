@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -27,6 +28,8 @@ class SignalHost {
   /// Starts `signal.target`, with the link or monitor of an is_spawn() kind. Throws DecodeError.
   virtual void spawn_process(const RoutedSignal& signal, ByteView bytes,
                              const Dependencies& dependencies, bool accepts_direct_delivery) = 0;
+  /// A hint that signals for `pids`, whose home is this node, are about to be delivered.
+  virtual void prefetch_processes(std::span<const GlobalId> /*pids*/) {}
   virtual bool has_process(GlobalId pid) = 0;
   /// Whether the sender of `watch` is a local process that still holds it.
   virtual bool is_watch_held(const RoutedSignal& watch) = 0;

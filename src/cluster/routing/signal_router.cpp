@@ -225,6 +225,16 @@ void SignalRouter::send_route(NodeId node, const Location& location) {
   endpoint_.send_frame(node, ServiceId::kRoutes, encode_fields(ControlType::kRoute, location));
 }
 
+void SignalRouter::preview_frames(std::span<const PreviewedFrame> frames) {
+  previewed_targets_.clear();
+  for (const auto& [source, payload] : frames) {
+    ByteReader reader(payload);
+    const GlobalId target = SignalHeader::read(reader, source, self_).signal.target;
+    if (target.node == self_) previewed_targets_.push_back(target);
+  }
+  host_.prefetch_processes(previewed_targets_);
+}
+
 void SignalRouter::handle_frame(NodeId source, ByteView payload) {
   const uint64_t frame_offset = endpoint_.get_current_frame_offset();
   ByteReader reader(payload);

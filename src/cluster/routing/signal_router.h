@@ -112,6 +112,7 @@ class SignalRouter final : public Service {
   size_t get_hold_count() const { return holds_.size(); }
 
   void handle_frame(NodeId source, ByteView payload) override;
+  void preview_frames(std::span<const PreviewedFrame> frames) override;
   void handle_epoch_end(NodeId peer) override;
   void handle_peer_exit(NodeId peer) override { pending_fences_.erase(peer); }
   void handle_peer_reachable(NodeId peer) override { retry_parked_signals(peer); }
@@ -233,6 +234,7 @@ class SignalRouter final : public Service {
 
   boost::unordered_flat_map<GlobalId, std::unique_ptr<Hold>> holds_;
   std::vector<GlobalId> scheduled_holds_;
+  std::vector<GlobalId> previewed_targets_;
   std::vector<GlobalId> burst_targets_;  // At most one per worker.
   std::vector<GlobalId> holds_awaiting_lookup_;
   /// Senders that wait for a congested channel, or under kNoNode for a lookup.

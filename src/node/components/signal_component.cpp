@@ -299,6 +299,16 @@ OwnerPtr SignalComponent::intern_owner(ByteView encoded_owner) {
   return owner;
 }
 
+void SignalComponent::prefetch_processes(std::span<const GlobalId> pids) {
+  std::array<Value, 64> values;
+  size_t count = 0;
+  for (const GlobalId pid : pids.first(std::min(pids.size(), values.size()))) {
+    // A hint may be arbitrary, so it must not add to the table of origins.
+    if (pid.serial <= UINT32_MAX) values[count++] = make_pid(pid);
+  }
+  get_runtime().processes.prefetch_processes({values.data(), count});
+}
+
 bool SignalComponent::has_process(GlobalId pid) { return scheduler_.has_process(make_pid(pid)); }
 
 bool SignalComponent::is_watch_held(const RoutedSignal& watch) {

@@ -41,6 +41,7 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   bool deliver_burst(const RoutedSignal& signal, ByteView payloads) override;
   void spawn_process(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies,
                      bool accepts_direct_delivery) override;
+  void prefetch_processes(std::span<const GlobalId> pids) override;
   bool has_process(GlobalId pid) override;
   bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;

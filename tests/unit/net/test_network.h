@@ -19,8 +19,10 @@ inline constexpr const char* kTestSecret = "a secret for unit tests";
 
 /// A transport and a record of its events.
 struct TestNode final : TransportHandler {
-  void handle_frame(NodeId, TransportLane lane, ByteView payload) override {
-    (lane == TransportLane::kBulk ? bulk_payloads : payloads).emplace_back(payload);
+  void handle_frames(std::span<const ReceivedFrame> frames) override {
+    for (const ReceivedFrame& frame : frames) {
+      (frame.lane == TransportLane::kBulk ? bulk_payloads : payloads).emplace_back(frame.payload);
+    }
   }
   void handle_route_reset(RouterId router) override { reset_routers.push_back(router); }
   void handle_node_exit(NodeId node) override { exited_nodes.push_back(node); }
