@@ -1,5 +1,6 @@
 #include "value/identity.h"
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -27,7 +28,9 @@ struct OriginTable {
       static_cast<GlobalId*>(reserve_address_space(kMaxOriginCount * sizeof(GlobalId)));
   std::mutex mutex;
   boost::unordered_flat_map<GlobalId, uint32_t> indexes;
-  /// A direct-mapped cache of `indexes` that needs no lock.
+  /// A direct-mapped cache of `indexes` that needs no lock. The part in use grows with the table,
+  /// because each page that it spans is a TLB miss for a node that has just woken.
+  std::atomic<size_t> cache_mask = 255;
   std::array<std::atomic<uint32_t>, 1 << 14> cache{};
 };
 
@@ -36,11 +39,25 @@ OriginTable& get_origin_table() {
   return *table;
 }
 
-uint64_t intern_origin(GlobalId origin) {
+[[gnu::constructor(101)]] void initialize_origins() {
+  identity_detail::origins = get_origin_table().origins;
+}
+
+std::atomic<Value>& get_name_variable() {
+  static std::atomic<Value> name = intern_permanent_symbol("local");
+  return name;
+}
+
+}  // namespace
+
+const GlobalId* identity_detail::origins = nullptr;
+
+uint64_t identity_detail::intern_origin(GlobalId origin) {
   OriginTable& table = get_origin_table();
   // The ids of one machine's nodes differ only in their low bits.
   std::atomic<uint32_t>& cached_index =
-      table.cache[(hash_value(origin) * kGoldenRatio >> 48) % table.cache.size()];
+      table.cache[(hash_value(origin) * kGoldenRatio >> 48) &
+                  table.cache_mask.load(std::memory_order_relaxed)];
   uint32_t index = cached_index.load(std::memory_order_acquire);
   if (table.origins[index] == origin) return index;
 
@@ -51,23 +68,13 @@ uint64_t intern_origin(GlobalId origin) {
     index = table.indexes.size();
     table.origins[index] = origin;
     table.indexes.emplace(origin, index);
+    table.cache_mask = std::clamp<size_t>(std::bit_ceil(8 * index), 256, table.cache.size()) - 1;
   } else {
     throw SchemeError(ErrorKind::kLimit, "this node has seen 2^24 pid origins; restart it");
   }
   cached_index.store(index, std::memory_order_release);
   return index;
 }
-
-Value make_identity(GlobalId id, uint8_t tag) {
-  return Value::from_bits(id.serial << 32 | intern_origin({id.node, id.serial >> 32}) << 8 | tag);
-}
-
-std::atomic<Value>& get_name_variable() {
-  static std::atomic<Value> name = intern_permanent_symbol("local");
-  return name;
-}
-
-}  // namespace
 
 NodeId get_local_node_id() { return get_origin_table().origins[0].node; }
 
@@ -91,15 +98,6 @@ GlobalId generate_global_id() {
   thread_local uint64_t next_serial = 0;
   if (next_serial % kBlockSize == 0) next_serial = next_block.fetch_add(kBlockSize) + 1;
   return {get_local_node_id(), next_serial++};
-}
-
-Value make_pid(GlobalId id) { return make_identity(id, Value::kPidTag); }
-
-Value make_ref(GlobalId id) { return make_identity(id, Value::kRefTag); }
-
-GlobalId get_global_id(Value value) {
-  const GlobalId& origin = get_origin_table().origins[value.get_bits() >> 8 & 0xFFFFFF];
-  return {origin.node, origin.serial << 32 | value.get_bits() >> 32};
 }
 
 }  // namespace alate

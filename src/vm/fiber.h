@@ -1,8 +1,5 @@
 #pragma once
 
-#include "base/block_allocator.h"
-#include <memory>
-
 #include "base/prefetch.h"
 #include "heap/private_heap.h"
 
@@ -36,7 +33,7 @@ class Fiber {
   /// In bytes, excluding sizeof(Fiber).
   size_t get_memory_size() const { return heap_.get_size() + capacity_ * sizeof(Value); }
 
-  void prefetch_frames() const { prefetch_bytes(words_.get(), 3 * kCacheLineSize); }
+  void prefetch_frames() const { prefetch_bytes(words_, 3 * kCacheLineSize); }
 
   /// Calls `visit(Value)` on each pointer into the shared space, including those in garbage. To
   /// exclude those, first attach a Machine, run a major collection and detach.

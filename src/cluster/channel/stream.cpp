@@ -41,18 +41,17 @@ void check_frame_boundary(ByteView frames, uint64_t offset) {
 
 void SendStream::append_frame(ServiceId service, ByteView payload, ByteView payload_suffix) {
   constexpr size_t kMaxPrefixSize = 11;
-  size_t size = payload.size() + payload_suffix.size();
+  const size_t size = payload.size() + payload_suffix.size();
   if (end_offset_ - buffer_offset_ + kMaxPrefixSize + size > capacity_) [[unlikely]] {
     reallocate_buffer(
         std::max(capacity_, 2 * get_retained_size() + kMaxPrefixSize + size + kSpareCapacity));
   }
-  char* end = buffer_.get() + (end_offset_ - buffer_offset_);
-  for (; size >= 0x80; size >>= 7) *end++ = static_cast<char>(size | 0x80);
-  *end++ = static_cast<char>(size);
-  *end++ = static_cast<char>(service);
-  end += payload.copy(end, payload.size());
-  end += payload_suffix.copy(end, payload_suffix.size());
-  end_offset_ = buffer_offset_ + (end - buffer_.get());
+  UncheckedWriter writer(buffer_.get() + (end_offset_ - buffer_offset_));
+  writer.write_varint(size);
+  writer.write_fixed(service);
+  writer.write_raw(payload);
+  writer.write_raw(payload_suffix);
+  end_offset_ = buffer_offset_ + (writer.get_cursor() - buffer_.get());
 }
 
 void SendStream::reallocate_buffer(size_t capacity) {

@@ -30,7 +30,8 @@ RoutedSignal make_node_down_substitute(RoutedSignal answer, NodeId failed_node) 
   return answer;
 }
 
-void SignalHeader::write(HeaderBuffer& buffer, NodeId source, NodeId destination) const {
+void SignalHeader::write(HeaderBuffer& output, NodeId source, NodeId destination) const {
+  UncheckedWriter buffer(output.get_cursor());  // A local cursor stays in a register.
   const uint8_t flags = (signal.sender.node != source ? kHasSenderNode : 0) |
                         (signal.target.node != destination ? kHasTargetNode : 0) |
                         ((target_version | sender_version) != 0 ? kHasVersions : 0) |
@@ -55,9 +56,12 @@ void SignalHeader::write(HeaderBuffer& buffer, NodeId source, NodeId destination
     buffer.write_fixed(signal.failure);
     buffer.write_fixed(signal.failed_node);
   }
+  static_cast<UncheckedWriter&>(output) = buffer;
 }
 
-SignalHeader SignalHeader::read(ByteReader& reader, NodeId source, NodeId destination) {
+[[gnu::flatten]] SignalHeader SignalHeader::read(ByteReader& input, NodeId source,
+                                                 NodeId destination) {
+  ByteReader reader(input.get_remaining());
   SignalHeader header;
   RoutedSignal& signal = header.signal;
   signal.kind = reader.read_fixed<SignalKind>();
@@ -85,6 +89,7 @@ SignalHeader SignalHeader::read(ByteReader& reader, NodeId source, NodeId destin
   if (signal.kind > SignalKind::kMoved || signal.failure > SignalFailure::kNodeDownUnknown) {
     throw DecodeError("signal has an unknown kind or failure");
   }
+  input = reader;
   return header;
 }
 

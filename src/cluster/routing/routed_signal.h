@@ -77,9 +77,9 @@ struct SignalHeader {
   /// Whether the frame has several kMessage payloads, each with a length prefix.
   bool is_burst = false;
 
-  void write(HeaderBuffer& buffer, NodeId source, NodeId destination) const;
+  void write(HeaderBuffer& output, NodeId source, NodeId destination) const;
   /// Throws DecodeError.
-  static SignalHeader read(ByteReader& reader, NodeId source, NodeId destination);
+  static SignalHeader read(ByteReader& input, NodeId source, NodeId destination);
 };
 
 }  // namespace alate

@@ -60,7 +60,7 @@ class SignalRouter final : public Service {
                          const Dependencies& dependencies = {});
 
   /// After a kMessage has been sent, lets its sender buffer further ones to `target` without
-  /// consulting the router. The sender must call end_burst() before it does anything else here.
+  /// consulting the router. The sender must call end_burst() before any other signal to `target`.
   void begin_burst(GlobalId target) { burst_targets_.push_back(target); }
   /// Sends `signal` once for each length-prefixed payload in `payloads`. They have no dependencies.
   void end_burst(const RoutedSignal& signal, ByteView payloads);
@@ -235,7 +235,7 @@ class SignalRouter final : public Service {
   boost::unordered_flat_map<GlobalId, std::unique_ptr<Hold>> holds_;
   std::vector<GlobalId> scheduled_holds_;
   std::vector<GlobalId> previewed_targets_;
-  std::vector<GlobalId> burst_targets_;  // At most one per worker.
+  std::vector<GlobalId> burst_targets_;  // A few per worker.
   std::vector<GlobalId> holds_awaiting_lookup_;
   /// Senders that wait for a congested channel, or under kNoNode for a lookup.
   boost::unordered_flat_map<NodeId, std::vector<GlobalId>> blocked_senders_;

@@ -6,6 +6,7 @@
 #include "codec/wire/encoded_messages.h"
 #include "codec/wire/small_value.h"
 #include "codec/wire/wire.h"
+#include "node/components/message_bursts.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
@@ -30,42 +31,7 @@ Bytes& get_encoding_buffer() {
   return buffer;
 }
 
-/// Consecutive plain messages from the running process to one target. From the third on, a worker
-/// collects them here, while Worker::has_buffered_signals, and sends them as one frame.
-struct MessageBurst {
-  static constexpr size_t kCapacity = 8 << 10;
-
-  bool is_continued_by(const Signal& next) const {
-    return next.kind == SignalKind::kMessage && next.target == signal.target &&
-           next.sender == signal.sender && next.is_loss_silent == signal.is_loss_silent;
-  }
-
-  bool try_append(ByteView encoding) {
-    if (size + kMaxVarintSize + encoding.size() > kCapacity) return false;
-    UncheckedWriter writer(payloads + size);
-    writer.write_bytes(encoding);
-    size = writer.get_cursor() - payloads;
-    return true;
-  }
-
-  /// Encodes `value` in place, if it is small enough for a length prefix of one byte.
-  bool try_append_short_value(Value value) {
-    if (kCapacity - size <= 0x80) return false;
-    const size_t encoded_size = try_encode_small_value(value, {payloads + size + 1, 0x7F});
-    if (encoded_size == 0) return has_short_values = false;
-    payloads[size] = static_cast<char>(encoded_size);
-    size += 1 + encoded_size;
-    return true;
-  }
-
-  Signal signal{.failed_node = {}};
-  uint64_t activation = 0;
-  bool has_short_values = false;  ///< The burst has begun, and no value has been too long so far.
-  size_t size = 0;
-  char payloads[kCapacity] = {};
-};
-
-thread_local constinit MessageBurst burst;
+thread_local constinit MessageBursts bursts;
 
 SendStatus convert_to_send_status(SendResult result) {
   if (result.status == SendResult::kSent) return SendStatus::kSent;
@@ -97,8 +63,8 @@ SignalComponent::SignalComponent(Node& node)
 }
 
 SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
-  if (burst.has_short_values && burst.is_continued_by(signal) &&
-      burst.try_append_short_value(payload)) {
+  if (MessageBurst* burst = bursts.find_burst(signal);
+      burst != nullptr && burst->try_append_short_value(payload)) {
     return SendStatus::kSent;
   }
   return encode_and_send(signal, payload);
@@ -119,34 +85,37 @@ SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
 
 SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView bytes,
                                                 const Dependencies& dependencies) {
-  Worker* worker = Worker::find_current();
-  const bool is_repeated = burst.is_continued_by(signal) && dependencies.is_empty();
-  if (is_repeated && worker->has_buffered_signals && burst.try_append(bytes)) {
+  if (MessageBurst* burst = bursts.find_burst(signal);
+      burst != nullptr && dependencies.is_empty() && burst->try_append(bytes)) {
     return SendStatus::kSent;
   }
 
   const RoutedSignal routed = convert_to_routed_signal(signal);
+  const bool is_plain_message = signal.kind == SignalKind::kMessage;
   const std::lock_guard lock(event_loop_);
-  flush_signals();
+  send_bursts(is_plain_message ? MessageBursts::get_mask(signal.target) : MessageBursts::kAll);
   const SendStatus status =
       convert_to_send_status(router_.send_signal(routed, bytes, dependencies));
-  if (status != SendStatus::kSent || signal.kind != SignalKind::kMessage) return status;
-  burst.signal = signal;
-  const uint64_t activation = worker->get_activation_count();
-  if (std::exchange(burst.activation, activation) == activation && is_repeated) {
+  if (status != SendStatus::kSent || !is_plain_message || !dependencies.is_empty()) return status;
+  if (Worker& worker = Worker::get_current();
+      bursts.record_message(signal, worker.get_activation_count())) {
     router_.begin_burst(routed.target);
-    worker->has_buffered_signals = burst.has_short_values = true;
+    worker.has_buffered_signals = true;
   }
   return status;
+}
+
+void SignalComponent::send_bursts(uint64_t mask) {
+  while (const MessageBurst* burst = bursts.close_burst(mask)) {
+    router_.end_burst(convert_to_routed_signal(burst->get_signal()), burst->get_payloads());
+  }
 }
 
 void SignalComponent::flush_signals() {
   Worker* worker = Worker::find_current();
   if (worker == nullptr || !std::exchange(worker->has_buffered_signals, false)) return;
-  burst.has_short_values = false;
   const std::lock_guard lock(event_loop_);
-  router_.end_burst(convert_to_routed_signal(burst.signal),
-                    {burst.payloads, std::exchange(burst.size, 0)});
+  send_bursts(MessageBursts::kAll);
 }
 
 RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Value parent,

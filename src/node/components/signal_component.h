@@ -58,6 +58,8 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
                                  const Dependencies& dependencies);
   /// Applies BlobAdmission to the sender of `message`, and returns whether to deliver it.
   bool limit_sender(const RoutedSignal& message, const Dependencies& dependencies);
+  /// Sends the bursts of this thread that `mask` selects. Needs the NodeLock.
+  void send_bursts(uint64_t mask);
   OwnerPtr intern_owner(ByteView encoded_owner);
 
   Node& node_;
