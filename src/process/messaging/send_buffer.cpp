@@ -83,10 +83,11 @@ void SendBuffer::flush_messages(Runtime& runtime, bool stays_open) {
 void SendBuffer::drain_buffers(Process& receiver, bool detaches_all) {
   for (SendBuffer* next = receiver.get_send_buffers(); next != nullptr;) {
     SendBuffer& buffer = *std::exchange(next, next->next_of_receiver_);
-    if (detaches_all || buffer.begin_index_ == buffer.end_index_) buffer.detach_receiver();
+    if (detaches_all || buffer.begin_index_ == buffer.end_index_) buffer.is_attached_ = false;
     const size_t end_index = buffer.end_index_;
     push_batch(receiver, buffer.copy_batch(buffer.begin_index_, end_index));
     buffer.begin_index_.store(end_index, std::memory_order_relaxed);
+    if (!buffer.is_attached_) buffer.detach_receiver();
   }
 }
 

@@ -71,12 +71,13 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
   return best;
 }
 
-size_t RunQueue::push_node(RunQueueNode& node, Account& account, RunClass run_class) {
+[[gnu::flatten]] size_t RunQueue::push_node(RunQueueNode& node, Account& account,
+                                            RunClass run_class) {
   const std::lock_guard guard(lock_);
   return append_list({&node, &node, 1}, account, static_cast<size_t>(run_class));
 }
 
-RunQueueNode* RunQueue::pop_node(const Policy& policy) {
+[[gnu::flatten]] RunQueueNode* RunQueue::pop_node(const Policy& policy) {
   if (get_size() == 0) return nullptr;
   const std::lock_guard guard(lock_);
   AccountQueue* queue = find_least_served(policy.usage_limit, policy.excluded_accounts);
@@ -88,6 +89,7 @@ RunQueueNode* RunQueue::pop_node(const Policy& policy) {
     class_index = 0;
     while (queue->lists[class_index].length == 0) ++class_index;
   }
+  pop_count_.store(get_pop_count() + 1, std::memory_order_relaxed);
   return remove_prefix(*queue, class_index, 1).head;
 }
 

@@ -42,6 +42,8 @@ class RunQueue {
   /// account's queue usage is below `usage_limit`. Returns whether it moved any.
   bool steal_from(RunQueue& victim, Duration usage_limit);
 
+  /// The number of pop_node calls that have returned a process, modulo 2^32.
+  uint32_t get_pop_count() const { return pop_count_.load(std::memory_order_relaxed); }
   size_t get_size() const { return size_.load(std::memory_order_relaxed); }
   /// As get_size, but ordered with every push.
   size_t get_size_synchronized();
@@ -71,6 +73,7 @@ class RunQueue {
   AccountQueue* find_least_served(Duration usage_limit, std::span<const Account* const> excluded);
 
   SpinLock lock_;
+  std::atomic<uint32_t> pop_count_ = 0;
   std::atomic<size_t> size_ = 0;
   size_t active_count_ = 0;
   std::vector<AccountQueue> queues_;  // Exactly the first `active_count_` are nonempty.

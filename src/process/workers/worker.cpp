@@ -159,6 +159,7 @@ void Worker::end_idle_period(Instant now) {
   slice_end_ = now + kTimeSlice;
   report_progress(now, now);
   busy_since_ = now;
+  steal_deferral_.cancel_retry();
   runtime_.pool.end_search(slot_, status_);
 }
 
@@ -170,7 +171,8 @@ void Worker::wait_for_work() {
     if (stall_deadline_ - now < 2 * last_sleep_duration_) disarm_stall_timer();
     do {
       // Whatever is queued here waits for a core token, or is excluded.
-      const Instant deadline = waiting_count_ > 0 ? now + kTokenRetryInterval : Instant::max();
+      const Instant deadline =
+          waiting_count_ > 0 ? now + kTokenRetryInterval : steal_deferral_.retry_time;
       runtime_.pool.sleep_until(slot_, status_, waiting_count_, deadline,
                                 [this] { return runtime_.timers.get_next_deadline(); });
       now = Clock::now();
@@ -186,12 +188,13 @@ bool Worker::find_work(Instant now) {
   if (status_.is_spare) {
     update_excluded_accounts(now);
   } else if (slot_.queue.get_size() == 0) {
-    runtime_.pool.steal_work(slot_, Duration::max());
+    runtime_.pool.steal_idle_work(slot_, now, steal_deferral_);
   } else if (waiting_count_ > 0) {
     runtime_.pool.steal_work(slot_, slot_.queue.get_least_usage(policy_) / 2);
   }
   waiting_count_ = slot_.queue.get_size();
   if (waiting_count_ == 0) return false;
+  steal_deferral_.cancel_retry();
   if (status_.is_spare && slot_.queue.get_least_usage(policy_) == Duration::max()) {
     runtime_.pool.offer_surplus(slot_);
     return false;

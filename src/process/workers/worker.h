@@ -174,6 +174,7 @@ class Worker final : public MachineHost, public CallLimits {
   CoreLease core_lease_;
   ThreadPriority priority_;
   RunQueue::Policy policy_;
+  StealDeferral steal_deferral_;
   DeadlineTimer stall_timer_;
   Instant stall_deadline_ = Instant::max();
 

@@ -13,6 +13,12 @@ using State = WorkerStatus::State;
 
 constexpr Duration kMaxSleep = std::chrono::minutes(1);
 constexpr std::chrono::milliseconds kLoadSampleInterval{100};
+/// A worker whose mean activation is shorter is stolen from only once per kMaxStealInterval. That
+/// still spreads independent groups of processes, while a server and its clients return to one
+/// worker.
+constexpr Duration kMinStolenActivation = std::chrono::microseconds(2);
+constexpr Duration kMaxStealInterval = std::chrono::microseconds(500);
+constexpr int kRetryFactor = 4;
 constexpr int kMaxSpinnerCount = 2;
 
 /// The number of threads on this machine that are running or waiting for a core.
@@ -54,16 +60,41 @@ void WorkerPool::push_external(RunQueueNode& node, Account& account, RunClass ru
   if (server == nullptr || !wake_worker(*server) || size > 1) offer_surplus(*slot);
 }
 
-bool WorkerPool::steal_work(WorkerSlot& thief, Duration usage_limit) {
+template <typename Function>
+bool WorkerPool::visit_victims(WorkerSlot& thief, const Function& try_steal) {
   const size_t thief_index = &thief - slots_.data();
   for (size_t offset = 1; offset < slots_.size(); ++offset) {
     WorkerSlot& victim = slots_[(thief_index + offset) % slots_.size()];
     if (!victim.has_surplus) continue;
-    const bool has_stolen = thief.queue.steal_from(victim.queue, usage_limit);
+    const bool has_stolen = try_steal(victim);
     if (victim.queue.get_size() == 0) victim.has_surplus = false;
     if (has_stolen) return true;
   }
   return false;
+}
+
+bool WorkerPool::steal_work(WorkerSlot& thief, Duration usage_limit) {
+  return visit_victims(
+      thief, [&](WorkerSlot& victim) { return thief.queue.steal_from(victim.queue, usage_limit); });
+}
+
+void WorkerPool::steal_idle_work(WorkerSlot& thief, Instant now, StealDeferral& deferral) {
+  if (now >= deferral.retry_time) deferral.cancel_retry();
+  visit_victims(thief, [&](WorkerSlot& victim) {
+    const Instant last_steal = victim.last_steal;
+    if (victim.has_deferred_thief && now < last_steal + kMaxStealInterval) return false;
+    const uint32_t pop_count = victim.queue.get_pop_count();
+    const Duration interval = (pop_count - victim.pop_count_at_steal) * kMinStolenActivation;
+    if (now < last_steal + std::min(interval, kMaxStealInterval) && interval > Duration::zero()) {
+      if (deferral.victim == nullptr && !victim.has_deferred_thief.exchange(true))
+        deferral = {&victim, last_steal + std::min(kRetryFactor * interval, kMaxStealInterval)};
+      return false;
+    }
+    if (!thief.queue.steal_from(victim.queue, Duration::max())) return false;
+    victim.pop_count_at_steal = pop_count;
+    victim.last_steal = now;
+    return true;
+  });
 }
 
 void WorkerPool::begin_search(WorkerSlot& slot, WorkerStatus& status) {

@@ -27,7 +27,22 @@ struct alignas(64) WorkerSlot {
   /// Set while the worker will not reach all queued processes soon. Thieves read only this, which
   /// leaves the queue's cache line to a worker that hands over from one process to the next.
   alignas(64) std::atomic<bool> has_surplus = false;
+  /// Set while a thief has undertaken to come back, so that offers need not wake another.
+  std::atomic<bool> has_deferred_thief = false;
+  std::atomic<uint32_t> pop_count_at_steal = 0;
+  std::atomic<Instant> last_steal = Instant();
   WorkerStatus primary{false};
+};
+
+/// An idle worker's undertaking to try again to steal from `victim`.
+struct StealDeferral {
+  void cancel_retry() {
+    if (victim != nullptr) victim->has_deferred_thief = false;
+    *this = {};
+  }
+
+  WorkerSlot* victim = nullptr;
+  Instant retry_time = Instant::max();
 };
 
 /// Coordinates the workers of a node: who sleeps, who steals and who polls. Thread-safe.
@@ -46,12 +61,15 @@ class WorkerPool {
   /// Invites other workers to steal from `slot`.
   void offer_surplus(WorkerSlot& slot) {
     if (!slot.has_surplus.load(std::memory_order_relaxed)) slot.has_surplus = true;
-    if (sleeping_count_ > 0 && searching_count_ == 0) wake_any_worker();
+    if (sleeping_count_ > 0 && searching_count_ == 0 && !slot.has_deferred_thief) wake_any_worker();
   }
   /// Queues a process from a thread that is not a worker.
   void push_external(RunQueueNode& node, Account& account, RunClass run_class);
   /// Moves processes of an account with recent usage below `usage_limit` to the queue of `thief`.
   bool steal_work(WorkerSlot& thief, Duration usage_limit);
+  /// As steal_work with no limit, for an idle worker. Activations that are shorter than the cache
+  /// misses of moving them are seldom stolen: the thief must try again by `deferral.retry_time`.
+  void steal_idle_work(WorkerSlot& thief, Instant now, StealDeferral& deferral);
 
   void begin_search(WorkerSlot& slot, WorkerStatus& status);
   void end_search(WorkerSlot& slot, WorkerStatus& status);
@@ -81,6 +99,9 @@ class WorkerPool {
   bool is_stopping() const { return is_stopping_.load(); }
 
  private:
+  /// Calls `try_steal(victim)` on the other slots that have a surplus, until it returns true.
+  template <typename Function>
+  bool visit_victims(WorkerSlot& thief, const Function& try_steal);
   bool try_begin_poll() { return !is_polling_ && !is_polling_.exchange(true); }
   bool leave_sleep(WorkerStatus& status, WorkerStatus::State state);
   WorkerSlot* find_slot(WorkerStatus::State state);
