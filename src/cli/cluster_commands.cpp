@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/format_count.h"
 #include "base/log.h"
 #include "cli/cluster_launcher.h"
 #include "cli/cluster_secret.h"
@@ -38,8 +39,8 @@ int run_cluster_start(const ClusterCommandOptions& options) {
   const ClusterDirectory directory(options.directory);
   start_cluster(directory, options.configuration, load_cluster_secret(options.secret_file));
   const ClusterConfiguration started = directory.read_configuration();
-  fmt::print("Started {} node{}; logs are in {}\nConnect with: alate repl --connect {}\n",
-             started.node_count, started.node_count == 1 ? "" : "s", directory.get_path().string(),
+  fmt::print("Started {}; logs are in {}\nConnect with: alate repl --connect {}\n",
+             format_count(started.node_count, "node"), directory.get_path().string(),
              started.get_node_address(0));
   return 0;
 }

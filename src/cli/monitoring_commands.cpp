@@ -7,6 +7,7 @@
 #include <sstream>
 #include <thread>
 
+#include "base/format_count.h"
 #include "cli/client_session.h"
 #include "cli/commands.h"
 #include "cli/shared_options.h"
@@ -86,7 +87,7 @@ int run_kill(const KillOptions& options) {
       exit_status = 1;
     }
   }
-  fmt::print("killed {} {}\n", process_count, process_count == 1 ? "process" : "processes");
+  fmt::print("killed {}\n", format_count(process_count, "process"));
   return exit_status;
 }
 

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/format_count.h"
 #include "value/symbol.h"
 #include "vm/machine.h"
 #include "vm/procedure_call.h"
@@ -27,8 +28,7 @@ std::string describe_arity(const Code& code) {
   if (min_count != max_count && max_count != BuiltinEntry::kUnlimited) {
     return fmt::format("{} to {} arguments", min_count, max_count);
   }
-  return fmt::format("{}{} argument{}", min_count == max_count ? "" : "at least ", min_count,
-                     min_count == 1 ? "" : "s");
+  return (min_count == max_count ? "" : "at least ") + format_count(min_count, "argument");
 }
 
 [[noreturn]] void throw_arity_error(const Code& code, size_t argument_count) {

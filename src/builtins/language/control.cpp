@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/format_count.h"
 #include "data/errors.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -23,8 +24,7 @@ Value convert_values_to_list(Heap& heap, Value values) {
 Value select_value(Value values, size_t expected_count, size_t index) {
   const std::span<const Value> elements = spread_values(values);
   if (elements.size() != expected_count || index >= expected_count) {
-    throw_error("expected {} value{}, but got {}", expected_count, expected_count == 1 ? "" : "s",
-                elements.size());
+    throw_error("expected {}, but got {}", format_count(expected_count, "value"), elements.size());
   }
   return elements[index];
 }

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/format_count.h"
 #include "builtins/language/top_level.h"
 #include "compiler/builtin_library.h"
 #include "compiler/documentation.h"
@@ -31,10 +32,9 @@ std::string describe_variable(const std::string& name, BindingRef binding) {
   }
   const CodeDefinition& code = ClosureRef(content).get_code().get_definition();
   if (code.lines.empty()) return fmt::format("{} is a procedure.\n", name);
-  return fmt::format("{} is a procedure of {}{} argument{}, defined at {}:{}.\n", name,
-                     code.has_rest ? "at least " : "", code.required_count,
-                     code.required_count == 1 ? "" : "s", get_symbol_name(code.file),
-                     code.lines[0]);
+  return fmt::format(
+      "{} is a procedure of {}{}, defined at {}:{}.\n", name, code.has_rest ? "at least " : "",
+      format_count(code.required_count, "argument"), get_symbol_name(code.file), code.lines[0]);
 }
 
 std::string describe_builtin(const std::string& name) {

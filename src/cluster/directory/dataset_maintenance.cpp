@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/format_count.h"
 #include "cluster/directory/dataset_store.h"
 
 namespace alate {
@@ -53,7 +54,7 @@ void DatasetStore::handle_peer_reachable(NodeId peer) {
 void DatasetStore::continue_drain(std::vector<std::string>& remaining) {
   for (auto& [name, dataset] : held_) review_holders(dataset);
   if (held_.empty()) return;
-  remaining.push_back(std::to_string(held_.size()) + " datasets, such as " + held_.begin()->first);
+  remaining.push_back(format_count(held_.size(), "dataset") + ", such as " + held_.begin()->first);
 }
 
 void DatasetStore::schedule_maintenance() {

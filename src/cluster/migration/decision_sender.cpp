@@ -1,5 +1,6 @@
 #include "cluster/migration/decision_sender.h"
 
+#include "base/format_count.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -90,7 +91,7 @@ void DecisionSender::continue_drain(std::vector<std::string>& remaining) {
   for (const auto& [destination, decisions] : pending_decisions_) {
     const Member* member = membership_.find_member(destination);
     if (member == nullptr || !member->is_live()) continue;
-    remaining.push_back(std::to_string(decisions.size()) + " migrations that " + member->name +
+    remaining.push_back(format_count(decisions.size(), "migration") + " that " + member->name +
                         " has not confirmed");
   }
 }

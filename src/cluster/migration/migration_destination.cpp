@@ -1,3 +1,4 @@
+#include "base/format_count.h"
 #include "cluster/migration/migration.h"
 #include "cluster/wire_format.h"
 
@@ -121,7 +122,7 @@ void Migration::continue_drain(std::vector<std::string>& remaining) {
   const auto count = std::ranges::count_if(prepared_states_, [this](const auto& entry) {
     return !membership_.is_down(entry.second.source);
   });
-  if (count > 0) remaining.push_back(std::to_string(count) + " arriving processes");
+  if (count > 0) remaining.push_back(format_count(count, "arriving process"));
 }
 
 void Migration::discard_prepared_states(NodeId source) {

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/format_count.h"
 #include "cluster/routing/signal_router.h"
 
 namespace alate {
@@ -237,7 +238,7 @@ void SignalRouter::continue_drain(std::vector<std::string>& remaining) {
     if (signal_count != previous_count) await_acknowledgement(peer);
   }
   for (const auto& [pid, hold] : holds_) signal_count += hold->bounced.size() + hold->queued.size();
-  if (signal_count > 0) remaining.push_back(std::to_string(signal_count) + " undelivered signals");
+  if (signal_count > 0) remaining.push_back(format_count(signal_count, "undelivered signal"));
 }
 
 /// Forgetting a route is a route change, so it also waits for the route's signals.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/format_count.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
@@ -211,7 +212,7 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
     flush_results(id.task.node);
   }
   for (const auto& entry : unsent_results_) running_count += entry.second.size();
-  if (running_count > 0) remaining.push_back(std::to_string(running_count) + " running tasks");
+  if (running_count > 0) remaining.push_back(format_count(running_count, "running task"));
 }
 
 }  // namespace alate

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/format_count.h"
 #include "cluster/wire_format.h"
 #include "node/components/migration_component.h"
 #include "node/node_collector.h"
@@ -83,7 +84,7 @@ void DrainComponent::continue_drain() {
 
   const bool was_complete = std::exchange(status_, {}).remaining.empty();
   if (const size_t count = node_.get_scheduler().get_stats().process_count; count > 0) {
-    status_.remaining.push_back(std::to_string(count) + (count == 1 ? " process" : " processes"));
+    status_.remaining.push_back(format_count(count, "process"));
   }
   std::vector<std::string> immovable;
   endpoint.for_each_service([&](Service& service) {
