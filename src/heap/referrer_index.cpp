@@ -77,7 +77,7 @@ void ReferrerIndex::redirect_slots(const Redirections& redirections) {
     if (std::ranges::none_of(filter_indexes, [&](size_t index) { return block.filter[index]; }))
       continue;
     for (const std::span<Value> range : block.ranges) {
-      scan_slots(range.data(), range.data() + range.size(), redirect_slot);
+      scan_slots(range, redirect_slot);
     }
   }
 }

@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "base/resource_usage.h"
 #include "net/socket.h"
 
 namespace alate {
@@ -18,7 +19,7 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 
 /// Like epoll_wait(), with a timeout finer than a millisecond.
 int wait_for_epoll(int epoll, std::span<epoll_event> events, Duration timeout) {
-  const timespec limit{timeout / 1s, (timeout % 1s) / 1ns};
+  const timespec limit = make_timespec(timeout);
   const int count = ::epoll_pwait2(epoll, events.data(), events.size(), &limit, nullptr);
   if (count >= 0 || errno == EINTR) return count;
   pollfd request{.fd = epoll, .events = POLLIN};  // Linux before 5.11 has no epoll_pwait2().

@@ -23,9 +23,7 @@ CellTransition compute_transition(Heap& heap, Value content, const Operation& op
       return {sum, sum};
     }
     case OperationKind::kCombine: {
-      const std::span<const Value> operands = MultipleValuesRef::matches(operation.second)
-                                                  ? MultipleValuesRef(operation.second).get_slots()
-                                                  : std::span(&operation.second, 1);
+      const std::span<const Value> operands = spread_values(operation.second);
       return {Combination::decode(operation.first).evaluate(heap, content, operands), kUnspecified};
     }
     case OperationKind::kCompareAndSwap:

@@ -127,4 +127,9 @@ void scan_slots(Word* begin, Word* end, Visitor&& visit) {
   }
 }
 
+template <typename Words, typename Visitor>
+void scan_slots(Words&& words, Visitor&& visit) {
+  scan_slots(words.data(), words.data() + words.size(), visit);
+}
+
 }  // namespace alate

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/directory/completion_barrier.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -242,10 +243,10 @@ void DatasetStore::fetch_from_holders(const std::string& name, DatasetLocation l
                       node ^ membership.get_self().id);
   });
   std::erase(location.holders, holder);
-  Bytes request;
-  ByteWriter(request).write_fixed(location.hash);
+
   services_.requests.send_request(
-      holder, "dataset.fetch", request + name, [=, this](std::optional<ByteView> reply) {
+      holder, "dataset.fetch", encode_fields(location.hash) + name,
+      [=, this](std::optional<ByteView> reply) {
         if (reply && !reply->empty()) {
           ByteReader reader(*reply);
           return complete_fetch(name, services_.payload_requests.read_payload(reader, holder));

@@ -35,7 +35,7 @@ std::unique_ptr<ClosedSegment> ClosedSegment::create(const SegmentInstance& segm
   GraphCopy copy({.referenced_kinds = {SegmentKind::kFrozen, SegmentKind::kSnapshot},
                   .references_large_parts = false});
   const std::span<const Value> words = segment.get_words();
-  scan_slots(words.data(), words.data() + words.size(), [&](Value slot) {
+  scan_slots(words, [&](Value slot) {
     if (is_open_slot(segment, slot)) copy.add_root(slot);
   });
   if (copy.get_words().empty()) return nullptr;

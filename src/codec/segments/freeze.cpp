@@ -5,6 +5,7 @@
 #include "codec/flatten.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/segments/segment_rebinding.h"
+#include "data/arithmetic.h"
 #include "objects/bound_object.h"
 #include "value/error.h"
 
@@ -36,7 +37,7 @@ Value freeze_dataset(Value value, std::string_view subject) {
     if (is_shared_pointer(slot) && BoundObject::matches(slot)) throw_error(slot);
   };
   check_slot(root);
-  scan_slots(words.data(), words.data() + words.size(), check_slot);
+  scan_slots(words, check_slot);
   return freeze_flat_graph({root, words}, {}, SegmentKind::kDataset, subject);
 }
 
@@ -76,10 +77,7 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
 }
 
 bool is_frozen(Value value) {
-  if (!value.is_pointer()) return true;
-  for (const ObjectType type : {ObjectType::kFloat, ObjectType::kBignum, ObjectType::kRatio}) {
-    if (has_type(value, type)) return true;
-  }
+  if (!value.is_pointer() || is_number(value)) return true;
   if (const SegmentInstance* segment = SegmentInstance::find_containing(value)) {
     return segment->get_kind() != SegmentKind::kCopyOnWrite;
   }
@@ -99,8 +97,7 @@ Value thaw_value(Heap& heap, Value value) {
   };
   Value result = resolve_offset(root, words.data());
   restore_kept_object(result);
-  if (copy.has_findings())
-    scan_slots(words.data(), words.data() + words.size(), restore_kept_object);
+  if (copy.has_findings()) scan_slots(words, restore_kept_object);
   return result;
 }
 

@@ -61,7 +61,7 @@ void name_captured_segments(const SegmentInstance& capture) {
   if (!capture.get_first_object().is_closure()) return;
   const std::span<const Value> words = capture.get_words();
   boost::unordered_flat_set<const SegmentInstance*> named_segments;
-  scan_slots(words.data(), words.data() + words.size(), [&](Value slot) {
+  scan_slots(words, [&](Value slot) {
     if (capture.get_offset(slot) < capture.get_size()) return;
     const SegmentInstance* segment = SegmentInstance::find_containing(slot);
     if (segment != nullptr && segment->get_kind() == SegmentKind::kTaskCapture &&

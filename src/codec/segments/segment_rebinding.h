@@ -21,7 +21,7 @@ class SegmentRebinding {
       if (entry == replacements_.end()) return;
       slot = entry->second->get_object(entry->first->get_offset(slot));
     };
-    scan_slots(words.data(), words.data() + words.size(), rebind_slot);
+    scan_slots(words, rebind_slot);
     rebind_slot(root);
     return root;
   }

@@ -4,6 +4,7 @@
 
 #include "codec/graph_copy.h"
 #include "codec/wire/code_blob.h"
+#include "data/arithmetic.h"
 #include "value/record_type.h"
 #include "value/symbol.h"
 
@@ -30,10 +31,7 @@ Value find_named_environment(Value slot) {
 /// Whether every receiver may share `slot`, which names no private environment.
 bool is_constant(Value slot) {
   if (!slot.is_pointer() || is_plain_closure(slot)) return true;
-  for (const ObjectType type : {ObjectType::kFloat, ObjectType::kBignum, ObjectType::kRatio,
-                                ObjectType::kSymbol, ObjectType::kRecordType}) {
-    if (has_type(slot, type)) return true;
-  }
+  if (is_number(slot) || is_symbol(slot) || has_type(slot, ObjectType::kRecordType)) return true;
   if (const SegmentInstance* segment = SegmentInstance::find_containing(slot)) {
     return stays_read_only_when_sent(segment->get_kind());
   }

@@ -32,7 +32,7 @@ ImportTable build_import_table(const SegmentInstance& segment, Dependencies& dep
     return index;
   };
   const std::span<const Value> words = segment.get_words();
-  scan_slots(words.data(), words.data() + words.size(), [&](Value slot) {
+  scan_slots(words, [&](Value slot) {
     if (is_import(segment, slot) && !table.indexes.contains(slot)) {
       table.indexes.emplace(slot, assign_index(slot));
     }

@@ -44,7 +44,7 @@ void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
     merged_slots.push_back(&slot);
   };
   merge_slot(root);
-  scan_slots(words.data(), words.data() + words.size(), merge_slot);
+  scan_slots(words, merge_slot);
   const auto& segment = SegmentInstance::create(contents.get_words(), SegmentKind::kCellContent);
   for (Value* slot : merged_slots) *slot = resolve_offset(*slot, segment.get_base());
   GraphWriter(output, dependencies, mutable_segments).write_graph({root, words});

@@ -29,10 +29,8 @@ bool may_change(const BoundObject& object) {
 void report_read_loop(Heap& heap, const Proxy& variable) {
   const std::string text = fmt::format(
       "alate: the variable {0} is assigned with set!, so each read from another node is a round "
-      "trip "
-      "to its home. If it does not change, use define in place of set!, or read it once outside "
-      "the "
-      "loop: (let (({0} {0})) ...)\n",
+      "trip to its home. If it does not change, use define in place of set!, or read it once "
+      "outside the loop: (let (({0} {0})) ...)\n",
       variable.get_name());
   const auto writer = static_cast<int64_t>(std::hash<std::string>()(text));
   BoundObject& port = get_console_port(StandardStream::kError);
