@@ -229,7 +229,7 @@ void JobKeeper::select_partner(Job& job) {
   const ServerView& servers = services_.directory.get_server_view();
   const NodeId self = services_.endpoint.get_node_id();
   if (job.partner == self) job.partner = kNoNode;
-  if (services_.membership.is_down(job.partner)) {
+  if (job.partner != kNoNode && services_.membership.is_down(job.partner)) {
     job.lost_partners.push_back(std::exchange(job.partner, kNoNode));
   }
   if (job.is_request_in_flight) return;
