@@ -22,7 +22,8 @@
 (define-syntax check-error-message
   (syntax-rules ()
     ((_ expression text)
-     (check-raises (lambda (raised)
-                     (and (error-object? raised)
-                          (string-contains (error-object-message raised) text)))
-                   expression))))
+     (let ((message (guard (raised ((error-object? raised) (error-object-message raised)))
+                      expression
+                      #f)))
+       (unless (and message (string-contains message text))
+         (error "check-error-message failed" 'expression 'actual: message 'expected: text))))))

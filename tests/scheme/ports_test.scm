@@ -14,11 +14,11 @@
 (let ((port (open-input-bytevector (bytevector 1 2 3 255))) (target (make-bytevector 4 0)))
   (check-equal (list (peek-u8 port) (u8-ready? port)) '(1 #t))
   (check-equal (read-u8 port) 1)
-  (check-raises error-object? (read-bytevector! target port 3 9))
+  (check-error-message (read-bytevector! target port 3 9) "range [3, 9)")
   (check-equal (read-bytevector! target port 1) 3)
   (check-equal target (bytevector 0 2 3 255))
   (check-true (eof-object? (read-bytevector 1 port)))
-  (check-raises error-object? (read-char port))
+  (check-error-message (read-char port) "textual input port")
   (close-port port)
   (check-equal (input-port-open? port) #f)
   (check-raises file-error? (read-u8 port)))
@@ -31,7 +31,7 @@
 (let ((port (open-output-bytevector)))
   (write-u8 200 port)
   (write-bytevector (bytevector 1 2 3) port 1)
-  (check-raises error-object? (write-u8 256 port))
+  (check-error-message (write-u8 256 port) "in [0, 255]")
   (check-equal (get-output-bytevector port) (bytevector 200 2 3)))
 
 ;; The lines and data cross the boundaries of the port's buffer inside multi-byte characters.

@@ -20,8 +20,8 @@
 (check-equal (catch-raised (lambda () (await (async (lambda () (raise 'problem)))))) 'problem)
 (check-equal (call-with-values (lambda () (await (async (lambda () (values 1 2))))) list) '(1 2))
 (check-raises node-down-error? (await (async 'unknown-node list)))
-(check-raises error-object? (async 5))
-(check-raises error-object? (await 5))
+(check-error-message (async 5) "async: expected a procedure")
+(check-error-message (await 5) "await: expected a task")
 
 (let ((task (async (lambda () (sleep 0.3) 'late))))
   (check-raises timeout-error? (await task 0))
@@ -102,7 +102,7 @@
 (check-raises dataset-error? (dataset-put! 'cell (list (box 1))))
 (check-raises dataset-error? (dataset-ref 'unknown))
 (check-raises dataset-error? (with-dataset 'unknown list))
-(check-raises error-object? (dataset-put! (list car) 1))
+(check-error-message (dataset-put! (list car) 1) "expected a name")
 
 (dataset-drop! '(equity 1))
 (check-equal (datasets) '("scalar"))
@@ -134,8 +134,8 @@
 (check-equal (map (lambda (field) (get-job-field '(nightly 1) field))
                   '(state tasks-completed tasks-total))
              '(done 5 5))
-(check-raises error-object? (job-submit '(nightly 1) list))
-(check-raises error-object? (job-status 'unknown))
+(check-error-message (job-submit '(nightly 1) list) "already exists")
+(check-error-message (job-status 'unknown) "does not exist")
 
 (job-submit 'failing (lambda () (raise 'problem)))
 (check-equal (catch-raised (lambda () (job-result 'failing))) 'problem)
@@ -145,7 +145,7 @@
 (check-raises timeout-error? (job-result 'endless 0.05))
 (job-cancel! 'endless)
 (check-equal (get-job-field 'endless 'state) 'cancelled)
-(check-raises error-object? (job-result 'endless))
+(check-error-message (job-result 'endless) "was cancelled")
 (check-true (lset= equal? (jobs) '((nightly 1) failing endless)))
 
 ;;; Process groups

@@ -35,7 +35,8 @@
   (evaluate-on server `(define-record-type price (make-price bid ask) price? ,@fields)
                '(make-price 99 101)))
 (check-equal (price-bid (make-remote-price '(bid price-bid) '(ask price-ask))) 99)
-(check-raises error-object? (price-bid (make-remote-price '(ask price-ask) '(bid price-bid))))
+(check-error-message (price-bid (make-remote-price '(ask price-ask) '(bid price-bid)))
+                     "another version")
 
 ;; Processes do not share the state of the default generator (Gambit).
 (check-true (not (= (run-on server random-real) (run-on server random-real))))

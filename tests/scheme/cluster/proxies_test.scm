@@ -19,7 +19,7 @@
   (set-box! remote (list "a" 1e200))
   (check-equal (box-cas! remote (list "a" 1e200) (expt 2 62)) #t)
   (check-equal (box-add! remote 1/2) (+ (expt 2 62) 1/2))
-  (check-raises error-object? (box-add! remote 'x))
+  (check-error-message (box-add! remote 'x) "expected a number")
   (check-equal (unbox remote) (+ (expt 2 62) 1/2)))
 
 ;; Each addition gets the result of its own position in one order, also with floats.

@@ -1,7 +1,8 @@
 (load "tests/scheme/tasks_test.scm")
 
 (let ((client-cell (box 0)))
-  (check-raises error-object? (job-submit 'dependent (lambda () (unbox client-cell)))))
+  (check-error-message (job-submit 'dependent (lambda () (unbox client-cell)))
+                       "outlives its client"))
 (check-raises dataset-error? (dataset-put! 'on-client 1 (list (current-node))))
 
 ;; The submitting server is the runner of some of these jobs.

@@ -31,23 +31,23 @@
 (let ((copy (recv)))
   (check-true (eq? ((vector-ref copy 1)) copy))
   (vector-set! copy 0 1))
-(check-raises error-object? (letrec* ((early (+ late 1)) (late 1)) early))
+(check-error-message (letrec* ((early (+ late 1)) (late 1)) early) "before its definition")
 
 (define-values (first-value . other-values) (values 1 2 3))
 (check-equal (list first-value other-values) '(1 (2 3)))
 (check-equal (let ((a 1) (b 2))
                (let-values (((a b) (values b a)) (rest (values a b))) (list a b rest)))
              '(2 1 (1 2)))
-(check-raises error-object? (receive (a b) (values 1) a))
-(check-raises error-object? (receive () 1 #t))
+(check-error-message (receive (a b) (values 1) a) "expected 2 values, but got 1")
+(check-error-message (receive () 1 #t) "0 arguments, but got 1")
 
 (define count-arguments
   (case-lambda (() 0) ((a) 1) ((a . rest) (+ 1 (apply count-arguments rest)))))
 (check-equal (count-arguments 1 2 3) 3)
 (define (list-options a #!optional (b (* a 2)) c) (list a b c))
 (check-equal (list (list-options 1) (list-options 1 5 6)) '((1 2 #f) (1 5 6)))
-(check-raises error-object? (list-options 1 2 3 4))
-(check-raises error-object? ((lambda (x) x)))
+(check-error-message (list-options 1 2 3 4) "too many arguments")
+(check-error-message ((lambda (x) x)) "expects 1 argument, but got 0")
 (check-equal (eval (cons '+ (iota 3000))) 4498500)
 (check-equal (vector-length (eval (cons 'vector (iota 3000)))) 3000)
 

@@ -41,7 +41,7 @@
                   (call-with-events 'body (lambda () (+ 1 (raise-continuable 5)))))))
              11)
 (check-equal (take-events!) '((enter body) (exit body) (enter body) (exit body)))
-(check-raises error-object? (with-exception-handler values (lambda () (raise 'object))))
+(check-error-message (with-exception-handler values (lambda () (raise 'object))) "handler returned")
 (check-equal (guard (object ((assq 'key object) => cdr)) (raise '((key . 7)))) 7)
 
 (define (get-second-element items) (cadr items))
@@ -63,8 +63,8 @@
 (let ((cell (box 1)))
   (check-true (eq? (eval `(,values ,cell) (environment '(scheme base))) cell)))
 (check-equal (eval 'pass-count (interaction-environment)) 3)
-(check-raises error-object? (eval 'iota (environment '(scheme base))))
-(check-raises error-object? (await (async (lambda () (eval 'pass-count)))))
+(check-error-message (eval 'iota (environment '(scheme base))) "unbound variable")
+(check-error-message (await (async (lambda () (eval 'pass-count)))) "unbound variable")
 (check-equal (await (async (lambda () (eval '(define pass-count 9)) (eval 'pass-count)))) 9)
 (let ((cycle (eval ''#0=(1 2 . #0#)))) (check-true (eq? cycle (cddr cycle))))
 

@@ -23,12 +23,12 @@
 (define-record-type point (make-point) point?)
 (check-equal (point? (counter:make-point)) #f)
 
-(for-each (lambda (form) (check-raises error-object? (eval form)))
-          '(counter:twice
-            (import (test missing))
-            (import (only (scheme base) iota))
-            (define-library (test incomplete) (export absent))
-            (define-library (test closed) (import (scheme base)) (begin (iota 1)))))
+(check-error-message (eval 'counter:twice) "unbound variable")
+(check-error-message (eval '(import (test missing))) "unknown library: (test missing)")
+(check-error-message (eval '(import (only (scheme base) iota))) "does not have this name: iota")
+(check-error-message (eval '(define-library (test incomplete) (export absent))) "not defined: absent")
+(check-error-message (eval '(define-library (test closed) (import (scheme base)) (begin (iota 1))))
+                     "unbound variable")
 
 (check-equal (eval '((case-lambda ((value) (format "~a" value))) 1)
                    (environment '(srfi 9) '(srfi 16) '(srfi 28)))

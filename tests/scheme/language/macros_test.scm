@@ -75,4 +75,4 @@
     ((_ double item ...) (diverge double item ... item ...))))
 (for-each (lambda (form) (check-raises limit-error? (eval form)))
           '((diverge loop) (diverge nest) (diverge double 1)))
-(check-raises error-object? (eval '#0=(list 1 #0#)))
+(check-error-message (eval '#0=(list 1 #0#)) "circular datum")

@@ -28,7 +28,7 @@
 
 (register! 'server server)
 (check-equal (whereis 'server) server)
-(check-raises error-object? (register! 'server (self)))
+(check-error-message (register! 'server (self)) "already registered")
 (unregister! 'server)
 (check-equal (whereis 'server (current-node)) #f)
 (register! 'server server)
@@ -40,6 +40,6 @@
 (check-raises no-process-error? (process-info server))
 (check-raises no-process-error? (register! 'server server))
 (check-true (try-send server 'dropped))
-(check-raises error-object? (call (self) 'deadlock))
-(check-raises error-object? (send 'server 'message))
-(check-raises error-object? (reply 'from 'value))
+(check-error-message (call (self) 'deadlock) "cannot call itself")
+(check-error-message (send 'server 'message) "send: expected a pid")
+(check-error-message (reply 'from 'value) "reply: expected the `from`")

@@ -33,7 +33,7 @@
   (kill sender)
   (await-down (monitor sender))
   (drain-mailbox))
-(check-raises error-object? (sleep 'long))
+(check-error-message (sleep 'long) "expected a number of seconds")
 
 ;; Each sender's messages arrive in order.
 (let ((sender-count 20) (message-count 2000))

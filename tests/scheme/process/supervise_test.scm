@@ -40,4 +40,4 @@
   (check-equal (await-exit supervisor) 'failed)
   (check-equal (drain-mailbox) '()))
 
-(check-raises error-object? (supervise 'unknown '()))
+(check-error-message (supervise 'unknown '()) "strategy must be")
