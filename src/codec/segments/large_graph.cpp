@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "bytecode/closure.h"
+#include "codec/concurrent_pass.h"
 #include "codec/flatten.h"
 #include "codec/page_prefault.h"
 #include "codec/segments/cell_sharing.h"
@@ -117,11 +118,11 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
     copy.add_root(part);
   }
   if (copy.has_exceeded_limit() || !check_movable(heap, copy, parts.front())) return 0;
-  segment.finish_in_place(copy.get_words().size());
+  segment.truncate(copy.get_words().size());
+  auto resolution = start_concurrent_pass(segment.get_size(), [&] { segment.resolve_offsets(); });
   heap.get_segment_use().held_segments.insert(&segment);
   if (!copy.get_referenced_kinds().contains(SegmentKind::kLiteral))
     segment.set_closed_segment(nullptr);
-  segment.large_part_root = segment.get_first_object();
   // A moved environment loses the entry through which `define` invalidates snapshots.
   if (copy.has_copied_environment()) ++snapshot_epoch;
 
@@ -135,6 +136,8 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
                         Value::from_address(destination, tag));
     destination += get_object_word_count(objects[index].first_word);
   }
+  resolution.get();
+  segment.large_part_root = segment.get_first_object();
   return segment.get_size();
 }
 

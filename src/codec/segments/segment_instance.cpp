@@ -14,6 +14,7 @@
 namespace alate {
 namespace {
 
+constexpr size_t kMinSearchedInstanceCount = 16;
 constexpr std::chrono::seconds kSpareLifetime{60};
 
 /// Holds every instance other than a primary, weakly, after its primary.
@@ -43,11 +44,14 @@ SegmentInstance& SegmentInstance::create(std::span<const Value> flat_words, Segm
   return segment;
 }
 
-void SegmentInstance::finish_in_place(size_t word_count) {
+void SegmentInstance::truncate(size_t word_count) {
   word_count_ = word_count;
   shrink_shared_block(this, sizeof(*this) + get_size());
+}
+
+void SegmentInstance::resolve_offsets() {
   Value* const base = get_incomplete_words().data();
-  scan_slots(base, base + word_count, [base](Value& slot) { slot = resolve_offset(slot, base); });
+  scan_slots(base, base + word_count_, [base](Value& slot) { slot = resolve_offset(slot, base); });
 }
 
 const SegmentInstance& SegmentInstance::create_bytevector(std::string_view bytes) {
@@ -143,8 +147,10 @@ const SegmentInstance& SegmentInstance::obtain_secondary(
       table.copy_mutexes[mix_bits(reinterpret_cast<uintptr_t>(primary_)) %
                          table.copy_mutexes.size()]);
   std::unique_lock lock(table.mutex);
+  // A longer search would cost more than a copy.
+  size_t search_budget = kMinSearchedInstanceCount + word_count_;
   for (auto entry = table.entries.lower_bound({primary_, nullptr});
-       entry != table.entries.end() && entry->first == primary_; ++entry) {
+       entry != table.entries.end() && entry->first == primary_ && search_budget-- > 0; ++entry) {
     const SegmentInstance& instance = *entry->second;
     if (instance.get_kind() == kind && instance.is_writable_ == is_writable && accept(instance) &&
         instance.try_retain()) {

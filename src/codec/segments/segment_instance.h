@@ -25,9 +25,10 @@ class alignas(16) SegmentInstance final : public Segment {
   static SegmentInstance& create(std::span<const Value> flat_words, SegmentKind kind,
                                  std::string_view subject = {});
   /// Creates a segment with room for `max_word_count` words. Write those of a FlatGraph to
-  /// get_incomplete_words, then call finish_in_place.
+  /// get_incomplete_words, then call truncate and resolve_offsets.
   static SegmentInstance& allocate(size_t max_word_count, SegmentKind kind);
-  void finish_in_place(size_t word_count);
+  void truncate(size_t word_count);
+  void resolve_offsets();
   /// Creates a kFrozen segment that holds one bytevector.
   static const SegmentInstance& create_bytevector(std::string_view bytes);
   /// Creates a kUnassigned segment. Fill get_incomplete_words, then call attach_blob.

@@ -1,5 +1,6 @@
 #include "codec/wire/blob_assembly.h"
 
+#include <future>
 #include "codec/page_prefault.h"
 #include "codec/wire/code_blob.h"
 #include "codec/wire/graph_reader.h"
@@ -41,11 +42,17 @@ class ImageAssembler final : public BlobAssembler {
         segment_(SegmentInstance::create_incomplete(word_count)),
         words_(segment_.get_incomplete_words()),
         pins_{Pinned(segment_)},
-        layout_(word_count) {}
+        layout_(word_count),
+        tags_(word_count / 2) {}
+
+  ~ImageAssembler() override { next_relocated_chunk_ = layout_.chunk_scan_starts.size(); }
 
   void write_chunk(size_t chunk_index, ByteView bytes) override {
     const std::span<char> image = get_image_part(chunk_index);
     imports_.encoding.append(bytes.substr(bytes.copy(image.data(), image.size())));
+    const size_t end_index =
+        std::min(words_.size(), (chunk_index + 1) * SegmentLayout::kChunkWordCount);
+    while (index_ < end_index) index_ = add_object(index_);
   }
 
   void read_chunk(size_t chunk_index, Bytes& output) const override {
@@ -62,13 +69,11 @@ class ImageAssembler final : public BlobAssembler {
     switch (phase_) {
       case Phase::kReadImports:
         read_imports(dependencies);
-        index_ = words_.size();
-        break;
-      case Phase::kFindObjects:
-        while (index_ < end_index) index_ = add_object(index_);
+        start_relocation_threads();
         break;
       case Phase::kRelocate:
-        relocate_words(end_index);
+        if (!relocate_chunks(kChunksPerStep) && try_join_relocation_threads())
+          index_ = words_.size();
         break;
       case Phase::kCheckContents:
         if (!needs_content_check_) index_ = words_.size();
@@ -89,8 +94,9 @@ class ImageAssembler final : public BlobAssembler {
   }
 
  private:
-  enum class Phase : uint8_t { kReadImports, kFindObjects, kRelocate, kCheckContents, kPublish };
+  enum class Phase : uint8_t { kReadImports, kRelocate, kCheckContents, kPublish };
   static constexpr size_t kWordsPerStep = 256 * 1024;
+  static constexpr size_t kChunksPerStep = kWordsPerStep / SegmentLayout::kChunkWordCount;
 
   std::span<char> get_image_part(size_t chunk_index) const {
     const size_t offset = std::min(words_.size_bytes(), chunk_index * BlobManifest::kChunkSize);
@@ -108,7 +114,6 @@ class ImageAssembler final : public BlobAssembler {
         throw DecodeError("the import table of a segment is not canonical");
       }
     }
-    tags_.resize(words_.size() / 2);
   }
 
   size_t add_object(size_t index) {
@@ -121,8 +126,35 @@ class ImageAssembler final : public BlobAssembler {
     return layout_.add_object(index, first_word);
   }
 
-  void relocate_words(size_t end_index) {
-    size_t index = index_;
+  void start_relocation_threads() {
+    while (relocation_threads_.size() < count_helper_threads(layout_.chunk_scan_starts.size())) {
+      relocation_threads_.push_back(
+          std::async(std::launch::async, [this] { relocate_chunks(SIZE_MAX); }));
+    }
+  }
+
+  /// Rethrows a thread's DecodeError.
+  bool try_join_relocation_threads() {
+    for (; !relocation_threads_.empty(); relocation_threads_.pop_back()) {
+      std::future<void>& thread = relocation_threads_.back();
+      if (thread.wait_for(Duration::zero()) != std::future_status::ready) return false;
+      thread.get();
+    }
+    return true;
+  }
+
+  /// Thread-safe. Returns false once no chunk is left to start.
+  bool relocate_chunks(size_t max_chunk_count) {
+    for (; max_chunk_count > 0; --max_chunk_count) {
+      const size_t chunk_index = next_relocated_chunk_++;
+      if (chunk_index >= layout_.chunk_scan_starts.size()) return false;
+      relocate_words(layout_.chunk_scan_starts[chunk_index],
+                     std::min(words_.size(), (chunk_index + 1) * SegmentLayout::kChunkWordCount));
+    }
+    return true;
+  }
+
+  void relocate_words(size_t index, size_t end_index) {
     while (index < end_index) {
       Value& word = words_[index];
       if (word.is_header() && index % 2 == 0 && tags_[index / 2] != 0) {
@@ -132,7 +164,6 @@ class ImageAssembler final : public BlobAssembler {
         ++index;
       }
     }
-    index_ = index;
   }
 
   Value relocate_slot(Value slot) const {
@@ -164,6 +195,9 @@ class ImageAssembler final : public BlobAssembler {
   bool needs_content_check_ = false;
   Phase phase_ = Phase::kReadImports;
   size_t index_ = 0;
+  std::atomic<size_t> next_relocated_chunk_ = 0;
+  std::vector<std::future<void>>
+      relocation_threads_;  ///< Last, because they use the other members.
 };
 
 }  // namespace

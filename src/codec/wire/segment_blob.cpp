@@ -30,19 +30,18 @@ size_t SegmentLayout::add_object(size_t index, Value first_word) {
 }
 
 void encode_segment_blob(const SegmentInstance& segment) {
-  SegmentLayout layout = SegmentLayout::compute(segment.get_words());
   if (segment.is_in_traversal_order && segment.get_size() <= kMaxCompactSegmentSize) {
     NodeBlob::Content content;
     ByteWriter(content.manifest.head).write_fixed(BlobFormat::kCompactSegment);
     GraphWriter(content.manifest.head, content.dependencies).write_segment(segment.get_words());
     if (content.manifest.head.size() <= kMaxCompactEncodingSize) {
       content.compute_hashes();
-      segment.attach_blob(
-          std::make_unique<SegmentBlob>(segment, std::move(content), std::move(layout)));
+      segment.attach_blob(std::make_unique<SegmentBlob>(
+          segment, std::move(content), SegmentLayout::compute(segment.get_words())));
       return;
     }
   }
-  encode_segment_image(segment, std::move(layout));
+  encode_segment_image(segment);
 }
 
 const NodeBlob& decode_compact_segment_blob(NodeBlob::Content content) {

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "bytecode/closure.h"
+#include "codec/concurrent_pass.h"
 #include "codec/wire/code_blob.h"
 #include "codec/wire/graph_writer.h"
 
@@ -71,8 +72,6 @@ void append_chunk(const SegmentInstance& segment, const SegmentLayout& layout,
 /// No chunk can leave before all are hashed, so a large image is hashed by several threads.
 void hash_chunks(const SegmentInstance& segment, const SegmentLayout& layout,
                  const ImportTable& imports, std::span<ContentHash> hashes) {
-  constexpr size_t kChunksPerThread = 128;
-  constexpr size_t kMaxThreadCount = 4;
   std::atomic<size_t> next_index = 0;
   const auto hash_remaining_chunks = [&] {
     Bytes chunk;
@@ -82,7 +81,7 @@ void hash_chunks(const SegmentInstance& segment, const SegmentLayout& layout,
     }
   };
   std::vector<std::jthread> threads;
-  while (threads.size() + 1 < std::min(hashes.size() / kChunksPerThread, kMaxThreadCount)) {
+  while (threads.size() < count_helper_threads(hashes.size())) {
     threads.emplace_back(hash_remaining_chunks);
   }
   hash_remaining_chunks();
@@ -100,14 +99,17 @@ void SegmentImageBlob::trace() const {
   for (const auto& [value, index] : imports_.indexes) mark_if_collecting(value);
 }
 
-void encode_segment_image(const SegmentInstance& segment, SegmentLayout layout) {
+void encode_segment_image(const SegmentInstance& segment) {
   NodeBlob::Content content;
   BlobManifest& manifest = content.manifest;
   ByteWriter head(manifest.head);
   head.write_fixed(BlobFormat::kSegmentImage);
   head.write_varint(segment.get_words().size());
 
+  auto pending_layout = start_concurrent_pass(
+      segment.get_size(), [&] { return SegmentLayout::compute(segment.get_words()); });
   ImportTable imports = build_import_table(segment, content.dependencies);
+  SegmentLayout layout = pending_layout.get();
   manifest.body_size = segment.get_size() + imports.encoding.size();
   manifest.chunk_hashes.resize((manifest.body_size - 1) / BlobManifest::kChunkSize + 1);
   hash_chunks(segment, layout, imports, manifest.chunk_hashes);

@@ -11,6 +11,13 @@
 
 namespace alate {
 
+/// How many further threads share a pass over an image that nothing else can overlap with.
+inline size_t count_helper_threads(size_t chunk_count) {
+  constexpr size_t kChunksPerThread = 128;
+  constexpr size_t kMaxThreadCount = 4;
+  return std::clamp<size_t>(chunk_count / kChunksPerThread, 1, kMaxThreadCount) - 1;
+}
+
 struct ImportTable {
   boost::unordered_flat_map<Value, uint64_t> indexes;
   Bytes encoding;  ///< Of the values in index order.
@@ -31,6 +38,6 @@ class SegmentImageBlob final : public SegmentBlob {
 };
 
 /// Gives the primary `segment` a SegmentImageBlob.
-void encode_segment_image(const SegmentInstance& segment, SegmentLayout layout);
+void encode_segment_image(const SegmentInstance& segment);
 
 }  // namespace alate

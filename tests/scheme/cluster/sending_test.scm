@@ -117,3 +117,9 @@
   (collect-garbage)
   (collect-garbage)
   (check-equal (weak-table-ref table (call holder 'get) #f) 'kept))
+
+;; Equal frozen values stay distinct. Decoding this many would take minutes if it were quadratic.
+(let ((copies (relay-value (map freeze (make-list 20000 '(1))) (list (get-server 0))))
+      (table (make-hash-table eq?)))
+  (for-each (lambda (copy) (hash-table-set! table copy #t)) copies)
+  (check-equal (hash-table-size table) 20000))
