@@ -6,7 +6,6 @@
 namespace alate {
 namespace {
 
-constexpr int kMeanSampleInterval = 128;
 constexpr size_t kMaxCellCount = 32;
 
 std::mutex activity_mutex;
@@ -25,10 +24,10 @@ void sample_cell_operations(const BoundObject& cell, int64_t& countdown) {
     entry = active_cells.insert(active_cells.end(),
                                 {cell.get_id().serial, std::string(cell.get_name())});
   }
-  entry->operation_count += kMeanSampleInterval - countdown;
+  entry->operation_count += kMeanCellSampleInterval - countdown;
   std::rotate(active_cells.begin(), entry, entry + 1);
   // A fixed interval would always sample the same cell of a loop.
-  countdown = std::uniform_int_distribution(1, 2 * kMeanSampleInterval - 1)(generator);
+  countdown = std::uniform_int_distribution(1, 2 * kMeanCellSampleInterval - 1)(generator);
 }
 
 std::vector<CellActivity> list_active_cells() {

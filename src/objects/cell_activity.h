@@ -15,11 +15,13 @@ struct CellActivity {
   uint64_t operation_count = 0;  ///< An estimate, since the cell entered the list.
 };
 
+inline constexpr int kMeanCellSampleInterval = 128;
+
 /// Records a sample and restarts `countdown`, the number of operations before the next one.
 void sample_cell_operations(const BoundObject& cell, int64_t& countdown);
 
 inline void count_cell_operations(const BoundObject& cell, size_t operation_count) {
-  static thread_local constinit int64_t countdown = 1;
+  static thread_local constinit int64_t countdown = kMeanCellSampleInterval;
   countdown -= static_cast<int64_t>(operation_count);
   if (countdown <= 0) [[unlikely]] {
     sample_cell_operations(cell, countdown);

@@ -52,6 +52,12 @@ void finish_evaluation(EvaluationResult result) {
 
 /// Returns the name of the request's PresentationStyle.
 Value await_evaluation(CallContext& call) {
+  if (get_current_owner().get_id().is_task()) {
+    return call.fail(make_condition(
+        call.get_heap(),
+        SchemeError("a task called a continuation of the client, which ran only a copy of the "
+                    "client's code; return a value from the task, or use raise")));
+  }
   if (!get_main_channel()) return call.finish(kUnspecified);
   const auto request = get_main_request();
   if (!request) return call.suspend();

@@ -21,7 +21,7 @@ bool is_open_slot(const SegmentInstance& segment, Value slot) {
 bool has_common_object(const SegmentInstance& segment, const SegmentInstance& other) {
   const ClosedSegment* closed = segment.find_closed_segment();
   if (closed == nullptr) return false;
-  if (closed->copied_segments.contains(&other)) return true;
+  if (closed->instance == &other || closed->copied_segments.contains(&other)) return true;
   const ClosedSegment* other_closed = other.find_closed_segment();
   return other_closed != nullptr && closed->copies.size() <= other_closed->copies.size() &&
          std::ranges::any_of(closed->copies, [&](const auto& entry) {

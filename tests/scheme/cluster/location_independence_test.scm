@@ -28,3 +28,9 @@
              (box-add! resume-count 1)))
    "cannot escape")
   (check-equal (list (box-add! cell 1) (unbox resume-count)) '(1 0)))
+
+(check-equal (call/cc (lambda (return)
+                        (with-exception-handler
+                         (lambda (raised) (return (error-task-index raised)))
+                         (lambda () (parallel-map return '(0))))))
+             0)

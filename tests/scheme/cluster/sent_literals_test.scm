@@ -44,3 +44,9 @@
   (let ((initial-bytes (get-statistic 'bytes-received node)))
     (do ((round 0 (+ round 1))) ((= round 20)) (send-columns))
     (check-true (< (- (get-statistic 'bytes-received node) initial-bytes) 300000))))
+
+;; A structure and a receipt of it stay distinct when they are sent together.
+(let* ((column (make-column 300003))
+       (route (list (current-node)))
+       (copies (relay-value (list column (begin (send (self) column) (recv))) route)))
+  (check-equal (apply eq? copies) #f))
