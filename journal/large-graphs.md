@@ -36,6 +36,17 @@ that long, so the limit is 3 s for a blob that a peer has pinned here.
 The guess was that the random edges dominate. Sequential edges were no faster (472-705 against 470-590 ms). The largest item in the profile is the kernel
 zeroing fresh pages, 220-310 ms in this virtual machine. Then come the copy (120 ms), SHA-256 on both sides (80 ms) and validation (45 ms).
 
+A later timeline of the send showed serial passes on both sides. These are medians of 9 or 11 alternating runs, with ranges, at a load of 16 to 126.
+
+| Change | Measured | Before, ms | After, ms |
+| --- | --- | --- | --- |
+| Find objects as chunks arrive, relocate on four threads, overlap two pairs of the sender's passes | Whole send | 387 (296-519) | 354 (284-718) |
+| Prefetch only pointers | Local send | 155 (112-213); again 124 (93-191) | 130 (82-163); again 124 (110-211) |
+| Copy small vectors and records in the scan loop | Local send | 124 (110-211) | 105 (63-183) |
+| All three | Whole send | 306 (239-429) | 263 (187-403) |
+
+Each gain alone is within the noise. Hashing still precedes the transfer, because the blob's name covers the hash of every chunk.
+
 ## Failures
 
 - A graph with a closure over top-level variables was never moved, since `define` must patch the environment: 20 sends took 4.1 s and 197 MB per node. Environments

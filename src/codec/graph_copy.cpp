@@ -40,6 +40,13 @@ class ScratchRegion {
   char* begin_;
 };
 
+constexpr ptrdiff_t kMaxSmallWordCount = 16;
+
+/// Such an object has no storage flags.
+bool is_small_vector_or_record(Header header) {
+  return header.get_type() <= ObjectType::kRecord && header.get_length() < kMaxSmallWordCount;
+}
+
 /// Zeroes the unused bytes of a raw object's last word, so that they do not affect a hash.
 void clear_partial_word(Value* object) {
   const size_t size = Header(*object).get_length();
@@ -305,8 +312,8 @@ bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value poin
   return true;
 }
 
-/// Translates the slots from `scan` on. Pairs and node objects, which make up most of a small
-/// message, are handled with the state in registers.
+/// Translates the slots from `scan` on. Pairs, small objects and node objects, which make up most
+/// of a graph, are handled with the state in registers.
 void GraphCopy::scan_objects(Value* scan) {
   constexpr ptrdiff_t kPrefetchDistance = 48;
   const bool is_collecting = NodeObject::is_collecting();
@@ -315,7 +322,11 @@ void GraphCopy::scan_objects(Value* scan) {
   CopiedObject* log_top = log_top_;
   for (; scan < top; ++scan) {
     const Value word = *scan;
-    if (top - scan > kPrefetchDistance) __builtin_prefetch(scan[kPrefetchDistance].get_address());
+    if (top - scan > kPrefetchDistance) {
+      // A prefetch of an unmapped address costs a page walk each time.
+      const Value later = scan[kPrefetchDistance];
+      __builtin_prefetch(later.is_pointer() ? later.get_address() : scan, 1);
+    }
     if (!word.is_pointer()) {
       if (word.is_header() && !Header(word).has_slots()) scan += Header(word).get_word_count() - 1;
       continue;
@@ -333,6 +344,18 @@ void GraphCopy::scan_objects(Value* scan) {
       *top++ = source[1];
       *log_top++ = {source, first_word};
       *source = Marker::create(Value::from_address(top - 2, pair_offset).get_bits());
+      continue;
+    } else if (word.is_object() && is_small_vector_or_record(Header(first_word)) &&
+               limit_ - top >= kMaxSmallWordCount) {
+      *scan = Value::from_address(top, pair_offset - Value::kPairTag + Value::kObjectTag);
+      const Value* const end = source + Header(first_word).get_word_count();
+      for (const Value* unit = source; unit != end; unit += 2) {
+        std::memcpy(top, unit, 2 * sizeof(Value));
+        top += 2;
+        asm("" : "+r"(top));  // Makes `top` depend on a predicted branch instead of on the header.
+      }
+      *log_top++ = {source, first_word};
+      *source = Marker::create(scan->get_bits());
       continue;
     }
     top_ = top;
