@@ -26,8 +26,11 @@
   (make-workloads
    (none () (sleep 1))
    (loop () (run-forever))
-   (processes ((pids (list-tabulate 200000 (lambda (_) (spawn (lambda () (recv) (run-forever)))))))
-              (begin (for-each (lambda (pid) (send pid 'start)) pids) (recv)))
+   (processes ((start-time (+ (current-second) 1))
+               (run-later (lambda () (sleep (- start-time (current-second))) (run-forever)))
+               (pids (list-tabulate 200000 (lambda (_) (spawn run-later))))
+               (_ (sleep (- start-time (current-second) 0.01))))
+              (recv))
    (expt () (expt 3 10000000))
    (multiply ((factor (expt 3 5000000))) (* factor (+ factor 1)))
    (number-to-string ((number (expt 3 10000000))) (number->string number))

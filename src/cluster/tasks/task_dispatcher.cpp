@@ -42,10 +42,10 @@ void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
   if (group->shared_counts) group->shared_counts->total += task_count;
   if (group->parent) dependents_[*group->parent].group_serials.insert(group->first_serial);
   if (task_count == 0) return finish_group(group);
-  for (size_t index = 0; index < task_count; ++index) {
+  for (size_t index = task_count; index-- > 0;) {
     group->tasks[index].target->second.unplaced_indexes.push_back(index);
   }
-  place_tasks(group);
+  pace_placement(group);
   start_tied_attempts(group);
   schedule_tick();
 }
@@ -227,6 +227,7 @@ void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind k
         group->start_time + std::max(median_age * 3 / 2, kMinStragglerAge);
     schedule_tick(group->next_straggler_check);
   }
+  if (group->is_step_scheduled) refund_placement(group);
 }
 
 TaskAttempt TaskDispatcher::remove_attempt(const AttemptLocation& location) {

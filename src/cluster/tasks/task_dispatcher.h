@@ -86,6 +86,10 @@ class TaskDispatcher final : public Service {
   // In task_placement.cpp.
   std::vector<NodeId> list_candidates(TaskGroup& group, const std::string& dataset_name);
   void start_attempt(TaskGroup& group, size_t index, NodeId node);
+  /// Starting a task takes microseconds under the locks of two nodes. So a large group is placed in
+  /// steps, at a fixed rate plus the rate at which its tasks finish.
+  void pace_placement(const TaskGroupPtr& group);
+  void refund_placement(const TaskGroupPtr& group);
   void place_tasks(const TaskGroupPtr& group);
   bool place_target_tasks(TaskGroup& group, const std::string& dataset_name);
   void look_up_holders(const TaskGroupPtr& group, const std::string& dataset_name);

@@ -26,7 +26,7 @@ struct TaskCounts {
 /// The tasks of one group that may run on the same nodes.
 struct TaskTarget {
   ContentHash dataset_hash{};
-  std::vector<size_t> unplaced_indexes;
+  std::vector<size_t> unplaced_indexes;  ///< The last is placed first.
   std::optional<Instant> blocked_since;  ///< Set while none of its nodes is reachable.
   NodeId lost_node = kNoNode;
   bool is_lookup_in_flight = false;
@@ -86,6 +86,9 @@ struct TaskGroup {
   std::map<std::string, TaskTarget> targets;
   uint64_t first_serial = 0;
   Instant start_time;
+  /// How many more tasks may be placed before the next step; see TaskDispatcher::pace_placement.
+  size_t placement_budget = 0;
+  bool is_step_scheduled = false;
   Instant next_straggler_check = Instant::max();
 };
 

@@ -14,6 +14,9 @@ constexpr Duration kTickInterval = 10ms;
 // stays under the 5 s within which a failure must be reported.
 constexpr Duration kPlacementTimeout = 600ms;
 constexpr size_t kMaxLiveAttemptCount = 4;
+constexpr Duration kStepInterval = 2ms;
+constexpr size_t kStepSizePerServer = 256;
+constexpr size_t kMaxServersPerStep = 16;
 // Together these limit a caller's tied attempts to one core on average.
 constexpr size_t kMaxTiedTaskCount = 4;
 constexpr Duration kTieDuration = 50ms;
@@ -62,15 +65,36 @@ bool TaskDispatcher::place_target_tasks(TaskGroup& group, const std::string& dat
   if (candidates.empty()) return false;
   TaskTarget& target = group.targets[dataset_name];
   target.blocked_since.reset();
-  for (const size_t index : std::exchange(target.unplaced_indexes, {})) {
-    start_attempt(group, index, executors_.select_node(candidates));
+  for (; !target.unplaced_indexes.empty() && group.placement_budget > 0; --group.placement_budget) {
+    start_attempt(group, target.unplaced_indexes.back(), executors_.select_node(candidates));
+    target.unplaced_indexes.pop_back();
   }
   return true;
 }
 
+void TaskDispatcher::pace_placement(const TaskGroupPtr& group) {
+  size_t unplaced_count = 0;
+  for (const auto& entry : group->targets) unplaced_count += entry.second.unplaced_indexes.size();
+  const size_t step_size =
+      kStepSizePerServer *
+      std::clamp<size_t>(services_.membership.get_servers().size(), 1, kMaxServersPerStep);
+  group->is_step_scheduled = unplaced_count > step_size;
+  group->placement_budget = group->is_step_scheduled ? step_size : SIZE_MAX;
+  if (group->is_step_scheduled) {
+    services_.endpoint.start_timer(kStepInterval, [this, group] {
+      if (!group->is_done) pace_placement(group);
+    });
+  }
+  place_tasks(group);
+}
+
+void TaskDispatcher::refund_placement(const TaskGroupPtr& group) {
+  if (++group->placement_budget % kStepSizePerServer == 0) place_tasks(group);
+}
+
 void TaskDispatcher::place_tasks(const TaskGroupPtr& group) {
   for (auto& [dataset_name, target] : group->targets) {
-    if (group->is_done) return;
+    if (group->is_done || group->placement_budget == 0) return;
     if (target.unplaced_indexes.empty() || place_target_tasks(*group, dataset_name)) continue;
     if (const NodeId node = group->pinned_node; node != kNoNode) {
       fail_group(group, 0,
@@ -100,7 +124,7 @@ void TaskDispatcher::look_up_holders(const TaskGroupPtr& group, const std::strin
     } else if (failure->kind == FailureKind::kHoldersLost) {
       handle_blocked_target(group, target, std::move(*failure));
     } else {
-      fail_group(group, target.unplaced_indexes.front(), std::move(failure));
+      fail_group(group, target.unplaced_indexes.back(), std::move(failure));
     }
   });
 }
@@ -111,7 +135,7 @@ void TaskDispatcher::handle_blocked_target(const TaskGroupPtr& group, TaskTarget
   if (!target.blocked_since) target.blocked_since = now;
   if (now - *target.blocked_since < kPlacementTimeout) return;
   if (target.lost_node != kNoNode) failure.node = target.lost_node;
-  fail_group(group, target.unplaced_indexes.front(), std::move(failure));
+  fail_group(group, target.unplaced_indexes.back(), std::move(failure));
 }
 
 // A tick visits every group, so its interval grows with their number.
