@@ -83,6 +83,9 @@ void Runtime::push_process(Process& process, RunClass run_class) {
 void Runtime::interrupt_process(Process& process) {
   process.detach_send_buffers();
   process.has_interrupt.store(true, std::memory_order_relaxed);
+  // Tasks should start in order, which shorter slices would defeat.
+  if (!process.owner->get_id().is_task())
+    process.get_account().interrupted_process.store(&process, std::memory_order_release);
   make_ready(process);
 }
 

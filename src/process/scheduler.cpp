@@ -13,9 +13,9 @@
 namespace alate {
 namespace {
 
-/// Killing this many processes takes about half a millisecond, for which the caller may hold the
+/// Signalling this many processes takes about half a millisecond, for which the caller may hold the
 /// node's lock.
-constexpr size_t kMaxInlineKillCount = 5000;
+constexpr size_t kMaxInlineSignalCount = 5000;
 
 Scheduler* current_scheduler = nullptr;
 Runtime* current_runtime = nullptr;
@@ -73,13 +73,17 @@ void Scheduler::stop_workers() {
 
 OwnerPtr Scheduler::intern_owner(const OwnerId& id) { return runtime_->owners.intern_owner(id); }
 
+void Scheduler::signal_processes(Owner& owner, void (Scheduler::*signal)(Value pid)) {
+  auto signal_all = [this, signal, retained = owner.shared_from_this()] {
+    retained->visit_pids([&](Value pid) { (this->*signal)(pid); });
+  };
+  if (owner.get_process_count() <= kMaxInlineSignalCount) return signal_all();
+  runtime_->background.submit_work(&owner, std::move(signal_all));
+}
+
 void Scheduler::kill_owner(Owner& owner) {
   owner.is_killed_ = true;
-  auto kill_processes = [this, retained = owner.shared_from_this()] {
-    for (const Value pid : retained->list_pids()) kill_process(pid);
-  };
-  if (owner.get_process_count() <= kMaxInlineKillCount) return kill_processes();
-  runtime_->background.submit_work(&owner, std::move(kill_processes));
+  signal_processes(owner, &Scheduler::kill_process);
 }
 
 size_t Scheduler::kill_owners(const std::function<bool(const OwnerId&)>& matches) {
@@ -100,7 +104,7 @@ void Scheduler::kill_client(NodeId client, std::optional<uint64_t> scope) {
 
 void Scheduler::permit_effects(Owner& owner) {
   owner.may_cause_effects_ = true;
-  for (const Value pid : owner.list_pids()) wake_process(pid);
+  signal_processes(owner, &Scheduler::wake_process);
 }
 
 void Scheduler::kill_process(Value pid) {

@@ -175,6 +175,8 @@ class Scheduler {
   std::vector<AccountStats> get_account_stats() const;
 
  private:
+  void signal_processes(Owner& owner, void (Scheduler::*signal)(Value pid));
+
   std::unique_ptr<Runtime> runtime_;
 };
 

@@ -209,3 +209,27 @@ def test_large_message_keeps_its_dependencies_until_it_is_received(server):
         (collect-garbage)
         (set-box! gate #t)
         (recv)""") == "(first content (1 . rare-symbol) 4950 79999800001 last)"
+
+
+def test_cancelling_a_task_kills_all_of_its_many_processes(server):
+    assert server.evaluate("""
+        (define parent (self))
+        (define (count-processes) (cdr (assq 'process-count (node-stats 'server))))
+        (define task (async (lambda ()
+                              (do ((count 0 (+ count 1))) ((= count 20000)) (spawn (lambda () (recv))))
+                              (send parent 'spawned)
+                              (recv))))
+        (recv)
+        (define initial-count (count-processes))
+        (task-cancel! task)
+        (do () ((zero? (count-processes)) initial-count) (sleep 0.01))""") == "20001"
+
+
+def test_large_map_starts_every_task_before_any_has_finished(server):
+    assert server.evaluate("""
+        (define count 3000)
+        (define barrier
+          (spawn (lambda () (for-each (lambda (pid) (send pid 'continue))
+                                      (list-tabulate count (lambda (_) (recv)))))))
+        (equal? (parallel-map (lambda (index) (send barrier (self)) (recv) index) (iota count))
+                (iota count))""") == "#t"

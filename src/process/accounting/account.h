@@ -9,6 +9,8 @@
 
 namespace alate {
 
+class Process;
+
 /// The CPU and memory that one client, one job, or one user's daemons use on this node.
 /// Thread-safe. Workers add to the counters in batches, so they lag slightly.
 class Account : public std::enable_shared_from_this<Account> {
@@ -66,6 +68,8 @@ class Account : public std::enable_shared_from_this<Account> {
     recent_usage_.fetch_sub(removed, kOrder);
   }
 
+  /// The record of the process that was last killed or inspected; possibly reused since.
+  std::atomic<const Process*> interrupted_process = nullptr;
   /// The last result of record_machine_usage, and the CPU time that it covers.
   std::atomic<Duration> machine_usage{};
   Duration published_cpu_time{};  ///< Guarded by the OwnerTable.

@@ -84,14 +84,14 @@ std::vector<Value> select_largest_processes(Runtime& runtime, MemoryShare& share
   std::vector<std::pair<size_t, Value>> candidates;
   for (const OwnerPtr& owner : runtime.owners.list_owners()) {
     if (&owner->get_account().get_share() != &share) continue;
-    for (const Value pid : owner->list_pids()) {
+    owner->visit_pids([&](Value pid) {
       const LockedProcess process = runtime.processes.find_process(pid);
-      if (!process) continue;
+      if (!process) return;
       const auto recent = recent_bytes.find(pid.get_bits());
       candidates.emplace_back(process->get_charged_bytes() + process->mailbox.get_incoming_bytes() +
                                   (recent == recent_bytes.end() ? 0 : recent->second),
                               pid);
-    }
+    });
   }
   std::ranges::sort(candidates, std::greater(), &std::pair<size_t, Value>::first);
   // Memory that no process accounts for is attributed to all in proportion, so that it does not

@@ -30,38 +30,51 @@ OwnerId read_owner_id(ByteReader& reader) {
           .attempt = static_cast<uint32_t>(reader.read_varint())};
 }
 
+void Owner::link_process(Process& process, Process*& link) {
+  if (link != nullptr) link->previous_link_of_owner = &process.next_of_owner;
+  process.next_of_owner = std::exchange(link, &process);
+  process.previous_link_of_owner = &link;
+}
+
+OwnerPtr Owner::unlink_process(Process& process) {
+  *process.previous_link_of_owner = process.next_of_owner;
+  if (process.next_of_owner != nullptr) {
+    process.next_of_owner->previous_link_of_owner = process.previous_link_of_owner;
+  }
+  return first_process_ == nullptr ? std::move(self_reference_) : nullptr;
+}
+
 void Owner::add_process(Process& process) {
   const std::lock_guard guard(lock_);
-  if (first_process_ == nullptr) {
-    self_reference_ = shared_from_this();
-  } else {
-    first_process_->previous_link_of_owner = &process.next_of_owner;
-  }
-  process.next_of_owner = std::exchange(first_process_, &process);
-  process.previous_link_of_owner = &first_process_;
+  if (first_process_ == nullptr) self_reference_ = shared_from_this();
+  link_process(process, first_process_);
   process_count_.store(get_process_count() + 1, std::memory_order_relaxed);
 }
 
 void Owner::remove_process(Process& process) {
   OwnerPtr last_reference;  // Released after the lock.
   const std::lock_guard guard(lock_);
-  *process.previous_link_of_owner = process.next_of_owner;
-  if (process.next_of_owner != nullptr) {
-    process.next_of_owner->previous_link_of_owner = process.previous_link_of_owner;
-  }
+  last_reference = unlink_process(process);
   process_count_.store(get_process_count() - 1, std::memory_order_relaxed);
-  if (first_process_ == nullptr) last_reference = std::move(self_reference_);
 }
 
-std::vector<Value> Owner::list_pids() {
+void Owner::visit_pids(const std::function<void(Value)>& visit) {
+  constexpr size_t kBatchSize = 256;
+  Process cursor;  // Keeps the position in the list while the lock is released.
   std::vector<Value> pids;
-  pids.reserve(get_process_count());
-  const std::lock_guard guard(lock_);
-  for (const Process* process = first_process_; process != nullptr;
-       process = process->next_of_owner) {
-    pids.push_back(process->get_pid());
+  std::unique_lock guard(lock_);
+  for (Process* next = first_process_;; pids.clear()) {
+    for (; next != nullptr && pids.size() < kBatchSize; next = next->next_of_owner) {
+      if (next->get_pid().is_pid()) pids.push_back(next->get_pid());  // Skips other cursors.
+    }
+    if (next != nullptr) link_process(cursor, *next->previous_link_of_owner);
+    guard.unlock();
+    for (const Value pid : pids) visit(pid);
+    if (next == nullptr) return;
+    guard.lock();
+    next = cursor.next_of_owner;
+    unlink_process(cursor);
   }
-  return pids;
 }
 
 }  // namespace alate

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -54,7 +55,9 @@ class Owner : public std::enable_shared_from_this<Owner> {
   /// False for a task attempt until Scheduler::permit_effects.
   bool may_cause_effects() const { return may_cause_effects_.load(std::memory_order_acquire); }
 
-  std::vector<Value> list_pids();
+  /// Calls `visit`, which must not throw, with no lock held, on at least the processes that exist
+  /// throughout. The caller needs an OwnerPtr.
+  void visit_pids(const std::function<void(Value)>& visit);
   // For the scheduler. Removing the last process may destroy this object.
   /// Returns true the first time.
   bool record_claim_request() { return !has_requested_claim_.exchange(true); }
@@ -75,6 +78,11 @@ class Owner : public std::enable_shared_from_this<Owner> {
  private:
   friend class OwnerTable;
   friend class Scheduler;
+
+  // These need the lock.
+  static void link_process(Process& process, Process*& link);
+  /// Returns `self_reference_` if the list has become empty.
+  std::shared_ptr<Owner> unlink_process(Process& process);
 
   const OwnerId id_;
   const std::shared_ptr<Account> account_;

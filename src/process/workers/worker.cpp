@@ -13,6 +13,7 @@ constexpr Duration kServiceInterval = 100us;
 constexpr int64_t kFuelPerActivation = 32;
 constexpr int64_t kFuelPerClockRead = 4096;
 constexpr Duration kTimeSlice = 1ms;
+constexpr size_t kLongQueueSize = 256;
 constexpr RunClass kClassRotation[] = {RunClass::kWoken, RunClass::kPreempted, RunClass::kWoken,
                                        RunClass::kUnstarted};
 
@@ -69,8 +70,19 @@ void Worker::run_until_stopped() {
   status_.state = WorkerStatus::State::kStopped;
 }
 
+// A queued process cannot be moved forward, so those ahead of it get the shortest slices instead.
+bool Worker::is_interrupt_delayed() {
+  if (slot_.queue.get_size() < kLongQueueSize) return false;
+  std::atomic<const Process*>& record = meter_.get_account()->interrupted_process;
+  const Process* process = record.load(std::memory_order_acquire);
+  if (process == nullptr) return false;
+  if (process->has_interrupt.load(std::memory_order_relaxed)) return true;
+  record.compare_exchange_strong(process, nullptr);
+  return false;
+}
+
 bool Worker::is_preemption_due(Instant now) {
-  if (now < next_service_) return false;
+  if (now < next_service_) return is_interrupt_delayed();
   const bool has_slice_ended = now >= slice_end_;
   may_hand_off_ = false;  // Not to a process that the network wakes.
   serve_node(now);

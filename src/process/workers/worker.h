@@ -126,6 +126,8 @@ class Worker final : public MachineHost, public CallLimits {
   bool check_quotas();
   void reclaim_detached_process(Process& process);
 
+  /// Whether a process of the running account waits in a long queue to be killed or inspected.
+  bool is_interrupt_delayed();
   bool is_preemption_due(Instant now);
   /// The periodic work of a busy worker: accounting, timers, the network and load balancing.
   void serve_node(Instant now);
