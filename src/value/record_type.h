@@ -23,7 +23,7 @@ class RecordType final : public TypedNodeObject<RecordType, ObjectType::kRecordT
   ~RecordType() override;
   std::string describe() const override;
   size_t get_memory_size() const override {
-    return NodeObject::get_memory_size() + 2 * key_.size() + field_names_.size() * sizeof(name_);
+    return NodeObject::get_memory_size() + 2 * key_.size() + std::span(field_names_).size_bytes();
   }
 
   ByteView get_key() const { return key_; }
