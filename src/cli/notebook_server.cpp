@@ -1,8 +1,13 @@
 #include "cli/notebook_server.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <csignal>
+#include <cstdio>
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <system_error>
 
 #include "cli/error_display.h"
 
@@ -33,11 +38,28 @@ Json make_reply(const EvaluationResult& result, SourceText cell) {
   return reply;
 }
 
+/// Takes stdin for the requests, and leaves an empty one for the cells.
+std::FILE* take_standard_input() {
+  std::FILE* requests = fdopen(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "r");
+  if (requests == nullptr || std::freopen("/dev/null", "r", stdin) == nullptr) {
+    throw std::system_error(errno, std::generic_category(), "cannot read requests from stdin");
+  }
+  return requests;
+}
+
+bool read_line(std::FILE* input, std::string& line) {
+  line.clear();
+  int byte = 0;
+  while ((byte = std::fgetc(input)) != EOF && byte != '\n') line += static_cast<char>(byte);
+  return byte != EOF;
+}
+
 }  // namespace
 
 int serve_notebook(Evaluator& evaluator) {
   std::signal(SIGINT, SIG_IGN);
-  for (std::string line; std::getline(std::cin, line);) {
+  static std::FILE* const requests = take_standard_input();
+  for (std::string line; read_line(requests, line);) {
     const Json request = Json::parse(line);
     Json reply;
     if (request.contains("code")) {

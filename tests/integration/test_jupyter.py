@@ -40,6 +40,7 @@ def test_cells_show_output_values_tables_and_plots(kernel):
     _, client = kernel
     assert execute_cell(client, '(define (double x) (* x 2)) (display "λ")')[1:] == ("λ", None)
     assert execute_cell(client, "(parallel-map double '(1 2))")[2] == {"text/plain": "(2 4)"}
+    assert execute_cell(client, "(eof-object? (read-line))")[2] == {"text/plain": "#t"}
     table = execute_cell(client, """(make-table '((name "<b>") (size 3)))""")[2]
     assert "<td>&lt;b&gt;</td><td>3</td>" in table["text/html"]
     plot = execute_cell(client, "(histogram->svg '(1 2 2 3))")[2]
