@@ -190,6 +190,7 @@ Value get_task_index(CallContext& call, Value raised) {
 }
 
 Value run_group(CallContext& call, TaskHandle& handle) {
+  if (is_in_critical_section()) set_migration_deferred(false);  // The request raises.
   const auto answer = await_request([&](RequestToken token) {
     // The tasks of a map end with their caller.
     set_request_state({nullptr, [group = handle.group](void*) { cancel_group(group); }});

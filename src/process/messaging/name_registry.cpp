@@ -31,6 +31,14 @@ bool NameRegistry::try_register_name(Value name, Value pid, ProcessTable& table,
 void NameRegistry::add_remote_process(Value pid) {
   const std::lock_guard guard(mutex_);
   names_by_pid_.try_emplace(pid);
+  remote_pids_.insert(pid);
+  has_remote_pids_ = true;
+}
+
+void NameRegistry::unregister_remote_process(Value pid) {
+  if (!has_remote_pids_) return;
+  if (const std::shared_lock guard(mutex_); !remote_pids_.contains(pid)) return;
+  unregister_process(pid);
 }
 
 void NameRegistry::unregister_name(Value name) {
@@ -45,6 +53,7 @@ void NameRegistry::unregister_process(Value pid) {
   const std::lock_guard guard(mutex_);
   for (const Value name : names_by_pid_[pid]) entries_by_name_.erase(name);
   names_by_pid_.erase(pid);
+  if (remote_pids_.erase(pid) != 0) has_remote_pids_ = !remote_pids_.empty();
 }
 
 Value NameRegistry::find_name(Value name) const {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <shared_mutex>
 #include <vector>
 
@@ -17,6 +19,8 @@ class NameRegistry {
                                        Account& account);
   /// Allows names for `pid`, which is on another node. The caller must call unregister_process.
   void add_remote_process(Value pid);
+  /// Removes the names of `pid` if it was passed to add_remote_process. Cheap if no pid was.
+  void unregister_remote_process(Value pid);
   void unregister_name(Value name);
   void unregister_process(Value pid);
   /// Returns a pid or #f.
@@ -32,6 +36,8 @@ class NameRegistry {
   mutable std::shared_mutex mutex_;
   boost::unordered_flat_map<Value, Entry> entries_by_name_;
   boost::unordered_flat_map<Value, std::vector<Value>> names_by_pid_;
+  boost::unordered_flat_set<Value> remote_pids_;
+  std::atomic<bool> has_remote_pids_ = false;
 };
 
 }  // namespace alate

@@ -33,3 +33,13 @@
 
 (check-moved-task (lambda (task pid) (send pid 'stop) (check-equal (await task) 'n1)) 'normal)
 (check-moved-task (lambda (task pid) (task-cancel! task)) 'killed)
+
+;; A map that is refused inside box-update! does not defer its process's migration for ever.
+(check-equal (run-migrated
+              (lambda ()
+                (check-error-message
+                 (box-update! (freeze (box '(1))) (lambda (numbers) (parallel-map - numbers)))
+                 "may not block")
+                (migrate! 'n1)
+                (current-node)))
+             'n1)
