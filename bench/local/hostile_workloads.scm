@@ -99,17 +99,19 @@
    (remote-read () (read (call-on-server
                           (lambda () (open-input-string (write-to-string (make-nested-lists 500000)))))))))
 
-;; Prepares the workload `name` in a new process and returns its pid once the process is about to
-;; repeat the work forever.
+;; Prepares the workload `name` in a new process on each server, or on the client. Returns the pids
+;; once the processes are about to repeat the work forever.
 (define (start-workload name)
-  (let* ((node (if (assq name workloads) (car (nodes)) (current-node)))
-         (prepare (cdr (assq name (append workloads remote-workloads))))
-         (parent (self))
-         (pid (spawn-link node
-                          (lambda ()
-                            (let ((work (prepare)))
-                              (send parent 'prepared)
-                              (let repeat ()
-                                (guard (error ((limit-error? error) #f)) (work))
-                                (repeat)))))))
-    (recv ('prepared (unlink pid) pid))))
+  (define prepare (cdr (assq name (append workloads remote-workloads))))
+  (define parent (self))
+  (define (run-workload)
+    (let ((work (prepare)))
+      (send parent 'prepared)
+      (let repeat ()
+        (guard (error ((limit-error? error) #f)) (work))
+        (repeat))))
+  (let ((pids (map (lambda (node) (spawn-link node run-workload))
+                   (if (assq name workloads) (nodes) (list (current-node))))))
+    (for-each (lambda (_) (recv ('prepared #t))) pids)
+    (for-each unlink pids)
+    pids))

@@ -1,5 +1,5 @@
 ;; The two clients of measure_isolation.py.
-;;   hostile WORKLOAD  repeats WORKLOAD on the first server until a line is read, then kills it.
+;;   hostile WORKLOAD  repeats WORKLOAD until a line is read, then kills it.
 ;;   probe SECONDS     sends a short request every 2 ms, whether or not the last was answered.
 
 (load "../measurement.scm")
@@ -11,33 +11,40 @@
   (display (format "~a ~0,2F~%" name (* 1000 seconds)))
   (flush-output-port))
 
+(define (kill-workload pids)
+  (for-each kill pids)
+  (for-each (lambda (_)
+              (recv (('down _ _ 'killed) #t)
+                    (('down _ _ reason) (error "the workload failed" reason))))
+            pids))
+
 (define (run-hostile-client name)
-  (let* ((pid (start-workload name)) (ref (monitor pid)))
+  (let ((pids (start-workload name)))
+    (for-each monitor pids)
     (display "started\n")
     (flush-output-port)
     (read-line)
-    (print-milliseconds 'kill (measure-seconds
-                               (lambda ()
-                                 (kill pid)
-                                 (recv (('down _ _ 'killed) #t)
-                                       (('down _ _ reason) (error "the workload failed" reason))))))))
+    (print-milliseconds 'kill (measure-seconds (lambda () (kill-workload pids))))))
 
 (define (request-square node number)
   (let ((parent (self)))
     (spawn node (lambda () (send parent (* number number))))
     (unless (= (recv) (square number)) (error "wrong answer for" number))))
 
-(define (run-probe-client node seconds)
+(define (run-probe-client seconds)
   (let ((parent (self))
+        (servers (nodes))
         (start (get-seconds))
         (count (exact (round (/ seconds request-interval)))))
-    (request-square node 0)
+    (define (select-server index) (list-ref servers (modulo index (length servers))))
+    (for-each (lambda (node) (request-square node 0)) servers)
     (repeat-times count
                   (lambda (index)
                     (sleep (- (+ start (* index request-interval)) (get-seconds)))
                     (spawn-link
                      (lambda ()
-                       (send parent (measure-seconds (lambda () (request-square node index))))))))
+                       (send parent (measure-seconds
+                                     (lambda () (request-square (select-server index) index))))))))
     (let ((latencies (list-tabulate count (lambda (_) (recv)))))
       (print-milliseconds 'p50 (quantile latencies 0.5))
       (print-milliseconds 'p99 (quantile latencies 0.99))
@@ -45,4 +52,4 @@
 
 (match (cdr (command-line))
   (("hostile" name) (run-hostile-client (string->symbol name)))
-  (("probe" seconds) (run-probe-client (car (nodes)) (string->number seconds))))
+  (("probe" seconds) (run-probe-client (string->number seconds))))

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures one client's short requests while another runs each of hostile_workloads.scm.
 
-Each run has a new node with one worker. The columns are the latency of a request, the time that
-`kill` takes to end the hostile process, and the node's peak resident memory.
+Each run has new nodes with one worker. The columns are the latency of a request, the time that
+`kill` takes to end the hostile processes, and the first node's peak resident memory.
 """
 
 import argparse
@@ -37,7 +37,7 @@ def measure_workload(arguments: argparse.Namespace, workload: str, directory: Pa
     client = [arguments.alate, "run", "--threads=1", f"--connect=127.0.0.1:{port}",
               str(DIRECTORY / "isolation.scm"), "--"]
     with closing(NodeGroup([*prefix, arguments.alate], directory / "cluster")) as group:
-        group.start_nodes(1, port, "--threads=1", "--max-memory=4G")
+        group.start_nodes(arguments.nodes, port, "--threads=1", "--max-memory=4G")
         with subprocess.Popen([*client, "hostile", workload], stdin=subprocess.PIPE,
                               stdout=subprocess.PIPE, text=True) as hostile:
             if hostile.stdout is None or hostile.stdout.readline() != "started\n":
@@ -54,8 +54,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--alate", default=str(DIRECTORY.parents[1] / "build/alate"))
     parser.add_argument("--seconds", type=float, default=4, help="of requests in each run")
+    parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--base-port", type=int, default=11200)
-    parser.add_argument("--node-cpus", help="a CPU list for the node and its router, as in taskset")
+    parser.add_argument("--node-cpus", help="a CPU list for the nodes and the router, as in taskset")
     parser.add_argument("--only", nargs="+", choices=list_workloads(), default=list_workloads())
     arguments = parser.parse_args()
     print(f"{'workload':<18}" + "".join(f"{name + ' ms':>10}" for name in COLUMNS) + "   peak MB")

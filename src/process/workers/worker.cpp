@@ -63,6 +63,7 @@ void Worker::run_until_stopped() {
     }
   }
   core_lease_.release_token();
+  status_.record_service(Instant::max());
   if (!runtime_.pool.is_stopping()) {
     get_heap().release_nursery_pages();
     trim_thread_arena();
