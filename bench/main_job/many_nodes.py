@@ -19,6 +19,8 @@ from local_cluster import LocalCluster
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 SCENARIOS = ("idle", "hot-cell", "graph", "churn", "all-pairs", "failure")
+# A node that relays the graph to three others queues a window for each, whatever the graph's size.
+RELAY_BUFFER_ALLOWANCE_MB = 40
 
 
 def read_cpu_seconds(pids: list[int]) -> float:
@@ -100,6 +102,7 @@ class Benchmark:
 
     def run_scenario(self, name: str) -> None:
         print(f"== {name}", flush=True)
+        start_time = time.monotonic()
         match name:
             case "idle":
                 self.measure_idle()
@@ -108,14 +111,16 @@ class Benchmark:
                                 str(self.options.processes), "50")
             case "graph":
                 self.run_client("run", "bench/sending/large_graph.scm", "--", "closures",
-                                "broadcast", "--closures", str(self.options.processes),
-                                "--megabytes", str(self.options.graph_mb))
+                                "--closures", str(self.options.processes),
+                                "--megabytes", str(self.options.graph_mb),
+                                "--allowance-mb", str(RELAY_BUFFER_ALLOWANCE_MB))
             case "churn":
                 self.run_client("run", "bench/sending/symbols_and_code.scm", "--", "exchange")
             case "all-pairs":
                 self.measure_all_pairs()
             case "failure":
                 self.measure_failure()
+        report_figure("duration of the scenario", time.monotonic() - start_time, "s")
 
 
 def main() -> None:

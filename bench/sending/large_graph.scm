@@ -2,6 +2,7 @@
 ;;
 ;;   build/alate run --nodes 4 --threads 2 bench/sending/large_graph.scm -- [SCENARIO...]
 ;;       [--megabytes 50] [--closures 20000] [--servers 1000] [--kills 200] [--list-length 10000000]
+;;       [--allowance-mb 20]
 ;;
 ;; Exits with status 1 on a wrong answer, or if traffic or memory exceeds its limit.
 
@@ -11,7 +12,7 @@
 (define shortcut-stride (get-option "--stride" 2654435761))  ; 1 gives sequential edges.
 (define vertex-count (quotient graph-size 32))
 ;; Nurseries, network buffers and other memory that a node keeps once it has been busy.
-(define fixed-allowance 20000000)
+(define fixed-allowance (* (get-option "--allowance-mb" 20) 1000000))
 (define process-allowance 1500)
 
 ;; A vertex is #(label next shortcut). The `next` edges form a ring, and each shortcut leads to a
