@@ -101,10 +101,11 @@ std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value va
 
 }  // namespace
 
-Bytes encode_task_context(const OwnerId& owner) {
+Bytes encode_task_context(const OwnerId& owner, size_t fan_out) {
   Bytes context;
   ByteWriter writer(context);
   write_owner_id(writer, owner);
+  writer.write_fixed<uint16_t>(std::min<size_t>(fan_out, UINT16_MAX));
   return context;
 }
 
@@ -165,7 +166,10 @@ void TaskComponent::set_group_membership(const std::string& name, bool is_member
 
 void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& caller) {
   const OwnerId& owner = caller->get_id();
-  group->context = encode_task_context(owner);
+  const size_t node_count =
+      std::min(group->tasks.size(), services_.membership.get_servers().size());
+  group->context =
+      encode_task_context(owner, std::max<size_t>(node_count, caller->get_account().get_fan_out()));
   group->shared_counts = job_keeper_.find_progress(owner.job);
   if (owner.is_task()) group->parent = get_attempt_id(owner);
   if (!caller->may_cause_effects()) {
@@ -194,6 +198,7 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   id.task = request.id.task;
   id.attempt = request.id.number;
   OwnerPtr owner = scheduler_.intern_owner(id);
+  owner->get_account().record_fan_out(reader.read_fixed<uint16_t>());
   if (memory_limit_result_ &&
       owner->get_account().get_memory_pressure() > kMaxRemoteSpawnPressure) {
     // Without a process, because attempts can arrive faster than refused processes exit.

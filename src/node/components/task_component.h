@@ -61,7 +61,7 @@ class TaskComponent final : private TaskHost {
 
 inline TaskComponent& get_task_component() { return get_node().get_component<TaskComponent>(); }
 
-/// The TaskGroup::context of tasks that run on behalf of `owner`.
-Bytes encode_task_context(const OwnerId& owner);
+/// The TaskGroup::context of tasks that run on behalf of `owner`, on `fan_out` nodes.
+Bytes encode_task_context(const OwnerId& owner, size_t fan_out = 1);
 
 }  // namespace alate

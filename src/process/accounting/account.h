@@ -30,14 +30,22 @@ class Account : public std::enable_shared_from_this<Account> {
   Duration get_queue_usage() const {
     return compute_usage(std::max(get_recent_usage() - kMaxLightUsage, Duration::zero()));
   }
-  /// Whether the account has lately used little of this node and of its machine.
+  /// Whether the account has lately used little of this node, its machine and the cluster.
   bool is_interactive() const {
-    return std::max(get_recent_usage(), machine_usage.load(kOrder)) < kFreeMachineUsage * 3 / 4;
+    return std::max({get_recent_usage(), machine_usage.load(kOrder), estimate_remote_usage()}) <
+           kFreeMachineUsage * 3 / 4;
   }
+  /// Call when a task arrives from a map that runs on `node_count` nodes. On a large cluster, even
+  /// a machine sees too little of a batch job to tell it from an interactive one.
+  void record_fan_out(uint32_t node_count) {
+    if (node_count > fan_out_.load(kOrder)) fan_out_.store(node_count, kOrder);
+  }
+  uint32_t get_fan_out() const { return fan_out_.load(kOrder); }
   /// Call when a worker has run out of the account's processes. It only halves the backlog, so a
   /// batch job is not light again at the start of its next map.
   void record_idle() {
     idle_cpu_time_.store((idle_cpu_time_.load(kOrder) + get_cpu_time()) / 2, kOrder);
+    fan_out_.store(get_fan_out() / 2, kOrder);
   }
   /// Call when the account has kept a worker from its safepoints. See Watchdog.
   void record_long_call(Instant now) { watched_until_.store(now + kWatchDuration, kOrder); }
@@ -75,16 +83,28 @@ class Account : public std::enable_shared_from_this<Account> {
   Duration published_cpu_time{};  ///< Guarded by the OwnerTable.
 
  private:
+  /// Assumes that each node of the account's map, beyond kFreeFanOut, is as busy with it as this
+  /// one.
+  Duration estimate_remote_usage() const {
+    const Duration backlog = get_cpu_time() - idle_cpu_time_.load(kOrder);
+    return std::min(get_recent_usage(), backlog) *
+           (std::max(get_fan_out(), kFreeFanOut) - kFreeFanOut);
+  }
   Duration compute_usage(Duration extra_backlog) const {
     const Duration surcharge =
         std::max(machine_usage.load(kOrder) - kFreeMachineUsage, Duration::zero());
     const Duration backlog = get_cpu_time() - idle_cpu_time_.load(kOrder) + extra_backlog;
-    return std::min(get_recent_usage() + surcharge, kBacklogWeight * backlog);
+    return std::max(
+        std::min(get_recent_usage() + surcharge, kBacklogWeight * backlog),
+        std::min(get_recent_usage() + kMaxRemoteSurcharge, estimate_remote_usage() / 4));
   }
 
   static constexpr Duration kMaxLightUsage = std::chrono::milliseconds(1400);
   static constexpr Duration kFreeMachineUsage = std::chrono::milliseconds(500);
   static constexpr Duration kWatchDuration = std::chrono::seconds(10);
+  /// As much as a full bucket of the machine adds, so that heavy accounts still share equally.
+  static constexpr Duration kMaxRemoteSurcharge = std::chrono::milliseconds(3500);
+  static constexpr uint32_t kFreeFanOut = 16;
   static constexpr int kBacklogWeight = 8;
   static constexpr std::memory_order kOrder = std::memory_order_relaxed;
 
@@ -93,6 +113,7 @@ class Account : public std::enable_shared_from_this<Account> {
   std::atomic<int64_t> recent_usage_ = 0;
   std::atomic<int64_t> cpu_time_ = 0;
   std::atomic<Duration> idle_cpu_time_{};
+  std::atomic<uint32_t> fan_out_ = 0;
   std::atomic<Instant> watched_until_ = Instant();
   std::atomic<int64_t> memory_bytes_ = 0;
   std::atomic<uint64_t> messages_sent_ = 0;

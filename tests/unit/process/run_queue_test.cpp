@@ -25,6 +25,21 @@ TEST_F(RunQueueTest, ServesTheLeastRecentUsageFirst) {
   EXPECT_EQ(queue_.pop_node({}), nullptr);
 }
 
+TEST_F(RunQueueTest, ServesAWideMapAfterAnAccountWithMoreLocalUsage) {
+  Account wide(nullptr);
+  wide.record_fan_out(400);
+  wide.charge_cpu(2ms);
+  interactive_.record_fan_out(16);
+  interactive_.charge_cpu(50ms);
+  queue_.push_node(nodes_[0], wide, RunClass::kWoken);
+  queue_.push_node(nodes_[1], interactive_, RunClass::kWoken);
+  EXPECT_EQ(queue_.pop_node({}), &nodes_[1]);
+  EXPECT_FALSE(wide.is_interactive());
+  for (int count = 0; count < 5; ++count) wide.record_idle();
+  wide.charge_cpu(50ms);
+  EXPECT_TRUE(wide.is_interactive());
+}
+
 TEST_F(RunQueueTest, ServesThePreferredClassAndThenTheDefaultOrder) {
   queue_.push_node(nodes_[0], batch_, RunClass::kUnstarted);
   queue_.push_node(nodes_[1], batch_, RunClass::kUnstarted);
