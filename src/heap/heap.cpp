@@ -34,6 +34,18 @@ void Heap::check_allocation_limit(size_t word_count) const {
   const size_t total_size = get_nursery_size() + direct_size_ + size;
   if (total_size <= kRetainedNurserySize || allocation_limit_ == SIZE_MAX) return;
   check_cancellation();
+  if (!charged_counter_ && allocation_counter_ != nullptr) charged_counter_ = *allocation_counter_;
+  const size_t added_size = total_size - std::min(total_size, counted_size_);
+  if (charged_counter_ && total_size <= allocation_limit_) {
+    if (const size_t sum = *charged_counter_ += added_size; sum > allocation_limit_) {
+      *charged_counter_ -= added_size;
+      throw SchemeError(ErrorKind::kLimit,
+                        fmt::format("allocating {} bytes in several processes at once exceeds the "
+                                    "available memory of {} bytes",
+                                    sum, allocation_limit_));
+    }
+    counted_size_ += added_size;
+  }
   if (total_size > allocation_limit_) {
     throw SchemeError(ErrorKind::kLimit,
                       fmt::format("allocating {} bytes exceeds the available memory of {} bytes",
@@ -178,6 +190,9 @@ void Heap::reset_nursery() {
   if (get_nursery_size() > kRetainedNurserySize) [[unlikely]] {
     madvise(registers.nursery_begin + kRetainedNurserySize / sizeof(Value),
             get_nursery_size() - kRetainedNurserySize, MADV_DONTNEED);
+  }
+  if (charged_counter_) [[unlikely]] {
+    *std::exchange(charged_counter_, nullptr) -= std::exchange(counted_size_, 0);
   }
   registers.top = registers.nursery_begin;
   registers.soft_limit = registers.nursery_begin + kNurseryWords;

@@ -196,6 +196,11 @@ class Heap {
   void set_allocation_limit(size_t size) {
     allocation_limit_ = size == SIZE_MAX ? size : std::min(size, kNurseryReservation / 2);
   }
+  /// Makes that limit apply to the sum over all heaps with the same counter, so that it does not
+  /// multiply by the number of workers. `counter` must be valid while this heap allocates.
+  void share_allocation_limit(const std::shared_ptr<std::atomic<size_t>>& counter) {
+    allocation_counter_ = &counter;
+  }
   size_t get_allocation_limit() const { return allocation_limit_; }
   /// The bytes in use in both generations, including garbage.
   size_t get_size() const { return old_->get_size() + get_nursery_size(); }
@@ -323,6 +328,10 @@ class Heap {
   /// The bytes that survived the last minor collection of a full nursery; decays while none runs.
   size_t promoted_size_ = 0;
   size_t allocation_limit_ = kNurseryReservation / 2;
+  const std::shared_ptr<std::atomic<size_t>>* allocation_counter_ = nullptr;
+  /// What this heap has added to a counter since its last collection.
+  mutable std::shared_ptr<std::atomic<size_t>> charged_counter_;
+  mutable size_t counted_size_ = 0;
   bool has_forwarded_old_object_ = false;
   int64_t last_epoch_;
   int64_t young_epoch_ = 0;

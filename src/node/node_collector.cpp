@@ -30,6 +30,7 @@ constexpr Duration kMinPeriod = milliseconds(1500);
 constexpr Duration kMaxPeriod = milliseconds(15000);
 constexpr Duration kMaxUrgentPeriod = milliseconds(3500);  // A proxy in garbage takes two cycles.
 constexpr size_t kCostlyGarbageSize = size_t{1} << 20;
+constexpr size_t kCrowdedGarbageSize = 1024;
 constexpr size_t kLargeHeapSize = size_t{64} << 10;
 constexpr size_t kStepSize = 64;
 
@@ -73,22 +74,22 @@ class CycleSchedule {
 };
 
 /// Whether it matters if garbage in a heap keeps `owner` alive.
-bool is_costly_to_retain(const NodeObject& owner) {
+bool is_costly_to_retain(const NodeObject& owner, size_t costly_size) {
   if (owner.get_type() == ObjectType::kSegment) {
     const auto& segment = static_cast<const SegmentInstance&>(owner);
-    return segment.get_size() >= kCostlyGarbageSize && segment.get_kind() != SegmentKind::kDataset;
+    return segment.get_size() >= costly_size && segment.get_kind() != SegmentKind::kDataset;
   }
   return BoundObject::is_bound_type(owner.get_type()) &&
          !static_cast<const BoundObject&>(owner).has_flag(BoundObject::kConsole);
 }
 
 /// Returns whether `fiber` refers to anything that is costly to retain.
-bool mark_fiber(const Fiber& fiber) {
+bool mark_fiber(const Fiber& fiber, size_t costly_size) {
   bool has_costly_reference = false;
   fiber.visit_shared_pointers([&](Value pointer) {
     const NodeObject& owner = find_owner(pointer);
     owner.mark();
-    has_costly_reference |= is_costly_to_retain(owner);
+    has_costly_reference |= is_costly_to_retain(owner, costly_size);
   });
   return has_costly_reference;
 }
@@ -152,10 +153,11 @@ void NodeCollector::await_safepoints() {
 }
 
 /// Marks what `fiber` refers to, garbage included, and returns whether to collect its heap.
-bool NodeCollector::visit_fiber(const Fiber& fiber) {
+bool NodeCollector::visit_fiber(const Fiber& fiber, bool is_share_crowded) {
   const size_t size = fiber.get_memory_size();
   heap_bytes_ += size;
-  const bool has_costly_reference = mark_fiber(fiber);
+  const bool has_costly_reference =
+      mark_fiber(fiber, is_share_crowded ? kCrowdedGarbageSize : kCostlyGarbageSize);
   if (size < kLargeHeapSize) return has_costly_reference;
 
   // A large heap is collected when it has stopped growing, and otherwise at a rate that is
@@ -182,11 +184,13 @@ void NodeCollector::run_cycle() {
   while (!cycle.mark_pinned_objects(kStepSize)) continue;
   ++cycle_count_;
   heap_bytes_ = 0;
-  scheduler_.visit_roots({.visit_fiber = [this](const Fiber& fiber) { return visit_fiber(fiber); },
-                          .visit_message = &Message::trace,
-                          .visit_value = mark_if_collecting,
-                          .begin_process = std::bind_front(&ShareCensus::begin_process, &census),
-                          .end_process = std::bind_front(&ShareCensus::end_process, &census)});
+  scheduler_.visit_roots(
+      {.visit_fiber =
+           [&](const Fiber& fiber) { return visit_fiber(fiber, census.is_share_crowded()); },
+       .visit_message = &Message::trace,
+       .visit_value = mark_if_collecting,
+       .begin_process = std::bind_front(&ShareCensus::begin_process, &census),
+       .end_process = std::bind_front(&ShareCensus::end_process, &census)});
   std::erase_if(large_heaps_, [this](const auto& entry) {
     return entry.second.last_visit_cycle != cycle_count_;
   });

@@ -43,7 +43,7 @@ class NodeCollector {
   void run_thread();
   void run_cycle();
   void await_safepoints();
-  bool visit_fiber(const Fiber& fiber);
+  bool visit_fiber(const Fiber& fiber, bool is_share_crowded);
 
   Scheduler& scheduler_;
   std::thread thread_;

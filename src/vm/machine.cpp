@@ -236,7 +236,8 @@ void Machine::enforce_recursion_limit() {
 }
 
 bool Machine::poll() {
-  if (stack_.frame > stack_.limit && !stack_.try_extend()) stack_.spill_callers(heap_);
+  if (stack_.frame > stack_.limit && !stack_.try_extend(heap_.get_allocation_limit()))
+    stack_.spill_callers(heap_);
   if (heap_.needs_collection()) {
     stack_.spill_if_persistently_deep(heap_);
     collect(CollectionKind::kMinor);

@@ -151,8 +151,10 @@ uint64_t Stack::prepare_callers(uint64_t live_mask) {
   return live_mask;
 }
 
-bool Stack::try_extend() {
-  if (limit == bottom + kExtendedWords) return false;
+bool Stack::try_extend(size_t memory_limit) {
+  // The buffer is not charged to the process, and spilling it makes two more copies.
+  if (limit == bottom + kExtendedWords || memory_limit < 4 * kExtendedWords * sizeof(Value))
+    return false;
   limit = bottom + kExtendedWords;
   return true;
 }

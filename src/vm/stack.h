@@ -48,7 +48,7 @@ class Stack {
   }
 
   /// Raises `limit`, unless it is already raised. Returns whether it did.
-  bool try_extend();
+  bool try_extend(size_t memory_limit);
   /// Undoes try_extend and frees the extra memory. No frame may be beyond the initial limit.
   void release_extension() {
     if (limit != bottom + kCapacityWords) [[unlikely]]

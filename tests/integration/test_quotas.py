@@ -1,8 +1,27 @@
 """A runaway client ends in a limit error or `memory-limit`, and other clients carry on."""
 
+import re
 import resource
+import subprocess
+from pathlib import Path
 
 import pytest
+
+from harness import EXECUTABLE, IS_SANITIZED, wait_until
+
+
+def retain_forever(expression):
+    return f"(do ((index 0 (+ index 1)) (items '() (cons {expression} items))) (#f))"
+
+
+def catch_limit(expression):
+    return f"(guard (error ((limit-error? error) 'limited)) {expression})"
+
+
+def read_memory_size(server, field):
+    status = Path(f"/proc/{server.process.pid}/status").read_text()
+    return int(re.search(rf"{field}:\s+(\d+) kB", status)[1]) << 10
+
 
 RUNAWAYS = {
     "recursion": "(let loop () (+ 1 (loop)))",
@@ -37,6 +56,31 @@ RUNAWAYS = {
                                                (recv)
                                                items)))
                          (recv))""",
+    "symbols": retain_forever("(string->symbol (number->string index))"),
+    "code": retain_forever("(eval `(lambda () ',(iota 500 index)) (interaction-environment))"),
+    "macros": retain_forever("""(eval `(define-syntax ,(gensym) (syntax-rules () ((_) ,(iota 99))))
+                                      (interaction-environment))"""),
+    "input ports": retain_forever("(open-input-string (make-string 100000))"),
+    "task results": retain_forever("""(let ((task (async (lambda () (make-bytevector 500000 1)))))
+                                        (await task)
+                                        task)"""),
+    "dropped datasets": retain_forever("""(begin (dataset-put! index (make-vector 100000 index))
+                                                 (let ((value (dataset-ref index)))
+                                                   (dataset-drop! index)
+                                                   value))"""),
+    "write-once names": """(do ((index 0 (+ index 1))) (#f)
+                             (let ((name (cons index (make-string 5000 #\\a))))
+                               (dataset-put! name index)
+                               (dataset-drop! name)))""",
+    "daemons": """(let loop ()
+                    (spawn-daemon (lambda () (let ((items (make-vector 10000 0))) (recv) items)))
+                    (loop))""",
+    "simultaneous allocations": """(let ((allocate (lambda ()
+                                                     (let ((items (make-vector 3500000 0)))
+                                                       (recv)
+                                                       items))))
+                                     (for-each spawn-link (make-list 100 allocate))
+                                     (recv))""",
     "bignum": "(let loop ((number 3)) (loop (* number number)))",
 }
 
@@ -46,7 +90,7 @@ START_COUNTER = """
                    (register! 'counter (self))
                    (let ((items (iota 10000)))
                      (let loop ()
-                       (recv (('call from _) (reply from (length items))))
+                       (recv (('call from _) (reply from (length (freeze items)))))
                        (loop))))))
 (call counter 'count)
 """
@@ -55,7 +99,10 @@ IS_LIMIT = "(lambda (reason) (or (eq? reason 'memory-limit) (limit-error? reason
 
 @pytest.fixture
 def server(alate):
-    return alate.start_node("server", "--max-memory", "64M")
+    """A 64 MiB node whose peak is checked. Each thread keeps several MiB that nobody pays for."""
+    node = alate.start_node("server", "--max-memory", "64M")
+    yield node
+    assert IS_SANITIZED or read_memory_size(node, "VmHWM") < 192 << 20
 
 
 @pytest.fixture
@@ -185,4 +232,186 @@ def test_full_node_refuses_a_dataset_until_one_is_dropped(server, other_client):
     assert 4 <= stored_count <= 16
     repl.evaluate(f"(for-each dataset-drop! '(0 1 2)) (put-shard! {stored_count})")
     assert repl.evaluate(f"(with-dataset {stored_count} vector-length)") == "500000"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer multiplies the 2 GiB of frames")
+def test_recursion_is_limited_on_a_node_with_a_larger_share(alate):
+    assert alate.evaluate(f"""
+        (list (guard (error ((limit-error? error) (error-object-message error)))
+                {RUNAWAYS["recursion"]})
+              (let count ((depth 1000000)) (if (zero? depth) 0 (+ 1 (count (- depth 1))))))
+        """, "--max-memory", "16G") == (
+        '("the recursion is deeper than the limit of 2 GiB of stack frames" 1000000)')
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer fails first")
+@pytest.mark.parametrize("option", ["-v", "-d"])
+def test_virtual_memory_limit_is_explained(option):
+    result = subprocess.run(["sh", "-c", f'ulimit {option} 4000000; "$0" eval 1', EXECUTABLE],
+                            capture_output=True, text=True)
+    assert result.returncode == 1 and "use --max-memory instead" in result.stderr
+
+
+def test_garbage_in_the_shared_space_causes_no_error(server):
+    assert server.evaluate("""
+        (await (async (lambda ()
+                        (let ((kept (freeze (make-vector 2500000 0))))
+                          (do ((count 0 (+ count 1))) ((= count 100) (vector-length kept))
+                            (freeze (make-vector 200000 count))
+                            (spawn list))))))""") == "2500000"
+
+
+def test_root_that_ignores_its_limit_errors_exits(server, other_client):
+    assert server.evaluate(catch_limit(f"""
+        (await (async (lambda ()
+                        {retain_forever(catch_limit("(freeze (make-vector 500000 0))"))})))
+        """)) == "limited"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
+
+
+def test_large_client_survives_while_others_fill_the_node(server):
+    large = server.start_repl("--user", "large")
+    assert large.evaluate("""
+        (define holder
+          (spawn 'server (lambda ()
+                           (let ((bytes (make-bytevector 12000000 0)))
+                             (let loop ()
+                               (recv (('call from _)
+                                      (sleep 0.3)
+                                      (spawn list)
+                                      (reply from (bytevector-length bytes))))
+                               (loop))))))
+        (call holder 'count)""") == "12000000"
+    for user in range(4):
+        put_forever = retain_forever(f"(dataset-put! (list {user} index) (make-vector 9000 index))")
+        assert server.evaluate(catch_limit(put_forever), "--user", user) == "limited"
+    assert large.evaluate("(call holder 'count)") == "12000000", large.get_errors()
+
+
+CLIENT_RUNAWAYS = {
+    "large capture": "(await (async (lambda () (bytevector-length large))))",
+    "large element": "(parallel-map bytevector-length (list large))",
+    "large dataset": "(dataset-put! 'large large)",
+    "large request": "(call (whereis 'counter 'server) large)",
+    "large spawn": "(spawn 'server (lambda () large)) (recv)",
+    "exports": retain_forever("(await (async (lambda () (box (make-vector 20000 0)))))"),
+    "remote cell": """(let ((cell (await (async (lambda () (box '()))))))
+                        (let loop ((index 0))
+                          (set-box! cell (cons (iota 2000 index) (unbox cell)))
+                          (loop (+ index 1))))""",
+    "remote port": """(let ((port (await (async open-output-string))))
+                        (let loop () (write-string (make-string 100000) port) (loop)))""",
+    "remote monitors": "(let ((pid (whereis 'counter 'server))) (let loop () (monitor pid) (loop)))",
+}
+
+
+@pytest.mark.parametrize("name", CLIENT_RUNAWAYS)
+def test_client_with_more_memory_than_the_server_gets_a_limit_error(server, other_client, name):
+    size = 70_000_000 if name.startswith("large") else 0
+    assert server.evaluate(f"""(define large (make-bytevector {size} 1))
+                               {catch_limit(CLIENT_RUNAWAYS[name])}""") == "limited"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
+
+
+def test_refused_message_is_reported_as_lost(server, other_client):
+    assert server.evaluate("""
+        (send (whereis 'counter 'server) (make-bytevector 40000000 1))
+        (guard (error ((node-down-error? error) 'lost)) (recv))""") == "lost"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
+
+
+def test_server_does_not_keep_what_only_the_client_needs(server):
+    assert server.evaluate("""
+        (define shards (map (lambda (index) (freeze (make-bytevector 2000000 index))) (iota 40)))
+        (apply + (map (lambda (shard) (await (async (lambda () (bytevector-u8-ref shard 0)))))
+                      shards))""") == "780"
+
+
+def test_results_that_exceed_the_server_reach_the_client(server):
+    assert server.evaluate("""
+        (length (parallel-map (lambda (index) (make-bytevector 100000 1)) (iota 2500)))""") == "2500"
+
+
+def test_jobs_that_grow_after_admission_have_one_share(server, other_client):
+    # Together they would keep 240 MB.
+    assert server.evaluate("""
+        (define parent (self))
+        (define (grow)
+          (send parent (self))
+          (recv)
+          (let ((items (make-vector 100000 0))) (send parent 'grown) (recv) items))
+        (define pids (map (lambda (name) (job-submit name grow) (recv)) (iota 300)))
+        (for-each (lambda (pid) (monitor pid) (send pid 'grow)) pids)
+        (do ((count 0 (+ count 1))) ((= count 200) count) (recv (('down . _) #t)))""") == "200"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
+
+
+def test_results_and_logs_are_kept_until_dropped_and_later_ones_refused(server):
+    repl = server.start_repl()
+    kept_count = int(repl.evaluate(f"""
+        (define parent (self))
+        (define (make-result name) (make-bytevector 4000000 name))
+        (define (submit name)
+          (job-submit name (lambda () (send parent (self)) (recv) (make-result name)))
+          (recv))
+        (define (kept? name) (equal? {catch_limit("(job-result name)")} (make-result name)))
+        (define writer
+          (begin (job-submit 'writer (lambda ()
+                                       (send parent (self))
+                                       (recv)
+                                       (for-each write-string (make-list 60 (make-string 99999)))))
+                 (recv)))
+        (count (lambda (name pid) (send pid 'start) (kept? name))
+               (iota 20) (map submit (iota 20)))"""))
+    assert 6 <= kept_count <= 10
+    assert "further output is dropped" in repl.evaluate("""
+        (send writer 'start) (job-result 'writer)
+        (let ((log (job-log 'writer))) (string-copy log (- (string-length log) 72)))""")
+    assert repl.evaluate("(count kept? (iota 20))") == str(kept_count)
+    assert server.evaluate("(job-result (job-submit 'other list))", "--user", "other") == "()"
+
+    submit_large = "(let ((value (make-result 99))) (job-submit 'retried (lambda () value)))"
+    assert repl.evaluate(catch_limit(submit_large)) == "limited"
+    repl.evaluate("(for-each job-drop! (iota 20)) (job-result 0)")
+    repl.wait_for_error("job 0 was dropped")
+    assert repl.evaluate(f"(bytevector-length (job-result {submit_large}))") == "4000000"
+    assert repl.evaluate("(length (jobs))") == "3"
+
+
+def test_result_that_either_keeper_cannot_hold_is_never_returned(alate, server):
+    alate.start_node("large", "--max-memory", "2G", "--join", server.address)
+    wait_until(lambda: server.evaluate("(nodes)") == "(large server)")
+    assert server.evaluate(f"""
+        (define (fill) (if (eq? (current-node) 'large) (make-bytevector 50000000 1) 'retry))
+        (let loop ((name 0))
+          (let ((result {catch_limit("(job-result (job-submit name fill))")}))
+            (if (eq? result 'retry) (loop (+ name 1)) (list result (cdar (job-status name))))))
+        """) == "(limited failed)"
+
+
+def test_refused_puts_bind_no_names(server):
+    # The 1,000 refused names would exceed the limit on names.
+    assert server.evaluate(f"""
+        (define (make-name index) (cons index (make-string 5000 #\\a)))
+        {catch_limit(retain_forever("(dataset-put! index (make-vector 100000 index))"))}
+        (do ((index 0 (+ index 1))) ((= index 1000))
+          {catch_limit("(dataset-put! (make-name index) (make-vector 10000 index) '(server))")})
+        (for-each dataset-drop! (iota 5))
+        (dataset-put! (make-name 999) 'other)
+        (dataset-ref (make-name 999))""") == "other"
+
+
+def test_daemon_is_charged_for_what_departed_clients_have_left_with_it(server, other_client):
+    server.evaluate(f"""
+        (call (spawn-daemon 'server (lambda ()
+                                      (register! 'collector (self))
+                                      {retain_forever("(recv (('call from x) (reply from #t) x))")}))
+              'start)""")
+    replies = [server.evaluate(f"""
+        (guard (error (#t 'refused))
+          (call (whereis 'collector 'server) (freeze (make-bytevector 8000000 {index})))
+          (await (async collect-garbage))
+          'kept)""") for index in range(12)]
+    assert 2 <= replies.count("kept") <= 8
     assert other_client.evaluate("(call counter 'count)") == "10000"

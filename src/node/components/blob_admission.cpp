@@ -13,14 +13,14 @@ using enum BlobStore::Admission;
 constexpr std::chrono::seconds kMaxWaitTime{3};
 /// Above this, downloads are spaced out, so that the tasks that consume them have room to run.
 constexpr double kMaxUndelayedPressure = 0.6;
-constexpr std::chrono::milliseconds kBriefWaitTime{200};
+constexpr std::chrono::seconds kDelayedAdmissionInterval{1};
 
+/// Charges a share for what an assembler allocates, which can be many times the blob's size.
 class ChargedAssembler final : public BlobAssembler {
  public:
-  ChargedAssembler(PayerId payer, const ContentHash& hash, const BlobManifest& manifest)
-      : payer_(payer) {
-    const PayerScope scope(payer_);
-    assembler_ = make_blob_assembler(hash, manifest);
+  ChargedAssembler(MemorySharePtr share, const ContentHash& hash, const BlobManifest& manifest)
+      : share_(std::move(share)) {
+    run_charged([&] { assembler_ = make_blob_assembler(hash, manifest); });
   }
 
   void write_chunk(size_t chunk_index, ByteView bytes) override {
@@ -30,12 +30,20 @@ class ChargedAssembler final : public BlobAssembler {
     assembler_->read_chunk(chunk_index, output);
   }
   BlobPtr advance_completion(const Dependencies& dependencies) override {
-    const PayerScope scope(payer_);
-    return assembler_->advance_completion(dependencies);
+    BlobPtr blob;
+    run_charged([&] { blob = assembler_->advance_completion(dependencies); });
+    return blob;
   }
 
  private:
-  PayerId payer_;
+  void run_charged(const std::function<void()>& allocate) {
+    const PayerScope scope(share_->get_payer());
+    uncharged_shared_bytes = 0;
+    allocate();
+    share_->unverified_bytes += static_cast<int64_t>(uncharged_shared_bytes);
+  }
+
+  MemorySharePtr share_;
   std::unique_ptr<BlobAssembler> assembler_;
 };
 
@@ -68,10 +76,8 @@ BlobStore::Admission BlobAdmission::admit_blob(NodeId sender, const BlobManifest
   const auto size = static_cast<int64_t>(manifest.get_size());
   const MemorySharePtr share = find_client_share(sender);
   if (!share) return manifest.body_size == 0 ? kAccept : admit_from_server(size, wait_time);
-  const auto admission = manifest.body_size == 0 ? admit_small_blob(sender, *share)
-                                                 : admit_large_blob(*share, size, wait_time);
-  if (admission == kAccept) share->unverified_bytes += size;
-  return admission;
+  return manifest.body_size == 0 ? admit_small_blob(sender, *share)
+                                 : admit_large_blob(*share, size, wait_time);
 }
 
 BlobStore::Admission BlobAdmission::admit_from_server(int64_t size, Duration wait_time) {
@@ -91,9 +97,10 @@ BlobStore::Admission BlobAdmission::admit_large_blob(MemoryShare& share, int64_t
   if (const double pressure = compute_possible_pressure(share, size);
       pressure > kMaxUndelayedPressure) {
     request_census();
-    const Duration stall_time = std::min(wait_time, Clock::now() - share.last_admission_time);
-    if (pressure > kTargetPressure) return stall_time < kMaxWaitTime ? kWait : kRefuse;
-    if (stall_time < kBriefWaitTime) return kWait;
+    const Duration interval = Clock::now() - share.last_admission_time;
+    if (pressure > kTargetPressure)
+      return std::min(wait_time, interval) < kMaxWaitTime ? kWait : kRefuse;
+    if (interval < kDelayedAdmissionInterval) return kWait;
   }
   share.last_admission_time = Clock::now();
   return kAccept;
@@ -108,7 +115,7 @@ BlobStore::Admission BlobAdmission::admit_small_blob(NodeId sender, const Memory
   flow_signal_ =
       share.get_retained_bytes() > limit ? SignalKind::kStopFlood : SignalKind::kThrottle;
   flow_signal_node_ = sender;
-  return share.get_retained_bytes() > kHardPressure * limit ? kRefuse : kAccept;
+  return share.get_retained_bytes() > 2 * limit ? kRefuse : kAccept;
 }
 
 uint64_t BlobAdmission::get_pin_limit(NodeId sender) {
@@ -121,7 +128,8 @@ uint64_t BlobAdmission::get_pin_limit(NodeId sender) {
 std::unique_ptr<BlobAssembler> BlobAdmission::begin_blob(NodeId sender, const ContentHash& hash,
                                                          const BlobManifest& manifest) {
   const MemorySharePtr share = find_client_share(sender);
-  return std::make_unique<ChargedAssembler>(share ? share->get_payer() : kNoPayer, hash, manifest);
+  if (!share) return make_blob_assembler(hash, manifest);
+  return std::make_unique<ChargedAssembler>(share, hash, manifest);
 }
 
 }  // namespace alate

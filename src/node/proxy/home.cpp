@@ -2,11 +2,13 @@
 
 #include "base/log.h"
 #include "codec/wire/deferred_message.h"
+#include "codec/wire/node_blob.h"
 #include "heap/condition.h"
 #include "node/node.h"
 #include "node/proxy/work_estimate.h"
 #include "objects/cell_activity.h"
 #include "objects/shared_cell.h"
+#include "process/accounting/memory_quota.h"
 #include "process/scheduler.h"
 #include "process/workers/worker.h"
 
@@ -17,19 +19,28 @@ using Results = std::vector<OperationResult>;
 
 /// Throws a limit error if the payer of `object` is nearly full. The writer is on another node and
 /// may be another client, so it is refused before any process of the payer would be.
-void check_growth(const BoundObject& object) {
+void check_growth(const BoundObject& object, const ProxyRequest& request) {
   constexpr double kMaxPressure = 0.5;
-  const MemorySharePtr share = get_runtime().owners.find_share(object.get_payer());
+  OwnerTable& owners = get_runtime().owners;
+  const MemorySharePtr share = owners.find_share(object.get_payer());
   if (share && share->get_pressure() > kMaxPressure &&
       share->get_retained_bytes() > share->get_limit() / 4) {
     throw SchemeError(ErrorKind::kLimit,
                       "the owner of " + object.get_subject() +
                           " has nearly filled its share of --max-memory at the home node");
   }
+  // The writer itself pays for a value that arrives as a blob.
+  for (const BlobPtr& blob : request.payload.dependencies.blobs) {
+    const MemorySharePtr writer =
+        owners.find_share(NodeBlob::from_pointer(blob).get_owner().get_payer());
+    if (writer && writer->get_retained_bytes() > kMaxSpawnPressure * writer->get_limit()) {
+      throw SchemeError(ErrorKind::kLimit, describe_memory_use(*writer));
+    }
+  }
 }
 
 /// Applies a batch as one step, so only its final content is frozen.
-std::optional<Results> apply_to_cell(Heap& heap, SharedCell& cell,
+std::optional<Results> apply_to_cell(const ProxyRequest& request, Heap& heap, SharedCell& cell,
                                      std::span<const Operation> operations) {
   if (operations.size() == 1 && operations[0].kind == OperationKind::kRead) {
     return Results{{cell.get_content()}};
@@ -49,7 +60,7 @@ std::optional<Results> apply_to_cell(Heap& heap, SharedCell& cell,
     }
   }
   try {
-    if (content != old_content && content.is_pointer()) check_growth(cell);
+    if (content != old_content && content.is_pointer()) check_growth(cell, request);
     if (content != old_content) cell.store_content(freeze_content(heap, content, cell));
   } catch (const SchemeError& error) {
     std::ranges::fill(results, OperationResult{make_condition(heap, error), true});
@@ -58,12 +69,13 @@ std::optional<Results> apply_to_cell(Heap& heap, SharedCell& cell,
   return results;
 }
 
-std::optional<Results> apply_to_object(Heap& heap, BoundObject& object, Operation operation) {
+std::optional<Results> apply_to_object(const ProxyRequest& request, Heap& heap, BoundObject& object,
+                                       Operation operation) {
   constexpr size_t kSmallPortSize = 4096;
   try {
     if (operation.kind == OperationKind::kInsert || (operation.kind == OperationKind::kWriteBytes &&
                                                      object.get_memory_size() > kSmallPortSize)) {
-      check_growth(object);
+      check_growth(object, request);
     }
     if (object.get_type() == ObjectType::kWeakTable) {
       operation.first = freeze_content(heap, operation.first, object);
@@ -118,8 +130,8 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   if (!is_cell && operations.size() != 1) throw DecodeError("only cell operations are batched");
   if (must_be_brief && !are_operations_brief(object, operations)) return offload_request(request);
   const std::optional<Results> results =
-      is_cell ? apply_to_cell(heap, static_cast<SharedCell&>(object), operations)
-              : apply_to_object(heap, object, operations[0]);
+      is_cell ? apply_to_cell(request, heap, static_cast<SharedCell&>(object), operations)
+              : apply_to_object(request, heap, object, operations[0]);
   if (results)
     return send_results(request, heap, *results, operations.size() + combined_read_count);
   object.call_when_ready([this, request = request]() mutable {

@@ -30,12 +30,12 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   size_t get_retained_bytes() const { return retained_bytes_.load(kOrder); }
 
   /// At most half of the budget, because a major collection copies a heap. The growth of others
-  /// never lowers it to less than a third above what is in use.
+  /// never lowers it to less than half above what is in use.
   size_t get_limit() const {
     const auto used_bytes = static_cast<int64_t>(get_used_bytes());
     const int64_t max_limit = std::min(budget_->max_bytes / 2, machine_limit.load(kOrder));
     return std::max(budget_->compute_limit(used_bytes, max_limit),
-                    std::min(reserved_bytes_.load(kOrder), used_bytes / 3 * 4));
+                    std::min(reserved_bytes_.load(kOrder), used_bytes / 2 * 3));
   }
   /// The fraction of get_limit that is in use.
   double get_pressure() const {
@@ -55,11 +55,14 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   }
   /// Call periodically. Records how much of the present limit is protected from others' growth.
   void update_reservation() {
-    reserved_bytes_.store(std::min(get_limit(), get_used_bytes() / 3 * 4), kOrder);
+    reserved_bytes_.store(std::min(get_limit(), get_used_bytes() / 2 * 3), kOrder);
   }
 
   /// Allocated in the shared space since the last census began.
   std::atomic<int64_t> unverified_bytes = 0;
+  /// See Heap::share_allocation_limit.
+  const std::shared_ptr<std::atomic<size_t>> allocation_counter =
+      std::make_shared<std::atomic<size_t>>();
   /// See MachineLimit.
   std::atomic<int64_t> machine_limit = INT64_MAX;
   /// When a worker may next search for the largest processes.

@@ -1,6 +1,7 @@
 #include "process/messaging/flow_control.h"
 
 #include "process/accounting/memory_quota.h"
+#include "value/identity.h"
 
 namespace alate {
 namespace {
@@ -40,6 +41,12 @@ std::optional<SignalKind> sample_backlog(Process& receiver, Value sender, size_t
   if (incoming_bytes + examined_bytes >= limit / 4 &&
       account.get_memory_pressure() >= flood_pressure) {
     return SignalKind::kStopFlood;
+  }
+  // A message from another node waits in its encoding, and may grow 16 times when it is examined.
+  if (incoming_bytes >= limit / 128 && examined_bytes >= kMinBacklogBytes &&
+      (receiver.flags.is_claimed || receiver.flags.is_ready) &&
+      get_global_id(sender).node != get_local_node_id()) {
+    return SignalKind::kThrottle;
   }
   if (incoming_bytes >= std::min(limit / 16, kMaxUnthrottledBytes) &&
       examined_bytes < kMinBacklogBytes && sender != receiver.get_pid() &&

@@ -216,6 +216,7 @@ bool Worker::update_memory_charge() {
 
 void Worker::update_allocation_limit() {
   get_heap().set_allocation_limit(meter_.get_account()->get_memory_limit());
+  get_heap().share_allocation_limit(meter_.get_account()->get_share().allocation_counter);
 }
 
 }  // namespace alate

@@ -22,12 +22,12 @@ TEST(MemoryShareTest, OthersCannotPushItOverItsLimit) {
   EXPECT_EQ(steady.get_limit(), 3200);
   EXPECT_EQ(runaway.get_limit(), 2700);
   runaway.set_retained_bytes(5000);
-  EXPECT_EQ(steady.get_limit(), 2800);
+  EXPECT_EQ(steady.get_limit(), 3150);
   EXPECT_EQ(late.get_limit(), 100);
   // A reservation does not grow while the node is full.
   steady.charge_memory(600);
   steady.update_reservation();
-  EXPECT_EQ(steady.get_limit(), 2800);
+  EXPECT_EQ(steady.get_limit(), 3150);
 }
 
 TEST(MachineLimitTest, NodesWithLargeSharesDivideHalfOfTheAvailableMemory) {
