@@ -12,7 +12,6 @@ namespace {
 constexpr size_t kMaxListBytes = 16 << 10;
 constexpr size_t kMaxListLength = 128;
 constexpr size_t kMaxPooledListCount = 256;
-constexpr size_t kCacheLineBytes = 64;
 
 }  // namespace
 
@@ -93,7 +92,7 @@ void* BlockAllocator::allocate_uncached(size_t size) {
 
 void* BlockAllocator::allocate_aligned_block(size_t size) {
   void* block = nullptr;
-  if (posix_memalign(&block, kCacheLineBytes, round_size(size)) != 0) throw std::bad_alloc();
+  if (posix_memalign(&block, kCacheLineSize, round_size(size)) != 0) throw std::bad_alloc();
   return block;
 }
 

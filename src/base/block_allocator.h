@@ -5,6 +5,8 @@
 #include <new>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace alate {
 
 /// One thread's free lists of small blocks, in front of malloc. Any thread may allocate or free any
@@ -28,6 +30,10 @@ class BlockAllocator {
       return allocate_uncached(size);
     ++list->vacancy_count;
     return std::exchange(list->first, list->first->next);
+  }
+  /// Starts loading the block that the next allocate_block(size) will return.
+  static void prefetch_next_block(size_t size) {
+    if (const FreeList* list = find_list(size)) prefetch_bytes(list->first, 4 * kCacheLineSize);
   }
   /// As allocate_block, at the start of a cache line.
   static void* allocate_aligned_block(size_t size);

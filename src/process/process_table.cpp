@@ -106,6 +106,7 @@ void ProcessTable::free_record(Process& process, Cache& cache) {
 }
 
 void ProcessTable::insert_process(Process& process, Value pid) {
+  if (has_foreign_origin(pid)) ++get_foreign_count(pid);
   const size_t bucket_index = get_bucket_index(pid);
   const std::lock_guard bucket_guard(get_bucket_lock(bucket_index));
   std::atomic<uint32_t>& bucket = buckets_[bucket_index];
@@ -121,6 +122,7 @@ void ProcessTable::remove_process(Process& process) {
   std::atomic<uint32_t>* link = &buckets_[bucket_index];
   while (&records_[*link] != &process) link = &records_[*link].next_in_bucket;
   link->store(process.next_in_bucket, std::memory_order_release);
+  if (has_foreign_origin(process.get_pid())) --get_foreign_count(process.get_pid());
   process.pid.store(kAbsent, std::memory_order_relaxed);
 }
 

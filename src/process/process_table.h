@@ -49,6 +49,7 @@ class ProcessTable {
 
   /// The record of `pid`, unlocked, if it is the first in its bucket; otherwise null.
   Process* find_likely_record(Value pid) {
+    if (is_surely_remote(pid)) return nullptr;
     Process& record = get_first_record(pid);
     return record.get_pid() == pid ? &record : nullptr;
   }
@@ -63,6 +64,7 @@ class ProcessTable {
 
   /// A cheaper test than find_process, which may also be true for an exiting process.
   bool may_contain(Value pid) {
+    if (is_surely_remote(pid)) return false;
     return get_first_record(pid).get_pid() == pid || search_bucket(pid) != nullptr;
   }
 
@@ -84,6 +86,16 @@ class ProcessTable {
     return ((pid.get_bits() >> 32) + (static_cast<uint32_t>(pid.get_bits()) >> 8) * 0x9E3779B1U) %
            kBucketCount;
   }
+  static bool has_foreign_origin(Value pid) {
+    return static_cast<uint32_t>(pid.get_bits()) != Value::kPidTag;
+  }
+  std::atomic<uint32_t>& get_foreign_count(Value pid) {
+    return foreign_counts_[get_bucket_index(pid) % foreign_counts_.size()];
+  }
+  /// Saves a remote send the cache miss of a bucket.
+  bool is_surely_remote(Value pid) {
+    return has_foreign_origin(pid) && get_foreign_count(pid) == 0;
+  }
   Process& get_first_record(Value pid) {
     Process& record = records_[buckets_[get_bucket_index(pid)].load(std::memory_order_acquire)];
     // The lock would otherwise serialize the cache misses of a process that has been idle.
@@ -100,6 +112,8 @@ class ProcessTable {
 
   Process* const records_;  // Record 0 is always free, and ends each chain.
   std::atomic<uint32_t>* const buckets_;
+  /// A counting filter of the processes that has_foreign_origin.
+  std::array<std::atomic<uint32_t>, 128> foreign_counts_{};
   std::array<BucketLock, 256> bucket_locks_;
 
   std::atomic<uint64_t> next_serial_ = 1;

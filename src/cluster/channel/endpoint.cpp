@@ -78,6 +78,7 @@ void Endpoint::request_urgency(NodeId peer, UrgencyLimiter& limiter) {
 
 bool Endpoint::is_congested(NodeId peer, Lane lane) {
   LaneState& state = get_channel(peer).get_lane(lane);
+  state.output.prefetch_end();  // A send follows.
   if (state.output.get_retained_size() <= SendStream::kWindowSize) return false;
   state.has_blocked_writer = true;
   return true;

@@ -51,6 +51,7 @@ void SendStream::append_frame(ServiceId service, ByteView payload, ByteView payl
   writer.write_fixed(service);
   writer.write_raw(payload);
   writer.write_raw(payload_suffix);
+  last_frame_offset_ = end_offset_;
   end_offset_ = buffer_offset_ + (writer.get_cursor() - buffer_.get());
 }
 
@@ -80,7 +81,7 @@ void SendStream::handle_received(uint64_t offset) {
 
 void SendStream::release_frames(uint64_t offset) {
   if (offset <= released_offset_) return;
-  if (offset != get_end_offset())
+  if (offset != end_offset_ && offset != last_frame_offset_)
     check_frame_boundary(get_retained_bytes(), offset - released_offset_);
   released_offset_ = offset;
   if (released_offset_ != end_offset_) return;
@@ -96,6 +97,7 @@ void SendStream::shrink_buffer() {
 }
 
 void SendStream::reset(uint64_t offset) {
+  last_frame_offset_ = offset;
   buffer_offset_ = released_offset_ = received_offset_ = sent_offset_ = end_offset_ = offset;
 }
 

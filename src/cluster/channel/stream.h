@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "cluster/service.h"
 
 namespace alate {
@@ -31,6 +32,8 @@ class SendStream {
   static constexpr size_t kMaxPacketBodySize = 60 << 10;
 
   void append_frame(ServiceId service, ByteView payload, ByteView payload_suffix);
+
+  void prefetch_end() const { prefetch_bytes(get_address(end_offset_), 3 * kCacheLineSize); }
 
   /// Returns the next slice that the window admits, possibly empty, and counts it as sent.
   ByteView take_packet_body();
@@ -73,6 +76,7 @@ class SendStream {
   uint64_t received_offset_ = 0;
   uint64_t sent_offset_ = 0;
   uint64_t end_offset_ = 0;
+  uint64_t last_frame_offset_ = 0;
 };
 
 }  // namespace alate

@@ -196,13 +196,23 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
   if (!has_dependencies) {
     endpoint_.send_frame(route.node, ServiceId::kSignals, header.get_bytes(), Lane::kNormal, bytes);
   } else {
-    Bytes prefix(header.get_bytes());
-    ByteWriter(prefix).write_bytes(host_.encode_dependencies(route.node, dependencies));
-    endpoint_.send_frame(route.node, ServiceId::kSignals, prefix, Lane::kNormal, bytes);
-    endpoint_.retain_until_acknowledged(route.node, std::make_shared<Dependencies>(dependencies));
+    frame_prefix_ = header.get_bytes();
+    ByteWriter(frame_prefix_).write_bytes(host_.encode_dependencies(route.node, dependencies));
+    endpoint_.send_frame(route.node, ServiceId::kSignals, frame_prefix_, Lane::kNormal, bytes);
+    endpoint_.retain_until_acknowledged(route.node, share_dependencies(dependencies));
   }
   if (signal.kind != SignalKind::kMessage) endpoint_.request_urgency(route.node, request_urgency_);
   return true;
+}
+
+/// Consecutive spawns usually have the same dependencies, and then share one copy.
+std::shared_ptr<Dependencies> SignalRouter::share_dependencies(const Dependencies& dependencies) {
+  std::shared_ptr<Dependencies> copy = last_dependencies_.lock();
+  if (copy == nullptr || copy->blobs != dependencies.blobs ||
+      copy->references != dependencies.references) {
+    last_dependencies_ = copy = std::make_shared<Dependencies>(dependencies);
+  }
+  return copy;
 }
 
 /// Adds the versions to `header`, and writes it.

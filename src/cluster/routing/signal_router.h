@@ -172,6 +172,7 @@ class SignalRouter final : public Service {
   bool transmit_signal(const RoutedSignal& signal, Route route, ByteView bytes,
                        const Dependencies& dependencies);
   void write_header(HeaderBuffer& buffer, SignalHeader&& header, Route route);
+  std::shared_ptr<Dependencies> share_dependencies(const Dependencies& dependencies);
   void send_fences(NodeId peer);
   void accept_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
                      const Dependencies& dependencies);
@@ -234,6 +235,8 @@ class SignalRouter final : public Service {
 
   boost::unordered_flat_map<GlobalId, std::unique_ptr<Hold>> holds_;
   std::vector<GlobalId> scheduled_holds_;
+  Bytes frame_prefix_;
+  std::weak_ptr<Dependencies> last_dependencies_;
   std::vector<GlobalId> previewed_targets_;
   std::vector<GlobalId> burst_targets_;  // A few per worker.
   std::vector<GlobalId> holds_awaiting_lookup_;

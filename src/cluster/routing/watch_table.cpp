@@ -1,5 +1,6 @@
 #include "cluster/routing/watch_table.h"
 
+#include <boost/container/flat_map.hpp>
 #include <boost/multi_index/hashed_index.hpp>
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index_container.hpp>
@@ -43,11 +44,27 @@ struct WatchTable::Entry {
   std::optional<Instant> deadline;  ///< Set while the watch is unconfirmed.
 };
 
-struct WatchTable::Entries
-    : boost::multi_index_container<
-          Entry, indexes::indexed_by<indexes::hashed_unique<indexes::key<&Entry::get_key>>,
-                                     indexes::hashed_non_unique<indexes::key<&Entry::get_target>>,
-                                     indexes::hashed_non_unique<indexes::key<&Entry::get_node>>>> {
+struct WatchTable::Entries {
+  using Shard = boost::multi_index_container<
+      Entry, indexes::indexed_by<indexes::hashed_unique<indexes::key<&Entry::get_key>>,
+                                 indexes::hashed_non_unique<indexes::key<&Entry::get_target>>,
+                                 indexes::hashed_non_unique<indexes::key<&Entry::get_node>>>>;
+
+  Shard& get_shard(const WatchKey& key) {
+    constexpr uint64_t kShardCount = 128;
+    // A run of consecutive serials shares a shard, which then stays in the cache.
+    auto& shard = shards[((key.watcher.serial + key.ref_or_linked_pid.serial) >> 10) % kShardCount];
+    if (shard == nullptr) shard = std::make_unique<Shard>();
+    return *shard;
+  }
+  const Entry* find_entry(const WatchKey& key) {
+    const Shard& shard = get_shard(key);
+    const auto entry = shard.find(key);
+    return entry == shard.end() ? nullptr : &*entry;
+  }
+
+  /// One table of a million links would hold the node's lock for a second while it rehashes.
+  boost::container::flat_map<uint64_t, std::unique_ptr<Shard>> shards;
   /// In ascending order. A timer runs for the first. Most are obsolete by then.
   std::deque<std::pair<Instant, WatchKey>> deadlines;
 };
@@ -75,20 +92,21 @@ void WatchTable::insert_entry(Entry entry) {
     }
     entries_->deadlines.emplace_back(*entry.deadline, entry.get_key());
   }
-  if (entries_->insert(entry).second) endpoint_.watch_peer(entry.route.node);
+  if (entries_->get_shard(entry.get_key()).insert(entry).second)
+    endpoint_.watch_peer(entry.route.node);
 }
 
 void WatchTable::confirm_watch(const RoutedSignal& watch, Route route) {
-  const auto found = entries_->find(make_key(watch));
-  if (found == entries_->end() || found->confirmed_route.version >= route.version) return;
+  const Entry* found = entries_->find_entry(make_key(watch));
+  if (found == nullptr || found->confirmed_route.version >= route.version) return;
   const Entry entry{found->watch, route, found->route};
   remove_watch(watch);
   insert_entry(entry);
 }
 
 std::optional<Route> WatchTable::find_confirmed_route(const RoutedSignal& watch) const {
-  const auto entry = entries_->find(make_key(watch));
-  return entry == entries_->end() ? std::nullopt : std::optional(entry->confirmed_route);
+  const Entry* entry = entries_->find_entry(make_key(watch));
+  return entry == nullptr ? std::nullopt : std::optional(entry->confirmed_route);
 }
 
 void WatchTable::expire_unconfirmed_watches() {
@@ -100,18 +118,19 @@ void WatchTable::expire_unconfirmed_watches() {
                             [this] { expire_unconfirmed_watches(); });
       return;
     }
-    const auto found = entries_->find(key);
-    if (found == entries_->end() || found->deadline != deadline) continue;
+    const Entry* found = entries_->find_entry(key);
+    if (found == nullptr || found->deadline != deadline) continue;
     const Entry entry = *found;
     fail_watch_(entry.watch, entry.confirmed_route.node);
   }
 }
 
 void WatchTable::remove_watch(const RoutedSignal& watch) {
-  const auto entry = entries_->find(make_key(watch));
-  if (entry == entries_->end()) return;
+  Entries::Shard& shard = entries_->get_shard(make_key(watch));
+  const auto entry = shard.find(make_key(watch));
+  if (entry == shard.end()) return;
   endpoint_.unwatch_peer(entry->route.node);
-  entries_->erase(entry);
+  shard.erase(entry);
 }
 
 void WatchTable::remove_ended_watch(const RoutedSignal& signal, bool is_outgoing) {
@@ -126,10 +145,14 @@ void WatchTable::remove_ended_watch(const RoutedSignal& signal, bool is_outgoing
 }
 
 bool WatchTable::move_target(GlobalId target, Route route) {
-  auto& by_target = entries_->get<kByTarget>();
-  const auto [begin, end] = by_target.equal_range(target);
-  std::vector<Entry> moved(begin, end);
-  by_target.erase(begin, end);
+  std::vector<Entry> moved;
+  for (const auto& [index, shard] : entries_->shards) {
+    if (shard->empty()) continue;
+    auto& by_target = shard->get<kByTarget>();
+    const auto [begin, end] = by_target.equal_range(target);
+    moved.insert(moved.end(), begin, end);
+    by_target.erase(begin, end);
+  }
   for (Entry& entry : moved) {
     endpoint_.unwatch_peer(entry.route.node);
     if (route.version > entry.route.version) entry.route = route;
@@ -139,12 +162,18 @@ bool WatchTable::move_target(GlobalId target, Route route) {
 }
 
 std::vector<RoutedSignal> WatchTable::list_watches(NodeId node) const {
-  const auto [begin, end] = entries_->get<kByNode>().equal_range(node);
   std::vector<RoutedSignal> watches;
-  for (auto entry = begin; entry != end; ++entry) watches.push_back(entry->watch);
+  for (const auto& [index, shard] : entries_->shards) {
+    const auto [begin, end] = shard->get<kByNode>().equal_range(node);
+    for (auto entry = begin; entry != end; ++entry) watches.push_back(entry->watch);
+  }
   return watches;
 }
 
-size_t WatchTable::get_watch_count() const { return entries_->size(); }
+size_t WatchTable::get_watch_count() const {
+  size_t count = 0;
+  for (const auto& [index, shard] : entries_->shards) count += shard->size();
+  return count;
+}
 
 }  // namespace alate

@@ -9,7 +9,10 @@ MessagePtr wrap_encoded_value(ByteView encoding) {
   char prefix[kMaxVarintSize];
   UncheckedWriter writer(prefix);
   writer.write_varint(encoding.size());
-  return Message::create_raw(kEncodedMessagesKind, {prefix, writer.get_cursor()}, encoding);
+  MessagePtr message =
+      Message::create_raw(kEncodedMessagesKind, {prefix, writer.get_cursor()}, encoding);
+  BlockAllocator::prefetch_next_block(message->get_size());
+  return message;
 }
 
 MessagePtr wrap_encoded_values(ByteView encodings) {

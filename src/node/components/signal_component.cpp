@@ -31,6 +31,17 @@ Bytes& get_encoding_buffer() {
   return buffer;
 }
 
+/// Valid until this thread's next call. Consecutive spawns usually have one owner.
+ByteView encode_owner(const OwnerId& owner) {
+  thread_local std::pair<OwnerId, Bytes> last;
+  if (last.second.empty() || last.first != owner) {
+    last = {owner, {}};
+    ByteWriter writer(last.second);
+    write_owner_id(writer, owner);
+  }
+  return last.second;
+}
+
 thread_local constinit MessageBursts bursts;
 
 SendStatus convert_to_send_status(SendResult result) {
@@ -121,13 +132,9 @@ void SignalComponent::flush_signals() {
 RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Value parent,
                                                            const OwnerId& owner, Value start,
                                                            const Signal* watch) {
-  thread_local Bytes encoded_owner;
-  encoded_owner.clear();
-  ByteWriter owner_writer(encoded_owner);
-  write_owner_id(owner_writer, owner);
   Bytes& buffer = get_encoding_buffer();
   ByteWriter writer(buffer);
-  writer.write_bytes(encoded_owner);
+  writer.write_bytes(encode_owner(owner));
   if (owner.is_task()) writer.write_fixed(peek_child_lineage());
   const Dependencies dependencies =
       encode_value(Worker::get_current().get_heap(), start, buffer, kSpawnOptions);
@@ -303,6 +310,7 @@ bool SignalComponent::prepare_dependencies(NodeId node, const Dependencies& depe
 
 Bytes SignalComponent::encode_dependencies(NodeId node, const Dependencies& dependencies) {
   Bytes bytes;
+  bytes.reserve(kMaxVarintSize + dependencies.blobs.size() * sizeof(ContentHash));
   ByteWriter writer(bytes);
   transfer_.write_dependencies(writer, node, dependencies);
   return bytes;
