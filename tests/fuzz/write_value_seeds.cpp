@@ -19,7 +19,7 @@ Payload generate_payload(Heap& heap, uint64_t seed) {
   if (seed % 3 == 0) return encode_value(heap, graph, {.moves_large_graphs = false});
   const Value frozen = freeze_value(heap, graph, SegmentKind::kFrozen);
   const SegmentInstance& segment = *SegmentInstance::find_containing(frozen);
-  if (seed % 3 == 1) encode_segment_image(segment, SegmentLayout::compute(segment.get_words()));
+  if (seed % 3 == 1) encode_segment_image(segment);
   return encode_frozen(frozen);
 }
 
