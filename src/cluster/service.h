@@ -33,8 +33,6 @@ enum class ServiceId : uint8_t {
   kTaskDispatcher,
   kTaskExecutor,
   kJobs,
-  kConsole,
-  kAdmin,
   kClients,
   kMembership,
   kCount,

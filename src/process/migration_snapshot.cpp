@@ -47,6 +47,21 @@ struct Scalars {
   uint8_t unused;
 };
 
+void export_request(Heap& heap, const Request& request, Instant now, StateSlots& slots,
+                    Scalars& scalars) {
+  slots[kRequestRef] = request.ref;
+  slots[kRequestTarget] = request.target;
+  scalars.is_request_tracked = request.is_tracked;
+  if (request.deadline)
+    scalars.request_timeout_ns = std::max<int64_t>((*request.deadline - now).count(), 0);
+  if (!request.answer) return;
+  scalars.is_answered = true;
+  scalars.answer_failure = request.answer->failure;
+  scalars.has_answer_message = request.answer->message != nullptr;
+  if (request.answer->message) slots[kAnswer] = unpack_message(heap, *request.answer->message);
+  slots[kFailedNode] = request.answer->failed_node;
+}
+
 /// The snapshot leaves the process intact, because the migration may abort.
 ProcessSnapshot export_process(Machine& machine, Process& process) {
   Heap& heap = machine.get_heap();
@@ -89,19 +104,7 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
   // A request that has failed with a C++ exception had no effect, so it can start again.
   if (request != nullptr && request->mobility == Request::Mobility::kPortable &&
       !(request->answer && request->answer->error)) {
-    slots[kRequestRef] = request->ref;
-    slots[kRequestTarget] = request->target;
-    scalars.is_request_tracked = request->is_tracked;
-    if (request->deadline)
-      scalars.request_timeout_ns = std::max<int64_t>((*request->deadline - now).count(), 0);
-    if (request->answer) {
-      scalars.is_answered = true;
-      scalars.answer_failure = request->answer->failure;
-      scalars.has_answer_message = request->answer->message != nullptr;
-      if (request->answer->message)
-        slots[kAnswer] = unpack_message(heap, *request->answer->message);
-      slots[kFailedNode] = request->answer->failed_node;
-    }
+    export_request(heap, *request, now, slots, scalars);
   }
   slots[kScalars] = heap.make_bytevector(view_as_bytes(&scalars));
   const Value state = heap.make_object(ObjectType::kVector, slots);

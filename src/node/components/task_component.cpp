@@ -1,12 +1,12 @@
 #include "node/components/task_component.h"
 
 #include <algorithm>
-#include <mutex>
 #include <utility>
 
 #include "bytecode/named_procedure.h"
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
+#include "node/components/job_log_buffer.h"
 #include "node/components/transfer_component.h"
 #include "objects/console_port.h"
 #include "process/accounting/memory_quota.h"
@@ -53,40 +53,6 @@ class MachineRoomReader {
  private:
   Instant next_read_time_;
   int64_t room_bytes_ = 0;
-};
-
-/// The output of a job that its keeper has not taken yet. Thread-safe.
-class LogBuffer {
- public:
-  void append_text(std::string_view text) {
-    const std::lock_guard guard(mutex_);
-    text = text.substr(0, remaining_size_);
-    if (text.empty()) return;
-    remaining_size_ -= text.size();
-    if (text_.size() + text.size() > kUncheckedSize &&
-        account_->get_memory_pressure() > kMaxSpawnPressure) {
-      text = "\n[further output is dropped: this user's jobs fill their share of --max-memory]\n";
-      remaining_size_ = 0;
-    }
-    const size_t capacity = text_.capacity();
-    text_ += text;
-    if (text_.capacity() != capacity) charge_.emplace(*account_, text_.capacity());
-  }
-
-  std::string take_text() {
-    const std::lock_guard guard(mutex_);
-    charge_.reset();
-    return std::exchange(text_, {});
-  }
-
- private:
-  static constexpr size_t kUncheckedSize = 64 << 10;
-
-  const std::shared_ptr<Account> account_ = get_current_owner().get_account().shared_from_this();
-  std::mutex mutex_;
-  std::string text_;
-  size_t remaining_size_ = kMaxJobLogSize;
-  std::optional<MemoryCharge> charge_;
 };
 
 std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value value) {
@@ -243,7 +209,7 @@ uint8_t TaskComponent::get_load() {
 
 // A port's sink may not take the NodeLock, so the keeper reads the text from a buffer.
 Value TaskComponent::create_job_log_port(const std::string& name) {
-  const auto buffer = std::make_shared<LogBuffer>();
+  const auto buffer = std::make_shared<JobLogBuffer>();
   job_keeper_.set_log_source(name, [buffer] { return buffer->take_text(); });
   const auto append_text = [weak_buffer = std::weak_ptr(buffer)](std::string_view text) {
     if (const auto open_buffer = weak_buffer.lock()) open_buffer->append_text(text);

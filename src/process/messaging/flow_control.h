@@ -2,7 +2,7 @@
 
 #include "process/runtime.h"
 
-// A long mailbox slows its senders while the receiver is working it off. If it fills the receiver's
+// A long mailbox slows its senders while the receiver is draining it. If it fills the receiver's
 // share of memory anyway, the sender is stopped, so that the receiver is not killed for it.
 
 namespace alate {

@@ -1,28 +1,12 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
-#include <mutex>
 
-#include "process/workers/event_poller.h"
+#include "process/workers/parker.h"
 
 namespace alate {
 
 class Account;
-
-/// Blocks one thread until it is interrupted or a timeout passes. An idle worker that does not poll
-/// the network waits in one.
-class Parker final : public EventPoller {
- public:
-  void poll_events(Duration timeout) override;
-  void interrupt_poll() override;
-  void flush_output() override {}
-
- private:
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  bool is_interrupted_ = false;
-};
 
 /// The part of a worker that other threads use.
 ///

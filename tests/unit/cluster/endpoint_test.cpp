@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 
 struct RecordingService final : Service {
   explicit RecordingService(SimulatedNode& node) {
-    node.endpoint.register_service(ServiceId::kAdmin, *this);
+    node.endpoint.register_service(ServiceId::kJobs, *this);
   }
   void handle_frame(NodeId /*source*/, ByteView payload) override {
     if (payload == "malformed") throw DecodeError("test frame is malformed");
@@ -31,7 +31,7 @@ struct RecordingService final : Service {
 class EndpointTest : public testing::Test {
  protected:
   void send_frame(ByteView payload, Lane lane = Lane::kNormal) {
-    sender_.endpoint.send_frame(receiver_.get_id(), ServiceId::kAdmin, payload, lane);
+    sender_.endpoint.send_frame(receiver_.get_id(), ServiceId::kJobs, payload, lane);
   }
 
   SimulatedNetwork network_{1};
@@ -49,7 +49,7 @@ TEST_F(EndpointTest, FirstFrameArrivesAfterOneDelay) {
 }
 
 TEST_F(EndpointTest, FrameToSelfIsDeferredToFlush) {
-  sender_.endpoint.send_frame(sender_.get_id(), ServiceId::kAdmin, "a", Lane::kBulk, "b");
+  sender_.endpoint.send_frame(sender_.get_id(), ServiceId::kJobs, "a", Lane::kBulk, "b");
   EXPECT_TRUE(sender_events_.frames.empty());
   sender_.endpoint.flush();
   EXPECT_EQ(sender_events_.frames, std::vector<Bytes>{"ab"});
@@ -85,7 +85,7 @@ TEST_F(EndpointTest, TrafficInBothDirectionsNeedsNoOtherPackets) {
   sender_.endpoint.watch_peer(receiver_.get_id());
   for (int index = 0; index < 100; ++index) {
     send_frame("request");
-    receiver_.endpoint.send_frame(sender_.get_id(), ServiceId::kAdmin, "response");
+    receiver_.endpoint.send_frame(sender_.get_id(), ServiceId::kJobs, "response");
     network_.run_for(100ms);
   }
   EXPECT_EQ(sender_.endpoint.get_counters().sent_packet_count, 100);
