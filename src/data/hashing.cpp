@@ -15,6 +15,8 @@ namespace {
 /// An element costs 1 and a nested container kContainerCost, which also bounds the recursion depth.
 constexpr int kHashBudget = 1024;
 constexpr int kContainerCost = 8;
+/// A large element leaves this much for those after it, as in the key (curve maturity).
+constexpr int kSiblingReserve = 16;
 
 uint64_t combine_hashes(uint64_t state, uint64_t hash) { return fold_multiply(state + hash + 1); }
 
@@ -27,7 +29,12 @@ uint64_t hash_pointer(Value value, int& budget);
 
 uint64_t hash_element(Value value, int& budget) {
   --budget;
-  return value.is_pointer() ? hash_pointer(value, budget) : hash_immediate(value);
+  if (!value.is_pointer()) return hash_immediate(value);
+  const int reserve = std::min(budget, kSiblingReserve);
+  budget -= reserve;
+  const uint64_t hash = hash_pointer(value, budget);
+  budget = std::max(budget, 0) + reserve;
+  return hash;
 }
 
 uint64_t hash_list(Value list, int& budget) {

@@ -79,3 +79,8 @@
 (check-error-message (hash-table-ref 1 2) "hash-table-ref: expected a hash table")
 (check-error-message (hash-table-set! 1 2 3) "hash-table-set!: expected a hash table")
 (check-error-message (hash-table-delete! 1 2) "hash-table-delete!: expected a hash table")
+
+;; The elements after a large one still distinguish keys.
+(let* ((curve (make-vector 5000 1.5))
+       (hashes (map (lambda (maturity) (hash (list curve (iota 5000) maturity))) (iota 100))))
+  (check-equal (length (delete-duplicates hashes)) 100))
