@@ -92,6 +92,9 @@ Value Collector::evacuate(Value pointer) {
     pointer = relocate_value(pointer, relocation_source_, relocation_copy_);
     if (is_in_shared_space(pointer)) return pointer;
   }
+  if (!waiting_ephemerons_.empty()) [[unlikely]] {
+    wake_ephemerons(pointer);
+  }
   Value* source = pointer.get_address();
   const Value first_word = source[0];
   if (first_word == kForwarded) return source[1];
@@ -161,7 +164,7 @@ Value* Collector::scan_object(Value* words) {
 void Collector::scan_small_objects() {
   constexpr ptrdiff_t kMaxWordCount = 32;
   constexpr ptrdiff_t kPrefetchDistance = 64;
-  if (relocation_copy_ != nullptr) return;
+  if (relocation_copy_ != nullptr || !waiting_ephemerons_.empty()) return;
   const uint64_t condemned_begin = condemned_begin_;
   const uint64_t condemned_size = condemned_size_;
   const Value* const limit = limit_;
@@ -226,16 +229,37 @@ bool Collector::is_reachable(Value value) const {
          (first_word.is_header() && Header(first_word).has_flag(Header::kMarkedFlag));
 }
 
+[[gnu::noinline]] void Collector::wake_ephemerons(Value key) {
+  const auto [begin, end] = waiting_ephemerons_.equal_range(key.get_bits());
+  for (auto entry = begin; entry != end; ++entry) ephemerons_.push_back(entry->second);
+  waiting_ephemerons_.erase(begin, end);
+}
+
 void Collector::process_ephemerons() {
-  const auto retain_if_reachable = [this](Value* words) {
-    if (!is_reachable(words[1])) return false;
-    visit(words[1]);
-    visit(words[2]);
+  // A chain of entries takes a round per entry, so later rounds visit only those whose key was
+  // found.
+  constexpr size_t kFullRoundCount = 4;
+  size_t round = 0;
+  const auto retain_or_defer = [&](Value* words) {
+    if (is_reachable(words[1])) {
+      visit(words[1]);
+      visit(words[2]);
+      return true;
+    }
+    if (round < kFullRoundCount) return false;
+    const Value key = relocate_value(words[1], relocation_source_, relocation_copy_);
+    waiting_ephemerons_.emplace(key.get_bits(), words);
     return true;
   };
-  while (std::erase_if(ephemerons_, retain_if_reachable) != 0) scan_survivors();
-  for (Value* words : ephemerons_) words[1] = words[2] = kAbsent;
-  ephemerons_.clear();
+  for (bool has_progress = true; has_progress; ++round) {
+    std::vector<Value*> pending = std::exchange(ephemerons_, {});
+    has_progress = std::erase_if(pending, retain_or_defer) != 0;
+    ephemerons_.insert(ephemerons_.end(), pending.begin(), pending.end());
+    scan_survivors();
+  }
+  for (const auto& [key, words] : std::exchange(waiting_ephemerons_, {}))
+    ephemerons_.push_back(words);
+  for (Value* words : std::exchange(ephemerons_, {})) words[1] = words[2] = kAbsent;
 }
 
 void Collector::sweep_large_objects() {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include <functional>
+#include <map>
 #include "heap/chunk.h"
 #include "value/header.h"
 
@@ -52,6 +53,7 @@ class Collector {
   void scan_small_objects();
   void scan_survivors();
   bool is_reachable(Value value) const;
+  void wake_ephemerons(Value key);
   void process_ephemerons();
   void sweep_large_objects();
   void replace_roots(RootScanner& roots, const std::function<Value(Value)>& replace_root);
@@ -75,6 +77,7 @@ class Collector {
 
   std::vector<std::span<Value>> unscanned_ranges_;
   std::vector<Value*> ephemerons_;  ///< Those whose key is not yet known to be reachable.
+  std::multimap<uint64_t, Value*> waiting_ephemerons_;  ///< More of those, by key.
 };
 
 }  // namespace alate

@@ -60,3 +60,16 @@
   (check-equal (weak-table-count table) (+ (length keys) 1))
   (check-equal (weak-table-ref table private-key #f) '(1))
   (check-true (every vector? (read-entries))))
+
+;; A long chain, in which each value is the next key, lives exactly as long as its first key.
+(let ((table (make-weak-table)) (holder (vector (list 'first))))
+  (define (add-chain! first-key)
+    (fold (lambda (index key) (let ((next (list index))) (weak-table-set! table key next) next))
+          first-key
+          (iota 50000))
+    #f)
+  (add-chain! (vector-ref holder 0))
+  (add-chain! (list 'dropped))
+  (collect-garbage)
+  (check-equal (weak-table-count table) 50000)
+  (check-equal (weak-table-ref table (vector-ref holder 0) #f) '(0)))
