@@ -125,10 +125,13 @@ void CoreLease::move_to_unshared_cpu(Instant now) {
   next_cpu_check_ = now + kCpuCheckInterval;
   const auto own = std::bit_cast<Token>(held_word_);
   cpu_set_t used_cpus{};
+  holder_count_ = 1;
   for (const std::atomic<uint64_t>& word : tokens_) {
     const auto token = std::bit_cast<Token>(word.load(std::memory_order_relaxed));
-    if (&word != held_token_ && !has_expired(token, own.renewed_at_ms))
+    if (&word != held_token_ && !has_expired(token, own.renewed_at_ms)) {
       CPU_SET(token.cpu_index, &used_cpus);
+      ++holder_count_;
+    }
   }
   cpu_set_t allowed_cpus;
   if (!CPU_ISSET(own.cpu_index, &used_cpus) ||

@@ -62,6 +62,8 @@ class CoreLease {
   }
   /// Moves the calling thread if it shares its CPU with another holder while some CPU has none.
   void move_to_unshared_cpu(Instant now);
+  /// Whether over half of the tokens were held, as of the last move_to_unshared_cpu.
+  bool is_machine_busy() const { return 2 * holder_count_ > tokens_.size(); }
 
  private:
   bool replace_token(std::atomic<uint64_t>& token, uint64_t expected, uint64_t desired);
@@ -72,6 +74,7 @@ class CoreLease {
   std::atomic<uint64_t>* held_token_ = nullptr;
   uint64_t held_word_ = 0;
   Instant next_cpu_check_;
+  size_t holder_count_ = 0;
 };
 
 }  // namespace alate

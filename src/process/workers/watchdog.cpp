@@ -87,10 +87,11 @@ Duration Watchdog::check_worker(Worker& worker, Sample& sample, Instant now) {
 
 void Watchdog::adjust_priority(Worker& worker, const Sample& previous, const Sample& current) {
   ThreadPriority& priority = worker.get_priority();
-  const bool is_starved =
-      16 * (current.cpu_time - previous.cpu_time) < current.time - previous.time;
-  const bool shares_machine = !runtime_.core_tokens.get_tokens().empty();
-  if (!is_starved && shares_machine && current.time - current.last_service > kMaxInteractiveStall)
+  const Duration elapsed = current.time - previous.time;
+  const Duration cpu_time = current.cpu_time - previous.cpu_time;
+  const bool is_starved = cpu_time < elapsed / 16;
+  const bool shares_cpu = cpu_time < elapsed * 7 / 8 && !runtime_.core_tokens.get_tokens().empty();
+  if (!is_starved && shares_cpu && current.time - current.last_service > kMaxInteractiveStall)
     priority.impose_idle_class(current.time);
   if (is_starved || !worker.get_status().is_stalled()) priority.restore_normal_class(current.time);
 }

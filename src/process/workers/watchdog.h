@@ -9,7 +9,7 @@ namespace alate {
 /// and makes spare workers serve their run queues, the timers and the network meanwhile.
 ///
 /// Each busy worker keeps a DeadlineTimer ahead of itself, so the thread sleeps until one is late.
-/// That takes 5 to 10 ms, or about 1 ms for a *watched* account: one that has lately computed for a
+/// That takes 5 to 20 ms, or about 1 ms for a *watched* account: one that has lately computed for a
 /// millisecond without a safepoint. See journal/long-builtins.md.
 class Watchdog {
  public:

@@ -151,8 +151,8 @@ void Worker::renew_core_lease(Instant now) {
   }
   const bool has_token = core_lease_.acquire_token(usage, now, is_long_work);
   if (is_long_work) core_lease_.move_to_unshared_cpu(now);
-  const bool shares_machine = !runtime_.core_tokens.get_tokens().empty();
-  priority_.set_idle_class(shares_machine && has_token && usage > kBatchUsage, now);
+  // Linux wakes threads on a CPU in the idle class even if another is free, which delays them.
+  priority_.set_idle_class(core_lease_.is_machine_busy() && has_token && usage > kBatchUsage, now);
   policy_.usage_limit = has_token ? Duration::max() : kInteractiveUsage;
 }
 
@@ -181,7 +181,8 @@ void Worker::wait_for_work() {
   if (!find_work(now) && !spin_for_work(now)) {
     const Instant sleep_start = now;
     // Through short sleeps the timer stays armed, which saves two system calls.
-    if (stall_deadline_ - now < 2 * last_sleep_duration_) disarm_stall_timer();
+    if (status_.is_watched || stall_deadline_ - now < 2 * last_sleep_duration_)
+      disarm_stall_timer();
     do {
       // Whatever is queued here waits for a core token, or is excluded.
       const Instant deadline =

@@ -14,7 +14,7 @@ struct StallTimerSetting {
   Duration timeout;
   Duration step;
 };
-constexpr StallTimerSetting kDefaultSetting = {5ms, 5ms};
+constexpr StallTimerSetting kDefaultSetting = {5ms, 15ms};
 constexpr StallTimerSetting kWatchedSetting = {Watchdog::kStallTimeout, 500us};
 /// This much CPU time between two safepoints makes an account watched.
 constexpr Duration kLongCallDuration = 1500us;
@@ -51,7 +51,10 @@ void Worker::update_stall_timer(Instant now) {
   stall_timer_.set_deadline(stall_deadline_ = now + timeout + step);
 }
 
-void Worker::disarm_stall_timer() { stall_timer_.set_deadline(stall_deadline_ = Instant::max()); }
+void Worker::disarm_stall_timer() {
+  if (stall_deadline_ != Instant::max())
+    stall_timer_.set_deadline(stall_deadline_ = Instant::max());
+}
 
 void Worker::update_excluded_accounts(Instant now) {
   policy_.excluded_accounts.clear();
