@@ -10,8 +10,25 @@
      (begin (sleep seconds) (let () body ...)))
     ((_ clause ... (after seconds body ...))
      (%scan-mailbox (%make-deadline seconds) (let () body ...) clause ...))
+    ((_ (pattern body ...))
+     (%receive-with-clause pattern body ...))
     ((_ clause ...)
      (%scan-mailbox #f #f clause ...))))
+
+;; A variable accepts the oldest message, which then needs no mailbox entry. The inner macro
+;; matches its argument only if `pattern` is an identifier.
+(define-syntax %receive-with-clause
+  (syntax-rules (where)
+    ((_ pattern (where test) body ...) (%scan-mailbox #f #f (pattern (where test) body ...)))
+    ((_ (first . rest) body ...) (%scan-mailbox #f #f ((first . rest) body ...)))
+    ((_ #(element ...) body ...) (%scan-mailbox #f #f (#(element ...) body ...)))
+    ((_ pattern body ...)
+     (let-syntax ((select-form (syntax-rules ()
+                                 ((_ pattern for-variable for-literal) for-variable)
+                                 ((_ other for-variable for-literal) for-literal))))
+       (select-form (any)
+                    (match (%receive-message) (pattern (let () body ...)))
+                    (%scan-mailbox #f #f (pattern body ...)))))))
 
 ;; Examined messages form a list in the heap. The position is a local variable, so a guard may
 ;; itself block, and a migrated process continues its scan.

@@ -2,6 +2,7 @@
 
 #include "codec/flatten.h"
 #include "codec/segments/segment_rebinding.h"
+#include "codec/segments/snapshot.h"
 #include "codec/wire/deferred_message.h"
 #include "value/error.h"
 
@@ -34,7 +35,62 @@ namespace {
   return Message::create({root, copy.get_words()}, copy.get_findings().large_segments);
 }
 
+[[gnu::flatten, gnu::noinline]] MessagePtr copy_small_graph(Heap& heap, Value value,
+                                                            SendOptions options) {
+  SmallGraph graph;
+  return graph.try_copy_value(value) ? Message::create(graph) : copy_graph(heap, value, options);
+}
+
+bool is_sent_unchanged(Value value) { return !value.is_pointer() || is_node_object(value); }
+
 }  // namespace
+
+inline MessagePtr Message::try_copy_atom_list(Value list) {
+  constexpr size_t kMaxWordCount = 16;
+  size_t word_count = 0;
+  Value tail = list;
+  for (; tail.is_pair(); tail = get_cdr(tail), word_count += 2) {
+    if (word_count == kMaxWordCount || is_in_shared_space(tail) ||
+        !is_sent_unchanged(get_car(tail)))
+      return nullptr;
+  }
+  if (!is_sent_unchanged(tail)) return nullptr;
+  if (word_count == 0) return allocate(tail, 0);
+  MessagePtr message = allocate(Value::from_bits(Value::kPairTag), word_count);
+  message->offset_mask_ = 0x2AAA >> (kMaxWordCount - word_count);  // Each cdr but the last.
+  auto* const words = reinterpret_cast<Value*>(message.get() + 1);
+  for (size_t index = 0; index < word_count; index += 2, list = get_cdr(list)) {
+    words[index] = get_car(list);
+    words[index + 1] = Value::from_bits((index + 2) * sizeof(Value) + Value::kPairTag);
+  }
+  words[word_count - 1] = tail;
+  return message;
+}
+
+inline MessagePtr Message::try_copy_atom_closure(Value closure) {
+  constexpr size_t kEnvironmentIndex = 1 + ClosureRef::kEnvironmentSlot;
+  const Value* const source = closure.get_address();
+  const Header header(ObjectType::kClosure, get_header(closure).get_length());
+  const size_t word_count = header.get_word_count();
+  if (is_in_shared_space(closure) || ClosureRef(closure).get_free_count() == 0 ||
+      word_count > SmallGraph::kMaxWordCount)
+    return nullptr;
+  for (size_t index = kEnvironmentIndex + 1; index < word_count; ++index) {
+    if (!is_sent_unchanged(source[index])) return nullptr;
+  }
+  Value environment = source[kEnvironmentIndex];
+  if (!environment.is_false()) {
+    if (is_in_shared_space(environment)) return nullptr;
+    environment = find_snapshot(environment, get_snapshot_epoch());
+    if (environment.is_false()) return nullptr;
+  }
+  MessagePtr message = allocate(Value::from_bits(Value::kClosureTag), word_count);
+  auto* const words = reinterpret_cast<Value*>(message.get() + 1);
+  copy_fresh_words(source, word_count, words);
+  words[0] = header.get_word();
+  words[kEnvironmentIndex] = environment;
+  return message;
+}
 
 MessagePtr Message::create(const FlatGraph& graph,
                            std::span<const SegmentInstance* const> mutable_segments) {
@@ -53,13 +109,7 @@ MessagePtr Message::create(const SmallGraph& graph) {
   const size_t word_count = graph.word_count;
   MessagePtr message = allocate(graph.get_root(), word_count);
   message->offset_mask_ = graph.offset_mask;
-  auto* words = reinterpret_cast<Value*>(message.get() + 1);
-  for (size_t index = 0; index < word_count; index += 2) {
-    // A wider load would wait until the stores that wrote these words have retired.
-    words[index] = graph.get_words()[index];
-    asm("" ::: "memory");
-    words[index + 1] = graph.get_words()[index + 1];
-  }
+  copy_fresh_words(graph.get_words(), word_count, reinterpret_cast<Value*>(message.get() + 1));
   return message;
 }
 
@@ -78,7 +128,8 @@ MessagePtr Message::create_raw(uint8_t kind, ByteView prefix, ByteView suffix) {
 MessagePtr Message::create_deferred(std::span<const Value> words, size_t decoded_word_count,
                                     std::span<const SegmentInstance* const> mutable_segments) {
   const size_t word_count = std::max(words.size(), decoded_word_count);
-  if (word_count + mutable_segments.size() > UINT32_MAX) throw DecodeError("a message is too large");
+  if (word_count + mutable_segments.size() > UINT32_MAX)
+    throw DecodeError("a message is too large");
   MessagePtr message =
       allocate(Value::from_fixnum(std::ssize(words)), word_count + mutable_segments.size());
   message->is_small_ = false;
@@ -102,10 +153,11 @@ void Message::trace() const {
 }
 
 [[gnu::flatten]] MessagePtr copy_object_to_message(Heap& heap, Value object, SendOptions options) {
-  SmallGraph graph;
-  if (options.is_migration || NodeObject::is_collecting() || !graph.try_copy_value(object))
+  if (options.is_migration || NodeObject::is_collecting()) [[unlikely]]
     return copy_graph(heap, object, options);
-  return Message::create(graph);
+  MessagePtr message = object.is_closure() ? Message::try_copy_atom_closure(object)
+                                           : Message::try_copy_atom_list(object);
+  return message ? std::move(message) : copy_small_graph(heap, object, options);
 }
 
 Value Message::unpack_graph(Heap& heap) const {

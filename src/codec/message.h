@@ -77,6 +77,7 @@ class alignas(16) Message {
  private:
   friend Value unpack_message(Heap& heap, const Message& message);
   friend Pointer make_message(Value value);
+  friend Pointer copy_object_to_message(Heap& heap, Value object, SendOptions options);
   friend bool should_collect_before_unpacking(Heap& heap, const Message& message);
 
   static Pointer allocate(Value root, uint32_t trailing_word_count) {
@@ -95,11 +96,15 @@ class alignas(16) Message {
     return {reinterpret_cast<const SegmentInstance* const*>(this + 1) + get_words().size(),
             get_segment_count()};
   }
+  // The commonest messages can have no sharing, and are written in place. These return null for
+  // any other.
+  static Pointer try_copy_atom_list(Value list);
+  static Pointer try_copy_atom_closure(Value closure);
   Value unpack_graph(Heap& heap) const;
   bool would_collection_save_instance(Heap& heap) const;
 
   bool is_small_ = true;
-  bool is_deferred_ = false;  // Then `root_` is the number of words in use.
+  bool is_deferred_ = false;      // Then `root_` is the number of words in use.
   uint32_t trailing_word_count_;  // Those of the graph, then one per mutable segment.
   Value root_;
   union {

@@ -83,12 +83,7 @@ bool SmallGraph::try_copy_value(Value value) {
     if (count + size > kMaxWordCount) return false;
     words[count] = first_word;
     words[count + 1] = source[1];
-    for (size_t offset = 2; offset < size; offset += 2) {
-      // A wider load would wait until the stores that initialized the object have retired.
-      words[count + offset] = source[offset];
-      asm("" ::: "memory");
-      words[count + offset + 1] = source[offset + 1];
-    }
+    copy_fresh_words(source + 2, size - 2, words + count + 2);
     count += size;
   }
   offset_mask = mask;

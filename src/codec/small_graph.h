@@ -1,8 +1,8 @@
 #pragma once
 
-#include <bit>
 #include <cstring>
 
+#include "base/lowest_bit.h"
 #include "value/value.h"
 
 namespace alate {
@@ -24,6 +24,16 @@ struct SmallGraph {
   Value slots[1 + kMaxWordCount];
 };
 
+/// Copies an even number of words that have just been written singly. A wider load would wait until
+/// those stores have retired.
+inline void copy_fresh_words(const Value* words, size_t word_count, Value* destination) {
+  for (size_t index = 0; index < word_count; index += 2) {
+    destination[index] = words[index];
+    asm("" ::: "memory");
+    destination[index + 1] = words[index + 1];
+  }
+}
+
 /// Copies the `word_count` words of a small graph, and adds `base` to those in `offset_mask`.
 inline void place_small_graph(const Value* words, size_t word_count, uint64_t offset_mask,
                               uint64_t base, Value* destination) {
@@ -32,7 +42,7 @@ inline void place_small_graph(const Value* words, size_t word_count, uint64_t of
     asm("" ::: "memory");  // A call to memcpy would cost more than these few words.
   }
   for (; offset_mask != 0; offset_mask &= offset_mask - 1) {
-    Value& word = destination[static_cast<unsigned>(std::countr_zero(offset_mask))];
+    Value& word = destination[find_lowest_bit(offset_mask)];
     word = Value::from_bits(word.get_bits() + base);
   }
 }

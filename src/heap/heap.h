@@ -173,9 +173,14 @@ class Heap {
   // Addresses as hash codes.
 
   /// Whether `pointer`, which must satisfy Value::is_pointer, points into the nursery.
-  bool is_young(Value pointer) const {
-    return pointer.get_bits() - reinterpret_cast<uint64_t>(registers.nursery_begin) <
-           kNurseryReservation;
+  bool is_young(Value pointer) const { return get_young_range().contains(pointer); }
+  /// Keeps the operands of is_young in registers, in a loop that stores Values.
+  struct YoungRange {
+    bool contains(Value pointer) const { return pointer.get_bits() - begin < kNurseryReservation; }
+    uint64_t begin;
+  };
+  YoungRange get_young_range() const {
+    return {reinterpret_cast<uint64_t>(registers.nursery_begin)};
   }
   /// Positive fixnums that are unique across processes and, with high probability, across nodes.
   /// Young objects keep their addresses while the first is unchanged, and all other objects while

@@ -63,7 +63,6 @@ void Process::reset_state() {
   watches.clear();
   delete find_extension();
   extension_.store(nullptr, std::memory_order_relaxed);
-  fiber.clear();
   has_interrupt.store(false, std::memory_order_relaxed);
   flags = {};
   child_count = 0;

@@ -137,6 +137,9 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
     return get_send_buffers() != nullptr || mailbox.has_incoming();
   }
 
+  /// A hint, for use without the lock.
+  bool may_have_watches() const { return watch_count_.load(std::memory_order_relaxed) != 0; }
+
   bool has_exit_callback() const {
     return find_extension() != nullptr && find_extension()->on_exit;
   }
@@ -213,7 +216,7 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   void change_owner(Owner& new_owner);
   /// For a process with ProcessFlags::must_exit and an extension.
   Value unpack_exit_reason(Heap& heap) const;
-  /// Frees all state, once no lookup can find the process.
+  /// Frees all state but the fiber, once no lookup can find the process.
   void reset_state();
 
   std::atomic<Value> pid = kAbsent;  ///< kAbsent while the record is free.

@@ -119,9 +119,16 @@ void free_process(Worker& worker) {
   worker.get_meter().charge_memory(process.get_account(),
                                    -static_cast<int64_t>(process.get_charged_bytes()));
   process.owner->remove_process(process);
-  runtime.processes.remove_process(process);
+  if (process.get_pid().is_pid()) runtime.processes.remove_process(process);
   process.reset_state();
   runtime.processes.free_record(process, worker.get_table_cache());
+}
+
+/// Whether nothing but the process table and the owner must learn of the exit of `process`.
+bool is_unobserved(const Process& process) {
+  return process.watches.is_empty() && process.find_extension() == nullptr && !process.request &&
+         !process.flags.has_name && !process.flags.has_used_transport &&
+         !process.flags.has_used_timer && process.get_send_buffers() == nullptr;
 }
 
 }  // namespace
@@ -130,6 +137,11 @@ void exit_process(Worker& worker, ExitKind kind, Value value) {
   if (kind != ExitKind::kReturned && try_recover_process(worker, value)) return;
   Runtime& runtime = worker.get_runtime();
   Process& process = worker.get_process();
+  if (kind == ExitKind::kReturned && !process.may_have_watches() &&
+      runtime.processes.remove_process_if(process, [&] { return is_unobserved(process); })) {
+    worker.get_meter().count_exit();
+    return free_process(worker);
+  }
   {
     const std::lock_guard guard(process.lock);
     process.flags.is_exiting = true;

@@ -26,18 +26,19 @@ ProcessTable::ProcessTable()
 
 ProcessTable::~ProcessTable() {
   for (Process& process : get_records()) {
-    if (process.get_pid().is_pid()) process.reset_state();
+    if (!process.get_pid().is_pid()) continue;
+    process.reset_state();
+    process.fiber.clear();
   }
   munmap(records_, kMaxRecordCount * sizeof(Process));
   munmap(buckets_, kBucketCount * sizeof(uint32_t));
 }
 
-Value ProcessTable::generate_pid(Cache& cache) {
-  if (cache.next_serial == cache.serial_limit) {
-    cache.next_serial = lease_serials(kSerialBlockSize);
-    cache.serial_limit = cache.next_serial + kSerialBlockSize;
-  }
-  return make_pid({get_local_node_id(), cache.next_serial++});
+void ProcessTable::lease_pids(Cache& cache) {
+  const uint64_t serial = lease_serials(kSerialBlockSize);
+  cache.next_pid = make_pid({get_local_node_id(), serial});
+  // Serials that differ in their high halves have different origins.
+  cache.pid_count = std::min<uint64_t>(kSerialBlockSize, (serial | UINT32_MAX) - serial + 1);
 }
 
 Process& ProcessTable::allocate_record(Cache& cache) {
@@ -115,10 +116,7 @@ void ProcessTable::insert_process(Process& process, Value pid) {
   bucket.store(&process - records_, std::memory_order_release);
 }
 
-void ProcessTable::remove_process(Process& process) {
-  const size_t bucket_index = get_bucket_index(process.get_pid());
-  const std::lock_guard bucket_guard(get_bucket_lock(bucket_index));
-  const std::lock_guard process_guard(process.lock);
+void ProcessTable::unlink_process(Process& process, size_t bucket_index) {
   std::atomic<uint32_t>* link = &buckets_[bucket_index];
   while (&records_[*link] != &process) link = &records_[*link].next_in_bucket;
   link->store(process.next_in_bucket, std::memory_order_release);

@@ -21,8 +21,8 @@ class ProcessTable {
   /// One thread's supply of free records and unused pid serials.
   struct Cache {
     std::vector<Process*> free_records;
-    uint64_t next_serial = 0;
-    uint64_t serial_limit = 0;
+    Value next_pid = kFalse;
+    uint64_t pid_count = 0;
   };
 
   ProcessTable();
@@ -31,7 +31,12 @@ class ProcessTable {
   ~ProcessTable();
 
   uint64_t lease_serials(uint32_t count) { return next_serial_.fetch_add(count); }
-  Value generate_pid(Cache& cache);
+  Value generate_pid(Cache& cache) {
+    if (cache.pid_count == 0) lease_pids(cache);
+    --cache.pid_count;
+    return std::exchange(cache.next_pid,
+                         Value::from_bits(cache.next_pid.get_bits() + (uint64_t{1} << 32)));
+  }
   Process& allocate_record(Cache& cache);
   void free_record(Process& process, Cache& cache);
 
@@ -39,7 +44,19 @@ class ProcessTable {
   void release_free_memory();
 
   void insert_process(Process& process, Value pid);
-  void remove_process(Process& process);
+  void remove_process(Process& process) {
+    remove_process_if(process, [] { return true; });
+  }
+  /// Calls `is_removable` under the lock of `process`, and returns its result.
+  template <typename Predicate>
+  bool remove_process_if(Process& process, const Predicate& is_removable) {
+    const size_t bucket_index = get_bucket_index(process.get_pid());
+    const std::lock_guard bucket_guard(get_bucket_lock(bucket_index));
+    const std::lock_guard process_guard(process.lock);
+    if (!is_removable()) return false;
+    unlink_process(process, bucket_index);
+    return true;
+  }
 
   /// Returns null if there is no such process, or it is exiting.
   LockedProcess find_process(Value pid) {
@@ -108,6 +125,8 @@ class ProcessTable {
     return bucket_locks_[bucket_index / kSerialBlockSize % bucket_locks_.size()];
   }
   LockedProcess search_bucket(Value pid);
+  void lease_pids(Cache& cache);
+  void unlink_process(Process& process, size_t bucket_index);
   void add_batch();
 
   Process* const records_;  // Record 0 is always free, and ends each chain.

@@ -8,7 +8,8 @@ namespace {
 
 template <typename Function>
 auto use_table_cache(Runtime& runtime, Function&& use) -> decltype(use(runtime.external_cache)) {
-  if (Worker* worker = Worker::find_current()) return use(worker->get_table_cache());
+  if (Worker* worker = Worker::find_current()) [[likely]]
+    return use(worker->get_table_cache());
   const std::lock_guard guard(runtime.external_mutex);
   return use(runtime.external_cache);
 }
@@ -44,7 +45,8 @@ Process& Runtime::create_process(MessagePtr start, Owner& owner, const Signal* w
   return process;
 }
 
-Value Runtime::publish_process(Process& process, std::optional<Value> pid, RunClass run_class) {
+[[gnu::flatten]] Value Runtime::publish_process(Process& process, std::optional<Value> pid,
+                                                RunClass run_class) {
   if (!pid) {
     pid = use_table_cache(
         *this, [&](ProcessTable::Cache& cache) { return processes.generate_pid(cache); });

@@ -19,8 +19,6 @@ class MachineHost : public RootScanner {
 
   /// Visits the Values in the running process's heap that the host holds, if any.
   void scan_roots(Collector& /*collector*/) override {}
-  /// False only if none of those is in the nursery.
-  virtual bool may_hold_young_root() { return true; }
 
  protected:
   ~MachineHost() = default;

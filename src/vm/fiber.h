@@ -17,10 +17,12 @@ class Fiber {
   /// Frees the heap and the frames.
   void clear() {
     heap_.clear();
+    clear_frames();
+  }
+  void clear_frames() {
     replace_words(nullptr, 0);
     word_count_ = 0;
     detach_count_ = 0;
-    is_packed_ = false;
   }
 
   /// Starts to load what Machine::attach and the first instructions will read.
@@ -53,6 +55,7 @@ class Fiber {
     if (words_ != nullptr) BlockAllocator::free_block(words_, capacity_ * sizeof(Value));
     words_ = static_cast<Value*>(memory);
     capacity_ = capacity;
+    is_packed_ = false;
   }
 
   PrivateHeap heap_;

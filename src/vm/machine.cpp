@@ -97,13 +97,30 @@ void Machine::tune_busy_fiber() {
                         line_count * kLineWords);
 }
 
+bool Machine::try_pack_state() {
+  const uint64_t live_mask = stack_.prepare_packing();
+  Fiber& fiber = *fiber_;
+  if (live_mask == 0 || fiber.capacity_ == 0 || fiber.capacity_ > kMaxPackedCapacity) return false;
+  const std::span words(fiber.words_, fiber.capacity_);
+#pragma GCC unroll 4
+  for (const Value content : dynamic_) {
+    if (heap_.is_young(content)) return false;
+  }
+  std::memcpy(words.data(), dynamic_, sizeof(dynamic_));
+  const size_t count = stack_.pack_frames(live_mask, words.subspan(kDynamicRegisterCount), heap_);
+  fiber.word_count_ = kDynamicRegisterCount + count;
+  fiber.is_packed_ = count != 0;
+  return count != 0;
+}
+
 void Machine::collect_and_detach() {
   if (stack_.frame - stack_.bottom > kMaxSavedCallerWords) stack_.spill_callers(heap_);
   heap_.detach(*this);
+  if (try_repack_state()) return;
   const uint64_t live_mask = stack_.prepare_packing();
   if (live_mask != 0) {
     reserve_state(Stack::get_packed_word_count(live_mask), kMaxPackedCapacity);
-    if (try_pack_state(live_mask)) return;
+    if (try_pack_state()) return;
   }
   const size_t slot_count = stack_.get_saved_word_count();
   reserve_state(slot_count, SIZE_MAX);
@@ -125,7 +142,7 @@ void Machine::reserve_state(size_t frame_word_count, size_t max_capacity) {
 void Machine::discard() {
   heap_.discard();
   stack_.release_extension();
-  std::exchange(fiber_, nullptr)->clear();
+  std::exchange(fiber_, nullptr)->clear_frames();
 }
 
 void Machine::start(Value procedure, Value arguments) {
@@ -187,13 +204,8 @@ void Machine::scan_roots(Collector& collector) {
   host_.scan_roots(collector);
 }
 
-RunStatus Machine::run() {
-  // A procedure that is only ever started or resumed, never called, must also become hot.
-  count_entry(Stack::get_code(stack_.frame));
-  Step step = resume_frame();
-  if (step == Step::kSignal && request_ == Request::kSuspend) [[likely]]
-    return RunStatus::kSuspended;
-  for (;;) {
+RunStatus Machine::run_steps(NativeTier::Result result) {
+  for (Step step = convert_exit(result);;) {
     switch (step) {
       case Step::kPoll:
         if (poll()) return RunStatus::kYielded;
@@ -251,11 +263,9 @@ bool Machine::poll() {
 [[gnu::always_inline]] inline Machine::Step Machine::resume_frame() {
   if (native_tier_ == nullptr) return Step::kInterpret;
   const Code& code = Stack::get_code(stack_.frame);
-  const size_t index = stack_.pc - code.instructions;
-  const std::atomic<const void*>* entries = code.native_entries.load(std::memory_order_acquire);
-  const void* entry = entries == nullptr ? nullptr : entries[index].load(std::memory_order_acquire);
+  const void* entry = find_native_entry();
   if (entry == nullptr && code.entry_count.load(std::memory_order_relaxed) >= native_threshold_) {
-    entry = native_tier_->compile_entry(*this, code, index);
+    entry = native_tier_->compile_entry(*this, code, stack_.pc - code.instructions);
   }
   return entry == nullptr ? Step::kInterpret
                           : convert_exit(native_tier_->enter(*this, entry, kFalse));
@@ -266,6 +276,7 @@ bool Machine::poll() {
     case NativeTier::Exit::kInterpret:
       return Step::kInterpret;
     case NativeTier::Exit::kResume:
+      // A procedure that is only started, resumed or returned to must also become hot.
       count_entry(Stack::get_code(stack_.frame));
       return Step::kResume;
     case NativeTier::Exit::kPoll:

@@ -42,14 +42,14 @@ class Machine final : public CallContext, private RootScanner {
     }
     heap_.resume_segment_use(*this);
   }
-  /// Saves the state in the fiber, and empties the nursery.
-  void detach() {
+  /// Saves the state in the fiber, and empties the nursery. `has_young_root` may be false only if
+  /// no root of the host points into the nursery.
+  void detach(bool has_young_root = true) {
     if (++fiber_->detach_count_ == 0) [[unlikely]]
       tune_busy_fiber();
     operand_ = kFalse;
     // A process that has handled a message usually keeps nothing of it, and needs no collection.
-    const uint64_t live_mask = stack_.prepare_packing();
-    if (live_mask == 0 || !try_pack_state(live_mask) || host_.may_hold_young_root() ||
+    if (has_young_root || !(try_repack_state() || try_pack_state()) ||
         !heap_.try_detach_without_survivors()) [[unlikely]] {
       collect_and_detach();
     }
@@ -62,7 +62,14 @@ class Machine final : public CallContext, private RootScanner {
   /// Makes the next run call `procedure` with the list `arguments`, in place of any frames that the
   /// fiber has. The heap and the dynamic registers are kept.
   void start(Value procedure, Value arguments = kNull);
-  RunStatus run();
+  RunStatus run() {
+    const void* entry = find_native_entry();
+    if (entry == nullptr || native_tier_ == nullptr) return run_steps({NativeTier::Exit::kResume});
+    const NativeTier::Result result = native_tier_->enter(*this, entry, kFalse);
+    if (result.exit == NativeTier::Exit::kSignal && request_ == Request::kSuspend) [[likely]]
+      return RunStatus::kSuspended;
+    return run_steps(result);
+  }
   /// Valid from kFinished or kFailed until the next start, detach or discard.
   Value get_result() const { return operand_; }
 
@@ -121,25 +128,26 @@ class Machine final : public CallContext, private RootScanner {
     return count >= native_threshold_;
   }
 
-  /// Fails if the fiber's buffer has the wrong size, or a word may point into the nursery.
-  bool try_pack_state(uint64_t live_mask) {
-    Fiber& fiber = *fiber_;
-    if (fiber.capacity_ == 0 || fiber.capacity_ > kMaxPackedCapacity) return false;
-    const std::span words(fiber.words_, fiber.capacity_);
-#pragma GCC unroll 4
-    for (const Value content : dynamic_) {
-      if (heap_.is_young(content)) return false;
-    }
-    std::memcpy(words.data(), dynamic_, sizeof(dynamic_));
-    const size_t count = stack_.pack_frames(live_mask, words.subspan(kDynamicRegisterCount), heap_);
-    fiber.word_count_ = kDynamicRegisterCount + count;
-    fiber.is_packed_ = true;
-    return count != 0;
+  bool try_repack_state() {
+    Value* const words = fiber_->words_;
+    return fiber_->is_packed_ && std::memcmp(words, dynamic_, sizeof(dynamic_)) == 0 &&
+           stack_.try_repack_frame(words + kDynamicRegisterCount, heap_);
+  }
+
+  const void* find_native_entry() const {
+    const Code& code = Stack::get_code(stack_.frame);
+    const std::atomic<const void*>* entries = code.native_entries.load(std::memory_order_acquire);
+    return entries == nullptr
+               ? nullptr
+               : entries[stack_.pc - code.instructions].load(std::memory_order_acquire);
   }
 
   // machine.cpp
   void scan_roots(Collector& collector) override;
+  RunStatus run_steps(NativeTier::Result result);
   void load_state();
+  /// Fails if the fiber's buffer has the wrong size, or a word may point into the nursery.
+  bool try_pack_state();
   void collect_and_detach();
   /// Gives the fiber room for its dynamic registers and `frame_word_count` more words.
   void reserve_state(size_t frame_word_count, size_t max_capacity);

@@ -232,6 +232,7 @@ inline void Stack::pop_exhausted_parent() {
 }
 
 bool Stack::restore_caller() {
+  if (parent_.is_false()) return false;
   // The common case, after a continuation has been captured or called, is one verified frame.
   constexpr size_t kMaxSinglyRestoredWords = 64;
   const auto is_parent_verified = [this] {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/lowest_bit.h"
 #include "bytecode/closure.h"
 #include "bytecode/frames.h"
 #include "heap/heap.h"
@@ -102,15 +103,35 @@ class Stack {
     Value* __restrict word = words.data();
     new (word) PackedHeader{parent_, parent_end_ << 8 | (frame - bottom) << 1, live_mask << 1, pc};
     word += kPackedHeaderWords;
-    for (; live_mask != 0; live_mask &= live_mask - 1) {
-      const Value content = bottom[std::countr_zero(live_mask)];
-      if (heap.is_young(content) || word == words.data() + words.size()) return 0;
+    const Value* const registers = bottom;
+    const Heap::YoungRange young = heap.get_young_range();
+    do {
+      const Value content = registers[find_lowest_bit(live_mask)];
+      if (young.contains(content) || word == words.data() + words.size()) return 0;
       *word++ = content;
-    }
+    } while ((live_mask &= live_mask - 1) != 0);
     return word - words.data();
   }
-  void unpack_frames(const Value* words) {
+  /// The common case of pack_frames: the only frame has stopped where it did when `words` were
+  /// packed, as a server's loop does. After a failure, `words` must be written anew.
+  bool try_repack_frame(Value* words, const Heap& heap) const {
     const auto& header = *reinterpret_cast<const PackedHeader*>(words);
+    const Value* const registers = frame;
+    if (header.pc != pc || registers != bottom || header.positions != parent_end_ << 8 ||
+        header.parent != parent_)
+      return false;
+    const Heap::YoungRange young = heap.get_young_range();
+    uint64_t live_mask = header.live_mask >> 1;
+    words += kPackedHeaderWords;
+    do {
+      const Value content = registers[find_lowest_bit(live_mask)];
+      *words++ = content;
+      if (young.contains(content)) return false;
+    } while ((live_mask &= live_mask - 1) != 0);
+    return true;
+  }
+  void unpack_frames(const Value* words) {
+    const PackedHeader header = *reinterpret_cast<const PackedHeader*>(words);
     Value* const registers = bottom;
     parent_ = header.parent;
     parent_end_ = header.positions >> 8;
@@ -118,8 +139,10 @@ class Stack {
     pc = header.pc;
     restored_word_count_ = 0;
     words += kPackedHeaderWords;
-    for (uint64_t live_mask = header.live_mask >> 1; live_mask != 0; live_mask &= live_mask - 1)
-      registers[std::countr_zero(live_mask)] = *words++;
+    uint64_t live_mask = header.live_mask >> 1;
+    do {
+      registers[find_lowest_bit(live_mask)] = *words++;
+    } while ((live_mask &= live_mask - 1) != 0);
   }
 
   void scan_roots(Collector& collector);

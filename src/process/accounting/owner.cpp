@@ -65,7 +65,8 @@ void Owner::visit_pids(const std::function<void(Value)>& visit) {
   std::unique_lock guard(lock_);
   for (Process* next = first_process_;; pids.clear()) {
     for (; next != nullptr && pids.size() < kBatchSize; next = next->next_of_owner) {
-      if (next->get_pid().is_pid()) pids.push_back(next->get_pid());  // Skips other cursors.
+      // Skips other cursors, and processes that have just left the process table.
+      if (const Value pid = next->get_pid(); pid.is_pid()) pids.push_back(pid);
     }
     if (next != nullptr) link_process(cursor, *next->previous_link_of_owner);
     guard.unlock();

@@ -104,7 +104,6 @@ class Worker final : public MachineHost, public CallLimits {
  private:
   bool should_yield() override;
   void scan_roots(Collector& collector) override;
-  bool may_hold_young_root() override { return process_->mailbox.has_young_root(get_heap()); }
 
   /// Returns the next process to run, claimed, or null.
   Process* claim_next_process();

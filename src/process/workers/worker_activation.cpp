@@ -82,7 +82,7 @@ void Worker::cancel_handoff() {
   }
 }
 
-[[gnu::noinline]] void Worker::start_process(Process& process) {
+[[gnu::noinline, gnu::flatten]] void Worker::start_process(Process& process) {
   process.flags.is_started = true;
   Value start = kFalse;
   try {
@@ -137,7 +137,7 @@ void Worker::cancel_handoff() {
   return false;
 }
 
-bool Worker::suspend_for_review(Process& process) {
+[[gnu::noinline]] bool Worker::suspend_for_review(Process& process) {
   meter_.flush_memory();
   if (!wait_for_memory_review(process.get_account().get_share(), process.get_pid())) return false;
   detach_process(process, false);
@@ -165,7 +165,7 @@ void Worker::detach_process(Process& process, bool is_preempted) {
     process.flags.is_collected = true;
     machine_.collect(CollectionKind::kMajor);
   }
-  machine_.detach();
+  machine_.detach(process.mailbox.has_young_root(get_heap()));
   if (check_quotas()) return reclaim_detached_process(process);
   const std::lock_guard guard(process.lock);
   next_process_ = take_handoff();

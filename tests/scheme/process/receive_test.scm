@@ -56,3 +56,17 @@
 (let ((setting (make-parameter 'default)))
   (parameterize ((setting 'inherited)) (spawn (lambda () (send parent (setting)))))
   (check-equal (recv) 'inherited))
+
+;; A single clause accepts the oldest message only if its pattern is a variable or a wildcard.
+(drain-mailbox)
+(for-each (lambda (message) (send (self) message)) '(first second 7 "text" #\a #f () #(1 2) third))
+(check-equal (recv (7 'number)) 'number)
+(check-equal (recv ("text" 'string)) 'string)
+(check-equal (recv (#\a 'character)) 'character)
+(check-equal (recv (#f 'boolean)) 'boolean)
+(check-equal (recv (() 'null)) 'null)
+(check-equal (recv (#(element ...) element)) '(1 2))
+(check-equal (recv (other (where (eq? other 'third)) other)) 'third)
+(check-equal (recv (other (define copy (list other)) copy)) '(first))
+(check-equal (recv (_ 'ignored)) 'ignored)
+(check-equal (drain-mailbox) '())
