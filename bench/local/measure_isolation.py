@@ -56,7 +56,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=4, help="of requests in each run")
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--base-port", type=int, default=11200)
-    parser.add_argument("--node-cpus", help="a CPU list for the nodes and the router, as in taskset")
+    parser.add_argument("--node-cpus", help="a taskset CPU list for the nodes and the router")
     parser.add_argument("--only", nargs="+", choices=list_workloads(), default=list_workloads())
     arguments = parser.parse_args()
     print(f"{'workload':<18}" + "".join(f"{name + ' ms':>10}" for name in COLUMNS) + "   peak MB")

@@ -8,8 +8,16 @@
 
 namespace alate {
 
-void throw_cancellation_error() {
-  throw SchemeError(ErrorKind::kLimit, "the process was killed during the call");
+void check_call_duration(Duration cpu_time, size_t data_bytes) {
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  constexpr std::chrono::seconds kLimitPerGib{200};
+#else
+  constexpr std::chrono::seconds kLimitPerGib{10};
+#endif
+  const std::chrono::seconds limit = kLimitPerGib * static_cast<int64_t>(1 + (data_bytes >> 30));
+  if (cpu_time <= limit) return;
+  throw SchemeError(ErrorKind::kLimit,
+                    fmt::format("one call exceeds the limit of {} s of CPU time", limit.count()));
 }
 
 size_t get_temporary_limit() {

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/time.h"
+
 // Checks for C++ code whose time or temporary memory is not proportional to the size of its
 // arguments, which shared structure makes common.
 
@@ -28,8 +30,8 @@ class CallLimits {
 
   static CallLimits* find_current() { return current_; }
 
-  /// Whether the process has been killed, and so will run no more Scheme code.
-  virtual bool is_call_cancelled() = 0;
+  /// Throws a limit error if the process has been killed, or as check_call_duration does.
+  virtual void check_overdue_call() = 0;
   /// The bytes that one temporary buffer may take.
   virtual size_t get_temporary_limit() = 0;
 
@@ -46,17 +48,17 @@ class CallLimits {
 /// A temporary buffer of at most this size is always allowed.
 inline constexpr size_t kMinTemporaryLimit = size_t{4} << 20;
 
-[[noreturn]] void throw_cancellation_error();
+/// Throws a limit error if `cpu_time` is too long for one call on `data_bytes` of data. Without a
+/// bound, one call could block the node collector forever.
+void check_call_duration(Duration cpu_time, size_t data_bytes);
 void check_large_temporary_size(size_t size, std::string_view description);
 
-/// Throws a limit error, which no Scheme handler sees, if the process has been killed. A REPL keeps
-/// its heap after that, so call it only where data is consistent. Usually costs two loads.
+/// Throws a limit error if the call has lasted too long, or if the process has been killed. A REPL
+/// keeps its heap even then, so call it only where data is consistent. Usually costs two loads.
 inline void check_cancellation() {
   CallLimits* limits = CallLimits::find_current();
-  if (limits != nullptr && limits->is_call_overdue.load(std::memory_order_relaxed) &&
-      limits->is_call_cancelled()) [[unlikely]] {
-    throw_cancellation_error();
-  }
+  if (limits != nullptr && limits->is_call_overdue.load(std::memory_order_relaxed)) [[unlikely]]
+    limits->check_overdue_call();
 }
 
 /// At least kMinTemporaryLimit. SIZE_MAX if the thread has no CallLimits.

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import IS_SANITIZED, wait_until
 
 # Shared structure makes each of these a single call that would last for many minutes.
 DEFINITIONS = """
@@ -65,6 +65,20 @@ def test_other_client_is_served_until_kill_ends_the_call(server, call):
     client.evaluate(f"(define pid (start-long-call prepare-{call}))")
     assert server.evaluate(SHORT_REQUEST) == "3"
     assert client.evaluate("(kill-and-wait pid)") == "killed"
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(IS_SANITIZED, reason="the limit is 20 times as long")
+def test_call_ends_in_a_limit_error_and_the_node_collector_resumes(server):
+    client = start_client(server)
+    assert client.evaluate("""
+        (define (get-limit-message call)
+          (guard (error ((limit-error? error) (error-object-message error))) (call)))
+        (define cell (await (async (lambda () (box (repeat-text ""))))))
+        (define task (async (lambda () (get-limit-message (prepare-equal)))))
+        (get-limit-message (lambda () (box-cas! cell (repeat-text "") #f)))
+        (await task)""").count("exceeds the limit of 10 s of CPU time") == 2
+    assert server.evaluate("(await (async (lambda () (collect-garbage) 'done)))") == "done"
 
 
 def test_process_kills_its_sibling_on_the_same_worker(server):
@@ -216,7 +230,7 @@ def test_cancelling_a_task_kills_all_of_its_many_processes(server):
         (define parent (self))
         (define (count-processes) (cdr (assq 'process-count (node-stats 'server))))
         (define task (async (lambda ()
-                              (do ((count 0 (+ count 1))) ((= count 20000)) (spawn (lambda () (recv))))
+                              (list-tabulate 20000 (lambda (_) (spawn (lambda () (recv)))))
                               (send parent 'spawned)
                               (recv))))
         (recv)

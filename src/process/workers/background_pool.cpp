@@ -1,14 +1,42 @@
 #include "process/workers/background_pool.h"
 
 #include <algorithm>
+#include <optional>
 #include <system_error>
 #include <utility>
 
 #include "base/log.h"
 #include "base/resource_usage.h"
 #include "process/workers/thread_priority.h"
+#include "value/call_limits.h"
+#include "value/shared_space.h"
 
 namespace alate {
+namespace {
+
+/// Bounds the duration of one function.
+class BackgroundLimits final : public CallLimits {
+ public:
+  BackgroundLimits() { is_call_overdue = true; }
+
+ private:
+  void check_overdue_call() override {
+    if (Clock::now() < next_check_) return;
+    next_check_ += kCheckInterval;
+    if (!start_cpu_time_) start_cpu_time_ = get_thread_cpu_time();
+    check_call_duration(get_thread_cpu_time() - *start_cpu_time_,
+                        get_shared_space_usage().live_bytes);
+  }
+  size_t get_temporary_limit() override { return SIZE_MAX; }
+
+  static constexpr std::chrono::milliseconds kCheckInterval{100};
+
+  Instant next_check_ = Clock::now() + kCheckInterval;
+  std::optional<Duration> start_cpu_time_;
+  const Scope scope_{this};
+};
+
+}  // namespace
 
 void BackgroundPool::submit_work(const void* key, std::function<void()> work) {
   const std::lock_guard guard(mutex_);
@@ -55,7 +83,10 @@ void BackgroundPool::run_thread() {
     queue->second.pop_front();
     const auto serial = running_serials_.insert(++last_serial_).first;
     guard.unlock();
-    std::exchange(work, nullptr)();
+    {
+      BackgroundLimits limits;
+      std::exchange(work, nullptr)();
+    }
     guard.lock();
     running_serials_.erase(serial);
     work_finished_.notify_all();

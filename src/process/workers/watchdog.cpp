@@ -67,8 +67,11 @@ Duration Watchdog::check_worker(Worker& worker, Sample& sample, Instant now) {
   const Duration delay = now - last_service;
   if (delay < kStallTimeout) return kIdleInterval;
 
-  const Sample current{last_service, now, worker.get_priority().read_cpu_time()};
+  const Duration cpu_time = worker.get_priority().read_cpu_time();
   const bool is_first_sample = sample.last_service != last_service;
+  const Sample current{last_service, now, cpu_time,
+                       is_first_sample ? cpu_time : sample.first_cpu_time};
+  status.stall_cpu_time = cpu_time - current.first_cpu_time;
   if (is_first_sample) sample = current;
   const bool is_computing = current.cpu_time - sample.cpu_time >= kConfirmationInterval / 2;
   const bool is_new_stall =

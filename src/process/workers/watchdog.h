@@ -30,6 +30,7 @@ class Watchdog {
     Instant last_service;
     Instant time;
     Duration cpu_time{};
+    Duration first_cpu_time{};  ///< That of the first sample with this `last_service`.
   };
 
   void run_until_stopped();

@@ -152,7 +152,7 @@ class Worker final : public MachineHost, public CallLimits {
   // These two return false if the thread must end.
   bool pass_safepoint();
   bool wait_in_retirement();
-  bool is_call_cancelled() override;
+  void check_overdue_call() override;
   size_t get_temporary_limit() override;
 
   static inline thread_local constinit Worker* current_worker_ = nullptr;

@@ -97,10 +97,16 @@ bool Worker::wait_in_retirement() {
   return true;
 }
 
-bool Worker::is_call_cancelled() {
-  if (process_ == nullptr || !process_->has_interrupt.load(std::memory_order_relaxed)) return false;
-  const std::unique_lock guard(process_->lock, std::try_to_lock);
-  return guard && process_->flags.must_exit && !process_->flags.is_exiting;
+void Worker::check_overdue_call() {
+  if (process_ == nullptr || process_->flags.is_exiting) return;
+  if (process_->has_interrupt.load(std::memory_order_relaxed)) {
+    const std::unique_lock guard(process_->lock, std::try_to_lock);
+    if (guard && process_->flags.must_exit)
+      throw SchemeError(ErrorKind::kLimit, "the process was killed during the call");
+  }
+  const Duration cpu_time = status_.stall_cpu_time.load(std::memory_order_relaxed);
+  if (cpu_time < 1s || !status_.is_stalled()) return;
+  check_call_duration(cpu_time, get_heap().get_size() + get_shared_space_usage().live_bytes);
 }
 
 size_t Worker::get_temporary_limit() {

@@ -44,7 +44,8 @@ class alignas(64) WorkerStatus {
   std::atomic<WorkerStatus*> next_spare = nullptr;
   /// The account that the worker is charging. Other threads may only compare it.
   alignas(64) std::atomic<const Account*> account = nullptr;
-  std::atomic<bool> is_watched = false;  ///< See Watchdog.
+  std::atomic<bool> is_watched = false;    ///< See Watchdog.
+  std::atomic<Duration> stall_cpu_time{};  ///< Written by the watchdog during a stall.
   Parker parker;
 
  private:
