@@ -25,6 +25,13 @@ size_t read_resident_bytes() {
   return page_count * ::sysconf(_SC_PAGESIZE);
 }
 
+size_t count_runnable_threads() {
+  double load_average = 0;
+  size_t count = SIZE_MAX / 2;
+  std::ifstream("/proc/loadavg") >> load_average >> load_average >> load_average >> count;
+  return count;
+}
+
 // malloc_trim skips the end of every arena but the first. glibc shrinks that only when a free makes
 // it longer than a threshold, which rises to as much as 64 MiB.
 void trim_thread_arena() {

@@ -15,6 +15,9 @@ timespec make_timespec(Duration duration);
 /// The resident set size of this OS process.
 size_t read_resident_bytes();
 
+/// The number of threads on this machine that are running or waiting for a core.
+size_t count_runnable_threads();
+
 /// For a thread that is about to end: returns the free end of its malloc arena to the OS.
 void trim_thread_arena();
 

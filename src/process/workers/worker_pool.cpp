@@ -1,8 +1,8 @@
 #include "process/workers/worker_pool.h"
 
-#include <fstream>
 #include <utility>
 
+#include "base/resource_usage.h"
 #include "process/workers/core_tokens.h"
 #include "value/allocation_count.h"
 
@@ -20,14 +20,6 @@ constexpr Duration kMinStolenActivation = std::chrono::microseconds(2);
 constexpr Duration kMaxStealInterval = std::chrono::microseconds(500);
 constexpr int kRetryFactor = 4;
 constexpr int kMaxSpinnerCount = 2;
-
-/// The number of threads on this machine that are running or waiting for a core.
-size_t count_runnable_threads() {
-  double load_average = 0;
-  size_t count = SIZE_MAX / 2;
-  std::ifstream("/proc/loadavg") >> load_average >> load_average >> load_average >> count;
-  return count;
-}
 
 Duration get_timeout(Instant deadline) {
   return std::clamp(deadline - Clock::now(), Duration::zero(), kMaxSleep);
