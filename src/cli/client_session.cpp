@@ -77,6 +77,7 @@ ClientSession::ClientSession(const ClientOptions& options) {
     termination_watcher_ = std::make_unique<TerminationWatcher>([this] {
       node_->get_component<AdminComponent>().kill_scope(std::nullopt);
       node_->wait_for_acknowledgements();
+      node_->announce_exit();
     });
   }
 }

@@ -83,7 +83,7 @@ void Router::handle_peer_frame(RouterId sender, Connection& connection, const Ro
   switch (frame.kind) {
     case RoutedKind::kData:
     case RoutedKind::kNodeExit:
-      if (get_router_id(frame.destination) == options_.id) return local_nodes_.deliver_frame(frame);
+      if (get_router_id(frame.destination) == options_.id) return deliver_peer_frame(sender, frame);
       return relay_frame(connection, frame);
     case RoutedKind::kLocate:
       if (const Peer* const target = find_connected_peer(get_router_id(frame.destination))) {
@@ -100,6 +100,15 @@ void Router::handle_peer_frame(RouterId sender, Connection& connection, const Ro
     default:
       throw DecodeError("a router sent a frame of an unexpected kind");
   }
+}
+
+void Router::deliver_peer_frame(RouterId sender, const RoutedFrame& frame) {
+  if (const RouterId origin = get_router_id(frame.source); origin != sender) [[unlikely]] {
+    // The frame was relayed, so the next search for its origin will succeed.
+    if (const auto peer = peers_.find(origin); peer != peers_.end())
+      peer->second.next_locate_time = {};
+  }
+  local_nodes_.deliver_frame(frame);
 }
 
 void Router::relay_frame(Connection& origin, const RoutedFrame& frame) {

@@ -59,6 +59,8 @@ class Router {
     bool is_searching = false;
     int remaining_attempts = 0;
     Duration retry_delay{};
+    Instant search_start_time;
+    Instant next_locate_time;
   };
 
   // Forwarding, in router.cpp.
@@ -66,6 +68,7 @@ class Router {
   static void send_to_peer(Peer& peer, const RoutedFrame& frame);
   Peer* find_connected_peer(RouterId id);
   void handle_peer_frame(RouterId sender, Connection& connection, const RoutedFrame& frame);
+  void deliver_peer_frame(RouterId sender, const RoutedFrame& frame);
   void relay_frame(Connection& origin, const RoutedFrame& frame);
   void handle_located(RouterId sender, const RoutedFrame& frame);
   void activate_route(RouterId id, Peer& peer);

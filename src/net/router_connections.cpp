@@ -12,6 +12,8 @@ constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
 /// When another router answers at an address, the one that had it has almost certainly exited.
 constexpr Duration kReplacedRouterRetryDelay = 5s;
+/// A locate request goes to every router, and nodes probe a killed client for minutes.
+constexpr Duration kMaxLocateInterval = 4s;
 constexpr Duration kMaxHoldTime = 1s;
 /// Connections that open within this time of each other, in opposite directions, are a tie.
 constexpr Duration kSimultaneousDialWindow = 2s;
@@ -35,6 +37,7 @@ void Router::start_search(RouterId id, Peer& peer) {
   peer.remaining_attempts = kAttemptCount;
   if (std::exchange(peer.is_searching, true)) return;
   peer.retry_delay = kMinRetryDelay;
+  peer.search_start_time = peer.next_locate_time = Clock::now();
   attempt_route(id);
 }
 
@@ -68,11 +71,19 @@ void Router::attempt_route(RouterId id) {
 
 void Router::schedule_attempt(RouterId id) {
   Peer& peer = peers_[id];
-  reactor_.start_timer(peer.retry_delay, [this, id] { attempt_route(id); });
+  Duration delay = peer.retry_delay;
+  // Long searches of a server run together, so that their locate requests share packets.
+  if (is_listening() && delay == kMaxRetryDelay) delay -= Clock::now().time_since_epoch() % delay;
+  reactor_.start_timer(delay, [this, id] { attempt_route(id); });
   peer.retry_delay = std::min(2 * peer.retry_delay, kMaxRetryDelay);
 }
 
 void Router::send_locate_requests(RouterId id) {
+  Peer& target = peers_[id];
+  const Instant now = Clock::now();
+  if (now < target.next_locate_time) return;
+  target.next_locate_time =
+      now + std::min((now - target.search_start_time) / 8, kMaxLocateInterval);
   for (const auto& [peer_id, peer] : peers_) {
     if (peer.connection == nullptr || !peer.is_listening) continue;
     peer.connection->send_frame({.kind = RoutedKind::kLocate, .destination = id << kRouterIdShift});

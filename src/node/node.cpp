@@ -115,6 +115,10 @@ void Node::stop() {
   wait_for_acknowledgements();
   get_component<NodeCollector>().stop_thread();
   scheduler_->stop_workers();
+  announce_exit();
+}
+
+void Node::announce_exit() {
   const NodeLock lock;
   get_endpoint().announce_exit();
   event_loop_->get_transport().flush_frames();

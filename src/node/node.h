@@ -58,6 +58,8 @@ class Node {
   void stop();
   /// Waits briefly until live peers have acknowledged the frames sent to them. Part of stop().
   void wait_for_acknowledgements();
+  /// Makes the peers treat this node as gone for good. stop() calls it.
+  void announce_exit();
 
   // These need no lock.
   const NodeOptions& get_options() const { return options_; }

@@ -68,6 +68,20 @@ TEST_F(NetworkTest, FramesForAClientAreRelayed) {
   expect_ordered_delivery(second_client, first_client);
 }
 
+TEST_F(NetworkTest, LongSearchFindsAClientThatConnectsLater) {
+  TestNode& relay = add_server();
+  TestNode& server = add_server();
+  TestNode& client = add_client();
+  server.learn_address(relay);
+  expect_ordered_delivery(server, relay);
+  const Instant connect_time = Clock::now() + 3s;
+  ASSERT_TRUE(poll_until([&] {
+    server.send_to(client, "probe");
+    if (Clock::now() > connect_time) client.learn_address(relay);
+    return !client.payloads.empty();
+  }));
+}
+
 TEST_F(NetworkTest, ClientUsesARelayForAServerThatItCannotDial) {
   TestNode& relay = add_server();
   TestNode& server = add_server();
