@@ -10,7 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kSuspicionTimeout = 1s;
+constexpr Duration kMinSuspicionTimeout = 1s;
+constexpr Duration kSuspicionTimeoutPerServer = 1500us;
 constexpr Duration kMinAntiEntropyDelay = 1s;
 constexpr Duration kMaxAntiEntropyDelay = 30s;
 constexpr auto kDownRetention = 24h;
@@ -19,7 +20,7 @@ constexpr size_t kSubscriptionCount = 2;
 constexpr Duration kMinNeighborUpdateDelay = 20ms;
 constexpr Duration kNeighborUpdateDelayPerServer = 200us;
 /// A change that follows a flood waits this long, so that thousands of joins or exits share frames.
-/// A refutation must still cross about 10 nodes within kSuspicionTimeout.
+/// Suspicions and refutations do not wait.
 constexpr Duration kFloodIntervalPerServer = 50us;
 constexpr Duration kMaxFloodInterval = 30ms;
 
@@ -215,15 +216,22 @@ void Membership::store_server(const Member& member, Duration age) {
   const Member* previous = servers_.find_member(member.id);
   const bool was_live = previous != nullptr && previous->is_live();
   const bool was_draining = previous != nullptr && previous->is_draining;
+  const bool was_suspect = previous != nullptr && previous->state == MemberState::kSuspect;
   if (!servers_.merge_member(member, endpoint_.get_now() - age)) return;
 
   if (join_state_ == JoinState::kJoined && !self_.is_client) {
     changed_servers_.insert(member.id);
+    // A node that leaves may exit before a timer fires.
+    if (was_suspect || member.state == MemberState::kSuspect || member.id == self_.id) {
+      next_flood_time_ = {};
+    }
     endpoint_.request_flush(ServiceId::kMembership);
   }
   if (member.state == MemberState::kExited) endpoint_.report_peer_exit(member.id);
   if (member.state == MemberState::kSuspect && !self_.is_client) {
-    endpoint_.start_timer(kSuspicionTimeout, [this, down = member]() mutable {
+    const Duration timeout =
+        std::max(kMinSuspicionTimeout, kSuspicionTimeoutPerServer * std::ssize(get_servers()));
+    endpoint_.start_timer(timeout, [this, down = member]() mutable {
       down.state = MemberState::kDown;
       store_server(down, {});  // A refutation has a higher version, which takes precedence.
     });
@@ -291,10 +299,7 @@ void Membership::handle_peer_reachable(NodeId peer) {
 }
 
 void Membership::handle_flush() {
-  // A node that leaves may exit before a timer fires.
-  if (endpoint_.get_now() >= next_flood_time_ || changed_servers_.contains(self_.id)) {
-    return flood_changes();
-  }
+  if (endpoint_.get_now() >= next_flood_time_) return flood_changes();
   if (flood_timer_.first == next_flood_time_) return;
   flood_timer_ =
       endpoint_.start_timer(next_flood_time_ - endpoint_.get_now(), [this] { flood_changes(); });

@@ -21,7 +21,7 @@ enum class JoinState : uint8_t { kJoining, kJoined, kRefused };
 ///
 /// Servers watch, and flood changes to, their neighbors on two hash rings, so idle cost does not
 /// grow with the cluster. A neighbor that times out becomes suspect, and is down unless it refutes
-/// that within a second. Clients are not gossiped: each subscribes to two servers, and introduces
+/// that within 1 to 2 s. Clients are not gossiped: each subscribes to two servers, and introduces
 /// itself to every node that it sends to.
 class Membership final : public Service {
  public:
