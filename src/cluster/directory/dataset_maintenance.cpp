@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kSettlingDelay = 300ms;  // New registrars get their entries meanwhile.
+/// After a partition, holders return over about this time, and need no replacement.
+constexpr Duration kReturnDelay = 3s;
 constexpr Duration kUnusedCopyLifetime = 60s;
 // 20 MB/s per machine. Unpaced copies stall the survivors; see journal/fleet-load.md.
 constexpr Duration kReplacementTimePerByte = 50ns;
@@ -40,7 +42,8 @@ void DatasetStore::handle_member_change(const Member& member) {
     if (now - std::exchange(last_failure_time_, now) > kFailureWindow) recently_lost_nodes_.clear();
     recently_lost_nodes_.insert(member.id);
   } else if (is_enabled(Safeguard::kRepairPaceReset)) {
-    recently_lost_nodes_.erase(member.id);  // It still has its datasets.
+    // It still has its datasets.
+    if (recently_lost_nodes_.erase(member.id) > 0) last_return_time_ = services_.endpoint.get_now();
   }
   for (auto& entry : held_)
     entry.second.review_time = services_.endpoint.get_now() + kSettlingDelay;
@@ -48,7 +51,9 @@ void DatasetStore::handle_member_change(const Member& member) {
 
 void DatasetStore::handle_peer_reachable(NodeId peer) {
   const Member* member = services_.membership.find_member(peer);
-  if (member != nullptr && !member->is_client) handle_member_change(*member);
+  if (member == nullptr || member->is_client) return;
+  last_return_time_ = services_.endpoint.get_now();
+  handle_member_change(*member);
 }
 
 void DatasetStore::continue_drain(std::vector<std::string>& remaining) {
@@ -171,6 +176,7 @@ bool DatasetStore::reserve_copy_time(const Payload& value) {
   const Duration copy_time =
       kReplacementTimePerByte * share_count * compute_payload_size(value) + 1ns;
   const Instant now = services_.endpoint.get_now();
+  if (now < last_return_time_ + kReturnDelay) return false;
   if (next_copy_time_ + 2 * kMaintenanceInterval < now) {
     next_copy_time_ = now + Duration(services_.endpoint.generate_random() % copy_time.count());
   }

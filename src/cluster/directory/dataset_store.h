@@ -113,6 +113,7 @@ class DatasetStore final : public Service {
   std::map<NodeId, uint32_t> placement_counts_;  // The copies that this node has placed.
   Instant next_copy_time_;
   Instant last_failure_time_;
+  Instant last_return_time_;
   std::set<NodeId> recently_lost_nodes_;
   bool is_maintenance_scheduled_ = false;
 };

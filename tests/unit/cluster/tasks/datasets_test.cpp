@@ -65,6 +65,23 @@ TEST(Datasets, AreNotCopiedWithinAMinorityAndLoseSurplusHoldersAfterAPartition) 
   for (int index = 0; index < 20; ++index) expect_two_machines(cluster, std::to_string(index));
 }
 
+TEST(Datasets, AreNotCopiedByANodeThatRegainsItsPeersOneByOne) {
+  TaskCluster cluster(9, 9);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  SimulatedNode& isolated = cluster.list_holders("a")[0]->node;
+  for (const TaskNode* server : cluster.servers) isolated.endpoint.watch_peer(server->get_id());
+  cluster.network.isolate_node(isolated.get_id());
+  cluster.network.run_for(30s);
+  const std::vector<TaskNode*> holders = cluster.list_holders("a");
+  for (const TaskNode* server : cluster.servers) {
+    if (std::ranges::count(holders, server) > 0) continue;
+    cluster.network.unblock_link(isolated.get_id(), server->get_id());
+    cluster.network.unblock_link(server->get_id(), isolated.get_id());
+  }
+  EXPECT_FALSE(cluster.network.run_until(
+      [&] { return cluster.list_holders("a").size() > holders.size(); }, 2500ms));
+}
+
 TEST(Datasets, KeepTheirValueAfterADropAndAreDroppedOnlyByTheirOwner) {
   TaskCluster cluster(5);
   EXPECT_THAT(cluster.fetch_dataset(*cluster.client, "a"), HasSubstr("does not exist"));
