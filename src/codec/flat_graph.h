@@ -25,14 +25,18 @@ inline Value resolve_offset(Value value, const Value* base) {
 
 /// Copies the words of a flat graph to `destination`, turning offsets into pointers.
 inline void place_words(std::span<const Value> words, Value* destination) {
-  for (size_t index = 0; index < words.size();) {
+  const uint64_t base = reinterpret_cast<uint64_t>(destination);
+  for (size_t index = 0; index < words.size(); ++index) {
     const Value word = words[index];
-    if (word.is_header() && !Header(word).has_slots()) {
+    if (word.get_bits() < words.size_bytes() && word.is_pointer()) {
+      destination[index] = Value::from_bits(word.get_bits() + base);
+      continue;
+    }
+    destination[index] = word;
+    if (word.is_header() && !Header(word).has_slots()) [[unlikely]] {
       const size_t word_count = Header(word).get_word_count();
       std::memcpy(destination + index, &words[index], word_count * sizeof(Value));
-      index += word_count;
-    } else {
-      destination[index++] = resolve_offset(word, destination);
+      index += word_count - 1;
     }
   }
 }

@@ -242,6 +242,7 @@ void restore_process(Value pid, const OwnerId& owner, const Message& summary, Me
   process.request = std::move(request);
   process.lineage = scalars.lineage;
   process.child_count = scalars.child_count;
+  process.get_extension().has_had_loss = !losses.empty();
   process.get_extension().losses = std::move(losses);
   process.get_extension().clock_offset = Instant(Duration(scalars.clock_ns)) - Clock::now();
   if (root[kResultRef].is_ref()) process.get_extension().result_ref = root[kResultRef];

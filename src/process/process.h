@@ -58,6 +58,7 @@ struct ProcessExtension {
   MessagePtr exit_reason;  ///< With ProcessFlags::must_exit. Null means `killed`.
   std::function<void(PauseStatus)> on_paused;
   std::vector<Loss> losses;
+  std::atomic<bool> has_had_loss = false;  ///< Lets `recv` skip the lock.
   std::vector<std::pair<Signal, MessagePtr>> early_signals;
   FlowState flow;
   Instant last_limit_error;

@@ -156,6 +156,7 @@ void Scheduler::report_loss(Value sender, Value target, Value node_name) {
   const LockedProcess process = runtime_->processes.find_process(sender);
   if (!process) return;
   process->get_extension().losses.push_back({target, Pinned(node_name)});
+  process->get_extension().has_had_loss = true;
   runtime_->make_ready(*process);
 }
 

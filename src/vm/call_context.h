@@ -92,6 +92,10 @@ class CallContext {
   /// procedure's name (a symbol or #f), the file (a symbol) and the line.
   virtual Value capture_backtrace() = 0;
 
+  /// Lets the argument at `index` be #f when this call is executed again, so that a suspended
+  /// process need not keep it.
+  virtual void drop_argument(size_t index) = 0;
+
   /// Turns the C++ exception that is being handled into a request, and returns kSignal.
   Value handle_current_exception() noexcept;
 

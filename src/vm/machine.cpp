@@ -116,7 +116,7 @@ bool Machine::try_pack_state() {
 void Machine::collect_and_detach() {
   if (stack_.frame - stack_.bottom > kMaxSavedCallerWords) stack_.spill_callers(heap_);
   heap_.detach(*this);
-  if (try_repack_state()) return;
+  if (try_repack_state() || try_pack_state()) return;
   const uint64_t live_mask = stack_.prepare_packing();
   if (live_mask != 0) {
     reserve_state(Stack::get_packed_word_count(live_mask), kMaxPackedCapacity);
@@ -195,6 +195,21 @@ Value Machine::capture_backtrace() {
            ++trace.frame_count < kMaxBacktraceSearch;
   });
   return heap_.make_object(ObjectType::kVector, std::span(trace.elements, trace.element_count));
+}
+
+void Machine::drop_argument(size_t index) {
+  const Instruction instruction = *stack_.pc;
+  const Opcode opcode = instruction.get_opcode();
+  if (opcode == Opcode::kCall || opcode == Opcode::kTailCall) {
+    stack_.frame[instruction.get_b() + 1 + index] = kFalse;
+  } else if (opcode == Opcode::kCallBuiltin) {
+    // The register may also be that of a variable.
+    const size_t register_index = instruction.get_b() + index;
+    const Code& code = Stack::get_code(stack_.frame);
+    if (register_index == instruction.get_a() ||
+        !code.is_register_live(stack_.pc + 1 - code.instructions, register_index))
+      stack_.frame[register_index] = kFalse;
+  }
 }
 
 void Machine::scan_roots(Collector& collector) {

@@ -91,6 +91,7 @@ class Machine final : public CallContext, private RootScanner {
   void import_state(Value state);
 
   Value capture_backtrace() override;
+  void drop_argument(size_t index) override;
 
   /// Makes the Machine poll soon after the current built-in call. A watchdog uses it against calls
   /// that take longer than their fuel. Thread-safe.

@@ -50,8 +50,7 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
   if (sender.is_throttled || !sender.owner->may_cause_effects()) return false;
   SendBuffer& buffer = worker.get_send_buffer();
   const bool is_buffered = buffer.has_target(target);
-  Process* record = is_buffered ? buffer.get_receiver()
-                                : worker.get_runtime().processes.find_likely_record(target);
+  Process* record = is_buffered ? buffer.get_receiver() : worker.find_likely_record(target);
   if (record == nullptr) return false;
   MessagePtr message = copy_to_message(call.get_heap(), value);
   if (!is_buffered || !buffer.try_append_message(worker.get_runtime(), *message)) {
@@ -118,9 +117,15 @@ Value call_process(CallContext& call, PidRef target, Value request, std::optiona
   if (target.get_value() == get_process(call).get_pid()) {
     throw SchemeError("a process cannot call itself", {target});
   }
+  constexpr size_t kRequestIndex = 1;
+  if (get_process(call).request) return await_reply(call, target);
   const bool has_timeout = timeout && !timeout->is_false();
-  return exchange_signals(call, SignalKind::kCall, target, request,
-                          has_timeout ? std::optional(convert_seconds(*timeout)) : std::nullopt);
+  const Value result =
+      exchange_signals(call, SignalKind::kCall, target, request,
+                       has_timeout ? std::optional(convert_seconds(*timeout)) : std::nullopt);
+  // A request that has been sent is never sent again, even after a migration.
+  if (get_process(call).request) call.drop_argument(kRequestIndex);
+  return result;
 }
 
 Value send_reply(CallContext& call, Value from, Value value) {

@@ -79,7 +79,7 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
     if (suspend_until(call, deadline.get_fixnum(), kFalse).is_false()) return kFalse;
   } else if (process.find_extension() != nullptr) {
     check_blocking_allowed(process);
-    if (process.flags.has_used_transport) raise_unreported_loss(process);
+    if (process.find_extension()->has_had_loss) raise_unreported_loss(process);
   }
   get_worker(call).wake_on_message();
   return call.suspend();

@@ -38,10 +38,9 @@ Value Mailbox::unpack_special(Heap& heap) {
 }
 
 [[gnu::noinline]] Value Mailbox::unpack_list(Heap& heap) {
-  std::vector<Value> elements;
-  while (taken_->kind == kListPrefix) elements.push_back(unpack_message(heap, *pop_taken()));
-  elements.push_back(unpack_message(heap, *pop_taken()));
-  return heap.make_list(elements);
+  const bool is_last = taken_->kind != kListPrefix;
+  const Value element = unpack_message(heap, *pop_taken());
+  return heap.make_pair(element, is_last ? kNull : unpack_list(heap));
 }
 
 Value Mailbox::examine_batch(Heap& heap) {

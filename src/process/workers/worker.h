@@ -54,6 +54,13 @@ class Worker final : public MachineHost, public CallLimits {
   /// Ends the activation and releases the claim.
   void detach_process(Process& process, bool is_preempted);
 
+  /// ProcessTable::find_likely_record, without the lookup for a reply to the last handoff.
+  Process* find_likely_record(Value pid) {
+    Process* source = handoff_source_.load(std::memory_order_relaxed);
+    return source != nullptr && source->get_pid() == pid
+               ? source
+               : runtime_.processes.find_likely_record(pid);
+  }
   /// The common case of a delivery: the locked `receiver` waits in `recv`, so it has no unexamined
   /// message. Consumes `message` and returns true if it has handed off.
   bool try_hand_off_message(Process& receiver, MessagePtr& message) {

@@ -43,3 +43,15 @@
 (check-error-message (call (self) 'deadlock) "cannot call itself")
 (check-error-message (send 'server 'message) "send: expected a pid")
 (check-error-message (reply 'from 'value) "reply: expected the `from`")
+
+;; A waiting caller drops its request, but not a variable that holds the same value.
+(let ((server (spawn-link (lambda ()
+                            (let loop ()
+                              (recv (('call from request) (reply from request) (loop))))))))
+  (define (call-twice pid request) (let ((first (call pid request))) (list first (call pid request))))
+  (define (call-indirectly procedure request) (list (procedure server request) request))
+  (do ((index 0 (+ index 1))) ((= index 500))
+    (let ((expected (list (list index) (list index))))
+      (check-equal (call-twice server (list index)) expected)
+      (check-equal (call-indirectly call (list index)) expected)
+      (check-equal (apply call server (list expected)) expected))))
