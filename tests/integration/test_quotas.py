@@ -321,11 +321,13 @@ def test_refused_message_is_reported_as_lost(server, other_client):
     assert other_client.evaluate("(call counter 'count)") == "10000"
 
 
-def test_server_does_not_keep_what_only_the_client_needs(server):
-    assert server.evaluate("""
-        (define shards (map (lambda (index) (freeze (make-bytevector 2000000 index))) (iota 40)))
-        (apply + (map (lambda (shard) (await (async (lambda () (bytevector-u8-ref shard 0)))))
-                      shards))""") == "780"
+@pytest.mark.parametrize("count", [40, 1000])
+def test_server_does_not_keep_what_only_the_client_needs(server, count):
+    assert server.evaluate(f"""
+        (define shards
+          (map (lambda (index) (freeze (make-vector {10_000_000 // count} index))) (iota {count})))
+        (apply + (map (lambda (shard) (await (async (lambda () (vector-ref shard 0)))))
+                      shards))""") == str(sum(range(count)))
 
 
 def test_results_that_exceed_the_server_reach_the_client(server):

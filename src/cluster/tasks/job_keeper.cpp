@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReviewInterval = 200ms;
 constexpr Duration kMaxResultWait = 1s;
+/// Copying the output of hundreds of jobs at once would delay heartbeats.
+constexpr size_t kMaxLogSizePerReview = 4 << 20;
 
 std::string make_claim_key(const std::string& name) { return "job-claim:" + name; }
 
@@ -55,6 +57,7 @@ void JobKeeper::collect_run_output(Job& job) {
   job.has_unsent_change |= std::exchange(record.progress, *job.run->progress) != *job.run->progress;
   const Bytes text = job.run->take_log_text ? job.run->take_log_text() : Bytes();
   if (text.empty() || job.run->is_log_full) return;
+  recent_log_size_ += text.size();
   const size_t size = std::min(text.size(), kMaxJobLogSize - record.log.size());
   const bool has_room = quota_.has_room(record.binding.user, 2 * size + record.log.size());
   if (has_room) record.log.append(text, 0, size);
@@ -129,9 +132,11 @@ void JobKeeper::handle_query(ReplyAddress address, ByteView request) {
     set_value(*job, {});
     job->has_unsent_change = true;
   }
+  if (query == JobQuery::kLog && job->run) collect_run_output(*job);
   const Duration wait = query >= JobQuery::kResult ? kMaxResultWait : Duration::zero();
   job->waiters.push_back({address, query, services_.endpoint.get_now() + wait});
-  review_job(*job);
+  // A review visits every waiter, and that of a running job is periodic anyway.
+  if (query != JobQuery::kResult || job->record.state != JobState::kRunning) review_job(*job);
 }
 
 void JobKeeper::answer_query(const Job& job, ReplyAddress address, JobQuery query) {
@@ -170,6 +175,7 @@ void JobKeeper::schedule_review() {
   if (jobs_.empty() || std::exchange(is_review_scheduled_, true)) return;
   services_.endpoint.start_timer(kReviewInterval, [this] {
     is_review_scheduled_ = false;
+    recent_log_size_ = 0;
     std::vector<std::string> unverified_names;
     const bool may_have_missed_drop = std::exchange(may_have_missed_drop_, false);
     for (auto& [name, job] : jobs_) {
@@ -194,7 +200,7 @@ void JobKeeper::review_job(Job& job) {
     if (record.runner == self) start_run(job);
     if (services_.membership.is_down(record.runner)) take_over_job(job);
   }
-  if (job.run) collect_run_output(job);
+  if (job.run && recent_log_size_ < kMaxLogSizePerReview) collect_run_output(job);
   update_charge(job);
   announce_role(job, nullptr);
   select_partner(job);

@@ -115,6 +115,7 @@ class JobKeeper final : public Service {
   std::map<std::string, Job> jobs_;
   AdmissionCheck admission_check_;
   uint64_t run_count_ = 0;
+  size_t recent_log_size_ = 0;  // Collected since the last periodic review began.
   bool is_review_scheduled_ = false;
   bool may_have_missed_drop_ = false;
 };

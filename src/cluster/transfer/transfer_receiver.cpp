@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration kAdmissionRetryInterval = std::chrono::milliseconds(25);
 constexpr uint64_t kMinReclaimedSize = 1 << 20;
-/// Roughly what a node keeps for an empty blob.
-constexpr uint64_t kPinOverheadSize = 1024;
+/// Roughly what a node keeps for a pin.
+constexpr uint64_t kPinOverheadSize = 256;
 
 }  // namespace
 
@@ -29,7 +29,7 @@ void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
 
   const ContentHash hash = definition.manifest.compute_hash();
   if (const BlobPtr blob = store_.find_blob(hash)) {
-    pin_blob(peer, hash, blob, definition.manifest.get_size());
+    pin_blob(peer, hash, blob);
     if (needs_answer) {
       host_.send_ordered_frame(peer, make_transfer_frame(TransferFrameKind::kSettled, hash));
     }
@@ -42,13 +42,12 @@ void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
   advance_downloads({hash});
 }
 
-void TransferReceiver::pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob,
-                                uint64_t size) {
+void TransferReceiver::pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob) {
   if (!is_enabled(Safeguard::kBlobPin)) return;
   Pin& pin = pins_[hash];
   pin.blob = blob;
   if (!blob) refused_hashes_.insert(hash);
-  pin.size = size + kPinOverheadSize;
+  if (pin.senders.empty()) pin.size = kPinOverheadSize + (blob ? blob->get_memory_size() : 0);
   if (pin.senders.insert(sender).second) pinned_sizes_[sender] += pin.size;
   if (pinned_sizes_[sender] > kMinReclaimedSize) request_releases();
 }
@@ -182,7 +181,7 @@ bool TransferReceiver::advance_download(const ContentHash& hash, Download& downl
         admission == BlobStore::Admission::kAccept ? assemble_blob(hash, download) : nullptr;
     if (!blob && admission != BlobStore::Admission::kRefuse) return false;
     for (const auto& sender : download.senders) {
-      pin_blob(sender.first, hash, blob, download.manifest.get_size());
+      pin_blob(sender.first, hash, blob);
     }
   } catch (const DecodeError& error) {
     // The senders learn of it when a frame that needs the blob is rejected.

@@ -82,7 +82,7 @@ class TransferReceiver {
   };
   using UploadKey = std::pair<ContentHash, NodeId>;
 
-  void pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob, uint64_t size);
+  void pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob);
   /// Calls BlobStore::begin_blob if the result is kAccept.
   BlobStore::Admission admit_download(const ContentHash& hash, Download& download);
   void request_chunks(const ContentHash& hash, Download& download);

@@ -20,6 +20,7 @@ class ChargedAssembler final : public BlobAssembler {
  public:
   ChargedAssembler(MemorySharePtr share, const ContentHash& hash, const BlobManifest& manifest)
       : share_(std::move(share)) {
+    share_->unverified_bytes += std::ssize(manifest.head);  // The blob keeps a copy.
     run_charged([&] { assembler_ = make_blob_assembler(hash, manifest); });
   }
 
@@ -107,7 +108,7 @@ BlobStore::Admission BlobAdmission::admit_large_blob(MemoryShare& share, int64_t
 }
 
 BlobStore::Admission BlobAdmission::admit_small_blob(NodeId sender, const MemoryShare& share) {
-  if (compute_possible_pressure(share, 0) <= kTargetPressure ||
+  if (compute_possible_pressure(share, 0) <= kMaxSpawnPressure ||
       share.get_retained_bytes() + share.unverified_bytes < share.get_limit() / 4)
     return kAccept;
   request_census();

@@ -1,0 +1,45 @@
+"""Connections without the secret, and clients that come and go, leave nothing behind on a server."""
+
+import os
+import random
+import resource
+import socket
+from contextlib import ExitStack, suppress
+
+from harness import wait_until
+
+
+def count_descriptors(server):
+    return len(os.listdir(f"/proc/{server.process.pid}/fd"))
+
+
+def test_idle_and_malformed_connections_are_closed_and_lock_no_client_out(alate):
+    http_port = alate.allocate_ports()
+    server = alate.start_node("server", "--http", f"127.0.0.1:{http_port}")
+    initial_count = count_descriptors(server)
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    generator = random.Random(1)
+    with ExitStack() as stack:
+        for port, count in [(int(server.address.split(":")[1]), 900), (http_port, 100)]:
+            for index in range(count):
+                connection = stack.enter_context(socket.create_connection(("127.0.0.1", port)))
+                if index % 4 == 0:
+                    with suppress(ConnectionError):
+                        connection.sendall(generator.randbytes(index + 1))
+        assert server.evaluate("(await (async current-node))") == "server"
+        wait_until(lambda: count_descriptors(server) <= initial_count)
+
+
+def test_departed_clients_leave_no_processes_exports_or_descriptors(alate):
+    server = alate.start_node("server")
+    observer = server.start_repl()
+    get_counts = """(let ((stats (node-stats 'server)))
+                      (map (lambda (key) (assq key stats)) '(process-count exported-objects)))"""
+    expected = observer.evaluate(get_counts), count_descriptors(server)
+    for index in range(20):
+        server.evaluate(f"""
+            (define parent (self))
+            (spawn 'server (lambda () (group-join! {index}) (send parent (box {index})) (recv)))
+            (unbox (recv))""")
+    wait_until(lambda: (observer.evaluate(get_counts), count_descriptors(server)) == expected)
