@@ -1,4 +1,4 @@
-"""Connections without the secret, and clients that come and go, leave nothing behind on a server."""
+"""Connections without the secret, and clients that come and go, leave no state on a server."""
 
 import os
 import random

@@ -48,7 +48,8 @@ def test_drain_moves_string_ports_and_weak_tables_that_were_never_sent(cluster):
                  (weak-table-set! table (string->symbol text) #t)
                  (reply from (list (get-output-string port) (weak-table-count table)))
                  (serve-report port table))))
-        (define server (spawn 'n1 (lambda () (serve-report (open-output-string) (make-weak-table)))))
+        (define server
+          (spawn 'n1 (lambda () (serve-report (open-output-string) (make-weak-table)))))
         (call server "a")""")
     assert cluster.run_client("drain", "n1").stdout == "n1 is drained\n"
     cluster.kill_node("n1")
@@ -63,7 +64,8 @@ def test_migrated_task_reports_the_loss_of_its_new_node(cluster):
         (recv)""")
     cluster.kill_node("n1")
     assert repl.evaluate("""
-        (guard (raised ((node-down-error? raised) (list (error-node raised) (error-outcome raised))))
+        (guard (raised ((node-down-error? raised)
+                        (list (error-node raised) (error-outcome raised))))
           (await task))""") == "(n1 unknown)"
 
 

@@ -302,7 +302,8 @@ CLIENT_RUNAWAYS = {
                           (loop (+ index 1))))""",
     "remote port": """(let ((port (await (async open-output-string))))
                         (let loop () (write-string (make-string 100000) port) (loop)))""",
-    "remote monitors": "(let ((pid (whereis 'counter 'server))) (let loop () (monitor pid) (loop)))",
+    "remote monitors":
+        "(let ((pid (whereis 'counter 'server))) (let loop () (monitor pid) (loop)))",
 }
 
 
@@ -332,7 +333,8 @@ def test_server_does_not_keep_what_only_the_client_needs(server, count):
 
 def test_results_that_exceed_the_server_reach_the_client(server):
     assert server.evaluate("""
-        (length (parallel-map (lambda (index) (make-bytevector 100000 1)) (iota 2500)))""") == "2500"
+        (length (parallel-map (lambda (index) (make-bytevector 100000 1))
+                              (iota 2500)))""") == "2500"
 
 
 def test_jobs_that_grow_after_admission_have_one_share(server, other_client):
@@ -408,7 +410,7 @@ def test_daemon_is_charged_for_what_departed_clients_have_left_with_it(server, o
     server.evaluate(f"""
         (call (spawn-daemon 'server (lambda ()
                                       (register! 'collector (self))
-                                      {retain_forever("(recv (('call from x) (reply from #t) x))")}))
+                                     {retain_forever("(recv (('call from x) (reply from #t) x))")}))
               'start)""")
     replies = [server.evaluate(f"""
         (guard (error (#t 'refused))
