@@ -148,7 +148,7 @@ class SignalRouter final : public Service {
   };
   /// Signals that must arrive, for a node that is down.
   struct ParkedSignals {
-    std::vector<RoutedSignal> signals;
+    boost::container::deque<RoutedSignal> signals;
     Instant expiry;
   };
   struct FrozenProcess {

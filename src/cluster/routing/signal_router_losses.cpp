@@ -7,6 +7,9 @@ namespace alate {
 namespace {
 
 constexpr auto kParkedRetryInterval = std::chrono::seconds(4);
+/// While their node is down, each signal needs a hold and a lookup, so many are retried in slices.
+constexpr size_t kParkedSliceSize = 1024;
+constexpr auto kMinParkedSliceInterval = std::chrono::milliseconds(50);
 constexpr auto kParkedRetention = std::chrono::minutes(10);
 /// A process may have left just before the exit, and the directory may not know that yet.
 constexpr auto kRetentionAfterExit = std::chrono::seconds(10);
@@ -145,8 +148,17 @@ void SignalRouter::park_signal(const RoutedSignal& signal, NodeId node) {
 void SignalRouter::retry_parked_signals(NodeId node) {
   const auto parked = parked_signals_.find(node);
   if (parked == parked_signals_.end()) return;
-  if (!membership_.is_down(node)) parked->second.expiry = endpoint_.get_now() + kParkedRetention;
-  for (const RoutedSignal& signal : std::exchange(parked->second.signals, {})) {
+  auto& signals = parked->second.signals;
+  size_t count = signals.size();
+  if (membership_.is_down(node)) {
+    count = std::min(count, kParkedSliceSize);
+  } else {
+    parked->second.expiry = endpoint_.get_now() + kParkedRetention;
+  }
+  const auto end = signals.begin() + static_cast<ptrdiff_t>(count);
+  const std::vector<RoutedSignal> retried(signals.begin(), end);
+  signals.erase(signals.begin(), end);
+  for (const RoutedSignal& signal : retried) {
     const bool is_moved = signal.kind == SignalKind::kMoved;
     route_signal(signal, is_moved ? encode_fields(get_route(signal.sender)) : Bytes());
   }
@@ -162,8 +174,11 @@ void SignalRouter::sweep_parked_signals(NodeId node) {
     parked_signals_.erase(node);
     return;
   }
+  const auto slice_count = static_cast<int64_t>(1 + parked.signals.size() / kParkedSliceSize);
   retry_parked_signals(node);
-  endpoint_.start_timer(kParkedRetryInterval, [this, node] { sweep_parked_signals(node); });
+  endpoint_.start_timer(
+      std::max<Duration>(Duration(kParkedRetryInterval) / slice_count, kMinParkedSliceInterval),
+      [this, node] { sweep_parked_signals(node); });
 }
 
 void SignalRouter::add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark) {

@@ -46,6 +46,9 @@ class BurstTest : public MigrationPauseTest {
   void begin_burst() {
     get_node(1).send_message(sender_, SignalKind::kMessage, target_);
     get_node(1).get_router().begin_burst(target_);
+    buffer_message();
+  }
+  void buffer_message() {
     ByteWriter(payloads_).write_bytes(encode_fields(history_.record_send({sender_.pid, target_})));
   }
   void end_burst() {
@@ -67,6 +70,18 @@ TEST_F(BurstTest, DisablesDirectDeliveryToAnArrivingTarget) {
   end_burst();
   EXPECT_TRUE(get_node(1).find_process(target_)->accepts_direct_delivery);
   EXPECT_EQ(simulation_.get_world().delivery_count, 2);
+}
+
+TEST_F(BurstTest, IsResentInOrderAfterABounce) {
+  begin_burst();
+  for (int index = 0; index < 3; ++index) buffer_message();
+  network_.run_for(1s);
+  get_node(0).get_migration().evict_process(target_, get_node(2).get_node().get_id());
+  ASSERT_EQ(get_node(1).get_router().get_route(target_).node, target_.node);
+  end_burst();
+  EXPECT_EQ(get_node(1).get_router().get_route(target_).node, get_node(2).get_node().get_id());
+  EXPECT_EQ(simulation_.get_world().delivery_count, 5);
+  EXPECT_EQ(history_.get_violation(), "");
 }
 
 TEST_F(BurstTest, IsDroppedAfterAnUnreportedLoss) {
