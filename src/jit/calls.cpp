@@ -80,6 +80,8 @@ class CallCompiler {
     if (info == nullptr && compiler_.get_attempt() == kMaxKnownCalleeCount) extend_search_tree();
     if (info == nullptr && compiler_.get_attempt() < kMaxKnownCalleeCount) {
       if (!compiler_.require_sample(callee_)) return;
+      if (argument_count_ == 0 && ParameterRef::matches(compiler_.samples[callee_]))
+        return compile_parameter_read();
       info = specialize_code(compiler_, callee_);
     }
     info == nullptr ? compile_unknown_call() : compile_known_call(info);
@@ -180,11 +182,48 @@ class CallCompiler {
     }
   }
 
+  int get_result_slot() const {
+    return is_tail_ ? callee_ : compiler_.get_slot(instruction_.get_a());
+  }
+
+  /// Continues after a call that needed no frame, and has set get_result_slot().
+  void complete_inline_call() {
+    is_tail_ ? compile_return(compiler_, get_result_slot())
+             : compiler_.continue_at(return_index_ + 1);
+  }
+
   void compile_builtin_call(const Builtin& builtin) {
-    const int result = is_tail_ ? callee_ : compiler_.get_slot(instruction_.get_a());
-    compile_builtin(compiler_, builtin, {list_slots(callee_ + 1, argument_count_), result});
-    if (compiler_.is_finished()) return;
-    is_tail_ ? compile_return(compiler_, result) : compiler_.continue_at(return_index_ + 1);
+    compile_builtin(compiler_, builtin,
+                    {list_slots(callee_ + 1, argument_count_), get_result_slot()});
+    if (!compiler_.is_finished()) complete_inline_call();
+  }
+
+  /// The inline form of get_parameter_value.
+  void compile_parameter_read() {
+    const x86::Gp parameter = state_.load_gpr(callee_);
+    emit_object_test(code_, parameter, ObjectType::kParameter);
+    compiler_.retry_if(Condition::kNZ);
+    const asmjit::Label next_binding = code_.newLabel();
+    const asmjit::Label done = code_.newLabel();
+    code_.mov(rdx,
+              address_machine_field(MachineLayout::kDynamicRegisters +
+                                    static_cast<size_t>(DynamicRegister::kParameters) * kWordSize));
+    code_.bind(next_binding);
+    emit_type_test(code_, rdx, Type::kPair);
+    code_.mov(rax, address_word(parameter, Value::kObjectTag, 2));  // The default value.
+    code_.jnz(done);
+    code_.mov(rcx, address_word(rdx, Value::kPairTag, 0));
+    code_.mov(rdx, address_word(rdx, Value::kPairTag, 1));
+    emit_type_test(code_, rcx, Type::kPair);
+    code_.jnz(next_binding);
+    code_.mov(rax, address_word(rcx, Value::kPairTag, 0));
+    code_.cmp(rax, address_word(parameter, Value::kObjectTag, 1));
+    code_.jne(next_binding);
+    code_.mov(rax, address_word(rcx, Value::kPairTag, 1));
+    code_.bind(done);
+    state_.unpin_registers();
+    compiler_.define_gpr(get_result_slot(), rax, Type::kUnknown);
+    complete_inline_call();
   }
 
   /// Lets a library procedure such as `sort` be specialized for the procedures passed to it.

@@ -276,12 +276,36 @@ bool compile_values_load(Compiler& compiler, const Operation& operation) {
                                                {{{operation[0], operation[2]}}, operation.result});
 }
 
+/// `(%values->list values)`, for as many values as the sample has.
+bool compile_values_list(Compiler& compiler, const Operation& operation) {
+  constexpr size_t kMaxCount = 8;
+  if (!compiler.require_sample(operation[0])) return false;
+  const Value sample = compiler.samples[operation[0]];
+  if (!MultipleValuesRef::matches(sample)) return false;
+  const size_t count = MultipleValuesRef(sample).get_length();
+  if (count > kMaxCount || !expect_type(compiler, operation[0], Type::kMultipleValues))
+    return false;
+  emit_length_load(compiler, operation[0], kMultipleValues);
+  compiler.code.cmp(rax, count);
+  compiler.retry_if(Condition::kNE);
+  const std::vector<int> elements =
+      list_slots(compiler.append_slots(static_cast<int>(count)), count);
+  for (size_t index = 0; index < count; ++index) {
+    compiler.state.unpin_registers();
+    compile_word_load(compiler, elements[index], operation[0], Value::kObjectTag, 1 + index);
+  }
+  compiler.state.unpin_registers();
+  compile_list_allocation(compiler, operation.result, elements);
+  return true;
+}
+
 constexpr Intrinsic kIntrinsics[] = {
     {"cons", 2, compile_cons},
     {"list", Intrinsic::kAnyCount, compile_list},
     {"vector", Intrinsic::kAnyCount, compile_constructor<ObjectType::kVector>},
     {"values", Intrinsic::kAnyCount, compile_values},
     {"%values-ref", 3, compile_values_load},
+    {"%values->list", 1, compile_values_list},
     {"box", 1, compile_constructor<ObjectType::kBox>},
     {"car", 1, compile_getter<Type::kPair, 0>},
     {"cdr", 1, compile_getter<Type::kPair, 1>},

@@ -84,3 +84,17 @@
       (check-equal (await (async parameter)) 1))
     (check-true (box? (parameter))))
   (check-equal (frozen? content) #f))
+
+;; Hot call sites that see parameters, procedures and varying numbers of values.
+(let ((first (make-parameter 1)) (second (make-parameter 2.5)))
+  (define (read-in-tail-position source) (source))
+  (define (read-all sources) (map (lambda (source) (list (source))) sources))
+  (do ((index 0 (+ index 1))) ((= index 1000))
+    (check-equal (read-all (list first second (lambda () index))) `((1) (2.5) (,index)))
+    (parameterize ((first index))
+      (check-equal (list (first) (second)) (list index 2.5))
+      (parameterize ((second #f))
+        (check-equal (list (read-in-tail-position first) (apply second '())) (list index #f))))
+    (let ((elements (iota (modulo index 11))))
+      (check-equal (call-with-values (lambda () (apply values elements)) list) elements)
+      (check-equal (call-with-values (lambda () (values index 0.5)) cons) (cons index 0.5)))))
