@@ -113,8 +113,65 @@ took 0.1 to 2.7 ms. The first build still does not yield.
 That did not fix the desk tail. A 280 s run with the change and no failure gave desk 43 / 207, what-if 22 / 137,
 Monte Carlo p99 432, tick p99 46 and 10.0 million valuations per core-second. The graph rounds kept their schedule (28,
 against 26 in 600 s). No desk VaR took over 95 until 160 s; from then on most 9 s intervals had a job of 100 to 500,
-small jobs included. Jobs now stall much more than ticks do, and hedging does not help, so the next suspect is the
-clients' machine. Next to try: profile that machine after 160 s, and run without `large-graph`.
+small jobs included. Jobs stalled much more than ticks did, and hedging did not help, so the next suspect was the
+clients' machine.
 
-The headroom load (1,000 nodes on 40 machines) was not run, nor was a search for the highest multiple
-of the load that meets the targets.
+## Finding the stalls
+
+Two changes of method ended the guessing. A temporary trace recorded each attempt at the client, the router and the server, with
+the clocks aligned by the least delay in each direction. And a word in shared memory switched the variants every 4 s within one
+run, so that all of them saw the same machines and the same noise. Separate runs had differed by more than most of the effects.
+
+Sorted by time, nearly every attempt over 30 ms was late on its way *back*, and they came exactly 15 s apart. Each server sent an
+empty frame every 15 s to each node that had pinned code on it, and all servers had started together. The number of such pairs
+grows toward 60,000 as clients reach more servers, which is why the stalls began after minutes. Each frame is a packet of its
+own to the clients' machine, where results waited behind them for up to 220 ms. A server now probes a peer with under 1 MiB
+pinned once in 5 minutes, each at its own phase. Wrong guesses: the large graph, the release of idle code, page reclaim and
+BBR's pacing. The connections' pacing rates were 245 Mbit/s or more.
+
+The growth of memory was the large graph. Its holders keep one receipt while they get the next, so each node needs two instances,
+15 GB in all. Samples every minute are flat from 180 s on.
+
+The trace also showed a p99 of about 16 ms in every stage, the network included. A real-time thread on each CPU overslept by 9 to
+20 ms in every second in which batch work left no idle time, and steal time rose from 1% to 7%. That is how a host enforces a quota that
+covers the virtual machine's own I/O threads too, although the host could not be inspected.
+
+## Variants, first round
+
+1 MB shards, no large graph, 24 s per variant, so about 380 what-ifs and 90 desk VaRs each. The probes were not yet fixed. Job
+times are at the client's dispatcher, about 2 ms less than the driver sees.
+
+| Variant | What-if p50 / p90 | Desk p50 / p90 | Tick p99 | Kept |
+| --- | --- | --- | --- | --- |
+| Unchanged | 17.0 / 33.6 | 41 / 64 | 122 | |
+| Batch stops for 6 of every 16 ms | 14.1 / 24.6 | 33 / 52 | 30 | no |
+| A: batch stops for 3 of every 16 ms | 14.1 / 26.4 | 36 / 56 | 134 | no |
+| B: A, and a node orders accounts as tokens do | 14.8 / 26.0 | 36 / 51 | 15 | the order |
+| C: B, and the router in `SCHED_FIFO` | 15.8 / 31.1 | 40 / 63 | 17 | no |
+| D: C, and a worker's nice value rises with its account's usage | 15.8 / 28.4 | 39 / 58 | 17 | no |
+| D, with two attempts per task of a small map, and earlier hedges | 11.4 / 18.8 | 32 / 50 | 17 | two attempts |
+
+Ticks had waited because their account has more recent usage than a Monte Carlo slice, and so lost to it for its whole 100 ms.
+Favoring every account that often runs out of work would let back-to-back 10 ms tasks starve a steady one, so the credit
+ends at a quarter of a core. A what-if is over before a straggler can be seen, so its tasks start on both holders. That costs
+under 0.1 core in the whole cluster.
+
+## Variants, second round
+
+With those changes, and with task packets exempt from the router's batching (router.md). 32 s per variant.
+
+| Variant | What-if p50 / p99 | Desk p50 / p90 | Tick p99 | User CPU of 400% | Kept |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 7.3 / 22.4 | 29 / 47 | 21.0 | 291 | |
+| Batch pauses while interactive work runs | 6.8 / 16.8 | 19 / 32 | 16.5 | 281 | yes |
+| That, and for 3 of every 16 ms | 6.6 / 15.8 | 19 / 31 | 14.9 | 228 | no |
+| E: batch stops for 5 of every 16 ms | 6.9 / 15.8 | 20 / 29 | 14.9 | 190 | no |
+| E, and a woken worker leaves the CPU of interactive work | 7.1 / 17.2 | 20 / 31 | 16.5 | 196 | no |
+| E, and nice -10 for the first 12 ms of usage | 6.6 / 17.3 | 21 / 33 | 15.7 | 195 | no |
+| E, and hedges at 9/8 of the median instead of 3/2 | 6.7 / 13.8 | 21 / 30 | 14.9 | 195 | no |
+
+I had planned a controller that sets the duty cycle from the steal time. The pause gives nearly the same latency for 3% of the CPU
+instead of 35%, and needs no measurement, so the controller was not built.
+
+Two further changes rest on reasoning. A caller's hint can name a node that gave its copy up after a partition healed; that node now
+refuses the task instead of fetching 20 MB. And the refresh of a hint waits 100 ms, so that it does not compete with its own map.
