@@ -13,6 +13,7 @@ enum Slot : uint8_t {
   kEntryCount,
   kYoungEpoch,
   kOldEpoch,
+  kSlotCount,
 };
 
 size_t get_bucket_index(VectorRef buckets, Value key) {
@@ -20,6 +21,10 @@ size_t get_bucket_index(VectorRef buckets, Value key) {
 }
 
 }  // namespace
+
+bool EphemeronTable::matches(Value value) {
+  return VectorRef::matches(value) && VectorRef(value).get_length() == kSlotCount;
+}
 
 EphemeronTable EphemeronTable::create(Heap& heap) {
   return EphemeronTable(heap.make_object(
@@ -57,7 +62,9 @@ size_t EphemeronTable::count_entries(Heap& heap) const {
 std::vector<Value> EphemeronTable::list_entries() const {
   std::vector<Value> entries;
   for (Value rest = load_slot(value_, kEntries); rest.is_pair(); rest = get_cdr(rest)) {
-    if (load_slot(get_car(rest), 0) != kAbsent) entries.push_back(get_car(rest));
+    const Value entry = get_car(rest);
+    if (has_type(entry, ObjectType::kEphemeron) && load_slot(entry, 0) != kAbsent)
+      entries.push_back(entry);
   }
   return entries;
 }

@@ -9,6 +9,8 @@ namespace alate {
 class EphemeronTable : public ValueRef {
  public:
   using ValueRef::ValueRef;
+  /// Checks only the length, because a copy of a table rebuilds its index at its first use.
+  static bool matches(Value value);
   static EphemeronTable create(Heap& heap);
 
   /// Returns the value for `key`, or kAbsent.

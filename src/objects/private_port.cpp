@@ -2,6 +2,7 @@
 
 #include "objects/input_port.h"
 #include "objects/output_port.h"
+#include "value/error.h"
 
 namespace alate {
 namespace {
@@ -21,7 +22,7 @@ PrivatePort PrivatePort::create(Heap& heap, const Port& port) {
 
 Port& PrivatePort::obtain_port(Heap& heap) const {
   if (Port* port = find_port(load_slot(0))) return *port;
-  if (!BytevectorRef::matches(load_slot(0))) throw DecodeError("the state of a port is malformed");
+  if (!BytevectorRef::matches(load_slot(0))) throw SchemeError("the state of a port is malformed");
   ByteReader state(get_raw_bytes(load_slot(0)));
   const bool is_binary = state.read_byte() != 0;
   Port& port = load_slot(1).is_false() ? static_cast<Port&>(*new MemoryOutputPort(is_binary))

@@ -1,10 +1,17 @@
 #include "objects/private_weak_table.h"
 
+#include "value/error.h"
 #include "value/identity.h"
 #include "value/symbol.h"
 
 namespace alate {
 namespace {
+
+template <typename Ref>
+Ref check_layout(Value value) {
+  if (!Ref::matches(value)) throw SchemeError("a weak table is malformed");
+  return Ref(value);
+}
 
 Value make_table_key(Heap& heap, Value key) {
   const bool is_collectable =
@@ -23,6 +30,19 @@ PrivateWeakTable PrivateWeakTable::create(Heap& heap, Value creator_pid) {
   return PrivateWeakTable(heap.make_object(
       kType, {creator_pid, EphemeronTable::create(heap),
               HashTableRef::create(heap, KeyEquivalence::kEqual), Value{}, Value{}}));
+}
+
+EphemeronTable PrivateWeakTable::get_private_entries() const {
+  return check_layout<EphemeronTable>(load_slot(kPrivateEntries));
+}
+
+HashTableRef PrivateWeakTable::get_other_entries() const {
+  return check_layout<HashTableRef>(load_slot(kOtherEntries));
+}
+
+Value PrivateWeakTable::get_creator_pid() const {
+  if (!load_slot(kCreatorPid).is_pid()) throw SchemeError("the creator of a weak table is no pid");
+  return load_slot(kCreatorPid);
 }
 
 Value PrivateWeakTable::apply(Heap& heap, const Operation& operation) const {
@@ -61,7 +81,7 @@ Value PrivateWeakTable::find_value(Heap& heap, Value key) const {
     if (value != kAbsent) return value;
   }
   const Value entry = get_other_entries().find_value(heap, make_table_key(heap, key));
-  return entry == kAbsent ? kAbsent : get_cdr(entry);
+  return entry == kAbsent ? kAbsent : check_layout<PairRef>(entry).get_cdr();
 }
 
 void PrivateWeakTable::insert_entry(Heap& heap, Value key, Value value) const {
@@ -83,7 +103,8 @@ void PrivateWeakTable::remove_dead_entries(Heap& heap) const {
   }
   std::vector<Value> dead_keys;
   get_other_entries().visit_entries([&](Value key, Value entry) {
-    if (is_tracked_here(get_car(entry)) && !is_weak_key_alive(get_raw_bytes(key)))
+    if (is_tracked_here(check_layout<PairRef>(entry).get_car()) &&
+        !is_weak_key_alive(get_bytes(check_layout<BytevectorRef>(key))))
       dead_keys.push_back(key);
   });
   for (const Value key : dead_keys) get_other_entries().delete_key(heap, key);
@@ -95,7 +116,8 @@ void PrivateWeakTable::remove_dead_entries(Heap& heap) const {
 std::vector<Value> PrivateWeakTable::list_values() const {
   std::vector<Value> values = get_private_entries().list_entries();
   for (Value& entry : values) entry = alate::load_slot(entry, 1);
-  get_other_entries().visit_entries([&](Value, Value entry) { values.push_back(get_cdr(entry)); });
+  get_other_entries().visit_entries(
+      [&](Value, Value entry) { values.push_back(check_layout<PairRef>(entry).get_cdr()); });
   return values;
 }
 
@@ -105,10 +127,12 @@ void PrivateWeakTable::copy_entries(WeakTable& table,
     table.insert_entry(share(alate::load_slot(entry, 0)), share(alate::load_slot(entry, 1)));
   }
   get_other_entries().visit_entries([&](Value key, Value entry) {
-    const Value holder = get_car(entry);
-    if (!BytevectorRef::matches(holder)) return table.insert_entry(holder, share(get_cdr(entry)));
-    table.insert_encoded_entry(Bytes(get_raw_bytes(key)),
-                               is_tracked_here(holder) ? kAbsent : kFalse, share(get_cdr(entry)));
+    const Value holder = check_layout<PairRef>(entry).get_car();
+    if (!BytevectorRef::matches(holder))
+      return table.insert_entry(holder, share(check_layout<PairRef>(entry).get_cdr()));
+    table.insert_encoded_entry(Bytes(get_bytes(check_layout<BytevectorRef>(key))),
+                               is_tracked_here(holder) ? kAbsent : kFalse,
+                               share(check_layout<PairRef>(entry).get_cdr()));
   });
 }
 

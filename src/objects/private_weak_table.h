@@ -32,14 +32,16 @@ class PrivateWeakTable : public SlotsRef<ObjectType::kPrivateWeakTable> {
   /// As WeakTable::apply.
   Value apply(Heap& heap, const Operation& operation) const;
 
+  Value get_creator_pid() const;
   std::vector<Value> list_values() const;
   /// Inserts every entry into `table`. `share` returns the replacement for a private key or a
   /// value.
   void copy_entries(WeakTable& table, const std::function<Value(Value)>& share) const;
 
  private:
-  EphemeronTable get_private_entries() const { return EphemeronTable(load_slot(kPrivateEntries)); }
-  HashTableRef get_other_entries() const { return HashTableRef(load_slot(kOtherEntries)); }
+  // These throw SchemeError for a layout that a peer has not preserved.
+  EphemeronTable get_private_entries() const;
+  HashTableRef get_other_entries() const;
 
   Value find_value(Heap& heap, Value key) const;
   void insert_entry(Heap& heap, Value key, Value value) const;

@@ -29,7 +29,7 @@ std::vector<Value> list_contents(Value cell) {
 BoundObject& create_shared_object(Heap& heap, Value cell, std::string_view box_name) {
   if (is_private_cell(cell)) return SharedCell::create_from(cell, box_name);
   if (PrivatePort::matches(cell)) return PrivatePort(cell).obtain_port(heap);
-  return *new WeakTable(load_slot(cell, PrivateWeakTable::kCreatorPid));
+  return *new WeakTable(PrivateWeakTable(cell).get_creator_pid());
 }
 
 /// `replacements` has the shared form of each cell and content.
