@@ -69,6 +69,19 @@ def test_migrated_task_reports_the_loss_of_its_new_node(cluster):
           (await task))""") == "(n1 unknown)"
 
 
+def test_drain_moves_a_migrated_task_and_waits_at_its_first_node(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define client (self))
+        (define task
+          (async 'n0 (lambda () (migrate! 'n1) (send client (self)) (recv) (current-node))))
+        (define pid (recv))""")
+    assert cluster.run_client("drain", "n1").stdout == "n1 is drained\n"
+    assert "1 running task" in cluster.run_client("drain", "--timeout", 1, "n0", check=False).stderr
+    assert repl.evaluate("(send pid 'stop) (await task)") == "n2"
+    assert cluster.run_client("drain", "n0").stdout == "n0 is drained\n"
+
+
 def test_drain_lists_a_referenced_cell(cluster):
     repl = cluster.start_repl()
     repl.evaluate("(define total (await (async 'n1 (lambda () (box 0)))))")
