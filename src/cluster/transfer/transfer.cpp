@@ -179,6 +179,7 @@ void Transfer::handle_reclaim(NodeId peer) {
 }
 
 void Transfer::handle_flush() {
+  answered_peers_.merge(sender_.take_resumed_peers());
   for (const NodeId peer : std::exchange(answered_peers_, {})) {
     send_held_frames(peer);
     for (const auto& listener : ready_listeners_) listener(peer);
@@ -189,6 +190,7 @@ void Transfer::handle_epoch_end(NodeId peer) {
   held_frames_.erase(peer);
   if (is_enabled(Safeguard::kDictionaryReset)) sender_.handle_epoch_end(peer);
   receiver_.handle_epoch_end(peer);
+  endpoint_.request_flush(ServiceId::kTransfer);
   update_watched_peers();
 }
 

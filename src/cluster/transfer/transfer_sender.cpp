@@ -4,6 +4,11 @@
 #include <vector>
 
 namespace alate {
+namespace {
+
+constexpr size_t kMinDeferredBodySize = 1 << 20;
+
+}  // namespace
 
 TransferSender::Recipient* TransferSender::find_recipient(NodeId peer, const ContentHash& hash) {
   const auto distribution = distributions_.find(hash);
@@ -29,6 +34,11 @@ bool TransferSender::prepare_blob(NodeId peer, const BlobPtr& blob) {
   while (!stack.empty()) {
     Visit& visit = stack.back();
     if (visit.next_index == visit.dependencies.blobs.size()) {
+      if (visit.blob->get_manifest().body_size >= kMinDeferredBodySize &&
+          count_downloads(peer, visit.blob->get_hash()) >= kMaxDownloadsPerMachine) {
+        deferred_peers_.insert(peer);
+        return false;
+      }
       define_blob(peer, visit.blob, visit.dependencies);
       stack.pop_back();
       continue;
@@ -41,6 +51,14 @@ bool TransferSender::prepare_blob(NodeId peer, const BlobPtr& blob) {
     }
   }
   return !find_recipient(peer, blob->get_hash())->pending_blob;
+}
+
+size_t TransferSender::count_downloads(NodeId peer, const ContentHash& hash) {
+  const auto distribution = distributions_.find(hash);
+  if (distribution == distributions_.end()) return 0;
+  return std::ranges::count_if(distribution->second.recipients, [&](const auto& entry) {
+    return entry.second.pending_blob && host_.is_on_same_machine(entry.first, peer);
+  });
 }
 
 void TransferSender::define_blob(NodeId peer, const BlobPtr& blob,
@@ -94,14 +112,19 @@ void TransferSender::handle_settled(NodeId peer, const ContentHash& hash) {
   if (recipient == nullptr || !recipient->pending_blob) return;
   recipient->pending_blob.reset();
   if (--pending_counts_[peer] == 0) pending_counts_.erase(peer);
+  if (!deferred_peers_.empty() && count_downloads(peer, hash) <= kMaxDownloadsPerMachine * 3 / 4) {
+    resumed_peers_.merge(std::exchange(deferred_peers_, {}));
+  }
 }
 
 void TransferSender::add_awaited_peers(std::set<NodeId>& peers) const {
   for (const auto& [peer, count] : pending_counts_) peers.insert(peer);
+  peers.insert(deferred_peers_.begin(), deferred_peers_.end());
 }
 
 void TransferSender::handle_epoch_end(NodeId peer) {
-  pending_counts_.erase(peer);
+  deferred_peers_.erase(peer);
+  if (pending_counts_.erase(peer) > 0) resumed_peers_.merge(std::exchange(deferred_peers_, {}));
   for (auto& [hash, distribution] : distributions_) distribution.recipients.erase(peer);
   erase_if(distributions_, [](const auto& entry) { return entry.second.recipients.empty(); });
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/blob_store.h"
 #include "cluster/transfer/transfer_host.h"
@@ -18,6 +19,9 @@ namespace alate {
 class TransferSender {
  public:
   static constexpr uint32_t kFanOut = 3;
+  /// Further nodes of a machine wait for a blob. Hundreds of downloads at once would make each node
+  /// wait for a core for longer than the failure timeout.
+  static constexpr size_t kMaxDownloadsPerMachine = 32;
 
   TransferSender(TransferHost& host, BlobStore& store) : host_(host), store_(store) {}
 
@@ -26,6 +30,8 @@ class TransferSender {
   bool prepare_blob(NodeId peer, const BlobPtr& blob);
   void handle_settled(NodeId peer, const ContentHash& hash);
   void handle_epoch_end(NodeId peer);
+  /// Returns the peers that waited for other downloads, and whose blobs should be prepared again.
+  std::set<NodeId> take_resumed_peers() { return std::exchange(resumed_peers_, {}); }
 
   /// Releases the blobs for which `should_release(hash, n)` holds, where n is the number of calls
   /// of this method since the blob was last prepared.
@@ -51,6 +57,8 @@ class TransferSender {
   };
 
   Recipient* find_recipient(NodeId peer, const ContentHash& hash);
+  /// The recipients on the machine of `peer` that have not answered for the blob yet.
+  size_t count_downloads(NodeId peer, const ContentHash& hash);
   void define_blob(NodeId peer, const BlobPtr& blob, const Dependencies& dependencies);
   /// Returns kNoNode if `peer` is to fetch from this node.
   NodeId choose_source(NodeId peer, Distribution& distribution);
@@ -59,6 +67,8 @@ class TransferSender {
   BlobStore& store_;
   boost::unordered_flat_map<ContentHash, Distribution, ContentHashHasher> distributions_;
   std::map<NodeId, size_t> pending_counts_;
+  std::set<NodeId> deferred_peers_;
+  std::set<NodeId> resumed_peers_;
   uint64_t last_rank_ = 0;
 };
 

@@ -171,6 +171,18 @@ TEST_F(TransferTest, BroadcastCostsEachNodeAtMostThreeCopies) {
   }
 }
 
+TEST_F(TransferTest, BroadcastLimitsTheDownloadsOfAMachineAndResumesAfterFailures) {
+  constexpr size_t kLimit = TransferSender::kMaxDownloadsPerMachine;
+  start_nodes(2 * kLimit + 10, 1);
+  const BlobPtr blob = nodes_[0].store.create_blob("large", generate_body(1 << 20));
+  for (size_t index = 1; index <= kLimit; ++index) network_.crash_node(nodes_[index].node);
+  for (TransferNode& node : nodes_) nodes_[0].send_blob(node, "frame", blob);
+  network_.run_for(2s);
+  EXPECT_EQ(nodes_.back().transfer.get_entry_count(), 0);
+  for (TransferNode& node : nodes_)
+    EXPECT_TRUE(node.node.is_crashed || run_until_received(node, 1));
+}
+
 TEST_F(TransferTest, FetchesFromTheSenderWhenItsSourceCrashes) {
   start_nodes(4, 1);
   const BlobPtr blob = nodes_[0].store.create_blob("large", body_);
