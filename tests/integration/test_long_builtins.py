@@ -247,3 +247,19 @@ def test_large_map_starts_every_task_before_any_has_finished(server):
                                       (list-tabulate count (lambda (_) (recv)))))))
         (equal? (parallel-map (lambda (index) (send barrier (self)) (recv) index) (iota count))
                 (iota count))""") == "#t"
+
+
+def test_kill_at_any_point_of_a_long_call_is_reported(server):
+    assert server.evaluate("""
+        (define (work . ignored)
+          (let* ((numbers (iota 600000)) (port (open-output-string)))
+            (write (take numbers 50000) port)
+            (send (self) (read (open-input-string (get-output-string port))))
+            (eval `(list ,@(take (recv) 200)) (interaction-environment))
+            (work (equal? numbers (thaw (freeze numbers))) (make-vector 2000000))))
+        (delete-duplicates
+         (list-tabulate 30 (lambda (index)
+                             (let-values (((pid ref) (spawn-monitor 'server work)))
+                               (sleep (* index 0.003))
+                               (kill pid)
+                               (recv (('down _ _ reason) reason))))))""") == "(killed)"

@@ -17,6 +17,15 @@ namespace {
 
 using Results = std::vector<OperationResult>;
 
+/// Succeeds even if `error` is that `heap` has reached its limit.
+OperationResult make_error_result(Heap& heap, const SchemeError& error) {
+  const size_t limit = heap.get_allocation_limit();
+  heap.set_allocation_limit(SIZE_MAX);
+  const Value condition = make_condition(heap, error);
+  heap.set_allocation_limit(limit);
+  return {condition, true};
+}
+
 /// Throws a limit error if the payer of `object` is nearly full. The writer is on another node and
 /// may be another client, so it is refused before any process of the payer would be.
 void check_growth(const BoundObject& object, const ProxyRequest& request) {
@@ -56,14 +65,14 @@ std::optional<Results> apply_to_cell(const ProxyRequest& request, Heap& heap, Sh
       content = transition.content;
       results.push_back({transition.result});
     } catch (const SchemeError& error) {
-      results.push_back({make_condition(heap, error), true});
+      results.push_back(make_error_result(heap, error));
     }
   }
   try {
     if (content != old_content && content.is_pointer()) check_growth(cell, request);
     if (content != old_content) cell.store_content(freeze_content(heap, content, cell));
   } catch (const SchemeError& error) {
-    std::ranges::fill(results, OperationResult{make_condition(heap, error), true});
+    std::ranges::fill(results, make_error_result(heap, error));
   }
   cell.end_update();
   return results;
@@ -84,7 +93,7 @@ std::optional<Results> apply_to_object(const ProxyRequest& request, Heap& heap, 
     const std::optional<Value> result = object.apply({heap, freeze_content}, operation);
     return result ? std::optional(Results{{*result}}) : std::nullopt;
   } catch (const SchemeError& error) {
-    return Results{{make_condition(heap, error), true}};
+    return Results{make_error_result(heap, error)};
   }
 }
 
@@ -106,8 +115,8 @@ void ProxyHome::offload_request(const ProxyRequest& request) {
     if (const NodeLock lock; !service_.is_awaited(request)) return;
     try {
       apply_request(request, false);
-    } catch (const DecodeError& error) {
-      log_error("malformed_frame", {{"peer", request.source}, {"reason", error.what()}});
+    } catch (const std::exception& error) {
+      log_error("proxy_request_failed", {{"peer", request.source}, {"reason", error.what()}});
       const NodeLock lock;
       service_.refuse_request(request);
     }
@@ -132,6 +141,7 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   const std::optional<Results> results =
       is_cell ? apply_to_cell(request, heap, static_cast<SharedCell&>(object), operations)
               : apply_to_object(request, heap, object, operations[0]);
+  heap.set_allocation_limit(SIZE_MAX);  // What has been applied must be reported.
   if (results)
     return send_results(request, heap, *results, operations.size() + combined_read_count);
   object.call_when_ready([this, request = request]() mutable {
