@@ -17,8 +17,9 @@ a million references to one long string could not either.
 | Hand the run queue to a new owner, as Go does | Not built. A process whose minor collections take 2 ms would change thread, nursery and cache at each one. |
 | A spare thread shares the run queue while the worker is stalled | Built. The stalled worker keeps its state, and an activation has no extra instruction. |
 
-A spare skips an account that already stalls two threads of its queue; otherwise 1,000 processes would take 1,000 threads.
-One would not do: a process could not kill its sibling.
+A spare skips a client that already stalls two threads of its queue; otherwise 1,000 processes would take 1,000 threads.
+One would not do: a process could not kill its sibling. The limit was first per account, but each job has one: 600 jobs of one
+user started all 16 spares on a machine with one core, and the node was reported down. It is now per memory share.
 
 ## Finding a stall
 

@@ -1,6 +1,7 @@
 """A call of one built-in procedure, however long, stops no other work, and a kill ends it."""
 
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -50,13 +51,13 @@ def start_client(runner, *options):
     return repl
 
 
-def list_threads(server, name):
-    threads = Path(f"/proc/{server.process.pid}/task").iterdir()
-    return [thread for thread in threads if (thread / "comm").read_text().strip() == name]
-
-
-def is_running(thread):
-    return ") R " in (thread / "stat").read_text()
+def count_running_threads(server, *names):
+    count = 0
+    for thread in Path(f"/proc/{server.process.pid}/task").iterdir():
+        with suppress(OSError):  # The thread may have ended.
+            status = (thread / "stat").read_text()
+            count += any(f"(alate-{name}) R " in status for name in names)
+    return count
 
 
 @pytest.mark.parametrize("call", ["equal", "member", "comparison", "ratios"])
@@ -90,36 +91,25 @@ def test_process_kills_its_sibling_on_the_same_worker(server):
                           (kill-and-wait pid)))))""") == "killed"
 
 
-def test_one_client_stalls_at_most_two_threads(server):
+@pytest.mark.parametrize("start", ["(spawn 'server run-call)", "(job-submit index run-call)"])
+def test_one_user_stalls_at_most_two_threads(server, start):
     client = start_client(server, "--user", "hostile")
-    client.evaluate("""
+    client.evaluate(f"""
         (define parent (self))
         (define (run-call)
           (let ((call (prepare-equal)))
-            (send parent 'prepared)
+            (send parent (self))
             (recv)
-            (send (whereis 'counter) 'started)
+            (send parent 'started)
             (call)))
-        (define pids (list-tabulate 6 (lambda (_) (spawn 'server run-call))))
-        (for-each (lambda (pid) (monitor pid) (recv ('prepared #t))) pids)""")
-    observer = server.start_repl()
-    observer.evaluate("""
-        (define (count-starts count)
-          (recv ('started (count-starts (+ count 1)))
-                (('call from _) (reply from count) (count-starts count))))
-        (define counter (spawn 'server (lambda () (register! 'counter (self)) (count-starts 0))))
-        (call counter 'count)""")
-    client.evaluate("(for-each (lambda (pid) (send pid 'start)) pids)")
-    wait_until(lambda: int(observer.evaluate("(call counter 'count)")) >= 2)
+        (for-each (lambda (index) {start}) (iota 6))
+        (for-each (lambda (pid) (send pid 'start)) (list-tabulate 6 (lambda (_) (recv))))
+        (list (recv) (recv))""")
     assert server.evaluate(SHORT_REQUEST) == "3"
-
-    def count_running_threads():
-        threads = list_threads(server, "alate-worker") + list_threads(server, "alate-spare")
-        return sum(map(is_running, threads))
-
-    wait_until(lambda: count_running_threads() == 2)
+    assert client.evaluate("(recv (message message) (after 0.2 'none))") == "none"
+    wait_until(lambda: count_running_threads(server, "worker", "spare") == 2)
     server.run_client("kill", "--user", "hostile")
-    wait_until(lambda: count_running_threads() == 0)
+    wait_until(lambda: count_running_threads(server, "worker", "spare") == 0)
 
 
 def test_each_of_several_clients_may_stall(server):
@@ -193,7 +183,7 @@ def test_long_operation_on_a_remote_cell_does_not_hold_the_node(server):
         (define expected (freeze (repeat-text "")))
         (await (async 'server (lambda () (length expected))))
         (spawn (lambda () (box-cas! cell expected #f)))""")
-    wait_until(lambda: any(map(is_running, list_threads(server, "alate-offload"))))
+    wait_until(lambda: count_running_threads(server, "offload") > 0)
     assert server.evaluate(SHORT_REQUEST) == "3"
     assert server.evaluate("""
         (read (await (async (lambda () (open-input-string "(other port)")))))""") == "(other port)"

@@ -54,7 +54,7 @@ inline RunQueue::List RunQueue::remove_prefix(AccountQueue& queue, size_t class_
 }
 
 inline RunQueue::AccountQueue* RunQueue::find_least_served(
-    Duration usage_limit, std::span<const Account* const> excluded) {
+    Duration usage_limit, std::span<const MemoryShare* const> excluded) {
   if (active_count_ == 1 && usage_limit == Duration::max() && excluded.empty())
     return queues_.data();
   AccountQueue* best = nullptr;
@@ -62,7 +62,7 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
   for (size_t index = 0; index < active_count_; ++index) {
     AccountQueue& queue = queues_[index];
     const Duration usage = queue.account->get_queue_usage();
-    if (usage < best_usage && std::ranges::count(excluded, queue.account) == 0 &&
+    if (usage < best_usage && std::ranges::count(excluded, &queue.account->get_share()) == 0 &&
         (queue.account->get_token_usage() <= usage_limit || queue.lists[kWokenIndex].length != 0)) {
       best = &queue;
       best_usage = usage;
@@ -80,7 +80,7 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
 [[gnu::flatten]] RunQueueNode* RunQueue::pop_node(const Policy& policy) {
   if (get_size() == 0) return nullptr;
   const std::lock_guard guard(lock_);
-  AccountQueue* queue = find_least_served(policy.usage_limit, policy.excluded_accounts);
+  AccountQueue* queue = find_least_served(policy.usage_limit, policy.excluded_shares);
   if (queue == nullptr) return nullptr;
   const bool is_limited = policy.usage_limit != Duration::max() &&
                           queue->account->get_token_usage() > policy.usage_limit;
@@ -95,7 +95,7 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
 
 bool RunQueue::has_eligible_node(const Policy& policy) {
   const std::lock_guard guard(lock_);
-  return find_least_served(policy.usage_limit, policy.excluded_accounts) != nullptr;
+  return find_least_served(policy.usage_limit, policy.excluded_shares) != nullptr;
 }
 
 bool RunQueue::steal_from(RunQueue& victim, Duration usage_limit) {
@@ -133,7 +133,7 @@ Duration RunQueue::get_least_token_usage(const Policy& policy) {
   const std::lock_guard guard(lock_);
   Duration usage = Duration::max();
   for (const AccountQueue& queue : std::span(queues_).first(active_count_)) {
-    if (std::ranges::count(policy.excluded_accounts, queue.account) == 0)
+    if (std::ranges::count(policy.excluded_shares, &queue.account->get_share()) == 0)
       usage = std::min(usage, queue.account->get_token_usage());
   }
   return usage;
@@ -141,7 +141,7 @@ Duration RunQueue::get_least_token_usage(const Policy& policy) {
 
 Duration RunQueue::get_least_usage(const Policy& policy) {
   const std::lock_guard guard(lock_);
-  const AccountQueue* queue = find_least_served(Duration::max(), policy.excluded_accounts);
+  const AccountQueue* queue = find_least_served(Duration::max(), policy.excluded_shares);
   return queue != nullptr ? queue->account->get_queue_usage() : Duration::max();
 }
 

@@ -29,8 +29,8 @@ class RunQueue {
     RunClass preferred_class = RunClass::kWoken;
     /// Of an account with more token usage than this, only woken processes are served.
     Duration usage_limit = Duration::max();
-    /// These are not served.
-    std::vector<const Account*> excluded_accounts;
+    /// The accounts of these are not served.
+    std::vector<const MemoryShare*> excluded_shares;
   };
 
   /// Returns the new size. `account` must outlive the entry.
@@ -70,7 +70,8 @@ class RunQueue {
 
   size_t append_list(const List& list, Account& account, size_t class_index);
   List remove_prefix(AccountQueue& queue, size_t class_index, size_t prefix_length);
-  AccountQueue* find_least_served(Duration usage_limit, std::span<const Account* const> excluded);
+  AccountQueue* find_least_served(Duration usage_limit,
+                                  std::span<const MemoryShare* const> excluded);
 
   SpinLock lock_;
   std::atomic<uint32_t> pop_count_ = 0;

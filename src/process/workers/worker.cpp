@@ -137,7 +137,8 @@ void Worker::change_metered_account(Account* account, Instant now) {
     previous->record_idle();
   meter_.switch_account(account, now);
   account_since_ = now;
-  status_.account.store(account, std::memory_order_relaxed);
+  status_.share.store(account != nullptr ? &account->get_share() : nullptr,
+                      std::memory_order_relaxed);
 }
 
 void Worker::renew_core_lease(Instant now) {
@@ -200,7 +201,7 @@ bool Worker::find_work(Instant now) {
   if (runtime_.pool.is_stopping() || status_.is_safepoint_requested) return true;
   runtime_.expire_timers(now);
   if (status_.is_spare) {
-    update_excluded_accounts(now);
+    update_excluded_shares(now);
   } else if (slot_.queue.get_size() == 0) {
     runtime_.pool.steal_idle_work(slot_, now, steal_deferral_);
   } else if (waiting_count_ > 0) {

@@ -155,7 +155,7 @@ class Worker final : public MachineHost, public CallLimits {
   /// Needs an account.
   void update_stall_timer(Instant now);
   void disarm_stall_timer();
-  void update_excluded_accounts(Instant now);
+  void update_excluded_shares(Instant now);
   // These two return false if the thread must end.
   bool pass_safepoint();
   bool wait_in_retirement();

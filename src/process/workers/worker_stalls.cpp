@@ -28,7 +28,7 @@ constexpr Duration kSpareThreadTimeout = 5s;
 
 void Worker::report_progress(Instant service_time, Instant now) {
   const bool was_stalled = status_.record_service(service_time);
-  if (status_.is_spare) update_excluded_accounts(now);
+  if (status_.is_spare) update_excluded_shares(now);
   if (!was_stalled) return;
   is_call_overdue = false;
   if (status_.is_spare) status_.is_safepoint_requested = true;
@@ -56,15 +56,16 @@ void Worker::disarm_stall_timer() {
     stall_timer_.set_deadline(stall_deadline_ = Instant::max());
 }
 
-void Worker::update_excluded_accounts(Instant now) {
-  policy_.excluded_accounts.clear();
+// By share and not by account, because each of one user's jobs has an account.
+void Worker::update_excluded_shares(Instant now) {
+  policy_.excluded_shares.clear();
   for (const WorkerStatus* status = &slot_.primary; status != &status_;
        status = status->next_spare) {
-    const Account* account = status->account.load(std::memory_order_relaxed);
+    const MemoryShare* share = status->share.load(std::memory_order_relaxed);
     bool is_excluded = now - status->get_last_service() < kOwnStallTimeout;
     for (const WorkerStatus* other = &slot_.primary; other != status; other = other->next_spare)
-      is_excluded |= other->account.load(std::memory_order_relaxed) == account;
-    if (is_excluded) policy_.excluded_accounts.push_back(account);
+      is_excluded |= other->share.load(std::memory_order_relaxed) == share;
+    if (is_excluded) policy_.excluded_shares.push_back(share);
   }
 }
 

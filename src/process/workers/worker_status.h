@@ -6,7 +6,7 @@
 
 namespace alate {
 
-class Account;
+class MemoryShare;
 
 /// The part of a worker that other threads use.
 ///
@@ -42,8 +42,8 @@ class alignas(64) WorkerStatus {
   std::atomic<State> state = State::kStopped;
   std::atomic<bool> is_safepoint_requested = false;
   std::atomic<WorkerStatus*> next_spare = nullptr;
-  /// The account that the worker is charging. Other threads may only compare it.
-  alignas(64) std::atomic<const Account*> account = nullptr;
+  /// That of the account that the worker is charging. Other threads may only compare it.
+  alignas(64) std::atomic<const MemoryShare*> share = nullptr;
   std::atomic<bool> is_watched = false;    ///< See Watchdog.
   std::atomic<Duration> stall_cpu_time{};  ///< Written by the watchdog during a stall.
   Parker parker;

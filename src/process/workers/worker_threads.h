@@ -13,7 +13,7 @@ struct Runtime;
 /// Owns a node's workers, primary and spare, and their threads. Thread-safe.
 class WorkerThreads {
  public:
-  /// An account stalls at most two workers of a run queue, so this covers eight accounts at once.
+  /// A client stalls at most two workers of a run queue, so this covers eight clients at once.
   static constexpr size_t kMaxSpareCount = 16;
 
   explicit WorkerThreads(size_t slot_count);
