@@ -44,6 +44,8 @@ In `many_pairs` every process sends one message and blocks, so each takes the lo
 against 1.6-2.4 million/s). 18% of the samples spin on the lock, and about 25% are cache misses on processes that the polling
 worker woke and others stole; a cache line takes 267 ns between core complexes here. An outbox sharded by sender would remove
 the first part only, and would need its own rules for loss marks, exits and arriving targets outside the simulated code.
+Giving the lock its own cache line and removing redundant stores under it gave 1.51-2.13 million/s against 1.57-1.86 in four
+alternating runs. That is within the noise, and was not kept.
 
 ## The fleet
 

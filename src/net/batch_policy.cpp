@@ -21,7 +21,7 @@ void BatchPolicy::finish_window(Instant now) {
   const bool is_diffuse =
       pair_hashes_.count() >= kMinPairCount && elapsed < kMinWindowCount * kWindow;
   diffuse_window_count_ = is_diffuse ? std::min(diffuse_window_count_ + 1, kMinWindowCount) : 0;
-  const double frame_rate_per_core = frame_count_ / elapsed.count() / core_count_;
+  const double frame_rate_per_core = frame_count_ / 2.0 / elapsed.count() / core_count_;
   frame_rate_per_core_ += kWindowWeight * (frame_rate_per_core - frame_rate_per_core_);
   pair_hashes_.reset();
   frame_count_ = 0;

@@ -22,6 +22,8 @@ class BatchPolicy {
   BatchPolicy(Duration max_interval, size_t core_count)
       : max_interval_(max_interval), core_count_(core_count) {}
 
+  /// For each frame that a node of this router sends, and each that one receives. The frame rate is
+  /// the mean of the two. Senders in lockstep make one direction intermittent, but seldom both.
   void record_frame(NodeId source, NodeId destination) {
     pair_hashes_[(source * kGoldenRatio + destination) * kGoldenRatio >> (64 - kHashBits)] = true;
     ++frame_count_;

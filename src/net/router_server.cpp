@@ -164,7 +164,11 @@ void RouterServer::attach_node(NodeId node, std::unique_ptr<Stream> stream) {
   if (slot.connection != nullptr) slot.connection->close({"the node was restarted"});
   Connection& connection = reactor_.add_connection(std::move(stream));
   connection.is_attached_node = true;
-  connection.on_frame = [this](const RoutedFrame& frame) { router_.handle_local_frame(frame); };
+  connection.on_frame = [this](const RoutedFrame& frame) {
+    if (frame.kind == RoutedKind::kData)
+      batch_policy_.record_frame(frame.source, frame.destination);
+    router_.handle_local_frame(frame);
+  };
   connection.on_close = [&slot, &connection](const CloseReason&) {
     if (slot.connection == &connection) slot.connection = nullptr;
   };

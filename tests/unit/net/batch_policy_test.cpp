@@ -9,11 +9,12 @@ using namespace std::chrono_literals;
 
 class BatchPolicyTest : public testing::Test {
  protected:
-  /// Records `frame_count` frames over `pair_count` pairs per window. Returns the last decision.
+  /// Records `frame_count` frames each way over `pair_count` pairs per window. Returns the last
+  /// decision.
   Duration run_windows(int window_count, NodeId pair_count, size_t frame_count = 10'000) {
     Duration interval = policy_.select_interval(now_);
     for (int window = 0; window < window_count; ++window) {
-      for (NodeId index = 0; index < frame_count; ++index)
+      for (NodeId index = 0; index < 2 * frame_count; ++index)
         policy_.record_frame(index % pair_count, 1);
       interval = policy_.select_interval(now_ += BatchPolicy::kWindow);
     }
