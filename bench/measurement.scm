@@ -19,3 +19,15 @@
     (if (= count 0) total (recv (value (loop (- count 1) (+ total value)))))))
 
 (define (get-statistic name node) (cdr (assq name (node-stats node))))
+
+;; Returns the ticks of this machine's cores so far, as a list of all ticks and idle ticks.
+(define (read-cpu-ticks)
+  (call-with-input-file "/proc/stat"
+    (lambda (port)
+      (read port)
+      (let ((ticks (map-in-order (lambda (_) (read port)) (iota 8))))
+        (list (apply + ticks) (+ (list-ref ticks 3) (list-ref ticks 4)))))))
+
+(define (compute-busy-percent initial-ticks final-ticks)
+  (let ((ticks (map - final-ticks initial-ticks)))
+    (round (* 100 (- 1 (/ (cadr ticks) (car ticks)))))))

@@ -82,6 +82,22 @@ Urgency is decided per service by rate, not by a fixed list. A hot cell has one 
 were always urgent they would speed up until they used every core. A plain token bucket would still give such traffic its full
 allowance, so refused packets are charged too.
 
+### On 8 real machines
+
+150 nodes at 600,000 messages/s, in percent of the cores busy; old and new builds alternated.
+
+| Load | Before this work | With the changes above | Also counting outgoing frames |
+| --- | --- | --- | --- |
+| Random targets with echoes | 50, 53, 52 | 36, 36, 40 | 37 |
+| The main job's one-way ticks | 49, 58, 59, and later 61, 61, 60 | 38, 56, 56 | 26, 30, 30, 30 |
+
+A first single run of the one-way ticks had shown 52 against 32, and I reported it. The repeats showed that batching was often
+off. Once the code is cached, the feeders start together and visit the servers in the same order, so a machine receives everything
+in about 5 of every 37 ms, and `BatchPolicy` counted only received frames. The local model has two machines and cannot show that.
+
+The longer interval costs the echoed ticks 11.4-12.1 ms at p50 instead of 7.8-8.4. The ceiling moved little: with echoes,
+3 million/s had a p99 of 460 ms before and 52-66 ms after, and 4 million/s saturates the busiest machine in both.
+
 ## Long holds of the node's lock
 
 | Scenario | Longest round trip of another client |

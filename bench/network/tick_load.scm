@@ -77,23 +77,14 @@
                               (error "echoes are missing" (- tick-count echo-count)))
                             (loop sent-count echo-count)))))))))
 
-;; Returns the ticks of this machine's cores so far, as a list of all ticks and idle ticks.
-(define (read-cpu-ticks)
-  (call-with-input-file "/proc/stat"
-    (lambda (port)
-      (read port)
-      (let ((ticks (map-in-order (lambda (_) (read port)) (iota 8))))
-        (list (apply + ticks) (+ (list-ref ticks 3) (list-ref ticks 4)))))))
-
 (define (run-feeder coordinator servers index)
   (let* ((node-count (vector-length servers))
          (receivers (spawn-receivers servers (ceiling (/ process-count node-count)))))
     (send coordinator 'ready)
     (recv ('start #t))
     (let* ((initial-ticks (read-cpu-ticks))
-           (histogram (feed-receivers receivers (/ message-rate 2.0 node-count) (make-rng 1 index)))
-           (ticks (map - (read-cpu-ticks) initial-ticks)))
-      (send coordinator (cons histogram (round (* 100 (- 1 (/ (cadr ticks) (car ticks)))))))
+           (histogram (feed-receivers receivers (/ message-rate 2.0 node-count) (make-rng 1 index))))
+      (send coordinator (cons histogram (compute-busy-percent initial-ticks (read-cpu-ticks))))
       (recv))))
 
 (let* ((servers (list->vector (nodes)))
