@@ -93,6 +93,8 @@ enum class Safeguard : uint8_t {
   kReannouncement,     ///< Records are announced again when their registrars change.
   kStaleHintRetry,     ///< A read whose cached holders lack the dataset looks it up again.
   kAllRegistrars,      ///< A name is bound only if all of its registrars accept.
+  kRegistrarQuorum,    ///< Most of the nodes that bind a name, or deny it, know that they are its
+                       ///< registrars.
   kRegistrarCatchUp,   ///< A new registrar fetches its records before it answers.
   kMajority,           ///< A node that reaches at most half of the servers binds no name.
   kHashRetention,      ///< A node keeps the first hash that it saw for a name.
@@ -110,7 +112,8 @@ enum class Safeguard : uint8_t {
   kClaimedHedgeCheck,  ///< A claimed task is not hedged.
   kAttemptOwnership,   ///< The processes of a cancelled attempt are killed on every node.
   kParentClaim,        ///< A nested task is permitted only after its parent.
-  kJobClaim,           ///< A job's run binds a name before its first outside effect.
+  kJobClaim,           ///< A job's run obtains the claim before its first outside effect.
+  kJobArbiters,        ///< That takes the votes of a majority of a fixed set of servers.
 
   kCount,
 };

@@ -45,6 +45,15 @@ void DatasetStore::handle_member_change(const Member& member) {
     // It still has its datasets.
     if (recently_lost_nodes_.erase(member.id) > 0) last_return_time_ = services_.endpoint.get_now();
   }
+  schedule_reviews();
+}
+
+// A drop may be among the lost frames.
+void DatasetStore::handle_epoch_end(NodeId peer) {
+  if (!services_.endpoint.is_unreachable(peer)) schedule_reviews();
+}
+
+void DatasetStore::schedule_reviews() {
   for (auto& entry : held_)
     entry.second.review_time = services_.endpoint.get_now() + kSettlingDelay;
 }
@@ -154,15 +163,33 @@ void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& r
     if (servers_.is_draining(self) || reserve_copy_time(dataset.value)) {
       add_holder(dataset, lasting_holders, false);
     }
-  } else if (servers_.is_draining(self) ||
+  } else if (servers_.is_draining(self) || is_surplus_holder(description, lasting_holders) ||
              (description.is_temporary &&
               services_.endpoint.get_now() - dataset.last_use_time > kUnusedCopyLifetime)) {
-    if (!lasting_holders.empty()) release_dataset(description.name);
-  } else if (is_surplus_holder(description, lasting_holders)) {
-    release_dataset(description.name);
+    if (!lasting_holders.empty()) hand_over_dataset(dataset, lasting_holders);
   } else if (is_hot && all_holders.size() < kMaxHolderCount && is_enabled(Safeguard::kHotHolders)) {
     add_holder(dataset, all_holders, true);
   }
+}
+
+// The directory may list a holder that has just crashed, so each that is relied on must confirm.
+void DatasetStore::hand_over_dataset(HeldDataset& dataset, std::vector<NodeId> lasting_holders) {
+  Description description = dataset.description;
+  description.is_temporary = false;
+  std::ranges::sort(lasting_holders);
+  lasting_holders.resize(std::min(lasting_holders.size(), description.required_holder_count));
+  dataset.is_review_in_flight = true;
+  store_on_holders(description, dataset.value, lasting_holders,
+                   [this, name = description.name](const std::optional<Failure>& failure) {
+                     const auto entry = held_.find(name);
+                     if (entry == held_.end()) return;
+                     // A store that arrived meanwhile has scheduled a review: its sender may rely
+                     // on this copy.
+                     if (!failure && entry->second.review_time == Instant::max())
+                       return release_dataset(name);
+                     entry->second.is_review_in_flight = false;
+                     entry->second.review_time = {};
+                   });
 }
 
 // The nodes of a machine do not coordinate: each takes an equal share of the rate, and starts at a

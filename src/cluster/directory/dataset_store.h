@@ -38,6 +38,7 @@ class DatasetStore final : public Service {
   void record_task(const std::string& name, Duration duration);
 
   void handle_frame(NodeId source, ByteView payload) override;
+  void handle_epoch_end(NodeId peer) override;
   void handle_peer_exit(NodeId peer) override;
   void handle_peer_reachable(NodeId peer) override;
   void handle_member_change(const Member& member) override;
@@ -96,10 +97,12 @@ class DatasetStore final : public Service {
   void schedule_maintenance();
   void run_maintenance();
   void evict_cached_datasets();
+  void schedule_reviews();
   void review_holders(HeldDataset& dataset);
   void adjust_holders(HeldDataset& dataset, const DirectoryRecord& record);
   bool is_surplus_holder(const Description& description,
                          const std::vector<NodeId>& lasting_holders) const;
+  void hand_over_dataset(HeldDataset& dataset, std::vector<NodeId> lasting_holders);
   bool reserve_copy_time(const Payload& value);
   void add_holder(HeldDataset& dataset, const std::vector<NodeId>& existing, bool is_temporary);
 

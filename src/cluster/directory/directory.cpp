@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr size_t kRegistrarCount = 3;
 constexpr int kBindRetryCount = 3;
+constexpr Duration kBindRetryDelay = 400ms;  // The views of the servers converge meanwhile.
 constexpr Duration kRepairDelay = 100ms;  // Merges the changes that one machine's failure causes.
 
 /// Whether one registrar's `record` answers a lookup without waiting for the other registrars.
@@ -54,30 +55,46 @@ std::vector<NodeId> Directory::select_registrars(const std::string& key) const {
 
 void Directory::bind_key(const std::string& key, const NameBinding& binding,
                          const BindCallback& on_done) {
-  bind_at_registrars(key, binding, select_registrars(key), kBindRetryCount, on_done);
+  start_bind({key, binding, on_done, kBindRetryCount});
+}
+
+void Directory::start_bind(Bind bind) {
+  if (bind.retry_count-- < 0) return bind.on_done(std::nullopt);
+  bind.registrars = select_registrars(bind.key);
+  if (!is_enabled(Safeguard::kAllRegistrars)) bind.registrars.resize(1);
+  bind.answer_count = bind.confirmed_registrar_count = 0;
+  continue_bind(std::move(bind));
 }
 
 // The registrars are asked one after another, in the same order by every node, so that the loser
 // of a race stops at the first one and leaves no second binding behind.
-void Directory::bind_at_registrars(const std::string& key, const NameBinding& binding,
-                                   std::vector<NodeId> registrars, int retry_count,
-                                   const BindCallback& on_done) {
-  if (!servers_.reaches_majority() || retry_count < 0) return on_done(std::nullopt);
-  if (registrars.empty()) return on_done(binding);
-  const NodeId registrar = registrars.front();
-  registrars.erase(registrars.begin());
-  if (!is_enabled(Safeguard::kAllRegistrars)) registrars.clear();
-  requests_.send_request(registrar, "directory.bind", encode_message(binding) + key,
-                         [=, this](std::optional<ByteView> reply) {
-                           if (!reply) {
-                             return bind_at_registrars(key, binding, select_registrars(key),
-                                                       retry_count - 1, on_done);
-                           }
-                           ByteReader reader(*reply);
-                           const NameBinding actual = NameBinding::read(reader);
-                           if (actual.hash != binding.hash) return on_done(actual);
-                           bind_at_registrars(key, actual, registrars, retry_count, on_done);
-                         });
+void Directory::continue_bind(Bind bind) {
+  if (!servers_.reaches_majority()) return bind.on_done(std::nullopt);
+  if (bind.answer_count == bind.registrars.size()) {
+    if (2 * bind.confirmed_registrar_count > bind.answer_count) return bind.on_done(bind.binding);
+    endpoint_.start_timer(kBindRetryDelay, [this, bind] { start_bind(bind); });
+    return;
+  }
+  const auto handle_reply = [this, bind](std::optional<ByteView> reply) mutable {
+    if (!reply) return start_bind(std::move(bind));
+    ByteReader reader(*reply);
+    ++bind.answer_count;
+    bind.confirmed_registrar_count += reader.read_byte();
+    const NameBinding actual = NameBinding::read(reader);
+    if (actual.hash != bind.binding.hash) return bind.on_done(actual);
+    bind.binding = actual;
+    continue_bind(std::move(bind));
+  };
+  requests_.send_request(bind.registrars[bind.answer_count], "directory.bind",
+                         encode_message(bind.binding) + bind.key, handle_reply);
+}
+
+// Just after a partition, a node may reach most servers and yet none of a key's registrars.
+void Directory::send_answer(ReplyAddress address, const std::string& key, const Bytes& message) {
+  const bool is_registrar =
+      std::ranges::count(select_registrars(key), endpoint_.get_node_id()) > 0 ||
+      !is_enabled(Safeguard::kRegistrarQuorum);
+  requests_.send_reply(address, static_cast<char>(is_registrar) + message);
 }
 
 void Directory::handle_bind(ReplyAddress address, ByteView request) {
@@ -86,7 +103,7 @@ void Directory::handle_bind(ReplyAddress address, ByteView request) {
   run_after_catch_up([=, this, key = std::string(reader.get_remaining())] {
     if (requested.state == BindingState::kReserved && !keys_.contains(key) &&
         !quota_.has_room_for_name(requested.user)) {
-      return requests_.send_reply(address, encode_message(NameBinding()));
+      return send_answer(address, key, encode_message(NameBinding()));
     }
     KeyState& state = keys_[key];
     const NameBinding& binding = state.record.binding;
@@ -95,7 +112,7 @@ void Directory::handle_bind(ReplyAddress address, ByteView request) {
       merge_binding(key, requested);
     }
     if (membership_.get_self().is_draining) schedule_repair();
-    requests_.send_reply(address, encode_message(binding));
+    send_answer(address, key, encode_message(binding));
   });
 }
 
@@ -174,7 +191,11 @@ void Directory::apply_updates(NodeId source, ByteView updates) {
 void Directory::update_registrars(const std::string& key) {
   KeyState& state = keys_[key];
   if (state.is_update_in_flight) return;
-  if (!state.has_unsent_change && state.record.binding.state == BindingState::kUnbound &&
+  std::erase_if(state.stale_registrars, [this](NodeId node) {
+    return endpoint_.has_exited(node) || membership_.find_member(node) == nullptr;
+  });
+  if (!state.has_unsent_change && state.stale_registrars.empty() &&
+      state.record.binding.state == BindingState::kUnbound &&
       !state.record.entries.contains(endpoint_.get_node_id())) {
     if (state.record.entries.empty()) keys_.erase(key);
     return;
@@ -184,11 +205,20 @@ void Directory::update_registrars(const std::string& key) {
   std::erase(registrars, endpoint_.get_node_id());
   std::map<NodeId, bool> destinations;  // False for a former registrar, whose entry is withdrawn.
   for (const NodeId node : state.updated_registrars) {
-    if (!membership_.is_down(node)) destinations[node] = false;
+    if (membership_.is_down(node)) {
+      state.stale_registrars.insert(node);
+    } else {
+      destinations[node] = false;
+    }
   }
   for (const NodeId node : registrars) {
     if (destinations.erase(node) == 0 || state.has_unsent_change) destinations[node] = true;
   }
+  std::erase_if(state.stale_registrars, [&](NodeId node) {
+    if (membership_.is_down(node)) return false;
+    destinations[node] = std::ranges::count(registrars, node) > 0;
+    return true;
+  });
   if (destinations.empty() && !state.has_unsent_change) return;
 
   state.updated_registrars = std::move(registrars);
@@ -207,7 +237,10 @@ void Directory::update_registrars(const std::string& key) {
     ByteWriter writer(frame);
     write_update(writer, key, is_registrar);
     endpoint_.send_frame(node, ServiceId::kDirectory, frame);
-    endpoint_.call_when_acknowledged(node, [arrive](bool) { arrive(); });
+    endpoint_.call_when_acknowledged(node, [=, this, registrar = node](bool is_acknowledged) {
+      if (!is_acknowledged) keys_[key].stale_registrars.insert(registrar);
+      arrive();
+    });
   }
 }
 
@@ -240,6 +273,7 @@ void Directory::look_up_key(const std::string& key, LookupCallback on_done, Dura
     size_t pending_count;
     std::optional<DirectoryRecord> merged;
     std::optional<TimerId> timer;
+    size_t confirmed_registrar_count = 0;
   };
   const std::vector<NodeId> registrars = select_registrars(key);
   if (registrars.empty()) return on_done(std::nullopt);
@@ -252,11 +286,13 @@ void Directory::look_up_key(const std::string& key, LookupCallback on_done, Dura
     if (!lookup->on_done) return;
     if (reply) {
       ByteReader reader(*reply);
+      lookup->confirmed_registrar_count += reader.read_byte();
       DirectoryRecord record = DirectoryRecord::read(reader);
       remove_down_entries(record);
       if (!lookup->merged) lookup->merged.emplace();
       lookup->merged->binding.merge(record.binding);
       lookup->merged->entries.merge(record.entries);
+      lookup->merged->has_quorum = 2 * lookup->confirmed_registrar_count > registrars.size();
     }
     const bool has_answer = lookup->merged && is_conclusive(*lookup->merged);
     if (--lookup->pending_count == 0 || (has_answer && grace_period == Duration::zero())) {
@@ -275,7 +311,10 @@ void Directory::look_up_name(const std::string& key, const LookupCallback& on_do
   const bool had_majority = servers_.reaches_majority();
   const auto handle_record = [=, this](const std::optional<DirectoryRecord>& record) {
     const bool is_stored = record && record->binding.state >= BindingState::kStored;
-    on_done(is_stored || (had_majority && servers_.reaches_majority()) ? record : std::nullopt);
+    // A node that has just been cut off still counts the others as reachable.
+    const bool is_absent =
+        record && record->has_quorum && had_majority && servers_.reaches_majority();
+    on_done(is_stored || is_absent ? record : std::nullopt);
   };
   look_up_key(key, handle_record, grace_period);
 }
@@ -283,9 +322,10 @@ void Directory::look_up_name(const std::string& key, const LookupCallback& on_do
 void Directory::handle_lookup(ReplyAddress address, ByteView request) {
   const std::string key(request);
   const DirectoryRecord record = get_live_record(key);
-  if (is_conclusive(record)) return requests_.send_reply(address, encode_message(record));
+  // Such a record needs no quorum, which saves the selection of the registrars.
+  if (is_conclusive(record)) return requests_.send_reply(address, '\0' + encode_message(record));
   run_after_catch_up(
-      [=, this] { requests_.send_reply(address, encode_message(get_live_record(key))); });
+      [=, this] { send_answer(address, key, encode_message(get_live_record(key))); });
 }
 
 void Directory::list_records(const std::string& prefix, size_t max_count,
@@ -353,6 +393,9 @@ void Directory::handle_catch_up(ReplyAddress address) {
     if (address.node == endpoint_.get_node_id()) break;
     if (std::ranges::count(select_registrars(key), address.node) > 0) {
       write_update(writer, key, true);
+      if (state.record.entries.contains(endpoint_.get_node_id())) {
+        state.stale_registrars.insert(address.node);
+      }
     }
   }
   requests_.send_reply(address, reply);
@@ -362,7 +405,9 @@ void Directory::handle_epoch_end(NodeId peer) {
   // Every server hears of every client's exit, and that client is usually unknown to it.
   const Member* member = membership_.find_member(peer);
   if (member == nullptr || member->is_client) return;
-  for (auto& entry : keys_) std::erase(entry.second.updated_registrars, peer);
+  for (auto& [key, state] : keys_) {
+    if (std::erase(state.updated_registrars, peer) > 0) state.stale_registrars.insert(peer);
+  }
   schedule_repair();
 }
 

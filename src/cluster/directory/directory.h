@@ -75,6 +75,7 @@ class Directory final : public Service {
   struct KeyState {
     DirectoryRecord record;  // Includes this node's own entry.
     std::vector<NodeId> updated_registrars;
+    std::set<NodeId> stale_registrars;  // They may have an old entry of this node.
     StorageQuota::Charge name_charge;
     bool is_cancellable = false;
     bool has_unsent_change = false;
@@ -82,10 +83,21 @@ class Directory final : public Service {
     std::vector<std::function<void()>> waiting_callbacks;
   };
 
+  struct Bind {
+    std::string key;
+    NameBinding binding;
+    BindCallback on_done;
+    int retry_count;
+    std::vector<NodeId> registrars;
+    size_t answer_count = 0;
+    size_t confirmed_registrar_count = 0;
+  };
+
   std::vector<NodeId> select_registrars(const std::string& key) const;
-  void bind_at_registrars(const std::string& key, const NameBinding& binding,
-                          std::vector<NodeId> registrars, int retry_count,
-                          const BindCallback& on_done);
+  /// Prefixes `message` with whether this node is a registrar of `key` in its own view.
+  void send_answer(ReplyAddress address, const std::string& key, const Bytes& message);
+  void start_bind(Bind bind);
+  void continue_bind(Bind bind);
   KeyState& merge_binding(const std::string& key, const NameBinding& binding);
   void write_update(ByteWriter& writer, const std::string& key, bool includes_entry) const;
   void apply_updates(NodeId source, ByteView updates);

@@ -31,6 +31,9 @@ struct DirectoryRecord {
   NameBinding binding;
   /// What each node has announced under the key. That node is the authority.
   std::map<NodeId, Bytes> entries;
+  /// In the result of a lookup: over half of the asked nodes have answered as registrars. Not
+  /// encoded.
+  bool has_quorum = false;
 
   void write(ByteWriter& writer) const;
   static DirectoryRecord read(ByteReader& reader);

@@ -209,7 +209,19 @@ void Membership::apply_record(const Member& member, Duration age) {
   } else {
     store_server(member, age);
     if (endpoint_.has_exited(member.id)) set_member_state(member.id, MemberState::kExited);
+    if (self_.is_client) return_newer_record(member);
   }
+}
+
+/// The server that gave this client a newer record may have failed before it told any other.
+void Membership::return_newer_record(const Member& received) {
+  const Member* known = servers_.find_member(received.id);
+  if (known == nullptr || known->state == received.state || known->state > MemberState::kDown)
+    return;
+  if (known->state != MemberState::kAlive)
+    send_records(known->id, FrameType::kRecords, {known->id});
+  if (received.state != MemberState::kDown) return;
+  for (const NodeId neighbor : neighbors_) send_records(neighbor, FrameType::kRecords, {known->id});
 }
 
 void Membership::store_server(const Member& member, Duration age) {

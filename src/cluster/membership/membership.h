@@ -91,6 +91,7 @@ class Membership final : public Service {
   void handle_records(NodeId source, ByteReader& reader);
 
   void apply_record(const Member& member, Duration age = {});
+  void return_newer_record(const Member& received);
   void store_server(const Member& member, Duration age);
   void set_member_state(NodeId node, MemberState state);
   void check_name_conflict(const Member& member);

@@ -98,6 +98,10 @@ void Migration::restore_watch(const MigrationState::Watch& watch) {
   if (watch.unconfirmed_duration > Duration::zero() &&
       is_enabled(Safeguard::kDeadlineInheritance)) {
     endpoint_.inherit_unconfirmed_duration(watch.current_route.node, watch.unconfirmed_duration);
+    // Each node allows an overdue peer one probe, so constant migration would postpone the report.
+    if (watch.unconfirmed_duration > kFailureTimeout - std::chrono::seconds(1)) {
+      pins_.add_pin(watch.signal.sender, watch.current_route.node);
+    }
   }
 }
 

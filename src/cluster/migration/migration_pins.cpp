@@ -7,9 +7,6 @@ namespace {
 
 constexpr auto kPinTimeout = std::chrono::seconds(1);
 
-/// Each is followed by a Location and the NodeId of the requester.
-enum class FrameType : uint8_t { kRequest, kGrant, kRelease };
-
 }  // namespace
 
 MigrationPins::MigrationPins(Endpoint& endpoint, SignalRouter& router)
@@ -29,13 +26,17 @@ void MigrationPins::route_request(GlobalId pid, NodeId requester) {
     deferred_requests_[pid].insert(requester);
     return;
   }
+  add_pin(pid, requester);
+  endpoint_.send_frame(requester, ServiceId::kPins,
+                       encode_fields(FrameType::kGrant, location, requester));
+}
+
+void MigrationPins::add_pin(GlobalId pid, NodeId requester) {
   TimerId& timer = pins_[pid].holders[requester];
   endpoint_.cancel_timer(timer);
   if (is_enabled(Safeguard::kPinExpiry)) {
     timer = endpoint_.start_timer(kPinTimeout, [=, this] { remove_pin(pid, requester); });
   }
-  endpoint_.send_frame(requester, ServiceId::kPins,
-                       encode_fields(FrameType::kGrant, location, requester));
 }
 
 void MigrationPins::handle_route_change(GlobalId pid) {

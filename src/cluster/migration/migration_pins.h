@@ -13,6 +13,9 @@ namespace alate {
 /// Pins affect only progress, so a lost one is not resent.
 class MigrationPins final : public Service {
  public:
+  /// Each is followed by a Location and the NodeId of the requester.
+  enum class FrameType : uint8_t { kRequest, kGrant, kRelease };
+
   MigrationPins(Endpoint& endpoint, SignalRouter& router);
 
   void request_pin(GlobalId pid) { route_request(pid, endpoint_.get_node_id()); }
@@ -20,6 +23,8 @@ class MigrationPins final : public Service {
   /// ended. Later requests wait for its next route, so senders cannot starve a migration.
   void call_when_unpinned(GlobalId pid, std::function<void()> callback);
   void handle_route_change(GlobalId pid);
+  /// Pins the local process `pid` until `requester` releases it or 1 s passes.
+  void add_pin(GlobalId pid, NodeId requester);
 
   void handle_frame(NodeId source, ByteView payload) override;
 

@@ -29,6 +29,7 @@ Failure make_drop_failure(const std::string& name) {
 void JobClient::submit_job(JobRecord job, const CompletionCallback& on_done) {
   job.binding.state = BindingState::kReserved;
   for (uint8_t& byte : job.binding.hash) byte = services_.endpoint.generate_random();
+  job.arbiters = select_random_servers(JobClaims::kArbiterCount);
   const auto finish_submission = [=, this, key = kJobKeyPrefix + job.name,
                                   hash = job.binding.hash](const std::optional<Failure>& failure) {
     if (!failure || failure->kind != FailureKind::kMemoryLimit) return on_done(failure);
@@ -50,11 +51,14 @@ void JobClient::submit_job(JobRecord job, const CompletionCallback& on_done) {
   services_.directory.bind_key(kJobKeyPrefix + job.name, job.binding, handle_binding);
 }
 
+std::vector<NodeId> JobClient::select_random_servers(size_t count) {
+  return services_.directory.get_server_view().select_on_distinct_machines(
+      count, {}, [this](NodeId) { return services_.endpoint.generate_random(); });
+}
+
 // The backup gets the job first. From then on it takes over if the runner fails.
 void JobClient::send_to_keepers(JobRecord job, int retry_count, const CompletionCallback& on_done) {
-  const std::vector<NodeId> keepers =
-      services_.directory.get_server_view().select_on_distinct_machines(
-          2, {}, [this](NodeId) { return services_.endpoint.generate_random(); });
+  const std::vector<NodeId> keepers = select_random_servers(2);
   if (keepers.empty() || retry_count < 0) {
     return on_done(Failure{FailureKind::kNodeDownUnknown,
                            "cannot submit job " + job.name + ": no server answers"});

@@ -29,6 +29,7 @@ class JobClient {
  private:
   void send_drops(const std::string& name, NameBinding binding,
                   const std::map<NodeId, Bytes>& keepers, const CompletionCallback& on_done);
+  std::vector<NodeId> select_random_servers(size_t count);
   void send_to_keepers(JobRecord job, int retry_count, const CompletionCallback& on_done);
 
   ClusterServices services_;

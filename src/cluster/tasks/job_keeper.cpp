@@ -16,8 +16,6 @@ constexpr Duration kMaxResultWait = 1s;
 /// Copying the output of hundreds of jobs at once would delay heartbeats.
 constexpr size_t kMaxLogSizePerReview = 4 << 20;
 
-std::string make_claim_key(const std::string& name) { return "job-claim:" + name; }
-
 auto get_rank(const JobRecord& record) { return std::tuple(record.state, record.run_number); }
 
 void assign_next_run(JobRecord& record, NodeId runner) {
@@ -84,10 +82,20 @@ void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
 
   const auto [entry, is_new] = jobs_.try_emplace(record.name);
   Job& job = entry->second;
+  if (job.run && record.state == JobState::kRunning && record.runner == job.record.runner) {
+    // The sender may have rerun the job, and then found that this run has the claim.
+    job.record.run_number = std::max(job.record.run_number, record.run_number);
+  }
   if (is_new || get_rank(record) > get_rank(job.record) ||
       (get_rank(record) == get_rank(job.record) && address.node == record.runner)) {
     adopt_record(job, std::move(record), log_offset, partner);
     job.has_unsent_change = address.node != partner;
+  } else if (partner != kNoNode && partner != job.partner) {
+    if (job.record.state == JobState::kRunning || get_rank(record) < get_rank(job.record)) {
+      job.lost_partners.push_back(partner);
+    }
+  } else if (partner != kNoNode && get_rank(record) < get_rank(job.record)) {
+    job.has_unsent_change = true;
   }
   const auto reply = [=, this] { services_.requests.send_reply(address, {}); };
   if (!announce_role(job, reply)) reply();
@@ -223,8 +231,15 @@ void JobKeeper::update_lost_partners(Job& job) {
   std::erase_if(job.lost_partners, [&](NodeId node) {
     if (services_.membership.is_down(node)) return services_.endpoint.has_exited(node);
     job.is_result_refusable = false;
+    const auto handle_reply = [=, this, name = job.record.name](std::optional<ByteView> reply) {
+      Job* current = find_job(name);
+      if (reply || current == nullptr) return;
+      current->lost_partners.push_back(node);
+      schedule_review();
+    };
     services_.payload_requests.send_request(node, "job.update", job.record.value,
-                                            encode_job_update(job.record, kNoNode, 0), [](auto) {});
+                                            encode_job_update(job.record, kNoNode, 0),
+                                            handle_reply);
     return true;
   });
 }
@@ -239,11 +254,19 @@ void JobKeeper::select_partner(Job& job) {
     job.lost_partners.push_back(std::exchange(job.partner, kNoNode));
   }
   if (job.is_request_in_flight) return;
+  if (const NodeId runner = job.record.runner;
+      job.record.state == JobState::kRunning && runner != self) {
+    // A runner that has been down may never have received the job.
+    if (runner == job.partner || services_.membership.is_down(runner)) return;
+    if (job.partner != kNoNode) job.lost_partners.push_back(job.partner);
+    job.partner = runner;
+    job.replicated_log_size = 0;
+    job.has_unsent_change = true;
+    return;
+  }
   if (job.partner != kNoNode) {
-    const bool is_partner_running =
-        job.record.state == JobState::kRunning && job.record.runner == job.partner;
     const bool is_second = servers.is_draining(self) && !job.run && self > job.partner;
-    if (!servers.is_draining(job.partner) || is_partner_running || is_second) return;
+    if (!servers.is_draining(job.partner) || is_second) return;
   }
   const std::vector<NodeId> selected = servers.select_on_distinct_machines(
       1, {self}, [this](NodeId) { return services_.endpoint.generate_random(); });
@@ -293,7 +316,7 @@ void JobKeeper::replicate_job(Job& job) {
 void JobKeeper::take_over_job(Job& job) {
   if (std::exchange(job.is_request_in_flight, true)) return;
   const std::string name = job.record.name;
-  services_.directory.look_up_key(make_claim_key(name), [this, name](const auto& claim) {
+  claims_.look_up_claim(name, [this, name](const auto& claim) {
     Job* current = find_job(name);
     if (current == nullptr) return;
     current->is_request_in_flight = false;
@@ -303,7 +326,7 @@ void JobKeeper::take_over_job(Job& job) {
         !services_.membership.is_down(record.runner)) {
       return;
     }
-    if (claim->binding.state == BindingState::kUnbound) {
+    if (claim->binding.state == BindingState::kUnbound && !current->is_claimed_elsewhere) {
       assign_next_run(record, services_.endpoint.get_node_id());
     } else {
       record.state = JobState::kLost;
@@ -324,45 +347,42 @@ void JobKeeper::start_run(Job& job) {
   group->lineage = ContentHashHasher()(job.record.binding.hash);
   group->pinned_node = self;
   group->parent = run_id;
+  const JobClaims::Request request{name, job.record.binding, job.record.arbiters, run_id.task};
   if (!job.record.is_idempotent && is_enabled(Safeguard::kJobClaim)) {
-    group->request_parent_claim = [=, this] { request_claim(name, run_id); };
+    group->request_parent_claim = [this, request] { request_claim(request); };
   }
   group->on_done = [this, name] { finish_run(name); };
   group->add_task({}, "");
-  job.run = Run{.id = run_id, .group = group};
+  job.run = Run{.id = run_id, .group = group, .request_claim = group->request_parent_claim};
   dispatcher_.submit_group(group);
 }
 
-void JobKeeper::request_claim(const std::string& name, const AttemptId& run_id) {
-  Job* job = find_job(name);
-  if (job != nullptr && job->run && job->run->id == run_id &&
-      std::exchange(job->run->has_requested_claim, true)) {
-    return;
-  }
-  bind_claim(name, run_id);
+JobKeeper::Job* JobKeeper::find_running_job(const JobClaims::Request& request) {
+  Job* job = find_job(request.job_name);
+  return job != nullptr && job->run && job->run->id.task == request.run ? job : nullptr;
 }
 
-void JobKeeper::bind_claim(const std::string& name, const AttemptId& run_id) {
-  NameBinding claim{.state = BindingState::kStored};
-  if (const Job* job = find_job(name)) claim.user = job->record.binding.user;
-  std::memcpy(claim.hash.data(), &run_id.task, sizeof(run_id.task));
-  services_.directory.bind_key(make_claim_key(name), claim, [=, this](const auto& binding) {
-    if (!binding) {
-      services_.endpoint.start_timer(1s, [=, this] { bind_claim(name, run_id); });
-      return;
-    }
-    const bool is_granted = binding->hash == claim.hash && binding->state == claim.state;
-    if (Job* job = find_job(name); !is_granted && job && job->run && job->run->id == run_id) {
-      stop_run(*job);
-      // The review follows the run that has the claim, and reports the loss if its node is down.
-      NodeId claimant = kNoNode;
-      std::memcpy(&claimant, binding->hash.data(), sizeof(claimant));
-      assign_next_run(job->record, claimant);
-      if (claimant == run_id.task.node) job->record.state = JobState::kLost;
-      job->has_unsent_change = true;
-    }
-    dispatcher_.apply_parent_decision(run_id, is_granted);
-  });
+void JobKeeper::request_claim(JobClaims::Request request) {
+  Job* job = find_running_job(request);
+  request.has_ended = job == nullptr;
+  if (job != nullptr && std::exchange(job->run->has_requested_claim, true)) return;
+  claims_.request_claim(
+      request, [this, run = request.run] { return dispatcher_.has_dependents({run}); },
+      std::bind_front(&JobKeeper::apply_claim, this, request));
+}
+
+void JobKeeper::apply_claim(const JobClaims::Request& request, std::optional<GlobalId> claimant) {
+  const bool is_granted = claimant == request.run;
+  if (Job* job = find_running_job(request); job != nullptr && !is_granted) {
+    stop_run(*job);
+    // The review follows the run that has the claim, and reports the loss if its node is down.
+    JobRecord& record = job->record;
+    assign_next_run(record, claimant.value_or(request.run).node);
+    if (record.runner == request.run.node) record.state = JobState::kLost;
+    job->is_claimed_elsewhere = true;
+    job->has_unsent_change = true;
+  }
+  dispatcher_.apply_parent_decision({request.run}, is_granted);
 }
 
 void JobKeeper::finish_run(const std::string& name) {
@@ -379,6 +399,9 @@ void JobKeeper::finish_run(const std::string& name) {
     job->is_result_refusable = true;
   } else {
     refuse_result(*job);
+  }
+  if (run.request_claim && !run.has_requested_claim && dispatcher_.has_dependents(run.id)) {
+    run.request_claim();  // Executors track the processes that it has left until it has the claim.
   }
   job->has_unsent_change = true;
   review_job(*job);

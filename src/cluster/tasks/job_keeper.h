@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/tasks/job_claims.h"
 #include "cluster/tasks/job_record.h"
 #include "cluster/tasks/task_dispatcher.h"
 
@@ -21,8 +22,7 @@ inline constexpr std::string_view kJobRefusedReply = "memory-limit";
 /// The jobs that this node runs or backs up. The two keepers of a job are partners: each replaces
 /// the other when that fails or drains, and the backup reruns a job whose runner is down.
 ///
-/// A job has no caller to grant its claim. A run obtains it by binding a write-once directory key
-/// to itself, so two runs on the sides of a partition cannot both cause outside effects.
+/// A job has no caller to grant its claim. A run obtains it from JobClaims.
 ///
 /// A finished job stays until it is dropped. Its result can be refused for lack of memory only
 /// before any node but the runner has it, so one that a client may have seen is never given up.
@@ -48,6 +48,7 @@ class JobKeeper final : public Service {
   struct Run {
     AttemptId id;  // The parent of `group`.
     TaskGroupPtr group;
+    std::function<void()> request_claim;
     std::shared_ptr<TaskCounts> progress = std::make_shared<TaskCounts>();
     std::function<Bytes()> take_log_text;
     bool has_requested_claim = false;
@@ -70,6 +71,7 @@ class JobKeeper final : public Service {
     StorageQuota::Charge value_charge;
     bool is_result_refusable = false;
     bool has_unsent_change = false;
+    bool is_claimed_elsewhere = false;
     bool is_request_in_flight = false;
     Bytes announced_entry;
     std::vector<Waiter> waiters;
@@ -106,11 +108,13 @@ class JobKeeper final : public Service {
   void collect_run_output(Job& job);
   void finish_run(const std::string& name);
   void stop_run(Job& job);
-  void request_claim(const std::string& name, const AttemptId& run_id);
-  void bind_claim(const std::string& name, const AttemptId& run_id);
+  Job* find_running_job(const JobClaims::Request& request);
+  void request_claim(JobClaims::Request request);
+  void apply_claim(const JobClaims::Request& request, std::optional<GlobalId> claimant);
 
   ClusterServices services_;
   TaskDispatcher& dispatcher_;
+  JobClaims claims_{services_};
   StorageQuota& quota_;
   std::map<std::string, Job> jobs_;
   AdmissionCheck admission_check_;

@@ -16,6 +16,7 @@ Bytes JobRecord::encode(size_t log_offset) const {
   writer.write_fixed(state);
   writer.write_fixed(runner);
   writer.write_varint(run_number);
+  write_fixed_list(writer, arbiters);
   writer.write_fixed(progress);
   writer.write_bytes(ByteView(log).substr(log_offset));
   return bytes;
@@ -29,6 +30,7 @@ JobRecord JobRecord::read(ByteReader& reader, Payload value) {
           .state = read_enum(reader, JobState::kReturned),
           .runner = reader.read_fixed<NodeId>(),
           .run_number = reader.read_varint(),
+          .arbiters = read_fixed_list<NodeId>(reader),
           .progress = reader.read_fixed<TaskCounts>(),
           .log = Bytes(reader.read_bytes()),
           .value = std::move(value)};

@@ -37,6 +37,7 @@ struct JobRecord {
   JobState state = JobState::kRunning;
   NodeId runner = kNoNode;
   uint64_t run_number = 1;
+  std::vector<NodeId> arbiters;  ///< See JobClaims.
   TaskCounts progress;
   Bytes log;
   /// The thunk while the job runs, and then the value that it returned or raised. Not encoded.

@@ -58,6 +58,12 @@ void TaskDispatcher::fail_group(const TaskGroupPtr& group, size_t index,
                                 std::optional<Failure> failure) {
   if (group->is_done) return;
   group->failed_index = index;
+  // A completed task may have left processes that cause effects.
+  if (failure && failure->kind == FailureKind::kNodeDownNotApplied &&
+      (group->completed_count > 0 || group->has_lost_claimed_attempt ||
+       std::ranges::any_of(group->tasks, &Task::is_claimed))) {
+    failure->kind = FailureKind::kNodeDownUnknown;
+  }
   group->failure = std::move(failure);
   for (size_t other_index = 0; other_index < group->tasks.size(); ++other_index) {
     for (const TaskAttempt& attempt : std::exchange(group->tasks[other_index].live_attempts, {})) {
@@ -265,7 +271,7 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location) {
   }
   if (!task.live_attempts.empty()) return;
   if (++task.loss_count >= kMaxLossCount) return fail("was lost too often to be rerun");
-  task.is_claimed = false;
+  group->has_lost_claimed_attempt |= std::exchange(task.is_claimed, false);
   task.target->second.unplaced_indexes.push_back(location.index);
   ++counters_.rerun_count;
 }

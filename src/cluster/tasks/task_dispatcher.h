@@ -36,6 +36,8 @@ class TaskDispatcher final : public Service {
   void cancel_group(const TaskGroupPtr& group);
   /// Permits or cancels the groups whose `parent` this is, and the processes that they left behind.
   void apply_parent_decision(const AttemptId& parent, bool is_permitted);
+  /// Whether that call would affect any group or process.
+  bool has_dependents(const AttemptId& parent) const { return dependents_.contains(parent); }
 
   /// The progress of the groups with several tasks that have run for at least `min_age`.
   TaskCounts count_map_progress(Duration min_age) const;

@@ -87,7 +87,8 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
   Attempt& attempt = entry->second;
   const bool is_batch_done = --std::exchange(attempt.batch, nullptr)->running_count == 0;
   datasets_.record_task(attempt.dataset_name, services_.endpoint.get_now() - attempt.start_time);
-  const bool awaits_decision = !attempt.is_permitted && (has_survivors || attempt.has_dependents);
+  const bool awaits_decision = !attempt.is_permitted && (has_survivors || attempt.has_dependents ||
+                                                         dispatcher_.has_dependents(id));
   unsent_results_[id.task.node].push_back(
       {id, kind, awaits_decision, std::move(result), std::move(charge)});
   if (is_batch_done || kind != ResultKind::kReturned) {
@@ -99,8 +100,12 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
 }
 
 void TaskExecutor::join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
+  track_attempt(id, std::move(processes));
+  attempts_.at(id).has_dependents = true;
+}
+
+void TaskExecutor::track_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
   const auto [entry, is_new] = attempts_.try_emplace(id);
-  entry->second.has_dependents = true;
   if (!is_new) return;
   entry->second.processes = std::move(processes);
   services_.endpoint.watch_peer(id.task.node);

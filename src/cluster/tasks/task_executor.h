@@ -63,8 +63,9 @@ class TaskExecutor final : public Service {
   /// `charge` is kept until the caller has the result.
   void complete_attempt(const AttemptId& id, ResultKind kind, Payload result, bool has_survivors,
                         std::shared_ptr<void> charge = nullptr);
-  /// Call when an attempt that is not yet permitted starts a task or a remote process here, or
-  /// when one of its processes arrives here.
+  /// Call when an attempt that is not yet permitted starts a task here.
+  void track_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes);
+  /// Call when such an attempt starts a remote process, or when one of its processes arrives here.
   void join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes);
   /// Asks the caller to permit a tracked attempt, which forbids other attempts of its task.
   void request_claim(const AttemptId& id);

@@ -85,6 +85,7 @@ struct TaskGroup {
   std::vector<Task> tasks;
   std::map<std::string, TaskTarget> targets;
   uint64_t first_serial = 0;
+  bool has_lost_claimed_attempt = false;
   Instant start_time;
   /// How many more tasks may be placed before the next step; see TaskDispatcher::pace_placement.
   size_t placement_budget = 0;

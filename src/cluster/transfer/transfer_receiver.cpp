@@ -126,7 +126,9 @@ void TransferReceiver::handle_missing(NodeId peer, ByteReader& reader) {
 }
 
 bool TransferReceiver::resolve_dependencies(const ContentHash& hash, Download& download) {
-  Download* awaited_download = nullptr;
+  // Each dependency is taken when it arrives, because its pin may end before the others do.
+  const bool is_first_call = !std::exchange(download.awaits_dependencies, true);
+  bool is_resolved = true;
   for (size_t index = 0; index < download.dependencies.blobs.size(); ++index) {
     const ContentHash& dependency_hash = download.manifest.dependency_hashes[index];
     BlobPtr& blob = download.dependencies.blobs[index];
@@ -134,10 +136,10 @@ bool TransferReceiver::resolve_dependencies(const ContentHash& hash, Download& d
     if (blob) continue;
     const auto entry = downloads_.find(dependency_hash);
     if (entry == downloads_.end()) throw DecodeError("a blob's dependency is undefined");
-    awaited_download = &entry->second;
+    if (is_first_call) entry->second.dependent_hashes.push_back(hash);
+    is_resolved = false;
   }
-  if (awaited_download != nullptr) awaited_download->dependent_hashes.push_back(hash);
-  return awaited_download == nullptr;
+  return is_resolved;
 }
 
 BlobStore::Admission TransferReceiver::admit_download(const ContentHash& hash, Download& download) {

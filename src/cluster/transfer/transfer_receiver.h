@@ -67,6 +67,7 @@ class TransferReceiver {
     size_t received_chunk_count = 0;
     size_t requested_chunk_count = 0;
     Instant start_time;
+    bool awaits_dependencies = false;
     bool is_completing = false;
   };
   struct Upload {

@@ -139,7 +139,9 @@ void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& call
   group->shared_counts = job_keeper_.find_progress(owner.job);
   if (owner.is_task()) group->parent = get_attempt_id(owner);
   if (!caller->may_cause_effects()) {
-    join_attempt(caller);
+    if (!caller->is_killed()) {
+      executor_.track_attempt(*group->parent, std::make_unique<OwnedProcesses>(caller));
+    }
     group->request_parent_claim = [this, id = *group->parent] { executor_.request_claim(id); };
   }
   dispatcher_.submit_group(group);
