@@ -45,7 +45,7 @@ No message or proxy operation was doubled, reordered or lost silently. The defec
 | A read after a completed put can get "does not exist" (seen in the code, reproduced in a unit test). | It joined a lookup that had been answered before the put. | Late callers get a second lookup. |
 | A confirmed dataset became permanently unreadable: "bound to two different values". | A failed put had left a reservation at one registrar. | Only two stored values conflict. |
 | On real machines, 2 of 1,200 shards were found lost and 4 jobs failed when a machine was killed 28 s after 4 nodes of another. | Repair was paced for the loss of a whole machine: 19 s per shard and node. | In two steps: see "Results". |
-| In a rolling restart, 42 of 1,986 senders to self-migrating processes got node-down. | A process had migrated to a node after its drain. Peers treated the leaving node as down, and cached a lookup from before the process left again. | Late arrivals move first (5 of 1,960), and peers keep routing to a leaving, drained node (0 of 4,771). It has no regression test. |
+| In a rolling restart, 42 of 1,986 senders to self-migrating processes got node-down. | A process had migrated to a node after its drain. Peers treated the leaving node as down, and cached a lookup from before the process left again. | Late arrivals move first (5 of 1,960), and peers keep routing to a leaving, drained node (0 of 4,771). `LateArrivalAtALeavingNodeStaysReachable` fails without the second fix. A test in `test_drain.py` runs the whole case, but does not isolate the first. |
 
 One slow case is not fixed: after a 3.4 s partition of one pair, a migrating sender stayed paused until 5.4 s after the heal.
 
@@ -66,7 +66,7 @@ that is not in the repository.
 
 Every failed job named a lost shard. The schedule kills 4 nodes, restarts one of a second machine 18 s later, and kills a third
 machine 10 s after that. Since d628473 the repair pace depends on the number of recent failures, but that number included nodes
-that came back from earlier partitions and pauses. It now counts only those that are still gone. That fix has had one run, and has no unit test.
+that came back from earlier partitions and pauses. It now counts only those that are still gone. That fix has had one run, and `Repair.IsNotSlowedByNodesThatHaveComeBack` fails without it.
 
 ## Wrong alarms
 

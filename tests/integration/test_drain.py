@@ -133,6 +133,18 @@ def test_sigterm_drains(cluster):
     assert repl.evaluate(POLL_MAILBOX) == "empty"
 
 
+def test_processes_that_arrive_after_a_drain_stay_reachable_while_the_node_stops(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate(COUNTERS + "(define counters (start-counters 'n0 200))")
+    assert cluster.run_client("drain", "n1").stdout == "n1 is drained\n"
+    repl.evaluate("(for-each (lambda (counter) (migrate! counter 'n1)) counters)")
+    cluster.signal_node("n1", signal.SIGTERM)
+    wait_until(lambda: "n1" not in repl.evaluate("(list-counter-nodes counters)")
+               and not cluster.get_nodes()["n1"]["up"])
+    assert repl.evaluate("(list-counter-nodes counters)") == '("n0" "n2")'
+    assert repl.evaluate(POLL_MAILBOX) == "empty"
+
+
 def test_rolling_restart_under_load_loses_no_message(alate):
     cluster = alate.start_cluster(2, machine_count=2)
     repl = cluster.start_repl()

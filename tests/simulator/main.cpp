@@ -3,6 +3,7 @@
 #include <cstring>
 #include <iostream>
 
+#include "base/log.h"
 #include "unit/cluster/simulation/random_scenario.h"
 
 namespace {
@@ -25,19 +26,18 @@ int main(int argument_count, char** arguments) {
     std::cerr << "usage: simulator FIRST_SEED SEED_COUNT [SERVER_COUNT, at least 3]\n";
     return 2;
   }
-  alate::ScenarioResult total;
+  alate::configure_logging("simulator", alate::LogLevel::kError);
+  std::map<std::string, uint64_t> event_counts;
   uint64_t failure_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     const alate::ScenarioResult result = alate::run_random_scenario({seed, node_count});
-    total.delivery_count += result.delivery_count;
-    total.migration_count += result.migration_count;
-    total.node_down_count += result.node_down_count;
+    for (const auto& [name, count] : result.event_counts) event_counts[name] += count;
     if (result.violation.empty()) continue;
     ++failure_count;
     std::cout << "seed " << seed << ": " << result.violation << std::endl;
   }
-  std::cout << failure_count << " of " << seed_count << " seeds failed; " << total.delivery_count
-            << " messages, " << total.migration_count << " migrations, " << total.node_down_count
-            << " node-down reports\n";
+  std::cout << failure_count << " of " << seed_count << " seeds failed";
+  for (const auto& [name, count] : event_counts) std::cout << "; " << count << ' ' << name;
+  std::cout << '\n';
   return failure_count == 0 ? 0 : 1;
 }

@@ -104,6 +104,37 @@ TEST_F(EndpointTest, IdleChannelIsSilentAndResumesInTheSameEpoch) {
   EXPECT_EQ(sender_events_.epoch_end_count, 0);
 }
 
+TEST_F(EndpointTest, DuplicateIsIgnoredAfterTheChannelHasBeenIdle) {
+  network_.delay_next_packet(10min);
+  send_frame("retransmitted");
+  network_.run_for(11min);
+  EXPECT_EQ(receiver_events_.frames.size(), 1);
+}
+
+TEST_F(EndpointTest, StalledBulkLaneDoesNotDelayHeartbeats) {
+  network_.stall_lane(sender_.get_id(), receiver_.get_id(), Lane::kBulk, 10s);
+  send_frame(Bytes(2 << 20, 'x'), Lane::kBulk);
+  network_.run_for(11s);
+  EXPECT_EQ(sender_events_.epoch_end_count, 0);
+  EXPECT_EQ(receiver_events_.frames.size(), 1);
+}
+
+TEST_F(EndpointTest, NodesOfAMachineSendHeartbeatsTogether) {
+  Endpoint& other = network_.add_client().endpoint;
+  for (Endpoint* endpoint : {&sender_.endpoint, &other}) {
+    endpoint->watch_peer(receiver_.get_id());
+    network_.run_for(2123ms);
+  }
+  const uint64_t sender_count = sender_.endpoint.get_counters().sent_packet_count;
+  const uint64_t other_count = other.get_counters().sent_packet_count;
+  ASSERT_TRUE(network_.run_until([&] {
+    return sender_.endpoint.get_counters().sent_packet_count > sender_count ||
+           other.get_counters().sent_packet_count > other_count;
+  }));
+  EXPECT_EQ(sender_.endpoint.get_counters().sent_packet_count, sender_count + 1);
+  EXPECT_EQ(other.get_counters().sent_packet_count, other_count + 1);
+}
+
 TEST_F(EndpointTest, OneWayPartitionEndsTheEpochOnBothSides) {
   sender_.endpoint.watch_peer(receiver_.get_id());
   receiver_.endpoint.watch_peer(sender_.get_id());

@@ -94,9 +94,13 @@ void SimulatedNetwork::resume_node(SimulatedNode& node) {
 
 void SimulatedNetwork::stall_link(NodeId source, NodeId destination, Duration duration) {
   for (const Lane lane : {Lane::kNormal, Lane::kBulk}) {
-    Instant& arrival_time = last_arrival_times_[{source, destination, lane}];
-    arrival_time = std::max(arrival_time, now_ + duration);
+    stall_lane(source, destination, lane, duration);
   }
+}
+
+void SimulatedNetwork::stall_lane(NodeId source, NodeId destination, Lane lane, Duration duration) {
+  Instant& arrival_time = last_arrival_times_[{source, destination, lane}];
+  arrival_time = std::max(arrival_time, now_ + duration);
 }
 
 void SimulatedNetwork::partition_pair(NodeId first, NodeId second) {

@@ -88,6 +88,7 @@ class SimulatedNetwork {
   }
   /// Delivers the packets from `source` to `destination` only after `duration`, in order.
   void stall_link(NodeId source, NodeId destination, Duration duration);
+  void stall_lane(NodeId source, NodeId destination, Lane lane, Duration duration);
   /// Delays the next packet that any node sends. Later ones overtake it.
   void delay_next_packet(Duration delay) { next_packet_delay_ = delay; }
   void partition_pair(NodeId first, NodeId second);
@@ -107,10 +108,19 @@ class SimulatedNetwork {
   void run_on_node(SimulatedNode& node, const std::function<void()>& action);
 
   Instant get_now() const { return now_; }
+  int64_t get_elapsed_ms() const { return (now_ - kStartTime) / std::chrono::milliseconds(1); }
   /// Uniform in [0, bound).
   uint64_t draw_integer(uint64_t bound);
   bool draw_boolean(double probability);
   Duration draw_duration(Duration minimum, Duration maximum);
+  template <typename Range>
+  auto& draw_element(Range& elements) {
+    return elements[draw_integer(elements.size())];
+  }
+  template <typename Enumeration>
+  Enumeration draw_enumerator() {
+    return static_cast<Enumeration>(draw_integer(static_cast<uint64_t>(Enumeration::kCount)));
+  }
   /// A hash of the time and content of every packet sent so far.
   uint64_t get_trace_hash() const { return trace_hash_; }
 
@@ -133,8 +143,10 @@ class SimulatedNetwork {
   void run_events_until(Instant end_time);
   Instant get_local_time(const SimulatedNode& node) const;
 
+  static constexpr Instant kStartTime{std::chrono::hours(100)};
+
   uint64_t random_state_;
-  Instant now_ = Instant(std::chrono::hours(100));
+  Instant now_ = kStartTime;
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
   boost::unordered_flat_map<NodeId, SimulatedNode*> nodes_by_id_;
   boost::unordered_flat_map<std::tuple<NodeId, NodeId, Lane>, Instant> last_arrival_times_;

@@ -139,6 +139,25 @@ TEST_F(TransferTest, RefusalEndsNoEpochAndCanBeRetried) {
   EXPECT_TRUE(nodes_[0].ended_epochs.empty());
 }
 
+TEST_F(TransferTest, KeepsADependencyWhosePinEndsWhileAnotherDownloads) {
+  start_nodes(3, 2);
+  const BlobPtr slow = nodes_[1].store.create_blob("slow", "body");
+  nodes_[1].send_blob(nodes_[0], "source", slow);
+  ASSERT_TRUE(run_until_received(nodes_[0], 1));
+  // Another node pins `fast` at the sender, which therefore releases it after a few seconds.
+  const BlobPtr fast = nodes_[1].store.create_blob("fast", "body");
+  nodes_[0].send_blob(nodes_[1], "pin", nodes_[0].store.create_blob("fast", "body"));
+  ASSERT_TRUE(run_until_received(nodes_[1], 1));
+  network_.partition_pair(nodes_[0].node.get_id(), nodes_[2].node.get_id());
+  network_.run_for(3800ms);
+  nodes_[1].send_blob(nodes_[2], "parent",
+                      nodes_[1].store.create_blob("parent", {}, {{fast, slow}}));
+  EXPECT_TRUE(network_.run_until([&] {
+    nodes_[2].store.collect_blobs();
+    return !nodes_[2].labels.empty();
+  }));
+}
+
 TEST_F(TransferTest, DeliversToTheSendingNode) {
   start_nodes(1);
   nodes_[0].send_blob(nodes_[0], "frame", nodes_[0].store.create_blob("large", body_));

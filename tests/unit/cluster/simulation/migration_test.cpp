@@ -13,7 +13,7 @@ class MigrationPauseTest : public testing::Test {
   static constexpr Duration kRoundTrip = 100ms;
 
   void SetUp() override {
-    simulation_.get_world().large_probability = 0;
+    simulation_.get_world().dependency_probability = 0;
     network_.conditions.min_delay = network_.conditions.max_delay = kRoundTrip / 2;
   }
 
@@ -49,7 +49,8 @@ class BurstTest : public MigrationPauseTest {
     buffer_message();
   }
   void buffer_message() {
-    ByteWriter(payloads_).write_bytes(encode_fields(history_.record_send({sender_.pid, target_})));
+    ByteWriter(payloads_).write_bytes(
+        seal_payload(encode_fields(history_.record_send({sender_.pid, target_}))).bytes);
   }
   void end_burst() {
     get_node(1).get_router().end_burst({SignalKind::kMessage, sender_.pid, target_}, payloads_);

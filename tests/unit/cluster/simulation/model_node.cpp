@@ -13,8 +13,6 @@ using enum SignalKind;
 /// Refs have a node of their own, so that they never equal a pid.
 constexpr NodeId kRefNode = 1;
 
-Dependencies make_dependencies(bool is_large) { return {std::vector<BlobPtr>(is_large ? 1 : 0)}; }
-
 }  // namespace
 
 bool ModelWorld::is_running(GlobalId pid) const {
@@ -24,11 +22,47 @@ bool ModelWorld::is_running(GlobalId pid) const {
   return !node.get_node().is_crashed && node.find_process(pid) != nullptr;
 }
 
+Payload ModelWorld::draw_payload(ModelMemory& memory, Bytes bytes) {
+  const bool has_dependencies = network.draw_boolean(dependency_probability);
+  return seal_payload(std::move(bytes),
+                      has_dependencies ? memory.draw_dependencies() : Dependencies());
+}
+
+std::function<void()> ModelWorld::begin_operation(ModelNode& node, const char* violation) {
+  const auto entry = pending_operations.emplace(pending_operations.end(), &node, violation);
+  return [this, entry] { pending_operations.erase(entry); };
+}
+
 ModelNode::ModelNode(ModelWorld& world, SimulatedNode& node)
     : world_(world),
       node_(node),
+      memory_(world.network, node, world.cell_history),
+      tasks_(node, memory_, world.effect_counts),
+      cells_(world, node, memory_, tasks_.transfer),
       router_(node.endpoint, node.membership, node.requests, *this),
-      migration_(node.endpoint, node.membership, router_, *this, *this) {}
+      migration_(node.endpoint, node.membership, router_, *this, *this) {
+  tasks_.transfer.add_ready_listener([this](NodeId) {
+    router_.handle_dependencies_ready();
+    migration_.handle_dependencies_ready();
+  });
+  node.requests.register_method("share", [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    const Payload payload = tasks_.payload_requests.read_payload(reader, address.node);
+    accept_payload(payload.bytes, payload.dependencies);
+    node_.requests.send_reply(address, {});
+  });
+}
+
+void ModelNode::share_payload(ModelNode& destination, const Payload& payload) {
+  const auto finish = world_.begin_operation(*this, "progress: a transfer never ended");
+  tasks_.payload_requests.send_request(destination.node_.get_id(), "share", payload, {},
+                                       [finish](auto) { finish(); });
+}
+
+void ModelNode::accept_payload(ByteView bytes, const Dependencies& dependencies) {
+  check_payload(world_.history, bytes, dependencies);
+  memory_.add_roots(dependencies);
+}
 
 ModelProcess* ModelNode::find_process(GlobalId pid) {
   const auto process = processes_.find(pid);
@@ -62,22 +96,24 @@ ModelWatch& ModelNode::add_watch(ModelProcess& process, const RoutedSignal& sign
   return process.watches[signal.ref] = watch;
 }
 
-SendResult ModelNode::send_signal(const RoutedSignal& signal, ByteView bytes, bool is_large) {
+SendResult ModelNode::send_signal(const RoutedSignal& signal, const Payload& payload) {
   const ModelProcess* target = find_process(signal.target);
   if (target != nullptr && target->accepts_direct_delivery && signal.kind < kSpawn) {
-    deliver_signal(signal, bytes, {});
+    deliver_signal(signal, payload.bytes, payload.dependencies);
     return {};
   }
-  return router_.send_signal(signal, bytes, make_dependencies(is_large));
+  return router_.send_signal(signal, payload.bytes, payload.dependencies);
 }
 
 SendResult ModelNode::send_message(ModelProcess& process, SignalKind kind, GlobalId target,
-                                   bool is_large) {
+                                   const std::optional<Payload>& content) {
   const RoutedSignal signal = make_signal(process, kind, target);
   world_.history.record_step(process.pid, process.step_count);
   const size_t index = world_.history.record_send({process.pid, target});
   if (kind != kMessage) add_watch(process, signal).message_index = index;
-  const SendResult result = send_signal(signal, encode_fields(index), is_large);
+  const SendResult result = send_signal(
+      signal, content ? seal_payload(encode_fields(index) + content->bytes, content->dependencies)
+                      : world_.draw_payload(memory_, encode_fields(index)));
   if (result.status == SendResult::kSent) return result;
 
   world_.history.cancel_send({process.pid, target});
@@ -92,11 +128,30 @@ SendResult ModelNode::send_message(ModelProcess& process, SignalKind kind, Globa
   return result;
 }
 
+void ModelNode::begin_burst(ModelProcess& process, GlobalId target, size_t count) {
+  if (send_message(process, kMessage, target).status != SendResult::kSent || has_process(target)) {
+    return;
+  }
+  router_.begin_burst(target);
+  ByteWriter writer(burst_.emplace(HeldSignal{{kMessage, process.pid, target}}).payload.bytes);
+  for (; count > 0; --count) {
+    writer.write_bytes(
+        seal_payload(encode_fields(world_.history.record_send({process.pid, target}))).bytes);
+  }
+  defer_action([this] { end_burst(); });
+}
+
+void ModelNode::end_burst() {
+  if (const auto burst = std::exchange(burst_, std::nullopt)) {
+    router_.end_burst(burst->signal, burst->payload.bytes);
+  }
+}
+
 void ModelNode::start_watch(ModelProcess& process, SignalKind kind, GlobalId target,
                             NodeId destination) {
   const RoutedSignal signal = make_signal(process, kind, target);
   add_watch(process, signal).destination = destination;
-  send_signal(signal, encode_fields(destination));
+  send_signal(signal, {encode_fields(destination)});
 }
 
 void ModelNode::withdraw_monitor(ModelProcess& process) {
@@ -109,9 +164,10 @@ void ModelNode::withdraw_monitor(ModelProcess& process) {
   send_signal(signal);
 }
 
-void ModelNode::spawn_child(ModelProcess& process, SignalKind kind, NodeId node, bool is_large) {
+void ModelNode::spawn_child(ModelProcess& process, SignalKind kind, NodeId node) {
   RoutedSignal signal = make_signal(process, kind, {});
-  const SendResult result = router_.send_spawn(node, signal, {}, make_dependencies(is_large));
+  const auto [bytes, dependencies] = world_.draw_payload(memory_, {});
+  const SendResult result = router_.send_spawn(node, signal, bytes, dependencies);
   process.is_blocked = result.status == SendResult::kBlocked;
   if (result.status != SendResult::kSent) return;
   world_.pids.push_back(signal.target);
@@ -119,6 +175,7 @@ void ModelNode::spawn_child(ModelProcess& process, SignalKind kind, NodeId node,
 }
 
 void ModelNode::receive_messages(ModelProcess& process) {
+  end_burst();
   for (const GlobalId target : std::exchange(process.unraised_losses, {})) {
     world_.history.record_reported_loss({process.pid, target});
     router_.clear_loss_mark(process.pid, target);
@@ -126,7 +183,7 @@ void ModelNode::receive_messages(ModelProcess& process) {
   for (const auto& [ref, watcher] : std::map(process.watchers)) {
     if (watcher.kind != kCall) continue;
     process.watchers.erase(ref);
-    send_signal({kReply, process.pid, watcher.sender, ref});
+    send_signal({kReply, process.pid, watcher.sender, ref}, world_.draw_payload(memory_, {}));
   }
 }
 
@@ -139,17 +196,21 @@ void ModelNode::exit_process(ModelProcess& process) {
                  watch.signal.ref});
   }
   for (const auto& [ref, watcher] : exited.watchers) {
-    send_signal({kDown, exited.pid, watcher.sender, ref});
+    send_signal({kDown, exited.pid, watcher.sender, ref}, world_.draw_payload(memory_, {}));
   }
   router_.remove_sender(exited.pid);
   migration_.handle_process_exit(exited.pid);
 }
 
 bool ModelNode::deliver_signal(const RoutedSignal& signal, ByteView bytes,
-                               const Dependencies& /*dependencies*/) {
+                               const Dependencies& dependencies) {
   ModelProcess* process = find_process(signal.target);
   if (process == nullptr) return false;
   world_.history.record_step(process->pid, process->step_count);
+  if (!bytes.empty() &&
+      (is_message(signal.kind) || signal.kind == kReply || signal.kind == kDown)) {
+    accept_payload(bytes, dependencies);
+  }
   if (is_message(signal.kind)) {
     ++world_.delivery_count;
     world_.history.record_delivery({signal.sender, signal.target},
@@ -198,8 +259,9 @@ void ModelNode::apply_answer(ModelProcess& process, const RoutedSignal& answer, 
   }
 }
 
-void ModelNode::spawn_process(const RoutedSignal& signal, ByteView /*bytes*/,
-                              const Dependencies& /*dependencies*/, bool accepts_direct_delivery) {
+void ModelNode::spawn_process(const RoutedSignal& signal, ByteView bytes,
+                              const Dependencies& dependencies, bool accepts_direct_delivery) {
+  accept_payload(bytes, dependencies);
   ModelProcess& process = add_process(signal.target);
   process.accepts_direct_delivery = accepts_direct_delivery;
   if (starts_watch(signal.kind)) accept_watch(process, signal);
@@ -224,23 +286,20 @@ uint64_t ModelNode::lease_serials(uint32_t count) {
   return std::exchange(next_serial_, next_serial_ + count);
 }
 
-/// A transfer takes a round trip, and fails silently with the epoch.
 bool ModelNode::prepare_dependencies(NodeId node, const Dependencies& dependencies) {
-  if (dependencies.is_empty()) return true;
-  const std::pair key(node, node_.endpoint.get_epoch(node));
-  const auto [transfer, is_new] = transfers_.try_emplace(key, false);
-  if (!is_new) return transfer->second;
-  node_.endpoint.call_when_acknowledged(
-      node,
-      [this, key](bool is_acknowledged) {
-        if (!is_acknowledged) return;
-        transfers_[key] = true;
-        router_.handle_dependencies_ready();
-        migration_.handle_dependencies_ready();
-        node_.endpoint.start_timer(500ms, [this, key] { transfers_.erase(key); });
-      },
-      Lane::kBulk);
-  return false;
+  return tasks_.transfer.prepare_dependencies(node, dependencies);
+}
+
+Bytes ModelNode::encode_dependencies(NodeId node, const Dependencies& dependencies) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  tasks_.transfer.write_dependencies(writer, node, dependencies);
+  return bytes;
+}
+
+Dependencies ModelNode::decode_dependencies(NodeId source, ByteView bytes) {
+  ByteReader reader(bytes);
+  return tasks_.transfer.read_dependencies(reader, source);
 }
 
 void ModelNode::defer_action(std::function<void()> action) {
@@ -250,7 +309,11 @@ void ModelNode::defer_action(std::function<void()> action) {
 void ModelNode::pause_process(GlobalId pid) {
   defer_action([this, pid] {
     ModelProcess* process = find_process(pid);
-    if (process != nullptr) process->is_paused = true;
+    end_burst();
+    if (process != nullptr) {
+      process->is_paused = true;
+      world_.pause_times[pid] = world_.network.get_now();
+    }
     migration_.handle_pause(pid,
                             process != nullptr ? PauseOutcome::kPaused : PauseOutcome::kNoProcess);
   });
@@ -265,9 +328,7 @@ void ModelNode::snapshot_process(GlobalId pid) {
     for (const auto& [ref, watcher] : process.watchers)
       watches.push_back({kMonitor, watcher.sender, pid, ref});
     migration_.handle_snapshot(
-        pid,
-        Payload{encode_fields(world_.snapshots.size() - 1),
-                make_dependencies(world_.network.draw_boolean(world_.large_probability))},
+        pid, world_.draw_payload(memory_, encode_fields(world_.snapshots.size() - 1)),
         std::move(watches));
   });
 }
@@ -277,6 +338,7 @@ void ModelNode::resume_process(GlobalId pid) {
   world_.history.record_step(pid, process.step_count);
   process.is_paused = process.is_blocked = false;
   process.resume_time = world_.network.get_now();
+  world_.pause_times.erase(pid);
 }
 
 void ModelNode::remove_process(GlobalId pid) {
@@ -290,6 +352,7 @@ bool ModelNode::is_watch_held(const RoutedSignal& watch) {
 }
 
 void ModelNode::restore_process(GlobalId pid, const Payload& snapshot) {
+  accept_payload(snapshot.bytes, snapshot.dependencies);
   add_process(pid) = world_.snapshots.at(ByteReader(snapshot.bytes).read_fixed<size_t>());
 }
 

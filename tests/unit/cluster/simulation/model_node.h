@@ -1,13 +1,14 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "cluster/migration/migration.h"
-#include "unit/cluster/simulated_network.h"
-#include "unit/cluster/simulation/history.h"
+#include "unit/cluster/simulation/model_cells.h"
+#include "unit/cluster/tasks/task_node.h"
 
 namespace alate {
 
@@ -43,44 +44,65 @@ struct ModelWorld {
 
   /// Whether a node that has not crashed has the process.
   bool is_running(GlobalId pid) const;
+  /// Seals `bytes`, sometimes with dependencies from `memory`.
+  Payload draw_payload(ModelMemory& memory, Bytes bytes);
+  /// Unless the result is called or `node` crashes, the run ends with `violation`.
+  std::function<void()> begin_operation(ModelNode& node, const char* violation);
 
   SimulatedNetwork network;
   History history;
+  CellHistory cell_history{network, history};
+  std::list<std::pair<ModelNode*, const char*>> pending_operations;
+  std::map<Bytes, int> effect_counts;   ///< See TaskNode.
   std::vector<ModelProcess> snapshots;  ///< A snapshot's bytes are its index here.
   std::vector<GlobalId> pids;           ///< Every pid, including those whose spawn is in flight.
   std::map<GlobalId, NodeId>
       last_nodes;  ///< Where each started process that has not exited last ran.
+  std::map<GlobalId, Instant> pause_times;  ///< Of the processes that are migrating.
   std::set<GlobalId> reported_exits;
   std::map<NodeId, ModelNode*> nodes;
-  double large_probability = 0.1;  ///< That a payload needs a transfer first.
+  double dependency_probability = 0.15;  ///< That a payload refers to blobs or cells.
+  bool has_permanent_payloads = false;   ///< Datasets or jobs keep some blobs and cells alive.
   uint64_t ref_count = 0;
   uint64_t node_down_count = 0;
   uint64_t delivery_count = 0;
+  uint64_t task_count = 0;
+  uint64_t dataset_operation_count = 0;
+  uint32_t job_count = 0;
 };
 
-/// The production routing and migration of one node, under a model of the scheduler.
+/// The production protocols of one node, under a model of the scheduler.
 class ModelNode final : private SignalHost, private MigrationHost {
  public:
   ModelNode(ModelWorld& world, SimulatedNode& node);
 
   SimulatedNode& get_node() { return node_; }
+  const Member& get_member() const { return node_.membership.get_self(); }
+  ModelMemory& get_memory() { return memory_; }
+  TaskNode& get_tasks() { return tasks_; }
+  ModelCells& get_cells() { return cells_; }
   SignalRouter& get_router() { return router_; }
   Migration& get_migration() { return migration_; }
   std::map<GlobalId, ModelProcess>& get_processes() { return processes_; }
   ModelProcess* find_process(GlobalId pid);
 
   ModelProcess& create_process();
+  /// Sends `payload`, whose dependencies become roots at `destination`.
+  void share_payload(ModelNode& destination, const Payload& payload);
 
   // The actions of a runnable process.
 
-  /// `kind` is kMessage, kAcknowledgedMessage or kCall. A large message waits for a transfer.
+  /// `kind` is kMessage, kAcknowledgedMessage or kCall. `content` is random by default.
   SendResult send_message(ModelProcess& process, SignalKind kind, GlobalId target,
-                          bool is_large = false);
+                          const std::optional<Payload>& content = std::nullopt);
+  /// Sends a message, and buffers `count` more until end_burst(), which follows within 100 us.
+  void begin_burst(ModelProcess& process, GlobalId target, size_t count);
+  void end_burst();
   /// `kind` is kLink, kMonitor, kLocate or kMigrate.
   void start_watch(ModelProcess& process, SignalKind kind, GlobalId target,
                    NodeId destination = kNoNode);
   void withdraw_monitor(ModelProcess& process);
-  void spawn_child(ModelProcess& process, SignalKind kind, NodeId node, bool is_large);
+  void spawn_child(ModelProcess& process, SignalKind kind, NodeId node);
   /// Answers every pending call, and raises every reported loss.
   void receive_messages(ModelProcess& process);
   void exit_process(ModelProcess& process);
@@ -97,10 +119,8 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;
   uint64_t lease_serials(uint32_t count) override;
   bool prepare_dependencies(NodeId node, const Dependencies& dependencies) override;
-  Bytes encode_dependencies(NodeId /*node*/, const Dependencies& /*dependencies*/) override {
-    return {};
-  }
-  Dependencies decode_dependencies(NodeId /*source*/, ByteView /*bytes*/) override { return {}; }
+  Bytes encode_dependencies(NodeId node, const Dependencies& dependencies) override;
+  Dependencies decode_dependencies(NodeId source, ByteView bytes) override;
 
   void pause_process(GlobalId pid) override;
   void snapshot_process(GlobalId pid) override;
@@ -110,7 +130,8 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void handle_departed_exit(GlobalId /*pid*/) override {}
 
   ModelProcess& add_process(GlobalId pid);
-  SendResult send_signal(const RoutedSignal& signal, ByteView bytes = {}, bool is_large = false);
+  SendResult send_signal(const RoutedSignal& signal, const Payload& payload = {});
+  void accept_payload(ByteView bytes, const Dependencies& dependencies);
   RoutedSignal make_signal(const ModelProcess& process, SignalKind kind, GlobalId target);
   ModelWatch& add_watch(ModelProcess& process, const RoutedSignal& signal);
   void accept_watch(ModelProcess& process, const RoutedSignal& signal);
@@ -120,11 +141,13 @@ class ModelNode final : private SignalHost, private MigrationHost {
 
   ModelWorld& world_;
   SimulatedNode& node_;
+  ModelMemory memory_;
+  TaskNode tasks_;
+  ModelCells cells_;
   SignalRouter router_;
   Migration migration_;
   std::map<GlobalId, ModelProcess> processes_;
-  // Whether the transfer to a node in an epoch is complete. A complete one is soon forgotten.
-  std::map<std::pair<NodeId, uint64_t>, bool> transfers_;
+  std::optional<HeldSignal> burst_;
   uint64_t next_serial_ = 1;
 };
 

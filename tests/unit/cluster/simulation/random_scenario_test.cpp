@@ -5,17 +5,23 @@
 namespace alate {
 namespace {
 
-TEST(RandomScenarioTest, FixedSeedsKeepEveryPromise) {
-  ScenarioResult total;
-  for (uint64_t seed = 0; seed < 300; ++seed) {
+constexpr uint64_t kSeedsPerCase = 100;
+
+class FixedSeedTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(FixedSeedTest, KeepsEveryPromise) {
+  std::map<std::string, uint64_t> event_counts;
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerCase; ++seed) {
     const ScenarioResult result = run_random_scenario({.seed = seed});
     EXPECT_EQ(result.violation, "") << "replay with: build/simulator " << seed << " 1";
-    total.migration_count += result.migration_count;
-    total.node_down_count += result.node_down_count;
+    for (const auto& [name, count] : result.event_counts) event_counts[name] += count;
   }
-  EXPECT_GT(total.migration_count, 10'000);
-  EXPECT_GT(total.node_down_count, 1'000);
+  EXPECT_GT(event_counts["migrations"], 3'500);
+  EXPECT_GT(event_counts["node-down reports"], 350);
+  for (const auto& [name, count] : event_counts) EXPECT_GT(count, 100) << name;
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FixedSeedTest, testing::Range<uint64_t>(0, 300, kSeedsPerCase));
 
 TEST(RandomScenarioTest, SeedsThatFoundRareBugsKeepEveryPromise) {
   for (const uint64_t seed : {208495, 1060677, 1110804}) {

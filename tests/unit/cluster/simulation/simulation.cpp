@@ -4,8 +4,10 @@ namespace alate {
 
 using namespace std::chrono_literals;
 
-Simulation::Simulation(uint64_t seed, size_t node_count) : world_(seed) {
-  for (SimulatedNode* node : get_network().add_servers(node_count)) add_node(*node);
+Simulation::Simulation(uint64_t seed, size_t server_count, size_t machine_count)
+    : world_(seed), server_count_(server_count) {
+  for (SimulatedNode* node : get_network().add_servers(server_count, machine_count))
+    add_node(*node);
   world_.history.check(get_network().run_until_converged(), "membership: the nodes did not join");
   get_network().run_for(100ms);
 }
@@ -20,6 +22,68 @@ NodeId Simulation::add_client() {
   return nodes_.back()->get_node().get_id();
 }
 
+ModelNode& Simulation::get_late_client() {
+  if (late_client_ == nullptr) {
+    late_client_ = world_.nodes.at(add_client());
+    run_receivers(500ms);
+  }
+  return *late_client_;
+}
+
+std::vector<ModelNode*> Simulation::draw_running_nodes() {
+  constexpr size_t kMaxCount = 8;
+  const size_t first_index = get_network().draw_integer(nodes_.size());
+  std::vector<ModelNode*> selected;
+  for (size_t offset = 0; offset < nodes_.size() && selected.size() < kMaxCount; ++offset) {
+    ModelNode& node = *nodes_[(first_index + offset) % nodes_.size()];
+    if (node.get_node().is_running()) selected.push_back(&node);
+  }
+  return selected;
+}
+
+TaskScript Simulation::draw_script(Duration max_delay) {
+  SimulatedNetwork& network = get_network();
+  const uint32_t nesting_depth = network.draw_boolean(0.5) ? 0 : 1 + network.draw_integer(2);
+  max_delay /= (1 + nesting_depth) * (network.draw_boolean(0.3) ? 50 : 1);
+  return {network.draw_duration({}, max_delay), nesting_depth, network.draw_boolean(0.6),
+          network.draw_duration({}, max_delay),
+          network.draw_boolean(0.3) ? draw_node().get_node().get_id() : kNoNode};
+}
+
+void Simulation::drain_node(ModelNode& node, const std::function<void()>& on_drained,
+                            bool was_empty) {
+  SimulatedNode& host = node.get_node();
+  std::vector<std::string> remaining;
+  get_network().run_on_node(host, [&] {
+    host.membership.set_draining(true);
+
+    for (const auto& [pid, process] : node.get_processes()) {
+      node.get_migration().evict_process(pid, host.membership.select_random_server());
+      remaining.emplace_back("a process");
+    }
+    host.endpoint.for_each_service([&](Service& service) {
+      if (service.can_move_state()) service.continue_drain(remaining);
+    });
+    if (remaining.empty() && !was_empty) host.membership.publish_self();
+  });
+  if (remaining.empty()) return on_drained();
+  get_network().schedule_event(10ms, [=, this, &node] { drain_node(node, on_drained, false); });
+}
+
+void Simulation::drain_and_stop_node(ModelNode& node, const std::function<void()>& on_stopped) {
+  SimulatedNode& host = node.get_node();
+  const auto finish = world_.begin_operation(node, "progress: a drain never ended");
+  const auto stop = [=, this, &host] {
+    finish();
+    get_network().stop_node(host);
+    on_stopped();
+  };
+  drain_node(node, [=, this, &node, &host] {
+    get_network().run_on_node(host, [&] { host.membership.leave_cluster(); });
+    get_network().schedule_event(300ms, [=, this, &node] { drain_node(node, stop); });
+  });
+}
+
 void Simulation::restart_node(const SimulatedNode& node) {
   const Member& member = node.membership.get_self();
   add_node(get_network().add_node({.name = member.name, .machine = member.machine}));
@@ -31,7 +95,10 @@ bool Simulation::run_process(GlobalId pid,
   ModelNode& node = *world_.nodes.at(world_.last_nodes.at(pid));
   ModelProcess& process = *node.find_process(pid);
   if (!node.get_node().is_running() || !process.is_runnable()) return false;
-  get_network().run_on_node(node.get_node(), [&] { action(node, process); });
+  get_network().run_on_node(node.get_node(), [&] {
+    node.end_burst();
+    action(node, process);
+  });
   return true;
 }
 
@@ -49,12 +116,28 @@ void Simulation::run_receivers(Duration duration) {
     for_each_process([](ModelNode& node, ModelProcess& process) {
       if (!process.is_paused) node.receive_messages(process);
     });
+    for (const auto& node : nodes_) {
+      if (node->get_node().is_running() && get_network().draw_boolean(0.2)) {
+        node->get_memory().collect_garbage();
+      }
+    }
   }
+}
+
+bool Simulation::wait_until(const std::function<bool()>& condition, Duration timeout) {
+  const Instant deadline = get_network().get_now() + timeout;
+  while (!condition()) {
+    if (get_network().get_now() >= deadline || !world_.history.get_violation().empty())
+      return false;
+    run_receivers(500ms);
+  }
+  return true;
 }
 
 void Simulation::check_failure_reports(NodeId node) {
   const Instant failure_time = get_network().get_now() - 5s;
   ModelNode& failed = *world_.nodes.at(node);
+  world_.cell_history.check_failure_reports(node, failure_time);
   for_each_process([&](ModelNode& host, ModelProcess& process) {
     // A paused watcher could not see a report, and gets it just after it resumes.
     if (&host == &failed || process.is_paused || process.resume_time > failure_time + 4s) return;
@@ -64,6 +147,13 @@ void Simulation::check_failure_reports(NodeId node) {
           "P5: a failure was not reported within 5 s");
     }
   });
+}
+
+void Simulation::check_pauses(Duration duration) {
+  const Instant time = get_network().get_now() - duration;
+  for (const auto& [pid, pause_time] : world_.pause_times) {
+    world_.history.check(pause_time > time, "progress: a process stayed paused after a partition");
+  }
 }
 
 void Simulation::check_process(const ModelProcess& process) {
@@ -79,6 +169,10 @@ void Simulation::check_process(const ModelProcess& process) {
 
 void Simulation::check_quiescent_state() {
   History& history = world_.history;
+  for (const auto& node : get_network().get_nodes()) {
+    history.check(node->endpoint.get_counters().malformed_frame_count == 0,
+                  "P2: a frame could not be decoded");
+  }
   for (const auto& [pid, node_id] : world_.last_nodes) {
     ModelNode& node = *world_.nodes.at(node_id);
     ModelNode& next_node = *world_.nodes.at(node.get_router().get_route(pid).node);
@@ -97,8 +191,6 @@ void Simulation::check_quiescent_state() {
 }
 
 void Simulation::check_progress() {
-  world_.history.check(get_network().run_until_converged(),
-                       "membership: the lists did not converge");
   std::vector<GlobalId> pids;
   for_each_process([&](ModelNode&, ModelProcess& process) { pids.push_back(process.pid); });
   const uint64_t expected_count = world_.delivery_count + pids.size();
@@ -123,6 +215,12 @@ void Simulation::check_cleanup() {
     run_process(pid, [](ModelNode& node, ModelProcess& process) { node.exit_process(process); });
   }
   get_network().run_for(6s);
+  const size_t crash_count =
+      std::ranges::count_if(get_network().get_nodes(), &SimulatedNode::is_crashed);
+  const bool may_lack_arbiters = world_.job_count > 0 && crash_count > 0;
+  for (const auto& [node, violation] : world_.pending_operations) {
+    world_.history.check(node->get_node().is_crashed, violation);
+  }
   for (const auto& node : nodes_) {
     if (node->get_node().is_crashed) continue;
     SignalRouter& router = node->get_router();
@@ -132,7 +230,40 @@ void Simulation::check_cleanup() {
     world_.history.check(router.get_watches().get_watch_count() == 0, "leak: a watch remains");
     world_.history.check(node->get_migration().get_departure_count() == 0,
                          "leak: a migration remains");
+    world_.history.check(node->get_tasks().executor.get_attempt_count() == 0 || may_lack_arbiters,
+                         "leak: a task attempt remains");
   }
+  // The snapshot from a source that has crashed is kept, and so is whatever it refers to.
+  const auto has_snapshot = [](const auto& node) {
+    return !node->get_node().is_crashed && node->get_migration().get_prepared_count() > 0;
+  };
+  if (std::ranges::any_of(nodes_, has_snapshot)) {
+    world_.history.check(crash_count > 0, "leak: a snapshot remains");
+  } else if (!world_.has_permanent_payloads) {
+    check_release();
+  }
+}
+
+void Simulation::check_release() {
+  // Waiting for the holder timeout takes longer than the rest of a run, so most runs instead report
+  // each crash, as a router does.
+  const bool reports_exits = get_network().draw_boolean(0.9);
+  SimulatedNode& reporter = *std::ranges::find_if(get_network().get_nodes(), [](const auto& node) {
+                               return node->is_running() && !node->membership.get_self().is_client;
+                             })->get();
+  for (const auto& node : get_network().get_nodes()) {
+    if (node->is_crashed && reports_exits) reporter.endpoint.report_peer_exit(node->get_id());
+  }
+  const auto has_state = [](const auto& node) {
+    if (node->get_node().is_crashed) return false;
+    ModelMemory& memory = node->get_memory();
+    memory.clear_roots();
+    memory.clear_cells();
+    return memory.collect_garbage() + node->get_tasks().transfer.get_entry_count() > 0;
+  };
+  const auto is_released = [&] { return std::ranges::count_if(nodes_, has_state) == 0; };
+  world_.history.check(wait_until(is_released, ReferenceService::kHolderTimeout + 3min),
+                       "leak: an unused blob or cell remains");
 }
 
 }  // namespace alate

@@ -13,14 +13,28 @@ namespace alate {
 /// A simulated cluster of model nodes, and the checks that need a view of all of it.
 class Simulation {
  public:
-  /// Returns once `node_count` servers have joined.
-  Simulation(uint64_t seed, size_t node_count);
+  /// Returns once `server_count` servers have joined, on `machine_count` machines (0: one each).
+  Simulation(uint64_t seed, size_t server_count, size_t machine_count = 0);
 
   ModelWorld& get_world() { return world_; }
   SimulatedNetwork& get_network() { return world_.network; }
   /// Every incarnation, in the order of their starts.
   const std::vector<std::unique_ptr<ModelNode>>& get_nodes() const { return nodes_; }
+  /// The number at the start.
+  size_t get_server_count() const { return server_count_; }
+
+  ModelNode& draw_node() { return *get_network().draw_element(nodes_); }
+  /// Up to eight different ones.
+  std::vector<ModelNode*> draw_running_nodes();
+  /// Each of its delays is at most `max_delay`.
+  TaskScript draw_script(Duration max_delay);
+
+  void add_server() { add_node(*get_network().add_servers(1)[0]); }
   NodeId add_client();
+  /// A client that joins at the first call, and so has cached nothing.
+  ModelNode& get_late_client();
+  /// Takes the steps of `alate drain` and of an orderly exit, and then calls `on_stopped`.
+  void drain_and_stop_node(ModelNode& node, const std::function<void()>& on_stopped);
   /// Starts a new incarnation of the crashed node `node`.
   void restart_node(const SimulatedNode& node);
 
@@ -28,22 +42,32 @@ class Simulation {
   bool run_process(GlobalId pid, const std::function<void(ModelNode&, ModelProcess&)>& action);
   /// Runs for `duration`, while each process answers its calls and raises its losses.
   void run_receivers(Duration duration);
+  /// As run_receivers(), until `condition` holds. False after `timeout`.
+  bool wait_until(const std::function<bool()>& condition,
+                  Duration timeout = std::chrono::minutes(1));
 
   /// `node` has been crashed or cut off for 5 s: checks that no older watch on it remains.
   void check_failure_reports(NodeId node);
+  /// Checks that no migration has kept a process paused for the last `duration`.
+  void check_pauses(Duration duration);
   /// After faults and load have stopped: checks that nothing is lost, stuck or unreported.
   void check_quiescent_state();
   /// After every partition has healed: checks that processes can call each other again.
   void check_progress();
-  /// Makes every process exit, and checks that no node still holds state for one.
+  /// Makes every process exit, and checks that no node still holds state for one, for an operation,
+  /// or for a blob or cell that nothing uses.
   void check_cleanup();
 
  private:
   void add_node(SimulatedNode& node);
+  void drain_node(ModelNode& node, const std::function<void()>& on_drained, bool was_empty = true);
+  void check_release();
   void check_process(const ModelProcess& process);
   void for_each_process(const std::function<void(ModelNode&, ModelProcess&)>& visit);
 
   ModelWorld world_;
+  size_t server_count_;
+  ModelNode* late_client_ = nullptr;
   std::vector<std::unique_ptr<ModelNode>> nodes_;
 };
 

@@ -223,6 +223,21 @@ TEST(Datasets, GainHoldersWhileTheyAreHot) {
   expect_two_machines(cluster, "a");
 }
 
+TEST(ProcessGroups, ForgetAMemberThatLeavesDuringAPartition) {
+  TaskCluster cluster(3);
+  TaskNode& node = *cluster.servers[0];
+  node.groups.set_membership("workers", {node.get_id(), 1}, true, [] {});
+  cluster.network.run_for(1s);
+  cluster.network.isolate_node(node.get_id());
+  node.groups.set_membership("workers", {node.get_id(), 1}, false, [] {});
+  cluster.network.run_for(10s);
+  cluster.network.heal_partitions();
+  cluster.network.run_for(5s);
+  EXPECT_THAT(cluster.wait_for_result<std::set<GlobalId>>(
+                  [&](auto on_done) { cluster.client->groups.list_members("workers", on_done); }),
+              testing::IsEmpty());
+}
+
 TEST(ProcessGroups, ListTheMembersOnLiveNodes) {
   TaskCluster cluster(6);
   const auto list_members = [&] {

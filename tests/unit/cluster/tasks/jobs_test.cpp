@@ -122,6 +122,13 @@ TEST_F(Jobs, AreFreedByAKeeperThatMissedTheDrop) {
   EXPECT_TRUE(list_keepers().empty());
 }
 
+TEST_F(Jobs, CauseTheirEffectOnceInAPartitionOfAnyLength) {
+  ASSERT_FALSE(submit_job({.time_before_effect = 60s, .has_effect = 1}));
+  network_.isolate_node(get_runner().get_id());
+  network_.run_for(10min);
+  EXPECT_EQ(cluster_.effect_counts[""], 1);
+}
+
 TEST_F(Jobs, StopWhenCancelled) {
   ASSERT_FALSE(submit_job({.time_before_effect = 2s, .has_effect = 1}));
   EXPECT_EQ(get_job(JobQuery::kCancel).state, JobState::kCancelled);

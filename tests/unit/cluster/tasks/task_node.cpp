@@ -119,13 +119,14 @@ void TaskNode::cause_effect(const std::shared_ptr<Process>& process) {
 void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
   TaskScript script = process->script;
   --script.nesting_depth;
+  script.job_number = 0;
   const AttemptId id = process->request.id;
   const auto group = std::make_shared<TaskGroup>();
   group->procedure = script.encode();
   group->add_task(process->request.argument, "");
   group->parent = id;
-  join_attempt(process);
   if (!process->is_permitted) {
+    executor.track_attempt(id, std::make_unique<ProcessHandle>(*this, process));
     group->request_parent_claim = [=, this] { executor.request_claim(id); };
   }
   group->on_done = [this, process, &nested = *group] {

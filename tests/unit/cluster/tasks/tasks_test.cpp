@@ -24,6 +24,23 @@ TEST(Tasks, AreSpreadEvenlyAndReturnTheirResultsInOrder) {
   for (const TaskNode* server : cluster.servers) EXPECT_EQ(server->started_count, 25);
 }
 
+TEST(Tasks, AvoidABusyNode) {
+  TaskCluster cluster(3);
+  const auto pinned = std::make_shared<TaskGroup>();
+  pinned->pinned_node = cluster.servers[0]->get_id();
+  cluster.submit_tasks({10s}, 5, "", pinned);
+  for (int count = 0; count < 30; ++count) expect_success(cluster, cluster.submit_tasks({}, 1));
+  EXPECT_EQ(cluster.servers[0]->started_count, 5);
+}
+
+TEST(Tasks, ShareOneCopyOfTheirProcedurePerNode) {
+  TaskCluster cluster(2);
+  const auto group = std::make_shared<TaskGroup>();
+  group->context = Bytes(10'000, 'x');
+  expect_success(cluster, cluster.submit_tasks({}, 100, "", group));
+  EXPECT_LT(cluster.client->node.endpoint.get_counters().sent_byte_count, 30'000);
+}
+
 TEST(Tasks, RunOnAClientThatIsAlone) {
   TaskCluster cluster(0);
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "prices", "value"));

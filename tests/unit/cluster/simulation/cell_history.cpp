@@ -1,0 +1,72 @@
+#include "unit/cluster/simulation/cell_history.h"
+
+#include <utility>
+
+namespace alate {
+
+using enum ProxyReply::Status;
+
+size_t CellHistory::record_start(const SimulatedNode& caller, GlobalId cell, bool is_write) {
+  operations_.push_back({&caller, cell, is_write, network_.get_now(), get_version(cell)});
+  return operations_.size() - 1;
+}
+
+uint64_t CellHistory::record_write(size_t index) {
+  Operation& operation = operations_.at(index);
+  Cell& cell = cells_[operation.cell];
+  history_.check(!operation.written_version, "P3: a write was applied twice");
+  history_.check(operation.status != kNotApplied, "P3: an applied write raised not-applied");
+  history_.check(std::exchange(cell.last_write_indexes[operation.caller->get_id()], index) <= index,
+                 "P3: a write was applied after a later one from the same node");
+  return operation.written_version.emplace(++cell.version);
+}
+
+void CellHistory::record_result(size_t index, ProxyReply::Status status, uint64_t version) {
+  Operation& operation = operations_.at(index);
+  history_.check(!std::exchange(operation.status, status), "P3: an operation returned twice");
+  if (status != kApplied) {
+    history_.check(status == kUnknown || !operation.written_version,
+                   "P3: an applied write raised not-applied");
+  } else if (operation.is_write) {
+    history_.check(operation.written_version == version,
+                   "P3: a write returned the result of another position in the order");
+  } else {
+    history_.check(version >= operation.start_version, "P3: a read returned a stale value");
+  }
+}
+
+void CellHistory::record_holder(const SimulatedNode& node, GlobalId cell) {
+  cells_[cell].holders[node.get_id()] = &node;
+}
+
+void CellHistory::record_collection(GlobalId cell) {
+  Cell& record = cells_[cell];
+  record.must_be_unused = true;
+  // A documented limit: a node that exits may take along the grants that it has just forwarded.
+  for (const auto& [id, holder] : record.holders) {
+    if (!holder->is_crashed) continue;
+    for (const auto& other : record.holders) {
+      if (other.second->endpoint.has_exited(id)) record.must_be_unused = false;
+    }
+  }
+}
+
+void CellHistory::check_lifetime(GlobalId cell) {
+  history_.check(!cells_[cell].must_be_unused, "P3: a cell was collected while it had a proxy");
+}
+
+void CellHistory::check_failure_reports(NodeId home, Instant time) {
+  for (const Operation& operation : operations_) {
+    history_.check(operation.status || operation.cell.node != home || operation.start_time > time,
+                   "P5: a proxy operation did not fail within 5 s");
+  }
+}
+
+void CellHistory::check_completion() {
+  for (const Operation& operation : operations_) {
+    history_.check(operation.status || operation.caller->is_crashed,
+                   "progress: a proxy operation got no answer");
+  }
+}
+
+}  // namespace alate

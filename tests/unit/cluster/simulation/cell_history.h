@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/proxy/proxy_service.h"
+#include "unit/cluster/simulated_network.h"
+#include "unit/cluster/simulation/history.h"
+
+namespace alate {
+
+/// The operations on the cells of one run, and their lifetimes. Checks P3. The version of a cell is
+/// the number of writes that its home has applied.
+class CellHistory {
+ public:
+  CellHistory(const SimulatedNetwork& network, History& history)
+      : network_(network), history_(history) {}
+
+  /// Returns the index of the new operation.
+  size_t record_start(const SimulatedNode& caller, GlobalId cell, bool is_write);
+  /// The home applies a write. Returns the new version.
+  uint64_t record_write(size_t index);
+  /// The caller gets `status`, and with kApplied also `version`.
+  void record_result(size_t index, ProxyReply::Status status, uint64_t version);
+  uint64_t get_version(GlobalId cell) { return cells_[cell].version; }
+
+  /// `node` has made `cell` or a proxy of it.
+  void record_holder(const SimulatedNode& node, GlobalId cell);
+  /// The home has freed `cell`.
+  void record_collection(GlobalId cell);
+  /// A proxy of `cell` is in use.
+  void check_lifetime(GlobalId cell);
+
+  /// Checks that no operation that another node began on a cell of `home` by `time` is pending.
+  void check_failure_reports(NodeId home, Instant time);
+  /// Checks that every operation of a live caller has a result.
+  void check_completion();
+  size_t get_operation_count() const { return operations_.size(); }
+
+ private:
+  struct Operation {
+    const SimulatedNode* caller;
+    GlobalId cell;
+    bool is_write;
+    Instant start_time;
+    uint64_t start_version;
+    std::optional<uint64_t> written_version;
+    std::optional<ProxyReply::Status> status;
+  };
+  struct Cell {
+    uint64_t version = 0;
+    std::map<NodeId, size_t> last_write_indexes;  ///< By caller.
+    std::map<NodeId, const SimulatedNode*> holders;
+    bool must_be_unused = false;
+  };
+
+  const SimulatedNetwork& network_;
+  History& history_;
+  std::vector<Operation> operations_;
+  std::map<GlobalId, Cell> cells_;
+};
+
+}  // namespace alate

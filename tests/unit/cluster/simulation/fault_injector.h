@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "unit/cluster/simulation/simulation.h"
+
+namespace alate {
+
+/// Selects which checks apply beside those for safety and progress.
+enum class FaultProfile : uint8_t {
+  kBrokenConnections,   ///< No node-down may be reported.
+  kOneFailure,          ///< It must be reported within 5 s, and lose no dataset or job.
+  kShortPartition,      ///< Of one pair. Migrations must continue soon after it.
+  kPermanentPartition,  ///< Of one pair. No process may be lost or stuck.
+  kRollingRestart,      ///< No process, dataset or job may be lost.
+  kMixed,
+};
+
+/// Applies the faults that a seed selects.
+class FaultInjector {
+ public:
+  explicit FaultInjector(Simulation& simulation);
+
+  /// The faults begin in the first half of `duration`, and end about when it does.
+  void schedule_faults(Duration duration);
+
+  FaultProfile get_profile() const { return profile_; }
+  /// Whether several nodes or links may have failed at once.
+  bool has_overlapping_faults() const { return profile_ == FaultProfile::kMixed; }
+  /// Whether `node` has been cut off from some other node, or has stopped.
+  bool is_affected(NodeId node) const {
+    return has_overlapping_faults() || affected_nodes_.contains(node);
+  }
+
+ private:
+  enum class Fault : uint8_t;
+
+  void configure_network();
+  void start_fault(Fault fault, SimulatedNode& node, Duration duration);
+  void block_link(NodeId source, NodeId destination, Duration duration);
+  void partition_nodes(const std::set<NodeId>& side, Duration duration);
+  void end_incarnation(Fault fault, SimulatedNode& node, Duration restart_delay);
+  void restart_servers_in_turn(size_t count);
+  SimulatedNode& draw_node() { return simulation_.draw_node().get_node(); }
+
+  Simulation& simulation_;
+  SimulatedNetwork& network_;
+  FaultProfile profile_;
+  std::set<NodeId> affected_nodes_;
+  size_t crash_count_ = 0;
+};
+
+}  // namespace alate

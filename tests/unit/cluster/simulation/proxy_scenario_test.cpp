@@ -1,0 +1,64 @@
+#include "unit/cluster/simulation/scripted_scenario.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+using ProxyScenario = ScriptedScenario;
+
+TEST_F(ProxyScenario, RequestForACollectedCellIsRefused) {
+  ModelNode& holder = get_node(first_client_);
+  ModelNode& home = get_node(get_server(0));
+  home.share_payload(holder, seal_payload({}, {{}, {home.get_memory().create_cell()}}));
+  network_.run_for(1s);
+  const GlobalId cell = get_handle(holder.get_memory().draw_reference()).get_id();
+  holder.get_memory().clear_roots();
+  network_.isolate_node(first_client_);
+  holder.get_memory().collect_garbage();
+  network_.run_for(ReferenceService::kHolderTimeout + 15s);
+  EXPECT_EQ(home.get_memory().collect_garbage(), 0);
+  network_.heal_partitions();
+  network_.run_for(5s);
+  std::optional<ProxyReply::Status> status;
+  holder.get_cells().get_service().send_request(
+      cell, {}, {}, [&](const ProxyReply& reply) { status = reply.status; });
+  network_.run_for(1s);
+  EXPECT_EQ(status, ProxyReply::Status::kNotApplied);
+}
+
+TEST_F(ProxyScenario, FailedWriteIsNotAppliedAfterALaterOne) {
+  ModelNode& writer = get_node(first_client_);
+  ModelNode& home = get_node(get_server(0));
+  home.share_payload(writer, seal_payload({}, {{}, {home.get_memory().create_cell()}}));
+  network_.run_for(1s);
+  const BoundReference cell = writer.get_memory().draw_reference();
+  home.get_cells().delay_next_request(20s);
+  writer.get_cells().start_operation(cell, /*is_write=*/true);
+  network_.run_for(1s);
+  network_.isolate_node(first_client_);
+  network_.run_for(5s);
+  network_.heal_partitions();
+  network_.run_for(1s);
+  writer.get_cells().start_operation(cell, /*is_write=*/true);
+  network_.run_for(30s);
+  EXPECT_EQ(world_.cell_history.get_version(get_handle(cell).get_id()), 1);
+}
+
+TEST_F(ProxyScenario, LargeUnchangedContentIsSentOnce) {
+  constexpr size_t kContentSize = 30'000;
+  ModelNode& reader = get_node(first_client_);
+  ModelNode& home = get_node(get_server(0));
+  const BoundReference cell = home.get_memory().create_cell();
+  get_cell_content(cell).blobs = {home.get_memory().create_blob(Bytes(kContentSize, 'x'))};
+  home.share_payload(reader, seal_payload({}, {{}, {cell}}));
+  for (int count = 0; count < 10; ++count) {
+    network_.run_for(10s);
+    reader.get_cells().start_operation(reader.get_memory().draw_reference(), /*is_write=*/false);
+  }
+  const uint64_t byte_count = reader.get_node().endpoint.get_counters().received_byte_count;
+  EXPECT_GT(byte_count, kContentSize);
+  EXPECT_LT(byte_count, 2 * kContentSize);
+}
+
+}  // namespace
+}  // namespace alate

@@ -1,0 +1,110 @@
+#include <deque>
+#include "cluster/wire_format.h"
+#include "unit/cluster/simulation/workload.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+class TaskWorkload final : public Workload {
+ public:
+  using Workload::Workload;
+
+  Duration start_operation() override {
+    run_on_random_node([this](ModelNode& node) { submit_group(node); });
+    return 600ms;
+  }
+
+  void check_final_state() override {
+    for (const Submission& submission : submissions_) {
+      for (const Bytes& argument : submission.arguments) {
+        check_effects(submission, world_.effect_counts[argument]);
+      }
+    }
+  }
+
+ private:
+  enum class Outcome : uint8_t { kUnknown, kReturned, kNotApplied };
+  struct Submission {
+    NodeId caller;
+    TaskScript script;
+    bool is_idempotent;
+    std::vector<Bytes> arguments;
+    bool is_cancelled = false;
+    Outcome outcome = Outcome::kUnknown;
+  };
+
+  void submit_group(ModelNode& node) {
+    Submission& submission = submissions_.emplace_back(Submission{
+        node.get_node().get_id(), simulation_.draw_script(500ms), network_.draw_boolean(0.1)});
+    const auto group = std::make_shared<TaskGroup>();
+    group->procedure = world_.draw_payload(node.get_memory(), submission.script.encode().bytes);
+    group->is_idempotent = submission.is_idempotent;
+    if (network_.draw_boolean(0.1))
+      group->pinned_node = simulation_.draw_node().get_node().get_id();
+    for (size_t count = network_.draw_boolean(0.5) ? 1 : 2 + network_.draw_integer(5); count > 0;
+         --count) {
+      group->add_task(world_.draw_payload(node.get_memory(), encode_fields(++world_.task_count)),
+                      "");
+      submission.arguments.push_back(group->tasks.back().argument.bytes);
+    }
+    const auto finish = world_.begin_operation(node, "progress: a task never ended");
+    group->on_done = [this, finish, &submission, &result = *group] {
+      finish();
+      check_result(submission, result);
+    };
+    TaskDispatcher& dispatcher = node.get_tasks().dispatcher;
+    dispatcher.submit_group(group);
+    if (!network_.draw_boolean(0.1)) return;
+    node.get_node().endpoint.start_timer(network_.draw_duration({}, 500ms), [&, group] {
+      submission.is_cancelled = true;
+      dispatcher.cancel_group(group);
+    });
+  }
+
+  void check_result(Submission& submission, const TaskGroup& group) {
+    if (group.failed_index) return check_failure(submission, group);
+    submission.outcome = Outcome::kReturned;
+    for (size_t index = 0; index < group.tasks.size(); ++index) {
+      const Payload& result = group.tasks[index].result;
+      history_.check(result.bytes == submission.arguments[index], "tasks: a result is wrong");
+      check_payload(history_, result.bytes, result.dependencies);
+    }
+  }
+
+  void check_failure(Submission& submission, const TaskGroup& group) {
+    if (submission.is_cancelled) return;
+    ++world_.node_down_count;
+    if (group.failure && group.failure->kind == FailureKind::kNodeDownNotApplied) {
+      submission.outcome = Outcome::kNotApplied;
+    }
+    // A server can always run its own tasks.
+    const bool is_client = world_.nodes.at(submission.caller)->get_member().is_client;
+    history_.check(submission.script.has_effect != 0 || group.pinned_node != kNoNode ||
+                       (is_client && faults_.is_affected(submission.caller)),
+                   "tasks: a task without effects failed");
+  }
+
+  void check_effects(const Submission& submission, int effect_count) {
+    const bool has_failures = faults_.get_profile() != FaultProfile::kBrokenConnections;
+    history_.check(effect_count <= 1 || (submission.is_idempotent && has_failures),
+                   "tasks: an effect was repeated");
+    history_.check(effect_count == 0 || submission.outcome != Outcome::kNotApplied,
+                   "tasks: a task with an effect raised not-applied");
+    const TaskScript& script = submission.script;
+    if (submission.outcome != Outcome::kReturned || script.has_effect == 0) return;
+    history_.check(effect_count > 0 || (script.child_node != kNoNode && has_failures),
+                   "tasks: a task returned without its effect");
+  }
+
+  std::deque<Submission> submissions_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> make_task_workload(Simulation& simulation, const FaultInjector& faults) {
+  return std::make_unique<TaskWorkload>(simulation, faults);
+}
+
+}  // namespace alate
