@@ -65,7 +65,11 @@ void JobClaims::request_votes(const PendingClaimPtr& claim) {
 }
 
 bool JobClaims::count_votes(const PendingClaimPtr& claim, std::map<NodeId, GlobalId> votes) {
-  const auto has_exited = [this](NodeId node) { return services_.endpoint.has_exited(node); };
+  const auto has_exited = [this](NodeId node) {
+    // A node that joined after an exit has at most a membership record of it.
+    const Member* member = services_.membership.find_member(node);
+    return member == nullptr || member->state >= MemberState::kLeaving;
+  };
   const size_t arbiter_count =
       std::ranges::count_if(claim->request.arbiters, std::not_fn(has_exited));
   std::erase_if(votes, [&](const auto& vote) { return has_exited(vote.first); });
