@@ -8,6 +8,8 @@ namespace alate {
 namespace {
 
 constexpr Duration kAdmissionRetryInterval = std::chrono::milliseconds(25);
+/// Hundreds of full windows would arrive in one step, and delay heartbeats.
+constexpr size_t kTotalWindowChunkCount = 256;
 constexpr uint64_t kMinReclaimedSize = 1 << 20;
 /// Roughly what a node keeps for a pin.
 constexpr uint64_t kPinOverheadSize = 256;
@@ -78,10 +80,12 @@ void TransferReceiver::handle_release(NodeId peer, ByteReader& reader) {
 
 void TransferReceiver::request_chunks(const ContentHash& hash, Download& download) {
   if (!download.assembler) return;
-  const size_t end_index = std::min(download.manifest.chunk_hashes.size(),
-                                    download.received_chunk_count + kWindowChunkCount);
+  const size_t window =
+      std::clamp<size_t>(kTotalWindowChunkCount / (body_hashes_.size() + 1), 1, kWindowChunkCount);
+  const size_t end_index =
+      std::min(download.manifest.chunk_hashes.size(), download.received_chunk_count + window);
   if (end_index == download.requested_chunk_count ||
-      download.requested_chunk_count - download.received_chunk_count > kWindowChunkCount * 3 / 4) {
+      download.requested_chunk_count - download.received_chunk_count > window * 3 / 4) {
     return;
   }
   Bytes frame = make_transfer_frame(TransferFrameKind::kFetch, hash);
