@@ -10,6 +10,8 @@ namespace {
 
 using enum BlobStore::Admission;
 
+constexpr int kMaxDownloadCount = 32;
+constexpr int64_t kSmallDownloadSize = 1 << 20;
 constexpr std::chrono::seconds kMaxWaitTime{3};
 /// Above this, downloads are spaced out, so that the tasks that consume them have room to run.
 constexpr double kMaxUndelayedPressure = 0.6;
@@ -18,9 +20,10 @@ constexpr std::chrono::seconds kDelayedAdmissionInterval{1};
 /// Charges a share for what an assembler allocates, which can be many times the blob's size.
 class ChargedAssembler final : public BlobAssembler {
  public:
-  ChargedAssembler(MemorySharePtr share, const ContentHash& hash, const BlobManifest& manifest)
-      : share_(std::move(share)) {
-    share_->unverified_bytes += std::ssize(manifest.head);  // The blob keeps a copy.
+  ChargedAssembler(MemorySharePtr share, const ContentHash& hash, const BlobManifest& manifest,
+                   std::shared_ptr<void> token)
+      : share_(std::move(share)), token_(std::move(token)) {
+    if (share_) share_->unverified_bytes += std::ssize(manifest.head);  // The blob keeps a copy.
     run_charged([&] { assembler_ = make_blob_assembler(hash, manifest); });
   }
 
@@ -38,13 +41,15 @@ class ChargedAssembler final : public BlobAssembler {
 
  private:
   void run_charged(const std::function<void()>& allocate) {
+    if (!share_) return allocate();
     const PayerScope scope(share_->get_payer());
     uncharged_shared_bytes = 0;
     allocate();
     share_->unverified_bytes += static_cast<int64_t>(uncharged_shared_bytes);
   }
 
-  MemorySharePtr share_;
+  MemorySharePtr share_;  // Null for a blob from a server.
+  std::shared_ptr<void> token_;
   std::unique_ptr<BlobAssembler> assembler_;
 };
 
@@ -83,8 +88,10 @@ BlobStore::Admission BlobAdmission::admit_blob(NodeId sender, const BlobManifest
 
 BlobStore::Admission BlobAdmission::admit_from_server(int64_t size, Duration wait_time) {
   if (size > get_runtime().owners.get_budget()->max_bytes) return kRefuse;
-  if (size > get_shared_space_room()) {
-    request_census();
+  // Nobody is charged for a download from a server, or can refuse it, until it is complete.
+  const bool is_full = size > get_shared_space_room();
+  if (is_full || (download_token_.use_count() > kMaxDownloadCount && size > kSmallDownloadSize)) {
+    if (is_full) request_census();
     if (std::min(wait_time, Clock::now() - last_server_admission_time_) < kMaxWaitTime)
       return kWait;
   }
@@ -122,6 +129,11 @@ BlobStore::Admission BlobAdmission::admit_small_blob(NodeId sender, const Memory
 uint64_t BlobAdmission::get_pin_limit(NodeId sender) {
   const int64_t max_bytes = get_runtime().owners.get_budget()->max_bytes;
   if (get_shared_space_room() < max_bytes / 8) return 0;
+  if (const Instant now = Clock::now(); now >= next_machine_read_time_) {
+    next_machine_read_time_ = now + std::chrono::milliseconds(100);
+    is_machine_full_ = read_machine_memory().get_storage_room() < 0;
+  }
+  if (is_machine_full_) return max_bytes / 64;
   const MemorySharePtr share = find_client_share(sender);
   return share ? share->get_limit() / 2 : max_bytes / 4;
 }
@@ -129,8 +141,8 @@ uint64_t BlobAdmission::get_pin_limit(NodeId sender) {
 std::unique_ptr<BlobAssembler> BlobAdmission::begin_blob(NodeId sender, const ContentHash& hash,
                                                          const BlobManifest& manifest) {
   const MemorySharePtr share = find_client_share(sender);
-  if (!share) return make_blob_assembler(hash, manifest);
-  return std::make_unique<ChargedAssembler>(share, hash, manifest);
+  return std::make_unique<ChargedAssembler>(
+      share, hash, manifest, share || manifest.body_size == 0 ? nullptr : download_token_);
 }
 
 }  // namespace alate

@@ -40,6 +40,10 @@ class BlobAdmission {
   Instant last_server_admission_time_;
   std::optional<SignalKind> flow_signal_;
   NodeId flow_signal_node_ = kNoNode;
+  /// Each download from a server holds a copy, so its use count counts them.
+  const std::shared_ptr<void> download_token_ = std::make_shared<char>();
+  Instant next_machine_read_time_;
+  bool is_machine_full_ = false;
   bool is_census_requested_ = false;
 };
 

@@ -17,29 +17,35 @@ namespace alate {
 /// that constructs it. Thread-safe.
 class JobLogBuffer {
  public:
+  ~JobLogBuffer() { account_->get_share().unread_log_bytes -= text_.size(); }
+
   void append_text(std::string_view text) {
     const std::lock_guard guard(mutex_);
     text = text.substr(0, remaining_size_);
     if (text.empty()) return;
     remaining_size_ -= text.size();
+    MemoryShare& share = account_->get_share();
     if (text_.size() + text.size() > kUncheckedSize &&
-        account_->get_memory_pressure() > kMaxSpawnPressure) {
-      text = "\n[further output is dropped: this user's jobs fill their share of --max-memory]\n";
+        (share.unread_log_bytes > kMaxUnreadSize || share.get_pressure() > kMaxSpawnPressure)) {
+      text = "\n[further output is dropped: this user's jobs write more than can be stored]\n";
       remaining_size_ = 0;
     }
     const size_t capacity = text_.capacity();
     text_ += text;
+    share.unread_log_bytes += text.size();
     if (text_.capacity() != capacity) charge_.emplace(*account_, text_.capacity());
   }
 
   std::string take_text() {
     const std::lock_guard guard(mutex_);
     charge_.reset();
+    account_->get_share().unread_log_bytes -= text_.size();
     return std::exchange(text_, {});
   }
 
  private:
   static constexpr size_t kUncheckedSize = 64 << 10;
+  static constexpr size_t kMaxUnreadSize = 2 * kMaxJobLogSize;
 
   const std::shared_ptr<Account> account_ = get_current_owner().get_account().shared_from_this();
   std::mutex mutex_;

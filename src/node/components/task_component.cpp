@@ -44,8 +44,7 @@ class MachineRoomReader {
   int64_t operator()() {
     if (const Instant now = Clock::now(); now >= next_read_time_) {
       next_read_time_ = now + std::chrono::milliseconds(20);
-      const MachineMemory memory = read_machine_memory();
-      room_bytes_ = memory.available_bytes - std::min(memory.total_bytes / 5, int64_t{4} << 30);
+      room_bytes_ = read_machine_memory().get_storage_room();
     }
     return room_bytes_;
   }

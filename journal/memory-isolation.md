@@ -1,0 +1,53 @@
+# Keeping one client from exhausting a node
+
+`fairness.md` has the first design, in which only heaps and mailboxes had an owner. Two node-wide limits guarded the
+shared space, so one client's frozen values made another's `freeze` fail. Each job had a share of its own, and names and job
+results were never freed.
+
+About 80 programs that each grow one resource were run against two nodes with `--max-memory 256M` and 2 workers, on the
+shared 32-core machine. Meanwhile a second user with a 10 MB process called it, spawned, froze, put datasets and submitted jobs. Figures are the
+peak resident MB of the larger node, one run each. Runs were ended after 15 s or near 1.5 GB. A star means that the second user got errors.
+
+| Program | Before | After | Change |
+| --- | --- | --- | --- |
+| Retain frozen values | 233* | 169 | Census |
+| Keep proxies of cells that tasks made | 1,509* | 171 | Census |
+| `spawn-daemon` loop | 1,657* | 217 | The daemons' share is checked, and a process is stopped in the activation in which it grew |
+| 600 jobs that grow later | 1,047* | 200 | One share per user |
+| 600 jobs with 3 MB results | 319* | 570 | Results are admitted at both keepers. Part of the peak is the buffers of spare threads. |
+| 200 jobs that only print | 4,814* | 321 | Log buffers are charged |
+| Many processes that print | 1,128 | 131 | Unsent output is charged |
+| Monitors from the client | 266, growing | 65 | Both ends are charged |
+| Migration from the client | 865* | 193 | Checked on arrival |
+| `parallel-map` with 960 MB of results | 1,542 | 224, succeeds | Tasks wait for the result backlog |
+| One 300 MB capture | 326* | 37 | Downloads are admitted |
+| Send 960 MB of values that only the client keeps | 1,348* | 134, succeeds | The receiver asks for its pins back |
+
+With 22,000 clients that connected one after another, a node had 27 MB after 5,000 and 30 MB at the end, with two readings of 57 and 65 MB between.
+
+## Who pays for a shared object
+
+| Option | Assessment |
+| --- | --- |
+| Charge at allocation, credit at the sweep | Not built. Garbage would make `spawn` fail, and what a departed client left with a daemon would be free. |
+| Charge whoever marks it first | Not built. A cell that only a remote proxy holds is reached from no process. |
+| The creator's id in the object, summed while tracing; the first holder adopts an orphan | Built. It adds one field per object, and one branch per activation. |
+
+A census is late by up to two cycles, which take seconds on a node with millions of processes. So a share that might be over
+its limit is paused for one cycle. Freezing and dropping 3.6 GB took 8.6 s against 7.6 s before, in one run on the loaded machine.
+
+## Job results
+
+Expiry or eviction would lose a result that a client was told of, so a full user is refused instead, and `job-drop!` frees. A backup may
+refuse only the first transmission of a result, during which the runner answers no query. The directory records a drop, so a keeper
+that missed it frees the job when it next sees a membership change.
+
+## Wrong guesses
+
+- A stopped process was queued to exit later. With hundreds runnable, each grew once more first, which reached 1.2 GB.
+- Pins were measured by their encoding. A compact segment is several times larger in memory, so the share filled before any was reclaimed.
+- A third of headroom was to protect a client from the growth of others. One new heap chunk took it past the 80% at which `spawn` fails, so it is half.
+- Remote messages wait in their encoding, so a flood was stopped too late for a receiver that examined them. Such a sender is now throttled at 1/128 of the share.
+- `RLIMIT_DATA` was to be the memory cap of the tests. Threads reserve address space on first use, so the node exited. The tests check `VmHWM` instead.
+- Per-node limits do not protect a machine: 19 nodes with the default 2G have 38 GB between them. Dividing by the node count would forbid one large process,
+  so nodes publish their largest share in the file of core tokens.
