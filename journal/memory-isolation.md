@@ -51,3 +51,18 @@ that missed it frees the job when it next sees a membership change.
 - `RLIMIT_DATA` was to be the memory cap of the tests. Threads reserve address space on first use, so the node exited. The tests check `VmHWM` instead.
 - Per-node limits do not protect a machine: 19 nodes with the default 2G have 38 GB between them. Dividing by the node count would forbid one large process,
   so nodes publish their largest share in the file of core tokens.
+
+## On a real 4 GiB machine
+
+Seventeen of the programs were contained at once on a virtual machine with one core and default settings (`docs/performance.md`).
+The two with hundreds of jobs were not: the second user saw a false node-down, and the kernel killed a node in one run of the results program.
+A second kill was counted while two experiments overlapped.
+
+| Change | 600 jobs with 3 MB results | 200 jobs that print |
+| --- | --- | --- |
+| The keeper stores 4 MB of logs per review | Node-down in 2 of 2 runs | Node-down in 2 of 2 |
+| Also one window of chunks for all downloads | A node was killed, in 1 run | No answer in 20 s, in 1 run |
+| Also at most one spare thread, as an experiment | No error in 5 runs; waits of 9-19 s, 1.5-1.9 GB per node | No error in 5 runs; waits of 2-16 s |
+| Instead spare threads limited per user, 32 downloads at once, 32 MiB of unread logs | No error in 3 runs; waits of 0.5-0.6 s, 1.5-1.6 GB | No error in 3 runs; waits of 2.7-3.1 s, 0.4-0.6 GB |
+
+Each job is an account, so the jobs had started 16 spare threads per node, and whoever held the node's lock got 1/34 of the core.
