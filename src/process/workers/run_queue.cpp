@@ -10,6 +10,10 @@ constexpr size_t kWokenIndex = static_cast<size_t>(RunClass::kWoken);
 // Bounds the time for which a thief walks a list while it holds the victim's lock.
 constexpr size_t kMaxStolenCount = 64;
 
+bool is_excluded(const Account& account, std::span<const MemoryShare* const> shares) {
+  return !shares.empty() && std::ranges::count(shares, &account.get_share()) != 0;
+}
+
 }  // namespace
 
 inline void RunQueue::List::append_list(const List& other) {
@@ -62,7 +66,7 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
   for (size_t index = 0; index < active_count_; ++index) {
     AccountQueue& queue = queues_[index];
     const Duration usage = queue.account->get_queue_usage();
-    if (usage < best_usage && std::ranges::count(excluded, &queue.account->get_share()) == 0 &&
+    if (usage < best_usage && !is_excluded(*queue.account, excluded) &&
         (queue.account->get_token_usage() <= usage_limit || queue.lists[kWokenIndex].length != 0)) {
       best = &queue;
       best_usage = usage;
@@ -133,7 +137,7 @@ Duration RunQueue::get_least_token_usage(const Policy& policy) {
   const std::lock_guard guard(lock_);
   Duration usage = Duration::max();
   for (const AccountQueue& queue : std::span(queues_).first(active_count_)) {
-    if (std::ranges::count(policy.excluded_shares, &queue.account->get_share()) == 0)
+    if (!is_excluded(*queue.account, policy.excluded_shares))
       usage = std::min(usage, queue.account->get_token_usage());
   }
   return usage;
