@@ -113,6 +113,7 @@ void Node::stop() {
   if (!std::exchange(is_running_, false)) return;
   redirect_senders(*this);
   wait_for_acknowledgements();
+  scheduler_->cancel_long_calls();
   get_component<NodeCollector>().stop_thread();
   scheduler_->stop_workers();
   announce_exit();

@@ -63,6 +63,7 @@ struct Runtime {
 
   WorkerThreads workers;
   BackgroundPool background;
+  std::atomic<bool> are_long_calls_cancelled = false;
   std::unique_ptr<Watchdog> watchdog;
 
   // For threads that are not workers.

@@ -64,8 +64,13 @@ void Scheduler::start_workers() {
   runtime_->watchdog = std::make_unique<Watchdog>(*runtime_);
 }
 
+void Scheduler::cancel_long_calls() { runtime_->are_long_calls_cancelled = true; }
+
 void Scheduler::stop_workers() {
+  cancel_long_calls();
   runtime_->pool.request_stop();
+  // The watchdog no longer does this.
+  for (Worker* worker : runtime_->workers.get_workers()) worker->is_call_overdue = true;
   if (runtime_->watchdog) runtime_->watchdog->join_thread();
   runtime_->workers.join_threads();
   runtime_->background.stop_threads();

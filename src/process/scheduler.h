@@ -106,6 +106,8 @@ class Scheduler {
   void set_error_logger(std::function<void(const OwnerId&, const std::string&)> log_error);
 
   void start_workers();
+  /// From now on, kills each process in a long built-in call, which would delay the node's exit.
+  void cancel_long_calls();
   /// Joins the threads. Remaining processes are discarded without signals or callbacks.
   void stop_workers();
 

@@ -131,6 +131,11 @@ def test_interrupt_ends_the_call_and_keeps_definitions(alate):
     assert repl.evaluate("kept") == "42"
 
 
+def test_client_exits_while_one_of_its_processes_is_in_a_call(alate):
+    source = DEFINITIONS + "(start-long-call prepare-equal) (sleep 0.1) 'done"
+    assert alate.evaluate(source, "--threads", 1) == "done"
+
+
 def test_messages_stay_in_order_across_stalls(server):
     neighbor = server.start_repl()
     neighbor.evaluate("""

@@ -100,8 +100,10 @@ bool Worker::wait_in_retirement() {
 
 void Worker::check_overdue_call() {
   if (process_ == nullptr || process_->flags.is_exiting) return;
-  if (process_->has_interrupt.load(std::memory_order_relaxed)) {
+  const bool is_node_exiting = runtime_.are_long_calls_cancelled.load(std::memory_order_relaxed);
+  if (is_node_exiting || process_->has_interrupt.load(std::memory_order_relaxed)) {
     const std::unique_lock guard(process_->lock, std::try_to_lock);
+    if (guard && is_node_exiting) runtime_.request_kill(*process_);
     if (guard && process_->flags.must_exit)
       throw SchemeError(ErrorKind::kLimit, "the process was killed during the call");
   }
