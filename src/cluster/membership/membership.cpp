@@ -23,6 +23,9 @@ constexpr Duration kNeighborUpdateDelayPerServer = 200us;
 /// Suspicions and refutations do not wait.
 constexpr Duration kFloodIntervalPerServer = 50us;
 constexpr Duration kMaxFloodInterval = 30ms;
+constexpr Duration kMergeIntervalPerServer = 1ms;
+/// Each update wakes every client, and a machine that fails or returns causes hundreds of changes.
+constexpr Duration kSubscriberIntervalPerServer = 400us;
 
 Bytes encode_member(const Member& member) {
   Bytes bytes;
@@ -307,7 +310,26 @@ void Membership::handle_peer_exit(NodeId peer) {
 void Membership::handle_peer_reachable(NodeId peer) {
   if (servers_.find_member(peer) == nullptr) return;
   if (self_.is_client) schedule_neighbor_update();
-  if (!self_.is_client || neighbors_.empty() || neighbors_.contains(peer)) synchronize_with(peer);
+  if (neighbors_.contains(peer) || (self_.is_client && neighbors_.empty())) {
+    return synchronize_with(peer);
+  }
+  if (self_.is_client) return;
+  regained_servers_.insert(peer);
+  if (!is_merge_paused_) merge_with_regained_server();
+}
+
+/// After a partition a node regains hundreds of peers at once. A digest lists every server, and one
+/// exchange usually repairs the whole table, so the others wait and are skipped if it did.
+void Membership::merge_with_regained_server() {
+  is_merge_paused_ = !regained_servers_.empty();
+  if (!is_merge_paused_) return;
+  const NodeId any_server = *regained_servers_.begin();
+  std::erase_if(regained_servers_, [this](NodeId server) { return !servers_.is_down(server); });
+  synchronize_with(regained_servers_.empty()
+                       ? any_server
+                       : regained_servers_.extract(regained_servers_.begin()).value());
+  endpoint_.start_timer(kMergeIntervalPerServer * std::ssize(get_servers()),
+                        [this] { merge_with_regained_server(); });
 }
 
 void Membership::handle_flush() {
@@ -325,6 +347,9 @@ void Membership::flood_changes() {
   if (!changed_servers_.empty() && anti_entropy_delay_ != kMinAntiEntropyDelay) {
     schedule_anti_entropy(kMinAntiEntropyDelay);
   }
+  if (!subscribers_.empty()) {
+    unpublished_servers_.insert(changed_servers_.begin(), changed_servers_.end());
+  }
   const Bytes records =
       servers_.encode_records(std::exchange(changed_servers_, {}), endpoint_.get_now());
   const Bytes exits = encode_words(std::exchange(exited_clients_, {}));
@@ -332,8 +357,19 @@ void Membership::flood_changes() {
     if (!records.empty()) send_frame(neighbor, FrameType::kRecords, records);
     if (!exits.empty()) send_frame(neighbor, FrameType::kClientExits, exits);
   }
-  if (records.empty()) return;
+  if (subscriber_timer_ == TimerId() || unpublished_servers_.contains(self_.id)) {
+    update_subscribers();
+  }
+}
+
+void Membership::update_subscribers() {
+  endpoint_.cancel_timer(std::exchange(subscriber_timer_, {}));
+  const std::set<NodeId> servers = std::exchange(unpublished_servers_, {});
+  if (servers.empty()) return;
+  const Bytes records = servers_.encode_records(servers, endpoint_.get_now());
   for (const NodeId client : subscribers_) send_frame(client, FrameType::kRecords, records);
+  subscriber_timer_ = endpoint_.start_timer(
+      kSubscriberIntervalPerServer * std::ssize(get_servers()), [this] { update_subscribers(); });
 }
 
 void Membership::synchronize_with(NodeId server) {

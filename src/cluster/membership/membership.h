@@ -96,6 +96,8 @@ class Membership final : public Service {
   void set_member_state(NodeId node, MemberState state);
   void check_name_conflict(const Member& member);
   void flood_changes();
+  void update_subscribers();
+  void merge_with_regained_server();
   void synchronize_with(NodeId server);
   void schedule_neighbor_update();
   std::set<NodeId> select_subscriptions();
@@ -111,13 +113,17 @@ class Membership final : public Service {
   std::set<NodeId> neighbors_;    // Watched. On a client, the servers that it subscribes to.
   std::set<NodeId> subscribers_;  // Clients that get every change.
   std::set<NodeId> changed_servers_;
+  std::set<NodeId> unpublished_servers_;  // Changed since the subscribers' last update.
+  std::set<NodeId> regained_servers_;     // Reachable again, and not synchronized with since.
   std::vector<NodeId> exited_clients_;
   std::vector<Member> deferred_joins_;  // Received before this node itself joined.
   Instant next_flood_time_;
   TimerId flood_timer_;
+  TimerId subscriber_timer_;
   TimerId anti_entropy_timer_;
   Duration anti_entropy_delay_{};  // Doubles while nothing changes.
   bool is_neighbor_update_pending_ = false;
+  bool is_merge_paused_ = false;
 };
 
 }  // namespace alate

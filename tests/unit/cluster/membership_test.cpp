@@ -86,6 +86,19 @@ TEST_F(MembershipTest, RejoiningServerDoesNotRemoveLiveServers) {
   EXPECT_TRUE(network_.run_until_converged(1s));
 }
 
+TEST_F(MembershipTest, RejoiningServerExchangesDigestsWithFewOfItsPeers) {
+  Endpoint& endpoint = servers_[9]->endpoint;
+  for (const SimulatedNode* peer : network_.add_servers(160)) endpoint.watch_peer(peer->get_id());
+  ASSERT_TRUE(network_.run_until_converged(2s));
+  network_.isolate_node(endpoint.get_node_id());
+  network_.run_for(20s);
+  const uint64_t byte_count = endpoint.get_counters().sent_byte_count;
+  network_.heal_partitions();
+  EXPECT_TRUE(network_.run_until_converged(2s));
+  constexpr size_t kDigestSize = 200 * 9;
+  EXPECT_LT(endpoint.get_counters().sent_byte_count - byte_count, 100 * kDigestSize);
+}
+
 TEST_F(MembershipTest, DrainingFlagReachesClients) {
   servers_[7]->membership.set_draining(true);
   network_.run_for(100ms);
