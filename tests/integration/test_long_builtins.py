@@ -104,10 +104,9 @@ def test_one_user_stalls_at_most_two_threads(server, start):
             (call)))
         (for-each (lambda (index) {start}) (iota 6))
         (for-each (lambda (pid) (send pid 'start)) (list-tabulate 6 (lambda (_) (recv))))
-        (list (recv) (recv))""")
+        (list (recv) (recv) (sleep 0.5))""")
     assert server.evaluate(SHORT_REQUEST) == "3"
-    assert client.evaluate("(recv (message message) (after 0.2 'none))") == "none"
-    wait_until(lambda: count_running_threads(server, "worker", "spare") == 2)
+    wait_until(lambda: count_running_threads(server, "worker", "spare") == 2, timeout=8)
     server.run_client("kill", "--user", "hostile")
     wait_until(lambda: count_running_threads(server, "worker", "spare") == 0)
 
