@@ -173,5 +173,17 @@ With those changes, and with task packets exempt from the router's batching (rou
 I had planned a controller that sets the duty cycle from the steal time. The pause gives nearly the same latency for 3% of the CPU
 instead of 35%, and needs no measurement, so the controller was not built.
 
+With 20 MB shards and the large graph, the pause gained less (desk p50 40 to 35, tick p99 23 to 20), and removing its limit of a third
+of the time gained nothing. Desk p50 is about 8 ms higher with 20 MB shards than with 1 MB, with or without the graph, and I did not
+find why. Over half of the last slices of a job ran on two of the eight machines. Steal time was still 4%, so a third round, with the full
+load and 50 s per variant, added short pauses after the requested ones:
+
+| Variant | What-if p50 / p90 | Desk p50 / p90 | Tick p99 | User CPU | Steal | Kept |
+| --- | --- | --- | --- | --- | --- | --- |
+| Requested pauses only | 8.1 / 12.6 | 26 / 43 | 18.2 | 248 | 14 | |
+| And 1 of every 28 ms | 7.8 / 12.2 | 23 / 40 | 16.5 | 240 | 9 | yes |
+| And 1 of every 16 ms | 8.3 / 13.2 | 27 / 40 | 16.5 | 240 | 7 | no |
+| 1 of 28, without `SCHED_IDLE`, as for an unprivileged user | 8.7 / 14.5 | 28 / 44 | 18.2 | 252 | 9 | |
+
 Two further changes rest on reasoning. A caller's hint can name a node that gave its copy up after a partition healed; that node now
 refuses the task instead of fetching 20 MB. And the refresh of a hint waits 100 ms, so that it does not compete with its own map.

@@ -18,14 +18,17 @@ class BatchPause {
   static constexpr Duration kDuration = std::chrono::microseconds(1500);
 
   bool is_active(Instant now) const {
-    const Instant end = end_.load(std::memory_order_relaxed);
-    return now < end && end <= now + 2 * kDuration;
+    const Duration age = now - end_.load(std::memory_order_relaxed);
+    if (age < Duration::zero()) return age >= -2 * kDuration;
+    return age < kRepetitionWindow &&
+           age % kRepetitionPeriod >= kRepetitionPeriod - kRepetitionDuration;
   }
 
   /// Extends the pause to kDuration from `now`, unless pauses have lately taken a third of the
   /// time.
   void extend_pause(Instant now) {
-    const Duration extension = is_active(now) ? now + kDuration - end_.load() : kDuration;
+    const Duration extension =
+        is_active(now) ? std::min(now + kDuration - end_.load(), kDuration) : kDuration;
     Instant refill_time = refill_time_;
     if (refill_time < now || refill_time > now + 2 * kBudgetWindow) refill_time = now;
     if (extension < kDuration / 4 || refill_time > now + kBudgetWindow) return;
@@ -34,6 +37,10 @@ class BatchPause {
   }
 
  private:
+  // Short pauses follow a requested one, so that the next request does not find the quota used up.
+  static constexpr Duration kRepetitionWindow = std::chrono::seconds(2);
+  static constexpr Duration kRepetitionPeriod = std::chrono::milliseconds(28);
+  static constexpr Duration kRepetitionDuration = std::chrono::milliseconds(1);
   static constexpr int kRefillFactor = 3;
   static constexpr Duration kBudgetWindow = std::chrono::seconds(4);
 

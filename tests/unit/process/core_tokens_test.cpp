@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <array>
+
 namespace alate {
 namespace {
 
@@ -46,6 +48,16 @@ TEST_F(CoreTokensTest, APauseStopsOnlyBatchWorkAndEndsByItself) {
   EXPECT_FALSE(first_.acquire_token(2s, now_));
   EXPECT_TRUE(first_.acquire_token(100ms, now_));
   EXPECT_TRUE(first_.acquire_token(2s, now_ + BatchPause::kDuration));
+}
+
+TEST_F(CoreTokensTest, ShortPausesFollowARequestedOneForTwoSeconds) {
+  second_.pause_batch_work(now_);
+  std::array<int, 3> paused_milliseconds{};
+  for (int offset = 0; offset < 3000; ++offset) {
+    if (!first_.acquire_token(2s, now_ + offset * 1ms)) ++paused_milliseconds[offset / 1000];
+  }
+  EXPECT_NEAR(paused_milliseconds[1], 36, 2);
+  EXPECT_EQ(paused_milliseconds[2], 0);
 }
 
 TEST_F(CoreTokensTest, APauseLeavesTheOtherCoresOfALargeMachineToBatchWork) {
