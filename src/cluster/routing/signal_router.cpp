@@ -50,17 +50,16 @@ SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
     } else {
       route_signal(signal, bytes, dependencies);
     }
-    return {};
+    return SendResult::kSent;
   }
 
-  if (const LossMark* mark = losses_.find_mark(signal.sender, signal.target)) {
-    const NodeId node = mark->node;
+  if (losses_.find_mark(signal.sender, signal.target) != nullptr) {
     clear_loss_mark(signal.sender, signal.target);
-    return {SendResult::kNodeDown, node};
+    return SendResult::kNodeDown;
   }
   Route route;
   const RouteStatus status = resolve_route(signal.target, route);
-  if (status == RouteStatus::kDown) return {SendResult::kNodeDown, route.node};
+  if (status == RouteStatus::kDown) return SendResult::kNodeDown;
   if (status == RouteStatus::kLookingUp) return block_sender(signal.sender, kNoNode);
 
   if (!is_enabled(Safeguard::kHoldIsolation) && !holds_.empty())
@@ -68,16 +67,16 @@ SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
   if (Hold* hold = find_hold(signal.target)) {
     if (hold->queued_byte_count > kMaxHeldByteCount && is_enabled(Safeguard::kBackpressure)) {
       hold->release_callbacks.emplace_back([this, pid = signal.sender] { host_.wake_sender(pid); });
-      return {SendResult::kBlocked};
+      return SendResult::kBlocked;
     }
   } else if (route.node != self_ && endpoint_.is_congested(route.node) &&
              is_enabled(Safeguard::kBackpressure)) {
     return block_sender(signal.sender, route.node);
   } else if (transmit_signal(signal, route, bytes, dependencies)) {
-    return {};
+    return SendResult::kSent;
   }
   hold_signal(signal, bytes, dependencies);
-  return {};
+  return SendResult::kSent;
 }
 
 void SignalRouter::end_burst(const RoutedSignal& signal, ByteView payloads) {
@@ -103,18 +102,18 @@ void SignalRouter::end_burst(const RoutedSignal& signal, ByteView payloads) {
 
 SendResult SignalRouter::send_spawn(NodeId node, RoutedSignal& signal, ByteView bytes,
                                     const Dependencies& dependencies) {
-  if (membership_.is_down(node)) return {SendResult::kNodeDown, node};
+  if (membership_.is_down(node)) return SendResult::kNodeDown;
   if (endpoint_.is_congested(node)) return block_sender(signal.sender, node);
   const std::optional<GlobalId> pid = leases_.take_pid(node, signal.sender);
-  if (!pid) return {SendResult::kBlocked};
+  if (!pid) return SendResult::kBlocked;
   signal.target = *pid;
   route_signal(signal, bytes, dependencies);
-  return {};
+  return SendResult::kSent;
 }
 
 SendResult SignalRouter::block_sender(GlobalId sender, NodeId node) {
   blocked_senders_[node].push_back(sender);
-  return {SendResult::kBlocked};
+  return SendResult::kBlocked;
 }
 
 void SignalRouter::handle_writable(NodeId peer) {

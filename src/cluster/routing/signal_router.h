@@ -23,14 +23,10 @@
 
 namespace alate {
 
-struct SendResult {
-  enum Status : uint8_t {
-    kSent,
-    kBlocked,   ///< Nothing was sent. SignalHost::wake_sender() follows.
-    kNodeDown,  ///< Nothing was sent. The pair's loss mark, if any, is now reported and cleared.
-  };
-  Status status = kSent;
-  NodeId down_node = kNoNode;
+enum class SendResult : uint8_t {
+  kSent,
+  kBlocked,   ///< Nothing was sent. SignalHost::wake_sender() follows.
+  kNodeDown,  ///< Nothing was sent. The pair's loss mark, if any, is now reported and cleared.
 };
 
 /// The calls from routing to migration.

@@ -45,8 +45,8 @@ ByteView encode_owner(const OwnerId& owner) {
 thread_local constinit MessageBursts bursts;
 
 SendStatus convert_to_send_status(SendResult result) {
-  if (result.status == SendResult::kSent) return SendStatus::kSent;
-  return result.status == SendResult::kBlocked ? SendStatus::kBufferFull : SendStatus::kNodeDown;
+  if (result == SendResult::kSent) return SendStatus::kSent;
+  return result == SendResult::kBlocked ? SendStatus::kBufferFull : SendStatus::kNodeDown;
 }
 
 Answer make_whereis_answer(std::optional<ByteView> reply) {
@@ -149,7 +149,7 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
   const std::lock_guard lock(event_loop_);
   const SendResult result =
       router_.send_spawn(node_.find_node(get_symbol_name(node_name)), signal, buffer, dependencies);
-  if (result.status != SendResult::kSent) return {convert_to_send_status(result), kFalse};
+  if (result != SendResult::kSent) return {convert_to_send_status(result), kFalse};
   if (owner.is_task()) {
     take_child_lineage();
     get_task_component().add_remote_process(get_current_owner().shared_from_this(), signal.target);

@@ -114,13 +114,13 @@ SendResult ModelNode::send_message(ModelProcess& process, SignalKind kind, Globa
   const SendResult result = send_signal(
       signal, content ? seal_payload(encode_fields(index) + content->bytes, content->dependencies)
                       : world_.draw_payload(memory_, encode_fields(index)));
-  if (result.status == SendResult::kSent) return result;
+  if (result == SendResult::kSent) return result;
 
   world_.history.cancel_send({process.pid, target});
   process.watches.erase(signal.ref);
   process.awaited_ref.reset();
-  process.is_blocked = result.status == SendResult::kBlocked;
-  if (result.status == SendResult::kNodeDown) {
+  process.is_blocked = result == SendResult::kBlocked;
+  if (result == SendResult::kNodeDown) {
     ++world_.node_down_count;
     process.unraised_losses.erase(target);
     world_.history.record_reported_loss({process.pid, target});
@@ -129,7 +129,7 @@ SendResult ModelNode::send_message(ModelProcess& process, SignalKind kind, Globa
 }
 
 void ModelNode::begin_burst(ModelProcess& process, GlobalId target, size_t count) {
-  if (send_message(process, kMessage, target).status != SendResult::kSent || has_process(target)) {
+  if (send_message(process, kMessage, target) != SendResult::kSent || has_process(target)) {
     return;
   }
   router_.begin_burst(target);
@@ -168,8 +168,8 @@ void ModelNode::spawn_child(ModelProcess& process, SignalKind kind, NodeId node)
   RoutedSignal signal = make_signal(process, kind, {});
   const auto [bytes, dependencies] = world_.draw_payload(memory_, {});
   const SendResult result = router_.send_spawn(node, signal, bytes, dependencies);
-  process.is_blocked = result.status == SendResult::kBlocked;
-  if (result.status != SendResult::kSent) return;
+  process.is_blocked = result == SendResult::kBlocked;
+  if (result != SendResult::kSent) return;
   world_.pids.push_back(signal.target);
   if (starts_watch(kind)) add_watch(process, signal);
 }

@@ -33,12 +33,12 @@ class ScriptedScenario : public testing::Test {
     return *get_node(world_.last_nodes.at(pid)).find_process(pid);
   }
 
-  SendResult::Status send_message(GlobalId sender, GlobalId target, const Payload& content = {}) {
-    SendResult result;
+  SendResult send_message(GlobalId sender, GlobalId target, const Payload& content = {}) {
+    SendResult result = SendResult::kSent;
     EXPECT_TRUE(simulation_.run_process(sender, [&](ModelNode& node, ModelProcess& process) {
       result = node.send_message(process, SignalKind::kMessage, target, content);
     }));
-    return result.status;
+    return result;
   }
   void start_monitor(GlobalId watcher, GlobalId target) {
     EXPECT_TRUE(simulation_.run_process(watcher, [&](ModelNode& node, ModelProcess& process) {

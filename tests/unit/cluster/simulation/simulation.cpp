@@ -198,11 +198,11 @@ void Simulation::check_progress() {
   for (const GlobalId pid : pids) unsent[pid] = pids[get_network().draw_integer(pids.size())];
   for (int round = 0; round < 3; ++round) {
     std::erase_if(unsent, [&](const auto& pair) {
-      SendResult result{SendResult::kBlocked};
+      SendResult result = SendResult::kBlocked;
       run_process(pair.first, [&](ModelNode& node, ModelProcess& process) {
         result = node.send_message(process, SignalKind::kAcknowledgedMessage, pair.second);
       });
-      return result.status != SendResult::kBlocked;
+      return result != SendResult::kBlocked;
     });
     get_network().run_for(2s);
   }
