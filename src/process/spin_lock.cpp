@@ -7,6 +7,7 @@
 namespace alate {
 
 void SpinLock::lock_contended() {
+  ++wait_count_;
   constexpr int kSpinCount = 10;
   constexpr int kYieldCount = 20;
   for (int64_t attempt = 0; is_locked_.load(std::memory_order_relaxed) || !try_lock(); ++attempt) {

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kWokenIndex = static_cast<size_t>(RunClass::kWoken);
 // Bounds the time for which a thief walks a list while it holds the victim's lock.
 constexpr size_t kMaxStolenCount = 64;
+constexpr uint32_t kPopsPerLockWait = 16;
 
 bool is_excluded(const Account& account, std::span<const MemoryShare* const> shares) {
   return !shares.empty() && std::ranges::count(shares, &account.get_share()) != 0;
@@ -93,7 +94,8 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
     class_index = 0;
     while (queue->lists[class_index].length == 0) ++class_index;
   }
-  pop_count_.store(get_pop_count() + 1, std::memory_order_relaxed);
+  pop_count_.store(get_pop_count() + 1 + kPopsPerLockWait * SpinLock::take_wait_count(),
+                   std::memory_order_relaxed);
   return remove_prefix(*queue, class_index, 1).head;
 }
 

@@ -42,7 +42,9 @@ class RunQueue {
   /// account's queue usage is below `usage_limit`. Returns whether it moved any.
   bool steal_from(RunQueue& victim, Duration usage_limit);
 
-  /// The number of pop_node calls that have returned a process, modulo 2^32.
+  /// The number of pop_node calls that have returned a process, modulo 2^32. Each of the callers'
+  /// lock waits counts as several, or else contention would make short activations seem worth
+  /// stealing.
   uint32_t get_pop_count() const { return pop_count_.load(std::memory_order_relaxed); }
   size_t get_size() const { return size_.load(std::memory_order_relaxed); }
   /// As get_size, but ordered with every push.
