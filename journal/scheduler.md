@@ -1,5 +1,7 @@
 # The scheduler and the local message path
 
+This is the first round. [local-messaging.md](local-messaging.md) has the second.
+
 ## Problem
 
 Local messaging must reach 4x Erlang/OTP, which is about 80 ns a message, and an idle process may use
