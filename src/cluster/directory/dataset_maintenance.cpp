@@ -60,7 +60,7 @@ void DatasetStore::schedule_reviews() {
 
 void DatasetStore::handle_peer_reachable(NodeId peer) {
   const Member* member = services_.membership.find_member(peer);
-  if (member == nullptr || member->is_client) return;
+  if (member == nullptr || member->is_client) return schedule_reviews();
   last_return_time_ = services_.endpoint.get_now();
   handle_member_change(*member);
 }

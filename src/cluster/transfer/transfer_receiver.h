@@ -19,7 +19,8 @@ class TransferReceiver {
   /// The number of chunks that may be requested and not yet received, per blob.
   static constexpr size_t kWindowChunkCount = 20;
   /// How long a request for an unknown blob waits, since it may overtake the blob's definition.
-  static constexpr Duration kUnknownBlobTimeout = std::chrono::seconds(3);
+  /// If that was lost with its epoch, the requester and the held signals wait this long too.
+  static constexpr Duration kUnknownBlobTimeout = std::chrono::milliseconds(500);
 
   TransferReceiver(TransferHost& host, BlobStore& store) : host_(host), store_(store) {}
 
