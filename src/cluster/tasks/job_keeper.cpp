@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/directory/completion_barrier.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -16,7 +17,10 @@ constexpr Duration kMaxResultWait = 1s;
 /// Copying the output of hundreds of jobs at once would delay heartbeats.
 constexpr size_t kMaxLogSizePerReview = 4 << 20;
 
-auto get_rank(const JobRecord& record) { return std::tuple(record.state, record.run_number); }
+/// A repeated submission names another runner for the same run_number.
+auto get_rank(const JobRecord& record) {
+  return std::tuple(record.state, record.run_number, record.runner);
+}
 
 void assign_next_run(JobRecord& record, NodeId runner) {
   record.runner = runner;
@@ -97,7 +101,11 @@ void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
   } else if (partner != kNoNode && get_rank(record) < get_rank(job.record)) {
     job.has_unsent_change = true;
   }
-  const auto reply = [=, this] { services_.requests.send_reply(address, {}); };
+  // A submission is confirmed only once both keepers have it.
+  const bool is_submission = partner == kNoNode && job.record.state == JobState::kRunning;
+  const auto reply = make_completion_barrier(
+      is_submission ? 2 : 1, [=, this] { services_.requests.send_reply(address, {}); });
+  if (is_submission) job.replication_callbacks.push_back(reply);
   if (!announce_role(job, reply)) reply();
   review_job(job);
   if (is_new && job.record.state != JobState::kRunning) remove_if_dropped(job.record.name);
@@ -214,6 +222,7 @@ void JobKeeper::review_job(Job& job) {
   select_partner(job);
   replicate_job(job);
   job.is_result_refusable &= job.is_request_in_flight;
+  if (!job.is_request_in_flight) job.confirm_replication();
 
   // The end of a job is disclosed only once both keepers have it. The partner of a node that is
   // leaving has already started another run.
@@ -295,6 +304,7 @@ void JobKeeper::replicate_job(Job& job) {
     Job* current = find_job(name);
     if (current == nullptr) return;
     current->is_request_in_flight = false;
+    if (reply) current->confirm_replication();
     const bool is_undisclosed = is_refusable && std::exchange(current->is_result_refusable, false);
     if (reply == kJobRefusedReply && is_undisclosed) {
       refuse_result(*current);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/tasks/job_claims.h"
@@ -75,6 +76,11 @@ class JobKeeper final : public Service {
     bool is_request_in_flight = false;
     Bytes announced_entry;
     std::vector<Waiter> waiters;
+    std::vector<std::function<void()>> replication_callbacks;
+
+    void confirm_replication() {
+      for (const auto& callback : std::exchange(replication_callbacks, {})) callback();
+    }
   };
 
   Job* find_job(const std::string& name);

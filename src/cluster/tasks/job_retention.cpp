@@ -51,6 +51,7 @@ void JobKeeper::refuse_result(Job& job) {
 void JobKeeper::remove_job(const std::string& name) {
   Job& job = jobs_.at(name);
   stop_run(job);
+  job.confirm_replication();
   for (const Waiter& waiter : job.waiters) services_.requests.send_reply(waiter.address, {});
   services_.directory.announce_entry(kJobKeyPrefix + name, job.record.binding, {});
   jobs_.erase(name);
