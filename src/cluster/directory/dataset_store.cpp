@@ -305,7 +305,14 @@ void DatasetStore::drop_dataset(const std::string& name, const std::string& user
     binding.state = BindingState::kDropped;
     services_.directory.bind_key(key, binding, [=, this](const std::optional<NameBinding>& result) {
       if (!result) return on_done(no_majority);
-      send_drops(name, nodes, [on_done] { on_done(std::nullopt); });
+      // A holder may have been added since the first lookup.
+      services_.directory.look_up_key(key, [=, this](const std::optional<DirectoryRecord>& latest) {
+        std::set<NodeId> holders = nodes;
+        if (latest && latest->binding.state == BindingState::kDropped) {
+          for (const auto& entry : latest->entries) holders.insert(entry.first);
+        }
+        send_drops(name, holders, [on_done] { on_done(std::nullopt); });
+      });
     });
   });
 }

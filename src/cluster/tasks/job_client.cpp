@@ -59,7 +59,8 @@ std::vector<NodeId> JobClient::select_random_servers(size_t count) {
 // The backup gets the job first. From then on it takes over if the runner fails.
 void JobClient::send_to_keepers(JobRecord job, int retry_count, const CompletionCallback& on_done) {
   const std::vector<NodeId> keepers = select_random_servers(2);
-  if (keepers.empty() || retry_count < 0) {
+  if (keepers.empty() || retry_count < 0 ||
+      !services_.directory.get_server_view().reaches_majority()) {
     return on_done(Failure{FailureKind::kNodeDownUnknown,
                            "cannot submit job " + job.name + ": no server answers"});
   }

@@ -149,6 +149,10 @@ void JobKeeper::handle_query(ReplyAddress address, ByteView request) {
     job->has_unsent_change = true;
   }
   if (query == JobQuery::kLog && job->run) collect_run_output(*job);
+  if (job->record.state == JobState::kRunning && !job->run &&
+      services_.membership.is_draining(job->record.runner)) {
+    remove_if_dropped(job->record.name);  // This also finds a runner that has left the job.
+  }
   const Duration wait = query >= JobQuery::kResult ? kMaxResultWait : Duration::zero();
   job->waiters.push_back({address, query, services_.endpoint.get_now() + wait});
   // A review visits every waiter, and that of a running job is periodic anyway.

@@ -65,6 +65,17 @@ void JobKeeper::remove_if_dropped(const std::string& name, const std::function<v
         record->binding.hash == job->record.binding.hash) {
       job->record.binding = record->binding;
       remove_job(name);
+    } else if (job != nullptr && record && job->record.state == JobState::kRunning && !job->run &&
+               !record->entries.contains(job->record.runner) &&
+               services_.membership.is_draining(job->record.runner)) {
+      // A runner that replaced this backup and was then drained never reports the end.
+      const NodeId self = services_.endpoint.get_node_id();
+      for (const auto& [keeper, role] : record->entries) {
+        if (keeper == self) continue;
+        services_.payload_requests.send_request(keeper, "job.update", job->record.value,
+                                                encode_job_update(job->record, self, 0),
+                                                [](auto) {});
+      }
     }
     on_done();
   });

@@ -35,6 +35,7 @@ class RandomScenario {
         faults.get_profile() != FaultProfile::kBrokenConnections || world_.node_down_count == 0,
         "P5: a broken connection was reported as node-down");
     network_.heal_partitions();
+    simulation_.reconnect_clients();
     simulation_.run_receivers(2s);
     world_.history.check(network_.run_until_converged(), "membership: the lists did not converge");
     for (const auto& workload : workloads_) workload->check_final_state();

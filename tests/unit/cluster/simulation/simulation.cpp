@@ -22,6 +22,15 @@ NodeId Simulation::add_client() {
   return nodes_.back()->get_node().get_id();
 }
 
+void Simulation::reconnect_clients() {
+  for (const auto& client : get_network().get_nodes()) {
+    if (!client->is_running() || !client->membership.get_servers().empty()) continue;
+    for (const auto& seed : nodes_) {
+      if (!seed->get_member().is_client) client->membership.join_cluster(seed->get_node().get_id());
+    }
+  }
+}
+
 ModelNode& Simulation::get_late_client() {
   if (late_client_ == nullptr) {
     late_client_ = world_.nodes.at(add_client());

@@ -31,6 +31,8 @@ class Simulation {
 
   void add_server() { add_node(*get_network().add_servers(1)[0]); }
   NodeId add_client();
+  /// Each client that lists no server contacts its seed again, as Joiner does periodically.
+  void reconnect_clients();
   /// A client that joins at the first call, and so has cached nothing.
   ModelNode& get_late_client();
   /// Takes the steps of `alate drain` and of an orderly exit, and then calls `on_stopped`.
