@@ -47,7 +47,7 @@ No message or proxy operation was doubled, reordered or lost silently. The defec
 | On real machines, 2 of 1,200 shards were found lost and 4 jobs failed when a machine was killed 28 s after 4 nodes of another. | Repair was paced for the loss of a whole machine: 19 s per shard and node. | In two steps: see "Results". |
 | In a rolling restart, 42 of 1,986 senders to self-migrating processes got node-down. | A process had migrated to a node after its drain. Peers treated the leaving node as down, and cached a lookup from before the process left again. | Late arrivals move first (5 of 1,960), and peers keep routing to a leaving, drained node (0 of 4,771). `LateArrivalAtALeavingNodeStaysReachable` fails without the second fix. A test in `test_drain.py` runs the whole case, but does not isolate the first. |
 
-One slow case is not fixed: after a 3.4 s partition of one pair, a migrating sender stayed paused until 5.4 s after the heal.
+After a 3.4 s partition of one pair, a migrating sender stayed paused until 5.4 s after the heal. See migration-and-simulation.md.
 
 ## Results
 

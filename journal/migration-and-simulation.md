@@ -50,3 +50,39 @@ never hit in 1,500 seeds; the fence and the state version check need one side to
 In the simulator a pause is 1.5 round trips, or 2.5 with unacknowledged messages. Through a proxy with an 11.6 ms round trip, a
 process that moved back and forth took 2.4-2.6: it waited for the notices of its own earlier departure. It now takes 1.5. Over
 shared memory with spinning workers the round trip is 4.4 µs and a migration 18 µs, so there the ratio of 3 is missed.
+
+## Simulating the other protocols
+
+The random scenarios first ran only routing and migration, with a model in place of transfers. Each node now runs every protocol, and
+a seed draws a subset of six workloads. Combining moved from `src/node` to `src/cluster` for that. The proxy protocol and reference
+listing showed no fault. The rest did:
+
+| Failing seeds | Bug | Fix |
+| --- | --- | --- |
+| 355 of 2,000 | Executors tracked the attempts of a job without effects for good | Forget an attempt with no dependents; otherwise claim at the end |
+| 27 of 2,000 | A registrar that missed a withdrawal kept the entry | The announcer remembers such registrars |
+| 1 of 2,000 | Just after a partition, a stored name "did not exist" | Most of the asked nodes must know that they are its registrars |
+| 5 of 10,000 | **A job's effect happened twice.** Both sides of a new partition counted a majority, and used different registrars | Votes of arbiters that are fixed at submission |
+| 4 of 10,000 | A client kept a record that no surviving server had | It returns newer records |
+| 2 of 10,000 | A map raised `not-applied` after another of its tasks had an effect | `unknown` |
+| 2 of 10,000 | A job never started, because its runner was briefly down | The backup returns to the runner |
+| 2 of 10,000 | A holder left in favor of a crashed one; a paused holder missed a drop | The remaining holders confirm; review after an epoch |
+| 2 of 10,000 | A blob was rejected: one dependency was released while another downloaded | Take each when it arrives |
+| 1 in about 7,000 | A report took over 5 s while the watcher kept migrating | An overdue watch pins it for 1 s |
+| 1 in about 55,000 | One crash lost a confirmed job | Confirm once both keepers have it |
+| 1 in about 55,000 | After a repeated submission each keeper waited for the other | The runner's id breaks the tie |
+| 3 of 100,000 | A replaced backup reported `running` for good after the runner's drain | It asks the other keepers |
+| 1 of 100,000 | An isolated server confirmed a job that only it kept | That needs a majority |
+
+A majority of all servers would also protect a claim, but it costs a request per server, and a minority counts as a majority after
+5 minutes. It was not built. Three of the fixes were wrong at first, and the simulator showed each within a minute: a late claim made
+a backup report a job without effects as lost, two keepers exchanged a final record endlessly, and the backup's query put a job back on
+a drained node.
+
+**The slow migration.** On real nodes a sender had stayed paused for 5.4 s after a partition. The first guesses were the 4 s resend
+period of decisions and TCP backoff, and partitions of two nodes showed nothing. With two machines of three nodes, 4 of 900 seeds had
+pauses of 1.5-3.2 s after the heal. The sender's held message needed a segment. The receiver had been told to fetch it from an earlier
+recipient whose own definition was lost, and that node waited 3 s for it. With 500 ms, no pause in those seeds reaches 1 s. The rest
+of the 5.4 s may be reconnection; the real case was not run again.
+
+**Switches.** They were a byte comparison in the executable. With 93 of them, the tests instead compile `src/cluster` a second time.
