@@ -93,21 +93,40 @@ void JobClient::query_job(const std::string& name, JobQuery query, const QueryCa
       return on_done(Failure{FailureKind::kNodeDownUnknown,
                              "every node that keeps job " + name + " is lost or unreachable"});
     }
-    // The runner has the latest log and progress.
-    const NodeId keeper = std::ranges::min_element(record->entries, {}, [](const auto& entry) {
-                            return entry.second != kJobRunnerEntry;
-                          })->first;
-    services_.requests.send_request(keeper, "job.query", static_cast<char>(query) + name,
-                                    [=, this](std::optional<ByteView> reply) {
-                                      if (!reply || reply->empty())
-                                        return query_job(name, query, on_done, retry_count - 1);
-                                      ByteReader reader(*reply);
-                                      Payload value =
-                                          services_.payload_requests.read_payload(reader, keeper);
-                                      on_done(JobRecord::read(reader, std::move(value)));
-                                    });
+    std::vector<NodeId> keepers;
+    for (const auto& [node, entry] : record->entries) {
+      // The runner has the latest log and progress.
+      keepers.insert(entry == kJobRunnerEntry ? keepers.end() : keepers.begin(), node);
+    }
+    query_keepers(
+        keepers, static_cast<char>(query) + name, [=, this](std::optional<JobRecord> job) {
+          job ? on_done(std::move(*job)) : query_job(name, query, on_done, retry_count - 1);
+        });
   };
   services_.directory.look_up_name(kJobKeyPrefix + name, ask_keeper);
+}
+
+// A keeper that was cut off may still be running a job whose end another has disclosed.
+void JobClient::query_keepers(std::vector<NodeId> keepers, const Bytes& request,
+                              const RecordCallback& on_done) {
+  const NodeId keeper = keepers.back();
+  keepers.pop_back();
+  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+    std::optional<JobRecord> job;
+    if (reply && !reply->empty()) {
+      ByteReader reader(*reply);
+      Payload value = services_.payload_requests.read_payload(reader, keeper);
+      job = JobRecord::read(reader, std::move(value));
+    }
+    if (keepers.empty() || (job && job->state != JobState::kRunning))
+      return on_done(std::move(job));
+    query_keepers(keepers, request,
+                  [on_done, job = std::move(job)](const std::optional<JobRecord>& other) {
+                    const bool is_newer = !job || (other && other->state != JobState::kRunning);
+                    on_done(is_newer ? other : job);
+                  });
+  };
+  services_.requests.send_request(keeper, "job.query", request, handle_reply);
 }
 
 void JobClient::drop_job(const std::string& name, const std::string& user,

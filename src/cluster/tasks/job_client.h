@@ -27,6 +27,12 @@ class JobClient {
                 const CompletionCallback& on_done);
 
  private:
+  using RecordCallback = std::function<void(std::optional<JobRecord>)>;
+
+  /// Asks `keepers`, from the last, until one reports the job's end. If none does, the result is
+  /// the first answer, if any.
+  void query_keepers(std::vector<NodeId> keepers, const Bytes& request,
+                     const RecordCallback& on_done);
   void send_drops(const std::string& name, NameBinding binding,
                   const std::map<NodeId, Bytes>& keepers, const CompletionCallback& on_done);
   std::vector<NodeId> select_random_servers(size_t count);

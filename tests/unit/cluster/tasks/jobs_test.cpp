@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 class Jobs : public testing::Test {
  protected:
+  explicit Jobs(uint64_t seed = 1) : cluster_(7, 0, seed) {}
+
   std::optional<Failure> submit_job(const TaskScript& script, bool is_idempotent = false) {
     const JobRecord job{
         .name = "nightly", .is_idempotent = is_idempotent, .value = script.encode()};
@@ -34,7 +36,7 @@ class Jobs : public testing::Test {
   }
   TaskNode& get_runner() { return cluster_.get_node(get_job().runner); }
 
-  TaskCluster cluster_{7};
+  TaskCluster cluster_;
   SimulatedNetwork& network_ = cluster_.network;
 };
 
@@ -98,6 +100,27 @@ TEST_F(Jobs, KeepTheResultAndLogOfARunThatEndsAfterATakeover) {
   EXPECT_EQ(get_job().state, JobState::kReturned);
   EXPECT_EQ(get_job(JobQuery::kLog).log, "first run");
 }
+
+// The parameter varies which of the two keepers the directory lists first.
+class JobsWithSeed : public Jobs, public testing::WithParamInterface<uint64_t> {
+ protected:
+  JobsWithSeed() : Jobs(GetParam()) {}
+};
+
+TEST_P(JobsWithSeed, StayFinishedWhileAKeeperThatWasCutOffRerunsThem) {
+  ASSERT_FALSE(submit_job({2s}));
+  const std::vector<TaskNode*> keepers = list_keepers();
+  ASSERT_EQ(keepers.size(), 2);
+  network_.partition_pair(keepers[0]->get_id(), keepers[1]->get_id());
+  for (int index = 0; get_job(JobQuery::kResult).state != JobState::kReturned; ++index)
+    ASSERT_LT(index, 10);
+  for (int index = 0; index < 30; ++index) {
+    ASSERT_EQ(get_job(JobQuery::kLog).state, JobState::kReturned);
+    network_.run_for(100ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, JobsWithSeed, testing::Range<uint64_t>(1, 9));
 
 TEST_F(Jobs, AreDroppedOnlyByTheirUserAndOnlyOnceFinished) {
   ASSERT_FALSE(submit_job({2s}));
