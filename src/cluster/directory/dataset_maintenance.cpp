@@ -18,6 +18,9 @@ constexpr Duration kUnusedCopyLifetime = 60s;
 // 20 MB/s per machine. Unpaced copies stall the survivors; see journal/fleet-load.md.
 constexpr Duration kReplacementTimePerByte = 50ns;
 constexpr Duration kFailureWindow = 60s;
+/// A draining node starts no copy while this much is in flight. Filling the buffers of all its
+/// copies at once delays heartbeats; see journal/fault-testing.md.
+constexpr uint64_t kDrainCopyByteLimit = 4 << 20;
 constexpr uint64_t kCacheByteLimit = 1 << 30;
 
 // A dataset is hot on a holder if, in this many consecutive intervals, this many of its tasks
@@ -66,7 +69,9 @@ void DatasetStore::handle_peer_reachable(NodeId peer) {
 }
 
 void DatasetStore::continue_drain(std::vector<std::string>& remaining) {
-  for (auto& [name, dataset] : held_) review_holders(dataset);
+  if (copying_byte_count_ < kDrainCopyByteLimit) {
+    for (auto& [name, dataset] : held_) review_holders(dataset);
+  }
   if (held_.empty()) return;
   remaining.push_back(format_count(held_.size(), "dataset") + ", such as " + held_.begin()->first);
 }
@@ -160,7 +165,8 @@ void DatasetStore::adjust_holders(HeldDataset& dataset, const DirectoryRecord& r
     if (self != leader || !servers_.reaches_majority() ||
         !is_enabled(Safeguard::kHolderReplacement))
       return;
-    if (servers_.is_draining(self) || reserve_copy_time(dataset.value)) {
+    if (servers_.is_draining(self) ? copying_byte_count_ < kDrainCopyByteLimit
+                                   : reserve_copy_time(dataset.value)) {
       add_holder(dataset, lasting_holders, false);
     }
   } else if (servers_.is_draining(self) || is_surplus_holder(description, lasting_holders) ||
@@ -235,8 +241,11 @@ void DatasetStore::add_holder(HeldDataset& dataset, const std::vector<NodeId>& e
   Description description = dataset.description;
   description.is_temporary = is_temporary;
   dataset.is_review_in_flight = true;
+  const uint64_t size = compute_payload_size(dataset.value);
+  copying_byte_count_ += size;
   store_on_holders(description, dataset.value, select_new_holders(1, existing),
-                   [this, name = description.name](const std::optional<Failure>&) {
+                   [this, size, name = description.name](const std::optional<Failure>&) {
+                     copying_byte_count_ -= size;
                      const auto entry = held_.find(name);
                      if (entry != held_.end()) entry->second.is_review_in_flight = false;
                    });

@@ -114,6 +114,7 @@ class DatasetStore final : public Service {
   std::map<std::string, CachedDataset> cached_;
   std::map<std::string, std::vector<FetchCallback>> fetches_;
   std::map<NodeId, uint32_t> placement_counts_;  // The copies that this node has placed.
+  uint64_t copying_byte_count_ = 0;              // Of the datasets that add_holder() is sending.
   Instant next_copy_time_;
   Instant last_failure_time_;
   Instant last_return_time_;
