@@ -10,6 +10,8 @@ namespace alate {
 namespace {
 
 constexpr size_t kMaxHeldByteCount = 1 << 20;
+/// The end of a lookup visits every hold that awaits one.
+constexpr size_t kMaxLookupHoldCount = 256;
 
 }  // namespace
 
@@ -60,7 +62,12 @@ SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
   Route route;
   const RouteStatus status = resolve_route(signal.target, route);
   if (status == RouteStatus::kDown) return SendResult::kNodeDown;
-  if (status == RouteStatus::kLookingUp) return block_sender(signal.sender, kNoNode);
+  if (status == RouteStatus::kLookingUp) {
+    // The sender waits only if the result can make this send fail. A drain needs a lookup per pid.
+    if (!membership_.may_answer(route.node) || holds_.size() >= kMaxLookupHoldCount)
+      return block_sender(signal.sender, kNoNode);
+    get_hold(signal.target);
+  }
 
   if (!is_enabled(Safeguard::kHoldIsolation) && !holds_.empty())
     return block_sender(signal.sender, kNoNode);

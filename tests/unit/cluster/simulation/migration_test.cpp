@@ -40,6 +40,19 @@ TEST_F(MigrationPauseTest, UnacknowledgedMessageAddsOneRoundTrip) {
   EXPECT_NEAR(count_paused_round_trips(process.pid), 2.5, 0.02);
 }
 
+TEST_F(MigrationPauseTest, SenderDoesNotWaitForTheLookupOfADrainingNode) {
+  ModelProcess& sender = get_node(1).create_process();
+  const GlobalId target = get_node(0).create_process().pid;
+  get_node(0).get_node().membership.set_draining(true);
+  get_node(0).get_migration().evict_process(target, get_node(2).get_node().get_id());
+  network_.run_for(2s);
+  for (int index = 0; index < 3; ++index)
+    ASSERT_EQ(get_node(1).send_message(sender, SignalKind::kMessage, target), SendResult::kSent);
+  network_.run_for(2s);
+  EXPECT_EQ(simulation_.get_world().delivery_count, 3);
+  EXPECT_EQ(simulation_.get_world().history.get_violation(), "");
+}
+
 /// A sender that has sent one message and buffered a second.
 class BurstTest : public MigrationPauseTest {
  protected:
