@@ -243,7 +243,8 @@ class Benchmark:
         allows_loss = self.failure_start < self.failure_end
         try:
             if runs_ticks:
-                numbers = pool.evaluate(controller, "(collect-tick-reports)")
+                numbers = pool.evaluate(
+                    controller, f"(collect-tick-reports {'#t' if allows_loss else '#f'})")
                 self.report.add_ticks(numbers, options.duration, allows_loss)
             for kind, request in background_requests.items():
                 self.report.add_background(kind, pool.wait_for_numbers(request), allows_loss)

@@ -118,8 +118,10 @@
               feeders)
     '()))
 
-;; Stops the positions and returns the sum of the feeders' reports.
-(define (collect-tick-reports)
-  (let ((tasks (map (lambda (feeder) (async (current-node) (lambda () (call feeder 'report))))
-                    (get-feeders))))
-    (apply map + (map await tasks))))
+;; Stops the positions and returns the sum of the feeders' reports. With `allows-loss?`, it omits
+;; the feeders whose nodes are down.
+(define (collect-tick-reports allows-loss?)
+  (define (request-report feeder)
+    (guard (raised ((and allows-loss? (node-down-error? raised)) #f))
+      (call feeder 'report)))
+  (apply map + (filter values (map-in-processes request-report (get-feeders)))))
