@@ -37,6 +37,8 @@ def print_statistics(history):
     deliveries = [delivery for stream in messages.find_streams(history)
                   for delivery in stream.match_receipts()]
     print("messages received:", dict(Counter(send.arguments["kind"] for send, _ in deliveries)))
+    print("messages checked by their receivers:",
+          sum(operation.result or 0 for operation in history.select_operations("receive-streams")))
     skew = max((send.start - receipt["time"] for send, receipt in deliveries), default=0)
     if skew > history.clock_error:
         print(f"--clock-error is too small: a message arrived {skew:.3f} s before it was sent")

@@ -14,9 +14,10 @@ WATCH_OPERATIONS = ("monitor", "link", "monitor-node")
 class Fault:
     """One line of faults.jsonl. Times are Unix times.
 
-    `kind` is kill, pause, partition, partial-partition (other paths remain), or masked (it must
-    have no visible effect). A partition separates `nodes` from `peers`. The fault was possibly in
-    effect from `start` to `end`, and certainly from `active_start` to `active_end`.
+    `kind` is kill, pause, partition, partial-partition (other paths remain), masked (it must have
+    no visible effect), or drain (it may only move processes). A partition separates `nodes` from
+    `peers`. The fault was possibly in effect from `start` to `end`, and certainly from
+    `active_start` to `active_end`.
     """
 
     kind: str
@@ -137,6 +138,21 @@ class History:
         for fault in self.faults:
             for side in filter(None, (fault.nodes, fault.peers)):
                 side[:] = [self.client_nodes.get(name, name) for name in side]
+        self._mark_evicted_actors()
+
+    def _mark_evicted_actors(self):
+        """An actor that a drain moved is checked like one that migrates."""
+        drains = [fault for fault in self.faults if fault.kind == "drain"]
+        for spawn in self.select_operations("spawn"):
+            actor, node = self.actors.get(spawn.arguments["child"]), spawn.arguments["peer"]
+            if actor and actor.events[-1]["node"] != node and any(
+                    drain.overlaps_interval(spawn.start, actor.last_time)
+                    for drain in drains if node in drain.nodes):
+                actor.events[0]["mobile"] = True
+        for operation in self.operations if drains else ():
+            target = self.actors.get(operation.arguments.get("target"))
+            if target and target.is_mobile:
+                operation.arguments["peer"] = False
 
     def select_operations(self, *names):
         return [operation for name in names for operation in self._operations_by_name[name]]
@@ -152,7 +168,7 @@ class History:
         """Returns the unmasked faults in an interval, optionally of one kind or on one node."""
         return [fault for fault in self.faults
                 if fault.overlaps_interval(start - self.clock_error, end + self.clock_error)
-                and fault.kind != "masked" and kind in (None, fault.kind)
+                and fault.kind not in ("masked", "drain") and kind in (None, fault.kind)
                 and (node is None or node in fault.nodes)]
 
 

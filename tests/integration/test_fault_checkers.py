@@ -192,7 +192,7 @@ def make_failed_monitor(end, *faults):
 
 @add_cases(failures.check_false_failures, Fault("partial-partition", 21, 30, ["b"], ["a"]),
            Fault("partial-partition", 21, 30, ["b"], ["c"]), Fault("masked", 21, 30, ["b"]),
-           Fault("pause", 1, 9, ["b"]), Fault("kill", 26, 30, ["b"]))
+           Fault("pause", 1, 9, ["b"]), Fault("kill", 26, 30, ["b"]), Fault("drain", 21, 30, ["b"]))
 def build_node_down(fault):
     return make_failed_monitor(25, fault)
 
@@ -209,6 +209,16 @@ def build_late_loss_reports(sequences):
 def build_late_report(arguments):
     end, kind, fault_end = arguments
     return make_failed_monitor(end, Fault(kind, 21, fault_end, ["b"]))
+
+
+@add_cases(failures.check_report_delays, ("c", "drain"), ("b", "drain"), ("c", "masked"))
+def build_kill_after_a_drain(arguments):
+    last_node, kind = arguments
+    target = make_actor("target", node="b")
+    target[-1]["node"] = last_node
+    watcher = make_actor("", make_operation("spawn", 0, 1, child="c/w/0/target", peer="b"),
+                         make_operation("monitor", 2, 100, target="c/w/0/target", peer="b"))
+    return History(target + watcher, [Fault(kind, 5, 9, ["b"]), Fault("kill", 10, 11, ["b"])])
 
 
 @add_cases(failures.check_task_availability, ("map", ["a"]), ("map", ["b", "c"]))

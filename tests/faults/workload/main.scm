@@ -13,12 +13,13 @@
 (define servers (nodes))
 (define all-nodes (cons (current-node) servers))
 
-(include "recording.scm" "samples.scm" "messages.scm" "objects.scm" "tasks.scm")
+(include "recording.scm" "samples.scm" "messages.scm" "streams.scm" "objects.scm" "tasks.scm")
 
 ;; Each entry is (name concurrent-round-count run-round).
 (define workloads
   `((messages 3 ,(lambda (round) (run-message-round round #f)))
     (migration 3 ,(lambda (round) (run-message-round round #t)))
+    (streams 2 ,run-stream-round)
     (membership 1 ,run-membership-round)
     (groups 1 ,run-group-round)
     ,@(map (lambda (entry)
