@@ -29,6 +29,7 @@ class Report:
     rows: list[LatencyRow] = field(default_factory=list)
     figures: dict[str, float] = field(default_factory=dict)
     problems: list[str] = field(default_factory=list)
+    target_factor: float = 1
 
     def add_row(self, name: str, phase: str, counts: Counter[float], target: float | None) -> None:
         """Adds the nearest-rank percentiles of `counts`, which is keyed by milliseconds."""
@@ -36,6 +37,7 @@ class Report:
         ranks = list(itertools.accumulate(counts[latency] for latency in latencies))
         if not ranks:
             return
+        target = target and target * self.target_factor
         p50, p99 = (
             next(latency for latency, rank in zip(latencies, ranks) if rank >= level * ranks[-1])
             for level in (0.5, 0.99)

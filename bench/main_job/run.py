@@ -134,7 +134,7 @@ class Benchmark:
         self.jobs: list[Job] = []
         self.unfinished_count = 0
         self.start_time = 0.0
-        self.report = Report()
+        self.report = Report(target_factor=2 if options.headroom else 1)
 
     def get_elapsed_time(self) -> float:
         return time.monotonic() - self.start_time
