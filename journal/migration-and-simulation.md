@@ -86,3 +86,7 @@ recipient whose own definition was lost, and that node waited 3 s for it. With 5
 of the 5.4 s may be reconnection; the real case was not run again.
 
 **Switches.** They were a byte comparison in the executable. With 93 of them, the tests instead compile `src/cluster` a second time.
+
+**Still open.** docs/guarantees.md lists the 6 failures of the last 100,564 seeds. The run before it had 10, of which two were not
+fixed either: a client kept listing a crashed incarnation beside its successor (2064410), and a dataset stayed at one holder (2070230).
+Two others were a gap in the model, which did not make a client without servers contact its seed again.
