@@ -8,17 +8,48 @@ namespace alate {
 namespace {
 
 constexpr size_t kRecordBytes = 384;
+constexpr size_t kDeparturesPerStep = 32;
+/// Not zero, so that the network is polled between steps.
+constexpr std::chrono::microseconds kDepartureStepDelay{1};
 
 std::string make_key(const std::string& name) { return "group:" + name; }
 
 }  // namespace
 
+ProcessGroups::Group& ProcessGroups::obtain_group(const std::string& name) {
+  const auto [entry, is_new] = groups_.try_emplace(name);
+  if (is_new) directory_bytes_ += kRecordBytes + name.size();
+  return entry->second;
+}
+
 void ProcessGroups::set_membership(const std::string& name, GlobalId pid, bool is_member,
                                    std::function<void()> on_done) {
-  if (!groups_.contains(name)) directory_bytes_ += kRecordBytes + name.size();
-  Group& group = groups_[name];
+  Group& group = obtain_group(name);
   group.members.erase(pid);
   if (is_member) group.members.insert(pid);
+  schedule_announcement(name, std::move(on_done));
+}
+
+void ProcessGroups::remove_departed_member(const std::string& name, GlobalId pid) {
+  obtain_group(name).members.erase(pid);
+  if (departure_names_.empty()) schedule_departure_step();
+  departure_names_.push_back(name);
+}
+
+void ProcessGroups::schedule_departure_step() {
+  endpoint_.start_timer(kDepartureStepDelay, [this] {
+    for (size_t count = 0; count < kDeparturesPerStep && !departure_names_.empty();) {
+      // A departure that shares a pending announcement costs little.
+      if (!obtain_group(departure_names_.front()).is_announcing) ++count;
+      schedule_announcement(departure_names_.front(), [] {});
+      departure_names_.pop_front();
+    }
+    if (!departure_names_.empty()) schedule_departure_step();
+  });
+}
+
+void ProcessGroups::schedule_announcement(const std::string& name, std::function<void()> on_done) {
+  Group& group = obtain_group(name);
   group.waiting_callbacks.push_back(std::move(on_done));
   if (std::exchange(group.is_announcing, true)) return;
   // An entry lists all local members, so the delay grows with them to bound the cost per change.

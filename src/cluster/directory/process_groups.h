@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -20,6 +21,9 @@ class ProcessGroups {
   /// Adds or removes a process of this node. `on_done` runs once lookups reflect it.
   void set_membership(const std::string& name, GlobalId pid, bool is_member,
                       std::function<void()> on_done);
+  /// Removes a process that has left this node. It may be in very many groups, so the other nodes
+  /// are told of a few at a time.
+  void remove_departed_member(const std::string& name, GlobalId pid);
   /// `on_done` gets the members on reachable nodes, in the same order on every node.
   void list_members(const std::string& name, std::function<void(std::set<GlobalId>)> on_done);
   /// Roughly what a registrar would keep for all groups that have a member on this node.
@@ -32,11 +36,15 @@ class ProcessGroups {
     bool is_announcing = false;
   };
 
+  void schedule_announcement(const std::string& name, std::function<void()> on_done);
+  void schedule_departure_step();
+  Group& obtain_group(const std::string& name);
   void announce_changes(const std::string& name);
 
   Endpoint& endpoint_;
   Directory& directory_;
   std::map<std::string, Group> groups_;
+  std::deque<std::string> departure_names_;  // Groups with a departure not yet announced.
   size_t directory_bytes_ = 0;
 };
 

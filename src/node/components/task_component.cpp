@@ -116,9 +116,10 @@ void TaskComponent::set_group_membership(const std::string& name, bool is_member
   if (!names) {
     names = std::make_unique<std::map<std::string, MemoryCharge>>();
     add_exit_handler([this, pid, &joined_names = *names] {
-      const NodeLock lock;
-      for (const auto& [joined, charge] : joined_names)
-        groups_.set_membership(joined, pid, false, [] {});
+      for (const auto& [joined, charge] : joined_names) {
+        const NodeLock lock;  // Per group, so that heartbeats continue.
+        groups_.remove_departed_member(joined, pid);
+      }
     });
   }
   names->erase(name);

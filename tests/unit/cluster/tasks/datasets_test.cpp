@@ -238,6 +238,33 @@ TEST(ProcessGroups, ForgetAMemberThatLeavesDuringAPartition) {
               testing::IsEmpty());
 }
 
+TEST(ProcessGroups, AnnounceADepartureFromManyGroupsInSteps) {
+  constexpr int kGroupCount = 1000;
+  TaskCluster cluster(1);
+  TaskNode& node = *cluster.servers[0];
+  const GlobalId pid{node.get_id(), 1};
+  const auto list_members = [&](const std::string& name) {
+    return cluster.wait_for_result<std::set<GlobalId>>(
+        [&](auto on_done) { cluster.client->groups.list_members(name, on_done); });
+  };
+  for (int index = 0; index < kGroupCount; ++index)
+    node.groups.set_membership(std::to_string(index), pid, true, [] {});
+  cluster.network.run_for(1s);
+  const size_t initial_bytes = node.groups.get_directory_bytes();
+
+  for (int index = 0; index < kGroupCount; ++index)
+    node.groups.remove_departed_member(std::to_string(index), pid);
+  node.groups.set_membership("999", pid, true, [] {});  // As after migrating back.
+  size_t bytes_after_first_steps = 0;
+  node.node.endpoint.start_timer(
+      2us, [&] { bytes_after_first_steps = node.groups.get_directory_bytes(); });
+  cluster.network.run_for(1s);
+  EXPECT_GT(bytes_after_first_steps, initial_bytes / 2);
+  EXPECT_LT(node.groups.get_directory_bytes(), 2 * initial_bytes / kGroupCount);
+  EXPECT_THAT(list_members("998"), testing::IsEmpty());
+  EXPECT_THAT(list_members("999"), testing::ElementsAre(pid));
+}
+
 TEST(ProcessGroups, ListTheMembersOnLiveNodes) {
   TaskCluster cluster(6);
   const auto list_members = [&] {
