@@ -18,7 +18,8 @@ size_t read_resident_bytes();
 /// The number of threads on this machine that are running or waiting for a core.
 size_t count_runnable_threads();
 
-/// For a thread that is about to end: returns the free end of its malloc arena to the OS.
+/// Returns the free end of the calling thread's malloc arena to the OS, with hundreds of system
+/// calls. Does nothing under a sanitizer, which replaces malloc.
 void trim_thread_arena();
 
 }  // namespace alate

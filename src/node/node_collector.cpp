@@ -64,6 +64,15 @@ class CycleSchedule {
     last_usage_ = {get_shared_space_usage().live_bytes, allocated_bytes_};
   }
 
+  /// True once for the first quiet periodic cycle after substantial growth.
+  bool take_burst_end(bool is_periodic) {
+    if (!is_periodic || last_cycle_growth_ >= kCostlyGarbageSize) {
+      burst_growth_ += last_cycle_growth_;
+      return false;
+    }
+    return std::exchange(burst_growth_, 0) >= kMinGrowthSize;
+  }
+
  private:
   SharedSpaceUsage last_usage_ = get_shared_space_usage();
   size_t allocated_bytes_ = last_usage_.allocated_bytes;
@@ -71,6 +80,7 @@ class CycleSchedule {
   Instant last_cycle_end_ = Clock::now();
   Duration last_cpu_time_{};
   size_t last_cycle_growth_ = 0;
+  size_t burst_growth_ = 0;
 };
 
 /// Whether it matters if garbage in a heap keeps `owner` alive.
@@ -139,6 +149,9 @@ void NodeCollector::run_thread() {
     const Duration start_cpu_time = get_thread_cpu_time();
     run_cycle();
     schedule.record_cycle(get_thread_cpu_time() - start_cpu_time);
+    // The buffers of large transfers have been freed where malloc_trim does not reach.
+    if (schedule.take_burst_end(/*is_periodic=*/callbacks.empty()))
+      get_runtime().pool.request_arena_trim();
     for (const auto& callback : callbacks) {
       const NodeLock node_lock;
       callback();

@@ -190,6 +190,10 @@ void Worker::wait_for_work() {
           waiting_count_ > 0 ? now + kTokenRetryInterval : steal_deferral_.retry_time;
       runtime_.pool.sleep_until(slot_, status_, waiting_count_, deadline,
                                 [this] { return runtime_.timers.get_next_deadline(); });
+      if (status_.is_trim_requested) {
+        status_.is_trim_requested = false;
+        trim_thread_arena();
+      }
       now = Clock::now();
     } while (!find_work(now));
     last_sleep_duration_ = now - sleep_start;

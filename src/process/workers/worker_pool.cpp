@@ -105,7 +105,7 @@ void WorkerPool::sleep_until(WorkerSlot& slot, WorkerStatus& status, size_t queu
   }
   // Whoever changes one of these after the check sees `state`, and wakes this worker.
   const bool may_sleep = slot.queue.get_size_synchronized() == queue_size && !is_stopping() &&
-                         !status.is_safepoint_requested;
+                         !status.is_safepoint_requested && !status.is_trim_requested;
   if (may_sleep && is_poller) {
     poll_deadline_ = Instant::max();
     deadline = std::min(deadline, get_timer_deadline());
@@ -138,6 +138,13 @@ bool WorkerPool::wake_worker(WorkerStatus& status) {
 void WorkerPool::request_safepoint(WorkerStatus& status) {
   status.is_safepoint_requested = true;
   wake_worker(status);
+}
+
+void WorkerPool::request_arena_trim() {
+  for (WorkerSlot& slot : slots_) {
+    slot.primary.is_trim_requested = true;
+    wake_worker(slot.primary);
+  }
 }
 
 WorkerSlot* WorkerPool::find_slot(State state) {

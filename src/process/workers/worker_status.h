@@ -41,6 +41,7 @@ class alignas(64) WorkerStatus {
   const bool is_spare;
   std::atomic<State> state = State::kStopped;
   std::atomic<bool> is_safepoint_requested = false;
+  std::atomic<bool> is_trim_requested = false;  ///< See WorkerPool::request_arena_trim.
   std::atomic<WorkerStatus*> next_spare = nullptr;
   /// That of the account that the worker is charging. Other threads may only compare it.
   alignas(64) std::atomic<const MemoryShare*> share = nullptr;
