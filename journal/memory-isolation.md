@@ -52,6 +52,21 @@ that missed it frees the job when it next sees a membership change.
 - Per-node limits do not protect a machine: 19 nodes with the default 2G have 38 GB between them. Dividing by the node count would forbid one large process,
   so nodes publish their largest share in the file of core tokens.
 
+## Three flaky tests
+
+**A false node-down after leaving many groups.** The guess was the exit handler, but it took 2% of a ThreadSanitizer profile. It started
+one timer per group, and all the announcements ran in one hold of the node's lock. They now run 32 per poll. With 10 or 11 copies of the
+test on one CPU under ThreadSanitizer, 10 of 10 failed before and 2 of 32 after. Those two failed in the second client's call, and their
+error was not recorded. The exit handler then got one hold of the lock per group as well.
+
+**A flooded process was stopped.** Flow control measured remote messages by their encoding, so a receiver that was late to examine
+them exceeded its share. Each 4 KB sample now estimates the decoded size from the word counts of up to 16 values. Discarding a stopped
+sender's messages would isolate fully, but only the end of an epoch reports a loss, and between servers that affects every client.
+
+**A test of memory release found 22.75 MB.** Freed send buffers of 1-3 MB stayed at the end of each worker's malloc arena. Idle workers
+now trim their arenas once after a burst. The `kills` scenario at 4 MB left 9.9-16.1 MB at the sender before and 5.7-6.6 MB after, in 8 runs each.
+A fixed `M_MMAP_THRESHOLD` of 1 MB left 5.6-7.6 MB in 4 runs, but makes every such allocation fault its pages in.
+
 ## On a real 4 GiB machine
 
 Seventeen of the programs were contained at once on a virtual machine with one core and default settings (`docs/performance.md`).

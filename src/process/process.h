@@ -44,6 +44,8 @@ struct FlowState {
   bool has_several_senders = false;
   size_t sample_bytes = 0;
   size_t last_charged_bytes = 0;
+  size_t last_unexamined_bytes = 0;
+  size_t expansion_bytes = 0;  ///< What decoding would add to `last_unexamined_bytes`.
   Instant last_progress;
   // As a sender.
   Instant throttle_end;

@@ -117,7 +117,7 @@ def test_runaway_process_ends_alone(server, other_client, name):
     assert server.evaluate(f"""
         (spawn-monitor 'server (lambda () {RUNAWAYS[name]}))
         (recv (('down _ _ reason) ({IS_LIMIT} reason)))""") == "#t"
-    assert other_client.evaluate("(call counter 'count)") == "10000"
+    assert other_client.evaluate("(call counter 'count)") == "10000", other_client.get_errors()
 
 
 def test_remote_flood_raises_in_the_sender(server, other_client):
@@ -126,6 +126,23 @@ def test_remote_flood_raises_in_the_sender(server, other_client):
           (let ((target (whereis 'counter 'server)))
             (let loop () (send target (iota 100)) (loop))))""") == "limited"
     assert other_client.evaluate("(call counter 'count)") == "10000"
+
+
+def test_remote_flood_of_a_busy_receiver_is_measured_by_its_decoded_size(alate):
+    server = alate.start_node("server", "--max-memory", "128M")
+    repl = server.start_repl()
+    # The receiver examines nothing until its call returns.
+    repl.evaluate("""
+        (define parent (self))
+        (define receiver (spawn 'server (lambda ()
+                                          (register! 'receiver (self))
+                                          (call parent 'wait)
+                                          (recv (('call from _) (reply from 'alive))))))
+        (define waiting-call (recv (('call from 'wait) from)))""")
+    assert server.evaluate(catch_limit("""
+        (let ((target (whereis 'receiver 'server)))
+          (let loop () (send target (iota 100)) (loop)))""")) == "limited"
+    assert repl.evaluate("(reply waiting-call #t) (call receiver 'ping)") == "alive"
 
 
 @pytest.mark.parametrize("add, remove", [("(register! name (self))", "(unregister! name)"),
@@ -320,6 +337,18 @@ def test_refused_message_is_reported_as_lost(server, other_client):
         (send (whereis 'counter 'server) (make-bytevector 40000000 1))
         (guard (error ((node-down-error? error) 'lost)) (recv))""") == "lost"
     assert other_client.evaluate("(call counter 'count)") == "10000"
+
+
+def test_refused_reply_raises_a_limit_error_in_the_caller(server):
+    assert server.evaluate(f"""
+        (define parent (self))
+        (define (request-bytes size) {catch_limit("(bytevector-length (call parent size))")})
+        (spawn-link 'server (lambda ()
+                              (let ((first (request-bytes 40000000)))
+                                (send parent (list first (request-bytes 10))))))
+        (let loop ()
+          (recv (('call from size) (reply from (make-bytevector size 1)) (loop))
+                (results results)))""") == "(limited 10)"
 
 
 @pytest.mark.parametrize("count", [40, 1000])

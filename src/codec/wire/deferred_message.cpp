@@ -30,6 +30,7 @@ std::vector<Value> pack_payload(ByteView bytes, const Dependencies& dependencies
 }
 
 Payload unpack_payload(std::span<const Value> words) {
+  if (words.empty()) return {.dependencies = {.is_refused = true}};
   const Header vector(words[0]);
   const BytevectorRef bytes(
       Value::from_address(&words[vector.get_word_count()], Value::kObjectTag));
@@ -69,6 +70,8 @@ MessagePtr decode_or_defer(ByteView bytes, const Dependencies& dependencies) {
                                   ByteReader(encoding).read_count(),
                                   list_possibly_mutable_segments(encoding, dependencies));
 }
+
+MessagePtr make_refused_message() { return Message::create_deferred({}, 1, {}); }
 
 [[gnu::noinline]] Value unpack_deferred_message(Heap& heap, const Message& message) {
   try {

@@ -11,6 +11,9 @@ namespace alate {
 /// As decode_to_message, but the result is deferred if the encoding is large.
 MessagePtr decode_or_defer(ByteView bytes, const Dependencies& dependencies);
 
+/// Stands for a value with Dependencies::is_refused. Unpacking it throws a limit error.
+MessagePtr make_refused_message();
+
 /// For unpack_message. Throws SchemeError if the encoding is malformed.
 Value unpack_deferred_message(Heap& heap, const Message& message);
 

@@ -19,6 +19,8 @@ MessagePtr wrap_encoded_value(ByteView encoding);
 MessagePtr wrap_encoded_values(ByteView encodings);
 
 size_t count_encoded_values(const Message& message);
+/// Estimates from its first values how much larger `message` is as a list of decoded values.
+double estimate_expansion_factor(const Message& message);
 
 /// Removes the first encoding from `message`. After the last, Message::get_raw_bytes is empty.
 inline ByteView take_encoded_value(Message& message) {

@@ -222,6 +222,8 @@ bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
   MessagePtr message;
   if (signal.kind <= SignalKind::kCall && dependencies.is_empty()) {
     message = wrap_encoded_value(bytes);
+  } else if (signal.kind == SignalKind::kReply && dependencies.is_refused) {
+    message = make_refused_message();
   } else if (!bytes.empty()) {
     message = signal.kind == SignalKind::kResult
                   ? make_message(intern_node_name(ByteReader(bytes).read_fixed<NodeId>()))

@@ -1,5 +1,6 @@
 #include "process/messaging/flow_control.h"
 
+#include "codec/wire/encoded_messages.h"
 #include "process/accounting/memory_quota.h"
 #include "value/identity.h"
 
@@ -14,6 +15,8 @@ constexpr size_t kMaxUnthrottledBytes = 16 << 20;
 constexpr Duration kThrottleDelay = 20ms;
 constexpr Duration kProgressTimeout = 100ms;
 constexpr double kFloodPressure = 0.5;
+/// About what a sender on another node has in transit when it is stopped: one channel window.
+constexpr size_t kMaxInTransitBytes = 1 << 20;
 
 /// The charge of a process includes its taken messages, so it falls while the process receives.
 bool is_receiving(const Process& receiver, FlowState& flow) {
@@ -23,34 +26,61 @@ bool is_receiving(const Process& receiver, FlowState& flow) {
   return now - flow.last_progress < kProgressTimeout;
 }
 
+/// What decoding adds per byte of the newest message.
+double estimate_growth_per_byte(const Mailbox& mailbox) {
+  const Message* newest = mailbox.get_newest_incoming();
+  if (newest == nullptr || newest->kind != kEncodedMessagesKind) return 0;
+  return std::max(0.0, estimate_expansion_factor(*newest) - 1);
+}
+
+/// Adds a sample to FlowState::expansion_bytes, which shrinks in proportion to the messages that
+/// have been examined since the previous sample.
+void update_expansion(FlowState& flow, size_t unexamined_bytes, size_t sample_bytes,
+                      double growth_per_byte) {
+  const size_t new_bytes = std::min(sample_bytes, unexamined_bytes);
+  const double previous_bytes = std::exchange(flow.last_unexamined_bytes, unexamined_bytes);
+  const double remaining_fraction =
+      std::min(1.0, (unexamined_bytes - new_bytes) / std::max(1.0, previous_bytes));
+  flow.expansion_bytes = flow.expansion_bytes * remaining_fraction + new_bytes * growth_per_byte;
+}
+
 }  // namespace
 
 std::optional<SignalKind> sample_backlog(Process& receiver, Value sender, size_t message_bytes) {
   FlowState& flow = receiver.get_extension().flow;
   if (std::exchange(flow.last_sender, sender) != sender) flow.has_several_senders = true;
   if ((flow.sample_bytes += message_bytes) < kSampleBytes) return std::nullopt;
-  flow.sample_bytes = 0;
+  const size_t sample_bytes = std::exchange(flow.sample_bytes, 0);
   // An occasional sender is spared unless the account is close to its limit.
   const double flood_pressure =
       std::exchange(flow.has_several_senders, false) ? kMaxSpawnPressure : kFloodPressure;
 
   const Account& account = receiver.get_account();
   const size_t limit = account.get_memory_limit();
-  const size_t incoming_bytes = receiver.mailbox.get_incoming_bytes() - message_bytes;
-  const size_t examined_bytes = receiver.mailbox.get_examined_bytes();
-  if (incoming_bytes + examined_bytes >= limit / 4 &&
-      account.get_memory_pressure() >= flood_pressure) {
+  const Mailbox& mailbox = receiver.mailbox;
+  const size_t incoming_bytes = mailbox.get_incoming_bytes() - message_bytes;
+  const size_t examined_bytes = mailbox.get_examined_bytes();
+  const bool is_draining = is_receiving(receiver, flow) && examined_bytes < kMinBacklogBytes;
+
+  // A message from another node waits in its encoding, and grows when it is examined.
+  const double growth_per_byte = estimate_growth_per_byte(mailbox);
+  update_expansion(flow, mailbox.get_incoming_bytes() + mailbox.get_taken_bytes(), sample_bytes,
+                   growth_per_byte);
+  double expected_growth = is_draining ? 0 : flow.expansion_bytes;
+  // If the receiver leaves messages in its mailbox, those in transit will stay there too.
+  expected_growth += std::min<double>(examined_bytes, kMaxInTransitBytes * growth_per_byte);
+  if (incoming_bytes + examined_bytes + expected_growth >= limit / 4.0 &&
+      account.get_memory_pressure() + expected_growth / limit >= flood_pressure) {
     return SignalKind::kStopFlood;
   }
-  // A message from another node waits in its encoding, and may grow 16 times when it is examined.
   if (incoming_bytes >= limit / 128 && examined_bytes >= kMinBacklogBytes &&
       (receiver.flags.is_claimed || receiver.flags.is_ready) &&
       get_global_id(sender).node != get_local_node_id()) {
     return SignalKind::kThrottle;
   }
-  if (incoming_bytes >= std::min(limit / 16, kMaxUnthrottledBytes) &&
-      examined_bytes < kMinBacklogBytes && sender != receiver.get_pid() &&
-      is_receiving(receiver, flow)) {
+  if (is_draining && sender != receiver.get_pid() &&
+      (incoming_bytes >= std::min(limit / 16, kMaxUnthrottledBytes) ||
+       flow.expansion_bytes >= limit / 8)) {
     return SignalKind::kThrottle;
   }
   return std::nullopt;

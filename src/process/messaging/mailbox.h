@@ -35,7 +35,7 @@ class Mailbox {
   size_t get_incoming_bytes() const { return incoming_bytes_; }
   /// Detaches the incoming messages, newest first. Pass them to append_taken without the lock.
   Message* detach_incoming() {
-    taken_bytes_ += std::exchange(incoming_bytes_, 0);
+    set_taken_bytes(get_taken_bytes() + std::exchange(incoming_bytes_, 0));
     Message* newest = incoming_.load(std::memory_order_relaxed);
     incoming_.store(nullptr, std::memory_order_relaxed);
     return newest;
@@ -44,6 +44,8 @@ class Mailbox {
   /// Exact under the process lock, and otherwise a hint.
   bool has_incoming() const { return incoming_.load(std::memory_order_relaxed) != nullptr; }
 
+  /// Thread-safe.
+  size_t get_taken_bytes() const { return taken_bytes_.load(std::memory_order_relaxed); }
   /// An estimate of the size of the examined messages. Thread-safe.
   size_t get_examined_bytes() const {
     return examined_units_.load(std::memory_order_relaxed) * alignof(Message);
@@ -58,12 +60,11 @@ class Mailbox {
   }
   /// There must be no incoming or taken message.
   void push_taken(MessagePtr message) {
-    taken_bytes_ = message->get_size();
+    set_taken_bytes(message->get_size());
     taken_ = message.release();
   }
   bool has_taken() const { return taken_ != nullptr; }
   const Message& get_oldest_taken() const { return *taken_; }
-  size_t get_taken_bytes() const { return taken_bytes_; }
   /// Removes the oldest taken message and returns its value.
   Value unpack_taken(Heap& heap) {
     return taken_->kind != 0 ? unpack_special(heap) : unpack_message(heap, *pop_taken());
@@ -116,13 +117,16 @@ class Mailbox {
     return entry.is_pair() && !get_cdr(entry).is_false();
   }
   MessagePtr pop_taken() {
-    taken_bytes_ -= taken_->get_size();
+    set_taken_bytes(get_taken_bytes() - taken_->get_size());
     return MessagePtr(std::exchange(taken_, taken_->next));
   }
   void uncount_entry() {
     if (examined_count_ == 0) return;
     const uint32_t unit_count = examined_units_.load(std::memory_order_relaxed);
     examined_units_.store(unit_count - unit_count / examined_count_--, std::memory_order_relaxed);
+  }
+  void set_taken_bytes(size_t byte_count) {
+    taken_bytes_.store(byte_count, std::memory_order_relaxed);
   }
   void set_examined_bytes(size_t byte_count) {
     examined_units_.store(byte_count / alignof(Message), std::memory_order_relaxed);
@@ -136,7 +140,7 @@ class Mailbox {
   std::atomic<Message*> incoming_ = nullptr;
   size_t incoming_bytes_ = 0;
   Message* taken_ = nullptr;
-  size_t taken_bytes_ = 0;
+  std::atomic<size_t> taken_bytes_ = 0;
   Value first_entry_ = kNull;
   Value last_entry_ = kFalse;  // Meaningful only if there is a first entry.
   // Of the entries after the first.
