@@ -57,7 +57,8 @@ that missed it frees the job when it next sees a membership change.
 **A false node-down after leaving many groups.** The guess was the exit handler, but it took 2% of a ThreadSanitizer profile. It started
 one timer per group, and all the announcements ran in one hold of the node's lock. They now run 32 per poll. With 10 or 11 copies of the
 test on one CPU under ThreadSanitizer, 10 of 10 failed before and 2 of 32 after. Those two failed in the second client's call, and their
-error was not recorded. The exit handler then got one hold of the lock per group as well.
+error was not recorded. With the exit handler also taking the lock per group, 0 of 40 failed. With 13 copies and a build on that CPU, 3 of 39
+still saw a node-down, for a reason that was not found.
 
 **A flooded process was stopped.** Flow control measured remote messages by their encoding, so a receiver that was late to examine
 them exceeded its share. Each 4 KB sample now estimates the decoded size from the word counts of up to 16 values. Discarding a stopped
