@@ -234,7 +234,9 @@ void Membership::store_server(const Member& member, Duration age) {
   const bool was_suspect = previous != nullptr && previous->state == MemberState::kSuspect;
   if (!servers_.merge_member(member, endpoint_.get_now() - age)) return;
 
-  if (join_state_ == JoinState::kJoined && !self_.is_client) {
+  // A client forwards only a record that makes a server live. Its sender may crash before it tells
+  // another server, and then none would watch that server or report it as down again.
+  if (join_state_ == JoinState::kJoined && (!self_.is_client || (member.is_live() && !was_live))) {
     changed_servers_.insert(member.id);
     // A node that leaves may exit before a timer fires.
     if (was_suspect || member.state == MemberState::kSuspect || member.id == self_.id) {
@@ -344,7 +346,8 @@ void Membership::flood_changes() {
   next_flood_time_ =
       endpoint_.get_now() +
       std::min(kFloodIntervalPerServer * std::ssize(get_servers()), kMaxFloodInterval);
-  if (!changed_servers_.empty() && anti_entropy_delay_ != kMinAntiEntropyDelay) {
+  if (!self_.is_client && !changed_servers_.empty() &&
+      anti_entropy_delay_ != kMinAntiEntropyDelay) {
     schedule_anti_entropy(kMinAntiEntropyDelay);
   }
   if (!subscribers_.empty()) {

@@ -33,6 +33,24 @@ TEST_F(MembershipTest, ClientFollowsChangesAfterMostServersExit) {
   }
 }
 
+TEST_F(MembershipTest, ClientRemovesACrashedServerWhoseRefutationOnlyItReceived) {
+  SimulatedNode& server = *servers_[5];
+  const auto is_listed = [&] { return client_.membership.find_member(server.get_id())->is_live(); };
+  network_.run_for(1s);
+  for (const SimulatedNode* peer : servers_) network_.block_link(server.get_id(), peer->get_id());
+  network_.pause_node(server);
+  network_.run_for(10s);
+  ASSERT_FALSE(is_listed());
+
+  network_.resume_node(server);
+  network_.run_on_node(server, [&] { server.membership.publish_self(); });
+  server.endpoint.fence_epoch(client_.get_id(), server.endpoint.get_epoch(client_.get_id()));
+  server.endpoint.call_when_acknowledged(client_.get_id(), [](bool) {});  // Sends the greeting.
+  ASSERT_TRUE(network_.run_until(is_listed, 1s));
+  network_.crash_node(server);
+  EXPECT_TRUE(network_.run_until_converged(10s));
+}
+
 TEST_F(MembershipTest, RefusesLiveName) {
   SimulatedNode& duplicate = network_.add_node({.name = "n3", .address = "other:1"});
   network_.run_for(100ms);
