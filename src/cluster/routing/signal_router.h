@@ -203,6 +203,8 @@ class SignalRouter final : public Service {
   void await_acknowledgement(NodeId peer);
   void check_settling_senders();
   void sweep_routes();
+  void track_client_route(GlobalId pid, NodeId node);
+  void schedule_client_probes();
 
   // signal_router_losses.cpp
   std::vector<RoutedSignal> mark_losses(const std::vector<RoutedSignal>& lost, NodeId node);
@@ -241,6 +243,8 @@ class SignalRouter final : public Service {
   boost::unordered_flat_map<GlobalId, FrozenProcess> frozen_processes_;
   std::map<GlobalId, std::function<void()>> settling_senders_;
   std::set<NodeId> awaited_peers_;
+  std::map<GlobalId, NodeId> client_routes_;  // The entries of `routes_` that name another client.
+  bool are_client_probes_scheduled_ = false;
   std::map<NodeId, ParkedSignals> parked_signals_;
   boost::unordered_flat_map<NodeId, PendingFences> pending_fences_;
 };

@@ -9,6 +9,7 @@ namespace {
 /// Above this many unacknowledged bytes, waiting one round trip is cheaper than searching them.
 constexpr size_t kMaxSearchedByteCount = 4 << 10;
 constexpr auto kRouteSweepInterval = std::chrono::minutes(2);
+constexpr auto kClientProbeInterval = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -97,6 +98,7 @@ void SignalRouter::update_route(GlobalId pid, Route route) {
   const Route old_route = get_route(pid);
   if (route.version <= old_route.version) return;
   routes_.get_entry(pid).route = route;
+  track_client_route(pid, route.node);
   if (may_have_signals_in_flight(pid, old_route.node)) settle_route(pid, old_route.node);
   if (find_hold(pid) != nullptr) schedule_hold(pid);
 
@@ -244,9 +246,35 @@ void SignalRouter::continue_drain(std::vector<std::string>& remaining) {
 /// Forgetting a route is a route change, so it also waits for the route's signals.
 void SignalRouter::sweep_routes() {
   routes_.remove_unused_entries([this](GlobalId pid, Route route) {
-    return find_hold(pid) == nullptr && !may_have_signals_in_flight(pid, route.node);
+    if (find_hold(pid) != nullptr || may_have_signals_in_flight(pid, route.node)) return false;
+    client_routes_.erase(pid);
+    return true;
   });
   endpoint_.start_timer(kRouteSweepInterval, [this] { sweep_routes(); });
+}
+
+void SignalRouter::track_client_route(GlobalId pid, NodeId node) {
+  client_routes_.erase(pid);
+  if (node == self_ || !is_enabled(Safeguard::kClientRouteProbe)) return;
+  const Member* member = membership_.find_member(node);
+  if (member != nullptr && !member->is_client) return;
+  client_routes_[pid] = node;
+  schedule_client_probes();
+}
+
+/// Gossip does not report the crash of a client. Without probes, a route to one would be used until
+/// a signal timed out on it, however long ago the process had left and the client had crashed.
+void SignalRouter::schedule_client_probes() {
+  if (client_routes_.empty() || std::exchange(are_client_probes_scheduled_, true)) return;
+  endpoint_.start_timer(kClientProbeInterval, [this] {
+    are_client_probes_scheduled_ = false;
+    std::erase_if(client_routes_,
+                  [this](const auto& entry) { return endpoint_.has_exited(entry.second); });
+    for (const auto& [pid, client] : client_routes_) {
+      if (!endpoint_.is_unreachable(client)) await_acknowledgement(client);
+    }
+    schedule_client_probes();
+  });
 }
 
 }  // namespace alate

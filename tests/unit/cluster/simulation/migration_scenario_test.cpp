@@ -90,6 +90,22 @@ TEST_F(MigrationScenario, PidOutlivesItsHome) {
   EXPECT_EQ(world_.delivery_count, 1);
 }
 
+TEST_F(MigrationScenario, RouteToACrashedClientIsReplaced) {
+  const GlobalId sender = create_process(get_server(2));
+  const GlobalId receiver = create_process(get_server(0));
+  migrate_process(receiver, first_client_);
+  send_message(sender, receiver);  // Its bounce stores the route to the client.
+  network_.run_for(1s);
+  migrate_process(receiver, get_server(1));
+  network_.crash_node(get_node(first_client_).get_node());
+  network_.run_for(6s);
+  EXPECT_EQ(send_message(sender, receiver), SendResult::kBlocked) << "no lookup has started";
+  network_.run_for(1s);
+  send_message(sender, receiver);
+  network_.run_for(1s);
+  EXPECT_EQ(world_.delivery_count, 2);
+}
+
 TEST_F(MigrationScenario, SignalWithTheNewVersionStartsTheProcess) {
   const GlobalId pid = create_process(get_server(0));
   prepare_migration(pid, get_server(1));

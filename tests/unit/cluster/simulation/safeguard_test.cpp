@@ -100,6 +100,7 @@ constexpr SafeguardCase kCases[] = {
      "MigrationScenario.FailureTimeoutDoesNotRestartWithTheWatcher"},
     {"LocationRetention", kLocationRetention, "MigrationScenario.HomeKeepsAnUnusedRoute"},
     {"LocationDirectory", kLocationDirectory, "MigrationScenario.PidOutlivesItsHome"},
+    {"ClientRouteProbe", kClientRouteProbe, "MigrationScenario.RouteToACrashedClientIsReplaced"},
     {"LookupNodeDown", kLookupNodeDown},
     {"Pin", kPin, "MigrationScenario.SlowSenderReachesAMovingProcess"},
     {"PinExpiry", kPinExpiry, "MigrationScenario.PinOfACrashedSenderExpires"},
