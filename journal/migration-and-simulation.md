@@ -87,6 +87,19 @@ of the 5.4 s may be reconnection; the real case was not run again.
 
 **Switches.** They were a byte comparison in the executable. With 93 of them, the tests instead compile `src/cluster` a second time.
 
-**Still open.** docs/guarantees.md lists the 6 failures of the last 100,564 seeds. The run before it had 10, of which two were not
-fixed either: a client kept listing a crashed incarnation beside its successor (2064410), and a dataset stayed at one holder (2070230).
+**A route to a crashed client (4054029).** A process had left a client, which then crashed. Clients are not gossiped, so 39 s later a
+server still sent to it. That is a lack of progress, not a silent loss: the check counts deliveries, and such a send ends in node-down.
+A node now probes the clients that its stored routes name. A pid whose *home* is a crashed client has no stored route, and still costs
+one timeout. A lookup before each send to an idle client would cover that too. It was not built, because an isolated sender would
+wait for two timeouts, which exceeds the 5 s for a report.
+
+**A client listed a crashed incarnation (2064410).** A server refuted its down record, reached only a client with that, and crashed.
+The other servers already had it as down, so they reported nothing more. A client now forwards each record that makes a server live
+to its subscriptions, and the servers then detect the crash.
+
+Both fixes change the interleaving of their seeds, so the evidence is a scripted test for each that fails without it. With both, seeds
+5,000,000-5,014,999 passed.
+
+**Still open.** docs/guarantees.md lists the 6 failures of the last 100,564 seeds. The run before it had 10, of which one was not
+fixed: a dataset stayed at one holder (2070230).
 Two others were a gap in the model, which did not make a client without servers contact its seed again.
