@@ -10,6 +10,7 @@ namespace alate {
 namespace {
 
 constexpr int kSubmitRetryCount = 2;
+constexpr int kQueryRetryCount = 2;
 
 std::optional<Failure> check_job_state(const std::string& name, BindingState state) {
   if (state == BindingState::kStored) return std::nullopt;
@@ -83,13 +84,21 @@ void JobClient::send_to_keepers(JobRecord job, int retry_count, const Completion
       });
 }
 
-void JobClient::query_job(const std::string& name, JobQuery query, const QueryCallback& on_done,
-                          int retry_count) {
+void JobClient::query_job(const std::string& name, JobQuery query, const QueryCallback& on_done) {
+  locate_and_query(name, query, on_done, {}, kQueryRetryCount);
+}
+
+void JobClient::locate_and_query(const std::string& name, JobQuery query,
+                                 const QueryCallback& on_done,
+                                 const std::map<NodeId, Bytes>& previous_entries, int retry_count) {
   const auto ask_keeper = [=, this](const std::optional<DirectoryRecord>& record) {
     if (auto failure = record ? check_job_state(name, record->binding.state) : std::nullopt) {
       return on_done(*failure);
     }
-    if (!record || record->entries.empty() || retry_count < 0) {
+    // A rolling restart can move a job any number of times while one query waits.
+    const bool has_moved = record && record->entries != previous_entries;
+    const int remaining_retry_count = has_moved ? kQueryRetryCount : retry_count - 1;
+    if (!record || record->entries.empty() || remaining_retry_count < 0) {
       return on_done(Failure{FailureKind::kNodeDownUnknown,
                              "every node that keeps job " + name + " is lost or unreachable"});
     }
@@ -98,10 +107,11 @@ void JobClient::query_job(const std::string& name, JobQuery query, const QueryCa
       // The runner has the latest log and progress.
       keepers.insert(entry == kJobRunnerEntry ? keepers.end() : keepers.begin(), node);
     }
-    query_keepers(
-        keepers, static_cast<char>(query) + name, [=, this](std::optional<JobRecord> job) {
-          job ? on_done(std::move(*job)) : query_job(name, query, on_done, retry_count - 1);
-        });
+    query_keepers(keepers, static_cast<char>(query) + name,
+                  [=, this, entries = record->entries](std::optional<JobRecord> job) {
+                    job ? on_done(std::move(*job))
+                        : locate_and_query(name, query, on_done, entries, remaining_retry_count);
+                  });
   };
   services_.directory.look_up_name(kJobKeyPrefix + name, ask_keeper);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <variant>
 
@@ -20,8 +21,7 @@ class JobClient {
   void submit_job(JobRecord job, const CompletionCallback& on_done);
   /// The record has the log only for kLog, and the value only for kResult. A keeper answers kResult
   /// with a running job after about a second, so that a waiting client follows new keepers.
-  void query_job(const std::string& name, JobQuery query, const QueryCallback& on_done,
-                 int retry_count = 2);
+  void query_job(const std::string& name, JobQuery query, const QueryCallback& on_done);
   /// Frees the result and log of a finished job, which `user` must have submitted.
   void drop_job(const std::string& name, const std::string& user,
                 const CompletionCallback& on_done);
@@ -29,6 +29,10 @@ class JobClient {
  private:
   using RecordCallback = std::function<void(std::optional<JobRecord>)>;
 
+  /// `previous_entries` are the keepers that did not answer the previous attempt. An attempt uses
+  /// one of `retry_count` only if the directory still lists exactly those.
+  void locate_and_query(const std::string& name, JobQuery query, const QueryCallback& on_done,
+                        const std::map<NodeId, Bytes>& previous_entries, int retry_count);
   /// Asks `keepers`, from the last, until one reports the job's end. If none does, the result is
   /// the first answer, if any.
   void query_keepers(std::vector<NodeId> keepers, const Bytes& request,
