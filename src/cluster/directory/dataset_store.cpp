@@ -55,6 +55,9 @@ DatasetStore::DatasetStore(const ClusterServices& services)
   RequestService& requests = services.requests;
   requests.register_method("dataset.store", std::bind_front(&DatasetStore::handle_store, this));
   requests.register_method("dataset.fetch", std::bind_front(&DatasetStore::handle_fetch, this));
+  services.directory.watch_missed_drops(kDatasetKeyPrefix, [this](const std::string& name) {
+    if (const auto entry = held_.find(name); entry != held_.end()) entry->second.review_time = {};
+  });
 }
 
 void DatasetStore::put_dataset(const std::string& name, const ContentHash& hash,

@@ -16,6 +16,8 @@ constexpr size_t kRegistrarCount = 3;
 constexpr int kBindRetryCount = 3;
 constexpr Duration kBindRetryDelay = 400ms;  // The views of the servers converge meanwhile.
 constexpr Duration kRepairDelay = 100ms;  // Merges the changes that one machine's failure causes.
+/// The nodes that the caller of a drop notifies withdraw their entries within this time.
+constexpr Duration kMissedDropDelay = 500ms;
 
 /// Whether one registrar's `record` answers a lookup without waiting for the other registrars.
 bool is_conclusive(const DirectoryRecord& record) {
@@ -118,11 +120,35 @@ void Directory::handle_bind(ReplyAddress address, ByteView request) {
 
 Directory::KeyState& Directory::merge_binding(const std::string& key, const NameBinding& binding) {
   KeyState& state = keys_[key];
-  state.record.binding.merge(binding);
+  NameBinding& merged = state.record.binding;
+  const std::pair previous_version(merged.generation, merged.state);
+  merged.merge(binding);
+  if (merged.state == BindingState::kDropped &&
+      std::pair(merged.generation, merged.state) != previous_version) {
+    endpoint_.start_timer(kMissedDropDelay, [this, key] { report_missed_drop(key); });
+  }
   if (binding.state != BindingState::kUnbound && state.name_charge.is_empty()) {
     state.name_charge = quota_.charge_name(binding.user, key);
   }
   return state;
+}
+
+void Directory::watch_missed_drops(std::string prefix, DropCallback on_drop) {
+  drop_callbacks_.emplace(std::move(prefix), std::move(on_drop));
+}
+
+// Another node gets the binding as a former registrar does: once it is reachable, with retries.
+void Directory::report_missed_drop(const std::string& key) {
+  KeyState& state = keys_.at(key);
+  if (state.record.binding.state != BindingState::kDropped || state.record.entries.empty()) return;
+  for (const auto& [node, entry] : state.record.entries) {
+    if (node != endpoint_.get_node_id()) state.stale_registrars.insert(node);
+  }
+  update_registrars(key);
+  if (!state.record.entries.contains(endpoint_.get_node_id())) return;
+  for (const auto& [prefix, on_drop] : drop_callbacks_) {
+    if (key.starts_with(prefix)) on_drop(key.substr(prefix.size()));
+  }
 }
 
 void Directory::cancel_reservation(const std::string& key, const ContentHash& hash,

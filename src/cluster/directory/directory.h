@@ -31,6 +31,8 @@ class Directory final : public Service {
   using BindCallback = std::function<void(const std::optional<NameBinding>&)>;
   /// Gets nothing if no registrar answered. Entries of nodes that are down are left out.
   using LookupCallback = std::function<void(const std::optional<DirectoryRecord>&)>;
+  /// Gets a key without its prefix.
+  using DropCallback = std::function<void(const std::string& name)>;
 
   using RecordMap = std::map<std::string, DirectoryRecord>;
 
@@ -62,6 +64,9 @@ class Directory final : public Service {
   /// server with more than `max_count` of them reports none.
   void list_records(const std::string& prefix, size_t max_count,
                     std::function<void(const RecordMap&)> on_done);
+  /// Calls `on_drop` if this node still announces an entry for a key with `prefix` shortly after
+  /// the key was dropped. The caller of a drop notifies only the nodes that it can reach.
+  void watch_missed_drops(std::string prefix, DropCallback on_drop);
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
@@ -99,6 +104,7 @@ class Directory final : public Service {
   void start_bind(Bind bind);
   void continue_bind(Bind bind);
   KeyState& merge_binding(const std::string& key, const NameBinding& binding);
+  void report_missed_drop(const std::string& key);
   void write_update(ByteWriter& writer, const std::string& key, bool includes_entry) const;
   void apply_updates(NodeId source, ByteView updates);
   void update_registrars(const std::string& key);
@@ -119,6 +125,7 @@ class Directory final : public Service {
   ServerView servers_;
   StorageQuota quota_;
   std::map<std::string, KeyState> keys_;
+  std::map<std::string, DropCallback> drop_callbacks_;  // By key prefix.
   std::set<NodeId> watched_clients_;
   bool is_caught_up_ = false;
   std::vector<std::function<void()>> actions_after_catch_up_;

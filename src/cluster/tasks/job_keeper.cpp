@@ -37,6 +37,8 @@ JobKeeper::JobKeeper(const ClusterServices& services, TaskDispatcher& dispatcher
   services.requests.register_method("job.update", std::bind_front(&JobKeeper::handle_update, this));
   services.requests.register_method("job.query", std::bind_front(&JobKeeper::handle_query, this));
   services.requests.register_method("job.drop", std::bind_front(&JobKeeper::handle_drop, this));
+  services.directory.watch_missed_drops(
+      kJobKeyPrefix, [this](const std::string& name) { remove_if_dropped(name); });
 }
 
 JobKeeper::Job* JobKeeper::find_job(const std::string& name) {
