@@ -100,6 +100,21 @@ TEST(Datasets, KeepTheirValueAfterADropAndAreDroppedOnlyByTheirOwner) {
   for (TaskNode* server : cluster.servers) EXPECT_EQ(cluster.fetch_dataset(*server, "a"), "first");
 }
 
+TEST(Datasets, AreReleasedByAHolderThatTheCallerOfADropCannotReach) {
+  // The seed varies whether the holder is also a registrar.
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    TaskCluster cluster(7, 0, seed);
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+    const NodeId holder = cluster.list_holders("a")[0]->get_id();
+    cluster.network.partition_pair(cluster.client->get_id(), holder);
+    cluster.client->node.endpoint.watch_peer(holder);
+    cluster.network.run_for(40s);
+    ASSERT_FALSE(drop_dataset(cluster, "owner"));
+    cluster.network.run_for(5s);
+    EXPECT_TRUE(cluster.list_holders("a").empty()) << "seed " << seed;
+  }
+}
+
 TEST(Datasets, HaveOneWinnerWhenPutsRace) {
   TaskCluster cluster(8);
   std::vector<Bytes> winners;

@@ -159,6 +159,34 @@ TEST_F(Jobs, StopWhenCancelled) {
   EXPECT_TRUE(cluster_.effect_counts.empty());
 }
 
+TEST_F(Jobs, AreRemovedFromAKeeperThatTheCallerOfADropCannotReach) {
+  ASSERT_FALSE(submit_job({}));
+  const std::vector<TaskNode*> keepers = list_keepers();
+  TaskNode& caller = cluster_.add_server();
+  ASSERT_TRUE(network_.run_until_converged());
+  network_.partition_pair(caller.get_id(), keepers[0]->get_id());
+  caller.node.endpoint.watch_peer(keepers[0]->get_id());
+  network_.run_for(40s);
+  ASSERT_FALSE(cluster_.wait_for_result<std::optional<Failure>>(
+      [&](auto on_done) { caller.job_client.drop_job("nightly", "", on_done); }));
+  network_.run_for(5s);
+  EXPECT_TRUE(list_keepers().empty());
+}
+
+TEST_F(Jobs, AnswerAQueryThatWaitsDuringManyConsecutiveDrains) {
+  ASSERT_FALSE(submit_job({60s}));
+  const auto result = cluster_.wait_for_result<JobClient::QueryResult>([&](auto on_done) {
+    cluster_.client->job_client.query_job("nightly", JobQuery::kResult, on_done);
+    for (int drain_count = 0; drain_count < 10; ++drain_count) {
+      TaskNode& runner = get_runner();
+      runner.node.membership.set_draining(true);
+      EXPECT_TRUE(network_.run_until([&] { return runner.continue_drain(); }));
+      runner.node.membership.set_draining(false);
+    }
+  });
+  EXPECT_TRUE(std::holds_alternative<JobRecord>(result));
+}
+
 TEST_F(Jobs, MoveOffADrainingNode) {
   ASSERT_FALSE(submit_job({5s}));
   TaskNode& runner = get_runner();
