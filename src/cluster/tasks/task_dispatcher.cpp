@@ -196,7 +196,7 @@ void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
     const AttemptLocation location = find_attempt(id);
     if (location.attempt == nullptr) continue;  // Its cancellation is on the way.
     if (kind == ResultKind::kAbandoned) {
-      handle_lost_attempt(location);
+      handle_lost_attempt(location, /*is_abandoned=*/true);
       place_tasks(location.group);
     } else if (kind == ResultKind::kMisplaced) {
       handle_misplaced_attempt(location);
@@ -252,7 +252,7 @@ void TaskDispatcher::handle_misplaced_attempt(const AttemptLocation& location) {
   place_tasks(location.group);
 }
 
-void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location) {
+void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, bool is_abandoned) {
   const TaskGroupPtr& group = location.group;
   Task& task = group->tasks[location.index];
   const TaskAttempt lost = remove_attempt(location);
@@ -270,7 +270,8 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location) {
     return fail("had begun an outside effect; (idempotent proc) allows a rerun");
   }
   if (!task.live_attempts.empty()) return;
-  if (++task.loss_count >= kMaxLossCount) return fail("was lost too often to be rerun");
+  if (!is_abandoned && ++task.loss_count >= kMaxLossCount)
+    return fail("was lost too often to be rerun");
   group->has_lost_claimed_attempt |= std::exchange(task.is_claimed, false);
   task.target->second.unplaced_indexes.push_back(location.index);
   ++counters_.rerun_count;

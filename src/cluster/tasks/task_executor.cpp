@@ -206,8 +206,12 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
   for (const auto& [id, attempt] : attempts_) {
     if (!attempt.batch) continue;
     ++running_count;
-    if (has_other_server && !attempt.is_pinned && !attempt.has_requested_claim &&
-        !attempt.is_permitted && services_.endpoint.get_now() - attempt.start_time > kAbandonAge) {
+    // A task that keeps coming back has no other holder yet.
+    const bool needs_this_holder = id.number > kMaxMisplacedAttemptNumber &&
+                                   datasets_.find_held_value(attempt.dataset_name) != nullptr;
+    if (has_other_server && !needs_this_holder && !attempt.is_pinned &&
+        !attempt.has_requested_claim && !attempt.is_permitted &&
+        services_.endpoint.get_now() - attempt.start_time > kAbandonAge) {
       abandoned.insert(id);
     }
   }

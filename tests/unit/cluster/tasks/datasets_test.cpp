@@ -214,6 +214,19 @@ TEST(Datasets, SurviveTheDrainOfEveryOriginalNode) {
   expect_two_machines(cluster, "a");
 }
 
+TEST(Datasets, RunALongTaskWhileTheirOnlyHolderWaitsToCopyThemInADrain) {
+  TaskCluster cluster(3);
+  TaskNode& holder = *cluster.servers[0];
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value", {holder.get_id()}));
+  const TaskGroupPtr group = cluster.submit_tasks({3s}, 1, "a");
+  ASSERT_TRUE(cluster.network.run_until([&] {
+    std::vector<std::string> remaining;
+    holder.executor.continue_drain(remaining);
+    return group->is_done;
+  }));
+  EXPECT_FALSE(group->failed_index) << group->failure->message;
+}
+
 TEST(Datasets, AreLocatedInAdvanceByAClientThatUsesSeveral) {
   TaskCluster cluster(5);
   for (const char* name : {"a", "b", "c", "d"})
