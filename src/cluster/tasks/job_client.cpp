@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kSubmitRetryCount = 2;
 constexpr int kQueryRetryCount = 2;
+constexpr auto kAnnouncementDelay = std::chrono::milliseconds(400);
 
 std::optional<Failure> check_job_state(const std::string& name, BindingState state) {
   if (state == BindingState::kStored) return std::nullopt;
@@ -80,8 +81,19 @@ void JobClient::send_to_keepers(JobRecord job, int retry_count, const Completion
                                      "; cancel or drop jobs, drop datasets, or raise --max-memory",
                                  keepers.back()});
         }
-        reply ? on_done(std::nullopt) : send_to_keepers(job, retry_count - 1, on_done);
+        reply ? confirm_binding(job, on_done) : send_to_keepers(job, retry_count - 1, on_done);
       });
+}
+
+// A keeper that has just been cut off may have announced the job to other registrars.
+void JobClient::confirm_binding(const JobRecord& job, const CompletionCallback& on_done) {
+  const auto handle_binding = [on_done,
+                               name = job.name](const std::optional<NameBinding>& binding) {
+    if (binding) return on_done(std::nullopt);
+    on_done(Failure{FailureKind::kNodeDownUnknown,
+                    "cannot confirm job " + name + ": no majority of the servers is reachable"});
+  };
+  services_.directory.bind_key(kJobKeyPrefix + job.name, job.binding, handle_binding);
 }
 
 void JobClient::query_job(const std::string& name, JobQuery query, const QueryCallback& on_done) {
@@ -98,6 +110,13 @@ void JobClient::locate_and_query(const std::string& name, JobQuery query,
     // A rolling restart can move a job any number of times while one query waits.
     const bool has_moved = record && record->entries != previous_entries;
     const int remaining_retry_count = has_moved ? kQueryRetryCount : retry_count - 1;
+    if (record && record->entries.empty() && remaining_retry_count > 0) {
+      // After a partition, the keepers may not have reached these registrars yet.
+      services_.endpoint.start_timer(kAnnouncementDelay, [=, this] {
+        locate_and_query(name, query, on_done, {}, remaining_retry_count);
+      });
+      return;
+    }
     if (!record || record->entries.empty() || remaining_retry_count < 0) {
       return on_done(Failure{FailureKind::kNodeDownUnknown,
                              "every node that keeps job " + name + " is lost or unreachable"});

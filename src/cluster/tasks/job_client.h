@@ -40,6 +40,7 @@ class JobClient {
   void send_drops(const std::string& name, NameBinding binding,
                   const std::map<NodeId, Bytes>& keepers, const CompletionCallback& on_done);
   std::vector<NodeId> select_random_servers(size_t count);
+  void confirm_binding(const JobRecord& job, const CompletionCallback& on_done);
   void send_to_keepers(JobRecord job, int retry_count, const CompletionCallback& on_done);
 
   ClusterServices services_;

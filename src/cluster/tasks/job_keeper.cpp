@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReviewInterval = 200ms;
 constexpr Duration kMaxResultWait = 1s;
+constexpr Duration kDrainResendInterval = 1s;
 /// Copying the output of hundreds of jobs at once would delay heartbeats.
 constexpr size_t kMaxLogSizePerReview = 4 << 20;
 
@@ -92,8 +93,12 @@ void JobKeeper::handle_update(ReplyAddress address, ByteView request) {
     // The sender may have rerun the job, and then found that this run has the claim.
     job.record.run_number = std::max(job.record.run_number, record.run_number);
   }
+  // A draining keeper becomes the partner again, so that select_partner() replaces it.
+  const bool wins_tie =
+      address.node == record.runner ||
+      (record.state != JobState::kRunning && services_.membership.is_draining(partner));
   if (is_new || get_rank(record) > get_rank(job.record) ||
-      (get_rank(record) == get_rank(job.record) && address.node == record.runner)) {
+      (get_rank(record) == get_rank(job.record) && wins_tie)) {
     adopt_record(job, std::move(record), log_offset, partner);
     job.has_unsent_change = address.node != partner;
   } else if (partner != kNoNode && partner != job.partner) {
@@ -187,7 +192,13 @@ void JobKeeper::handle_member_change(const Member& member) {
 }
 
 void JobKeeper::continue_drain(std::vector<std::string>& remaining) {
+  const Instant now = services_.endpoint.get_now();
+  if (now - std::exchange(last_drain_time_, now) > kDrainResendInterval) last_resend_time_ = now;
+  const bool resends_records = now - last_resend_time_ >= kDrainResendInterval;
+  if (resends_records) last_resend_time_ = now;
   for (auto& [name, job] : jobs_) {
+    // The partner may have chosen another while this node was unreachable.
+    job.has_unsent_change |= resends_records && job.record.state != JobState::kRunning;
     review_job(job);
     remaining.push_back("job " + name + (job.run ? ", which is running" : ""));
   }

@@ -126,6 +126,8 @@ class JobKeeper final : public Service {
   AdmissionCheck admission_check_;
   uint64_t run_count_ = 0;
   size_t recent_log_size_ = 0;  // Collected since the last periodic review began.
+  Instant last_drain_time_;     // Of the last continue_drain().
+  Instant last_resend_time_;    // When a drain began, or last resent the finished jobs.
   bool is_review_scheduled_ = false;
   bool may_have_missed_drop_ = false;
 };

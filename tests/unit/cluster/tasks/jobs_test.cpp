@@ -120,6 +120,42 @@ TEST_P(JobsWithSeed, StayFinishedWhileAKeeperThatWasCutOffRerunsThem) {
   }
 }
 
+TEST_P(JobsWithSeed, LeaveADrainingKeeperThatWasReplacedDuringAPause) {
+  ASSERT_FALSE(submit_job({}));
+  TaskNode& keeper = *list_keepers().at(GetParam() % 2);
+  network_.pause_node(keeper.node);
+  network_.run_for(10s);
+  network_.resume_node(keeper.node);
+  network_.run_for(10s);
+  keeper.node.membership.set_draining(true);
+  ASSERT_TRUE(network_.run_until([&] { return keeper.continue_drain(); }, 5s));
+  EXPECT_GE(list_keepers().size(), 2);
+  network_.stop_node(keeper.node);
+  EXPECT_EQ(get_job().state, JobState::kReturned);
+}
+
+TEST_P(JobsWithSeed, ExistOnceSubmittedToAKeeperThatReachesNoRegistrar) {
+  for (const TaskNode* server : std::span(cluster_.servers).subspan(1))
+    network_.partition_pair(cluster_.servers[0]->get_id(), server->get_id());
+  JobClient& client = cluster_.client->job_client;
+  int answer_count = 0;
+  const auto check_answer = [&](const JobClient::QueryResult& result) {
+    const auto* failure = std::get_if<Failure>(&result);
+    EXPECT_TRUE(failure == nullptr || failure->kind == FailureKind::kNodeDownUnknown)
+        << failure->message;
+    ++answer_count;
+  };
+  for (int index = 0; index < 50; ++index) {
+    const std::string name = std::to_string(index);
+    client.submit_job({.name = name, .value = TaskScript().encode()},
+                      [&, name](const auto& failure) {
+                        if (!failure) client.query_job(name, JobQuery::kStatus, check_answer);
+                      });
+  }
+  network_.run_for(30s);
+  EXPECT_EQ(answer_count, 50);
+}
+
 INSTANTIATE_TEST_SUITE_P(, JobsWithSeed, testing::Range<uint64_t>(1, 9));
 
 TEST_F(Jobs, AreDroppedOnlyByTheirUserAndOnlyOnceFinished) {
