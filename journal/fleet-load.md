@@ -187,3 +187,40 @@ load and 50 s per variant, added short pauses after the requested ones:
 
 Two further changes rest on reasoning. A caller's hint can name a node that gave its copy up after a partition healed; that node now
 refuses the task instead of fetching 20 MB. And the refresh of a hint waits 100 ms, so that it does not compete with its own map.
+
+## Whole runs
+
+The full load on the same nine machines, in order. The build changed between rows, and the runs with variants mix them. p50 / p99.
+
+| Run | What-if | Desk | Desk p99 in the failure | Tick p99 |
+| --- | --- | --- | --- | --- |
+| 260 s, before these changes (4a06598) | 20 / 57 | 44 / 104 | | 79 |
+| 420 s, with the batch pause | 11 / 30 | 34 / 73 | 171 | 21 |
+| 200 s of variants | 12 / 34 | 37 / 75 | | 16-23 |
+| 200 s, with the graph from 55 s on | 10 / 26 | 30 / 62 | | 19 |
+| 200 s of the third round | 11 / 27 | 29 / 64 | | 17-18 |
+| 600 s at d2deac7, a machine paused | 8.7 / 19 | 21 / 49 | 80 | 16 |
+| 600 s at 109281e, a machine cut off | 8.3 / 18 | 22 / 51 | 67 | 15 |
+
+The last two rows have the short pauses, and a fix in the router, which often had not batched the ticks at all (remote-messaging.md).
+The 8 ms that I had blamed on the size of the shards disappeared with them, so that fault is the likelier cause. In the last run the
+partition healed 2.5 s after the failure phase had ended, so the heal counts as calm.
+
+From the second row on, the benchmark paces the sends of the graph evenly, instead of making 150 in a row every 10 s.
+
+In short runs the what-if p99 is set by the first 40 s. A client's first job looks up its datasets, compiles library procedures and ships
+all its code, and its prefetch then asks every server.
+
+On one machine of 32 cores, with the clients on the servers' cores, 4a06598 and a8207b1 alternated for 100 s each. The sixth run was not made.
+
+| Run | What-if p99 | Desk p50 / p99 | Tick p99 | Batch jobs | Million valuations per core-second | Wait for the host, CPU-seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| Old | 48 | 33 / 90 | 30 | 24 | 9.3 | 228 |
+| New | 74 | 56 / 169 | 46 | 14 | 7.2 | 2,332 |
+| Old | 69 | 46 / 110 | 53 | 21 | 8.8 | 1,006 |
+| New | 32 | 28 / 58 | 21 | 18 | 8.3 | 723 |
+| Old | 42 | 33 / 73 | 26 | 24 | 9.1 | 525 |
+
+The host's noise hides the latency, but batch work is slower there in both new runs, by a fifth in the quieter one. The pauses are the likely
+cause: that host has no quota that would have taken the time anyway. On the eight machines, valuations per core-second rose from 9.2 to 10.1-10.4
+million, at the same 21 busy cores.
