@@ -114,6 +114,9 @@ class Endpoint {
   bool is_unreachable(NodeId peer) const {
     return silent_peers_.contains(peer) || has_exited(peer);
   }
+  /// Whether this node resumed from a long stall less than kFailureTimeout ago. It may then still
+  /// be learning of epochs that its peers ended during the stall.
+  bool has_recently_resumed() const;
   bool has_exited(NodeId peer) const { return exited_peers_.contains(peer); }
   /// Increases whenever is_unreachable() or has_exited() may have changed for some peer.
   uint64_t get_reachability_version() const { return reachability_version_; }
@@ -214,6 +217,7 @@ class Endpoint {
   PacketSink& sink_;
   Instant now_;
   Instant next_tick_ = Instant::max();
+  Instant resume_time_ = Instant::min();  // The first tick after the last long stall.
   uint64_t tick_count_ = 0;
   uint64_t random_state_;
   std::array<Service*, static_cast<size_t>(ServiceId::kCount)> services_{};

@@ -20,6 +20,8 @@ constexpr int kAcknowledgementTickCount = 2;
 /// Retained bytes with no release for this many ticks may have been lost.
 constexpr int kProbeTickCount = 3;
 constexpr auto kIdleSweepInterval = 30s;
+// A shorter stall does not by itself make a peer end an epoch.
+constexpr Duration kLongStallDuration = kFailureTimeout / 2;
 
 /// Every how many ticks a peer that has been silent for `duration` is probed.
 uint64_t get_silent_probe_period(Duration duration) {
@@ -85,7 +87,12 @@ void Endpoint::mark_active(Channel& channel) {
                                                                    : kTickInterval);
 }
 
+bool Endpoint::has_recently_resumed() const {
+  return now_ - next_tick_ > kLongStallDuration || now_ < resume_time_ + kFailureTimeout;
+}
+
 void Endpoint::handle_tick() {
+  if (now_ - next_tick_ > kLongStallDuration) resume_time_ = now_;
   // While this node did not run it sent no heartbeats, so that time is no evidence against a peer.
   const bool was_stalled = now_ - next_tick_ > kHeartbeatInterval;
   next_tick_ = Instant::max();

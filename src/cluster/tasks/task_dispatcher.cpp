@@ -196,7 +196,7 @@ void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
     const AttemptLocation location = find_attempt(id);
     if (location.attempt == nullptr) continue;  // Its cancellation is on the way.
     if (kind == ResultKind::kAbandoned) {
-      handle_lost_attempt(location, /*is_abandoned=*/true);
+      handle_lost_attempt(location, /*counts_as_loss=*/false);
       place_tasks(location.group);
     } else if (kind == ResultKind::kMisplaced) {
       handle_misplaced_attempt(location);
@@ -252,7 +252,7 @@ void TaskDispatcher::handle_misplaced_attempt(const AttemptLocation& location) {
   place_tasks(location.group);
 }
 
-void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, bool is_abandoned) {
+void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, bool counts_as_loss) {
   const TaskGroupPtr& group = location.group;
   Task& task = group->tasks[location.index];
   const TaskAttempt lost = remove_attempt(location);
@@ -270,7 +270,7 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, bool i
     return fail("had begun an outside effect; (idempotent proc) allows a rerun");
   }
   if (!task.live_attempts.empty()) return;
-  if (!is_abandoned && ++task.loss_count >= kMaxLossCount)
+  if (counts_as_loss && ++task.loss_count >= kMaxLossCount)
     return fail("was lost too often to be rerun");
   group->has_lost_claimed_attempt |= std::exchange(task.is_claimed, false);
   task.target->second.unplaced_indexes.push_back(location.index);
@@ -279,6 +279,10 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, bool i
 
 void TaskDispatcher::handle_epoch_end(NodeId peer) {
   unsent_attempts_.erase(peer);
+  // A resumed caller learns in one burst of all the epochs that live peers ended during its stall.
+  // Each loses the rerun that the previous one started, although the task has crashed no node.
+  const Endpoint& endpoint = services_.endpoint;
+  const bool counts_as_loss = endpoint.is_unreachable(peer) || !endpoint.has_recently_resumed();
   for (const TaskGroupPtr& group : list_groups()) {
     for (size_t index = 0; index < group->tasks.size(); ++index) {
       Task& task = group->tasks[index];
@@ -290,7 +294,7 @@ void TaskDispatcher::handle_epoch_end(NodeId peer) {
       for (auto attempt = std::ranges::find_if(task.live_attempts, is_lost);
            attempt != task.live_attempts.end();
            attempt = std::ranges::find_if(task.live_attempts, is_lost)) {
-        handle_lost_attempt({group, index, &*attempt});
+        handle_lost_attempt({group, index, &*attempt}, counts_as_loss);
       }
     }
     place_tasks(group);

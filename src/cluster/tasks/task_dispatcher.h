@@ -72,7 +72,8 @@ class TaskDispatcher final : public Service {
   /// Cancels a live attempt and returns it.
   TaskAttempt remove_attempt(const AttemptLocation& location);
   void handle_misplaced_attempt(const AttemptLocation& location);
-  void handle_lost_attempt(const AttemptLocation& location, bool is_abandoned = false);
+  /// `counts_as_loss` charges the attempt to its task's limit on reruns.
+  void handle_lost_attempt(const AttemptLocation& location, bool counts_as_loss);
   void fail_group(const TaskGroupPtr& group, size_t index, std::optional<Failure> failure);
   void finish_group(const TaskGroupPtr& group);
   std::vector<TaskGroupPtr> list_groups() const;

@@ -187,6 +187,34 @@ TEST(Tasks, LeaveADrainingNode) {
   expect_success(cluster, group);
 }
 
+/// Makes `server` end its epoch with the client `count` times, 100 ms apart.
+void end_client_epochs(TaskCluster& cluster, SimulatedNode& server, int count) {
+  const NodeId client = cluster.client->get_id();
+  for (; count > 0; --count) {
+    cluster.network.run_on_node(
+        server, [&] { server.endpoint.fence_epoch(client, server.endpoint.get_epoch(client)); });
+    cluster.network.run_for(100ms);
+  }
+}
+
+TEST(Tasks, SurviveEpochsThatEndedWhileTheirCallerWasPaused) {
+  TaskCluster cluster(1);
+  const TaskGroupPtr group = cluster.submit_tasks({20s}, 1);
+  cluster.network.run_for(100ms);
+  cluster.network.pause_node(cluster.client->node);
+  end_client_epochs(cluster, cluster.servers[0]->node, 30);
+  cluster.network.resume_node(cluster.client->node);
+  expect_success(cluster, group);
+}
+
+TEST(Tasks, FailIfTheirExecutorKeepsEndingEpochsWithARunningCaller) {
+  TaskCluster cluster(1);
+  const TaskGroupPtr group = cluster.submit_tasks({20s}, 1);
+  cluster.network.run_for(100ms);
+  end_client_epochs(cluster, cluster.servers[0]->node, 30);
+  EXPECT_TRUE(group->failure.value_or(Failure()).message.ends_with("lost too often to be rerun"));
+}
+
 void inject_random_fault(TaskCluster& cluster) {
   SimulatedNetwork& network = cluster.network;
   const auto draw_server = [&]() -> SimulatedNode& {
