@@ -73,10 +73,12 @@ bool JobClaims::count_votes(const PendingClaimPtr& claim, std::map<NodeId, Globa
   const size_t arbiter_count =
       std::ranges::count_if(claim->request.arbiters, std::not_fn(has_exited));
   std::erase_if(votes, [&](const auto& vote) { return has_exited(vote.first); });
+  // A majority of only the remaining arbiters need not intersect an earlier majority.
+  const size_t quorum_size = std::min(claim->request.arbiters.size() / 2 + 1, arbiter_count);
   std::map<GlobalId, size_t> vote_counts;
   std::optional<GlobalId> winner;
   for (const auto& [arbiter, run] : votes) {
-    if (2 * ++vote_counts[run] > arbiter_count) winner = run;
+    if (++vote_counts[run] >= quorum_size) winner = run;
   }
   if (!winner && votes.size() < arbiter_count) return false;
   if ((winner == claim->request.run && !claim->request.has_ended) || arbiter_count == 0) {

@@ -13,8 +13,9 @@ namespace alate {
 /// Grants each job's claim to at most one of its runs, also across a partition.
 ///
 /// A run needs the votes of over half of the job's arbiters, which are fixed at submission and vote
-/// once. Arbiters that have exited do not count, so that a job outlasts a rolling restart. Their
-/// votes are lost, so the run then also binds a directory key, which is handed over.
+/// once. The votes of all arbiters that have not exited also suffice, so that a job outlasts a
+/// rolling restart. An exit loses votes, so the run also binds a directory key, which is handed
+/// over.
 class JobClaims {
  public:
   static constexpr size_t kArbiterCount = 5;

@@ -322,6 +322,8 @@ void JobKeeper::replicate_job(Job& job) {
     if (current == nullptr) return;
     current->is_request_in_flight = false;
     if (reply) current->confirm_replication();
+    // The keeper that was being replaced may have become the partner again, and must keep the job.
+    if (current->former_partner == current->partner) current->former_partner = kNoNode;
     const bool is_undisclosed = is_refusable && std::exchange(current->is_result_refusable, false);
     if (reply == kJobRefusedReply && is_undisclosed) {
       refuse_result(*current);

@@ -1,3 +1,6 @@
+#include <algorithm>
+
+#include "cluster/wire_format.h"
 #include "unit/cluster/tasks/task_cluster.h"
 
 namespace alate {
@@ -221,6 +224,49 @@ TEST_F(Jobs, AnswerAQueryThatWaitsDuringManyConsecutiveDrains) {
     }
   });
   EXPECT_TRUE(std::holds_alternative<JobRecord>(result));
+}
+
+TEST_F(Jobs, AreNotClaimedTwiceAfterSomeVotersOfTheFirstClaimExit) {
+  ASSERT_FALSE(submit_job({.time_before_effect = 20s, .has_effect = 1}));
+  const JobRecord job = get_job();
+  std::vector<NodeId> voters = job.arbiters;
+  for (TaskNode* keeper : list_keepers()) std::erase(voters, keeper->get_id());
+  voters.resize(3);
+  const Bytes vote = encode_fields(job.binding.hash, GlobalId{voters[2], 1});
+  for (const NodeId voter : voters) {
+    cluster_.client->node.requests.send_request(voter, "job.vote", vote, [](auto) {});
+  }
+  network_.run_for(1s);
+  network_.stop_node(cluster_.get_node(voters[0]).node);
+  network_.stop_node(cluster_.get_node(voters[1]).node);
+  network_.run_for(5s);
+  network_.isolate_node(voters[2]);
+  network_.run_for(40s);
+  network_.heal_partitions();
+  network_.run_for(30s);
+  EXPECT_EQ(cluster_.effect_counts[""], 0);
+  EXPECT_EQ(get_job().state, JobState::kLost);
+}
+
+TEST_F(Jobs, StayOnAKeeperThatBecomesThePartnerAgainDuringItsReplacement) {
+  ASSERT_FALSE(submit_job({60s}));
+  TaskNode& runner = get_runner();
+  const std::vector<TaskNode*> keepers = list_keepers();
+  TaskNode& backup = *keepers.at(keepers[0] == &runner ? 1 : 0);
+  std::vector<TaskNode*> candidates = cluster_.servers;
+  for (TaskNode* keeper : keepers) std::erase(candidates, keeper);
+  for (TaskNode* candidate : candidates) network_.pause_node(candidate->node);
+  backup.node.membership.set_draining(true);
+  network_.run_for(700ms);
+  backup.node.membership.set_draining(false);
+  network_.run_for(700ms);
+  // The runner adopts the backup's record while the update of the replacement is in flight.
+  const Bytes query = static_cast<char>(JobQuery::kCancel) + Bytes("nightly");
+  cluster_.client->node.requests.send_request(backup.get_id(), "job.query", query, [](auto) {});
+  network_.run_for(100ms);
+  for (TaskNode* candidate : candidates) network_.resume_node(candidate->node);
+  network_.run_for(5s);
+  EXPECT_EQ(std::ranges::count(list_keepers(), &backup), 1);
 }
 
 TEST_F(Jobs, MoveOffADrainingNode) {
