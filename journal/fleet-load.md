@@ -222,5 +222,5 @@ On one machine of 32 cores, with the clients on the servers' cores, 4a06598 and 
 | Old | 42 | 33 / 73 | 26 | 24 | 9.1 | 525 |
 
 The host's noise hides the latency, but batch work is slower there in both new runs, by a fifth in the quieter one. The pauses are the likely
-cause: that host has no quota that would have taken the time anyway. On the eight machines, valuations per core-second rose from 9.2 to 10.1-10.4
+cause, but I did not test that. On the eight machines, valuations per core-second rose from 9.2 to 10.1-10.4
 million, at the same 21 busy cores.

@@ -71,3 +71,17 @@ put three references in every spawn and three list cells in every idle process.
 The first send of a cell that has survived a collection costs a major collection, which redirects the owner's references: 1,000
 such boxes, sent one by one from a 100 MB heap, took 32 s. Leaving an alias in the heap would be cheap, but `eq?` would then need
 a check wherever a shared cell can reach the process.
+
+## Preemption inside `box-update!`
+
+The end of an update wakes every waiter. When the updating process was preempted, all requests behind it became waiters, and with four
+workers they woke each other again and again. Three alternating runs of `bench/hot_cell.scm -- 20000 200` on 8 nodes of 4 workers, on a busy
+machine, in thousand updates per second:
+
+| Variant | Rate | Kept |
+| --- | --- | --- |
+| Unchanged | 46-55 | |
+| Spin for a few microseconds before waiting. I had guessed that the holder was running on another worker. | 7-9 | no |
+| An update passes one safepoint without yielding | 173-187 | yes |
+
+Waking one waiter at a time would also cover long updates. It was not tried.

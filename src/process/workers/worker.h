@@ -188,7 +188,8 @@ class Worker final : public MachineHost, public CallLimits {
 
   int64_t unclocked_fuel_ = 0;
   uint64_t activation_count_ = 0;
-  uint64_t served_activation_ = 0;  // `activation_count_` at the last serve_node.
+  uint64_t served_activation_ = 0;    // `activation_count_` at the last serve_node.
+  uint64_t extended_activation_ = 0;  // Likewise, when a critical section last deferred a yield.
   Instant next_service_;
   Instant slice_end_;
   Instant busy_since_;

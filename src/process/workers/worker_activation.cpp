@@ -176,6 +176,10 @@ void Worker::detach_process(Process& process, bool is_preempted) {
 
 bool Worker::should_yield() {
   check_quotas();
+  // Every writer of a cell would wait for a preempted update, so it passes one safepoint.
+  if (process_->is_in_critical_section() &&
+      std::exchange(extended_activation_, activation_count_) != activation_count_)
+    return false;
   return is_preemption_due(Clock::now()) || meter_.is_under_review() ||
          process_->has_interrupt.load(std::memory_order_relaxed);
 }
