@@ -96,7 +96,10 @@ void Migration::handle_dependencies_ready() {
 MigrationState::Watch Migration::export_watch(const RoutedSignal& watch) {
   const Route route = router_.get_route(watch.target);
   if (const auto confirmed = router_.get_watches().find_confirmed_route(watch)) {
-    return {watch, *confirmed, route, endpoint_.get_unconfirmed_duration(route.node)};
+    // The timeout may have expired since the freeze, which defers the report to the destination.
+    const bool has_expired = endpoint_.is_unreachable(route.node);
+    return {watch, *confirmed, route,
+            has_expired ? kFailureTimeout : endpoint_.get_unconfirmed_duration(route.node)};
   }
   // The table omits a watch on a local target. If the target has left, it left without the watch.
   const bool has_left = route.node != self_ && route.version > 0;

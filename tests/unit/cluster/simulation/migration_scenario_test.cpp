@@ -150,6 +150,25 @@ TEST_F(MigrationScenario, FailureTimeoutDoesNotRestartWithTheWatcher) {
   EXPECT_TRUE(get_process(watcher).watches.empty());
 }
 
+TEST_F(MigrationScenario, FailureTimeoutThatExpiresDuringTheTransferDoesNotRestart) {
+  world_.dependency_probability = 1;  // Some of the snapshots then wait for a transfer.
+  std::vector<NodeId> clients(10);
+  for (NodeId& client : clients) client = simulation_.add_client();
+  network_.run_for(1s);
+  std::vector<GlobalId> watchers;
+  for (const NodeId client : clients) {
+    watchers.push_back(create_process(get_server(0)));
+    start_monitor(watchers.back(), create_process(client));
+  }
+  network_.run_for(1s);
+  for (const NodeId client : clients) network_.crash_node(get_node(client).get_node());
+  network_.run_for(2500ms);
+  network_.stall_link(get_server(0), get_server(1), 1300ms);
+  for (const GlobalId watcher : watchers) start_migration(watcher, get_server(1));
+  network_.run_for(2490ms);
+  EXPECT_EQ(world_.node_down_count, watchers.size());
+}
+
 TEST_F(MigrationScenario, ConstantMigrationDoesNotPostponeAFailureReport) {
   for (int count = 0; count < 8; ++count) simulation_.add_server();
   const GlobalId watcher = create_process(get_server(0));
