@@ -77,3 +77,79 @@ that came back from earlier partitions and pauses. It now counts only those that
 - The first run on real machines showed 24,837 ordering violations with an assumed clock error of 50 ms. Send and receive times
   of messages showed that the clocks differed by up to 126 ms. The same history has no violation with 130 ms, nor with 5 ms after
   each machine's measured offset is subtracted. The report now says when the history contradicts `--clock-error`.
+
+## The second check
+
+Another model that had written none of the runtime repeated the check after encoded mailboxes, burst frames, spare workers, quotas
+and task migration had been added. Two things are new. A workload sends small messages at full speed, because recorded messages
+are too slow to share a frame. The schedule drains a whole machine under the fleet load, and four of the seven defects were there.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Four nodes of a draining machine were reported as down (run 1). | The machine started about 300 copies of 20 MB at once. In run 2, page faults took 22% of its samples. That this delayed the heartbeats is inferred, because run 2 had no false report. | A draining node starts no copy while 4 MiB are in flight. |
+| During the drain, the median tick of the whole cluster took 13.8 s (run 2). | A sender waited for one lookup per pid of a draining node. | The message waits in a hold, and the sender continues. |
+| Two batch jobs failed: "lost too often to be rerun" (run 3). | A draining node abandons a task after 1 s. With no other holder the task came back, and each time counted as a crash. | It does not count, and a holder finishes the fourth attempt. |
+| A drain never moved four finished jobs (run 3). | A keeper waited to be replaced by a partner that had replaced it during an earlier fault. | It resends its record each second, and the partner replaces it again. |
+| After `job-result`, `job-log` had half of the lines (local seed 9105). | A backup that was cut off from the runner was running the job again, and answered. | The client asks every keeper before it reports `running`. |
+| After `job-submit`, the job "does not exist" (local seed 9106). | The keeper had announced it to none of the client's registrars. | The client confirms the name at the registrars. |
+| A link reported a crash after more than 5 s (simulator seed 771). | The timeout expired while the watcher was frozen for a migration, and started again at the destination. | The snapshot carries the expired timeout. |
+
+Each has a unit test that fails without the fix. Two first attempts at such a test passed without it: one healed a partition instead
+of keeping it, and in the other all watchers shared a channel, so one correct deadline served them all.
+
+Not fixed: in run 2 a process left a group just after a drain had moved it, and was still listed through its old node's entry. Groups
+are eventually consistent, and docs/tasks.md now says so for this case. The checker still counts it as a violation.
+
+### Runs on real machines
+
+150 nodes on 8 virtual machines of 4 cores carried the fleet load and 4 recording clients. Their network is tunneled and uses their
+cores. The full schedule lasts 260 s:
+
+| Seconds | Faults |
+| --- | --- |
+| 10-48 | Pause of a node (7 s), kill of a router, pause of a router (6 s), pause of a machine (8 s) |
+| 59-111 | Partitions of 7-8 s: one machine, one-way out, one-way in, one pair of machines |
+| 116-132 | 15 s with a round trip of 30-40 ms and 2% loss each way, between all machines |
+| 135-173 | Kill of 4 nodes (7 s), restart of a node of a second machine, kill of a third machine (10 s) |
+| 200-261 | Drain, stop and start of a machine; meanwhile SIGTERM and restart of another node |
+
+The drain always ends at its timeout, because the recorders keep spawning on those nodes and hold proxies of their files.
+
+| Run | Commit | Faults | History violations | Slowest report | Fleet jobs: wrong / failed / all | Shards found lost |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 95c3d2c | No partitions; delay and loss for 60 s; a drain of 25 s | 19 false node-downs | under 5 s | 0 / 107 / 4,514 | 8 |
+| 2 | 508a479 | The drain and restart alone | 1, in a group | under 5 s | 0 / 0 / 1,756 | 0 |
+| 3 | 74412ed and three fixes | All | 0 | 3.75 s | 0 / 2 / 5,624 | 0 |
+| 4 | 8bf65ee and three more | All | 0 | 3.72 s | 0 / 0 / 5,624 | 0 |
+
+In run 1 the script stopped the machine although `alate drain` had failed and listed datasets, 61 s after the kill of another machine.
+Every failed job named one of the 8 shards. Later runs allow the default 60 s, so no run shows that 25 s suffices after the fixes.
+
+The clocks differed by up to 47 ms and drifted by up to 23 ppm. A script outside the repository fits an offset and a drift per machine.
+Its first version used only messages, of which the clients exchange few. It left errors of up to 46 ms, and 95 ordering violations
+in run 4 at a tolerance of 15 ms; runs 1 to 3 are reported at that tolerance. With spawns as further samples no message arrives before
+it is sent, and the tolerance is 5 ms.
+
+### Runs on one machine
+
+| Seeds | Workloads | Violations |
+| --- | --- | --- |
+| 9101, 9102, 9103, 9109 | All | 0 |
+| 9104 | Streams, 15.9 million messages | 0 |
+| 9105 | Tasks, jobs, datasets, groups, references | 2; 0 after the fix |
+| 9106 | Tasks, jobs, datasets; two faults at a time | 1; see below |
+| 9107, 9108 | Tasks, jobs and names, under partitions and under rolling restarts | 0 |
+
+Two repeats of seed 9106 were invalid. In one, a stopped client got SIGHUP as the shell that had started the test exited, which gave 67
+violations. In the other, every node crashed in an incremental build during which sources had changed; a clean build does not crash.
+
+### Second reading of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| A cell's content that is sent with the cell is no longer `eq?` to the cell's content. | Right: the receiver of a vector owns a mutable copy. The new test also checks equality, the cell's identity and isolation. |
+| The simulator's thresholds are per 100 seeds, and its scripts have become scenario tests. | As strict. The three seeds that once found rare bugs now select other scenarios, so they no longer guard those bugs. |
+| A cell may be collected early if one of its holders has crashed and another knows of it. | The operation then raises node-down, so no answer is wrong. The exception is wider than its reason: it does not require that the holder had just forwarded the reference. |
+| A returned job may be reported as running, and under pair partitions its result may be withdrawn. | Too weak: it hid the `job-log` defect above. A scripted test and the fault test cover that case. |
+| Leaked attempts are not checked with jobs and a crash, nor leaked blobs with jobs or datasets. | No guarantee depends on them, but such leaks are untested. |
+| The test of stalled threads no longer requires that no third call starts. | Slightly weaker: it waits for a count of two, which a rising count can pass. |
