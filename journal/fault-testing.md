@@ -117,18 +117,34 @@ The drain always ends at its timeout, because the recorders keep spawning on tho
 
 | Run | Commit | Faults | History violations | Slowest report | Fleet jobs: wrong / failed / all | Shards found lost |
 | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 95c3d2c | No partitions; delay and loss for 60 s; a drain of 25 s | 19 false node-downs | under 5 s | 0 / 107 / 4,514 | 8 |
-| 2 | 508a479 | The drain and restart alone | 1, in a group | under 5 s | 0 / 0 / 1,756 | 0 |
+| 1 | 95c3d2c | No partitions; delay and loss for 60 s; a drain of 25 s | 19 false node-downs | 3.73 s | 0 / 107 / 4,514 | 8 |
+| 2 | 508a479 | The drain and restart alone | 1, in a group | at once | 0 / 0 / 1,756 | 0 |
 | 3 | 74412ed and three fixes | All | 0 | 3.75 s | 0 / 2 / 5,624 | 0 |
 | 4 | 8bf65ee and three more | All | 0 | 3.72 s | 0 / 0 / 5,624 | 0 |
+| 5 | 39df4e5 | All | 0 | 3.75 s | 0 / 0 / 5,624 | 0 |
 
 In run 1 the script stopped the machine although `alate drain` had failed and listed datasets, 61 s after the kill of another machine.
 Every failed job named one of the 8 shards. Later runs allow the default 60 s, so no run shows that 25 s suffices after the fixes.
 
-The clocks differed by up to 47 ms and drifted by up to 23 ppm. A script outside the repository fits an offset and a drift per machine.
+The clocks differed by up to 89 ms and drifted by up to 23 ppm. A script outside the repository fits an offset and a drift per machine.
 Its first version used only messages, of which the clients exchange few. It left errors of up to 46 ms, and 95 ordering violations
 in run 4 at a tolerance of 15 ms; runs 1 to 3 are reported at that tolerance. With spawns as further samples no message arrives before
 it is sent, and the tolerance is 5 ms.
+
+Run 5, after the last fix:
+
+| Guarantee | Checked | Violations |
+| --- | --- | --- |
+| Message order | 589,068 recorded messages, 25.6 million in streams, and 422,427 ticks/s at the surviving positions | 0 |
+| Structural equality | The same recorded messages, of which 471,127 were graphs, and the streams | 0 |
+| Proxies | 750,295 operations that returned and 6,943 that did not | 0 |
+| Migration | 64,834 that returned and 1,292 that did not; 914 rounds of the fleet load | 0 |
+| Failure reports | 1,008 timed reports, and a fault for every node-down | 0 |
+| A cell shared by 20,000 processes | 24 rounds. The load on its home was not measured. | 0 |
+| A cyclic graph of 50 MB | 3,326 sends. The servers grew from 53 to 68 GB under all loads together, so this does not show flat memory. | 0 |
+| New symbols and code on every node | 116 rounds | 0 |
+
+Over the 251 s with faults, desk VaR took 51 ms at the median, 318 ms at p99 and 607 ms at most. Ticks took 8.7 ms, 1.3 s and 8.9 s.
 
 ### Runs on one machine
 
@@ -137,10 +153,10 @@ it is sent, and the tolerance is 5 ms.
 | 9101, 9102, 9103, 9109 | All | 0 |
 | 9104 | Streams, 15.9 million messages | 0 |
 | 9105 | Tasks, jobs, datasets, groups, references | 2; 0 after the fix |
-| 9106 | Tasks, jobs, datasets; two faults at a time | 1; see below |
+| 9106 | Tasks, jobs, datasets; two faults at a time | 1; 0 at 39df4e5 |
 | 9107, 9108 | Tasks, jobs and names, under partitions and under rolling restarts | 0 |
 
-Two repeats of seed 9106 were invalid. In one, a stopped client got SIGHUP as the shell that had started the test exited, which gave 67
+Two earlier repeats of seed 9106 were invalid. In one, a stopped client got SIGHUP as the shell that had started the test exited, which gave 67
 violations. In the other, every node crashed in an incremental build during which sources had changed; a clean build does not crash.
 
 ### Second reading of changed tests
