@@ -149,8 +149,8 @@ class SignalRouter final : public Service {
   };
   struct FrozenProcess {
     std::set<NodeId> bounced_nodes;
-    /// Its watches on nodes whose epoch ended. They fail only if the migration aborts, because the
-    /// snapshot still has them.
+    /// Its watches on nodes whose epoch ended. They fail after the decision, also a commit: the
+    /// snapshot still has them, but the destination would need another timeout.
     std::vector<std::pair<RoutedSignal, NodeId>> broken_watches;
   };
   struct PendingFences {
@@ -210,6 +210,7 @@ class SignalRouter final : public Service {
   std::vector<RoutedSignal> mark_losses(const std::vector<RoutedSignal>& lost, NodeId node);
   void fail_held_signals(GlobalId pid, NodeId node);
   void abandon_unsent_signals(const std::vector<RoutedSignal>& signals, NodeId node);
+  void report_watch_failure(const RoutedSignal& watch, NodeId node, SignalFailure failure);
   void fail_watch(const RoutedSignal& watch, NodeId node, SignalFailure failure);
   std::vector<RoutedSignal> take_held_signals(
       GlobalId pid, const std::function<bool(const RoutedSignal&)>& matches);

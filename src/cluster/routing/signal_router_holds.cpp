@@ -114,7 +114,8 @@ void SignalRouter::unfreeze_process(GlobalId pid, Route route) {
   frozen_processes_.erase(pid);
   for (const NodeId node : frozen.bounced_nodes) send_route(node, {pid, route});
   for (const auto& [watch, node] : frozen.broken_watches) {
-    fail_watch(watch, node, SignalFailure::kNodeDownUnknown);
+    watches_.remove_watch(watch);
+    report_watch_failure(watch, node, SignalFailure::kNodeDownUnknown);
   }
 }
 

@@ -113,15 +113,19 @@ void SignalRouter::abandon_unsent_signals(const std::vector<RoutedSignal>& signa
   }
 }
 
-/// Reports node-down to the watcher, and withdraws the watch at its target once that is reachable.
 void SignalRouter::fail_watch(const RoutedSignal& watch, NodeId node, SignalFailure failure) {
-  using enum SignalKind;
   if (is_frozen(watch.sender)) {
     frozen_processes_[watch.sender].broken_watches.emplace_back(watch, node);
     return;
   }
   watches_.remove_watch(watch);
-  if (!host_.has_process(watch.sender)) return;
+  if (host_.has_process(watch.sender)) report_watch_failure(watch, node, failure);
+}
+
+/// Reports node-down to the watcher, and withdraws the watch at its target once that is reachable.
+void SignalRouter::report_watch_failure(const RoutedSignal& watch, NodeId node,
+                                        SignalFailure failure) {
+  using enum SignalKind;
   if (!starts_link(watch.kind) && watch.target.serial != 0) {
     const RoutedSignal withdrawal{kDemonitor, watch.sender, watch.target, watch.ref};
     membership_.is_down(node) ? park_signal(withdrawal, node) : route_signal(withdrawal);

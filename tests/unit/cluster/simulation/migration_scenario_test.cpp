@@ -207,6 +207,21 @@ TEST_F(MigrationScenario, PinOfACrashedSenderExpires) {
   EXPECT_EQ(world_.last_nodes[pid], get_server(1));
 }
 
+TEST_F(MigrationScenario, WatchThatFailsBeforeTheCommitIsReportedAtTheDestination) {
+  const GlobalId watcher = create_process(first_client_);
+  start_monitor(watcher, create_process(get_server(0)));
+  network_.run_for(1s);
+  network_.partition_pair(first_client_, get_server(0));
+  network_.partition_pair(second_client_, get_server(0));
+  network_.run_for(2s);
+  network_.stall_link(second_client_, first_client_, 2s);  // Delays the commit past the timeout.
+  ASSERT_TRUE(start_migration(watcher, second_client_));
+  ASSERT_TRUE(network_.run_until([&] { return world_.last_nodes[watcher] == second_client_; }));
+  network_.run_for(100ms);
+  EXPECT_TRUE(get_process(watcher).watches.empty());
+  network_.heal_partitions();
+}
+
 TEST_F(MigrationScenario, LateArrivalAtALeavingNodeStaysReachable) {
   const GlobalId sender = create_process(get_server(0));
   const GlobalId receiver = create_process(get_server(1));
