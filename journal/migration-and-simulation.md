@@ -100,6 +100,19 @@ to its subscriptions, and the servers then detect the crash.
 Both fixes change the interleaving of their seeds, so the evidence is a scripted test for each that fails without it. With both, seeds
 5,000,000-5,014,999 passed.
 
-**Still open.** docs/guarantees.md lists the 6 failures of the last 100,564 seeds. The run before it had 10, of which one was not
-fixed: a dataset stayed at one holder (2070230).
-Two others were a gap in the model, which did not make a client without servers contact its seed again.
+**Each run of 100,000 new seeds found more.** One had 10 failures. Two of them were a gap in the model, which did not make a client without
+servers contact its seed again. The next three runs had 6, 6 and 4.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 4031545 and three more | Each drain used up one retry of a waiting job query | Only an attempt with unchanged keepers counts |
+| 4079407, 2070230 | A drop skipped a holder that was down only in the caller's view | Registrars pass the drop on |
+| 6009871 | **A job's effect happened twice.** After two of five arbiters exited, two of the other three granted a second claim | A majority of the original arbiters, or all that remain |
+| 6052333 | A keeper released a former partner that had become its partner again, which deleted the job | It keeps its current partner |
+| 6082404, 6096099 | A caller resumed from a pause, and the epochs that had ended meanwhile used up a task's 8 reruns | Those do not count |
+| 6024466 | A monitor failed while its watcher was frozen, and the destination needed a second timeout | The source forwards the report |
+
+Each fix has a scripted test that fails without it.
+
+**Still open.** docs/guarantees.md lists the 4 failures at 7c61602; each run has a crash of a machine. In 6037091, at 109281e, a
+draining node kept a job and never stopped. That seed passes now, but the cause was not found, so it may only be masked.
