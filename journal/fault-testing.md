@@ -122,6 +122,7 @@ The drain always ends at its timeout, because the recorders keep spawning on tho
 | 3 | 74412ed and three fixes | All | 0 | 3.75 s | 0 / 2 / 5,624 | 0 |
 | 4 | 8bf65ee and three more | All | 0 | 3.72 s | 0 / 0 / 5,624 | 0 |
 | 5 | 39df4e5 | All | 0 | 3.75 s | 0 / 0 / 5,624 | 0 |
+| 6 | 7c61602 | All but the drain, in 185 s. Only 250 sends of the large graph finished; the cause was not examined. | 0 | 3.69 s | 0 / 0 / 4,138 | 0 |
 
 In run 1 the script stopped the machine although `alate drain` had failed and listed datasets, 61 s after the kill of another machine.
 Every failed job named one of the 8 shards. Later runs allow the default 60 s, so no run shows that 25 s suffices after the fixes.
