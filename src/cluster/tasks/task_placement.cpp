@@ -170,6 +170,7 @@ void TaskDispatcher::handle_tick() {
 // A short map would be over before a straggler could be found, so each of its tasks also starts on
 // a holder of another machine.
 void TaskDispatcher::start_tied_attempts(const TaskGroupPtr& group) {
+  if (!is_enabled(Safeguard::kHedging)) return;
   const Instant now = services_.endpoint.get_now();
   if (group->tasks.size() > kMaxTiedTaskCount || group->parent || now < next_tie_time_) return;
   const uint64_t initial_count = counters_.hedged_count;
@@ -180,7 +181,7 @@ void TaskDispatcher::start_tied_attempts(const TaskGroupPtr& group) {
     std::erase_if(candidates, [&](NodeId node) {
       return executors_.is_on_same_machine(node, task.live_attempts.front().node);
     });
-    if (candidates.empty() || !is_enabled(Safeguard::kHedging)) continue;
+    if (candidates.empty()) continue;
     start_attempt(*group, index, executors_.select_node(candidates));
     ++counters_.hedged_count;
   }

@@ -83,17 +83,17 @@ class Account : public std::enable_shared_from_this<Account> {
   Duration published_cpu_time{};  ///< Guarded by the OwnerTable.
 
  private:
+  Duration get_backlog() const { return get_cpu_time() - idle_cpu_time_.load(kOrder); }
   /// Assumes that each node of the account's map, beyond kFreeFanOut, is as busy with it as this
   /// one.
   Duration estimate_remote_usage() const {
-    const Duration backlog = get_cpu_time() - idle_cpu_time_.load(kOrder);
-    return std::min(get_recent_usage(), backlog) *
+    return std::min(get_recent_usage(), get_backlog()) *
            (std::max(get_fan_out(), kFreeFanOut) - kFreeFanOut);
   }
   Duration compute_usage(Duration extra_backlog) const {
     const Duration surcharge =
         std::max(machine_usage.load(kOrder) - kFreeMachineUsage, Duration::zero());
-    const Duration backlog = get_cpu_time() - idle_cpu_time_.load(kOrder) + extra_backlog;
+    const Duration backlog = get_backlog() + extra_backlog;
     return std::max(
         std::min(get_recent_usage() + surcharge, kBacklogWeight * backlog),
         std::min(get_recent_usage() + kMaxRemoteSurcharge, estimate_remote_usage() / 4));
