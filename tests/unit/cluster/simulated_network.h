@@ -95,6 +95,10 @@ class SimulatedNetwork {
   /// Cuts `node` off from every existing node.
   void isolate_node(NodeId node);
   void heal_partitions() { blocked_links_.clear(); }
+  /// Whether the link is blocked in neither direction.
+  bool are_connected(NodeId first, NodeId second) const {
+    return !blocked_links_.contains({first, second}) && !blocked_links_.contains({second, first});
+  }
 
   void run_for(Duration duration);
   /// Runs until `condition` holds, checking it every simulated millisecond. False after `timeout`.
