@@ -35,6 +35,7 @@ uint64_t reduce_to_mask(uint64_t number, uint64_t mask) {
   return (number + fold_multiply(number & ~mask)) & mask;
 }
 
+uint64_t hash_fixnum(Value number) { return reduce_to_mask(number.get_fixnum(), kHashMask); }
 uint64_t hash_address(Value pointer) { return reduce_to_mask(pointer.get_bits() >> 4, kHashMask); }
 
 /// For each table in one segment, the entries of the keys that are hashed by address.
@@ -92,7 +93,7 @@ inline size_t HashTableRef::search_bucket(uint64_t hash, auto&& is_match) const 
 [[gnu::always_inline]] inline size_t HashTableRef::find_entry(Heap& heap, Value key,
                                                               uint64_t& hash) const {
   if (key.is_fixnum()) {
-    hash = reduce_to_mask(key.get_fixnum(), kHashMask);
+    hash = hash_fixnum(key);
   } else if (is_symbol(key)) {
     hash = Symbol::from_value(key).get_hash();
   } else if (is_hashed_by_address(key)) {
@@ -194,6 +195,10 @@ void HashTableRef::delete_entry(Heap& heap, size_t entry) const {
   if (get_size() < get_capacity() / 16) rebuild_storage(heap);
 }
 
+uint64_t HashTableRef::get_entry_hash(size_t entry) const {
+  return Link::decode_word(get_entry_words(entry)[kLinkWord]).hash;
+}
+
 inline void HashTableRef::ensure_storable(Heap& heap) const {
   // A segment's side index does not follow an overlay.
   if (get_field(kOwnAddress) != 0) Heap::ensure_writable(value_);
@@ -274,6 +279,64 @@ void HashTableRef::allocate_storage(Heap& heap, size_t min_capacity) const {
   set_field(heap, kEntryCount, 0);
   set_field(heap, kSize, 0);
   set_field(heap, kFirstYoungEntry, 0);
+}
+
+size_t HashTableRef::count_placed_words(size_t entry_count) {
+  size_t word_count = 0;
+  for (const Header header : make_headers(entry_count)) word_count += header.get_word_count();
+  return word_count;
+}
+
+std::array<Header, 3> HashTableRef::make_headers(size_t entry_count) {
+  const size_t capacity = std::bit_ceil(std::max(entry_count, kMinCapacity));
+  return {Header(ObjectType::kHashTable, kSlotCount),
+          Header(ObjectType::kVector, kWordsPerEntry * capacity),
+          Header(BucketsRef::kType, sizeof(BucketsRef::Element) * capacity)};
+}
+
+HashTableRef HashTableRef::place_table(Value* words, size_t entry_count, KeyEquivalence equivalence,
+                                       Value equivalence_procedure, Value hash_procedure) {
+  std::fill_n(words, count_placed_words(entry_count), Value{});
+  std::array<Value, 3> objects;
+  std::ranges::transform(make_headers(entry_count), objects.begin(), [&](Header header) {
+    return Heap::initialize_object(std::exchange(words, words + header.get_word_count()), header);
+  });
+  const auto [table, entries, buckets] = objects;
+  initialize_slot(table, kEquivalence, Value::from_fixnum(static_cast<int64_t>(equivalence)));
+  initialize_slot(table, kEquivalenceProcedure, equivalence_procedure);
+  initialize_slot(table, kHashProcedure, hash_procedure);
+  initialize_slot(table, kEntries, entries);
+  initialize_slot(table, kBuckets, buckets);
+  for (const Slot slot : {kEntryCount, kSize}) {
+    initialize_slot(table, slot, Value::from_fixnum(static_cast<int64_t>(entry_count)));
+  }
+  return HashTableRef(table);
+}
+
+void HashTableRef::place_entry(size_t entry, Value key, Value value, uint64_t custom_hash) const {
+  Value* const words = get_entry_words(entry);
+  words[kKeyWord] = key;
+  words[kValueWord] = value;
+  words[kLinkWord] = Link{static_cast<uint32_t>(custom_hash & kHashMask), 0}.encode_word();
+}
+
+void HashTableRef::index_placed_entries() const {
+  for (size_t entry = 0; entry < get_entry_limit(); ++entry) {
+    const Value key = get_entry_key(entry);
+    Value& link = get_entry_words(entry)[kLinkWord];
+    uint64_t hash = 0;
+    if (get_equivalence() == KeyEquivalence::kCustom) {
+      hash = Link::decode_word(link).hash;
+    } else if (is_hashed_by_address(key)) {
+      hash = hash_address(key);
+      initialize_slot(value_, kOwnAddress, Value::from_fixnum(1));  // So that a copy rehashes.
+    } else {
+      hash = key.is_fixnum() ? hash_fixnum(key) : compute_equal_hash(key);
+    }
+    auto& bucket = const_cast<uint32_t&>(get_buckets().get_elements()[get_bucket_index(hash)]);
+    link = Link{static_cast<uint32_t>(hash & kHashMask), bucket}.encode_word();
+    bucket = entry + 1;
+  }
 }
 
 void HashTableRef::rebuild_storage(Heap& heap) const {

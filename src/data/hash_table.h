@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "heap/heap.h"
@@ -70,6 +71,17 @@ class HashTableRef : public ValueRef {
   void store_entry_value(Heap& heap, size_t entry, Value value) const;
   void append_entry(Heap& heap, uint64_t hash, Value key, Value value) const;
   void delete_entry(Heap& heap, size_t entry) const;
+  size_t get_entry_limit() const { return get_field(kEntryCount); }
+  uint64_t get_entry_hash(size_t entry) const;
+
+  // Construction outside a heap: place_table, place_entry for each entry, and once every key is
+  // complete, index_placed_entries. `custom_hash` matters only for KeyEquivalence::kCustom.
+
+  static size_t count_placed_words(size_t entry_count);
+  static HashTableRef place_table(Value* words, size_t entry_count, KeyEquivalence equivalence,
+                                  Value equivalence_procedure, Value hash_procedure);
+  void place_entry(size_t entry, Value key, Value value, uint64_t custom_hash) const;
+  void index_placed_entries() const;
 
  private:
   enum Slot : uint8_t {
@@ -106,6 +118,8 @@ class HashTableRef : public ValueRef {
            get_field(kEntryCount) <= get_capacity();
   }
 
+  /// Of a placed table, its entries and its buckets.
+  static std::array<Header, 3> make_headers(size_t entry_count);
   bool is_hashed_by_address(Value key) const;
   size_t search_bucket(uint64_t hash, auto&& is_match) const;
   size_t find_entry(Heap& heap, Value key, uint64_t& hash) const;

@@ -14,6 +14,16 @@ class RandomGenerator {
  public:
   RandomGenerator(uint64_t seed, uint64_t stream) : seed_(seed), stream_(stream) {}
 
+  /// The seed, the stream and the number of words that have been drawn.
+  using State = std::array<uint64_t, 3>;
+  explicit RandomGenerator(State state) : seed_(state[0]), stream_(state[1]), position_(state[2]) {
+    if (position_ == 0) return;
+    --position_;  // The block is that of the last word drawn, since `equal?` compares it.
+    generate_block();
+    ++position_;
+  }
+  State get_state() const { return {seed_, stream_, position_}; }
+
   uint64_t draw_word() {
     if (position_ % 4 == 0) generate_block();
     return block_[position_++ % 4];

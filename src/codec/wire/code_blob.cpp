@@ -4,8 +4,8 @@
 #include "codec/segments/segment_instance.h"
 #include "codec/wire/graph_reader.h"
 #include "codec/wire/graph_writer.h"
+#include "codec/wire/object_validation.h"
 #include "codec/wire/wire_format.h"
-#include "value/symbol.h"
 
 namespace alate {
 namespace {
@@ -34,11 +34,6 @@ const NodeBlob& attach_blob(const Code& code, NodeBlob::Content content) {
   if (!get_attachment(code).blob.compare_exchange_strong(existing, blob.get())) return *existing;
   blob->publish();
   return *blob.release();
-}
-
-Value check_name(Value name) {
-  if (!name.is_false() && !is_symbol(name)) throw DecodeError("a name in code is not a symbol");
-  return name;
 }
 
 template <typename T>
@@ -99,14 +94,10 @@ const NodeBlob& decode_code_blob(NodeBlob::Content content) {
   definition.constants = values.read_external_values();
   definition.global_names = values.read_external_values();
   definition.free_names = values.read_external_values();
-  definition.name = check_name(values.read_external_value());
-  definition.file = check_name(values.read_external_value());
-  std::ranges::for_each(definition.free_names, check_name);
-  for (const Value child : values.read_external_values()) {
-    if (!Code::matches(child)) throw DecodeError("a nested lambda is not code");
-    definition.children.push_back(&Code::from_value(child));
-  }
-  return attach_blob(Code::create(std::move(definition)), std::move(content));
+  definition.name = values.read_external_value();
+  definition.file = values.read_external_value();
+  const Code& code = create_decoded_code(std::move(definition), values.read_external_values());
+  return attach_blob(code, std::move(content));
 }
 
 Value get_shared_closure(const Code& code) {

@@ -112,11 +112,8 @@ std::vector<Value> GraphReader::read_external_values() {
       return read_pid_or_ref(reader_, token);
     case Token::kRecordType:
       return read_record_type(reader_);
-    case Token::kNamedProcedure: {
-      const ByteView name = reader_.read_bytes();
-      if (const std::optional<Value> procedure = find_named_procedure(name)) return *procedure;
-      throw DecodeError("this node has no built-in procedure " + std::string(name));
-    }
+    case Token::kNamedProcedure:
+      return get_named_procedure(reader_.read_bytes());
     case Token::kCode:
       return read_code().get_value();
     case Token::kSharedClosure: {

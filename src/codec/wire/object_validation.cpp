@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "bytecode/closure.h"
+#include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
 #include "codec/wire/code_blob.h"
 #include "heap/condition.h"
@@ -171,6 +172,23 @@ void check_contents(const Value* object, const Value* base) {
   require_condition(
       ContentChecker(base).is_valid_object(Value::from_address(object, get_pointer_tag(*object))),
       "an object's contents do not fit its type");
+}
+
+const Code& create_decoded_code(CodeDefinition definition, std::span<const Value> children) {
+  const auto is_name = [](Value name) { return name.is_false() || is_symbol(name); };
+  require_condition(is_name(definition.name) && is_name(definition.file) &&
+                        std::ranges::all_of(definition.free_names, is_name),
+                    "a name in code is not a symbol");
+  for (const Value child : children) {
+    require_condition(Code::matches(child), "a nested lambda is not code");
+    definition.children.push_back(&Code::from_value(child));
+  }
+  return Code::create(std::move(definition));
+}
+
+Value get_named_procedure(std::string_view name) {
+  if (const std::optional<Value> procedure = find_named_procedure(name)) return *procedure;
+  throw DecodeError("this node has no built-in procedure " + std::string(name));
 }
 
 }  // namespace alate

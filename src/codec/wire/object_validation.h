@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "bytecode/code.h"
 #include "value/header.h"
 
 // The checks that make objects from a peer safe for the collector, the VM and the built-in
@@ -24,5 +25,11 @@ bool has_constrained_contents(ObjectType type);
 /// Checks the invariants of the object at `object`, whose header and pointers are valid. Offsets
 /// are relative to `base`.
 void check_contents(const Value* object, const Value* base);
+
+/// Checks the names in `definition`, adds the nested lambdas `children`, and verifies the result.
+const Code& create_decoded_code(CodeDefinition definition, std::span<const Value> children);
+
+/// The closure of the built-in or library procedure `name`.
+Value get_named_procedure(std::string_view name);
 
 }  // namespace alate

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/payload.h"
+#include "codec/segments/segment_kind.h"
+
+// Conversion between Payloads and the bytes of a stored file, which every later release must open:
+// see stored_tags.h. Both functions take time linear in the size, and may run on any thread.
+
+namespace alate {
+
+/// The result includes the code and segments of `payload`. It names a node-bound value by its id,
+/// and does not keep it alive. `equal?` values may have different encodings.
+Bytes encode_stored_value(const Payload& payload);
+
+/// With SegmentKind::kCopyOnWrite the result is as from encode_value. With a read-only `kind` it is
+/// as from encode_frozen. Throws DecodeError if `bytes` are malformed or of a later version.
+Payload decode_stored_value(ByteView bytes, SegmentKind kind);
+
+}  // namespace alate

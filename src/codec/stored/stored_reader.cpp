@@ -1,0 +1,309 @@
+#include <fmt/format.h>
+
+#include "bytecode/named_procedure.h"
+#include "codec/flat_graph.h"
+#include "codec/segments/segment_instance.h"
+#include "codec/stored/stored_format.h"
+#include "codec/stored/stored_tags.h"
+#include "codec/wire/object_validation.h"
+#include "codec/wire/wire.h"
+#include "heap/condition.h"
+#include "math/random_generator.h"
+#include "objects/bound_object.h"
+#include "value/identity.h"
+#include "value/record_type.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+/// The type and length of one object, and what they become in memory.
+struct ObjectShape {
+  static ObjectShape read(ByteReader& reader) {
+    const uint8_t type_index = reader.read_byte();
+    if (type_index >= std::size(kStoredTypes)) throw DecodeError("a stored type is unknown");
+    const StoredType type = kStoredTypes[type_index];
+    return {type, type.contents == StoredContents::kPair ? 0 : reader.read_count()};
+  }
+
+  Header get_header() const {
+    switch (stored.contents) {
+      case StoredContents::kCodePoints:
+        return {stored.type, length * sizeof(char32_t)};
+      case StoredContents::kEnvironment:
+        return {stored.type, length + EnvironmentRef::kFirstGlobalSlot};
+      case StoredContents::kGenerator:
+        return {stored.type, sizeof(math::RandomGenerator)};
+      case StoredContents::kNegativeLimbs:
+        return Header(Header(stored.type, length).add_flags(Header::kNegativeFlag));
+      default:
+        return {stored.type, length};
+    }
+  }
+
+  size_t get_word_count() const {
+    if (stored.contents == StoredContents::kPair) return 2;
+    return stored.contents == StoredContents::kHashEntries
+               ? HashTableRef::count_placed_words(length)
+               : get_header().get_word_count();
+  }
+
+  uint8_t get_tag() const {
+    return stored.contents == StoredContents::kPair ? Value::kPairTag
+                                                    : get_pointer_tag(get_header().get_word());
+  }
+
+  StoredType stored;
+  size_t length;
+};
+
+class StoredReader {
+ public:
+  StoredReader(ByteView bytes, SegmentKind default_kind)
+      : size_(bytes.size()), reader_(bytes), default_kind_(default_kind) {}
+
+  Value read_file() {
+    if (reader_.read_raw(kStoredMagic.size()) != kStoredMagic) {
+      throw DecodeError("the file is not a stored Alate value");
+    }
+    if (const uint64_t version = reader_.read_varint(); version == 0 || version > kStoredVersion) {
+      throw DecodeError(fmt::format(
+          "the file has stored format version {}, but this release reads versions 1 to {}", version,
+          kStoredVersion));
+    }
+    for (StoredDefinition tag;
+         (tag = reader_.read_fixed<StoredDefinition>()) != StoredDefinition::kRoot;) {
+      if (tag == StoredDefinition::kGraph) {
+        read_graph();
+      } else {
+        definitions_.push_back(read_node_object(tag));
+        mark_if_collecting(definitions_.back());
+      }
+    }
+    const Value root = read_reference();
+    if (!reader_.is_at_end()) throw DecodeError("a stored value is followed by other bytes");
+    return root;
+  }
+
+ private:
+  template <typename Table>
+  static auto get_element(const Table& table, uint64_t index) {
+    if (index >= std::size(table)) throw DecodeError("an index in a stored value is out of range");
+    return table[index];
+  }
+
+  int64_t read_signed() {
+    const uint64_t zigzag = reader_.read_varint();
+    return static_cast<int64_t>(zigzag >> 1 ^ -(zigzag & 1));
+  }
+
+  GlobalId read_global_id() { return {reader_.read_fixed<NodeId>(), reader_.read_varint()}; }
+
+  Value read_reference() {
+    switch (const uint8_t tag = reader_.read_byte(); static_cast<StoredReference>(tag)) {
+      case StoredReference::kInteger:
+        return Value::from_fixnum(read_signed());
+      case StoredReference::kFloat: {
+        const Value value = Value::encode_float(reader_.read_fixed<double>());
+        if (!value.is_immediate_float()) throw DecodeError("an inline float is out of range");
+        return value;
+      }
+      case StoredReference::kCharacter:
+        return Value::from_character(check_code_point(reader_.read_varint()));
+      case StoredReference::kPid:
+        return make_pid(read_global_id());
+      case StoredReference::kRef:
+        return make_ref(read_global_id());
+      case StoredReference::kDefined:
+        return get_element(definitions_, reader_.read_varint());
+      case StoredReference::kNextObject:
+        return get_element(definitions_, next_index_++);
+      default:
+        return get_element(kStoredConstants, tag);
+    }
+  }
+
+  void read_references(std::span<Value> slots) {
+    for (Value& slot : slots) slot = read_reference();
+  }
+
+  std::vector<Value> read_reference_list() {
+    std::vector<Value> values(reader_.read_count());
+    read_references(values);
+    return values;
+  }
+
+  Value read_node_object(StoredDefinition tag) {
+    switch (tag) {
+      case StoredDefinition::kSymbol:
+        return intern_symbol(reader_.read_bytes());
+      case StoredDefinition::kRecordType:
+        return RecordType::intern_key(reader_.read_bytes()).get_value();
+      case StoredDefinition::kNamedProcedure:
+        return get_named_procedure(reader_.read_bytes());
+      case StoredDefinition::kCode:
+        return read_code().get_value();
+      case StoredDefinition::kBoundValue: {
+        const ObjectType type = get_element(kStoredBoundTypes, reader_.read_byte());
+        const uint8_t flags = reader_.read_byte();
+        const Bytes descriptor = make_descriptor(type, flags, reader_.read_bytes());
+        return BoundObject::from_reference(
+                   get_bound_store().intern_reference(read_global_id(), descriptor))
+            .get_value();
+      }
+      default:
+        throw DecodeError("a stored definition has an unknown tag");
+    }
+  }
+
+  Instruction read_instruction() {
+    const Value name = get_element(definitions_, reader_.read_varint());
+    const std::string_view text = is_symbol(name) ? get_symbol_name(name) : "";
+    const auto* info = std::ranges::find(kOpcodeInfos, text, &OpcodeInfo::name);
+    if (info == std::end(kOpcodeInfos)) {
+      throw DecodeError(fmt::format("stored code has the unknown opcode {}", text));
+    }
+    return Instruction{static_cast<Opcode>(info - kOpcodeInfos),
+                       static_cast<uint16_t>(read_signed()), static_cast<uint16_t>(read_signed()),
+                       static_cast<int32_t>(read_signed())};
+  }
+
+  const Code& read_code() {
+    CodeDefinition code;
+    for (uint16_t* count : {&code.required_count, &code.register_count, &code.free_count}) {
+      *count = reader_.read_varint();
+    }
+    code.has_rest = reader_.read_byte() != 0;
+    code.is_dispatcher = reader_.read_byte() != 0;
+    code.instructions.resize(reader_.read_count());
+    for (Instruction& instruction : code.instructions) instruction = read_instruction();
+    code.lines.resize(reader_.read_count());
+    for (uint32_t& line : code.lines) line = reader_.read_varint();
+    for (auto* values : {&code.constants, &code.global_names, &code.free_names}) {
+      *values = read_reference_list();
+    }
+    const std::vector<Value> children = read_reference_list();
+    code.name = read_reference();
+    code.file = read_reference();
+    return create_decoded_code(std::move(code), children);
+  }
+
+  void read_graph() {
+    const SegmentKind kinds[] = {default_kind_, SegmentKind::kFrozen, SegmentKind::kLiteral};
+    const SegmentKind kind = get_element(kinds, reader_.read_byte());
+    const size_t object_count = reader_.read_count();
+    const ByteReader shapes = reader_;
+    const auto visit_shapes = [&](Value* words, const auto& visit) {
+      ByteReader reader = shapes;
+      for (size_t index = 0; index < object_count; ++index) {
+        const ObjectShape shape = ObjectShape::read(reader);
+        visit(shape, words);
+        words += shape.get_word_count();
+      }
+    };
+
+    SegmentInstance& segment = SegmentInstance::allocate(read_word_count(object_count), kind);
+    segment.is_in_traversal_order = false;
+    Value* const base = segment.get_incomplete_words().data();
+    const size_t first_index = definitions_.size();
+    next_index_ = first_index + 1;
+    try {
+      visit_shapes(base, [this](const ObjectShape& shape, Value* words) {
+        definitions_.push_back(Value::from_address(words, shape.get_tag()));
+      });
+      visit_shapes(base, std::bind_front(&StoredReader::read_contents, this));
+    } catch (...) {
+      segment.truncate(0);  // The node collector must not read its uninitialized words.
+      throw;
+    }
+    const std::span<const Value> objects = std::span(definitions_).subspan(first_index);
+    for (const Value object : objects) check_contents(object.get_address(), base);
+    for (const Value object : objects) {
+      if (has_type(object, ObjectType::kHashTable)) HashTableRef(object).index_placed_entries();
+    }
+  }
+
+  size_t read_word_count(size_t object_count) {
+    size_t word_count = 0;
+    size_t total_length = 0;
+    for (size_t index = 0; index < object_count && total_length <= size_; ++index) {
+      const ObjectShape shape = ObjectShape::read(reader_);
+      word_count += shape.get_word_count();
+      total_length += shape.length;
+    }
+    if (object_count == 0 || total_length > reader_.get_remaining().size()) {
+      throw DecodeError("the size of a stored graph does not fit its file");
+    }
+    return word_count;
+  }
+
+  void read_contents(const ObjectShape& shape, Value* words) {
+    if (shape.stored.contents == StoredContents::kPair) return read_references({words, 2});
+    if (shape.stored.contents == StoredContents::kHashEntries) {
+      return read_hash_table(shape.length, words);
+    }
+    const Header header = shape.get_header();
+    check_header(header, SIZE_MAX);
+    const Value object = Heap::initialize_object(words, header);
+    Value* const contents = words + 1;
+    switch (shape.stored.contents) {
+      case StoredContents::kReferences:
+        return read_references({contents, shape.length});
+      case StoredContents::kCodePoints:
+        for (char32_t& character : std::span(reinterpret_cast<char32_t*>(contents), shape.length)) {
+          character = static_cast<char32_t>(reader_.read_varint());
+        }
+        return;
+      case StoredContents::kEnvironment:
+        std::fill_n(contents, EnvironmentRef::kFirstGlobalSlot, kFalse);
+        initialize_slot(object, EnvironmentRef::kCodeSlot, read_reference());
+        return read_references({contents + EnvironmentRef::kFirstGlobalSlot, shape.length});
+      case StoredContents::kCondition: {
+        const ErrorKind kind = get_element(kStoredErrorKinds, reader_.read_byte());
+        initialize_slot(object, ConditionRef::kKind, Value::from_fixnum(int64_t(kind)));
+        return read_references(std::span(contents, shape.length).subspan(ConditionRef::kMessage));
+      }
+      case StoredContents::kGenerator:
+        new (contents) math::RandomGenerator(math::RandomGenerator::State{
+            reader_.read_varint(), reader_.read_varint(), reader_.read_varint()});
+        return;
+      default:
+        reader_.read_raw((reader_.get_remaining().size() - size_) % kStoredAlignment);
+        copy_bytes(reader_.read_raw(shape.length), reinterpret_cast<char*>(contents));
+    }
+  }
+
+  void read_hash_table(size_t entry_count, Value* words) {
+    const KeyEquivalence equivalence = get_element(kStoredEquivalences, reader_.read_byte());
+    Value operands[2];
+    read_references(operands);
+    const auto table =
+        HashTableRef::place_table(words, entry_count, equivalence, operands[0], operands[1]);
+    for (size_t entry = 0; entry < entry_count; ++entry) {
+      read_references(operands);
+      table.place_entry(entry, operands[0], operands[1],
+                        equivalence == KeyEquivalence::kCustom ? reader_.read_varint() : 0);
+    }
+  }
+
+  const size_t size_;
+  ByteReader reader_;
+  const SegmentKind default_kind_;
+  std::vector<Value> definitions_;
+  size_t next_index_ = 0;  ///< What StoredReference::kNextObject names.
+};
+
+}  // namespace
+
+Payload decode_stored_value(ByteView bytes, SegmentKind kind) {
+  if (kind != SegmentKind::kCopyOnWrite)
+    return encode_frozen(StoredReader(bytes, kind).read_file());
+  static thread_local Heap scratch_heap;
+  Payload payload =
+      encode_value(scratch_heap, StoredReader(bytes, SegmentKind::kDataset).read_file(),
+                   {.moves_large_graphs = false});
+  scratch_heap.discard();
+  return payload;
+}
+
+}  // namespace alate
