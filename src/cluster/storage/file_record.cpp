@@ -1,0 +1,87 @@
+#include "cluster/storage/file_record.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace alate {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+
+FileRecord read_fields(ByteView bytes, Revision revision) {
+  ByteReader reader(bytes);
+  if (reader.read_byte() != kFormatVersion) throw DecodeError("unknown version of a file record");
+  FileRecord record{.id = reader.read_fixed<UploadId>(),
+                    .user = std::string(reader.read_bytes()),
+                    .size = reader.read_varint(),
+                    .metadata = Bytes(reader.read_bytes()),
+                    .first_revision = reader.read_varint(),
+                    .revision = revision};
+  if (record.first_revision == kAbsentRevision) record.first_revision = revision;
+  if (record.is_inline()) {
+    record.inline_content = reader.read_raw(record.size);
+    return record;
+  }
+  record.hash = reader.read_fixed<ContentHash>();
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    record.replicas.push_back({std::string(reader.read_bytes()), reader.read_fixed<UploadId>()});
+  }
+  return record;
+}
+
+}  // namespace
+
+const Replica* FileRecord::find_replica(std::string_view machine) const {
+  const auto replica = std::ranges::find(replicas, machine, &Replica::machine);
+  return replica == replicas.end() ? nullptr : &*replica;
+}
+
+Bytes FileRecord::encode() const {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_byte(kFormatVersion);
+  writer.write_fixed(id);
+  writer.write_bytes(user);
+  writer.write_varint(size);
+  writer.write_bytes(metadata);
+  writer.write_varint(first_revision);
+  if (is_inline()) return bytes + inline_content;
+  writer.write_fixed(hash);
+  writer.write_varint(replicas.size());
+  for (const Replica& replica : replicas) {
+    writer.write_bytes(replica.machine);
+    writer.write_fixed(replica.upload_id);
+  }
+  return bytes;
+}
+
+std::optional<FileRecord> FileRecord::decode(ByteView bytes, Revision revision) {
+  try {
+    return read_fields(bytes, revision);
+  } catch (const DecodeError&) {
+    return std::nullopt;
+  }
+}
+
+void FileRecord::write(ByteWriter& writer) const {
+  writer.write_varint(revision);
+  writer.write_bytes(encode());
+}
+
+FileRecord FileRecord::read(ByteReader& reader) {
+  const Revision revision = reader.read_varint();
+  return read_fields(reader.read_bytes(), revision);
+}
+
+std::string format_upload_id(const UploadId& id) {
+  return fmt::format("{:016x}{:016x}", id[0], id[1]);
+}
+
+std::string get_upload_key(const UploadId& id) { return kUploadKeyPrefix + format_upload_id(id); }
+
+std::string get_replica_path(const UploadId& id) {
+  return fmt::format("{}/{}", kReplicaDirectory, format_upload_id(id));
+}
+
+}  // namespace alate

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/content_hash.h"
+#include "cluster/catalog/catalog.h"
+
+namespace alate {
+
+/// Random. It names one attempt to write a file, and the disk files that the attempt creates.
+using UploadId = std::array<uint64_t, 2>;
+
+/// Catalog keys: a FileRecord by the file's key, and the writing node by upload id.
+inline constexpr char kFileKeyPrefix[] = "file/";
+inline constexpr char kUploadKeyPrefix[] = "upload/";
+inline constexpr char kReplicaDirectory[] = "replicas";
+
+/// Content up to this size is stored in the record, so writing it takes a single transaction.
+inline constexpr size_t kMaxInlineFileSize = 2048;
+inline constexpr size_t kTargetReplicaCount = 3;
+
+struct Replica {
+  std::string machine;
+  UploadId upload_id{};
+};
+
+/// What the catalog stores for a committed file.
+struct FileRecord {
+  UploadId id{};  ///< Of the first upload. Identifies the content for as long as the file exists.
+  std::string user;
+  uint64_t size = 0;
+  Bytes inline_content;           ///< Only if is_inline().
+  ContentHash hash{};             ///< Only if not is_inline().
+  std::vector<Replica> replicas;  ///< Only if not is_inline(). On distinct machines.
+  Bytes metadata;                 ///< Belongs to the writer.
+  /// Of the first commit. kAbsentRevision stands for that of the commit that writes this record.
+  Revision first_revision = kAbsentRevision;
+  Revision revision = kAbsentRevision;  ///< Of the catalog entry. Not part of encode().
+
+  bool is_inline() const { return size <= kMaxInlineFileSize; }
+  const Replica* find_replica(std::string_view machine) const;
+
+  Bytes encode() const;
+  /// Returns nothing if `bytes` are malformed or have a later format version.
+  static std::optional<FileRecord> decode(ByteView bytes, Revision revision);
+
+  /// For frames and commit markers: with `revision`. read() throws DecodeError.
+  void write(ByteWriter& writer) const;
+  static FileRecord read(ByteReader& reader);
+};
+
+std::string format_upload_id(const UploadId& id);
+std::string get_upload_key(const UploadId& id);
+/// The path of a replica on its machine's Disk.
+std::string get_replica_path(const UploadId& id);
+
+}  // namespace alate
