@@ -2,8 +2,9 @@
 ;;
 ;;   alate run --nodes 4 examples/risk/main.scm [-- PRICES.csv PORTFOLIO.csv]
 ;;
-;; PRICES.csv has one column per symbol and one row per day, oldest first. PORTFOLIO.csv has the
-;; columns symbol, kind (stock, call or put), quantity, strike, expiry (years) and volatility.
+;; PRICES.csv has one column per symbol and one row per day: in any order if it has a date column,
+;; and otherwise oldest first. PORTFOLIO.csv has the columns symbol, kind (stock, call or put),
+;; quantity, strike, expiry (years) and volatility.
 
 (include "pricing.scm")
 (include "market.scm")

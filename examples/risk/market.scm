@@ -1,5 +1,7 @@
 ;; Turns the price and portfolio tables into shards on the servers and books on the client.
 
+(include "price_history.scm")
+
 ;; The market data of one underlying: its last price and its daily log returns.
 (define-record-type shard
   (make-shard spot returns)
@@ -14,14 +16,8 @@
   (shard-name book-shard-name)
   (positions book-positions))
 
-(define (check-positive value column row-index)
-  (unless (and (real? value) (positive? value))
-    (error (format "column ~a, data row ~a: expected a positive number, got ~s"
-                   column (+ row-index 1) value)))
-  (inexact value))
-
 (define (read-position portfolio row-index)
-  (define (get-cell column) (vector-ref (table-column portfolio column) row-index))
+  (define (get-cell column) (vector-ref (get-column portfolio column) row-index))
   (define (get-positive-cell column) (check-positive (get-cell column) column row-index))
   (define (reject-cell column expected)
     (error (format "column ~a, data row ~a: expected ~a, got ~s"
@@ -35,13 +31,10 @@
                                  (get-positive-cell 'expiry) (get-positive-cell 'volatility)))
       (else (reject-cell 'kind "stock, call or put")))))
 
-;; Publishes the column `symbol` of `prices` and returns the dataset name. A name is write-once, so
-;; it includes a hash of the prices: a corrected file gets new names.
-(define (publish-shard! prices symbol)
-  (let* ((cells (vector->list (table-column prices symbol)))
-         (indexes (iota (length cells)))
-         (history (map (lambda (cell index) (check-positive cell symbol index)) cells indexes))
-         (returns (map (lambda (previous next) (log (/ next previous))) history (cdr history)))
+;; Publishes the list of prices `history` and returns the dataset name. A name is write-once, so it
+;; includes a hash of the prices: a corrected file gets new names.
+(define (publish-shard! symbol history)
+  (let* ((returns (map (lambda (previous next) (log (/ next previous))) history (cdr history)))
          (name (list 'prices symbol (hash (list->f64vector history)))))
     (dataset-put! name (make-shard (last history) (list->f64vector returns)))
     name))
@@ -49,7 +42,7 @@
 ;; Returns one book for each underlying in the table `portfolio`, and publishes its shard.
 (define (publish-books! prices portfolio)
   (let ((positions-by-symbol (make-hash-table))
-        (symbols (table-column portfolio 'symbol)))
+        (symbols (get-column portfolio 'symbol)))
     (do ((row-index 0 (+ row-index 1)))
         ((= row-index (vector-length symbols)))
       (hash-table-update!/default positions-by-symbol
@@ -57,5 +50,9 @@
                                   (lambda (positions)
                                     (cons (read-position portfolio row-index) positions))
                                   '()))
-    (map (lambda (entry) (make-book (publish-shard! prices (car entry)) (reverse (cdr entry))))
-         (hash-table->alist positions-by-symbol))))
+    (let ((underlyings (hash-table-keys positions-by-symbol)))
+      (map (lambda (symbol history positions)
+             (make-book (publish-shard! symbol history) (reverse positions)))
+           underlyings
+           (read-price-histories prices underlyings)
+           (hash-table-values positions-by-symbol)))))

@@ -32,6 +32,16 @@
     (dot-product loadings (f64vector-tabulate (lambda (index) (rng-normal! rng))
                                               (f64vector-length loadings)))))
 
+;; A constant price, or fewer days than underlyings, makes the matrix singular. A negligible addition
+;; to each variance makes it positive definite.
+(define (regularize-covariances covariances)
+  (map (lambda (row index)
+         (let ((copy (f64vector-copy row)))
+           (f64vector-set! copy index (+ (* (f64vector-ref row index) (+ 1.0 1e-9)) 1e-30))
+           copy))
+       covariances
+       (iota (length covariances))))
+
 (define (simulate-monte-carlo-pnl books scenario-count seed)
   (let* ((names (map book-shard-name books))
          (covariances (covariance-matrix (dataset-map shard-returns names))))
@@ -42,7 +52,7 @@
                                          (draw-correlated-return loadings seed scenario))))
                   names
                   (map book-positions books)
-                  (cholesky covariances)))))
+                  (cholesky (regularize-covariances covariances))))))
 
 (define (compute-value-at-risk pnl confidence)
   (- (quantile pnl (- 1 confidence))))

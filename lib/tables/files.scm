@@ -28,7 +28,7 @@
 ;; rows and each column's type are detected; an ambiguous file raises with the row and column.
 ;; `column-types` is an alist such as '((ticker . string)), with the types number, integer, float,
 ;; exact, string, symbol, boolean and skip. `options` is an alist with any of delimiter, decimal,
-;; header, skip-rows, footer-rows and encoding. A missing number is #f.
+;; header, header-rows, skip-rows, footer-rows, total-rows and encoding. A missing number is #f.
 (define (read-csv source #!optional (column-types '()) (options '()))
   (let* ((label (if (string? source) (string-append "read-csv: " source) "read-csv"))
          (bytes (cond ((string? source) (%read-file-bytes source))

@@ -91,6 +91,26 @@ def test_the_example_reads_csv_files_and_agrees_with_python(alate, tmp_path):
     assert monte_carlo == pytest.approx(2.326 * numpy.std(pnl), rel=0.1)
 
 
+PRICE_ROWS = [(10, 100), (11, 90), (12, 120), (13, 150), (16, 200)]
+
+
+@pytest.mark.parametrize("prices", [
+    ["Date,ACME,CASH", *(f"2026-03-{day},{price},1" for day, price in reversed(PRICE_ROWS))],
+    ["DATE,acme,Cash", *(f"03/{day}/2026,${price},1" for day, price in reversed(PRICE_ROWS))],
+    ["ACME;CASH;Datum", *(f"{price};1;{day}.03.26" for day, price in reversed(PRICE_ROWS))],
+    ["day,ACME,CASH", "20260314,null,", "20260309,,1",
+     *(f"202603{day},{price},{'' if day == 12 else 1}" for day, price in reversed(PRICE_ROWS))],
+])
+def test_the_example_handles_date_order_gaps_constant_prices_and_case(alate, tmp_path, prices):
+    (tmp_path / "prices.csv").write_text("\n".join(prices))
+    (tmp_path / "portfolio.csv").write_text("Symbol,KIND,Quantity\nACME,stock,100\nCASH,stock,50\n")
+    output = alate.run_command("run", "examples/risk/main.scm", "--", tmp_path / "prices.csv",
+                               tmp_path / "portfolio.csv").stdout
+    history = numpy.array([price for _, price in PRICE_ROWS])
+    pnl = 100 * history[-1] * (history[1:] / history[:-1] - 1)
+    assert f"{-numpy.quantile(pnl, 0.01):.2f}" in output and "nan" not in output
+
+
 def start_driver(alate, cluster, report_path, *options):
     return subprocess.Popen(
         [sys.executable, REPOSITORY_ROOT / "bench/main_job/run.py", f"--alate={EXECUTABLE}",

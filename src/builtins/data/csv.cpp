@@ -32,9 +32,17 @@ void apply_option(CsvOptions& options, Symbol& name, Value value) {
     options.skipped_row_count = convert_argument<size_t>(value);
   } else if (name.get_name() == "footer-rows") {
     options.footer_row_count = convert_argument<size_t>(value);
+  } else if (name.get_name() == "header-rows") {
+    options.header_row_count = convert_argument<size_t>(value);
+    options.has_header = options.header_row_count != 0;
+  } else if (name.get_name() == "total-rows") {
+    const std::string_view choice = is_symbol(value) ? get_symbol_name(value) : "";
+    if (choice != "keep" && choice != "drop") throw_type_error("keep or drop", value);
+    options.keeps_total_rows = choice == "keep";
   } else {
     throw_type_error(
-        "one of the options delimiter, decimal, header, skip-rows, footer-rows and encoding",
+        "one of the options delimiter, decimal, header, header-rows, skip-rows, footer-rows, "
+        "total-rows and encoding",
         name.get_value());
   }
 }

@@ -8,16 +8,29 @@ namespace {
 
 using Alternatives = std::span<const std::string_view>;
 
-constexpr std::string_view kCurrencySymbols[] = {"$", "€", "£", "¥", "₹"};
+/// A mark comes before those that are a part of it.
+constexpr std::string_view kCurrencySymbols[] = {
+    "US$", "HK$", "NZ$", "NT$", "MX$", "CA$",    "AU$", "A$",  "C$",  "R$",  "S$",  "$",
+    "€",   "£",   "CN¥", "JP¥", "¥",   "\uffe5", "₹",   "₩",   "₽", "₺",   "₪",   "₫",
+    "₱",   "₴",   "₦",   "฿",   "₿", "円",     "元",  "zł",  "Kč",  "USD", "EUR", "GBP",
+    "GBp", "GBX", "JPY", "CHF", "CAD", "AUD",    "NZD", "HKD", "SGD", "CNY", "CNH", "SEK",
+    "NOK", "DKK", "PLN", "CZK", "HUF", "INR",    "KRW", "TWD", "BRL", "MXN", "ZAR", "TRY",
+    "ILS", "AED", "SAR", "kr.", "kr",  "Fr.",    "Rs.", "Ft"};
+static_assert(std::size(kCurrencySymbols) <= 1 << kCurrencyBitCount);
 constexpr std::string_view kMinusSigns[] = {"-", "\u2212"};
 constexpr std::string_view kSpaces[] = {" ", "\t", "\u00a0", "\u202f"};
 constexpr std::string_view kGroupSeparators[] = {",", ".", " ", "'", "\u00a0", "\u202f", "\u2019"};
 constexpr std::string_view kMissingMarkers[] = {
-    "",  "na",     "n/a",    "n.a.",    "#n/a",    "#n/a n/a", "null",  "none",   ".",
-    "-", "\u2013", "\u2014", "#div/0!", "#value!", "#ref!",    "#num!", "#name?", "#null!"};
+    "",       "na",      "n/a",    "n.a.",    "n.a",     "n/d",   "n.d.",  "n/m",
+    "n.m.",   "nat",     "nil",    "null",    "none",    "\\n",   ".",     "..",
+    "...",    "\u2026",  ":",      "?",       "-",       "--",    "---",   "\u2013",
+    "\u2014", "\u2212",  "#na",    "#div/0!", "#value!", "#ref!", "#num!", "#name?",
+    "#null!", "#spill!", "#calc!", "(blank)", "(empty)"};
 constexpr std::string_view kNonFiniteNames[] = {"inf", "infinity", "nan"};
-constexpr std::string_view kUnitNames[] = {"%", "bp", "bps", "usd", "eur", "gbp", "jpy", "chf"};
-constexpr std::string_view kTotalLabels[] = {"total", "totals", "grand total", "sum"};
+constexpr std::string_view kUnitNames[] = {"%", "bp", "bps"};
+constexpr std::string_view kTotalWords[] = {
+    "total", "totals",        "subtotal", "subtotals",      "sum",   "totale", "totaal", "totalt",
+    "summe", "zwischensumme", "gesamt",   "gesamtergebnis", "somme", "suma"};
 
 bool matches_ignoring_case(std::string_view text, Alternatives lowercase_words) {
   return std::ranges::any_of(
@@ -51,6 +64,22 @@ struct NumberParts {
   int currency_index = -1;
 };
 
+bool is_ascii_letter(char byte) { return downcase_ascii(byte) != upcase_ascii(byte); }
+
+/// As strip_affix. A space must separate letters from the number, since EUR003 is an identifier.
+int strip_currency(std::string_view& text) {
+  std::string_view rest = text;
+  const int index = strip_affix(rest, kCurrencySymbols);
+  if (index < 0 || rest.empty()) return -1;
+  const bool is_suffix = rest.data() == text.data();
+  const char letter = is_suffix ? kCurrencySymbols[index].front() : kCurrencySymbols[index].back();
+  const char neighbor = is_suffix ? rest.back() : rest.front();
+  if (is_ascii_letter(letter) && neighbor != ' ' && static_cast<uint8_t>(neighbor) < 0x80)
+    return -1;
+  text = rest;
+  return index;
+}
+
 /// Removes one sign, currency symbol, percent sign or space from the ends of `parts.magnitude`.
 bool strip_decoration(NumberParts& parts) {
   std::string_view& text = parts.magnitude;
@@ -62,7 +91,7 @@ bool strip_decoration(NumberParts& parts) {
       text.remove_suffix(1);
       return true;
     }
-    parts.currency_index = strip_affix(text, kCurrencySymbols);
+    parts.currency_index = strip_currency(text);
     if (parts.currency_index >= 0) return true;
   }
   if (parts.sign != '\0') return false;
@@ -138,11 +167,30 @@ bool normalize_parts(const NumberParts& parts, char decimal_separator, std::stri
   return digit_count > 0 && (parts.is_percent || move_exponent(text, output)) && text.empty();
 }
 
+bool is_bracketed(std::string_view text) {
+  constexpr std::string_view kBrackets[] = {"()", "[]", "<>"};
+  return std::ranges::any_of(kBrackets, [text](std::string_view pair) {
+    return text.starts_with(pair[0]) && text.ends_with(pair[1]);
+  });
+}
+
+bool is_missing_marker(std::string_view text) {
+  // A data terminal gives a reason, as in "#N/A Invalid Security".
+  if (equals_ignoring_case(text.substr(0, 4), "#n/a")) return true;
+  if (matches_ignoring_case(text, kMissingMarkers)) return true;
+  if (is_bracketed(text))
+    return matches_ignoring_case(text.substr(1, text.size() - 2), kMissingMarkers);
+  return text.find('-') != std::string_view::npos && split_number(text).magnitude.empty();
+}
+
 [[gnu::noinline]] uint32_t classify_decorated_cell(std::string_view text) {
   // Of the words, only missing-value markers and non-finite numbers are not text.
-  const char initial = text.empty() ? '\0' : static_cast<char>(text[0] | 0x20);
-  if (initial >= 'a' && initial <= 'z' && initial != 'i' && initial != 'n') return kCellText;
-  if (matches_ignoring_case(text, kMissingMarkers)) return 0;
+  const char initial = text.empty() ? '\0' : downcase_ascii(text[0]);
+  if (is_ascii_letter(initial) && initial != 'i' && initial != 'n' &&
+      std::ranges::none_of(text, is_ascii_digit)) {
+    return kCellText;
+  }
+  if (is_missing_marker(text)) return 0;
   const NumberParts parts = split_number(text);
   std::string with_point;
   std::string with_comma;
@@ -156,7 +204,10 @@ bool normalize_parts(const NumberParts& parts, char decimal_separator, std::stri
   const bool has_comma = text.find(',') != std::string_view::npos;
   uint32_t traits = classify_leading_digits(parts.magnitude);
   if (has_comma) traits |= kCellHasComma;
-  if (parts.currency_index >= 0) traits |= kCellFirstCurrency << parts.currency_index;
+  if (const int index = parts.currency_index; index >= 0) {
+    traits |=
+        kCellFirstCurrency * (index << kCurrencyBitCount | ((1 << kCurrencyBitCount) - 1 - index));
+  }
   if (allows_point && allows_comma && with_point != with_comma) {
     traits |= has_comma ? kCellAmbiguousComma : kCellAmbiguousPoint;
     return normalized.find('e') == std::string::npos ? traits : traits | kCellFractional;
@@ -175,16 +226,21 @@ uint32_t classify_cell(std::string_view text) {
 }
 
 bool is_unit_label(std::string_view text) {
-  if ((text.starts_with('(') && text.ends_with(')')) ||
-      (text.starts_with('[') && text.ends_with(']'))) {
-    return classify_cell(text) == kCellText;
-  }
-  return matches_ignoring_case(text, kCurrencySymbols) || matches_ignoring_case(text, kUnitNames);
+  if (is_bracketed(text)) return classify_cell(text) == kCellText;
+  return matches_ignoring_case(text, kUnitNames) ||
+         std::ranges::any_of(kCurrencySymbols, [text](std::string_view symbol) {
+           return std::ranges::equal(text, symbol, {}, downcase_ascii, downcase_ascii);
+         });
 }
 
 bool is_total_label(std::string_view text) {
-  if (text.ends_with(':')) text.remove_suffix(1);
-  return matches_ignoring_case(text, kTotalLabels);
+  if (text == "All") return true;  // The margin of a pivot table.
+  for (auto start = text.begin(); start != text.end();) {
+    const auto end = std::find_if_not(start, text.end(), is_ascii_letter);
+    if (matches_ignoring_case({start, end}, kTotalWords)) return true;
+    start = std::find_if(end, text.end(), is_ascii_letter);
+  }
+  return false;
 }
 
 std::optional<bool> parse_boolean_cell(std::string_view text) {

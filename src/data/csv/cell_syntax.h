@@ -22,16 +22,19 @@ enum CellTrait : uint32_t {
   kCellAmbiguousComma = 1 << 5,     ///< 1,234
   kCellFractional = 1 << 6,         ///< Not an integer with either decimal separator.
   kCellHasComma = 1 << 7,
-  kCellZeroPadded = 1 << 8,     ///< 0700, which would lose its zeros as a number.
-  kCellFirstCurrency = 1 << 9,  ///< This and each higher bit stand for one currency symbol.
+  kCellZeroPadded = 1 << 8,  ///< 0700, which would lose its zeros as a number.
+  /// From this bit up are the complement of a currency's number and the number, so two currencies
+  /// together set more than kCurrencyBitCount bits.
+  kCellFirstCurrency = 1 << 9,
 };
+inline constexpr int kCurrencyBitCount = 7;
 
 uint32_t classify_cell(std::string_view text);
 
 /// True for the text of a row of units, such as `$`, `%`, `USD` or `(millions)`.
 bool is_unit_label(std::string_view text);
 
-/// True for labels such as `Total` and `Sum:`.
+/// True for labels such as `Sum:`, `Account Total` and `Subtotal credit`.
 bool is_total_label(std::string_view text);
 
 /// Accepts `true`, `yes`, `1`, their opposites and the like, in any case. Empty text is false.

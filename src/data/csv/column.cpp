@@ -95,7 +95,7 @@ bool CsvColumn::differs_from_sample(const CsvColumn& sample) const {
 }
 
 bool CsvColumn::looks_numeric(char delimiter) const {
-  const bool mixes_currencies = std::popcount(traits / kCellFirstCurrency) > 1;
+  const bool mixes_currencies = std::popcount(traits / kCellFirstCurrency) > kCurrencyBitCount;
   // In a comma-separated file, 192.168.100.200 is an address and not a number with digit groups.
   const bool is_dotted_identifier =
       delimiter == ',' && has_trait(kCellNeedsDecimalComma) && !has_trait(kCellHasComma);
@@ -125,10 +125,7 @@ Value CsvColumn::convert_cell(Heap& heap, const CsvField& field) {
     }
     if (bits < 0x80) return string;
   }
-  if (!is_numeric()) return convert_text(heap, field, type);
-  const Value number = convert_number(heap, field.text, *this);
-  if (number != kFalse && number != kAbsent) sum += convert_to_double(number);
-  return number;
+  return is_numeric() ? convert_number(heap, field.text, *this) : convert_text(heap, field, type);
 }
 
 std::string CsvColumn::describe_conversion_failure(const CsvField& field) const {

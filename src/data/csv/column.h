@@ -1,8 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 
-#include <algorithm>
 #include "data/csv/cell_syntax.h"
 #include "data/csv/tokenizer.h"
 #include "heap/heap.h"
@@ -41,8 +41,6 @@ struct CsvColumn {
   size_t number_count = 0;
   /// For each CellTrait up to kCellAmbiguousComma, the first row that has it.
   CsvCursor first_rows[std::bit_width(uint32_t{kCellAmbiguousComma})];
-  /// Of the numbers converted so far, to recognize a row of totals.
-  double sum = 0;
 
   bool has_trait(uint32_t mask) const { return (traits & mask) != 0; }
   bool is_numeric() const {
@@ -60,7 +58,8 @@ struct CsvColumn {
   void observe_cell(const CsvField& field, CsvCursor row) {
     observe_presence(field);
     const bool is_text = text_count >= kDecisiveTextCount && text_count > number_count;
-    if (type == CsvColumnType::kInferred ? is_text : !is_numeric()) return;
+    if (type == CsvColumnType::kInferred || type == CsvColumnType::kSkip ? is_text : !is_numeric())
+      return;
     const uint32_t cell_traits = classify_cell(field.text);
     if ((cell_traits & kCellText) != 0) {
       ++text_count;

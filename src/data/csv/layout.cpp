@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
 #include "data/csv/cell_syntax.h"
+#include "data/csv/header_rows.h"
 #include "data/errors.h"
 
 namespace alate {
@@ -13,6 +15,7 @@ namespace {
 
 constexpr size_t kSampleRowCount = 100;
 constexpr size_t kMaxTitleRowCount = 30;
+constexpr std::string_view kBlankBytes = "\r\n\t ,;|";
 
 /// In order of preference on a tie: a comma also occurs inside the numbers of the first two.
 constexpr char kDelimiters[] = {'\t', ';', ',', '|'};
@@ -26,22 +29,23 @@ struct SampleRow {
   size_t filled_count = 0;
   size_t number_count = 0;
   size_t text_count = 0;
-  size_t unit_count = 0;
   bool follows_blank_row = false;
   bool is_comment = false;
+  bool has_duplicates = false;
 };
 
 SampleRow summarize_row(const std::vector<CsvField>& fields) {
   SampleRow row{.field_count = fields.size()};
   row.is_comment = !fields[0].is_quoted && fields[0].text.starts_with("# ");
+  std::set<std::string_view> texts;
   for (size_t index = 0; index < fields.size(); ++index) {
     if (fields[index].text.empty()) continue;
     const uint32_t traits = classify_cell(fields[index].text);
     row.width = index + 1;
     ++row.filled_count;
+    row.has_duplicates |= !texts.insert(fields[index].text).second;
     row.number_count += (traits & kCellNumber) != 0;
     row.text_count += (traits & kCellText) != 0;
-    row.unit_count += !fields[index].is_quoted && is_unit_label(fields[index].text);
   }
   return row;
 }
@@ -123,10 +127,26 @@ char detect_delimiter(std::string_view text, CsvCursor cursor) {
   return best_delimiter;
 }
 
-bool is_unit_row(std::span<const SampleRow> rows, size_t index) {
-  return index + 1 < rows.size() && rows[index].number_count == 0 && rows[index].unit_count > 0 &&
-         rows[index].unit_count == rows[index].text_count &&
-         rows[index + 1].number_count >= rows[index].unit_count;
+/// Whether numbers start at `index`, or after a row of units or further rows of a header.
+bool leads_to_numbers(std::span<const SampleRow> rows, size_t index) {
+  constexpr size_t kMaxLowerHeaderRowCount = 3;
+  const auto following =
+      rows.subspan(index, std::min(rows.size() - index, kMaxLowerHeaderRowCount + 1));
+  const auto numbers = std::ranges::find_if(following, &SampleRow::number_count);
+  return numbers != following.end() &&
+         std::all_of(following.begin(), numbers, [&](const SampleRow& row) {
+           return !row.follows_blank_row && row.width <= rows[index - 1].width;
+         });
+}
+
+/// Whether `rows` start with a header and several rows of numbers of its width, unlike any title.
+bool starts_with_table(std::span<const SampleRow> rows) {
+  const size_t row_count = rows[0].width > 2 ? 2 : 3;
+  return rows[0].text_count > 1 && !rows[0].is_comment && rows.size() > row_count &&
+         std::ranges::all_of(rows.subspan(1, row_count), [&](const SampleRow& row) {
+           return row.number_count > rows[0].number_count && row.width == rows[0].width &&
+                  !row.is_comment;
+         });
 }
 
 /// Returns the index of the header. A row with several cells counts as a title only if a later row
@@ -135,6 +155,7 @@ size_t find_header(std::span<const SampleRow> rows) {
   const auto body = skip_single_cell_rows(rows);
   const bool has_several_columns = !body.empty() && body[0].width > 1;
   const size_t first = has_several_columns ? rows.size() - body.size() : 0;
+  if (starts_with_table(rows.subspan(first))) return first;
   const size_t data_width = find_mode(rows.subspan(first), &SampleRow::width).value;
   for (size_t index = first + 1; index + 1 < std::min(rows.size(), kMaxTitleRowCount); ++index) {
     const SampleRow& previous = rows[index - 1];
@@ -142,15 +163,22 @@ size_t find_header(std::span<const SampleRow> rows) {
     if (previous.number_count > 0 && previous.width >= data_width && !previous.is_comment) break;
     const bool has_only_names = row.text_count == row.filled_count && row.width >= data_width &&
                                 row.width >= std::min(rows[first].width, row.field_count);
-    const bool starts_table = rows[index + 1].number_count > 0 || is_unit_row(rows, index + 1) ||
-                              (previous.is_comment && previous.width != row.width);
+    const bool starts_table =
+        leads_to_numbers(rows, index + 1) || (previous.is_comment && previous.width != row.width);
     if (row.is_comment || !has_only_names || !starts_table) continue;
     const bool are_titles_narrower =
         std::ranges::all_of(rows.first(index), [&](const SampleRow& title) {
           return title.is_comment || title.width < row.width ||
                  title.filled_count + 1 < row.filled_count;
         });
-    if (are_titles_narrower || row.follows_blank_row) return index;
+    // Merged cells above repeated names are the first row of the header.
+    const bool has_merged_cells =
+        row.has_duplicates && !row.follows_blank_row && previous.filled_count > 1;
+    // A data row whose numbers are missing has the header's width, but fewer cells.
+    const bool may_be_data =
+        row.width == rows[first].width && row.filled_count < rows[first].filled_count;
+    if (are_titles_narrower || (row.follows_blank_row && !may_be_data))
+      return index - has_merged_cells;
   }
   return first;
 }
@@ -165,7 +193,7 @@ CsvCursor skip_lines(std::string_view text, CsvCursor cursor, size_t line_count)
 
 std::string_view remove_footer(std::string_view text, size_t line_count) {
   for (; line_count > 0 && !text.empty(); --line_count) {
-    text = text.substr(0, text.find_last_not_of("\r\n\t ,;") + 1);
+    text = text.substr(0, text.find_last_not_of(kBlankBytes) + 1);
     text = text.substr(0, text.find_last_of("\r\n") + 1);
   }
   return text;
@@ -192,7 +220,8 @@ CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options) {
 
   CsvLayout layout{.delimiter = delimiter ? *delimiter : detect_delimiter(text, cursor),
                    .has_header = options.has_header.value_or(true),
-                   .end_offset = text.size()};
+                   .end_offset = text.size(),
+                   .footer_row_count = options.footer_row_count.value_or(0)};
   const auto [rows, error] = sample_rows(text, layout.delimiter, cursor);
   if (error) std::rethrow_exception(error);
   if (rows.empty()) throw_error("row 1, column 1: expected a header, but the input is empty");
@@ -207,9 +236,17 @@ CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options) {
   }
   layout.column_count = header.field_count;
   layout.header = header.start;
-  layout.first_data_row =
-      layout.has_header ? rows[index + is_unit_row(rows, index + 1)].next : header.start;
+  layout.first_data_row = cursor;
+  if (layout.has_header) detect_header_rows(text, options, layout);
   return layout;
+}
+
+size_t count_footer_rows(std::string_view text) {
+  size_t count = 0;
+  for (; text.find_last_not_of(kBlankBytes) != std::string_view::npos; ++count) {
+    text = remove_footer(text, 1);
+  }
+  return count;
 }
 
 }  // namespace alate

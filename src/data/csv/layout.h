@@ -14,6 +14,8 @@ struct CsvOptions {
   std::optional<bool> has_header;
   std::optional<size_t> skipped_row_count;  ///< Lines above the header.
   std::optional<size_t> footer_row_count;   ///< Non-blank lines below the data.
+  std::optional<size_t> header_row_count;   ///< Non-blank rows of the header.
+  std::optional<bool> keeps_total_rows;     ///< If empty, a row of totals is an error.
 };
 
 /// Where the table is in a file.
@@ -24,11 +26,18 @@ struct CsvLayout {
   CsvCursor header;
   CsvCursor first_data_row;
   size_t end_offset = 0;
+  size_t header_row_count = 1;
+  size_t footer_row_count = 0;
+  // The non-blank rows above the first number may all be a header, which an error can suggest.
+  CsvCursor first_row_with_numbers;
+  size_t row_count_above_numbers = 0;
 };
 
 /// Finds the delimiter and the header from the first rows of the UTF-8 `text`, skipping a byte
-/// order mark, a `sep=` line, title rows and a row of units. Throws SchemeError if there is no
-/// header.
+/// order mark, a `sep=` line and title rows. Throws SchemeError if there is no header.
 CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options);
+
+/// The value of the option `footer-rows` that removes all of `text`.
+size_t count_footer_rows(std::string_view text);
 
 }  // namespace alate

@@ -1,15 +1,17 @@
 #include "data/csv/reader.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <cmath>
 #include <memory>
 
 #include "data/arithmetic.h"
 #include "data/csv/column.h"
+#include "data/csv/header_rows.h"
+#include "data/csv/total_rows.h"
 #include "data/csv/type_inference.h"
 #include "data/errors.h"
 #include "data/lists.h"
 #include "data/printer.h"
+#include "data/unicode.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -38,7 +40,7 @@ struct Progress {
   size_t row_count = 0;
   CsvCursor sample_end;
   size_t sample_row_count = 0;
-  CsvCursor last_filled_row;
+  bool keeps_delimiter_rows = true;  ///< Until the types are known, so that `row_count` is a bound.
   size_t filled_row_count = 0;
 };
 
@@ -60,15 +62,14 @@ class CsvReader {
   /// A column with an empty header cell has the name #f.
   void read_names() {
     if (!table_.layout.has_header) return;
-    fields_ = table_.read_row(table_.layout.header);
-    CsvColumn converter{.type = CsvColumnType::kSymbol};
+    const std::vector<std::string> names = read_column_names(table_.text, table_.layout);
     boost::unordered_flat_set<Value> seen_names;
-    for (size_t index = 0; index < table_.columns.size(); ++index) {
-      const Value name = converter.convert_cell(heap_, fields_[index]);
-      if (name == kAbsent) {
+    for (size_t index = 0; index < names.size(); ++index) {
+      if (find_invalid_utf8(names[index])) {
         table_.throw_cell_error(table_.layout.header, index,
-                                converter.describe_conversion_failure(fields_[index]));
+                                CsvColumn().describe_conversion_failure({names[index]}));
       }
+      const Value name = names[index].empty() ? kFalse : intern_symbol(names[index]);
       heap_.store_slot(table_.names, index, name);
       if (!name.is_false() && !seen_names.insert(name).second) {
         table_.throw_cell_error(table_.layout.header, index, "duplicate column name");
@@ -161,6 +162,7 @@ class CsvReader {
     std::ranges::copy(sample_columns_, table_.columns.begin());
     progress_.cursor = progress_.sample_end;
     progress_.row_count = progress_.sample_row_count;
+    progress_.keeps_delimiter_rows = true;
     progress_.phase = Phase::kScan;
     return true;
   }
@@ -174,14 +176,18 @@ class CsvReader {
                 format_value(heap_.make_list(table_.names.get_slots()), kBriefPrintOptions));
   }
 
-  /// Calls `visit` with each non-blank row of one step in fields_. Returns false after the last.
+  bool has_data_row() const {
+    return !is_blank_row(fields_) || (progress_.keeps_delimiter_rows && fields_.size() > 1);
+  }
+
+  /// Calls `visit` with each data row of one step in fields_. Returns false after the last.
   bool visit_next_rows(auto visit) {
     CsvCursor row = progress_.cursor;
     const size_t start_offset = row.offset;
     CsvTokenizer tokenizer(table_.text, table_.layout.delimiter, row);
     for (; row.offset < start_offset + kBytesPerStep && tokenizer.read_row(fields_);
          row = tokenizer.get_cursor()) {
-      if (!is_blank_row(fields_)) visit(row);
+      if (has_data_row()) visit(row);
       progress_.cursor = tokenizer.get_cursor();
     }
     heap_.charge_fuel(2 * (row.offset - start_offset));
@@ -198,25 +204,33 @@ class CsvReader {
 
   /// Only trailing delimiters, on the row or on the header, may make the lengths differ.
   void fit_row_to_header(CsvCursor row) {
-    for (size_t index = std::min(fields_.size(), table_.columns.size());
-         index < std::max(fields_.size(), table_.columns.size()); ++index) {
+    const size_t end = is_blank_row(fields_) ? 0 : std::max(fields_.size(), table_.columns.size());
+    for (size_t index = std::min(fields_.size(), table_.columns.size()); index < end; ++index) {
       const bool is_extra = index < fields_.size();
       if (is_extra ? fields_[index].text.empty() : table_.has_empty_header_cell(index)) {
         continue;
       }
       table_.throw_cell_error(
           row, index,
-          fmt::format("expected {} fields as in row {}, but got {}; {}", table_.columns.size(),
+          fmt::format("expected {} fields as in row {}, but got {}; {}{}", table_.columns.size(),
                       table_.layout.header.row_number, fields_.size(),
-                      is_extra ? "a value that contains the delimiter must be quoted"
-                               : "if this row is a footer, pass the option (footer-rows . 1)"));
+                      is_extra ? "a value that contains the delimiter must be quoted; " : "",
+                      table_.suggest_footer_option(row)));
     }
     fields_.resize(table_.columns.size());
+  }
+
+  bool is_text_or_date_column(size_t index) const {
+    const CsvColumn& column = table_.columns[index];
+    if (column.type == CsvColumnType::kSkip) return column.has_trait(kCellText);
+    return !column.is_numeric() ||
+           equals_ignoring_case(get_symbol_name(table_.get_name(index)), "date");
   }
 
   void start_filling(Phase phase) {
     resolve_column_types(table_, progress_.options.decimal_separator);
     for (size_t index = 0; index < table_.columns.size(); ++index) {
+      progress_.keeps_delimiter_rows &= !is_text_or_date_column(index);
       if (table_.columns[index].type == CsvColumnType::kSkip) continue;
       heap_.store_slot(vectors_, index, heap_.make_vector(progress_.row_count, Value{}));
     }
@@ -243,40 +257,61 @@ class CsvReader {
       heap_.store_slot(vector, progress_.filled_row_count, value);
     }
     ++progress_.filled_row_count;
-    progress_.last_filled_row = row;
   }
 
-  /// A row of totals that is read as data would double every sum.
-  void reject_total_row(CsvCursor row) {
-    fields_ = table_.read_row(row);
-    const auto label = std::ranges::find_if(
-        fields_, [](const CsvField& field) { return is_total_label(field.text); });
-    if (label == fields_.end() || progress_.options.footer_row_count) return;
-    for (size_t index = 0; index < table_.columns.size(); ++index) {
-      if (!table_.columns[index].is_numeric()) continue;
-      const Value cell = load_slot(vectors_.load_slot(index), progress_.filled_row_count - 1);
-      const double total = cell.is_false() ? 0 : convert_to_double(cell);
-      constexpr double kTolerance = 1e-3;  // A spreadsheet sums the values before rounding them.
-      if (std::abs(table_.columns[index].sum - 2 * total) < kTolerance * std::abs(total)) {
-        table_.throw_cell_error(
-            row, index,
-            fmt::format("the \"{}\" row is the sum of the rows above; pass the option "
-                        "(footer-rows . 1) to drop it, or (footer-rows . 0) to keep it",
-                        label->text));
-      }
+  CsvCursor find_data_row(size_t row_index) {
+    CsvTokenizer tokenizer(table_.text, table_.layout.delimiter, table_.layout.first_data_row);
+    CsvCursor row = tokenizer.get_cursor();
+    while (tokenizer.read_row(fields_) && !(has_data_row() && row_index-- == 0)) {
+      row = tokenizer.get_cursor();
     }
+    return row;
+  }
+
+  std::span<const Value> get_filled_cells(size_t index) const {
+    return VectorRef(vectors_.load_slot(index)).get_slots().first(progress_.filled_row_count);
+  }
+
+  /// Returns the rows of totals to drop. Throws if the options do not say what to do with one.
+  std::vector<TotalRow> select_dropped_rows() {
+    const CsvOptions& options = progress_.options;
+    if (options.keeps_total_rows == true) return {};
+    std::vector<std::span<const Value>> number_columns;
+    std::vector<std::span<const Value>> text_columns;
+    std::vector<size_t> number_indexes;
+    for (size_t index = 0; index < table_.columns.size(); ++index) {
+      const CsvColumn& column = table_.columns[index];
+      if (column.type == CsvColumnType::kSkip || column.type == CsvColumnType::kBoolean) continue;
+      (column.is_numeric() ? number_columns : text_columns).push_back(get_filled_cells(index));
+      if (column.is_numeric()) number_indexes.push_back(index);
+    }
+    std::vector<TotalRow> totals = find_total_rows(number_columns, text_columns);
+    heap_.charge_fuel(progress_.filled_row_count * number_columns.size());
+    if (totals.empty() || options.keeps_total_rows == false) return totals;
+    const TotalRow& total = totals.front();
+    const bool is_last = total.row_index + 1 == progress_.filled_row_count;
+    if (is_last && options.footer_row_count == 0) return {};
+    const CsvCursor row = find_data_row(total.row_index);
+    table_.throw_cell_error(
+        row, number_indexes[total.column_index],
+        fmt::format(
+            "the \"{:.60}\" row is the sum of other rows; pass the option (total-rows . drop) "
+            "or (total-rows . keep){}",
+            total.label, is_last ? "; " + table_.suggest_footer_option(row) : ""));
   }
 
   Value list_columns() {
-    const size_t row_count = progress_.filled_row_count;
-    if (row_count > 0) reject_total_row(progress_.last_filled_row);
+    const std::vector<TotalRow> dropped_rows = select_dropped_rows();
+    const size_t row_count = progress_.filled_row_count - dropped_rows.size();
     ListBuilder builder(heap_);
     for (size_t index = 0; index < table_.columns.size(); ++index) {
       if (table_.columns[index].type == CsvColumnType::kSkip) continue;
       Value vector = vectors_.load_slot(index);
       if (row_count < progress_.row_count) {
-        vector =
-            heap_.make_object(ObjectType::kVector, VectorRef(vector).get_slots().first(row_count));
+        std::vector<Value> cells(get_filled_cells(index).begin(), get_filled_cells(index).end());
+        for (const TotalRow& total : dropped_rows) cells[total.row_index] = kAbsent;
+        std::erase(cells, kAbsent);
+        vector = heap_.make_object(ObjectType::kVector, cells);
       }
       builder.append_element(heap_.make_pair(table_.get_name(index), vector));
     }

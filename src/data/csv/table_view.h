@@ -17,6 +17,9 @@ struct CsvTableView {
     return layout.has_header && names.load_slot(index).is_false();
   }
 
+  /// The advice for an error at `row`, in case the table ends above it.
+  std::string suggest_footer_option(CsvCursor row) const;
+
   [[noreturn]] void throw_cell_error(CsvCursor row, size_t index, std::string_view cause) const;
 
   std::string_view text;

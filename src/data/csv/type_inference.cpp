@@ -11,12 +11,24 @@ std::string_view load_first_cell(const CsvTableView& table, size_t index, CellTr
 }
 
 [[noreturn]] void reject_stray_text(const CsvTableView& table, size_t index) {
+  const CsvCursor row = table.columns[index].get_first_row(kCellText);
+  const std::vector<CsvField> fields = table.read_row(row);
+  const bool has_number = std::ranges::any_of(
+      fields, [](const CsvField& field) { return classify_cell(field.text) & kCellNumber; });
+  std::string alternative;
+  if (row.offset < table.layout.first_row_with_numbers.offset) {
+    alternative =
+        fmt::format("; if this row is part of the header, pass the option (header-rows . {})",
+                    table.layout.row_count_above_numbers);
+  } else if (!has_number || is_total_label(fields[index].text)) {
+    alternative = "; " + table.suggest_footer_option(row);
+  }
   table.throw_cell_error(
-      table.columns[index].get_first_row(kCellText), index,
+      row, index,
       fmt::format("\"{:.60}\" is not a number, unlike {} other cells of the column; "
-                  "correct it, or pass the column type ({} . string)",
-                  load_first_cell(table, index, kCellText), table.columns[index].number_count,
-                  format_value(table.get_name(index))));
+                  "correct it, or pass the column type ({} . string){}",
+                  fields[index].text, table.columns[index].number_count,
+                  format_value(table.get_name(index)), alternative));
 }
 
 /// Whether quotes around all the cells of a column mean that it is text. They mean nothing in a

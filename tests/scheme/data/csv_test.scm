@@ -113,3 +113,62 @@
 (check-equal (parse-csv "a\n7203\nIBM\n9984\n") '((a) ("7203") ("IBM") ("9984")))
 (check-equal (last (parse-csv "a\n0700\n7203\n6758\nIBM\n9984\n8306\n")) '("8306"))
 (check-round-trip '((code "1" "2" "3" "4" "5" "none yet") (other "1" "2" "3" "4" "5" "a,b")))
+
+;; No data row is dropped.
+(check-equal (parse-csv "a,b\n1,2\n,\n\n3,4\n,\n") '((a b) (1 2) (#f #f) (3 4) (#f #f)))
+(check-equal (parse-csv ",\n1,2\n" '() '((header . #f))) '((column-1 column-2) (#f #f) (1 2)))
+(check-equal (parse-csv "Date,b\n20270108,2\n,\n") '((Date b) (20270108 2)))
+(check-equal (parse-long-csv "a,b\n" "10,1\n" ",\n") '((10 1) (#f #f)))
+(check-equal (parse-csv "desk,pnl\n(other),\nfx,12\n") '((desk pnl) ("(other)" #f) ("fx" 12)))
+(check-equal (parse-csv "currency,rate\nUSD,\nEUR,2\n") '((currency rate) ("USD" #f) ("EUR" 2)))
+(check-error-message (parse-csv "a,b,c\nx,halted,halted\ny,1,2\nz,3,4\n") "(header-rows . 2)")
+
+(check-equal (parse-csv "a,b,c\n\nx,,z\nq,1,r\n") '((a b c) ("x" #f "z") ("q" 1 "r")))
+
+;; Vendors' marks
+(for-each (lambda (mark)
+            (check-equal (parse-csv (format "a,b\nx,1.5\ny,~a\nz,~a\n" mark mark))
+                         '((a b) ("x" 1.5) ("y" #f) ("z" #f))))
+          '("--" "#N/A Invalid Security" "<NA>" "(blank)" "\\N" ".." " $ -   " "n.d."))
+(for-each (lambda (cell) (check-equal (parse-csv (format "a;b\nx;~a\n" cell)) '((a b) ("x" -1234.5))))
+          '("-HK$1,234.50" "(US$ 1,234.50)" "CHF -1'234.50" "-1.234,50 EUR" "-1 234,5 kr" "R$ -1234,5"))
+(check-equal (parse-csv "a,b\nEUR3,HK$1\nEUR6,US$1\n") '((a b) ("EUR3" "HK$1") ("EUR6" "US$1")))
+
+;; Several header rows
+(for-each
+ (match-lambda
+   ((header . names)
+    (check-equal (parse-csv (string-append header "2026-03-02,1,2,3,4\n2026-03-03,5,6,7,8\n"))
+                 `(,names ("2026-03-02" 1 2 3 4) ("2026-03-03" 5 6 7 8)))))
+ '(("Price,Open,High,Low,Close\nTicker,A,A,A,A\nDate,,,,\n" Date Open High Low Close)
+   ("Report\n\nPrice,Open,High,Low,Close\nTicker,A,A,A,A\nDate,,,,\n" Date Open High Low Close)
+   (",Bid,Bid,Ask,Ask\n,A,B,A,B\nDate,,,,\n" Date Bid-A Bid-B Ask-A Ask-B)
+   (",A,,B,\nDate,Bid,Ask,Bid,Ask\n" Date A-Bid A-Ask B-Bid B-Ask)
+   ("Date,A,,B,\n,Bid,Ask,Bid,Ask\n" Date A-Bid A-Ask B-Bid B-Ask)
+   ("Date,a,b,c,d\n,dollars,shares,lots,days\n" Date a b c d)))
+(check-equal (parse-csv "a,b\nx,y\n1,2\n" '() '((header-rows . 2))) '((a b) (1 2)))
+(check-error-message (parse-csv ",x,x\n,A,B\ndesk,,\nfx,1,2\n") "(header-rows . 3)")
+
+;; Totals raise, and the suggested options work.
+(for-each
+ (lambda (rows)
+   (let ((text (string-append "name,value\n" rows)))
+     (check-error-message (parse-csv text) "(total-rows . drop)")
+     (check-equal (parse-csv text '() '((total-rows . drop)))
+                  '((name value) ("A" 100.5) ("B" 200.25) ("C" 10.0) ("D" 5.0)))
+     (check-equal (length (parse-csv text '() '((total-rows . keep))))
+                  (count (lambda (character) (char=? character #\newline)) (string->list text)))))
+ '("A,100.5\nB,200.25\nC,10\nD,5\nAccount Total,315.75\n"
+   "A,100.5\nB,200.25\nC,10\nD,5\n,315.75\n"
+   "A,100.5\nB,200.25\nC,10\nD,5\nPortfolio,315.75\n"
+   "TOTAL (USD),315.75\nA,100.5\nB,200.25\nC,10\nD,5\n"
+   "Total x,300.75\nA,100.5\nB,200.25\nTotal y,15\nC,10\nD,5\n"
+   "A,100.5\nB,200.25\nSub-total x,300.75\nC,10\nD,5\nSubtotal y,15\nGrand total,316\n"))
+(check-equal (length (parse-csv "a,b\nTotal Return 1,1\nTotal Return 2,2\nTotal Return 3,3\nx,9\n")) 5)
+
+(let ((text "month,a,b\n1,1.5,2\n2,2.5,3\n\nYears\nyear,a,b,c\n1,2,3,4\n2,2,3,4\n3,2,3,4\n4,2,3,4\n"))
+  (check-error-message (parse-csv text) "(footer-rows . 6)")
+  (check-error-message (parse-csv text '() '((footer-rows . 2))) "(footer-rows . 6)")
+  (check-equal (parse-csv text '() '((footer-rows . 6))) '((month a b) (1 1.5 2) (2 2.5 3))))
+(check-error-message (parse-csv "a,b\nx,1\ny,2\nTotal,3\nNote\n" '() '((footer-rows . 1)))
+                     "(footer-rows . 2)")

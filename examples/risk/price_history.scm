@@ -1,0 +1,67 @@
+;; Reads price histories from a table as vendors export it.
+
+(define (find-column-name table name)
+  (let ((names (table-column-names table)))
+    (if (memq name names)
+        name
+        (find (lambda (other) (string-ci=? (symbol->string other) (symbol->string name))) names))))
+
+;; As `table-column`, but the header may be in another case.
+(define (get-column table name)
+  (table-column table (or (find-column-name table name) name)))
+
+(define (check-positive value column row-index)
+  (unless (and (real? value) (positive? value) (finite? value))
+    (error (format "column ~a, data row ~a: expected a positive number, got ~s"
+                   column (+ row-index 1) value)))
+  (inexact value))
+
+(define (sort-row-indexes dates less?)
+  (vector-for-each (lambda (date) (unless date (error "a row of prices has no date"))) dates)
+  (let* ((earlier? (lambda (left right) (less? (vector-ref dates left) (vector-ref dates right))))
+         (indexes (sort (iota (vector-length dates)) earlier?)))
+    (pair-for-each (match-lambda
+                     ((index next . _)
+                      (unless (earlier? index next)
+                        (error "two rows of prices have the date" (vector-ref dates index))))
+                     (_ #t))
+                   indexes)
+    indexes))
+
+;; Dates such as 03/04/2026 have two readings, which is harmless if both give the same order.
+(define (sort-row-indexes-by-text dates)
+  (define (sort-dates . order) (sort-row-indexes (apply parse-dates dates order) string<?))
+  (define (try-order order) (guard (error ((error-object? error) #f)) (sort-dates order)))
+  (let ((indexes (try-order 'month-first)))
+    (if (and indexes (equal? indexes (try-order 'day-first))) indexes (sort-dates))))
+
+;; Returns the row indexes of `prices`, oldest first. The dates are in the column `date` or `day`, or
+;; else in the first column of text.
+(define (list-rows-by-date prices)
+  (let* ((has-text? (lambda (name) (vector-any string? (table-column prices name))))
+         (name (or (find-column-name prices 'date)
+                   (find-column-name prices 'day)
+                   (find has-text? (table-column-names prices)))))
+    (cond ((not name) (iota (table-row-count prices)))
+          ((has-text? name) (sort-row-indexes-by-text (table-column prices name)))
+          (else (sort-row-indexes (table-column prices name) <)))))
+
+;; Returns a list of prices for each of `symbols`, oldest first. The histories start on the first day
+;; by which all have a price. A day with no price at all is skipped, and in any other gap a price
+;; stays as it was.
+(define (read-price-histories prices symbols)
+  (define columns (map (lambda (symbol) (get-column prices symbol)) symbols))
+  (define (read-day row-index)
+    (map (lambda (column symbol)
+           (let ((cell (vector-ref column row-index)))
+             (and cell (not (and (real? cell) (nan? cell))) (check-positive cell symbol row-index))))
+         columns symbols))
+  (define (add-day day days)
+    (cond ((not (any values day)) days)
+          ((null? days) (list day))
+          (else (cons (map (lambda (price previous) (or price previous)) day (car days)) days))))
+  (let ((days (take-while (lambda (day) (every values day))
+                          (fold add-day '() (map read-day (list-rows-by-date prices))))))
+    (when (< (length days) 3)
+      (error "expected at least 3 days with a price for each of" symbols))
+    (apply map list (reverse days))))

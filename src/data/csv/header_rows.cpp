@@ -1,0 +1,150 @@
+#include "data/csv/header_rows.h"
+
+#include <algorithm>
+#include <set>
+#include <span>
+
+#include "data/csv/cell_syntax.h"
+#include "data/dates.h"
+#include "data/errors.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kExaminedRowCount = 30;
+
+struct Row {
+  CsvCursor start;
+  CsvCursor next;
+  std::vector<CsvField> fields;
+};
+
+/// Reads up to `count` non-blank rows from the start of the header, each with a field per column.
+std::vector<Row> read_rows(std::string_view text, const CsvLayout& layout, size_t count) {
+  std::vector<Row> rows;
+  CsvTokenizer tokenizer(text, layout.delimiter, layout.header);
+  for (Row row{layout.header}; rows.size() < count && tokenizer.read_row(row.fields);
+       row.start = row.next) {
+    row.next = tokenizer.get_cursor();
+    if (is_blank_row(row.fields)) continue;
+    row.fields.resize(layout.column_count);
+    rows.push_back(row);
+  }
+  return rows;
+}
+
+bool is_number(const CsvField& field) { return (classify_cell(field.text) & kCellNumber) != 0; }
+bool is_text(const CsvField& field) { return (classify_cell(field.text) & kCellText) != 0; }
+bool is_empty(const CsvField& field) { return field.text.empty(); }
+
+/// Whether only the first cell is filled, as in the row where a data frame names its index.
+bool has_only_first_cell(const Row& row) {
+  return is_text(row.fields[0]) && std::ranges::all_of(std::span(row.fields).subspan(1), is_empty);
+}
+
+enum class ColumnKind : uint8_t { kOther, kNumbers, kDates };
+
+std::vector<ColumnKind> classify_columns(std::span<const Row> rows) {
+  std::vector<ColumnKind> kinds;
+  for (size_t index = 0; index < rows[0].fields.size(); ++index) {
+    const auto count_cells = [&](auto predicate) {
+      return std::ranges::count_if(rows,
+                                   [&](const Row& row) { return predicate(row.fields[index]); });
+    };
+    const auto date_count = count_cells([](const CsvField& field) { return is_date(field.text); });
+    kinds.push_back(count_cells(is_number) > count_cells(is_text) ? ColumnKind::kNumbers
+                    : 2 * date_count > count_cells(is_text)       ? ColumnKind::kDates
+                                                                  : ColumnKind::kOther);
+  }
+  return kinds;
+}
+
+/// Whether a column that `lower` labels has an empty or repeated name in `top`.
+bool needs_lower_row(const Row& top, const Row& lower) {
+  std::set<std::string_view> names = {""};
+  for (size_t index = is_empty(top.fields[0]); index < top.fields.size(); ++index) {
+    if (!is_empty(lower.fields[index]) && !names.insert(top.fields[index].text).second) return true;
+  }
+  return false;
+}
+
+bool continues_header(const Row& top, const Row& row, std::span<const ColumnKind> kinds) {
+  size_t label_count = 0;  // Above numbers.
+  bool has_unlabelled_numbers = false;
+  bool has_only_units = true;
+  bool has_empty_key = false;
+  bool has_key = false;
+  bool labels_dates = false;
+  for (size_t index = 0; index < kinds.size(); ++index) {
+    const CsvField& field = row.fields[index];
+    has_only_units &= !is_text(field) || (!field.is_quoted && is_unit_label(field.text));
+    if (kinds[index] == ColumnKind::kNumbers && (index > 0 || !is_empty(top.fields[0]))) {
+      label_count += is_text(field);
+      has_unlabelled_numbers |= !is_text(field);
+    } else if (kinds[index] == ColumnKind::kDates && is_text(field)) {
+      if (is_date(field.text)) return false;
+      labels_dates = true;
+    } else {
+      (is_empty(field) ? has_empty_key : has_key) = true;
+    }
+  }
+  if (label_count == 0 || has_only_units) return label_count > 0;
+  return !has_unlabelled_numbers && (labels_dates || needs_lower_row(top, row) ||
+                                     (has_empty_key && !has_key && label_count > 1));
+}
+
+}  // namespace
+
+void detect_header_rows(std::string_view text, const CsvOptions& options, CsvLayout& layout) {
+  const std::vector<Row> rows = read_rows(
+      text, layout, std::max<size_t>(options.header_row_count.value_or(kExaminedRowCount), 1));
+  const auto first_numbers = std::ranges::find_if(rows.begin() + 1, rows.end(), [](const Row& row) {
+    return std::ranges::any_of(row.fields, is_number);
+  });
+  size_t count = options.header_row_count ? rows.size() : 1;
+  if (!options.header_row_count && first_numbers != rows.end()) {
+    const std::vector<ColumnKind> kinds = classify_columns({first_numbers, rows.end()});
+    const size_t max_count = first_numbers - rows.begin();
+    while (count < max_count && continues_header(rows[0], rows[count], kinds)) ++count;
+    if (count > 1 && count + 1 == max_count && has_only_first_cell(rows[count]) &&
+        std::ranges::none_of(rows[count - 1].fields, is_unit_label, &CsvField::text) &&
+        !is_date(rows[count].fields[0].text)) {
+      if (kinds[0] == ColumnKind::kOther) {
+        throw_error(
+            "row {}, column 1: \"{:.60}\" may name the first column or start a row of missing "
+            "values; pass the option (header-rows . {}) or (header-rows . {})",
+            rows[count].start.row_number, rows[count].fields[0].text, count + 1, count);
+      }
+      ++count;
+    }
+    layout.first_row_with_numbers = first_numbers->start;
+    layout.row_count_above_numbers = max_count;
+  }
+  layout.header_row_count = count;
+  layout.first_data_row = rows[count - 1].next;
+}
+
+std::vector<std::string> read_column_names(std::string_view text, const CsvLayout& layout) {
+  const std::vector<Row> rows = read_rows(text, layout, layout.header_row_count);
+  const bool joins_rows = rows.size() > 1 && needs_lower_row(rows[0], rows[1]);
+  const bool names_index = rows.size() > 2 && has_only_first_cell(rows.back());
+  std::vector<std::string> names(layout.column_count);
+  std::string buffer;
+  for (size_t level = 0; level < rows.size(); ++level) {
+    if (names_index && level + 1 == rows.size()) names[0].clear();
+    const bool has_merged_cells = joins_rows && level + 1 + names_index < rows.size();
+    CsvField cell;
+    for (size_t index = 0; index < names.size(); ++index) {
+      const CsvField& field = rows[level].fields[index];
+      const bool is_merged =
+          has_merged_cells && is_empty(field) && !is_empty(rows[level + 1].fields[index]);
+      if (!is_merged) cell = field;
+      if (is_empty(cell) || (!joins_rows && !names[index].empty())) continue;
+      if (!names[index].empty()) names[index] += '-';
+      names[index] += remove_formula_guard(cell.unescape_text(buffer));
+    }
+  }
+  return names;
+}
+
+}  // namespace alate
