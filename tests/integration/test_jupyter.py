@@ -61,3 +61,13 @@ def test_interrupt_keeps_the_definitions(kernel):
     code = "(define x 5) (await (async (lambda () (newline) (let loop () (loop)))))"
     assert execute_cell(client, code, interrupt_on_output)[0]["evalue"] == "interrupted"
     assert execute_cell(client, "x")[2] == {"text/plain": "5"}
+
+
+def test_a_background_process_writes_between_cells(kernel):
+    _, client = kernel
+    client.execute("""(spawn (lambda () (sleep 0.2) (display (make-string 1000000 #\\x))
+                                        (display "end\\n")))""")
+    text = ""
+    while not text.endswith("end\n"):
+        text += client.get_iopub_msg(timeout=DEFAULT_TIMEOUT)["content"].get("text", "")
+    assert text == "x" * 1000000 + "end\n"

@@ -9,12 +9,14 @@ import codecs
 import html
 import json
 import os
+import queue
 import re
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -29,40 +31,55 @@ NAME_PATTERN = re.compile(r"""[^\s()\[\]'`,";|#]+""")
 READ_SIZE = 65536
 
 Message = dict[str, Any]
+OutputWriter = Callable[[str], object]
 
 
 class AlateProcess:
     """One `alate serve-notebook`; src/cli/notebook_server.h specifies the protocol."""
 
-    def __init__(self, command: list[str]) -> None:
+    def __init__(self, command: list[str], write_output: OutputWriter) -> None:
         # Jupyter sends SIGINT to the kernel's process group, which includes this child.
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                                          stderr=subprocess.STDOUT)
+        self._marker = f"\x1e{uuid.uuid4().hex}"
+        self._replies: queue.SimpleQueue[Message] = queue.SimpleQueue()
+        self._write_output = write_output
+        self._write_request_output: OutputWriter | None = None
+        # Processes also write between requests, and would block on a full pipe.
+        threading.Thread(target=self._read_output, daemon=True).start()
 
     def is_running(self) -> bool:
         return self._process.poll() is None
 
-    def send_request(self, request: Message, write_output: Callable[[str], object]) -> Message:
-        """Returns the reply, and passes the output that precedes it to `write_output`."""
-        assert self._process.stdin and self._process.stdout
-        marker = f"\x1e{uuid.uuid4().hex}"
-        self._process.stdin.write(json.dumps({"id": marker, **request}).encode() + b"\n")
+    def send_request(self, request: Message, write_output: OutputWriter | None) -> Message:
+        """Returns the reply. Until then `write_output`, if given, replaces the default writer."""
+        assert self._process.stdin
+        self._write_request_output = write_output
+        self._process.stdin.write(json.dumps({"id": self._marker, **request}).encode() + b"\n")
         self._process.stdin.flush()
-        decoder = codecs.getincrementaldecoder("utf-8")("replace")
-        pending = ""
-        while not (pending.startswith(marker) and "\n" in pending):
-            chunk = os.read(self._process.stdout.fileno(), READ_SIZE)
-            if not chunk:
-                return {"error": f"alate exited with status {self._process.wait()}; "
-                                 "the next cell starts a new session"}
-            output, pending = split_before_marker(pending + decoder.decode(chunk), marker)
-            write_output(output)
-        reply, later_output = pending.removeprefix(marker).split("\n", 1)
-        write_output(later_output)
-        return dict(json.loads(reply))
+        return self._replies.get()
 
     def stop(self) -> None:
-        self._process.communicate()
+        assert self._process.stdin
+        self._process.stdin.close()
+        self._process.wait()
+
+    def _read_output(self) -> None:
+        assert self._process.stdout
+        decoder = codecs.getincrementaldecoder("utf-8")("replace")
+        pending = ""
+        while chunk := os.read(self._process.stdout.fileno(), READ_SIZE):
+            pending += decoder.decode(chunk)
+            while True:
+                output, pending = split_before_marker(pending, self._marker)
+                (self._write_request_output or self._write_output)(output)
+                if "\n" not in pending:
+                    break
+                reply, pending = pending.removeprefix(self._marker).split("\n", 1)
+                self._write_request_output = None
+                self._replies.put(json.loads(reply))
+        self._replies.put({"error": f"alate exited with status {self._process.wait()}; "
+                                    "the next cell starts a new session"})
 
 
 def split_before_marker(text: str, marker: str) -> tuple[str, str]:
@@ -111,9 +128,9 @@ class AlateKernel(Kernel):
     language_info = {"name": "scheme", "mimetype": "text/x-scheme", "file_extension": ".scm"}
     _alate: AlateProcess | None = None
 
-    def _send_request(self, request: Message, write_output: Callable[[str], object]) -> Message:
+    def _send_request(self, request: Message, write_output: OutputWriter | None = None) -> Message:
         if not self._alate or not self._alate.is_running():
-            self._alate = AlateProcess(json.loads(os.environ[COMMAND_VARIABLE]))
+            self._alate = AlateProcess(json.loads(os.environ[COMMAND_VARIABLE]), self._write_output)
         # Alate handles an interrupt and then replies, so it must not raise KeyboardInterrupt here.
         signal.signal(signal.SIGINT, lambda number, frame: None)
         return self._alate.send_request(request, write_output)
@@ -124,7 +141,7 @@ class AlateKernel(Kernel):
 
     def do_execute(self, code: str, silent: bool, *unused: Any, **unused_keywords: Any) -> Message:
         reply = self._send_request({"code": code, "name": f"<cell {self.execution_count}>"},
-                                   (lambda text: None) if silent else self._write_output)
+                                   (lambda text: None) if silent else None)
         if "error" in reply:
             lines = reply["error"].splitlines()
             error = {"ename": "error", "evalue": lines[0].removeprefix("error: "),
@@ -139,7 +156,7 @@ class AlateKernel(Kernel):
 
     def do_complete(self, code: str, cursor: int) -> Message:
         start, _ = find_name(code, cursor)
-        names = self._send_request({}, self._write_output).get("names", [])
+        names = self._send_request({}).get("names", [])
         matches = sorted({name for name in names if name.startswith(code[start:cursor])})
         return {"status": "ok", "matches": matches, "cursor_start": start, "cursor_end": cursor,
                 "metadata": {}}
