@@ -47,3 +47,17 @@ version, in three alternating runs on a dedicated 32-core AMD EPYC virtual machi
 
 Of 72 generated variants of one file (encodings, delimiters, number formats, titles), three raise: an empty file, a totals row and a Markdown
 fence. Full-width digits are read as text, and dates are not parsed, so a date saved as a serial number is an integer.
+
+## Rows that are not data
+
+Three rules lost or doubled data silently: a row of only delimiters was always blank, `(blank),` was taken for units, and only a last row
+labelled exactly `Total` was checked.
+
+- **Header rows.** A further row joins the header only with evidence that it cannot be data: units above numbers, a label above dates, or
+  repeated names above it. Text above every numeric column is not evidence, because `AAA,halted,halted` has it too. That raises, and
+  suggests `header-rows`.
+- **Totals.** Comparing a labelled row with every run of rows above it would raise on most large files with "Total Return Swap" rows: for a
+  random walk of n signed values, about 2√n / 1000 rows match the running sum alone within 0.1%. So a row is compared with two sums (all rows,
+  and those since the last total), and matches in mid-file count only if at least half of the labelled rows match. Labels are read only
+  for rows whose numbers match, so the pass touches almost no strings.
+- **Suggested options.** The footer count is computed from the failing row, and includes a count that was already given.

@@ -20,7 +20,8 @@ export ASAN_OPTIONS=detect_leaks=0
 cd build-fuzz
 mkdir -p corpus/{reader,value,verifier,frame}
 tests/fuzz/write_value_seeds corpus/value
+cp ../tests/golden/stored_values_*.bin corpus/value
 cat ../tests/scheme/*/*.scm | split --lines=20 --suffix-length=4 - corpus/reader/seed-
 printf '%s\n' "${targets[@]}" | xargs -P "$job_count" -I{} \
-  env tests/fuzz/{}_fuzzer -max_total_time="$seconds" -max_len=2048 -timeout=30 -verbosity=0 \
+  env tests/fuzz/{}_fuzzer -max_total_time="$seconds" -max_len=6000 -timeout=30 -verbosity=0 \
   -seed="${SEED:-1}" -print_final_stats=1 -artifact_prefix={}- corpus/{}

@@ -1,8 +1,10 @@
-// Decodes an arbitrary payload with its code and segments. Whatever is accepted must survive
-// collection, printing, comparison and a further send.
+// Decodes an arbitrary payload with its code and segments, or a stored file. Whatever is accepted
+// must survive collection, printing, comparison and a further send.
 
 #include "base/check.h"
 #include "codec/procedure_hash.h"
+#include "codec/stored/stored_format.h"
+#include "codec/stored/stored_tags.h"
 #include "codec/wire/wire.h"
 #include "data/equality.h"
 #include "data/printer.h"
@@ -16,7 +18,9 @@ namespace {
 void check_archive(TestProcess& process, ByteView archive) {
   Value& value = process.add_root(kFalse);
   try {
-    value = decode_value(process.heap, read_archive(archive));
+    value = decode_value(process.heap, archive.starts_with(kStoredMagic)
+                                           ? decode_stored_value(archive, SegmentKind::kDataset)
+                                           : read_archive(archive));
   } catch (const DecodeError&) {
     return;
   }

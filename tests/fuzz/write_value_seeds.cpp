@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "codec/segments/freeze.h"
+#include "codec/stored/stored_format.h"
 #include "codec/wire/segment_image.h"
 #include "codec/wire/wire.h"
 #include "unit/codec/payload_archive.h"
@@ -30,7 +31,9 @@ int main(int argument_count, char** arguments) {
   if (argument_count != 2) return 2;
   alate::Heap heap;
   for (uint64_t seed = 0; seed < 90; ++seed) {
-    std::ofstream(std::filesystem::path(arguments[1]) / std::to_string(seed))
-        << alate::write_archive(alate::generate_payload(heap, seed));
+    const auto path = std::filesystem::path(arguments[1]) / std::to_string(seed);
+    const alate::Payload payload = alate::generate_payload(heap, seed);
+    std::ofstream(path) << alate::write_archive(payload);
+    std::ofstream(path.string() + "-stored") << alate::encode_stored_value(payload);
   }
 }

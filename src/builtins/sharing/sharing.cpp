@@ -1,5 +1,6 @@
 #include "codec/procedure_hash.h"
 #include "codec/segments/freeze.h"
+#include "codec/stored/stored_format.h"
 #include "codec/wire/wire.h"
 #include "node/node.h"
 #include "node/node_collector.h"
@@ -31,6 +32,19 @@ Value freeze_argument(Heap& heap, Value value) {
   return freeze_value(heap, value, SegmentKind::kFrozen);
 }
 
+BytevectorRef serialize_value(Heap& heap, Value value) {
+  return heap.make_bytevector(
+      encode_stored_value(encode_value(heap, value, {.moves_large_graphs = false})));
+}
+
+Value deserialize_value(Heap& heap, BytevectorRef bytes) {
+  try {
+    return decode_value(heap, decode_stored_value(get_bytes(bytes), SegmentKind::kCopyOnWrite));
+  } catch (const DecodeError& error) {
+    throw SchemeError(ErrorKind::kRead, error.what());
+  }
+}
+
 constexpr Builtin kSharingBuiltins[] = {
     {"(freeze value)",
      "Returns a read-only deep copy of `value`, which sends share instead of copying.",
@@ -40,6 +54,12 @@ constexpr Builtin kSharingBuiltins[] = {
     {"(thaw value)",
      "Returns a mutable deep copy of `value`. Boxes, ports and weak tables keep their identity.",
      invoke_builtin<thaw_value>},
+    {"(serialize value)",
+     "Returns a bytevector with what a send of `value` would carry, in the format of stored "
+     "datasets, which every later release reads.",
+     invoke_builtin<serialize_value>},
+    {"(deserialize bytevector)", "Returns the value that `serialize` wrote to `bytevector`.",
+     invoke_builtin<deserialize_value>},
     {"(procedure-hash procedure)",
      "Returns a string that names the code of `procedure`, and all code that it calls by name, on "
      "every node.",
