@@ -89,6 +89,11 @@ enum class Safeguard : uint8_t {
   kPinExpiry,            ///< It delays that for at most a second.
   kLeavingNodeRouting,   ///< Signals still go to a drained node while it is leaving.
 
+  // Process groups.
+  kGroupChangeWait,    ///< A join or leave returns only after every cache has applied it.
+  kGroupForwarding,    ///< A lookup follows a member that has migrated.
+  kGroupLeaveVersion,  ///< A leave overrides the records of the member's former nodes.
+
   // Directory, tasks and jobs.
   kDistinctMachines,   ///< Registrars and holders are on different machines.
   kReannouncement,     ///< Records are announced again when their registrars change.

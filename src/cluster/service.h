@@ -27,6 +27,8 @@ enum class ServiceId : uint8_t {
   kDecisions,
   kPins,
   kMigration,
+  kGroupCache,
+  kGroups,
   kPayloadRequests,
   kDirectory,
   kDatasets,

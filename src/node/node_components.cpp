@@ -1,5 +1,6 @@
 #include "node/components/admin_component.h"
 #include "node/components/drain_component.h"
+#include "node/components/group_component.h"
 #include "node/components/migration_component.h"
 #include "node/components/signal_component.h"
 #include "node/components/statistics_component.h"
@@ -24,6 +25,7 @@ void add_node_components(Node& node) {
 
   // Processes.
   node.add_component<SignalComponent>();
+  node.add_component<GroupComponent>();
   node.add_component<MigrationComponent>();
   node.add_component<DrainComponent>();
 

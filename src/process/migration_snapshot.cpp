@@ -8,7 +8,6 @@
 #include "process/workers/worker.h"
 #include "value/identity.h"
 #include "value/symbol.h"
-#include "value/utf8.h"
 
 namespace alate {
 namespace {
@@ -17,10 +16,9 @@ namespace {
 enum StateSlot : uint8_t {
   kScalars,  ///< A bytevector that holds a Scalars.
   kMachineState,
-  kEntries,     ///< The examined messages.
-  kWatches,     ///< A vector with the key, the kind and the peer of each.
-  kLosses,      ///< A vector with the target and the node name of each.
-  kGroupNames,  ///< A vector of strings.
+  kEntries,  ///< The examined messages.
+  kWatches,  ///< A vector with the key, the kind and the peer of each.
+  kLosses,   ///< A vector with the target and the node name of each.
   kRequestRef,
   kRequestTarget,
   kAnswer,
@@ -93,12 +91,6 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
   for (const Loss& loss : extension.losses)
     fields.insert(fields.end(), {loss.target, loss.node_name.get_value()});
   slots[kLosses] = heap.make_object(ObjectType::kVector, fields);
-  fields.clear();
-  if (extension.group_names) {
-    for (const auto& [name, charge] : *extension.group_names)
-      fields.push_back(heap.make_string(name));
-  }
-  slots[kGroupNames] = heap.make_object(ObjectType::kVector, fields);
 
   const Request* request = process.request.get();
   // A request that has failed with a C++ exception had no effect, so it can start again.
@@ -108,8 +100,7 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
   }
   slots[kScalars] = heap.make_bytevector(view_as_bytes(&scalars));
   const Value state = heap.make_object(ObjectType::kVector, slots);
-  for (const StateSlot slot : {kMachineState, kEntries, kGroupNames, kAnswer, kExitReason})
-    slots[slot] = kFalse;
+  for (const StateSlot slot : {kMachineState, kEntries, kAnswer, kExitReason}) slots[slot] = kFalse;
   return {process.owner->get_id(), state, heap.make_object(ObjectType::kVector, slots)};
 }
 
@@ -269,13 +260,9 @@ void import_snapshot(Value state) {
   try {
     worker.get_machine().start(kFalse);  // Leaves a valid stack if the import fails.
     check_slot_count(state);
-    check_state(VectorRef::matches(load_slot(state, kGroupNames)));
     scalars = read_scalars(load_slot(state, kScalars));
     worker.get_machine().import_state(load_slot(state, kMachineState));
     process.mailbox.set_entries(load_slot(state, kEntries));
-    for (const Value name : VectorRef(load_slot(state, kGroupNames)).get_slots()) {
-      if (StringRef::matches(name)) worker.get_runtime().rejoin_group(encode_utf8(StringRef(name)));
-    }
     worker.rooted_value = state;
     worker.retry_after_collection([&] {
       if (scalars.has_answer_message)

@@ -73,8 +73,6 @@ struct ProcessExtension {
   Pinned recovery_procedure;
   size_t max_handler_bytes = 0;  ///< The size allowed while a limit error is being handled.
   std::vector<std::function<void()>> exit_handlers;
-  /// The process groups that it has joined. They migrate with it: see Runtime::rejoin_group.
-  std::unique_ptr<std::map<std::string, MemoryCharge>> group_names;
   std::shared_ptr<void> attachment;
   size_t attachment_bytes = 0;
   size_t namespace_bytes = 0;  ///< What the compiler keeps for its top level.

@@ -57,8 +57,6 @@ struct Runtime {
   std::function<void(const OwnerPtr&)> request_claim;
   /// Calls its argument after a whole cycle of the node collector.
   std::function<void(std::function<void()>)> request_census;
-  /// Called with a migrated process running, for each group that it had joined.
-  std::function<void(const std::string& name)> rejoin_group;
   std::function<void(const OwnerId&, const std::string&)> log_error;
 
   WorkerThreads workers;

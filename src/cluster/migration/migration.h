@@ -27,8 +27,8 @@ class MigrationHost {
   virtual void snapshot_process(GlobalId pid) = 0;
   /// Lets a paused or restored process run.
   virtual void resume_process(GlobalId pid) = 0;
-  /// Discards a snapshotted process without signals.
-  virtual void remove_process(GlobalId pid) = 0;
+  /// Discards, without signals, a snapshotted process that is now at `route`.
+  virtual void remove_process(GlobalId pid, Route route) = 0;
   /// Creates a paused process from a snapshot, with direct delivery off.
   virtual void restore_process(GlobalId pid, const Payload& snapshot) = 0;
   /// A process that lived here has exited on another node.

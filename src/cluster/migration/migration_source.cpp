@@ -148,10 +148,10 @@ void Migration::commit_departure(GlobalId pid, Route route) {
   const auto departure = departures_.extract(pid);
   endpoint_.unwatch_peer(route.node);
   if (is_enabled(Safeguard::kFinalCommit)) {
-    host_.remove_process(pid);
+    host_.remove_process(pid, route);
   } else {
-    endpoint_.call_when_acknowledged(route.node, [this, pid](bool is_acknowledged) {
-      is_acknowledged ? host_.remove_process(pid) : host_.resume_process(pid);
+    endpoint_.call_when_acknowledged(route.node, [this, pid, route](bool is_acknowledged) {
+      is_acknowledged ? host_.remove_process(pid, route) : host_.resume_process(pid);
     });
   }
   has_committed_departure_ = true;

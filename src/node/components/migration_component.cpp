@@ -4,6 +4,7 @@
 #include "cluster/transfer/transfer.h"
 #include "codec/wire/deferred_message.h"
 #include "codec/wire/wire.h"
+#include "node/components/group_component.h"
 #include "node/components/signal_component.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/statistics_component.h"
@@ -16,9 +17,10 @@
 namespace alate {
 namespace {
 
-std::optional<Payload> encode_snapshot(const ProcessSnapshot& snapshot) {
+std::optional<Payload> encode_snapshot(const ProcessSnapshot& snapshot, ByteView registrations) {
   Payload payload;
   ByteWriter writer(payload.bytes);
+  writer.write_bytes(registrations);
   write_owner_id(writer, snapshot.owner);
   writer.write_byte(get_current_owner().may_cause_effects());
   try {
@@ -43,7 +45,8 @@ PauseOutcome convert_to_pause_outcome(PauseStatus status) {
 }  // namespace
 
 MigrationComponent::MigrationComponent(Node& node)
-    : migration_(node.get_endpoint(), node.get_membership(),
+    : groups_(node.get_component<GroupComponent>()),
+      migration_(node.get_endpoint(), node.get_membership(),
                  node.get_component<SignalComponent>().get_router(),
                  node.get_component<SignalComponent>(), *this) {
   node.get_component<SignalComponent>().set_exit_listener(
@@ -62,25 +65,33 @@ void MigrationComponent::pause_process(GlobalId pid) {
 }
 
 void MigrationComponent::snapshot_process(GlobalId pid) {
-  alate::snapshot_process(make_pid(pid), [this, pid](const ProcessSnapshot& snapshot) {
-    // After an abort the process has a route to withdraw when it exits.
-    Worker::get_current().get_process().flags.has_used_transport = true;
-    std::optional<Payload> payload = encode_snapshot(snapshot);
-    const NodeLock lock;
-    std::vector<RoutedSignal> watches;
-    for (const Signal& watch : list_watches(make_pid(pid))) {
-      watches.push_back(convert_to_routed_signal(watch));
-    }
-    migration_.handle_snapshot(pid, std::move(payload), std::move(watches));
-  });
+  Bytes registrations;
+  ByteWriter writer(registrations);
+  groups_.write_groups(writer, pid);
+  alate::snapshot_process(
+      make_pid(pid), [this, pid, registrations](const ProcessSnapshot& snapshot) {
+        // After an abort the process has a route to withdraw when it exits.
+        Worker::get_current().get_process().flags.has_used_transport = true;
+        std::optional<Payload> payload = encode_snapshot(snapshot, registrations);
+        const NodeLock lock;
+        std::vector<RoutedSignal> watches;
+        for (const Signal& watch : list_watches(make_pid(pid))) {
+          watches.push_back(convert_to_routed_signal(watch));
+        }
+        migration_.handle_snapshot(pid, std::move(payload), std::move(watches));
+      });
 }
 
 void MigrationComponent::resume_process(GlobalId pid) { alate::resume_process(make_pid(pid)); }
 
-void MigrationComponent::remove_process(GlobalId pid) { remove_migrated_process(make_pid(pid)); }
+void MigrationComponent::remove_process(GlobalId pid, Route route) {
+  groups_.record_departure({pid, route});
+  remove_migrated_process(make_pid(pid));
+}
 
 void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) {
   ByteReader reader(snapshot.bytes);
+  ByteReader registrations(reader.read_bytes());
   const OwnerPtr owner = get_scheduler().intern_owner(read_owner_id(reader));
   // A task's claim moves with its processes, because the node that granted it may be gone.
   if (reader.read_byte() == 0) {
@@ -96,6 +107,7 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
                              : decode_to_message(reader.get_remaining(), snapshot.dependencies);
   const Message& decoded = summary ? *summary : *state;
   alate::restore_process(make_pid(pid), owner->get_id(), decoded, std::move(state));
+  groups_.restore_groups(registrations, pid);
 }
 
 void MigrationComponent::handle_departed_exit(GlobalId pid) { unregister_names(make_pid(pid)); }

@@ -5,6 +5,8 @@
 
 namespace alate {
 
+class GroupComponent;
+
 /// Connects the migration protocol to the scheduler's snapshots.
 class MigrationComponent final : private MigrationHost {
  public:
@@ -17,10 +19,11 @@ class MigrationComponent final : private MigrationHost {
   void pause_process(GlobalId pid) override;
   void snapshot_process(GlobalId pid) override;
   void resume_process(GlobalId pid) override;
-  void remove_process(GlobalId pid) override;
+  void remove_process(GlobalId pid, Route route) override;
   void restore_process(GlobalId pid, const Payload& snapshot) override;
   void handle_departed_exit(GlobalId pid) override;
 
+  GroupComponent& groups_;
   Migration migration_;
 };
 

@@ -17,9 +17,6 @@
 namespace alate {
 namespace {
 
-/// Roughly what the process, ProcessGroups and the directory keep for a group's first member.
-constexpr size_t kMembershipBytes = 1024;
-constexpr size_t kGroupNameCopyCount = 4;
 /// Roughly what the node keeps for a task besides its first process and its argument.
 constexpr size_t kAttemptBytes = 3072;
 /// About what the task was charged while it ran.
@@ -88,7 +85,6 @@ TaskComponent::TaskComponent(Node& node)
                 directory_,
                 locator_},
       datasets_(services_),
-      groups_(node.get_endpoint(), directory_),
       dispatcher_(services_),
       executor_(services_, dispatcher_, datasets_, *this),
       job_keeper_(services_, dispatcher_),
@@ -102,32 +98,6 @@ TaskComponent::TaskComponent(Node& node)
     join_attempt(owner);
     executor_.request_claim(get_attempt_id(owner->get_id()));
   });
-  get_runtime().rejoin_group = [this](const std::string& name) {
-    const NodeLock lock;
-    set_group_membership(name, true, [] {});
-  };
-}
-
-void TaskComponent::set_group_membership(const std::string& name, bool is_member,
-                                         std::function<void()> on_done) {
-  const GlobalId pid = get_global_id(get_current_pid());
-  Process& process = Worker::get_current().get_process();
-  auto& names = process.get_extension().group_names;
-  if (!names) {
-    names = std::make_unique<std::map<std::string, MemoryCharge>>();
-    add_exit_handler([this, pid, &joined_names = *names] {
-      for (const auto& [joined, charge] : joined_names) {
-        const NodeLock lock;  // Per group, so that heartbeats continue.
-        groups_.remove_departed_member(joined, pid);
-      }
-    });
-  }
-  names->erase(name);
-  if (is_member) {
-    names->try_emplace(name, process.get_account(),
-                       kMembershipBytes + kGroupNameCopyCount * name.size());
-  }
-  groups_.set_membership(name, pid, is_member, std::move(on_done));
 }
 
 void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& caller) {

@@ -4,7 +4,6 @@
 #include <optional>
 #include <string>
 
-#include "cluster/directory/process_groups.h"
 #include "cluster/tasks/job_client.h"
 #include "cluster/tasks/job_keeper.h"
 #include "cluster/tasks/task_executor.h"
@@ -13,7 +12,7 @@
 
 namespace alate {
 
-/// Owns the protocols for datasets, tasks, jobs and process groups, and runs task attempts as
+/// Owns the protocols for datasets, tasks and jobs, and runs task attempts as
 /// processes. The processes of one attempt are those of one Owner. Every method needs a NodeLock.
 class TaskComponent final : private TaskHost {
  public:
@@ -22,7 +21,6 @@ class TaskComponent final : private TaskHost {
   Directory& get_directory() { return directory_; }
   DatasetLocator& get_locator() { return locator_; }
   DatasetStore& get_datasets() { return datasets_; }
-  ProcessGroups& get_groups() { return groups_; }
   TaskExecutor& get_executor() { return executor_; }
   TaskDispatcher& get_dispatcher() { return dispatcher_; }
   JobClient& get_job_client() { return job_client_; }
@@ -31,8 +29,6 @@ class TaskComponent final : private TaskHost {
   void submit_group(const TaskGroupPtr& group, const OwnerPtr& caller);
   /// Call on both nodes of a remote spawn inside a task, with the process on the other node.
   void add_remote_process(const OwnerPtr& owner, GlobalId pid);
-  /// Adds the running process to a group or removes it. Its groups follow it when it migrates.
-  void set_group_membership(const std::string& name, bool is_member, std::function<void()> on_done);
   /// Returns a console port that appends to the log of the job `name`, which runs on this node.
   Value create_job_log_port(const std::string& name);
 
@@ -50,7 +46,6 @@ class TaskComponent final : private TaskHost {
   DatasetLocator locator_;
   ClusterServices services_;
   DatasetStore datasets_;
-  ProcessGroups groups_;
   TaskDispatcher dispatcher_;
   TaskExecutor executor_;
   JobKeeper job_keeper_;

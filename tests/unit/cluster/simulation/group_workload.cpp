@@ -7,37 +7,73 @@ using namespace std::chrono_literals;
 
 constexpr char kGroupName[] = "workers";
 
+/// Uses the processes of the signal workload, which migrate and exit.
 class GroupWorkload final : public Workload {
  public:
   using Workload::Workload;
 
   Duration start_operation() override {
-    run_on_random_node([this](ModelNode& node) {
-      const GlobalId pid{node.get_node().get_id(), 1 + network_.draw_integer(2)};
-      const bool is_member = members_.insert(pid).second;
-      if (!is_member) members_.erase(pid);
-      node.get_tasks().groups.set_membership(
-          kGroupName, pid, is_member,
-          world_.begin_operation(node, "progress: a change of a group never ended"));
-    });
-    return 600ms;
+    if (!world_.pids.empty() && network_.draw_boolean(0.3)) {
+      simulation_.run_process(network_.draw_element(world_.pids),
+                              std::bind_front(&GroupWorkload::toggle_membership, this));
+    } else {
+      run_on_random_node([this](ModelNode& node) { check_lookup(node, /*is_final=*/false); });
+    }
+    return 200ms;
   }
 
   void check_final_state() override {
-    std::erase_if(members_, [this](GlobalId pid) {
-      return world_.nodes.at(pid.node)->get_node().is_crashed;
-    });
-    ModelNode& client = simulation_.get_late_client();
-    const auto finish = world_.begin_operation(client, "progress: a group was never listed");
-    client.get_tasks().groups.list_members(kGroupName, [=, this](const std::set<GlobalId>& listed) {
-      finish();
-      history_.check(std::ranges::includes(listed, members_), "groups: a member is not listed");
-      history_.check(listed == members_, "groups: a former member is still listed");
-    });
+    check_lookup(simulation_.get_late_client(), /*is_final=*/true);
   }
 
  private:
-  std::set<GlobalId> members_;
+  /// Twice the number of changes, less one while a change is in progress. Joins and leaves
+  /// alternate.
+  using Phase = uint64_t;
+
+  void toggle_membership(ModelNode& node, ModelProcess& process) {
+    Phase& phase = phases_[process.pid];
+    if (phase % 2 != 0) return;
+    const auto finish = world_.begin_operation(node, "progress: a change of a group never ended");
+    node.set_membership(process, kGroupName, ++phase % 4 == 1, [&phase, finish] {
+      ++phase;
+      finish();
+    });
+  }
+
+  bool has_failure() const {
+    return std::ranges::any_of(
+               world_.nodes,
+               [this](const auto& entry) { return faults_.is_affected(entry.first); }) &&
+           faults_.get_profile() != FaultProfile::kRollingRestart;
+  }
+
+  void check_lookup(ModelNode& node, bool is_final) {
+    const auto finish = world_.begin_operation(node, "progress: a group was never listed");
+    const auto handle_members = [=, this, initial_phases = phases_](const auto& members) {
+      finish();
+      if (!is_final && has_failure()) return;
+      history_.check(members.has_value(), "groups: a lookup failed without a failure");
+      for (const auto& [pid, phase] : initial_phases) {
+        if (!members || phase % 2 != 0 || phases_[pid] != phase) continue;
+        if (phase % 4 == 0) {
+          history_.check(!members->contains(pid), "groups: a former member is still listed");
+        } else if (world_.is_running(pid)) {
+          history_.check(members->contains(pid), "groups: a member is not listed");
+        }
+      }
+      for (const GlobalId pid : exited_pids_) {
+        history_.check(!members || !members->contains(pid), "groups: an exited member is listed");
+      }
+    };
+    for (const auto& [pid, phase] : phases_) {
+      if (is_final && !world_.is_running(pid)) exited_pids_.push_back(pid);
+    }
+    node.get_groups().list_members(kGroupName, handle_members);
+  }
+
+  std::map<GlobalId, Phase> phases_;
+  std::vector<GlobalId> exited_pids_;  // Before the final lookup.
 };
 
 }  // namespace

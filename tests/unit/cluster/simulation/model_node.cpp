@@ -187,6 +187,14 @@ void ModelNode::receive_messages(ModelProcess& process) {
   }
 }
 
+void ModelNode::set_membership(ModelProcess& process, const std::string& name, bool is_member,
+                               std::function<void()> on_done) {
+  process.group_names.erase(name);
+  if (!is_member) return groups_.remove_member(name, process.pid, std::move(on_done));
+  process.group_names.insert(name);
+  groups_.add_member(name, process.pid, std::move(on_done));
+}
+
 void ModelNode::exit_process(ModelProcess& process) {
   const ModelProcess exited = std::move(process);
   processes_.erase(exited.pid);
@@ -198,6 +206,7 @@ void ModelNode::exit_process(ModelProcess& process) {
   for (const auto& [ref, watcher] : exited.watchers) {
     send_signal({kDown, exited.pid, watcher.sender, ref}, world_.draw_payload(memory_, {}));
   }
+  for (const auto& name : exited.group_names) groups_.remove_member(name, exited.pid);
   router_.remove_sender(exited.pid);
   migration_.handle_process_exit(exited.pid);
 }
@@ -341,7 +350,8 @@ void ModelNode::resume_process(GlobalId pid) {
   world_.pause_times.erase(pid);
 }
 
-void ModelNode::remove_process(GlobalId pid) {
+void ModelNode::remove_process(GlobalId pid, Route route) {
+  for (const auto& name : processes_[pid].group_names) groups_.record_departure(name, {pid, route});
   if (processes_[pid].is_paused) processes_.erase(pid);
 }
 
@@ -354,6 +364,7 @@ bool ModelNode::is_watch_held(const RoutedSignal& watch) {
 void ModelNode::restore_process(GlobalId pid, const Payload& snapshot) {
   accept_payload(snapshot.bytes, snapshot.dependencies);
   add_process(pid) = world_.snapshots.at(ByteReader(snapshot.bytes).read_fixed<size_t>());
+  for (const auto& name : processes_[pid].group_names) groups_.add_member(name, pid);
 }
 
 }  // namespace alate

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/groups/process_groups.h"
 #include "cluster/migration/migration.h"
 #include "unit/cluster/simulation/model_cells.h"
 #include "unit/cluster/tasks/task_node.h"
@@ -27,6 +28,7 @@ struct ModelProcess {
   std::map<GlobalId, ModelWatch> watches;     ///< By ref, or for a link by the peer's pid.
   std::map<GlobalId, RoutedSignal> watchers;  ///< The monitors and unanswered calls on it, by ref.
   std::set<GlobalId> unraised_losses;         ///< Targets for which a `recv` would raise.
+  std::set<std::string> group_names;
   std::optional<GlobalId> awaited_ref;
   bool is_blocked = false;
   bool is_paused = false;
@@ -82,6 +84,7 @@ class ModelNode final : private SignalHost, private MigrationHost {
   TaskNode& get_tasks() { return tasks_; }
   ModelCells& get_cells() { return cells_; }
   SignalRouter& get_router() { return router_; }
+  ProcessGroups& get_groups() { return groups_; }
   Migration& get_migration() { return migration_; }
   std::map<GlobalId, ModelProcess>& get_processes() { return processes_; }
   ModelProcess* find_process(GlobalId pid);
@@ -105,6 +108,8 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void spawn_child(ModelProcess& process, SignalKind kind, NodeId node);
   /// Answers every pending call, and raises every reported loss.
   void receive_messages(ModelProcess& process);
+  void set_membership(ModelProcess& process, const std::string& name, bool is_member,
+                      std::function<void()> on_done);
   void exit_process(ModelProcess& process);
 
  private:
@@ -125,7 +130,7 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void pause_process(GlobalId pid) override;
   void snapshot_process(GlobalId pid) override;
   void resume_process(GlobalId pid) override;
-  void remove_process(GlobalId pid) override;
+  void remove_process(GlobalId pid, Route route) override;
   void restore_process(GlobalId pid, const Payload& snapshot) override;
   void handle_departed_exit(GlobalId /*pid*/) override {}
 
@@ -146,6 +151,7 @@ class ModelNode final : private SignalHost, private MigrationHost {
   ModelCells cells_;
   SignalRouter router_;
   Migration migration_;
+  ProcessGroups groups_{node_.endpoint, node_.membership, node_.requests, router_};
   std::map<GlobalId, ModelProcess> processes_;
   std::optional<HeldSignal> burst_;
   uint64_t next_serial_ = 1;

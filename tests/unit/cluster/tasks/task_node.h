@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 
-#include "cluster/directory/process_groups.h"
 #include "cluster/tasks/job_client.h"
 #include "cluster/tasks/job_keeper.h"
 #include "cluster/tasks/task_executor.h"
@@ -49,7 +48,6 @@ class TaskNode final : private TaskHost {
   ClusterServices services{node.endpoint,    node.membership, node.requests, transfer,
                            payload_requests, directory,       locator};
   DatasetStore datasets{services};
-  ProcessGroups groups{node.endpoint, directory};
   TaskDispatcher dispatcher{services};
   TaskExecutor executor{services, dispatcher, datasets, *this};
   JobKeeper job_keeper{services, dispatcher};

@@ -2,19 +2,21 @@
 
 #include "builtins/tasks/task_support.h"
 #include "data/lists.h"
+#include "node/components/group_component.h"
 #include "process/accounting/memory_quota.h"
 
 namespace alate {
 namespace {
 
+GroupComponent& get_group_component() { return get_node().get_component<GroupComponent>(); }
+
 /// A client's own --max-memory does not bound what the servers keep for its groups.
 void check_client_group_limit() {
-  constexpr size_t kMaxDirectoryBytes = 16 << 20;
+  constexpr size_t kMaxMembershipBytes = 16 << 20;
   const NodeLock lock;
   if (get_node().get_options().is_client && !get_node().get_membership().get_servers().empty() &&
-      get_task_component().get_groups().get_directory_bytes() > kMaxDirectoryBytes) {
-    throw SchemeError(ErrorKind::kLimit,
-                      "the groups of this client node exceed 16 MiB of directory records");
+      get_group_component().get_membership_bytes() > kMaxMembershipBytes) {
+    throw SchemeError(ErrorKind::kLimit, "the group memberships of this client node exceed 16 MiB");
   }
 }
 
@@ -28,17 +30,25 @@ Value set_membership(CallContext& call, Value name) {
     check_client_group_limit();
   }
   const auto completion = await_result<std::monostate>([&](auto on_done) {
-    get_task_component().set_group_membership(written_name, kIsMember, [=] { on_done({}); });
+    std::invoke(kIsMember ? &GroupComponent::join_group : &GroupComponent::leave_group,
+                get_group_component(), written_name, get_global_id(get_current_pid()),
+                [=] { on_done({}); });
   });
   return completion ? kUnspecified : call.suspend();
 }
 
 Value list_members(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
-  const auto members = await_result<std::set<GlobalId>>(
-      [&](auto on_done) { get_task_component().get_groups().list_members(written_name, on_done); },
+  const auto result = await_result<std::optional<std::set<GlobalId>>>(
+      [&](auto on_done) { get_group_component().get_groups().list_members(written_name, on_done); },
       {.is_restartable = true});
-  if (!members) return call.suspend();
+  if (!result) return call.suspend();
+  const auto& members = *result;
+  if (!members) {
+    throw make_failure_error(
+        {FailureKind::kNodeDownNotApplied,
+         "too few servers are reachable to list the members of group " + written_name});
+  }
   ListBuilder list(call.get_heap());
   for (const GlobalId member : *members) list.append_element(make_pid(member));
   return list.finish_list();

@@ -1,0 +1,271 @@
+#include "cluster/groups/process_groups.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/mix_bits.h"
+#include "cluster/directory/completion_barrier.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kLookupMethod = "groups.lookup";
+constexpr Duration kLookupTimeout = 20s;
+constexpr Duration kTombstoneLifetime = kLookupTimeout + 10s;
+
+}  // namespace
+
+struct ProcessGroups::Lookup {
+  /// The highest versions at which a pid was seen in each state.
+  struct Observation {
+    std::optional<uint64_t> member_version;
+    std::optional<uint64_t> leave_version;
+    Route destination;
+    uint64_t followed_version = 0;
+  };
+
+  void merge_records(NodeId node, const GroupRecords& records) {
+    answered_nodes.insert(node);
+    for (const auto& [pid, route] : records) {
+      Observation& seen = observations[pid];
+      if (route.node == node || route.node == kNoNode) {
+        auto& version = route.node == node ? seen.member_version : seen.leave_version;
+        version = std::max(version.value_or(0), route.version);
+      } else if (route.version > seen.destination.version) {
+        seen.destination = route;
+      }
+    }
+  }
+
+  /// The migrations of members that were not seen, by destination. Each is returned once.
+  std::map<NodeId, std::vector<Location>> take_missed_arrivals() {
+    std::map<NodeId, std::vector<Location>> arrivals;
+    if (!is_enabled(Safeguard::kGroupForwarding)) return arrivals;
+    for (auto& [pid, seen] : observations) {
+      if (seen.member_version > seen.leave_version) continue;
+      if (std::exchange(seen.followed_version, seen.destination.version) < seen.destination.version)
+        arrivals[seen.destination.node].push_back({pid, seen.destination});
+    }
+    return arrivals;
+  }
+
+  std::set<GlobalId> list_members() const {
+    std::set<GlobalId> members;
+    for (const auto& [pid, seen] : observations) {
+      if (seen.member_version > seen.leave_version) members.insert(members.end(), pid);
+    }
+    return members;
+  }
+
+  std::string name;
+  MembersCallback on_done;
+  Instant deadline;
+  std::map<GlobalId, Observation> observations;
+  std::set<NodeId> answered_nodes;
+  std::set<NodeId> sources;
+  size_t pending_count = 0;
+  bool has_failed_request = false;
+};
+
+ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, RequestService& requests,
+                             SignalRouter& router)
+    : endpoint_(endpoint),
+      membership_(membership),
+      requests_(requests),
+      router_(router),
+      cache_(endpoint) {
+  endpoint.register_service(ServiceId::kGroups, *this);
+  requests.register_method(std::string(kLookupMethod),
+                           std::bind_front(&ProcessGroups::answer_lookup, this));
+}
+
+void ProcessGroups::add_member(const std::string& name, GlobalId pid,
+                               std::function<void()> on_done) {
+  if (on_done && membership_.get_self().is_client) {
+    on_done = make_completion_barrier(2, std::move(on_done));
+  }
+  cache_.publish_record(name, {pid, {endpoint_.get_node_id(), router_.get_route(pid).version}},
+                        on_done);
+  is_client_with_members_ = membership_.get_self().is_client;
+  if (is_client_with_members_) announce_client(on_done ? std::move(on_done) : [] {});
+}
+
+void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
+                                  std::function<void()> on_done) {
+  const bool keeps_version = is_enabled(Safeguard::kGroupLeaveVersion);
+  publish_tombstone(name, {pid, {kNoNode, keeps_version ? router_.get_route(pid).version : 0}},
+                    std::move(on_done));
+}
+
+void ProcessGroups::record_departure(const std::string& name, const Location& location) {
+  publish_tombstone(name, location, nullptr);
+}
+
+void ProcessGroups::publish_tombstone(const std::string& name, const Location& record,
+                                      std::function<void()> on_done) {
+  cache_.publish_record(name, record, std::move(on_done));
+  if (record.route.version == 0) return;
+  endpoint_.start_timer(kTombstoneLifetime, [this, name, record] {
+    const GroupRecords& records = *cache_.find_records(endpoint_.get_node_id(), name);
+    if (const auto entry = records.find(record.pid);
+        entry != records.end() && entry->second.node == record.route.node &&
+        entry->second.version == record.route.version) {
+      cache_.publish_record(name, {record.pid, Route()}, nullptr);
+    }
+  });
+}
+
+/// Clients are not gossiped, so lookups know only of those that have announced themselves.
+void ProcessGroups::announce_client(std::function<void()> on_done) {
+  std::vector<NodeId> servers = list_sources();
+  std::erase_if(servers, [this](NodeId server) { return informed_servers_.contains(server); });
+  const auto arrive = make_completion_barrier(servers.size(), std::move(on_done));
+  for (const NodeId server : servers) {
+    endpoint_.send_frame(server, ServiceId::kGroups, {});
+    endpoint_.call_when_acknowledged(server, [this, server, arrive](bool is_acknowledged) {
+      if (is_acknowledged) informed_servers_.insert(server);
+      is_acknowledged || membership_.is_down(server) ? arrive() : announce_client(arrive);
+    });
+  }
+}
+
+void ProcessGroups::add_client(NodeId client) {
+  if (!endpoint_.has_exited(client) && clients_.insert(client).second) endpoint_.watch_peer(client);
+}
+
+std::vector<NodeId> ProcessGroups::list_sources() const {
+  std::vector<NodeId> sources(clients_.begin(), clients_.end());
+  for (const Member* server : membership_.get_servers()) sources.push_back(server->id);
+  std::erase_if(sources, [this](NodeId node) { return membership_.is_down(node); });
+  return sources;
+}
+
+/// Rendezvous hashing. Returns kNoNode if no server is reachable.
+NodeId ProcessGroups::select_registrar(const std::string& name) const {
+  const uint64_t shard_hash = mix_bits(compute_group_shard(name));
+  std::pair<uint64_t, NodeId> best(0, kNoNode);
+  for (const Member* server : membership_.get_servers()) {
+    if (!membership_.is_down(server->id))
+      best = std::max(best, {mix_bits(shard_hash ^ server->id), server->id});
+  }
+  return best.second;
+}
+
+/// The reply has, for each source, its id, whether its records follow, and those.
+void ProcessGroups::answer_lookup(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const bool is_registrar = reader.read_byte() != 0;
+  for (const auto& [pid, route] : read_fixed_list<Location>(reader))
+    router_.update_route(pid, route);
+  const ByteView name = reader.get_remaining();
+  const NodeId self = endpoint_.get_node_id();
+  std::vector<NodeId> sources = list_sources();
+  std::erase_if(sources, [&](NodeId node) {
+    return node == self || (!is_registrar && !clients_.contains(node));
+  });
+  if (is_registrar) cache_.subscribe_to_shard(name, sources);
+  sources.push_back(self);
+
+  Bytes reply;
+  ByteWriter writer(reply);
+  for (const NodeId node : sources) {
+    const GroupRecords* records = (is_registrar && has_heard_from_clients()) || node == self
+                                      ? cache_.find_records(node, name)
+                                      : nullptr;
+    writer.write_fixed(node);
+    writer.write_byte(records != nullptr);
+    if (records != nullptr) write_group_records(writer, *records);
+  }
+  requests_.send_reply(address, reply);
+}
+
+void ProcessGroups::list_members(const std::string& name, MembersCallback on_done) {
+  const auto lookup = std::make_shared<Lookup>(
+      Lookup{name, std::move(on_done), endpoint_.get_now() + kLookupTimeout});
+  const NodeId registrar = select_registrar(name);
+  if (registrar == kNoNode) return continue_lookup(lookup);
+  request_records(lookup, registrar, /*is_registrar=*/true, {});
+}
+
+void ProcessGroups::request_records(const LookupPtr& lookup, NodeId node, bool is_registrar,
+                                    const std::vector<Location>& arrivals) {
+  Bytes request = encode_fields(is_registrar);
+  ByteWriter writer(request);
+  write_fixed_list(writer, arrivals);
+  ++lookup->pending_count;
+  requests_.send_request(node, kLookupMethod, request + lookup->name,
+                         [this, lookup](std::optional<ByteView> reply) {
+                           lookup->has_failed_request |= !reply;
+                           if (reply) merge_reply(*lookup, *reply);
+                           if (--lookup->pending_count == 0) continue_lookup(lookup);
+                         });
+}
+
+void ProcessGroups::merge_reply(Lookup& lookup, ByteView reply) {
+  for (ByteReader reader(reply); !reader.is_at_end();) {
+    const auto node = reader.read_fixed<NodeId>();
+    lookup.sources.insert(node);
+    if (reader.read_byte() == 0) continue;
+    const GroupRecords records = read_group_records(reader);
+    if (node != endpoint_.get_node_id() && membership_.may_answer(node))
+      lookup.merge_records(node, records);
+  }
+}
+
+void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
+  if (endpoint_.get_now() > lookup->deadline) return lookup->on_done(std::nullopt);
+  if (std::exchange(lookup->has_failed_request, false)) {
+    lookup->answered_nodes.clear();
+    lookup->observations.clear();
+  }
+  const NodeId self = endpoint_.get_node_id();
+  lookup->merge_records(self, *cache_.find_records(self, lookup->name));
+  for (const NodeId node : list_sources()) lookup->sources.insert(node);
+
+  auto arrivals = lookup->take_missed_arrivals();
+  for (const NodeId node : lookup->sources) {
+    if (!lookup->answered_nodes.contains(node)) arrivals.try_emplace(node);
+  }
+  for (const auto& [node, locations] : arrivals) {
+    if (membership_.may_answer(node))
+      request_records(lookup, node, /*is_registrar=*/false, locations);
+  }
+  if (lookup->pending_count > 0) return;
+  lookup->on_done(has_enough_servers(*lookup) ? std::optional(lookup->list_members())
+                                              : std::nullopt);
+}
+
+bool ProcessGroups::has_enough_servers(const Lookup& lookup) const {
+  if (!has_seen_server_) return true;  // A client that is alone is the whole cluster.
+  size_t live_count = 0;
+  size_t answer_count = 0;
+  for (const Member* server : membership_.get_servers()) {
+    live_count += endpoint_.has_exited(server->id) ? 0 : 1;
+    answer_count += lookup.answered_nodes.count(server->id);
+  }
+  return answer_count > 0 && 2 * answer_count >= live_count;
+}
+
+bool ProcessGroups::has_heard_from_clients() const {
+  return endpoint_.get_now() - last_change_time_ > kFailureTimeout;
+}
+
+void ProcessGroups::handle_peer_exit(NodeId peer) {
+  if (clients_.erase(peer) > 0) endpoint_.unwatch_peer(peer);
+  informed_servers_.erase(peer);
+}
+
+void ProcessGroups::handle_peer_reachable(NodeId /*peer*/) {
+  if (is_client_with_members_) endpoint_.request_flush(ServiceId::kGroups);
+}
+
+void ProcessGroups::handle_member_change(const Member& member) {
+  has_seen_server_ |= !member.is_client;
+  if (member.id == endpoint_.get_node_id()) last_change_time_ = endpoint_.get_now();
+  handle_peer_reachable(member.id);
+}
+
+}  // namespace alate

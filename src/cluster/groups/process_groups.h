@@ -1,0 +1,86 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/groups/group_cache.h"
+#include "cluster/request_service.h"
+#include "cluster/routing/signal_router.h"
+
+namespace alate {
+
+/// Cluster-wide sets of pids. The node that runs a process is the authority for its memberships.
+///
+/// 1. A lookup has the records of every reachable server, and of every reachable client that has
+///    joined a group. It gets them in one request from the group's registrar, which is only a
+///    cache: whichever nodes the registrar does not cover are asked directly.
+/// 2. A member that migrates leaves a record of its new route, which outlives every lookup. A
+/// lookup
+///    that has not seen the member follows that route, which also commits the migration there.
+/// 3. A migrated member that leaves records its version, which overrides its former nodes' records.
+/// 4. A node that fails to answer may have had such a record, so the lookup starts again.
+/// 5. A lookup that reaches no server, or under half of the live ones, has no result.
+class ProcessGroups final : public Service {
+ public:
+  /// Gets the members, in the same order on every node, or nothing if they cannot be determined.
+  using MembersCallback = std::function<void(const std::optional<std::set<GlobalId>>&)>;
+
+  ProcessGroups(Endpoint& endpoint, Membership& membership, RequestService& requests,
+                SignalRouter& router);
+
+  // For processes of this node. `on_done` may be null, and runs once lookups reflect the change.
+  void add_member(const std::string& name, GlobalId pid, std::function<void()> on_done = nullptr);
+  void remove_member(const std::string& name, GlobalId pid,
+                     std::function<void()> on_done = nullptr);
+  /// A member has migrated to `location`.
+  void record_departure(const std::string& name, const Location& location);
+
+  void list_members(const std::string& name, MembersCallback on_done);
+
+  /// A client announces that it has members.
+  void handle_frame(NodeId source, ByteView /*payload*/) override { add_client(source); }
+  void handle_peer_exit(NodeId peer) override;
+  void handle_peer_reachable(NodeId peer) override;
+  void handle_member_change(const Member& member) override;
+  void handle_flush() override {
+    announce_client([] {});
+  }
+
+ private:
+  struct Lookup;
+  using LookupPtr = std::shared_ptr<Lookup>;
+
+  void publish_tombstone(const std::string& name, const Location& record,
+                         std::function<void()> on_done);
+  void announce_client(std::function<void()> on_done);
+  void add_client(NodeId client);
+  /// False on a server that has just joined. Its cache would hide the clients that others know.
+  bool has_heard_from_clients() const;
+  /// The reachable nodes that may have members.
+  std::vector<NodeId> list_sources() const;
+  NodeId select_registrar(const std::string& name) const;
+
+  void answer_lookup(ReplyAddress address, ByteView request);
+  void request_records(const LookupPtr& lookup, NodeId node, bool is_registrar,
+                       const std::vector<Location>& arrivals);
+  void merge_reply(Lookup& lookup, ByteView reply);
+  void continue_lookup(const LookupPtr& lookup);
+  bool has_enough_servers(const Lookup& lookup) const;
+
+  Endpoint& endpoint_;
+  Membership& membership_;
+  RequestService& requests_;
+  SignalRouter& router_;
+  GroupCache cache_;
+  std::set<NodeId> clients_;           // On a server: those with members. They are watched.
+  std::set<NodeId> informed_servers_;  // On a client: those that have it in `clients_`.
+  Instant last_change_time_ = endpoint_.get_now();  // Of this node's own membership record.
+  bool is_client_with_members_ = false;
+  bool has_seen_server_ = false;
+};
+
+}  // namespace alate

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/groups/process_groups.h"
+#include "node/node.h"
+#include "process/accounting/memory_charge.h"
+
+namespace alate {
+
+/// Ties group memberships to the processes of this node: they are charged to the process, migrate
+/// with it and end when it exits. Every method needs the NodeLock.
+class GroupComponent {
+ public:
+  explicit GroupComponent(Node& node);
+
+  ProcessGroups& get_groups() { return groups_; }
+
+  // `pid` is a process of this node. `on_done` is as in ProcessGroups.
+  void join_group(const std::string& name, GlobalId pid, std::function<void()> on_done);
+  void leave_group(const std::string& name, GlobalId pid, std::function<void()> on_done);
+  /// Roughly what the memberships of this node occupy, here and in each cache.
+  size_t get_membership_bytes() const { return membership_bytes_; }
+
+  // The source of a migration writes the groups into the snapshot, and the destination restores
+  // them. The source records the departure when it commits.
+  void write_groups(ByteWriter& writer, GlobalId pid) const;
+  void restore_groups(ByteReader& reader, GlobalId pid);
+  void record_departure(const Location& location);
+
+ private:
+  using ChargesByName = std::map<std::string, MemoryCharge>;
+
+  /// Runs without the NodeLock, on the worker of the exiting process.
+  void leave_all_groups(GlobalId pid);
+
+  ProcessGroups groups_;
+  std::map<GlobalId, ChargesByName> memberships_;  // Each of these processes has an exit handler.
+  size_t membership_bytes_ = 0;
+};
+
+}  // namespace alate

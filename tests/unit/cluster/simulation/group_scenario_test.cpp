@@ -1,0 +1,129 @@
+#include "unit/cluster/simulation/scripted_scenario.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+using Members = std::set<GlobalId>;
+
+constexpr char kGroupName[] = "workers";
+
+class GroupScenario : public ScriptedScenario {
+ protected:
+  void set_membership(GlobalId pid, bool is_member) {
+    bool is_done = false;
+    simulation_.run_process(pid, [&](ModelNode& node, ModelProcess& process) {
+      node.set_membership(process, kGroupName, is_member, [&] { is_done = true; });
+    });
+    ASSERT_TRUE(network_.run_until([&] { return is_done; }));
+  }
+
+  GlobalId create_member(NodeId node) {
+    const GlobalId pid = create_process(node);
+    set_membership(pid, true);
+    return pid;
+  }
+
+  std::optional<Members> list_members(NodeId caller) {
+    std::optional<Members> members;
+    bool is_done = false;
+    network_.run_on_node(get_node(caller).get_node(), [&] {
+      get_node(caller).get_groups().list_members(kGroupName, [&](const auto& result) {
+        members = result;
+        is_done = true;
+      });
+    });
+    EXPECT_TRUE(network_.run_until([&] { return is_done; }));
+    return members;
+  }
+
+  /// Makes the registrar subscribe to every node.
+  void fill_cache() {
+    list_members(first_client_);
+    network_.run_for(5s);
+  }
+
+  void stall_links_to_servers(NodeId source) {
+    for (size_t index = 0; index < simulation_.get_server_count(); ++index) {
+      network_.stall_link(source, get_server(index), 200ms);
+    }
+  }
+};
+
+TEST_F(GroupScenario, MembersOnLiveNodesAreListed) {
+  Members expected{create_member(get_server(0)), create_member(get_server(1))};
+  Members all_members = expected;
+  for (const NodeId node : {get_server(2), second_client_}) all_members.insert(create_member(node));
+  fill_cache();
+  EXPECT_EQ(list_members(first_client_), all_members);
+  for (const NodeId node : {get_server(2), second_client_})
+    network_.crash_node(get_node(node).get_node());
+  EXPECT_EQ(list_members(first_client_).value_or(Members()).count(*expected.begin()), 1);
+  network_.run_for(5s);
+  EXPECT_EQ(list_members(first_client_), expected);
+}
+
+TEST_F(GroupScenario, CachedLookupTakesOneRoundTrip) {
+  const Members expected{create_member(get_server(0)), create_member(second_client_)};
+  fill_cache();
+  const Instant start = network_.get_now();
+  EXPECT_EQ(list_members(first_client_), expected);
+  EXPECT_LT(network_.get_now() - start, 3 * network_.conditions.max_delay);
+}
+
+TEST_F(GroupScenario, JoinReturnsOnceEveryNodeListsTheMember) {
+  Members expected{create_member(second_client_)};
+  fill_cache();
+  stall_links_to_servers(second_client_);
+  expected.insert(create_member(second_client_));
+  EXPECT_EQ(list_members(first_client_), expected);
+}
+
+TEST_F(GroupScenario, MemberIsListedBeforeTheCommitArrives) {
+  const GlobalId pid = create_member(get_server(0));
+  prepare_migration(pid, get_server(1));
+  network_.stall_link(get_server(0), get_server(1), 200ms);
+  network_.run_for(10ms);
+  EXPECT_EQ(list_members(first_client_), Members{pid});
+}
+
+TEST_F(GroupScenario, LeaveOverridesAFormerNodesRecord) {
+  const GlobalId pid = create_member(second_client_);
+  create_member(first_client_);
+  fill_cache();
+  stall_links_to_servers(second_client_);
+  migrate_process(pid, first_client_);
+  set_membership(pid, false);
+  EXPECT_EQ(list_members(first_client_).value_or(Members{pid}).count(pid), 0);
+}
+
+TEST_F(GroupScenario, PartitionBetweenServersHidesNoMemberFromAClient) {
+  const Members expected{create_member(get_server(0)), create_member(get_server(1))};
+  fill_cache();
+  for (const size_t index : {1, 2}) network_.partition_pair(get_server(0), get_server(index));
+  network_.run_for(20s);
+  EXPECT_EQ(list_members(first_client_), expected);
+  network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, LeaveDuringAPartitionTakesEffect) {
+  const GlobalId pid = create_member(get_server(0));
+  fill_cache();
+  network_.isolate_node(get_server(0));
+  set_membership(pid, false);
+  network_.heal_partitions();
+  network_.run_for(5s);
+  EXPECT_EQ(list_members(first_client_), Members());
+}
+
+TEST_F(GroupScenario, IsolatedClientGetsNoResult) {
+  create_member(get_server(0));
+  network_.isolate_node(first_client_);
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  network_.run_for(30s);
+  EXPECT_EQ(list_members(first_client_), std::nullopt);
+  network_.heal_partitions();
+}
+
+}  // namespace
+}  // namespace alate
