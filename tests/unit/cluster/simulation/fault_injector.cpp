@@ -21,12 +21,18 @@ enum class FaultInjector::Fault : uint8_t {
   kReset,
   kDrain,
   kJoin,
+  kCatalogOutage,
+  kPowerLoss,
+  kDamagedDisk,
+  kFullDisk,
+  kFailingDisk,
   kCount
 };
 
 constexpr std::array kFaultNames = {
-    "crash",          "machine_crash",     "stop",  "pause", "isolation", "split",
-    "pair_partition", "one_way_partition", "stall", "reset", "drain",     "join"};
+    "crash",          "machine_crash",     "stop",         "pause",     "isolation",   "split",
+    "pair_partition", "one_way_partition", "stall",        "reset",     "drain",       "join",
+    "catalog_outage", "power_loss",        "damaged_disk", "full_disk", "failing_disk"};
 
 FaultInjector::FaultInjector(Simulation& simulation)
     : simulation_(simulation),
@@ -40,6 +46,9 @@ void FaultInjector::configure_network() {
   static constexpr std::array<Duration, 4> kDelays = {300us, 3ms, 10ms, 30ms};
   NetworkConditions& conditions = network_.conditions;
   conditions.max_delay = network_.draw_element(kDelays);
+  SimulatedQuorum& quorum = simulation_.get_world().storage.quorum;
+  quorum.max_delay = network_.draw_element(kDelays);
+  if (has_overlapping_faults() && network_.draw_boolean(0.5)) quorum.failure_probability = 0.05;
   if (profile_ == FaultProfile::kOneFailure || profile_ == FaultProfile::kShortPartition ||
       profile_ == FaultProfile::kRollingRestart)
     return;
@@ -95,6 +104,8 @@ void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration durat
                      {"duration_ms", duration / 1ms}});
   std::set<NodeId> side{node.get_id()};
   if (fault != Fault::kReset) affected_nodes_.insert(node.get_id());
+  SimulatedStorage& storage = simulation_.get_world().storage;
+  SimulatedDrive& drive = storage.get_drive(node);
   switch (fault) {
     case Fault::kCrash:
     case Fault::kStop:
@@ -128,6 +139,19 @@ void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration durat
     case Fault::kDrain:
       if (node.membership.get_self().is_client) return;
       return network_.run_on_node(node, [&node] { node.membership.set_draining(true); });
+    case Fault::kCatalogOutage:
+      return storage.quorum.start_outage(duration);
+    case Fault::kPowerLoss:
+      return lose_power("", duration);
+    case Fault::kDamagedDisk:
+      return damage_drive(node, duration);
+    case Fault::kFullDisk:
+      drive.capacity_bytes = 0;
+      return network_.schedule_event(
+          duration, [&drive] { drive.capacity_bytes = SimulatedDrive().capacity_bytes; });
+    case Fault::kFailingDisk:
+      drive.is_failing = true;
+      return network_.schedule_event(duration, [&drive] { drive.is_failing = false; });
     default:
       simulation_.add_server();
   }
@@ -153,6 +177,32 @@ void FaultInjector::end_incarnation(Fault fault, SimulatedNode& node, Duration r
   fault == Fault::kCrash ? network_.crash_node(node) : network_.stop_node(node);
   if (node.membership.get_self().is_client || network_.draw_boolean(0.5)) return;
   network_.schedule_event(restart_delay, [this, &node] { simulation_.restart_node(node); });
+}
+
+void FaultInjector::lose_power(const std::string& machine, Duration restart_delay) {
+  for (const auto& node : network_.get_nodes()) {
+    const Member& member = node->membership.get_self();
+    if (node->is_crashed || member.is_client || (!machine.empty() && member.machine != machine))
+      continue;
+    network_.crash_node(*node);
+    network_.schedule_event(restart_delay + network_.draw_duration({}, 2s),
+                            [this, &crashed = *node] { simulation_.restart_node(crashed); });
+  }
+  for (auto& [name, drive] : simulation_.get_world().storage.drives) {
+    if (machine.empty() || name == machine) drive.lose_power(network_);
+  }
+}
+
+// The machine returns with an old, empty or corrupt disk. Three machines tolerate only one such.
+void FaultInjector::damage_drive(SimulatedNode& node, Duration duration) {
+  if (std::exchange(has_damaged_drive_, true)) return;
+  SimulatedDrive& drive = simulation_.get_world().storage.get_drive(node);
+  const auto old_files = network_.draw_boolean(0.5) ? drive.files : SimulatedDrive::FileMap();
+  network_.schedule_event(duration / 2, [=, this, &node, &drive] {
+    lose_power(node.membership.get_self().machine, duration / 2);
+    if (network_.draw_boolean(0.4)) return drive.corrupt_files(network_);
+    drive.files = old_files;
+  });
 }
 
 void FaultInjector::restart_servers_in_turn(size_t count) {

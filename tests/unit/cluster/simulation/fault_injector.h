@@ -41,6 +41,9 @@ class FaultInjector {
   void block_link(NodeId source, NodeId destination, Duration duration);
   void partition_nodes(const std::set<NodeId>& side, Duration duration);
   void end_incarnation(Fault fault, SimulatedNode& node, Duration restart_delay);
+  /// Cuts the power of `machine`, or if that is empty, of every machine.
+  void lose_power(const std::string& machine, Duration restart_delay);
+  void damage_drive(SimulatedNode& node, Duration duration);
   void restart_servers_in_turn(size_t count);
   SimulatedNode& draw_node() { return simulation_.draw_node().get_node(); }
 
@@ -49,6 +52,7 @@ class FaultInjector {
   FaultProfile profile_;
   std::set<NodeId> affected_nodes_;
   size_t crash_count_ = 0;
+  bool has_damaged_drive_ = false;
 };
 
 }  // namespace alate

@@ -8,6 +8,7 @@
 
 #include "cluster/groups/process_groups.h"
 #include "cluster/migration/migration.h"
+#include "unit/cluster/simulated_disk.h"
 #include "unit/cluster/simulation/model_cells.h"
 #include "unit/cluster/tasks/task_node.h"
 
@@ -53,6 +54,7 @@ struct ModelWorld {
 
   SimulatedNetwork network;
   History history;
+  SimulatedStorage storage{network};
   CellHistory cell_history{network, history};
   std::list<std::pair<ModelNode*, const char*>> pending_operations;
   std::map<Bytes, int> effect_counts;   ///< See TaskNode.

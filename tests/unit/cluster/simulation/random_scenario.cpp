@@ -27,6 +27,7 @@ class RandomScenario {
     simulation_.run_receivers(load_duration);
     is_load_running_ = false;
     network_.conditions.loss_probability = 0;
+    world_.storage.quorum.failure_probability = 0;
     simulation_.run_receivers(kSettlingDuration);
     finish_queued_migrations();
 
@@ -35,6 +36,7 @@ class RandomScenario {
         faults.get_profile() != FaultProfile::kBrokenConnections || world_.node_down_count == 0,
         "P5: a broken connection was reported as node-down");
     network_.heal_partitions();
+    simulation_.restart_stopped_machines();
     simulation_.reconnect_clients();
     simulation_.run_receivers(2s);
     world_.history.check(network_.run_until_converged(), "membership: the lists did not converge");

@@ -24,7 +24,7 @@ NodeId Simulation::add_client() {
 
 void Simulation::reconnect_clients() {
   for (const auto& client : get_network().get_nodes()) {
-    if (!client->is_running() || !client->membership.get_servers().empty()) continue;
+    if (!client->is_running() || !client->membership.get_self().is_client) continue;
     for (const auto& seed : nodes_) {
       if (!seed->get_member().is_client) client->membership.join_cluster(seed->get_node().get_id());
     }
@@ -96,6 +96,19 @@ void Simulation::drain_and_stop_node(ModelNode& node, const std::function<void()
 void Simulation::restart_node(const SimulatedNode& node) {
   const Member& member = node.membership.get_self();
   add_node(get_network().add_node({.name = member.name, .machine = member.machine}));
+  get_network().schedule_event(5s, [this] { reconnect_clients(); });
+}
+
+void Simulation::restart_stopped_machines() {
+  std::map<std::string, const SimulatedNode*> servers;
+  for (const auto& node : get_network().get_nodes()) {
+    const Member& member = node->membership.get_self();
+    if (!member.is_client && (!node->is_crashed || !servers.contains(member.machine)))
+      servers[member.machine] = node.get();
+  }
+  for (const auto& [machine, server] : servers) {
+    if (server->is_crashed) restart_node(*server);
+  }
 }
 
 bool Simulation::run_process(GlobalId pid,

@@ -31,7 +31,7 @@ class Simulation {
 
   void add_server() { add_node(*get_network().add_servers(1)[0]); }
   NodeId add_client();
-  /// Each client that lists no server contacts its seed again, as Joiner does periodically.
+  /// Each client that reaches no server contacts its seed again, as Joiner does periodically.
   void reconnect_clients();
   /// A client that joins at the first call, and so has cached nothing.
   ModelNode& get_late_client();
@@ -39,6 +39,8 @@ class Simulation {
   void drain_and_stop_node(ModelNode& node, const std::function<void()>& on_stopped);
   /// Starts a new incarnation of the crashed node `node`.
   void restart_node(const SimulatedNode& node);
+  /// Restarts a server on each machine that has none, so that every disk is reachable.
+  void restart_stopped_machines();
 
   /// Calls `action` if `pid` is runnable on a running node, and returns whether it was.
   bool run_process(GlobalId pid, const std::function<void(ModelNode&, ModelProcess&)>& action);
