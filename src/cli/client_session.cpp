@@ -69,6 +69,7 @@ ClientSession::ClientSession(const ClientOptions& options) {
     transport = create_standalone_transport(
         {.secret = is_alone ? "" : load_cluster_secret(options.secret_file)});
   }
+  if (!is_connecting) node_options.catalog_host = transport->get_node_id();
   node_ = std::make_unique<Node>(std::move(node_options), std::move(transport));
   node_->start();
   if (is_connecting) node_->wait_until_joined(1, kConnectTimeout);

@@ -13,6 +13,7 @@
 #include "cli/shared_options.h"
 #include "cli/startup_program.h"
 #include "cluster/membership/membership.h"
+#include "net/node_id.h"
 #include "net/socket.h"
 #include "net/standalone_transport.h"
 #include "node/components/drain_component.h"
@@ -154,6 +155,12 @@ int run_cluster_node(const NodeCommandOptions& options) {
   NodeOptions node_options = make_node_options(options.name, configuration.server);
   node_options.join_addresses = options.server.join_addresses;
   node_options.machine_load_path = directory.get_machine_load_path();
+  if (is_temporary) {
+    node_options.catalog_host =
+        make_slot_node_id(configuration.router_id, configuration.node_count, 1, /*is_client=*/true);
+  } else {
+    node_options.state_directory = directory.get_path();
+  }
   if (!node_options.http_address.empty()) {
     const HostPort first = parse_host_port(node_options.http_address);
     node_options.http_address = format_host_port(first.host, first.port + index);

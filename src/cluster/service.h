@@ -20,6 +20,7 @@ enum class ServiceId : uint8_t {
   kTransfer,
   kProxy,
   kRequests,
+  kCatalog,
   kLeases,
   kSignals,
   kRoutes,

@@ -31,6 +31,8 @@ struct NodeOptions {
   std::vector<std::string> join_addresses;  ///< Empty founds a cluster.
   std::string http_address;
   std::string machine_load_path;  ///< See SchedulerOptions.
+  NodeId catalog_host = kNoNode;  ///< The client that keeps the catalog in memory, if one does.
+  std::string state_directory;    ///< The --dir of a server that is not temporary.
 };
 
 /// Wires the scheduler, the transport and the protocols together. One exists per OS process.

@@ -1,4 +1,5 @@
 #include "node/components/admin_component.h"
+#include "node/components/catalog_component.h"
 #include "node/components/drain_component.h"
 #include "node/components/group_component.h"
 #include "node/components/migration_component.h"
@@ -30,6 +31,7 @@ void add_node_components(Node& node) {
   node.add_component<DrainComponent>();
 
   // Tasks and data.
+  node.add_component<CatalogComponent>();
   node.add_component<TaskComponent>();
 
   // Operations.

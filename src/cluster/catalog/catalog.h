@@ -114,8 +114,6 @@ class Catalog {
   /// Each page is read at its own revision. To mirror a prefix, read all pages and then watch from
   /// the revision of the first.
   virtual void list_entries(CatalogRange range, Callback callback) = 0;
-  /// Prefer transactions that put a key on which they have a condition: only those can be retried
-  /// internally across a change of leader, instead of failing with kUnknown.
   virtual void commit_transaction(CatalogTransaction transaction, Callback callback) = 0;
 
   /// Reports the changes under `prefix` whose revisions exceed `after_revision`.

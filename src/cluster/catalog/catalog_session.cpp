@@ -1,0 +1,68 @@
+#include "cluster/catalog/catalog_session.h"
+
+#include "cluster/catalog/catalog_messages.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+
+CatalogSession::~CatalogSession() {
+  for (const auto& [serial, watch] : watches_) catalog_.cancel_watch(watch);
+}
+
+void CatalogSession::handle_message(ByteView message) {
+  ByteReader reader(message);
+  const auto type = reader.read_fixed<CatalogMessage>();
+  const uint64_t serial = reader.read_varint();
+  switch (type) {
+    case CatalogMessage::kGet:
+      return catalog_.get_entry(std::string(reader.read_bytes()), make_reply_callback(serial));
+    case CatalogMessage::kList:
+      return catalog_.list_entries(read_range(reader), make_reply_callback(serial));
+    case CatalogMessage::kCommit:
+      return catalog_.commit_transaction(read_transaction(reader), make_reply_callback(serial));
+    case CatalogMessage::kStartWatch:
+      return start_watch(serial, reader);
+    case CatalogMessage::kCancelWatch:
+      if (const auto entry = watches_.extract(serial)) catalog_.cancel_watch(entry.mapped());
+      return;
+    case CatalogMessage::kNodeState:
+      is_peer_draining_ = serial != 0;
+      return;
+    default:
+      throw DecodeError("unexpected catalog message type");
+  }
+}
+
+Catalog::Callback CatalogSession::make_reply_callback(uint64_t serial) const {
+  return [weak_sender = std::weak_ptr(send_message_), serial](const CatalogResult& result) {
+    const auto send_message = weak_sender.lock();
+    if (send_message == nullptr) return;
+    Bytes message = make_request_header(CatalogMessage::kResult, serial);
+    write_catalog_result(ByteWriter(message), result);
+    (*send_message)(message);
+  };
+}
+
+void CatalogSession::start_watch(uint64_t serial, ByteReader& reader) {
+  if (watches_.contains(serial)) throw DecodeError("duplicate watch serial");
+  std::string prefix(reader.read_bytes());
+  const Revision after_revision = reader.read_varint();
+  watches_[serial] = catalog_.start_watch(
+      std::move(prefix), after_revision, [this, serial](const WatchUpdate& update) {
+        if (update.is_compacted) watches_.erase(serial);
+        Bytes message = make_request_header(CatalogMessage::kWatchUpdate, serial);
+        write_watch_update(ByteWriter(message), update);
+        (*send_message_)(message);
+      });
+}
+
+void CatalogSession::report_status(CatalogStatus status) {
+  status.is_draining = is_peer_draining_;
+  if (status == reported_status_) return;
+  Bytes message = make_request_header(CatalogMessage::kStatus, 0);
+  write_catalog_status(ByteWriter(message), status);
+  reported_status_ = std::move(status);
+  (*send_message_)(message);
+}
+
+}  // namespace alate

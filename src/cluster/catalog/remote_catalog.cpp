@@ -1,0 +1,144 @@
+#include "cluster/catalog/remote_catalog.h"
+
+#include "cluster/catalog/catalog_messages.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+CatalogResult make_unreachable_result(bool may_have_applied) {
+  using enum CatalogFailure::Kind;
+  return {.failure = CatalogFailure{may_have_applied ? kUnknown : kNotApplied,
+                                    "the catalog is unreachable"}};
+}
+
+}  // namespace
+
+void RemoteCatalog::get_entry(std::string key, Callback callback) {
+  Bytes message = make_request_header(CatalogMessage::kGet, ++serial_count_);
+  ByteWriter(message).write_bytes(key);
+  submit_request(std::move(message), /*is_transaction=*/false, std::move(callback));
+}
+
+void RemoteCatalog::list_entries(CatalogRange range, Callback callback) {
+  Bytes message = make_request_header(CatalogMessage::kList, ++serial_count_);
+  write_range(ByteWriter(message), range);
+  submit_request(std::move(message), /*is_transaction=*/false, std::move(callback));
+}
+
+void RemoteCatalog::commit_transaction(CatalogTransaction transaction, Callback callback) {
+  Bytes message = make_request_header(CatalogMessage::kCommit, ++serial_count_);
+  write_transaction(ByteWriter(message), transaction);
+  submit_request(std::move(message), /*is_transaction=*/true, std::move(callback));
+}
+
+void RemoteCatalog::submit_request(Bytes message, bool is_transaction, Callback callback) {
+  const uint64_t serial = serial_count_;
+  const TimerId timer = endpoint_.start_timer(kCatalogTimeout, [this, serial, is_transaction] {
+    complete_request(serial, make_unreachable_result(is_transaction && is_connected_));
+  });
+  const Request& request =
+      requests_[serial] = {std::move(message), is_transaction, std::move(callback), timer};
+  if (!is_connected_) return link_.request_connection();
+  link_.send_message(request.message);
+}
+
+void RemoteCatalog::complete_request(uint64_t serial, const CatalogResult& result) {
+  const auto entry = requests_.extract(serial);
+  if (entry.empty()) return;
+  endpoint_.cancel_timer(entry.mapped().timer);
+  entry.mapped().callback(result);
+}
+
+WatchId RemoteCatalog::start_watch(std::string prefix, Revision after_revision,
+                                   WatchCallback callback) {
+  const WatchId id = ++serial_count_;
+  const Watch& watch = watches_[id] = {std::move(prefix), after_revision, std::move(callback)};
+  if (is_connected_) {
+    send_watch(id, watch);
+  } else {
+    link_.request_connection();
+  }
+  return id;
+}
+
+void RemoteCatalog::cancel_watch(WatchId watch) {
+  if (watches_.erase(watch) != 0 && is_connected_)
+    link_.send_message(make_request_header(CatalogMessage::kCancelWatch, watch));
+}
+
+void RemoteCatalog::send_watch(WatchId id, const Watch& watch) {
+  Bytes message = make_request_header(CatalogMessage::kStartWatch, id);
+  ByteWriter writer(message);
+  writer.write_bytes(watch.prefix);
+  writer.write_varint(watch.after_revision);
+  link_.send_message(message);
+}
+
+void RemoteCatalog::deliver_update(WatchId id, const WatchUpdate& update) {
+  const auto watch = watches_.find(id);
+  if (watch == watches_.end()) return;
+  if (!update.changes.empty()) watch->second.after_revision = update.changes.back().revision;
+  const WatchCallback callback = watch->second.callback;  // It may cancel the watch.
+  if (update.is_compacted) watches_.erase(watch);
+  callback(update);
+}
+
+void RemoteCatalog::set_draining(bool is_draining) {
+  if (std::exchange(is_draining_, is_draining) != is_draining && is_connected_) send_node_state();
+}
+
+void RemoteCatalog::send_node_state() {
+  link_.send_message(make_request_header(CatalogMessage::kNodeState, is_draining_));
+}
+
+void RemoteCatalog::handle_connected() {
+  is_connected_ = true;
+  send_node_state();
+  for (const auto& [id, watch] : watches_) send_watch(id, watch);
+  for (const auto& [serial, request] : requests_) link_.send_message(request.message);
+}
+
+void RemoteCatalog::handle_disconnected() {
+  if (!std::exchange(is_connected_, false)) return;
+  std::erase_if(requests_, [this](const auto& entry) {
+    const Request& request = entry.second;
+    if (!request.is_transaction) return false;
+    endpoint_.cancel_timer(request.timer);
+    endpoint_.start_timer({}, [callback = request.callback] {
+      callback(make_unreachable_result(/*may_have_applied=*/true));
+    });
+    return true;
+  });
+}
+
+void RemoteCatalog::handle_status(const CatalogStatus& status) {
+  std::vector<WatchId> foreign_watches;  // Their revisions belong to another catalog.
+  if (cluster_id_ != 0 && cluster_id_ != status.cluster_id) {
+    for (const auto& [id, watch] : watches_) foreign_watches.push_back(id);
+  }
+  cluster_id_ = status.cluster_id;
+  on_status_(status);
+  for (const WatchId id : foreign_watches) {
+    link_.send_message(make_request_header(CatalogMessage::kCancelWatch, id));
+    deliver_update(id, {.is_compacted = true});
+  }
+}
+
+void RemoteCatalog::handle_message(ByteView message) {
+  ByteReader reader(message);
+  const auto type = reader.read_fixed<CatalogMessage>();
+  const uint64_t serial = reader.read_varint();
+  switch (type) {
+    case CatalogMessage::kResult:
+      return complete_request(serial, read_catalog_result(reader));
+    case CatalogMessage::kWatchUpdate:
+      return deliver_update(serial, read_watch_update(reader));
+    case CatalogMessage::kStatus:
+      return handle_status(read_catalog_status(reader));
+    default:
+      throw DecodeError("unexpected catalog message type");
+  }
+}
+
+}  // namespace alate

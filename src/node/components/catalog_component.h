@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "cluster/catalog/catalog_service.h"
+#include "node/node.h"
+
+namespace alate {
+
+/// The node's catalog and data directory. Every method needs a NodeLock.
+class CatalogComponent {
+ public:
+  explicit CatalogComponent(Node& node);
+
+  Catalog& get_catalog() { return service_.get_catalog(); }
+  const CatalogStatus& get_status() const { return service_.get_status(); }
+
+  /// Zero until a new machine or a client has learned it. It changes again only on a client.
+  ClusterId get_cluster_id() const { return get_status().cluster_id; }
+  void add_cluster_id_listener(std::function<void()> listener) {
+    service_.add_cluster_id_listener(std::move(listener));
+  }
+
+  /// The directory for stored values, which the nodes of one router share. A client and a temporary
+  /// server have none.
+  const std::optional<std::filesystem::path>& get_data_directory() const { return data_directory_; }
+  /// Zero without a data directory.
+  StoreId get_store_id() const { return store_id_; }
+
+ private:
+  CatalogService service_;
+  std::optional<std::filesystem::path> data_directory_;
+  StoreId store_id_ = 0;
+};
+
+}  // namespace alate
