@@ -14,6 +14,7 @@
 #include "objects/proxy.h"
 #include "process/runtime.h"
 #include "value/collection_cycle.h"
+#include "value/mutator_scope.h"
 #include "vm/fiber.h"
 
 namespace alate {
@@ -162,6 +163,7 @@ void NodeCollector::run_thread() {
 
 void NodeCollector::await_safepoints() {
   scheduler_.await_safepoints();
+  MutatorScope::await_open_scopes();
   const NodeLock lock;  // Other threads use Values only while they hold it.
 }
 
@@ -194,7 +196,7 @@ void NodeCollector::run_cycle() {
   await_safepoints();
   cycle.mark_new_objects();
   await_safepoints();
-  while (!cycle.mark_pinned_objects(kStepSize)) continue;
+  while (!cycle.mark_root_objects(kStepSize)) continue;
   ++cycle_count_;
   heap_bytes_ = 0;
   scheduler_.visit_roots(

@@ -77,7 +77,6 @@ void Scheduler::await_safepoints() {
     }
   }
   runtime_->watchdog->await_safepoint();
-  runtime_->background.await_safepoint();
 }
 
 }  // namespace alate

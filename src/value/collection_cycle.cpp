@@ -15,6 +15,9 @@ struct MarkQueue {
 
 std::atomic<uint32_t> birth_mark = 1;
 
+/// The birth mark between the start of a cycle and mark_new_objects.
+uint32_t get_root_mark() { return NodeObject::get_current_mark() - 2; }
+
 MarkQueue& get_mark_queue() {
   static auto* queue = new MarkQueue;
   return *queue;
@@ -40,18 +43,19 @@ void NodeObject::report_reference() const { current_census_->record_reference(*t
 CollectionCycle::CollectionCycle() {
   const std::lock_guard lock(get_mark_queue().mutex);
   NodeObject::is_marking_ = true;
-  NodeObject::current_mark_ += 2;  // Stays odd: zero means a free block.
+  NodeObject::current_mark_ += 4;  // Every mark is odd: zero means a free block.
+  birth_mark = get_root_mark();
 }
 
 void CollectionCycle::mark_new_objects() { birth_mark = NodeObject::current_mark_.load(); }
 
-bool CollectionCycle::mark_pinned_objects(size_t page_count) {
-  const auto mark_if_pinned = [](void* block) __attribute__((no_sanitize("vptr"))) {
+bool CollectionCycle::mark_root_objects(size_t page_count) {
+  const auto mark_if_root = [](void* block) __attribute__((no_sanitize("vptr"))) {
     const auto* object = static_cast<const NodeObject*>(block);
-    if (object->pin_count_ != 0) object->mark_for_tracing();
+    if (object->pin_count_ != 0 || object->mark_ == get_root_mark()) object->mark_for_tracing();
   };
   do {
-    page_index_ = visit_shared_page(page_index_, mark_if_pinned);
+    page_index_ = visit_shared_page(page_index_, mark_if_root);
   } while (page_index_ != 0 && --page_count != 0);
   return page_index_ == 0;
 }

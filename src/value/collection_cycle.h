@@ -10,7 +10,7 @@ namespace alate {
 /// 1. constructs it, which turns mark_if_collecting on;
 /// 2. waits until every thread that uses Values has passed a safepoint, calls mark_new_objects,
 ///    and waits again;
-/// 3. calls mark_pinned_objects, and marks what each process and message refers to;
+/// 3. calls mark_root_objects, and marks what each process and message refers to;
 /// 4. waits for another safepoint on every thread, so that no C++ local is the only reference;
 /// 5. calls trace_objects until try_finish_marking succeeds, then sweep_pages until it is done.
 class CollectionCycle {
@@ -18,11 +18,13 @@ class CollectionCycle {
   CollectionCycle();
 
   /// Makes new objects be born marked, and so untraced. Before the first safepoint that would lose
-  /// the contents that a thread had gathered while mark_if_collecting was still off.
+  /// the contents that a thread had gathered while mark_if_collecting was still off. It takes
+  /// effect between two allocations of a thread, so an untraced object may refer to one that was
+  /// created earlier in the cycle. Those are therefore roots, like pinned objects.
   void mark_new_objects();
 
   /// Each of these does a bounded amount of work, and returns true when none is left.
-  bool mark_pinned_objects(size_t page_count);
+  bool mark_root_objects(size_t page_count);
   bool trace_objects(size_t object_count);
   bool sweep_pages(size_t page_count);
 

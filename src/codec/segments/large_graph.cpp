@@ -109,8 +109,8 @@ bool check_movable(Heap& heap, GraphCopy& copy, Value root) {
 /// Moves all that `parts` reach into one segment. Returns its size, or zero if they cannot move.
 size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
   // The copy is made at its final address, because touching fresh pages is much of its cost.
-  auto& segment = SegmentInstance::allocate(heap.get_size() / (2 * sizeof(Value)) * 2,
-                                            SegmentKind::kCopyOnWrite);
+  auto& segment = SegmentInstance::create_incomplete(heap.get_size() / (2 * sizeof(Value)) * 2,
+                                                     SegmentKind::kCopyOnWrite);
   GraphCopy copy({}, segment.get_incomplete_words().data());
   copy.set_size_limit(segment.get_size());
   for (const std::jthread prefaulter = start_prefaulting(segment.get_words());

@@ -52,6 +52,7 @@ void SegmentInstance::truncate(size_t word_count) {
 void SegmentInstance::resolve_offsets() {
   Value* const base = get_incomplete_words().data();
   scan_slots(base, base + word_count_, [base](Value& slot) { slot = resolve_offset(slot, base); });
+  is_filled_later_ = false;
 }
 
 const SegmentInstance& SegmentInstance::create_bytevector(std::string_view bytes) {
@@ -64,8 +65,8 @@ const SegmentInstance& SegmentInstance::create_bytevector(std::string_view bytes
   return segment;
 }
 
-SegmentInstance& SegmentInstance::create_incomplete(size_t word_count) {
-  SegmentInstance& segment = allocate(word_count, SegmentKind::kUnassigned);
+SegmentInstance& SegmentInstance::create_incomplete(size_t word_count, SegmentKind kind) {
+  SegmentInstance& segment = allocate(word_count, kind);
   segment.is_filled_later_ = true;
   return segment;
 }

@@ -24,15 +24,16 @@ class alignas(16) SegmentInstance final : public Segment {
   /// `flat_words` are those of a FlatGraph. The caller has called mark_if_collecting on each.
   static SegmentInstance& create(std::span<const Value> flat_words, SegmentKind kind,
                                  std::string_view subject = {});
-  /// Creates a segment with room for `max_word_count` words. Write those of a FlatGraph to
-  /// get_incomplete_words, then call truncate and resolve_offsets.
-  static SegmentInstance& allocate(size_t max_word_count, SegmentKind kind);
+  /// The caller must fill get_incomplete_words with valid objects before its next safepoint.
+  static SegmentInstance& allocate(size_t word_count, SegmentKind kind);
+  /// Creates a segment whose words are not traced, so it may be abandoned. To complete it, fill
+  /// get_incomplete_words and call attach_blob, or write the words of a FlatGraph and call truncate
+  /// and resolve_offsets.
+  static SegmentInstance& create_incomplete(size_t word_count, SegmentKind kind);
   void truncate(size_t word_count);
   void resolve_offsets();
   /// Creates a kFrozen segment that holds one bytevector.
   static const SegmentInstance& create_bytevector(std::string_view bytes);
-  /// Creates a kUnassigned segment. Fill get_incomplete_words, then call attach_blob.
-  static SegmentInstance& create_incomplete(size_t word_count);
   /// Returns null unless `value` points to an object inside a segment.
   static const SegmentInstance* find_containing(Value value) {
     if (!is_shared_pointer(value)) return nullptr;

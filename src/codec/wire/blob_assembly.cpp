@@ -39,7 +39,7 @@ class ImageAssembler final : public BlobAssembler {
   ImageAssembler(const ContentHash& hash, const BlobManifest& manifest, size_t word_count)
       : hash_(hash),
         manifest_(manifest),
-        segment_(SegmentInstance::create_incomplete(word_count)),
+        segment_(SegmentInstance::create_incomplete(word_count, SegmentKind::kUnassigned)),
         words_(segment_.get_incomplete_words()),
         pins_{Pinned(segment_)},
         layout_(word_count),

@@ -9,6 +9,7 @@
 #include "base/resource_usage.h"
 #include "process/workers/thread_priority.h"
 #include "value/call_limits.h"
+#include "value/mutator_scope.h"
 #include "value/shared_space.h"
 
 namespace alate {
@@ -81,28 +82,19 @@ void BackgroundPool::run_thread() {
     ready_keys_.pop_front();
     std::function<void()> work = std::move(queue->second.front());
     queue->second.pop_front();
-    const auto serial = running_serials_.insert(++last_serial_).first;
     guard.unlock();
     {
+      const MutatorScope mutator;
       BackgroundLimits limits;
       std::exchange(work, nullptr)();
     }
     guard.lock();
-    running_serials_.erase(serial);
-    work_finished_.notify_all();
     if (queue->second.empty()) {
       queues_.erase(queue);
     } else {
       ready_keys_.push_back(queue->first);
     }
   }
-}
-
-void BackgroundPool::await_safepoint() {
-  std::unique_lock guard(mutex_);
-  work_finished_.wait(guard, [this, serial = last_serial_] {
-    return running_serials_.empty() || *running_serials_.begin() > serial;
-  });
 }
 
 void BackgroundPool::stop_threads() {

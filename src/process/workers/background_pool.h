@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 #include <thread>
 #include <vector>
 
@@ -25,8 +24,6 @@ class BackgroundPool {
   /// Whether a function with `key` is waiting or running.
   bool has_work(const void* key);
 
-  /// For the node collector. Returns once the functions that are running have finished.
-  void await_safepoint();
   /// Finishes the functions that are running, and drops all others.
   void stop_threads();
 
@@ -35,11 +32,8 @@ class BackgroundPool {
 
   std::mutex mutex_;
   std::condition_variable work_added_;
-  std::condition_variable work_finished_;
   std::map<const void*, std::deque<std::function<void()>>> queues_;
   std::deque<const void*> ready_keys_;  // Those of `queues_` for which nothing is running.
-  std::set<uint64_t> running_serials_;
-  uint64_t last_serial_ = 0;
   std::vector<std::thread> threads_;
   std::vector<std::thread::id> ended_thread_ids_;
   bool is_stopping_ = false;

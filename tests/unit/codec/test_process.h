@@ -54,7 +54,7 @@ class TestProcess final : private RootScanner {
   static void collect_node(std::initializer_list<TestProcess*> processes) {
     CollectionCycle cycle;
     cycle.mark_new_objects();
-    while (!cycle.mark_pinned_objects(64)) continue;
+    while (!cycle.mark_root_objects(64)) continue;
     for (TestProcess* process : processes) {
       process->collect_heap();
       process->old_generation_.visit_shared_pointers(mark_if_collecting);

@@ -6,6 +6,8 @@
 #include <future>
 #include <numeric>
 
+#include "value/mutator_scope.h"
+
 namespace alate {
 namespace {
 
@@ -41,7 +43,7 @@ TEST(BackgroundPoolTest, BlockedWorkDelaysTheSafepointButNoOtherKey) {
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
     release.set_value();
   });
-  pool.await_safepoint();
+  MutatorScope::await_open_scopes();
   EXPECT_TRUE(has_finished);
 }
 
