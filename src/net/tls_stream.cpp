@@ -52,8 +52,10 @@ SSL_CTX* create_context(ContentHash& pre_shared_key) {
 
 class TlsStream final : public Stream {
  public:
-  TlsStream(FileDescriptor socket, SSL_CTX* context, TlsRole role)
-      : Stream(std::move(socket)), tls_(SSL_new(context), SSL_free) {
+  TlsStream(FileDescriptor socket, SSL_CTX* context, TlsRole role, size_t records_per_key)
+      : Stream(std::move(socket)),
+        tls_(SSL_new(context), SSL_free),
+        records_per_key_(records_per_key) {
     BIO* const bio = BIO_new(get_bio_method());
     ALATE_CHECK(tls_ != nullptr && bio != nullptr);
     BIO_set_data(bio, this);
@@ -84,6 +86,7 @@ class TlsStream final : public Stream {
     while (is_authenticated_ && accepted_size < bytes.size()) {
       if (ciphertext_.get_size() >= kMaxBufferedCiphertext && !send_ciphertext()) break;
       const ByteView part = bytes.substr(accepted_size, kMaxBufferedCiphertext);
+      reserve_records((part.size() + kMaxRecordSize - 1) / kMaxRecordSize);
       if (SSL_write(tls_.get(), part.data(), part.size()) <= 0) throw_tls_error();
       accepted_size += part.size();
     }
@@ -124,6 +127,15 @@ class TlsStream final : public Stream {
     return size;
   }
 
+  /// Makes the next write start with a KeyUpdate if `count` more records would exceed the key's
+  /// limit.
+  void reserve_records(size_t count) {
+    record_count_ += count;
+    if (record_count_ <= records_per_key_) return;
+    if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) throw_tls_error();
+    record_count_ = count;
+  }
+
   /// Returns whether all of it was sent.
   bool send_ciphertext() {
     if (!ciphertext_.is_empty()) ciphertext_.consume(Stream::write_some(ciphertext_.get_content()));
@@ -153,6 +165,8 @@ class TlsStream final : public Stream {
   }
 
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_;
+  const size_t records_per_key_;
+  size_t record_count_ = 0;  // Sent with the current key.
   ByteView received_;
   ByteQueue ciphertext_;
   bool is_authenticated_ = false;
@@ -168,7 +182,7 @@ std::unique_ptr<Stream> TlsContext::create_stream(FileDescriptor socket, TlsRole
     pre_shared_key_ = compute_content_hash(Bytes(kKeyLabel) + secret_);
     context_ = create_context(pre_shared_key_);
   }
-  return std::make_unique<TlsStream>(std::move(socket), context_, role);
+  return std::make_unique<TlsStream>(std::move(socket), context_, role, records_per_key_);
 }
 
 }  // namespace alate

@@ -15,7 +15,12 @@ enum class TlsRole { kClient, kServer };
 /// no certificates. The context must outlive its streams.
 class TlsContext {
  public:
-  explicit TlsContext(Bytes secret) : secret_(std::move(secret)) {}
+  /// RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key.
+  static constexpr size_t kDefaultRecordsPerKey = size_t{1} << 20;
+
+  /// Each stream replaces its sending key after `records_per_key` records.
+  explicit TlsContext(Bytes secret, size_t records_per_key = kDefaultRecordsPerKey)
+      : secret_(std::move(secret)), records_per_key_(records_per_key) {}
   TlsContext(const TlsContext&) = delete;
   ~TlsContext();
 
@@ -25,6 +30,7 @@ class TlsContext {
 
  private:
   Bytes secret_;
+  size_t records_per_key_;
   // Set on first use, because initializing OpenSSL takes milliseconds.
   ContentHash pre_shared_key_{};
   ssl_ctx_st* context_ = nullptr;
