@@ -4,7 +4,7 @@
 ;; When a child exits with a reason other than `normal`, `strategy` selects what is restarted:
 ;; `one-for-one` that child, `one-for-all` every running child, and `rest-for-one` that child and
 ;; the later ones. After more than `max-restarts` failures in `period` seconds, the supervisor
-;; kills its children and exits with the last reason.
+;; kills its children and exits with the last reason. It logs each failure and its own exit.
 (define (supervise strategy thunks #!optional (max-restarts 10) (period 5))
   (unless (memq strategy '(one-for-one one-for-all rest-for-one))
     (error "supervise: strategy must be one-for-one, one-for-all or rest-for-one" strategy))
@@ -46,7 +46,8 @@
     (for-each (lambda (index) (when (vector-ref pids index) (stop-child! index)))
               (reverse indexes)))
 
-  (define (shut-down reason)
+  (define (shut-down cause reason)
+    (%log-exit 'supervisor_exited (string-append cause " ends supervisor") (self) reason)
     (stop-children! (iota child-count))
     (process-exit reason))
 
@@ -63,12 +64,17 @@
         (cond ((eq? reason 'normal)
                (when index (remove-child! index))
                (loop failure-times))
-              ((not index) (shut-down reason))
+              ((not index) (shut-down (format #f "the exit of ~s" pid) reason))
               (else
                (let ((affected (list-affected-indexes index))
                      (failure-times (record-failure failure-times)))
                  (remove-child! index)
-                 (when (> (length failure-times) max-restarts) (shut-down reason))
+                 (%log-exit 'child_failed
+                            (format #f "supervisor ~s: failure of child ~a," (self) index)
+                            pid reason)
+                 (when (> (length failure-times) max-restarts)
+                   (shut-down (format #f "the limit of ~a restarts in ~a s" max-restarts period)
+                              reason))
                  (stop-children! affected)
                  (for-each start-child! affected)
                  (loop failure-times))))))

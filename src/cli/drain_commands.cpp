@@ -67,6 +67,7 @@ int run_drain(const DrainOptions& options, bool is_draining) {
   const char* state = is_draining ? "drained" : "undrained";
   int exit_status = 0;
   for (const auto& target : targets) {
+    for (const std::string& line : target->status.notices) std::cerr << "alate: " << line << '\n';
     if (target->status.remaining.empty()) {
       std::cout << target->name << " is " << state << '\n';
       continue;

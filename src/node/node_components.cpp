@@ -3,6 +3,7 @@
 #include "node/components/drain_component.h"
 #include "node/components/group_component.h"
 #include "node/components/migration_component.h"
+#include "node/components/name_component.h"
 #include "node/components/signal_component.h"
 #include "node/components/statistics_component.h"
 #include "node/components/task_component.h"
@@ -27,6 +28,7 @@ void add_node_components(Node& node) {
   // Processes.
   node.add_component<SignalComponent>();
   node.add_component<GroupComponent>();
+  node.add_component<NameComponent>();
   node.add_component<MigrationComponent>();
   node.add_component<DrainComponent>();
 

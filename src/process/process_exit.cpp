@@ -23,14 +23,29 @@ class ExitNotifier {
     const bool has_callback = process_.has_exit_callback();
     process_.watches.visit_watches(
         [this](Value key, const Watch& watch) { notify_peer(key, watch); });
-    if (kind_ == ExitKind::kRaised && !is_observed_ && !has_callback) {
-      runtime_.log_error(process_.owner->get_id(),
-                         format_process_error(process_.get_pid(), worker_.rooted_value));
+    if (!is_observed_ && !has_callback && (kind_ == ExitKind::kRaised || is_new_linked_error())) {
+      runtime_.log_error(
+          process_.owner->get_id(), "uncaught_error",
+          format_process_error("uncaught error in", process_.get_pid(), worker_.rooted_value));
     }
     if (has_callback) use_exit_value([&] { extension->on_exit(kind_, worker_.rooted_value); });
   }
 
  private:
+  /// Whether a link has passed an error to this daemon, which has no client to see it. One error
+  /// can end very many linked processes, so repetitions within a second do not count.
+  bool is_new_linked_error() const {
+    static std::atomic<size_t> last_key = 0;
+    if (kind_ != ExitKind::kExited || process_.owner->get_id().client != kNoNode ||
+        !ConditionRef::matches(worker_.rooted_value)) {
+      return false;
+    }
+    const size_t key =
+        std::hash<std::string>()(format_process_error({}, kFalse, worker_.rooted_value)) +
+        Clock::now().time_since_epoch() / std::chrono::seconds(1);
+    return last_key.exchange(key) != key;
+  }
+
   void notify_peer(Value key, const Watch& watch) {
     Signal signal{.sender = process_.get_pid(), .target = watch.peer, .ref = key};
     if (watch.kind == Watch::Kind::kNodeMonitor) {

@@ -67,13 +67,12 @@ void request_process_info(Runtime& runtime, Process& process, const Signal& requ
   runtime.interrupt_process(process);
 }
 
-std::string format_process_error(Value pid, Value raised) {
+std::string format_process_error(std::string_view prefix, Value pid, Value raised) {
   const Value backtrace =
       ConditionRef::matches(raised) ? load_slot(raised, ConditionRef::kBacktrace) : kFalse;
-  std::string report =
-      fmt::format("uncaught error in {} on {}: {}\n{}", format_value(pid),
-                  get_symbol_name(get_local_node_name()), format_raised_object(raised),
-                  format_backtrace(list_backtrace_frames(backtrace)));
+  std::string report = fmt::format(
+      "{} {} on {}: {}\n{}", prefix, format_value(pid), get_symbol_name(get_local_node_name()),
+      format_raised_object(raised), format_backtrace(list_backtrace_frames(backtrace)));
   if (report.ends_with('\n')) report.pop_back();
   return report;
 }

@@ -57,7 +57,7 @@ struct Runtime {
   std::function<void(const OwnerPtr&)> request_claim;
   /// Calls its argument after a whole cycle of the node collector.
   std::function<void(std::function<void()>)> request_census;
-  std::function<void(const OwnerId&, const std::string&)> log_error;
+  ErrorLogger log_error;
 
   WorkerThreads workers;
   BackgroundPool background;

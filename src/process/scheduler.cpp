@@ -33,7 +33,7 @@ Scheduler::Scheduler(const SchedulerOptions& options)
   current_runtime = runtime_.get();
   set_local_node_name(options.node_name);
   set_claim_handler([this](const OwnerPtr& owner) { permit_effects(*owner); });
-  set_error_logger([](const OwnerId&, const std::string& report) {
+  set_error_logger([](const OwnerId&, std::string_view, const std::string& report) {
     std::fprintf(stderr, "%s\n", report.c_str());
   });
 }
@@ -53,8 +53,7 @@ void Scheduler::set_claim_handler(std::function<void(const OwnerPtr&)> request_c
   runtime_->request_claim = std::move(request_claim);
 }
 
-void Scheduler::set_error_logger(
-    std::function<void(const OwnerId&, const std::string&)> log_error) {
+void Scheduler::set_error_logger(ErrorLogger log_error) {
   runtime_->log_error = std::move(log_error);
 }
 
@@ -130,8 +129,8 @@ std::vector<Scheduler::ListedProcess> Scheduler::list_processes() const {
     if (!process.get_pid().is_pid()) continue;
     const std::lock_guard guard(process.lock);
     if (process.get_pid().is_pid() && !process.flags.is_exiting) {
-      listed.push_back(
-          {process.get_pid(), !process.is_root() && process.owner->may_cause_effects()});
+      listed.push_back({process.get_pid(), !process.is_root() && process.owner->may_cause_effects(),
+                        process.owner->get_id().client == kNoNode});
     }
   }
   return listed;

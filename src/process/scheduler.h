@@ -61,6 +61,10 @@ struct SpawnOptions {
   bool is_refused = false;
 };
 
+/// Receives supervisors' reports, and those of errors that no link, monitor or callback observes.
+using ErrorLogger =
+    std::function<void(const OwnerId&, std::string_view event, const std::string& report)>;
+
 enum class DeliveryStatus : uint8_t {
   kDelivered,
   kNoProcess,  ///< The target is not in this node's table.
@@ -102,8 +106,7 @@ class Scheduler {
   /// `request_claim` is called once per task Owner, on a worker, before the first outside effect of
   /// any of its processes. They wait until permit_effects or kill_owner.
   void set_claim_handler(std::function<void(const OwnerPtr&)> request_claim);
-  /// Receives the report of an uncaught error that no link, monitor or callback observes.
-  void set_error_logger(std::function<void(const OwnerId&, const std::string&)> log_error);
+  void set_error_logger(ErrorLogger log_error);
 
   void start_workers();
   /// From now on, kills each process in a long built-in call, which would delay the node's exit.
@@ -135,6 +138,7 @@ class Scheduler {
     Value pid;
     /// False also for a process of a task attempt without the claim, which is rerun instead.
     bool is_migratable;
+    bool is_daemon;
   };
   std::vector<ListedProcess> list_processes() const;
   /// Stops the process at its next safepoint and calls `action` once. An action that replaces the

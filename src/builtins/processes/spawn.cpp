@@ -5,8 +5,10 @@
 #include "node/node.h"
 #include "process/accounting/memory_quota.h"
 #include "process/messaging/signal_delivery.h"
+#include "process/process_info.h"
 #include "process/symbols.h"
 #include "value/identity.h"
+#include "value/utf8.h"
 
 namespace alate {
 namespace {
@@ -148,6 +150,11 @@ Value exit_with_reason(CallContext& call, Value reason) {
   return call.suspend();
 }
 
+void log_exit(Symbol& event, StringRef prefix, PidRef pid, Value reason) {
+  get_runtime().log_error(get_current_owner().get_id(), get_symbol_name(event.get_value()),
+                          format_process_error(encode_utf8(prefix), pid, reason));
+}
+
 constexpr Builtin kSpawnBuiltins[] = {
     {"(spawn [node] thunk)",
      "Calls a copy of `thunk` in a new process on `node`, by default this one, and returns its "
@@ -168,6 +175,9 @@ constexpr Builtin kSpawnBuiltins[] = {
      invoke_builtin<kill_process>},
     {"(process-exit reason)", "Ends the calling process with `reason`, without unwinding.",
      invoke_builtin<exit_with_reason>},
+    {"(%log-exit event prefix pid reason)",
+     "Reports an exit to the caller's client, or else to the node's log.",
+     invoke_builtin<log_exit>},
 };
 const BuiltinTopic kTopic("Processes", kSpawnBuiltins);
 

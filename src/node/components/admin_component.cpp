@@ -28,11 +28,10 @@ void register_kill_method(RequestService& requests, std::string_view method,
       });
 }
 
-void send_error_report(const OwnerId& owner, const std::string& report) {
+void send_error_report(const OwnerId& owner, std::string_view event, const std::string& report) {
   Node& node = get_node();
   if (owner.client == kNoNode)
-    return log_error("uncaught_error",
-                     {{"user", owner.user}, {"job", owner.job}, {"report", report}});
+    return log_error(event, {{"user", owner.user}, {"job", owner.job}, {"report", report}});
   if (owner.client == node.get_id()) return print_error_report(report);
   const NodeLock lock;
   if (node.get_endpoint().is_unreachable(owner.client) ||

@@ -5,6 +5,7 @@
 #include "base/format_count.h"
 #include "cluster/wire_format.h"
 #include "node/components/migration_component.h"
+#include "node/components/name_component.h"
 #include "node/node_collector.h"
 #include "node/proxy/reference_component.h"
 #include "process/scheduler.h"
@@ -21,6 +22,8 @@ constexpr Duration kActiveInterval = 10ms;
 constexpr Duration kFinalInterval = 250ms;
 /// Bounds the memory of snapshots, and how long each process stays paused.
 constexpr size_t kMaxDepartureCount = 4096;
+/// More daemons than this are spread over all servers, because they might not fit on one.
+constexpr size_t kMaxColocatedDaemonCount = 1024;
 /// Exports that only the departed processes used are released within this time.
 constexpr Duration kExportReleaseTimeout = 3s;
 constexpr Duration kCollectionInterval = 100ms;
@@ -29,14 +32,21 @@ constexpr Duration kLateArrivalTimeout = 2s;
 
 Bytes encode_status(const DrainStatus& status) {
   Bytes bytes = encode_fields(status.is_blocked);
-  for (const std::string& line : status.remaining) ByteWriter(bytes).write_bytes(line);
+  ByteWriter writer(bytes);
+  for (const auto* lines : {&status.remaining, &status.notices}) {
+    writer.write_varint(lines->size());
+    for (const std::string& line : *lines) writer.write_bytes(line);
+  }
   return bytes;
 }
 
 DrainStatus decode_status(ByteView bytes) {
   ByteReader reader(bytes);
   DrainStatus status{.is_blocked = reader.read_byte() != 0};
-  while (!reader.is_at_end()) status.remaining.emplace_back(reader.read_bytes());
+  for (auto* lines : {&status.remaining, &status.notices}) {
+    for (size_t count = reader.read_count(); count > 0; --count)
+      lines->emplace_back(reader.read_bytes());
+  }
   return status;
 }
 
@@ -67,7 +77,9 @@ void DrainComponent::request_drain(NodeId server, bool is_draining,
 void DrainComponent::set_draining(bool is_draining) {
   if (node_.get_membership().get_self().is_draining != is_draining) {
     node_.get_membership().set_draining(is_draining);
-    unvisited_pids_.clear();
+    unvisited_processes_.clear();
+    daemon_count_ = 0;
+    node_.get_component<NameComponent>().end_drain();
     last_progress_time_ = node_.get_endpoint().get_now();
   } else if (!status_.is_final()) {
     return;  // Only a final status may be stale.
@@ -80,12 +92,17 @@ void DrainComponent::set_draining(bool is_draining) {
 void DrainComponent::continue_drain() {
   Endpoint& endpoint = node_.get_endpoint();
   const std::vector<NodeId> destinations = list_destinations();
+  if (std::ranges::count(destinations, successor_) == 0)
+    successor_ = select_destination(destinations);
   if (!destinations.empty()) evict_processes(destinations);
 
   const bool was_complete = std::exchange(status_, {}).remaining.empty();
   if (const size_t count = node_.get_scheduler().get_stats().process_count; count > 0) {
     status_.remaining.push_back(format_count(count, "process"));
   }
+  auto& names = node_.get_component<NameComponent>();
+  names.continue_drain(successor_, status_.remaining);
+  status_.notices = names.describe_conflicts();
   std::vector<std::string> immovable;
   endpoint.for_each_service([&](Service& service) {
     service.continue_drain(service.can_move_state() ? status_.remaining : immovable);
@@ -124,17 +141,26 @@ std::vector<NodeId> DrainComponent::list_destinations() {
   return destinations;
 }
 
+NodeId DrainComponent::select_destination(const std::vector<NodeId>& destinations) {
+  if (destinations.empty()) return kNoNode;
+  return destinations[node_.get_endpoint().generate_random() % destinations.size()];
+}
+
 void DrainComponent::evict_processes(const std::vector<NodeId>& destinations) {
+  using ListedProcess = Scheduler::ListedProcess;
   Migration& migration = node_.get_component<MigrationComponent>().get_migration();
-  if (unvisited_pids_.empty()) {
-    for (const auto& [pid, is_migratable] : node_.get_scheduler().list_processes()) {
-      if (is_migratable) unvisited_pids_.push_back(get_global_id(pid));
-    }
+  if (unvisited_processes_.empty()) {
+    unvisited_processes_ = node_.get_scheduler().list_processes();
+    daemon_count_ = std::max<size_t>(
+        daemon_count_, std::ranges::count_if(unvisited_processes_, &ListedProcess::is_daemon));
   }
-  while (!unvisited_pids_.empty() && migration.get_departure_count() < kMaxDepartureCount) {
-    const size_t index = node_.get_endpoint().generate_random() % destinations.size();
-    migration.evict_process(unvisited_pids_.back(), destinations[index]);
-    unvisited_pids_.pop_back();
+  while (!unvisited_processes_.empty() && migration.get_departure_count() < kMaxDepartureCount) {
+    const ListedProcess process = unvisited_processes_.back();
+    unvisited_processes_.pop_back();
+    if (!process.is_migratable) continue;
+    const bool is_colocated = process.is_daemon && daemon_count_ <= kMaxColocatedDaemonCount;
+    migration.evict_process(get_global_id(process.pid),
+                            is_colocated ? successor_ : select_destination(destinations));
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "cluster/channel/endpoint.h"
 #include "node/node.h"
+#include "process/scheduler.h"
 
 namespace alate {
 
@@ -16,6 +17,8 @@ struct DrainStatus {
   std::vector<std::string> remaining;
   /// Waiting will not help: what remains cannot move, or no other server can take it.
   bool is_blocked = false;
+  /// What the drain has left here on purpose, one line each.
+  std::vector<std::string> notices;
 
   bool is_final() const { return remaining.empty() || is_blocked; }
 };
@@ -38,6 +41,7 @@ class DrainComponent {
   void continue_drain();
   void collect_remote_proxies();
   std::vector<NodeId> list_destinations();
+  NodeId select_destination(const std::vector<NodeId>& destinations);
   void evict_processes(const std::vector<NodeId>& destinations);
 
   Node& node_;
@@ -45,7 +49,10 @@ class DrainComponent {
   std::set<NodeId> collecting_holders_;
   TimerId timer_;
   Instant last_progress_time_;
-  std::vector<GlobalId> unvisited_pids_;
+  /// Gets the daemons and their cells, so that a service keeps its names and cells on one node.
+  NodeId successor_ = kNoNode;
+  std::vector<Scheduler::ListedProcess> unvisited_processes_;
+  size_t daemon_count_ = 0;  // The most that were listed at once during this drain.
 };
 
 /// Drains this node, blocking for at most `timeout`. Not for a worker thread.

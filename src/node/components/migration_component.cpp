@@ -5,6 +5,7 @@
 #include "codec/wire/deferred_message.h"
 #include "codec/wire/wire.h"
 #include "node/components/group_component.h"
+#include "node/components/name_component.h"
 #include "node/components/signal_component.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/statistics_component.h"
@@ -46,6 +47,7 @@ PauseOutcome convert_to_pause_outcome(PauseStatus status) {
 
 MigrationComponent::MigrationComponent(Node& node)
     : groups_(node.get_component<GroupComponent>()),
+      names_(node.get_component<NameComponent>()),
       migration_(node.get_endpoint(), node.get_membership(),
                  node.get_component<SignalComponent>().get_router(),
                  node.get_component<SignalComponent>(), *this) {
@@ -68,6 +70,7 @@ void MigrationComponent::snapshot_process(GlobalId pid) {
   Bytes registrations;
   ByteWriter writer(registrations);
   groups_.write_groups(writer, pid);
+  names_.write_names(writer, pid);
   alate::snapshot_process(
       make_pid(pid), [this, pid, registrations](const ProcessSnapshot& snapshot) {
         // After an abort the process has a route to withdraw when it exits.
@@ -108,6 +111,7 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
   const Message& decoded = summary ? *summary : *state;
   alate::restore_process(make_pid(pid), owner->get_id(), decoded, std::move(state));
   groups_.restore_groups(registrations, pid);
+  names_.restore_names(registrations, pid);
 }
 
 void MigrationComponent::handle_departed_exit(GlobalId pid) { unregister_names(make_pid(pid)); }

@@ -6,6 +6,7 @@
 namespace alate {
 
 class GroupComponent;
+class NameComponent;
 
 /// Connects the migration protocol to the scheduler's snapshots.
 class MigrationComponent final : private MigrationHost {
@@ -24,6 +25,7 @@ class MigrationComponent final : private MigrationHost {
   void handle_departed_exit(GlobalId pid) override;
 
   GroupComponent& groups_;
+  NameComponent& names_;
   Migration migration_;
 };
 

@@ -1,6 +1,5 @@
 #include "process/messaging/name_registry.h"
 
-#include "value/error.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -11,21 +10,20 @@ constexpr size_t kEntryBytes = 256;
 
 }  // namespace
 
-bool NameRegistry::try_register_name(Value name, Value pid, ProcessTable& table, Account& account) {
+Value NameRegistry::register_name(Value name, Value pid, ProcessTable& table, Account& account) {
   const std::lock_guard guard(mutex_);
   if (const auto entry = entries_by_name_.find(name); entry != entries_by_name_.end()) {
-    if (entry->second.pid == pid) return true;
-    throw SchemeError("the name is already registered", {name, entry->second.pid});
+    return entry->second.pid;
   }
   if (const LockedProcess process = table.find_process(pid)) {
     process->flags.has_name = true;
   } else if (!names_by_pid_.contains(pid)) {
-    return false;
+    return kFalse;
   }
   const size_t byte_count = kEntryBytes + get_symbol_name(name).size();
   entries_by_name_.emplace(name, Entry{Pinned(name), pid, MemoryCharge(account, byte_count)});
   names_by_pid_[pid].push_back(name);
-  return true;
+  return pid;
 }
 
 void NameRegistry::add_remote_process(Value pid) {
@@ -60,6 +58,24 @@ Value NameRegistry::find_name(Value name) const {
   const std::shared_lock guard(mutex_);
   const auto entry = entries_by_name_.find(name);
   return entry != entries_by_name_.end() ? entry->second.pid : kFalse;
+}
+
+std::vector<std::string> NameRegistry::list_names(Value pid) const {
+  const std::shared_lock guard(mutex_);
+  std::vector<std::string> names;
+  if (const auto entry = names_by_pid_.find(pid); entry != names_by_pid_.end()) {
+    for (const Value name : entry->second) names.emplace_back(get_symbol_name(name));
+  }
+  return names;
+}
+
+std::vector<std::pair<std::string, Value>> NameRegistry::list_entries() const {
+  const std::shared_lock guard(mutex_);
+  std::vector<std::pair<std::string, Value>> entries;
+  entries.reserve(entries_by_name_.size());
+  for (const auto& [name, entry] : entries_by_name_)
+    entries.emplace_back(get_symbol_name(name), entry.pid);
+  return entries;
 }
 
 }  // namespace alate

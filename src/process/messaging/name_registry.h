@@ -13,10 +13,10 @@ namespace alate {
 /// The registered names of a node. A process may have several. Thread-safe.
 class NameRegistry {
  public:
-  /// Throws SchemeError if the symbol `name` names another process. Returns false unless `pid` is
-  /// in `table` or was passed to add_remote_process. `account` is charged for the entry.
-  [[nodiscard]] bool try_register_name(Value name, Value pid, ProcessTable& table,
-                                       Account& account);
+  /// Gives the symbol `name` to `pid` if it is free, and returns the pid that then has it. Returns
+  /// #f unless `pid` is in `table` or was passed to add_remote_process. `account` pays for the
+  /// entry.
+  Value register_name(Value name, Value pid, ProcessTable& table, Account& account);
   /// Allows names for `pid`, which is on another node. The caller must call unregister_process.
   void add_remote_process(Value pid);
   /// Removes the names of `pid` if it was passed to add_remote_process. Cheap if no pid was.
@@ -25,6 +25,9 @@ class NameRegistry {
   void unregister_process(Value pid);
   /// Returns a pid or #f.
   Value find_name(Value name) const;
+  std::vector<std::string> list_names(Value pid) const;
+  /// Each name with its pid.
+  std::vector<std::pair<std::string, Value>> list_entries() const;
 
  private:
   struct Entry {

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/request_service.h"
+#include "node/node.h"
+
+namespace alate {
+
+/// Moves the registered names of a draining node. Every method needs the NodeLock.
+///
+/// 1. A process that leaves a draining node carries its names, and has them before it runs again.
+/// 2. The name of a process that is on another node already is registered there.
+/// 3. The draining node keeps a name until the new node has confirmed it, so `whereis` always finds
+///    it on some node.
+/// 4. A name never replaces another process's at the destination. It stays, and is reported.
+class NameComponent {
+ public:
+  explicit NameComponent(Node& node);
+
+  // The source of a migration writes the names into the snapshot, and the destination restores
+  // them.
+  void write_names(ByteWriter& writer, GlobalId pid);
+  void restore_names(ByteReader& reader, GlobalId pid);
+
+  /// As Service::continue_drain(). `fallback` gets the names of processes that are on a client or
+  /// on another draining server.
+  void continue_drain(NodeId fallback, std::vector<std::string>& remaining);
+  /// One line per name that could not move.
+  std::vector<std::string> describe_conflicts() const;
+  void end_drain();
+
+ private:
+  using Registration = std::pair<std::string, GlobalId>;
+
+  void send_name(const Registration& registration, NodeId fallback);
+  void adopt_name(ReplyAddress address, ByteView request);
+
+  Node& node_;
+  std::set<Registration> carried_names_;
+  /// Whether a request is in flight for each. The registry may drop a remote process's name first.
+  std::map<Registration, bool> moving_names_;
+  std::map<Registration, NodeId> conflicts_;
+};
+
+}  // namespace alate
