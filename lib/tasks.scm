@@ -31,6 +31,7 @@
   (case-lambda
     ((thunk) (async #f thunk))
     ((node thunk)
+     (%wait-for-task-room)
      (let ((task (%make-checked-task-group 'async thunk node)))
        (%add-task! task '())
        (%start-task-group! task)

@@ -73,6 +73,19 @@ class TaskHandle final : public BoundObject {
   const std::shared_ptr<std::atomic<size_t>> held_bytes_;
 };
 
+Value wait_for_task_room(CallContext& call) {
+  const TaskLevel level = get_task_level(get_current_owner().get_id());
+  TaskPacer& pacer = get_task_component().get_dispatcher().get_pacer();
+  if (const NodeLock lock;
+      !has_started_request() && (is_in_critical_section() || !pacer.is_congested(level))) {
+    return kUnspecified;
+  }
+  const auto result = await_result<bool>(
+      [&](auto on_done) { pacer.call_when_uncongested(level, [on_done] { on_done(true); }); },
+      {.is_restartable = true});
+  return result ? kUnspecified : call.suspend();
+}
+
 Value create_group(CallContext& call, Value procedure, Value node, bool is_idempotent) {
   const auto group = std::make_shared<AwaitedGroup>();
   if (!node.is_false()) group->pinned_node = resolve_node_name(convert_argument<NodeNameRef>(node));
@@ -233,7 +246,13 @@ Value get_task_procedure(CallContext& call) {
   if (wait_for_result_backlog(get_process(call).get_account().get_share(), get_current_pid())) {
     return call.suspend();
   }
-  const Value start = decode_value(call.get_heap(), get_current_attempt().batch->procedure);
+  const AttemptRequest& attempt = get_current_attempt();
+  {
+    const NodeLock lock;
+    get_task_component().get_executor().get_admission().report_running(
+        attempt.batch->account->get_level(), attempt.id);
+  }
+  const Value start = decode_value(call.get_heap(), attempt.batch->procedure);
   if (!start.is_pair()) throw_type_error("a task's procedure and parameters", start);
   call.set_dynamic(DynamicRegister::kParameters, get_cdr(start));
   return get_car(start);
@@ -294,6 +313,8 @@ constexpr Builtin kTaskBuiltins[] = {
     {"(%exit-like-process pid reason)", "Ends as the migrated first process of this task did.",
      invoke_builtin<exit_like_process>},
     {"(task? value)", "Returns whether `value` is a result of `async`.", invoke_builtin<is_task>},
+    {"(%wait-for-task-room)", "Blocks while many tasks of the caller's level are unplaced.",
+     invoke_builtin<wait_for_task_room>},
     {"(%make-task-group proc node idempotent?)", "Returns an empty group. `node` may be #f.",
      invoke_builtin<create_group>},
     {"(%add-task! group arguments [dataset-name])", "Adds a task to a group before it is started.",

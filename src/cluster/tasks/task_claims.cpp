@@ -61,7 +61,7 @@ void TaskDispatcher::send_decision(const AttemptId& id, const TaskAttempt& attem
 }
 
 void TaskDispatcher::cancel_attempt(TaskGroup& group, size_t index, const TaskAttempt& attempt) {
-  executors_.remove_attempt(attempt.node);
+  release_attempt(group, attempt);
   if (!attempt.is_sent) return;
   const AttemptId id = get_attempt_id(group, index, attempt);
   const bool is_claimed = group.tasks[index].is_claimed;

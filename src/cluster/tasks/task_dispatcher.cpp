@@ -24,7 +24,9 @@ const Failure kCancellation{FailureKind::kCancelled, "the task was cancelled"};
 }  // namespace
 
 TaskDispatcher::TaskDispatcher(const ClusterServices& services)
-    : services_(services), executors_(services.endpoint, services.membership) {
+    : services_(services),
+      executors_(services.endpoint, services.membership),
+      pacer_(services.endpoint, std::bind_front(&TaskDispatcher::place_tasks, this)) {
   services.endpoint.register_service(ServiceId::kTaskDispatcher, *this);
   services.transfer.add_ready_listener([this](NodeId node) {
     if (!unsent_attempts_.contains(node)) return;
@@ -42,10 +44,7 @@ void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
   if (group->shared_counts) group->shared_counts->total += task_count;
   if (group->parent) dependents_[*group->parent].group_serials.insert(group->first_serial);
   if (task_count == 0) return finish_group(group);
-  for (size_t index = task_count; index-- > 0;) {
-    group->tasks[index].target->second.unplaced_indexes.push_back(index);
-  }
-  pace_placement(group);
+  place_tasks(group);
   start_tied_attempts(group);
   schedule_tick();
 }
@@ -77,6 +76,7 @@ void TaskDispatcher::fail_group(const TaskGroupPtr& group, size_t index,
 void TaskDispatcher::finish_group(const TaskGroupPtr& group) {
   group->is_done = true;
   group->procedure = {};
+  pacer_.remove_group(*group);
   if (const auto entry = dependents_.find(group->parent.value_or(AttemptId()));
       entry != dependents_.end()) {
     Dependents& dependents = entry->second;
@@ -170,6 +170,7 @@ void TaskDispatcher::send_attempts(NodeId node, std::vector<AttemptId>& queue) {
     writer.write_bytes(task.target->first);
     if (!task.target->first.empty()) writer.write_fixed(task.target->second.dataset_hash);
     transfer.write_payload(writer, node, task.argument);
+    writer.write_byte(attempt->window_weight);
     task.is_claimed = is_permitted;
     attempt->is_sent = true;
     if (frame.size() > kMaxBatchSize) send_frame();
@@ -182,6 +183,7 @@ void TaskDispatcher::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
   const DispatcherFrame type = read_enum(reader, DispatcherFrame::kClaim);
   if (type == DispatcherFrame::kResults) return handle_results(source, reader);
+  if (type == DispatcherFrame::kStarted) return handle_start_report(reader);
   handle_join(source, read_attempt_id(reader, services_.endpoint.get_node_id()),
               type == DispatcherFrame::kClaim);
 }
@@ -217,7 +219,7 @@ void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind k
   std::set<NodeId> nodes(winner.joined_nodes.begin(), winner.joined_nodes.end());
   if (has_survivors) nodes.insert(winner.node);
   permit_survivors(*group, get_attempt_id(*group, location.index, winner), std::move(nodes));
-  executors_.remove_attempt(winner.node);
+  release_attempt(*group, winner);
 
   Task& task = group->tasks[location.index];
   task.live_attempts.clear();
@@ -233,7 +235,6 @@ void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind k
         group->start_time + std::max(median_age * 3 / 2, kMinStragglerAge);
     schedule_tick(group->next_straggler_check);
   }
-  if (group->is_step_scheduled) refund_placement(group);
 }
 
 TaskAttempt TaskDispatcher::remove_attempt(const AttemptLocation& location) {

@@ -10,6 +10,7 @@
 #include "cluster/directory/cluster_services.h"
 #include "cluster/tasks/executor_table.h"
 #include "cluster/tasks/task_group.h"
+#include "cluster/tasks/task_pacer.h"
 
 namespace alate {
 
@@ -42,6 +43,7 @@ class TaskDispatcher final : public Service {
   /// The progress of the groups with several tasks that have run for at least `min_age`.
   TaskCounts count_map_progress(Duration min_age) const;
   const DispatcherCounters& get_counters() const { return counters_; }
+  TaskPacer& get_pacer() { return pacer_; }
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
@@ -89,12 +91,10 @@ class TaskDispatcher final : public Service {
   // In task_placement.cpp.
   std::vector<NodeId> list_candidates(TaskGroup& group, const std::string& dataset_name);
   void start_attempt(TaskGroup& group, size_t index, NodeId node);
-  /// Starting a task takes microseconds under the locks of two nodes. So a large group is placed in
-  /// steps, at a fixed rate plus the rate at which its tasks finish.
-  void pace_placement(const TaskGroupPtr& group);
-  void refund_placement(const TaskGroupPtr& group);
+  void release_attempt(const TaskGroup& group, TaskAttempt attempt);
+  void handle_start_report(ByteReader& reader);
   void place_tasks(const TaskGroupPtr& group);
-  bool place_target_tasks(TaskGroup& group, const std::string& dataset_name);
+  bool place_target_tasks(const TaskGroupPtr& group, const std::string& dataset_name);
   void look_up_holders(const TaskGroupPtr& group, const std::string& dataset_name);
   void handle_blocked_target(const TaskGroupPtr& group, TaskTarget& target, Failure failure);
   void schedule_tick(Instant latest_time = Instant::max());
@@ -105,6 +105,7 @@ class TaskDispatcher final : public Service {
 
   ClusterServices services_;
   ExecutorTable executors_;
+  TaskPacer pacer_;
   std::map<uint64_t, TaskGroupPtr> groups_;  // Those not done, by the serial of their first task.
   uint64_t next_serial_ = 1;
   std::map<NodeId, std::vector<AttemptId>> unsent_attempts_;

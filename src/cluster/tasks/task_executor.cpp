@@ -22,7 +22,12 @@ constexpr uint32_t kMaxMisplacedAttemptNumber = 3;
 
 TaskExecutor::TaskExecutor(const ClusterServices& services, TaskDispatcher& dispatcher,
                            DatasetStore& datasets, TaskHost& host)
-    : services_(services), dispatcher_(dispatcher), datasets_(datasets), host_(host) {
+    : services_(services),
+      dispatcher_(dispatcher),
+      datasets_(datasets),
+      host_(host),
+      admission_(services.endpoint, dispatcher.get_pacer(), host,
+                 std::max(services.membership.get_self().thread_count, 1U)) {
   services.endpoint.register_service(ServiceId::kTaskExecutor, *this);
   services.transfer.add_ready_listener([this](NodeId node) {
     if (unsent_results_.contains(node)) flush_results(node);
@@ -46,11 +51,14 @@ void TaskExecutor::handle_run(NodeId caller, ByteReader& reader) {
   const bool is_pinned = reader.read_byte() != 0;
   const auto batch = std::make_shared<AttemptBatch>(
       AttemptBatch{Bytes(reader.read_bytes()), services_.transfer.read_payload(reader, caller)});
+  batch->account = host_.open_account(
+      batch->context, batch->procedure.bytes.size() + reader.get_remaining().size());
   while (!reader.is_at_end()) {
     AttemptRequest request{read_attempt_id(reader, caller), batch, reader.read_fixed<uint64_t>(),
                            std::string(reader.read_bytes())};
     if (!request.dataset_name.empty()) request.dataset_hash = reader.read_fixed<ContentHash>();
     request.argument = services_.transfer.read_payload(reader, caller);
+    const uint8_t weight = reader.read_byte();
 
     if (is_misplaced(request)) {
       unsent_results_[caller].push_back({request.id, ResultKind::kMisplaced, false, {}});
@@ -66,12 +74,7 @@ void TaskExecutor::handle_run(NodeId caller, ByteReader& reader) {
                      .start_time = services_.endpoint.get_now(),
                      .is_pinned = is_pinned,
                      .is_permitted = is_permitted};
-    try {
-      entry->second.processes = host_.start_attempt(std::move(request), is_permitted);
-    } catch (const DecodeError&) {
-      forget_attempt(AttemptId(entry->first));
-      throw;
-    }
+    entry->second.processes = admission_.add_attempt(std::move(request), is_permitted, weight);
   }
 }
 
@@ -150,6 +153,7 @@ void TaskExecutor::forget_attempt(const AttemptId& id) {
 
 // A permitted attempt runs on, so that its effects are not cut short. Its result is dropped.
 void TaskExecutor::handle_epoch_end(NodeId peer) {
+  admission_.handle_epoch_end(peer);
   unsent_results_.erase(peer);
   std::map<AttemptId, bool> permissions;
   for (const auto& [id, attempt] : attempts_) {
@@ -174,6 +178,7 @@ void TaskExecutor::flush_results_later() {
 }
 
 void TaskExecutor::handle_flush() {
+  admission_.start_attempts();
   for (const NodeId caller : std::exchange(callers_to_flush_, {})) {
     Bytes frame;
     ByteWriter writer(frame);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/directory/dataset_store.h"
+#include "cluster/tasks/task_admission.h"
 #include "cluster/tasks/task_dispatcher.h"
 
 namespace alate {
@@ -22,10 +23,22 @@ class AttemptProcesses {
   virtual void kill_processes() = 0;
 };
 
+/// The account that pays for the attempts of one frame.
+class BatchAccount {
+ public:
+  virtual ~BatchAccount() = default;
+  virtual TaskLevel get_level() const = 0;
+  /// The fraction of its share of this node's memory that is in use.
+  virtual double get_memory_pressure() const = 0;
+  /// Ends the charge for the frame, none of whose attempts is still queued.
+  virtual void release_queue_memory() = 0;
+};
+
 /// What the attempts of one frame have in common.
 struct AttemptBatch {
   Bytes context;
   Payload procedure;
+  std::unique_ptr<BatchAccount> account;
   size_t running_count = 0;
 };
 
@@ -42,7 +55,10 @@ struct AttemptRequest {
 class TaskHost {
  public:
   virtual ~TaskHost() = default;
-  /// After this call returns, the host calls TaskExecutor::complete_attempt once.
+  /// Charges the account in `context` for a frame of `byte_count` bytes. Throws DecodeError.
+  virtual std::unique_ptr<BatchAccount> open_account(ByteView context, size_t byte_count) = 0;
+  /// After this call returns, the host calls TaskAdmission::report_running if the process runs, and
+  /// then TaskExecutor::complete_attempt once.
   virtual std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
                                                           bool is_permitted) = 0;
   /// Kills any processes of an attempt that the executor no longer tracks. May be slow.
@@ -73,6 +89,7 @@ class TaskExecutor final : public Service {
   void report_permitted_arrival(const AttemptId& id);
 
   size_t get_attempt_count() const { return attempts_.size(); }
+  TaskAdmission& get_admission() { return admission_; }
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
@@ -110,6 +127,7 @@ class TaskExecutor final : public Service {
   TaskDispatcher& dispatcher_;
   DatasetStore& datasets_;
   TaskHost& host_;
+  TaskAdmission admission_;
   boost::unordered_map<AttemptId, Attempt> attempts_;
   std::map<NodeId, std::vector<Result>> unsent_results_;
   std::set<NodeId> callers_to_flush_;

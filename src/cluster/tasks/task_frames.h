@@ -29,6 +29,7 @@ enum class ExecutorFrame : uint8_t {
 /// Frames from a TaskExecutor to the caller's TaskDispatcher.
 enum class DispatcherFrame : uint8_t {
   kResults,  ///< The node's load, and the results of any number of attempts.
+  kStarted,  ///< Attempts that have left the sender's queue; see TaskPacer.
   kJoin,     ///< The sender has processes of the attempt, and needs kPermit or kCancel in the end.
   kClaim,    ///< As kJoin, and one of those processes waits to cause an outside effect.
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/devector.hpp>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <functional>
@@ -13,6 +14,7 @@
 #include "base/payload.h"
 #include "cluster/directory/failure.h"
 #include "cluster/tasks/task_frames.h"
+#include "cluster/tasks/task_level.h"
 
 namespace alate {
 
@@ -26,7 +28,7 @@ struct TaskCounts {
 /// The tasks of one group that may run on the same nodes.
 struct TaskTarget {
   ContentHash dataset_hash{};
-  std::vector<size_t> unplaced_indexes;  ///< The last is placed first.
+  boost::container::devector<size_t> unplaced_indexes;  ///< The last is placed first.
   std::optional<Instant> blocked_since;  ///< Set while none of its nodes is reachable.
   NodeId lost_node = kNoNode;
   bool is_lookup_in_flight = false;
@@ -35,6 +37,7 @@ struct TaskTarget {
 struct TaskAttempt {
   uint32_t number = 0;
   bool is_sent = false;
+  uint8_t window_weight = 0;  ///< Zero once it is known to have started; see TaskPacer.
   NodeId node = kNoNode;
   std::vector<NodeId> joined_nodes;  ///< Other nodes on which it has started processes.
 };
@@ -56,10 +59,13 @@ struct TaskGroup {
 
   /// `dataset_name` is empty for a task that may run on any server.
   void add_task(Payload argument, const std::string& dataset_name) {
-    tasks.push_back({std::move(argument), &*targets.try_emplace(dataset_name).first});
+    auto& target = *targets.try_emplace(dataset_name).first;
+    target.second.unplaced_indexes.push_front(tasks.size());
+    tasks.push_back({std::move(argument), &target});
   }
 
   Bytes context;  ///< Passed on to TaskHost::start_attempt.
+  TaskLevel level;
   Payload procedure;
   uint64_t lineage = 0;  ///< Must be the same when the caller itself is rerun.
   NodeId pinned_node = kNoNode;
@@ -87,9 +93,7 @@ struct TaskGroup {
   uint64_t first_serial = 0;
   bool has_lost_claimed_attempt = false;
   Instant start_time;
-  /// How many more tasks may be placed before the next step; see TaskDispatcher::pace_placement.
-  size_t placement_budget = 0;
-  bool is_step_scheduled = false;
+  bool is_deferred = false;  ///< It waits in the TaskPacer.
   Instant next_straggler_check = Instant::max();
 };
 

@@ -14,9 +14,6 @@ constexpr Duration kTickInterval = 10ms;
 // stays under the 5 s within which a failure must be reported.
 constexpr Duration kPlacementTimeout = 600ms;
 constexpr size_t kMaxLiveAttemptCount = 4;
-constexpr Duration kStepInterval = 2ms;
-constexpr size_t kStepSizePerServer = 256;
-constexpr size_t kMaxServersPerStep = 16;
 // Together these limit a caller's tied attempts to one core on average.
 constexpr size_t kMaxTiedTaskCount = 4;
 constexpr Duration kTieDuration = 50ms;
@@ -55,47 +52,51 @@ void TaskDispatcher::start_attempt(TaskGroup& group, size_t index, NodeId node) 
   Task& task = group.tasks[index];
   task.live_attempts.push_back({.number = ++task.attempt_count, .node = node});
   executors_.add_attempt(node);
+  pacer_.add_attempt(group.level, task, task.live_attempts.back());
   unsent_attempts_[node].push_back(get_attempt_id(group, index, task.live_attempts.back()));
   nodes_to_flush_.insert(node);
   services_.endpoint.request_flush(ServiceId::kTaskDispatcher);
 }
 
-bool TaskDispatcher::place_target_tasks(TaskGroup& group, const std::string& dataset_name) {
-  const std::vector<NodeId> candidates = list_candidates(group, dataset_name);
+void TaskDispatcher::release_attempt(const TaskGroup& group, TaskAttempt attempt) {
+  executors_.remove_attempt(attempt.node);
+  pacer_.remove_attempt(group.level, attempt);
+}
+
+void TaskDispatcher::handle_start_report(ByteReader& reader) {
+  while (!reader.is_at_end()) {
+    const AttemptLocation location =
+        find_attempt(read_attempt_id(reader, services_.endpoint.get_node_id()));
+    if (location.attempt != nullptr)
+      pacer_.remove_attempt(location.group->level, *location.attempt);
+  }
+}
+
+bool TaskDispatcher::place_target_tasks(const TaskGroupPtr& group,
+                                        const std::string& dataset_name) {
+  std::vector<NodeId> candidates = list_candidates(*group, dataset_name);
   if (candidates.empty()) return false;
-  TaskTarget& target = group.targets[dataset_name];
+  TaskTarget& target = group->targets[dataset_name];
   target.blocked_since.reset();
-  for (; !target.unplaced_indexes.empty() && group.placement_budget > 0; --group.placement_budget) {
-    start_attempt(group, target.unplaced_indexes.back(), executors_.select_node(candidates));
-    target.unplaced_indexes.pop_back();
+  const auto is_full = [&](NodeId node) { return !pacer_.has_room(group->level, node); };
+  std::erase_if(candidates, is_full);
+  for (; !target.unplaced_indexes.empty(); target.unplaced_indexes.pop_back()) {
+    if (candidates.empty() || pacer_.is_step_full()) {
+      pacer_.defer_group(group);
+      break;
+    }
+    const NodeId node = executors_.select_node(candidates);
+    start_attempt(*group, target.unplaced_indexes.back(), node);
+    if (is_full(node)) std::erase(candidates, node);
   }
   return true;
 }
 
-void TaskDispatcher::pace_placement(const TaskGroupPtr& group) {
-  size_t unplaced_count = 0;
-  for (const auto& entry : group->targets) unplaced_count += entry.second.unplaced_indexes.size();
-  const size_t step_size =
-      kStepSizePerServer *
-      std::clamp<size_t>(services_.membership.get_servers().size(), 1, kMaxServersPerStep);
-  group->is_step_scheduled = unplaced_count > step_size;
-  group->placement_budget = group->is_step_scheduled ? step_size : SIZE_MAX;
-  if (group->is_step_scheduled) {
-    services_.endpoint.start_timer(kStepInterval, [this, group] {
-      if (!group->is_done) pace_placement(group);
-    });
-  }
-  place_tasks(group);
-}
-
-void TaskDispatcher::refund_placement(const TaskGroupPtr& group) {
-  if (++group->placement_budget % kStepSizePerServer == 0) place_tasks(group);
-}
-
 void TaskDispatcher::place_tasks(const TaskGroupPtr& group) {
+  const bool was_deferred = std::exchange(group->is_deferred, false);
   for (auto& [dataset_name, target] : group->targets) {
-    if (group->is_done || group->placement_budget == 0) return;
-    if (target.unplaced_indexes.empty() || place_target_tasks(*group, dataset_name)) continue;
+    if (group->is_done || (group->is_deferred && pacer_.is_step_full())) return;
+    if (target.unplaced_indexes.empty() || place_target_tasks(group, dataset_name)) continue;
     if (const NodeId node = group->pinned_node; node != kNoNode) {
       fail_group(group, 0,
                  Failure{FailureKind::kNodeDownNotApplied,
@@ -111,6 +112,7 @@ void TaskDispatcher::place_tasks(const TaskGroupPtr& group) {
       look_up_holders(group, dataset_name);
     }
   }
+  if (was_deferred && !group->is_deferred) pacer_.remove_group(*group);
 }
 
 void TaskDispatcher::look_up_holders(const TaskGroupPtr& group, const std::string& dataset_name) {
@@ -120,7 +122,7 @@ void TaskDispatcher::look_up_holders(const TaskGroupPtr& group, const std::strin
     target.is_lookup_in_flight = false;
     if (group->is_done || target.unplaced_indexes.empty()) return;
     if (!failure) {
-      place_target_tasks(*group, dataset_name);
+      place_target_tasks(group, dataset_name);
     } else if (failure->kind == FailureKind::kHoldersLost) {
       handle_blocked_target(group, target, std::move(*failure));
     } else {
@@ -156,7 +158,9 @@ void TaskDispatcher::handle_tick() {
   tick_timer_.reset();
   const Instant now = services_.endpoint.get_now();
   const bool has_suspect = executors_.probe_silent_nodes();
+  pacer_.retry_groups();
   for (const TaskGroupPtr& group : list_groups()) {
+    if (group->is_deferred) continue;  // A hedge would only take the place of a first attempt.
     place_tasks(group);
     if (group->is_done || group->pinned_node != kNoNode) continue;
     const bool checks_stragglers = now >= group->next_straggler_check;

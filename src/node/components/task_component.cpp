@@ -35,6 +35,23 @@ class OwnedProcesses final : public AttemptProcesses {
   OwnerPtr owner_;
 };
 
+class ChargedAccount final : public BatchAccount {
+ public:
+  ChargedAccount(TaskLevel level, std::shared_ptr<Account> account, size_t byte_count)
+      : level_(level),
+        account_(std::move(account)),
+        charge_(std::in_place, *account_, byte_count) {}
+
+  TaskLevel get_level() const override { return level_; }
+  double get_memory_pressure() const override { return account_->get_memory_pressure(); }
+  void release_queue_memory() override { charge_.reset(); }
+
+ private:
+  TaskLevel level_;
+  std::shared_ptr<Account> account_;
+  std::optional<MemoryCharge> charge_;
+};
+
 /// Returns how much more the machine can store and still have a reserve for processes.
 class MachineRoomReader {
  public:
@@ -62,6 +79,10 @@ std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value va
 }
 
 }  // namespace
+
+TaskLevel get_task_level(const OwnerId& caller) {
+  return {boost::hash_value(std::tie(caller.client, caller.user, caller.job)), caller.task_depth};
+}
 
 Bytes encode_task_context(const OwnerId& owner, size_t fan_out) {
   Bytes context;
@@ -106,6 +127,7 @@ void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& call
       std::min(group->tasks.size(), services_.membership.get_servers().size());
   group->context =
       encode_task_context(owner, std::max<size_t>(node_count, caller->get_account().get_fan_out()));
+  group->level = get_task_level(owner);
   group->shared_counts = job_keeper_.find_progress(owner.job);
   if (owner.is_task()) group->parent = get_attempt_id(owner);
   if (!caller->may_cause_effects()) {
@@ -128,6 +150,13 @@ void TaskComponent::join_attempt(const OwnerPtr& owner) {
   executor_.join_attempt(get_attempt_id(owner->get_id()), std::make_unique<OwnedProcesses>(owner));
 }
 
+std::unique_ptr<BatchAccount> TaskComponent::open_account(ByteView context, size_t byte_count) {
+  ByteReader reader(context);
+  const OwnerId caller = read_owner_id(reader);
+  return std::make_unique<ChargedAccount>(get_task_level(caller),
+                                          get_runtime().owners.obtain_account(caller), byte_count);
+}
+
 std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest request,
                                                                bool is_permitted) {
   static const Value kEntryPoint = find_named_procedure("%run-task").value();
@@ -135,6 +164,7 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   OwnerId id = read_owner_id(reader);
   id.task = request.id.task;
   id.attempt = request.id.number;
+  ++id.task_depth;
   OwnerPtr owner = scheduler_.intern_owner(id);
   owner->get_account().record_fan_out(reader.read_fixed<uint16_t>());
   if (memory_limit_result_ &&

@@ -33,6 +33,7 @@ class TaskComponent final : private TaskHost {
   Value create_job_log_port(const std::string& name);
 
  private:
+  std::unique_ptr<BatchAccount> open_account(ByteView context, size_t byte_count) override;
   std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
                                                   bool is_permitted) override;
   void kill_untracked_attempt(const AttemptId& id) override;
@@ -56,6 +57,8 @@ class TaskComponent final : private TaskHost {
 
 inline TaskComponent& get_task_component() { return get_node().get_component<TaskComponent>(); }
 
+/// The level of the tasks that a process of `caller` starts.
+TaskLevel get_task_level(const OwnerId& caller);
 /// The TaskGroup::context of tasks that run on behalf of `owner`, on `fan_out` nodes.
 Bytes encode_task_context(const OwnerId& owner, size_t fan_out = 1);
 

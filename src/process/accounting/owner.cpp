@@ -19,6 +19,7 @@ void write_owner_id(ByteWriter& writer, const OwnerId& id) {
   writer.write_varint(id.task.node);
   writer.write_varint(id.task.serial);
   writer.write_varint(id.attempt);
+  writer.write_varint(id.task_depth);
 }
 
 OwnerId read_owner_id(ByteReader& reader) {
@@ -27,7 +28,8 @@ OwnerId read_owner_id(ByteReader& reader) {
           .job = std::string(reader.read_bytes()),
           .scope = reader.read_varint(),
           .task = {reader.read_varint(), reader.read_varint()},
-          .attempt = static_cast<uint32_t>(reader.read_varint())};
+          .attempt = static_cast<uint32_t>(reader.read_varint()),
+          .task_depth = static_cast<uint32_t>(reader.read_varint())};
 }
 
 void Owner::link_process(Process& process, Process*& link) {

@@ -30,6 +30,8 @@ struct OwnerId {
   /// The task that the process belongs to. `task.node` is kNoNode outside a task.
   GlobalId task;
   uint32_t attempt = 0;
+  /// How many tasks enclose the process.
+  uint32_t task_depth = 0;
 
   bool is_task() const { return task.node != kNoNode; }
   friend bool operator==(const OwnerId&, const OwnerId&) = default;

@@ -96,6 +96,19 @@ void OwnerTable::update_share_limits(Instant now) {
   }
 }
 
+const std::shared_ptr<Account>& OwnerTable::intern_account(const OwnerId& id) {
+  std::shared_ptr<Account>& account = accounts_[{id.client, id.user, id.job}];
+  if (!account) {
+    account = std::make_shared<Account>(intern_share(id.client, id.user), id.client != kNoNode);
+  }
+  return account;
+}
+
+std::shared_ptr<Account> OwnerTable::obtain_account(const OwnerId& id) {
+  const std::lock_guard guard(mutex_);
+  return intern_account(id);
+}
+
 OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
   const std::lock_guard guard(mutex_);
   if (owners_.size() > prune_threshold_) {
@@ -105,11 +118,7 @@ OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
   std::weak_ptr<Owner>& entry = owners_[id];
   OwnerPtr owner = entry.lock();
   if (!owner) {
-    std::shared_ptr<Account>& account = accounts_[{id.client, id.user, id.job}];
-    if (!account) {
-      account = std::make_shared<Account>(intern_share(id.client, id.user), id.client != kNoNode);
-    }
-    entry = owner = std::make_shared<Owner>(id, account);
+    entry = owner = std::make_shared<Owner>(id, intern_account(id));
     owner->is_killed_ = killed_scope_expiries_.contains({id.client, id.scope}) ||
                         killed_scope_expiries_.contains({id.client, std::nullopt});
   }

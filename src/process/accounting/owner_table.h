@@ -23,6 +23,7 @@ class OwnerTable {
   void attach_machine(const CoreTokenTable& table);
 
   OwnerPtr intern_owner(const OwnerId& id);
+  std::shared_ptr<Account> obtain_account(const OwnerId& id);
   /// For some minutes, new owners with this `client` and `scope` (default: any) are born killed.
   void record_killed_scope(NodeId client, std::optional<uint64_t> scope);
   std::vector<OwnerPtr> list_owners();
@@ -53,6 +54,7 @@ class OwnerTable {
   void decay_accounts(Instant now);
   // These need `mutex_`.
   const MemorySharePtr& intern_share(NodeId client, const std::string& user);
+  const std::shared_ptr<Account>& intern_account(const OwnerId& id);
   void update_share_limits(Instant now);
 
   const std::shared_ptr<MemoryBudget> budget_;

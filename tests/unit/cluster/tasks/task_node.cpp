@@ -35,6 +35,22 @@ class TaskNode::ProcessHandle final : public AttemptProcesses {
   std::shared_ptr<Process> process_;
 };
 
+/// The length of a context is the depth of its tasks.
+class TaskNode::SoleAccount final : public BatchAccount {
+ public:
+  SoleAccount(TaskNode& node, ByteView context) : node_(node), depth_(context.size()) {}
+
+  TaskLevel get_level() const override { return {.depth = depth_}; }
+  double get_memory_pressure() const override {
+    return node_.running_count * node_.pressure_per_task;
+  }
+  void release_queue_memory() override {}
+
+ private:
+  TaskNode& node_;
+  uint32_t depth_;
+};
+
 TaskNode::TaskNode(SimulatedNode& simulated, FakeBlobStore& store,
                    std::map<Bytes, int>& effect_counts)
     : node(simulated), blobs(store), effect_counts_(effect_counts) {
@@ -47,9 +63,18 @@ bool TaskNode::continue_drain() {
   return remaining.empty();
 }
 
+std::unique_ptr<BatchAccount> TaskNode::open_account(ByteView context, size_t /*byte_count*/) {
+  return std::make_unique<SoleAccount>(*this, context);
+}
+
 std::unique_ptr<AttemptProcesses> TaskNode::start_attempt(AttemptRequest request,
                                                           bool is_permitted) {
   ++started_count;
+  max_running_count = std::max(max_running_count, ++running_count);
+  node.endpoint.start_timer({},
+                            [this, level = request.batch->account->get_level(), id = request.id] {
+                              executor.get_admission().report_running(level, id);
+                            });
   const auto script = ByteReader(request.batch->procedure.bytes).read_fixed<TaskScript>();
   const auto process = std::make_shared<Process>(Process{std::move(request), script, is_permitted});
   if (script.job_number != 0) process->request.argument = process->request.batch->procedure;
@@ -123,7 +148,11 @@ void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
   const AttemptId id = process->request.id;
   const auto group = std::make_shared<TaskGroup>();
   group->procedure = script.encode();
-  group->add_task(process->request.argument, "");
+  group->context = process->request.batch->context + '+';
+  group->level.depth = group->context.size();
+  for (size_t count = 0; count < script.nested_count; ++count) {
+    group->add_task(process->request.argument, "");
+  }
   group->parent = id;
   if (!process->is_permitted) {
     executor.track_attempt(id, std::make_unique<ProcessHandle>(*this, process));
@@ -138,6 +167,7 @@ void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
 void TaskNode::finish_process(const std::shared_ptr<Process>& process, ResultKind kind) {
   if (process->is_child) return;
   node.endpoint.start_timer(process->script.time_after_effect, [=, this] {
+    --running_count;
     executor.complete_attempt(process->request.id, process->is_killed ? ResultKind::kKilled : kind,
                               process->request.argument, false);
   });

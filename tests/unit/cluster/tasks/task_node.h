@@ -25,6 +25,8 @@ struct TaskScript {
   uint32_t job_number = 0;
   /// Returns the value of its dataset instead, or raises if that cannot be read.
   uint32_t returns_dataset = 0;
+  /// How many nested tasks it starts, if `nesting_depth` is not zero.
+  uint64_t nested_count = 1;
 
   Payload encode() const;
 };
@@ -53,11 +55,17 @@ class TaskNode final : private TaskHost {
   JobKeeper job_keeper{services, dispatcher};
   JobClient job_client{services};
   size_t started_count = 0;
+  size_t running_count = 0;
+  size_t max_running_count = 0;
+  /// The memory pressure that each running task adds.
+  double pressure_per_task = 0;
 
  private:
   struct Process;
   class ProcessHandle;
+  class SoleAccount;
 
+  std::unique_ptr<BatchAccount> open_account(ByteView context, size_t byte_count) override;
   std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
                                                   bool is_permitted) override;
   void kill_untracked_attempt(const AttemptId& /*id*/) override {}

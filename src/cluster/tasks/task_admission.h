@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/round_robin_queue.h"
+#include "cluster/tasks/task_pacer.h"
+
+namespace alate {
+
+class AttemptProcesses;
+class TaskHost;
+struct AttemptBatch;
+struct AttemptRequest;
+
+/// A TaskExecutor's queue. It turns an attempt into a process only when a worker is about to run
+/// it, and nested tasks first, so that a tree of tasks is traversed depth first.
+///
+/// Invariants:
+/// 1. An account has at most two processes per worker that have not yet run.
+/// 2. An attempt waits for the deeper tasks of its account that were waiting on this node, here or
+/// in
+///    the TaskPacer, when its turn came. It does not wait for later ones, so it cannot starve.
+/// 3. An attempt waits for running ones only while memory is short, and then for a bounded time, so
+///    tasks that wait for each other cannot deadlock.
+class TaskAdmission {
+ public:
+  TaskAdmission(Endpoint& endpoint, const TaskPacer& pacer, TaskHost& host, size_t thread_count)
+      : endpoint_(endpoint), pacer_(pacer), host_(host), max_starting_count_(2 * thread_count) {}
+
+  /// As TaskHost::start_attempt, which a later `start_attempts` calls. `weight` is the attempt's
+  /// part of its caller's window. Keep the result until the attempt ends.
+  std::unique_ptr<AttemptProcesses> add_attempt(AttemptRequest request, bool is_permitted,
+                                                uint8_t weight);
+  /// Call in each flush of the executor.
+  void start_attempts();
+  /// The attempt's process has begun to run. May start other attempts.
+  void report_running(const TaskLevel& level, const AttemptId& id);
+  void handle_epoch_end(NodeId caller) { start_reports_.erase(caller); }
+
+ private:
+  struct Attempt;
+  class AttemptHandle;
+  struct QueuedBatch {
+    std::shared_ptr<AttemptBatch> batch;
+    Instant arrival_time;
+    std::vector<std::shared_ptr<Attempt>> attempts;
+    size_t next_index = 0;
+  };
+  struct Queue {
+    RoundRobinQueue<QueuedBatch> batches;
+    std::optional<Instant> blocked_since;  // By deeper tasks.
+  };
+  struct Account {
+    std::map<uint32_t, Queue, std::greater<>> queues;  // By depth. Each has an attempt.
+    std::vector<AttemptId> starting_attempts;
+  };
+  struct RunningAttempts {
+    size_t count = 0;
+    std::optional<double> initial_pressure;
+    std::optional<Instant> blocked_since;  // By memory, with no attempt ending meanwhile.
+  };
+  struct StartReport {
+    Bytes frame;
+    size_t weight = 0;
+  };
+
+  void start_account_attempts(uint64_t account_key);
+  std::optional<uint32_t> select_depth(Account& account);
+  bool is_short_of_memory(const AttemptBatch& batch);
+  void start_next_attempt(Account& account, uint32_t depth);
+  void report_start(const AttemptId& id, uint8_t weight);
+  void release_attempt(const Attempt& attempt);
+  void schedule_retry();
+
+  Endpoint& endpoint_;
+  const TaskPacer& pacer_;
+  TaskHost& host_;
+  const size_t max_starting_count_;
+  std::map<uint64_t, Account> accounts_;
+  /// Those with a queued attempt that may have room for another starting one.
+  std::set<uint64_t> pending_accounts_;
+  boost::unordered_flat_map<TaskLevel, RunningAttempts> running_attempts_;
+  std::map<NodeId, StartReport> start_reports_;
+  uint64_t batch_count_ = 0;
+  bool is_retry_scheduled_ = false;
+};
+
+}  // namespace alate

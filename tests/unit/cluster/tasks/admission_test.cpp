@@ -1,0 +1,79 @@
+#include "unit/cluster/tasks/task_cluster.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+void run_tasks(TaskCluster& cluster, const TaskScript& script, size_t task_count,
+               Duration timeout) {
+  const TaskGroupPtr group = cluster.submit_tasks(script, task_count);
+  ASSERT_TRUE(cluster.wait_for_group(group, timeout));
+  EXPECT_EQ(group->completed_count, task_count);
+}
+
+TEST(TaskPacer, PlacesOnlyAWindowOfALargeMap) {
+  TaskCluster cluster(2);
+  const TaskGroupPtr group = cluster.submit_tasks({}, 20'000);
+  EXPECT_EQ(group->targets[""].unplaced_indexes.size(), 20'000 - 2 * 256);
+  ASSERT_TRUE(cluster.wait_for_group(group));
+  EXPECT_EQ(group->completed_count, 20'000);
+}
+
+TEST(TaskPacer, DoesNotCountTasksThatHaveStarted) {
+  TaskCluster cluster(2);
+  run_tasks(cluster, {10s}, 5000, 11s);
+}
+
+TEST(TaskPacer, LetsASmallMapPassALargeOne) {
+  TaskCluster cluster(1);
+  const TaskGroupPtr large_group = cluster.submit_tasks({}, 50'000);
+  run_tasks(cluster, {}, 10, 1s);
+  EXPECT_LT(large_group->completed_count, 10'000);
+}
+
+TEST(TaskPacer, BlocksCallersWhileManyGroupsWait) {
+  TaskCluster cluster(1);
+  TaskPacer& pacer = cluster.client->dispatcher.get_pacer();
+  for (int count = 0; count < 2000; ++count) cluster.submit_tasks({1h}, 1);
+  bool has_resumed = false;
+  pacer.call_when_uncongested({}, [&] { has_resumed = true; });
+  EXPECT_FALSE(has_resumed);
+  cluster.network.run_for(1s);
+  EXPECT_TRUE(has_resumed);
+}
+
+TEST(TaskAdmission, FinishesNestedTasksBeforeItStartsMoreParents) {
+  TaskCluster cluster(2);
+  run_tasks(cluster, {.nesting_depth = 1, .nested_count = 200}, 600, 60s);
+  for (const TaskNode* server : cluster.servers) EXPECT_LT(server->max_running_count, 60);
+}
+
+TEST(TaskAdmission, KeepsTasksThatFinishWithinHalfOfTheMemory) {
+  TaskCluster cluster(1);
+  cluster.servers[0]->pressure_per_task = 0.01;
+  run_tasks(cluster, {1s}, 1000, 25s);
+  EXPECT_LT(cluster.servers[0]->max_running_count, 60);
+}
+
+TEST(TaskAdmission, StartsEveryTaskIfNoneFinishes) {
+  TaskCluster cluster(1);
+  cluster.servers[0]->pressure_per_task = 0.01;
+  cluster.submit_tasks({1h}, 90);
+  cluster.network.run_for(10s);
+  EXPECT_EQ(cluster.servers[0]->started_count, 90);
+}
+
+TEST(TaskAdmission, DoesNotStartCancelledTasks) {
+  TaskCluster cluster(1);
+  cluster.servers[0]->pressure_per_task = 0.1;
+  const TaskGroupPtr group = cluster.submit_tasks({1h}, 100);
+  cluster.network.run_for(100ms);
+  cluster.client->dispatcher.cancel_group(group);
+  cluster.network.run_for(20s);
+  EXPECT_LT(cluster.servers[0]->started_count, 10);
+  EXPECT_EQ(cluster.servers[0]->executor.get_attempt_count(), 0);
+}
+
+}  // namespace
+}  // namespace alate
