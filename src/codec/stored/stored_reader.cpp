@@ -11,6 +11,7 @@
 #include "math/random_generator.h"
 #include "objects/bound_object.h"
 #include "value/identity.h"
+#include "value/mutator_scope.h"
 #include "value/record_type.h"
 #include "value/symbol.h"
 
@@ -296,6 +297,7 @@ class StoredReader {
 }  // namespace
 
 Payload decode_stored_value(ByteView bytes, SegmentKind kind) {
+  const MutatorScope scope;
   if (kind != SegmentKind::kCopyOnWrite)
     return encode_frozen(StoredReader(bytes, kind).read_file());
   static thread_local Heap scratch_heap;

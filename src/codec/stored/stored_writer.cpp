@@ -15,6 +15,7 @@
 #include "objects/bound_object.h"
 #include "value/generated_symbol.h"
 #include "value/identity.h"
+#include "value/mutator_scope.h"
 #include "value/record_type.h"
 
 namespace alate {
@@ -369,6 +370,7 @@ class StoredWriter {
 }  // namespace
 
 Bytes encode_stored_value(const Payload& payload) {
+  const MutatorScope scope;
   Bytes output;
   StoredWriter(decode_frozen(payload, SegmentKind::kDataset), output).write_file();
   return output;
