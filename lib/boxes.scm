@@ -34,9 +34,39 @@
             ;; The caller's handlers may block, so they run after the update has been abandoned.
             (with-exception-handler
              (lambda (raised) (%end-update!) (raise raised))
-             (lambda () (%commit-update! box (procedure (unbox box))))))
+             (lambda () (%commit-update! box (procedure (%get-updated-content box))))))
           %end-update!))
         ((%shared-cell? box) (%update-proxy-box! box procedure update!))
         (else (let ((content (procedure (unbox box))))
                 (set-box! box content)
                 content))))
+
+;;; The compiler calls this for a store to a shared cell that may depend on a read of it; see
+;;; src/compiler/checked_stores.cpp. `recompute` is #f, or maps a content to the value, from operands
+;;; that depend on `operand-reads`.
+(define (%store-dependent! cell value value-reads test-reads recompute operand-reads)
+  (unless (or (%store-unless-stale! cell value value-reads test-reads)
+              (and recompute
+                   (not (%has-read-cell? cell operand-reads))
+                   (not (%has-read-cell? cell test-reads))
+                   (not (%may-have-effects? recompute))
+                   (%retry-update! cell (%freeze-operand cell recompute))))
+    (error (string-append
+            "an update of " (%describe-cell cell) " would be lost: another process wrote it "
+            "after the read that this store depends on; use box-update! on a box, or return the "
+            "values and add them with parallel-sum"))))
+
+;;; `recompute` is read-only, so it raises where it would repeat a mutation; this then returns #f.
+(define (%retry-update! cell recompute)
+  (guard (raised ((read-only-error? raised) #f))
+    (let retry ((attempt 0))
+      (let* ((start (%get-read-clock))
+             (content (%variable-ref cell))
+             (reads (list (cons start (%get-read-clock)))))
+        (cond ((%may-have-effects? content) #f)
+              ((%store-unless-stale! cell (recompute content) reads '()))
+              (else (%back-off attempt) (retry (+ attempt 1))))))))
+
+;;; Randomized exponential backoff, from 20 microseconds to a third of a second.
+(define (%back-off attempt)
+  (sleep (* 2e-5 (expt 2 (min attempt 14)) (rng-uniform! (make-rng (current-jiffy))))))

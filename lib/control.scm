@@ -9,6 +9,7 @@
 (define-syntax %set-winder! (syntax-rules () ((_ winder) (%set-dynamic! winder 2))))
 (define-syntax %get-process-locals (syntax-rules () ((_) (%get-dynamic 3))))
 (define-syntax %set-process-locals! (syntax-rules () ((_ alist) (%set-dynamic! alist 3))))
+(define-syntax %get-read-clock (syntax-rules () ((_) (%get-dynamic 4))))
 
 ;; (apply procedure argument ... list) calls `procedure` with each `argument` followed by the
 ;; elements of `list`.

@@ -1,11 +1,12 @@
-;;; Argument checks shared by the data procedures.
+;;; Argument checks shared by the data procedures. They avoid `format`, which can write to a port,
+;;; so that %may-have-effects? is false for their callers.
 
 (define (%check-range caller start end limit)
   (unless (and (exact-integer? start) (exact-integer? end) (<= 0 start end limit))
-    (error (format "~a: range [~s, ~s) is not within [0, ~s]" caller start end limit))))
+    (error (%format "~a: range [~s, ~s) is not within [0, ~s]" (list caller start end limit)))))
 
 (define (%raise-argument-error caller expected value)
-  (error (format "~a: expected ~a, but got" caller expected) value))
+  (error (%format "~a: expected ~a, but got" (list caller expected)) value))
 
 (define (%check-count caller count)
   (unless (and (exact-integer? count) (>= count 0))

@@ -55,8 +55,9 @@ enum class DynamicRegister : uint8_t {
   kParameters,  ///< A list of (ref of the parameter . value), searched when a parameter is called.
   kWinders,
   kProcessLocals,  ///< An association list of per-process state; see CallContext.
+  kReadClock,      ///< The number of reads of shared cells, if any; see node/cell_access_log.h.
 };
-inline constexpr int kDynamicRegisterCount = 4;
+inline constexpr int kDynamicRegisterCount = 5;
 
 // X(name, a, b, c, procedure). An opcode with a `procedure` is a primitive: it is equivalent to
 // calling that built-in procedure on its kRead operands, which is how it handles uncommon cases.

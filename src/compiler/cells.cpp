@@ -1,16 +1,13 @@
 // Assignment conversion.
 
-#include <unordered_map>
-#include <unordered_set>
-
 #include "compiler/builtin_library.h"
+#include "compiler/checked_stores.h"
 #include "compiler/optimizer.h"
 
 namespace alate {
 namespace {
 
 using enum ExpressionKind;
-using VariableSet = std::unordered_set<const Variable*>;
 
 /// Finds the assigned variables that need cells. Capturing a continuation copies registers, so
 /// these are the ones that a closure captures, and the ones whose scope has a call that returns.
@@ -56,10 +53,10 @@ class CellAnalysis {
     scope_.resize(outer_count);
   }
 
-  /// Neither a procedure in C++ nor one that always raises can.
+  /// Neither a procedure in C++, nor one that always raises, nor a store can.
   static bool may_return_twice(const Expression& call) {
     const std::string_view name = get_called_builtin_name(call);
-    if (name == "raise" || name.starts_with("%raise-")) return false;
+    if (name == "raise" || name.starts_with("%raise-") || name == kDependentStoreName) return false;
     return name.empty() || call.operands[0]->builtin->form;
   }
 
@@ -103,6 +100,7 @@ class CellConversion {
     if (expression->kind == kLocalReference && cells_.contains(expression->variable)) {
       return builder.make_builtin_call("%variable-ref", {expression});
     }
+    if (expression->kind == kLocalCell) return builder.make_reference(expression->variable);
     if (expression->kind == kLocalAssignment || expression->kind == kGlobalAssignment) {
       return convert_assignment(builder, *expression);
     }
@@ -168,8 +166,10 @@ class CellConversion {
 }  // namespace
 
 Expression* introduce_cells(Arena& arena, Expression* expression) {
-  return CellConversion(arena, CellAnalysis().find_cells(*expression))
-      .convert_expression(expression);
+  VariableSet cells = CellAnalysis().find_cells(*expression);
+  if (add_store_checks(arena, expression, cells))
+    cells.merge(CellAnalysis().find_cells(*expression));
+  return CellConversion(arena, std::move(cells)).convert_expression(expression);
 }
 
 }  // namespace alate

@@ -190,6 +190,7 @@ class LambdaGenerator {
       case kLabels: return generate_labels(expression, context);
       case kJump: return generate_jump(expression);
       // clang-format on
+      case kLocalCell:
       case kGlobalAssignment:
       case kGlobalDefinition:
         fail_check("the expression is lowered", __FILE__, __LINE__);

@@ -24,6 +24,7 @@ std::string format_head(const Expression& expression) {
     // clang-format off
     case kLocalAssignment: return "set! " + std::string(expression.variable->name);
     case kGlobalAssignment: return "set! " + expression.global->name;
+    case kLocalCell: return "cell " + std::string(expression.variable->name);
     case kGlobalCell: return "cell " + expression.global->name;
     case kGlobalDefinition: return "define " + expression.global->name;
     case kIf: return "if";
@@ -59,7 +60,7 @@ Expression* clone_expression(Arena& arena, const Expression& expression, SourceP
   Expression* root = arena.create(expression);
   visit_expressions(*root, [&](Expression& part) {
     part.position = position;
-    part.variable = copies[part.variable];
+    if (copies.contains(part.variable)) part.variable = copies[part.variable];
     for (Variable*& variable : part.variables) {
       Variable*& copy = copies[variable];
       variable = copy = arena.create(*variable);

@@ -33,6 +33,7 @@ enum class ExpressionKind : uint8_t {
   kBuiltin,           ///< `builtin`.
   kLocalReference,    ///< `variable`.
   kLocalAssignment,   ///< `variable`; operands: value. See also `cell_operand_index`.
+  kLocalCell,         ///< The cell of the assigned `variable`.
   kGlobalReference,   ///< `global`.
   kGlobalAssignment,  ///< `global`; operands: value. See also `cell_operand_index`.
   kGlobalCell,        ///< The cell of the assigned `global`.
@@ -101,8 +102,8 @@ void visit_expressions(Expression& expression, const Visitor& visit) {
   for (Expression* operand : expression.operands) visit_expressions(*operand, visit);
 }
 
-/// Returns a copy of the closed `expression` with new variables, located at `position`. It shares
-/// the literals.
+/// Returns a copy of `expression` with new bound variables, located at `position`. It shares the
+/// literals and the free variables.
 Expression* clone_expression(Arena& arena, const Expression& expression, SourcePosition position);
 
 /// Returns `expression` as an S-expression on one line.

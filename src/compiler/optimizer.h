@@ -24,7 +24,7 @@ Expression* simplify_expression(Arena& arena, Expression* expression);
 void convert_tail_calls_to_jumps(Arena& arena, Expression& expression);
 
 /// Puts assigned variables in cells. One stays in a register, and keeps its kLocalAssignment, if
-/// neither a closure nor a continuation can capture it.
+/// neither a closure nor a continuation can capture it. Also runs add_store_checks.
 Expression* introduce_cells(Arena& arena, Expression* expression);
 
 /// Runs the passes that simplify_expression requires, on the output of the expander.

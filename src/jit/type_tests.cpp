@@ -130,6 +130,7 @@ constexpr Intrinsic kIntrinsics[] = {
     {"f64vector?", 1, compile_type_predicate<kF64Vector>},
     {"promise?", 1, compile_type_predicate<kPromise>},
     {"%unshared-variable?", 1, compile_type_predicate<kVariable>},
+    {"%shared-cell?", 1, compile_type_set_predicate<0>},
     {"number?", 1, compile_type_set_predicate<kTypeMask<kFixnum, kFloat>>},
     {"real?", 1, compile_type_set_predicate<kTypeMask<kFixnum, kFloat>>},
     {"integer?", 1, compile_type_set_predicate<kTypeMask<kFixnum>, kTypeMask<kOther, kFloat>>},

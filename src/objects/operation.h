@@ -8,11 +8,13 @@ namespace alate {
 enum class OperationKind : uint8_t {
   // Cells. The operands are read-only.
   kRead,
-  kWrite,           ///< (content)
-  kSwap,            ///< (content); returns the old content.
-  kAdd,             ///< (number); returns the new content.
-  kCombine,         ///< (Combination::encode(), the other operand or MultipleValues of them)
-  kCompareAndSwap,  ///< (expected, content)
+  kWrite,             ///< (content)
+  kSwap,              ///< (content); returns the old content.
+  kAdd,               ///< (number); returns the new content.
+  kCombine,           ///< (Combination::encode(), the other operand or MultipleValues of them)
+  kCompareAndSwap,    ///< (expected, content)
+  kWriteIfUnchanged,  ///< (content, expected version); returns whether it wrote.
+  kWriteIfUnchangedOrEqual,  ///< The same, but it also writes if the cell holds an equal content.
 
   // Ports.
   kIsOpen,

@@ -1,5 +1,7 @@
 #include "objects/shared_cell.h"
 
+#include <thread>
+
 #include "data/arithmetic.h"
 #include "data/equality.h"
 #include "objects/cell_activity.h"
@@ -8,14 +10,17 @@
 #include "value/symbol.h"
 
 namespace alate {
+namespace {
 
-CellTransition compute_transition(Heap& heap, Value content, const Operation& operation) {
-  if (content == kUnbound && operation.kind != OperationKind::kWrite) return {content, content};
+/// Returns the new content and the result.
+std::pair<Value, Value> evaluate_operation(Heap& heap, CellState state,
+                                           const Operation& operation) {
+  const Value content = state.content;
+  if (operation.kind == OperationKind::kWrite) return {operation.first, kUnspecified};
+  if (content == kUnbound) return {content, content};
   switch (operation.kind) {
     case OperationKind::kRead:
       return {content, content};
-    case OperationKind::kWrite:
-      return {operation.first, kUnspecified};
     case OperationKind::kSwap:
       return {operation.first, content};
     case OperationKind::kAdd: {
@@ -29,9 +34,29 @@ CellTransition compute_transition(Heap& heap, Value content, const Operation& op
     case OperationKind::kCompareAndSwap:
       if (!is_equal(heap, content, operation.first)) return {content, kFalse};
       return {operation.second, kTrue};
+    case OperationKind::kWriteIfUnchanged:
+    case OperationKind::kWriteIfUnchangedOrEqual:
+      if (operation.second == Value::from_fixnum(state.version) ||
+          (operation.kind == OperationKind::kWriteIfUnchangedOrEqual &&
+           is_equal(heap, content, operation.first))) {
+        return {operation.first, kTrue};
+      }
+      return {content, kFalse};
     default:
       throw SchemeError("the operation does not apply to a cell");
   }
+}
+
+}  // namespace
+
+bool has_written_cell(OperationKind kind, Value result) {
+  if (kind == OperationKind::kRead || result == kUnbound) return false;
+  return kind == OperationKind::kSwap || !result.is_false();
+}
+
+CellTransition compute_transition(Heap& heap, CellState state, const Operation& operation) {
+  const auto [content, result] = evaluate_operation(heap, state, operation);
+  return {{content, state.version + has_written_cell(operation.kind, result)}, result};
 }
 
 SharedCell& SharedCell::create_from(Value private_cell, std::string_view box_name) {
@@ -41,10 +66,24 @@ SharedCell& SharedCell::create_from(Value private_cell, std::string_view box_nam
   return *new SharedCell(ObjectType::kSharedVariable, is_symbol(name) ? get_symbol_name(name) : "");
 }
 
-void SharedCell::store_content(Value frozen) {
-  mark_if_collecting(frozen);
+CellState SharedCell::get_state() const {
+  while (true) {
+    const int64_t version = version_.load(std::memory_order_acquire);
+    const Value content = get_content();
+    if (version < 0) {
+      std::this_thread::yield();
+    } else if (version == version_.load(std::memory_order_relaxed)) {
+      return {content, version};
+    }
+  }
+}
+
+void SharedCell::store_state(CellState state) {
+  mark_if_collecting(state.content);
   get_content();  // Marks the old content, which a reader may have loaded but not marked yet.
-  content_.store(frozen, std::memory_order_release);
+  version_.store(-1, std::memory_order_relaxed);
+  content_.store(state.content, std::memory_order_release);
+  version_.store(state.version, std::memory_order_release);
 }
 
 bool SharedCell::try_begin_update() {
@@ -66,8 +105,8 @@ std::optional<Value> SharedCell::apply(const OperationContext& context,
   if (operation.kind == OperationKind::kRead) return get_content();
   const std::lock_guard lock(mutex_);
   if (is_updating_) return std::nullopt;
-  const auto [content, result] = compute_transition(context.heap, get_content(), operation);
-  store_content(context.freeze(context.heap, content, *this));
+  const auto [state, result] = compute_transition(context.heap, get_state(), operation);
+  store_state({context.freeze(context.heap, state.content, *this), state.version});
   return result;
 }
 

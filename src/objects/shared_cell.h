@@ -18,14 +18,21 @@ inline bool is_shared_cell(Value value) {
   return has_type(value, ObjectType::kSharedBox) || has_type(value, ObjectType::kSharedVariable);
 }
 
+struct CellState {
+  Value content;
+  int64_t version = 0;  ///< The number of writes since the cell was shared.
+};
+
 /// What a cell operation does.
 struct CellTransition {
-  Value content;
+  CellState state;
   Value result;
 };
 /// The result is kUnbound if the operation reads a variable before its definition. Throws
 /// SchemeError.
-CellTransition compute_transition(Heap& heap, Value content, const Operation& operation);
+CellTransition compute_transition(Heap& heap, CellState state, const Operation& operation);
+/// Whether the cell operation that returned `result` has incremented the version.
+bool has_written_cell(OperationKind kind, Value result);
 
 /// A cell that has been sent, at its home. Its content is read-only, and it outlives the process
 /// that made it.
@@ -38,18 +45,20 @@ class SharedCell final : public BoundObject {
   SharedCell(ObjectType type, std::string_view name) : BoundObject(type, 0, name) {}
 
   /// `frozen` is a shared pointer or no pointer.
-  void initialize(Value frozen) { store_content(frozen); }
+  void initialize(Value frozen) { store_state({frozen}); }
   Value get_content() const {
     const Value content = content_.load(std::memory_order_acquire);
     mark_if_collecting(content);
     return content;
   }
+  /// Returns a content and its version, without a lock.
+  CellState get_state() const;
 
   /// Excludes other writers until end_update, or returns false if another update is in progress.
   /// Reads continue, and take effect before the update.
   bool try_begin_update();
-  /// Only during an update.
-  void store_content(Value frozen);
+  /// Only during an update. The content must be frozen.
+  void store_state(CellState state);
   void end_update();
 
   std::optional<Value> apply(const OperationContext& context, const Operation& operation) override;
@@ -58,7 +67,8 @@ class SharedCell final : public BoundObject {
 
  private:
   std::atomic<Value> content_ = kFalse;
-  std::mutex mutex_;  ///< Guards stores and the members below.
+  std::atomic<int64_t> version_ = 0;  ///< Negative during store_state, as in a sequence lock.
+  std::mutex mutex_;                  ///< Guards stores and the members below.
   bool is_updating_ = false;
   std::vector<std::function<void()>> ready_callbacks_;
 };

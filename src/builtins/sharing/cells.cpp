@@ -1,6 +1,9 @@
+#include "builtins/sharing/effect_analysis.h"
 #include "bytecode/closure.h"
+#include "node/cell_access_log.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/operations.h"
+#include "objects/cell_activity.h"
 #include "objects/combination.h"
 #include "objects/shared_cell.h"
 #include "process/scheduler.h"
@@ -26,14 +29,26 @@ struct CellRef : BoxRef {
   static bool matches(Value value) { return is_private_cell(value) || is_shared_cell(value); }
 };
 
+Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation& operation) {
+  CellAccessLog log(call, cell);
+  if (operation.kind == kRead) {
+    const CellState state = read_shared_cell(call, cell);
+    if (state.content != kSignal) log.record_read(state.version);
+    return state.content;
+  }
+  const Value result = perform_operation(call, cell, operation);
+  if (result != kSignal && has_written_cell(operation.kind, result)) log.record_write();
+  return result;
+}
+
 Value apply_to_cell(CallContext& call, Value cell, const Operation& operation) {
   Value result;
   if (is_shared_cell(cell)) {
-    result = perform_operation(call, BoundObject::from_value(cell), operation);
+    result = apply_to_shared_cell(call, BoundObject::from_value(cell), operation);
   } else {
     const CellTransition transition =
-        compute_transition(call.get_heap(), load_slot(cell, 0), operation);
-    call.get_heap().store_slot(cell, 0, transition.content);
+        compute_transition(call.get_heap(), {load_slot(cell, 0)}, operation);
+    call.get_heap().store_slot(cell, 0, transition.state.content);
     result = transition.result;
   }
   if (result != kUnbound || BoxRef::matches(cell)) return result;
@@ -68,13 +83,43 @@ Value combine_cell(CallContext& call, CellRef cell, ClosureRef procedure, size_t
   return apply_to_cell(call, cell, {kCombine, Combination{*op, position}.encode(), packed});
 }
 
+BoundObject& get_shared_cell(Value cell) {
+  if (!is_shared_cell(cell)) throw_type_error("a shared cell", cell);
+  return BoundObject::from_value(cell);
+}
+
+Value store_unless_stale(CallContext& call, Value cell, Value content, Value value_reads,
+                         Value test_reads) {
+  const CellAccessLog log(call, get_shared_cell(cell));
+  const auto value_version = log.find_expected_version(value_reads);
+  const auto test_version = log.find_expected_version(test_reads);
+  if (!value_version && !test_version) return apply_to_cell(call, cell, {kWrite, content});
+  const int64_t version =
+      std::min(value_version.value_or(INT64_MAX), test_version.value_or(INT64_MAX));
+  return apply_to_cell(call, cell,
+                       {value_version ? kWriteIfUnchanged : kWriteIfUnchangedOrEqual, content,
+                        Value::from_fixnum(version)});
+}
+
+bool has_read_cell(CallContext& call, Value cell, Value reads) {
+  return CellAccessLog(call, get_shared_cell(cell)).find_expected_version(reads).has_value();
+}
+
+Value freeze_operand(Heap& heap, Value cell, Value operand) {
+  return freeze_content(heap, operand, get_shared_cell(cell));
+}
+
+std::string describe_cell(Value cell) { return get_shared_cell(cell).get_subject(); }
+
 bool is_proxy_box(BoxRef box) {
   return is_shared_cell(box) && BoundObject::from_value(box).is_proxy();
 }
 
 Value update_proxy_box(CallContext& call, BoxRef box, ProcedureRef procedure, ProcedureRef update) {
-  if (!is_shared_cell(box)) throw_type_error("a shared box", box);
-  return update_remote_box(call, BoundObject::from_value(box), procedure, update);
+  CellAccessLog log(call, get_shared_cell(box));
+  const Value result = update_remote_box(call, get_shared_cell(box), procedure, update);
+  if (result != kSignal) log.record_write();
+  return result;
 }
 
 SharedCell& get_home_cell(BoxRef box) {
@@ -95,12 +140,17 @@ Value begin_update(CallContext& call, BoxRef box) {
   return kTrue;
 }
 
-Value commit_update(Heap& heap, BoxRef box, Value content) {
+Value get_updated_content(BoxRef box) { return get_home_cell(box).get_content(); }
+
+Value commit_update(CallContext& call, BoxRef box, Value content) {
   SharedCell& cell = get_home_cell(box);
   if (!is_in_critical_section())
     throw SchemeError("box-update!: the procedure was resumed after it had exited");
-  content = freeze_content(heap, content, cell);
-  cell.store_content(content);
+  CellAccessLog log(call, cell);
+  content = freeze_content(call.get_heap(), content, cell);
+  cell.store_state({content, cell.get_state().version + 1});
+  count_cell_operations(cell, 1);
+  log.record_write();
   return content;
 }
 
@@ -131,11 +181,26 @@ constexpr Builtin kCellBuiltins[] = {
      "Atomically applies `operator`, with the content as operand `position`, and stores the "
      "result.",
      invoke_builtin<combine_cell>},
+    {"(%store-unless-stale! cell value value-reads test-reads)",
+     "Stores `value`, or returns #f if another process wrote `cell` after one of the reads.",
+     invoke_builtin<store_unless_stale>},
+    {"(%has-read-cell? cell reads)", "Returns whether the read set includes a read of `cell`.",
+     invoke_builtin<has_read_cell>},
+    {"(%join-reads first second)", "Returns the union of two read sets.",
+     invoke_builtin<join_read_sets>},
+    {"(%may-have-effects? value)",
+     "Returns whether code that `value` reaches could do more than compute with heap objects.",
+     invoke_builtin<may_have_effects>},
+    {"(%freeze-operand cell value)", "Returns the copy of `value` that `cell` would keep.",
+     invoke_builtin<freeze_operand>},
+    {"(%describe-cell cell)", "Names a shared cell for a message.", invoke_builtin<describe_cell>},
     {"(%update-proxy-box! box procedure update!)", "Runs `box-update!` at the home of `box`.",
      invoke_builtin<update_proxy_box>},
     {"(%begin-update! box)",
      "Excludes other writers if `box` is shared and at home; else returns #f.",
      invoke_builtin<begin_update>},
+    {"(%get-updated-content box)", "Returns the content during an update.",
+     invoke_builtin<get_updated_content>},
     {"(%commit-update! box value)", "Stores and returns a read-only copy of `value`.",
      invoke_builtin<commit_update>},
     {"(%end-update!)", "Admits other writers again.", invoke_builtin<end_update>},

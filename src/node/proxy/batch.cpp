@@ -5,6 +5,7 @@
 #include "node/proxy/home.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/work_estimate.h"
+#include "objects/shared_cell.h"
 #include "process/runtime.h"
 #include "vm/call_context.h"
 
@@ -30,6 +31,21 @@ void answer_waiters(Heap& heap, const BoundObject& proxy, OperationResult result
     }
     token.complete({.message = copy_to_message(heap, result.value, kProxySendOptions),
                     .data = result.is_raised ? RaisedMessage{} : std::any()});
+  }
+}
+
+/// Answers with a CellState as Answer::data. A content that is a pointer is in Answer::message.
+void answer_readers(Heap& heap, const BoundObject& proxy, OperationResult result,
+                    std::span<const RequestToken> tokens) {
+  if (result.is_raised) return answer_waiters(heap, proxy, result, tokens);
+  if (!result.value.is_pair()) throw DecodeError("the reply to a read has no version");
+  const CellState state{freeze_content(heap, get_car(result.value), proxy),
+                        get_cdr(result.value).get_fixnum()};
+  for (const RequestToken& token : tokens) {
+    Answer answer{.data = state};
+    if (state.content.is_pointer())
+      answer.message = copy_to_message(heap, state.content, kProxySendOptions);
+    token.complete(std::move(answer));
   }
 }
 
@@ -77,7 +93,7 @@ void OperationBatch::deliver_results(const BoundObject& proxy, const Payload& pa
     for (size_t index = 0; index < waiters_.size(); ++index) {
       answer_waiters(heap, proxy, results[index], {&waiters_[index], 1});
     }
-    if (!readers_.empty()) answer_waiters(heap, proxy, results.back(), readers_);
+    if (!readers_.empty()) answer_readers(heap, proxy, results.back(), readers_);
   } catch (const std::exception&) {
     fail(proxy, ErrorOutcome::kUnknown);
   }

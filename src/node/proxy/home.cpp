@@ -48,29 +48,38 @@ void check_growth(const BoundObject& object, const ProxyRequest& request) {
   }
 }
 
+/// The reply to a read is (content . version).
+OperationResult make_read_result(Heap& heap, CellState state) {
+  return {heap.make_pair(state.content, Value::from_fixnum(state.version))};
+}
+
 /// Applies a batch as one step, so only its final content is frozen.
 std::optional<Results> apply_to_cell(const ProxyRequest& request, Heap& heap, SharedCell& cell,
                                      std::span<const Operation> operations) {
   if (operations.size() == 1 && operations[0].kind == OperationKind::kRead) {
-    return Results{{cell.get_content()}};
+    return Results{make_read_result(heap, cell.get_state())};
   }
   Results results;
   results.reserve(operations.size());
   if (!cell.try_begin_update()) return std::nullopt;
-  const Value old_content = cell.get_content();
-  Value content = old_content;
+  CellState state = cell.get_state();
+  const Value old_content = state.content;
   for (const Operation& operation : operations) {
     try {
-      const CellTransition transition = compute_transition(heap, content, operation);
-      content = transition.content;
-      results.push_back({transition.result});
+      const CellTransition transition = compute_transition(heap, state, operation);
+      state = transition.state;
+      results.push_back(operation.has_effect() ? OperationResult{transition.result}
+                                               : make_read_result(heap, state));
     } catch (const SchemeError& error) {
       results.push_back(make_error_result(heap, error));
     }
   }
   try {
-    if (content != old_content && content.is_pointer()) check_growth(cell, request);
-    if (content != old_content) cell.store_content(freeze_content(heap, content, cell));
+    if (state.content != old_content && state.content.is_pointer()) {
+      check_growth(cell, request);
+      state.content = freeze_content(heap, state.content, cell);
+    }
+    cell.store_state(state);
   } catch (const SchemeError& error) {
     std::ranges::fill(results, make_error_result(heap, error));
   }

@@ -5,6 +5,7 @@
 #include "codec/wire/wire.h"
 #include "node/proxy/cell_combiner.h"
 #include "node/proxy/proxy_component.h"
+#include "objects/cell_activity.h"
 #include "objects/console_port.h"
 #include "objects/shared_cell.h"
 #include "process/accounting/memory_charge.h"
@@ -97,6 +98,23 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
       },
       {.is_restartable = !operation.has_effect()});
   return answer ? convert_answer(call, *answer) : call.suspend();
+}
+
+CellState read_shared_cell(CallContext& call, BoundObject& cell) {
+  if (!cell.is_proxy()) {
+    count_cell_operations(cell, 1);
+    return static_cast<SharedCell&>(cell).get_state();
+  }
+  const auto answer = await_request(
+      [&](RequestToken token) {
+        send_operation(call.get_heap(), static_cast<Proxy&>(cell), {OperationKind::kRead}, token);
+      },
+      {.is_restartable = true});
+  if (!answer) return {call.suspend()};
+  const auto* state = std::any_cast<CellState>(&answer->data);
+  if (!state) return {convert_answer(call, *answer)};
+  if (!answer->message) return *state;
+  return {unpack_message(call.get_heap(), *answer->message), state->version};
 }
 
 Value write_to_port(CallContext& call, BoundObject& port, ByteView bytes) {

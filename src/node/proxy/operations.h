@@ -1,6 +1,7 @@
 #pragma once
 
 #include "objects/bound_object.h"
+#include "objects/shared_cell.h"
 #include "objects/standard_ports.h"
 #include "vm/call_context.h"
 
@@ -9,8 +10,11 @@
 
 namespace alate {
 
-/// Returns the result of `operation`, whose operands may be any values.
+/// Returns the result of `operation`, whose operands may be any values. Not for reading a cell.
 Value perform_operation(CallContext& call, BoundObject& object, Operation operation);
+
+/// The content of the result may be kSignal.
+CellState read_shared_cell(CallContext& call, BoundObject& cell);
 
 /// Executes the built-in procedure again when `object`, at its home, may be ready. Call it also
 /// while has_started_request().

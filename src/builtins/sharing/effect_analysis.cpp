@@ -1,0 +1,116 @@
+#include "builtins/sharing/effect_analysis.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "bytecode/builtin.h"
+#include "bytecode/closure.h"
+#include "bytecode/named_procedure.h"
+#include "compiler/checked_stores.h"
+#include "objects/bound_object.h"
+#include "value/call_limits.h"
+
+namespace alate {
+namespace {
+
+/// The built-in procedures of these topics act only on their arguments, except kProcessBuiltins.
+constexpr std::string_view kComputationTopics[] = {"Boxes",
+                                                   "Characters",
+                                                   "Control",
+                                                   "Dates",
+                                                   "Equivalence and booleans",
+                                                   "Errors",
+                                                   "Hash tables",
+                                                   "Integers",
+                                                   "Numbers",
+                                                   "Numeric vectors",
+                                                   "Pairs and lists",
+                                                   "Random numbers",
+                                                   "Statistics",
+                                                   "String utilities",
+                                                   "Strings",
+                                                   "Symbols",
+                                                   "Syntax",
+                                                   "Vectors and bytevectors"};
+constexpr std::string_view kProcessBuiltins[] = {"%default-rng"};
+
+bool is_computation(const Builtin& builtin) {
+  static const auto* const builtins = [] {
+    auto* result = new boost::unordered_flat_set<const Builtin*>;
+    for (const BuiltinTopic* topic : get_builtin_topics()) {
+      if (std::ranges::count(kComputationTopics, topic->title) == 0) continue;
+      for (const Builtin& member : topic->builtins) result->insert(&member);
+    }
+    for (const std::string_view name : kProcessBuiltins) result->erase(find_builtin(name));
+    result->insert({find_builtin("freeze"), find_builtin("thaw")});
+    return result;
+  }();
+  return builtins->contains(&builtin);
+}
+
+class EffectSearch {
+ public:
+  bool find_effect(Value root) {
+    // With no shared cell in reach, it is never called.
+    visited_.insert(find_named_procedure(kDependentStoreName).value_or(kFalse));
+    // A handler could hide the error that a mutation of a read-only copy raises.
+    const auto handler_installer = find_named_procedure("with-exception-handler");
+    add_value(root);
+    while (!pending_.empty()) {
+      check_cancellation();
+      const Value value = pending_.back();
+      pending_.pop_back();
+      if (value == handler_installer || !add_parts(value)) return true;
+    }
+    return false;
+  }
+
+  size_t get_visited_count() const { return visited_.size(); }
+
+ private:
+  void add_value(Value value) {
+    if (value.is_pointer() && visited_.insert(value).second) pending_.push_back(value);
+  }
+
+  /// Returns false if `value` itself allows an effect.
+  bool add_parts(Value value) {
+    if (value.is_pair()) {
+      add_value(get_car(value));
+      add_value(get_cdr(value));
+      return true;
+    }
+    const Header header = get_header(value);
+    const ObjectType type = header.get_type();
+    if (type == ObjectType::kCode) return add_code(Code::from_value(value));
+    if (is_private_bound_type(type) || BoundObject::is_bound_type(type) ||
+        type == ObjectType::kParameter || type == ObjectType::kFrames) {
+      return false;
+    }
+    if (!header.has_slots()) return true;
+    const size_t first = type == ObjectType::kEnvironment ? EnvironmentRef::kFirstGlobalSlot : 0;
+    for (size_t index = first; index < header.get_length(); ++index)
+      add_value(load_slot(value, index));
+    return true;
+  }
+
+  bool add_code(const Code& code) {
+    if (code.builtin) return is_computation(*code.builtin);
+    for (const Value constant : code.get_definition().constants) add_value(constant);
+    for (const Code* child : code.get_definition().children) add_value(child->get_value());
+    return true;
+  }
+
+  boost::unordered_flat_set<Value> visited_;
+  std::vector<Value> pending_;
+};
+
+}  // namespace
+
+bool may_have_effects(Heap& heap, Value value) {
+  if (!value.is_pointer()) return false;
+  EffectSearch search;
+  const bool has_effect = search.find_effect(value);
+  heap.charge_fuel(search.get_visited_count());
+  return has_effect;
+}
+
+}  // namespace alate

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "heap/heap.h"
+
+namespace alate {
+
+/// Returns false only if `value` reaches no node-bound value, parameter or continuation, and the
+/// code that it reaches can do nothing but compute, mutate heap objects and raise.
+bool may_have_effects(Heap& heap, Value value);
+
+}  // namespace alate

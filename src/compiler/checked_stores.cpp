@@ -1,0 +1,389 @@
+// The code loads the read clock around each expression that a store depends on. Only if the cell is
+// shared does it use those values, so an unshared cell costs a few loads and a type test.
+
+#include "compiler/checked_stores.h"
+
+#include <boost/range/adaptor/reversed.hpp>
+
+#include "compiler/read_set.h"
+#include "compiler/recomputation.h"
+
+namespace alate {
+namespace {
+
+using enum ExpressionKind;
+using Node = ReadDependence::Node;
+
+/// Appends a variable to the kLet `binding`, which has no body yet.
+Variable* append_binding(Expression& binding, Variable* variable, Expression* value) {
+  binding.operands.push_back(value);
+  return binding.variables.emplace_back(variable);
+}
+
+void add_unconditional_reads(const Expression& expression, std::vector<CellName>& cells) {
+  check_stack_depth(expression.position);
+  if (const auto cell = find_read_cell(expression)) cells.push_back(*cell);
+  const bool has_body = expression.kind == kLet || expression.kind == kSequence;
+  for (size_t index = 0; index < count_leading_operands(expression) + has_body; ++index)
+    add_unconditional_reads(*expression.operands[index], cells);
+}
+
+class StoreChecker {
+ public:
+  StoreChecker(Arena& arena, const ReadDependence& graph) : arena_(arena), graph_(graph) {}
+
+  /// `tests` are the reads of the enclosing tests.
+  Expression* rewrite_expression(Expression* expression, const ReadSet& tests) {
+    check_stack_depth(expression->position);
+    if (expression->kind == kLet) return rewrite_let(*expression, tests);
+    if (expression->kind == kIf) return rewrite_if(*expression, tests, nullptr);
+    if (expression->is_lambda()) return rewrite_lambda(*expression, tests);
+    if (expression->kind == kFix || expression->kind == kLabels)
+      return rewrite_procedures(*expression, tests);
+    if (expression->kind == kLocalAssignment && shadows_.contains(expression->variable))
+      return rewrite_shadowed_assignment(*expression, tests);
+    if (const Expression* callee = graph_.find_local_callee(*expression))
+      return rewrite_local_call(*expression, *callee, tests);
+    return rewrite_operation(*expression, tests);
+  }
+
+ private:
+  ExpressionBuilder get_builder(const Expression& expression) const {
+    return {arena_, expression.position};
+  }
+
+  Variable* append_clock_load(Expression& binding) const {
+    const ExpressionBuilder builder = get_builder(binding);
+    return append_binding(binding, builder.make_variable("clock"), make_read_clock_load(builder));
+  }
+
+  /// Returns `body` if `binding` has no variables.
+  static Expression* finish_let(Expression* binding, Expression* body) {
+    binding->operands.push_back(body);
+    return binding->variables.empty() ? body : binding;
+  }
+
+  ReadSet get_reads(const void* key) const {
+    const auto found = scope_.find(graph_.find_node(key));
+    return found == scope_.end() ? ReadSet() : found->second;
+  }
+
+  /// Returns the reads that `expression` depends on through variables.
+  ReadSet collect_variable_reads(Expression& expression) const {
+    ReadSet reads;
+    for (const Variable* variable : list_free_variables(expression))
+      reads.add_reads(get_reads(variable));
+    return reads;
+  }
+
+  /// Returns the reads of the variables in scope that `root` depends on. Sets `is_complete` unless
+  /// it also depends on reads that are yet to be made.
+  ReadSet collect_outer_reads(const Node& root, bool& is_complete) const {
+    ReadSet reads;
+    is_complete = true;
+    std::unordered_set<const Node*> visited;
+    for (std::vector<const Node*> pending{&root}; !pending.empty();) {
+      const Node* node = pending.back();
+      pending.pop_back();
+      if (!node->is_tracked || !visited.insert(node).second) continue;
+      if (scope_.contains(node)) {
+        reads.add_reads(scope_.at(node));
+      } else {
+        is_complete &= !node->has_read;
+        std::ranges::copy(node->inputs, std::back_inserter(pending));
+      }
+    }
+    is_complete &= !reads.is_mutable();
+    return reads;
+  }
+
+  /// For a node with several values: returns its reads if they are known here, or else gives it a
+  /// shadow variable.
+  ReadSet declare_reads(const void* key, bool is_assigned) {
+    const Node* node = graph_.find_node(key);
+    if (!node) return {};
+    bool is_complete = false;
+    ReadSet reads = collect_outer_reads(*node, is_complete);
+    if (is_complete) return reads;
+    return {.shadows = {shadows_[key] =
+                            arena_.create(Variable{.name = "reads", .is_assigned = is_assigned})}};
+  }
+
+  void enter_scope(const void* key, ReadSet reads) {
+    if (const Node* node = graph_.find_node(key)) scope_[node] = std::move(reads);
+  }
+
+  void leave_scope(const std::vector<Variable*>& variables) {
+    for (const Variable* variable : variables) scope_.erase(graph_.find_node(variable));
+  }
+
+  /// Binds `variable` to the rewritten `value` in `binding`, and returns the reads of `value`.
+  ReadSet append_tracked_binding(Expression& binding, Variable* variable, Expression* value,
+                                 const ReadSet& tests) {
+    ReadSet reads = collect_variable_reads(*value);
+    Variable* start = graph_.may_read_cell(*value) ? append_clock_load(binding) : nullptr;
+    if (start) add_unconditional_reads(*value, reads.read_cells);
+    append_binding(binding, variable, rewrite_expression(value, tests));
+    if (start) reads.intervals.emplace_back(start, append_clock_load(binding));
+    return reads;
+  }
+
+  Expression* rewrite_let(Expression& original, const ReadSet& tests) {
+    const ExpressionBuilder builder = get_builder(original);
+    Expression* binding = builder.make_expression(kLet);
+    Expression* shadow_binding = builder.make_expression(kLet);
+    std::vector<ReadSet> read_sets(original.variables.size());
+    for (size_t index = 0; index < read_sets.size(); ++index) {
+      Variable* variable = original.variables[index];
+      Expression* value = original.operands[index];
+      if (!graph_.find_node(variable)) {
+        append_binding(*binding, variable, rewrite_expression(value, tests));
+        continue;
+      }
+      const ReadSet reads = append_tracked_binding(*binding, variable, value, tests);
+      const bool may_change = variable->is_assigned || reads.is_mutable();
+      read_sets[index] = may_change ? declare_reads(variable, variable->is_assigned) : reads;
+      if (!shadows_.contains(variable)) continue;
+      append_binding(*shadow_binding, shadows_[variable], reads.make_shadow_value(builder));
+    }
+    for (size_t index = 0; index < read_sets.size(); ++index)
+      enter_scope(original.variables[index], std::move(read_sets[index]));
+    Expression* body = rewrite_expression(original.get_body(), tests);
+    leave_scope(original.variables);
+    return finish_let(binding, finish_let(shadow_binding, body));
+  }
+
+  Expression* rewrite_shadowed_assignment(Expression& assignment, const ReadSet& tests) {
+    const ExpressionBuilder builder = get_builder(assignment);
+    Expression* binding = builder.make_expression(kLet);
+    ReadSet reads = tests;
+    if (assignment.builtin) reads.add_reads(get_reads(assignment.variable));
+    for (Expression* operand : assignment.operands)
+      reads.add_reads(collect_variable_reads(*operand));
+    if (graph_.may_read_cell(assignment))
+      reads.intervals.emplace_back(append_clock_load(*binding), nullptr);
+    Expression* update =
+        builder.make_expression(kLocalAssignment, {reads.make_shadow_value(builder)});
+    update->variable = shadows_.at(assignment.variable);
+    return finish_let(binding,
+                      builder.make_sequence({rewrite_operation(assignment, tests), update}));
+  }
+
+  /// `start` is the clock before the tests that directly precede this one, as in a `cond`, or null.
+  Expression* rewrite_if(Expression& branch, const ReadSet& outer_tests, Variable* start) {
+    if (!graph_.find_node(&branch)) return rewrite_operation(branch, outer_tests);
+    const ExpressionBuilder builder = get_builder(branch);
+    Expression* binding = builder.make_expression(kLet);
+    Expression*& test = branch.operands[0];
+    ReadSet tests = collect_variable_reads(*test);
+    if (tests.is_mutable()) {
+      tests = {.shadows = {append_binding(*binding, builder.make_variable("reads"),
+                                          tests.make_shadow_value(builder))}};
+    }
+    ReadSet preceding_tests = outer_tests;
+    if (start) preceding_tests.intervals.emplace_back(start, nullptr);
+    if (graph_.may_read_cell(*test)) {
+      if (!start) start = append_clock_load(*binding);
+      add_unconditional_reads(*test, tests.read_cells);
+    }
+    tests.add_reads(outer_tests);
+    test = rewrite_expression(test, preceding_tests);
+    for (Expression*& arm : std::span(branch.operands).subspan(1))
+      arm = rewrite_arm(branch, *arm, tests, start);
+    return finish_let(binding, &branch);
+  }
+
+  Expression* rewrite_arm(const Expression& branch, Expression& arm, ReadSet tests,
+                          Variable* start) {
+    if (arm.kind == kIf && graph_.find_node(&arm)) return rewrite_if(arm, tests, start);
+    const ExpressionBuilder builder = get_builder(arm);
+    Variable* end = builder.make_variable("clock");
+    if (start) tests.intervals.emplace_back(start, end);
+    enter_scope(&branch, tests);
+    Expression* body = rewrite_expression(&arm, tests);
+    scope_.erase(graph_.find_node(&branch));
+    if (end->reference_count == 0) return body;
+    return builder.make_let({end}, {make_read_clock_load(builder)}, body);
+  }
+
+  /// The shadows of a local procedure's parameters, and of the tests around its calls, are further
+  /// parameters.
+  void declare_parameters(Expression& lambda) {
+    const auto [entry, is_new] = parameter_reads_.try_emplace(&lambda);
+    if (!is_new) return;
+    for (const Variable* parameter : lambda.variables)
+      entry->second.emplace_back(parameter, declare_reads(parameter, parameter->is_assigned));
+    if (!graph_.is_local_procedure(lambda)) return;
+    entry->second.emplace_back(&lambda, declare_reads(&lambda, false));
+    for (const auto& [key, reads] : entry->second) {
+      if (shadows_.contains(key)) lambda.variables.push_back(shadows_[key]);
+    }
+  }
+
+  Expression* rewrite_lambda(Expression& lambda, const ReadSet& tests) {
+    if (!graph_.starts_procedure(lambda)) return rewrite_lambda_body(lambda, tests);
+    auto outer_scope = std::exchange(scope_, {});
+    rewrite_lambda_body(lambda, {});
+    scope_ = std::move(outer_scope);
+    return &lambda;
+  }
+
+  Expression* rewrite_lambda_body(Expression& lambda, ReadSet tests) {
+    const ExpressionBuilder builder = get_builder(lambda);
+    Expression* binding = builder.make_expression(kLet);
+    declare_parameters(lambda);
+    for (const auto& [key, reads] : parameter_reads_[&lambda]) {
+      enter_scope(key, reads);
+      if (shadows_.contains(key) && !graph_.is_local_procedure(lambda))
+        append_binding(*binding, shadows_[key], builder.make_constant(kNull));
+    }
+    tests.add_reads(get_reads(&lambda));
+    lambda.get_body() = finish_let(binding, rewrite_expression(lambda.get_body(), tests));
+    for (const auto& [key, reads] : parameter_reads_[&lambda]) scope_.erase(graph_.find_node(key));
+    return &lambda;
+  }
+
+  Expression* rewrite_procedures(Expression& binding, const ReadSet& tests) {
+    for (size_t index = 0; index < binding.variables.size(); ++index) {
+      if (graph_.is_local_procedure(*binding.operands[index]))
+        declare_parameters(*binding.operands[index]);
+    }
+    for (const Variable* variable : binding.variables) {
+      bool is_complete = false;
+      if (const Node* node = graph_.find_node(variable))
+        enter_scope(variable, collect_outer_reads(*node, is_complete));
+    }
+    rewrite_operation(binding, tests);
+    leave_scope(binding.variables);
+    return &binding;
+  }
+
+  Expression* rewrite_local_call(Expression& call, const Expression& callee, const ReadSet& tests) {
+    const auto arguments = std::span(call.operands).subspan(call.kind == kCall);
+    if (arguments.size() == callee.variables.size()) return rewrite_operation(call, tests);
+    const ExpressionBuilder builder = get_builder(call);
+    Expression* binding = builder.make_expression(kLet);
+    const bool has_read = std::ranges::any_of(
+        arguments, [&](const Expression* argument) { return graph_.may_read_cell(*argument); });
+    std::vector<ReadSet> read_sets;
+    for (size_t index = 0; index < arguments.size(); ++index) {
+      Expression*& argument = arguments[index];
+      const bool has_shadow = shadows_.contains(callee.variables[index]);
+      if (!has_read) {
+        if (has_shadow) read_sets.push_back(collect_variable_reads(*argument));
+        argument = rewrite_expression(argument, tests);
+        continue;
+      }
+      Variable* variable = builder.make_variable("argument");
+      if (has_shadow) {
+        read_sets.push_back(append_tracked_binding(*binding, variable, argument, tests));
+      } else {
+        append_binding(*binding, variable, rewrite_expression(argument, tests));
+      }
+      argument = builder.make_reference(variable);
+    }
+    if (shadows_.contains(&callee)) read_sets.push_back(tests);
+    for (const ReadSet& reads : read_sets)
+      call.operands.push_back(reads.make_shadow_value(builder));
+    return finish_let(binding, &call);
+  }
+
+  Expression* rewrite_operation(Expression& expression, const ReadSet& tests) {
+    if (graph_.is_store(expression) && graph_.find_node(&expression))
+      return rewrite_store(expression, tests);
+    for (Expression*& operand : expression.operands) operand = rewrite_expression(operand, tests);
+    return &expression;
+  }
+
+  Expression* rewrite_store(Expression& store, const ReadSet& tests) {
+    const ExpressionBuilder builder = get_builder(store);
+    const std::optional<CellName> name = find_stored_cell(store);
+    std::vector<Expression*> bindings;
+    const auto add_binding = [&]() -> Expression& {
+      return *bindings.emplace_back(builder.make_expression(kLet));
+    };
+    const auto bind_operand = [&](Expression*& operand) {
+      Expression* value = rewrite_expression(operand, tests);
+      operand = builder.make_reference(
+          append_binding(add_binding(), builder.make_variable("operand"), value));
+    };
+    if (store.kind == kCall) bind_operand(store.operands[1]);
+
+    Expression*& value = store.operands.back();
+    ReadSet operand_reads = collect_variable_reads(*value);
+    ReadSet value_reads = operand_reads;
+    if (graph_.may_read_cell(*value)) {
+      value_reads.intervals.emplace_back(append_clock_load(add_binding()), nullptr);
+      add_unconditional_reads(*value, value_reads.read_cells);
+    }
+    const Recomputation recomputation =
+        name ? extract_recomputation(arena_, *value, *name) : Recomputation();
+    for (const auto& [variable, step_value, is_operand] : recomputation.steps) {
+      if (is_operand) {
+        operand_reads.add_reads(append_tracked_binding(add_binding(), variable, step_value, tests));
+      } else {
+        append_binding(add_binding(), variable, rewrite_expression(step_value, tests));
+      }
+    }
+    bind_operand(value);
+    if (recomputation.lambda) pass_empty_shadows(*recomputation.lambda);
+    if (!recomputation.lambda) operand_reads = {};
+    Expression* result = make_checked_store(
+        store,
+        {value_reads.make_store_argument(builder, name), tests.make_store_argument(builder, name),
+         recomputation.lambda ? recomputation.lambda : builder.make_constant(kFalse),
+         operand_reads.make_store_argument(builder, name)});
+    for (Expression* binding : boost::adaptors::reverse(bindings))
+      result = finish_let(binding, result);
+    return result;
+  }
+
+  void pass_empty_shadows(Expression& lambda) const {
+    visit_expressions(lambda, [&](Expression& call) {
+      const Expression* callee = graph_.find_local_callee(call);
+      while (callee && call.get_arguments().size() < callee->variables.size())
+        call.operands.push_back(get_builder(call).make_constant(kNull));
+    });
+  }
+
+  /// The operands of `store` are variable references.
+  Expression* make_checked_store(Expression& store, std::vector<Expression*> arguments) const {
+    const ExpressionBuilder builder = get_builder(store);
+    const auto make_cell = [&] {
+      if (store.kind == kCall) return arena_.create(*store.operands[1]);
+      Expression* cell = builder.make_expression(store.global ? kGlobalCell : kLocalCell);
+      cell->variable = store.variable;
+      cell->global = store.global;
+      return cell;
+    };
+    arguments.insert(arguments.begin(), {make_cell(), arena_.create(*store.operands.back())});
+    // It is no tail call, so that a backtrace shows the store.
+    Expression* shared_store =
+        builder.make_sequence({builder.make_builtin_call(kDependentStoreName, std::move(arguments)),
+                               builder.make_constant(kUnspecified)});
+    if (store.kind == kCall) {
+      return builder.make_if(builder.make_builtin_call("%shared-cell?", {make_cell()}),
+                             shared_store, &store);
+    }
+    return builder.make_if(builder.make_builtin_call("%unshared-variable?", {make_cell()}), &store,
+                           shared_store);
+  }
+
+  Arena& arena_;
+  const ReadDependence& graph_;
+  std::unordered_map<const Node*, ReadSet> scope_;
+  std::unordered_map<const void*, Variable*> shadows_;  ///< By the key of a node.
+  std::unordered_map<const Expression*, std::vector<std::pair<const void*, ReadSet>>>
+      parameter_reads_;
+};
+
+}  // namespace
+
+bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells) {
+  const ReadDependence graph(*root, cells);
+  if (!graph.has_stores()) return false;
+  root = StoreChecker(arena, graph).rewrite_expression(root, {});
+  return true;
+}
+
+}  // namespace alate

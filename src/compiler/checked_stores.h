@@ -1,0 +1,16 @@
+#pragma once
+
+#include "compiler/read_dependence.h"
+
+namespace alate {
+
+/// The procedure of lib/boxes.scm that performs a checked store to a shared cell.
+inline constexpr std::string_view kDependentStoreName = "%store-dependent!";
+
+/// Rewrites each store that may depend on a read of its cell, so that it passes the reads that it
+/// depends on if the cell is shared; see node/cell_access_log.h. `cells` are the local variables
+/// that need cells. Returns false if `root` has no store; otherwise it may have new assigned
+/// variables.
+bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells);
+
+}  // namespace alate

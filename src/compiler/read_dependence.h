@@ -1,0 +1,106 @@
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "compiler/expression.h"
+
+// Finds the local variables and tests through which a read of a cell may reach a store to a cell.
+
+namespace alate {
+
+using VariableSet = std::unordered_set<const Variable*>;
+
+/// Names a variable's cell, or the box that is the variable's value.
+struct CellName {
+  const Variable* variable;
+  const GlobalVariable* global;
+  bool is_box;
+
+  bool operator==(const CellName&) const = default;
+};
+
+/// For a variable reference, or `unbox` of one.
+std::optional<CellName> find_read_cell(const Expression& expression);
+/// For an assignment, or `set-box!` of a variable reference.
+std::optional<CellName> find_stored_cell(const Expression& store);
+
+/// Returns the local variables that `expression` uses but does not bind.
+std::vector<const Variable*> list_free_variables(Expression& expression);
+
+/// Returns how many operands `expression` always evaluates, in order, before it does anything else.
+size_t count_leading_operands(const Expression& expression);
+
+/// The dependence graph of one top-level form. Dependence stays within one *procedure*: a lambda,
+/// with the local procedures that only it calls and the lambdas that it passes to built-ins such as
+/// `for-each` and `guard`.
+class ReadDependence {
+ public:
+  /// A variable, a store, the test of a kIf with its enclosing tests, or the tests around the calls
+  /// of a local procedure.
+  struct Node {
+    std::vector<Expression*> values;
+    std::vector<Node*> inputs;
+    std::vector<Node*> users;
+    const Expression* lambda = nullptr;         ///< The innermost one around it.
+    const Variable* stored_variable = nullptr;  ///< Its earlier values do not matter to a store.
+    bool has_read = false;  ///< Evaluating one of `values` may read a shared cell.
+    bool reaches_store = false;
+    bool is_tracked = false;  ///< It is on a path from a read to a store.
+  };
+
+  /// `cells` are the local variables that may become shared.
+  ReadDependence(Expression& root, const VariableSet& cells);
+
+  bool has_stores() const { return !stores_.empty(); }
+  /// Whether `expression` is a store to a cell, other than an atomic form.
+  bool is_store(const Expression& expression) const;
+  /// Whether evaluating `expression` may read a shared cell that the form stores to.
+  bool may_read_cell(const Expression& expression) const;
+  bool starts_procedure(const Expression& lambda) const {
+    return !inner_lambdas_.contains(&lambda);
+  }
+  /// Whether all calls of `lambda` are known, and are in its own procedure.
+  bool is_local_procedure(const Expression& lambda) const {
+    return bound_lambdas_.contains(&lambda) && !starts_procedure(lambda);
+  }
+  /// Returns the lambda of the same procedure that `call` calls or jumps to, or nullptr.
+  const Expression* find_local_callee(const Expression& call) const;
+
+  /// `key` is a Variable, a store, a kIf or a lambda. Returns nullptr unless the node is tracked.
+  const Node* find_node(const void* key) const;
+
+ private:
+  struct Use {
+    Expression* expression;  ///< A reference, assignment, jump, or call of the variable.
+    const Expression* lambda;
+    Node* test;
+  };
+  struct Binding {
+    Expression* bound_lambda = nullptr;
+    bool is_recursive = false;
+    std::vector<Use> uses;
+  };
+
+  void scan_expression(Expression& expression, const Expression* lambda, Node* test);
+  void scan_bindings(Expression& binding, const Expression* lambda);
+  const Expression* get_procedure(const Expression* lambda) const;
+  bool is_used_elsewhere(const Variable* variable) const;
+  void exclude_escaping_lambdas();
+  void add_flows(const Variable* variable, const Use& use);
+  void mark_tracked_nodes();
+
+  const VariableSet& cells_;
+  std::unordered_map<const void*, Node> nodes_;
+  std::unordered_map<const Variable*, Binding> bindings_;
+  std::vector<const Variable*> variables_;  ///< In source order, so that the code is deterministic.
+  /// The enclosing lambda of each lambda that belongs to the same procedure.
+  std::unordered_map<const Expression*, const Expression*> inner_lambdas_;
+  std::unordered_set<const Expression*> bound_lambdas_;
+  std::vector<Node*> stores_;
+  std::unordered_set<const void*> stored_variables_;
+  bool has_box_store_ = false;
+};
+
+}  // namespace alate

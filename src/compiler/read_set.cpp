@@ -1,0 +1,69 @@
+#include "compiler/read_set.h"
+
+#include "bytecode/instruction.h"
+
+namespace alate {
+namespace {
+
+template <typename T>
+void append_distinct(std::vector<T>& elements, const std::vector<T>& others) {
+  for (const T& other : others) {
+    if (std::ranges::count(elements, other) == 0) elements.push_back(other);
+  }
+}
+
+ExpressionBuilder::Operands make_bounds(const ExpressionBuilder& builder,
+                                        ReadSet::Interval interval) {
+  const auto [start, end] = interval;
+  if (end) ++end->reference_count;
+  return {builder.make_reference(start),
+          end ? builder.make_reference(end) : make_read_clock_load(builder)};
+}
+
+Expression* make_union(const ExpressionBuilder& builder, const ReadSet& reads) {
+  Expression* result = builder.make_constant(kNull);
+  for (const ReadSet::Interval& interval : reads.intervals) {
+    result = builder.make_builtin_call(
+        "cons", {builder.make_builtin_call("cons", make_bounds(builder, interval)), result});
+  }
+  for (Variable* shadow : reads.shadows) {
+    Expression* value = builder.make_reference(shadow);
+    result =
+        result->is_immediate() ? value : builder.make_builtin_call("%join-reads", {value, result});
+  }
+  return result;
+}
+
+}  // namespace
+
+void ReadSet::add_reads(const ReadSet& other) {
+  append_distinct(intervals, other.intervals);
+  append_distinct(shadows, other.shadows);
+  append_distinct(read_cells, other.read_cells);
+}
+
+Expression* ReadSet::make_shadow_value(const ExpressionBuilder& builder) const {
+  if (intervals.empty() && shadows.size() <= 1) return make_union(builder, *this);
+  Expression* has_no_read = builder.make_constant(kTrue);
+  const auto require = [&](std::string_view predicate, ExpressionBuilder::Operands arguments) {
+    has_no_read = builder.make_if(builder.make_builtin_call(predicate, std::move(arguments)),
+                                  has_no_read, builder.make_constant(kFalse));
+  };
+  for (const Interval& interval : intervals) require("eq?", make_bounds(builder, interval));
+  for (Variable* shadow : shadows) require("null?", {builder.make_reference(shadow)});
+  return builder.make_if(has_no_read, builder.make_constant(kNull), make_union(builder, *this));
+}
+
+Expression* ReadSet::make_store_argument(const ExpressionBuilder& builder,
+                                         std::optional<CellName> cell) const {
+  Expression* reads = make_union(builder, *this);
+  if (!cell || std::ranges::count(read_cells, *cell) == 0) return reads;
+  return builder.make_builtin_call("cons", {builder.make_constant(kTrue), reads});
+}
+
+Expression* make_read_clock_load(const ExpressionBuilder& builder) {
+  return builder.make_builtin_call(
+      "%get-dynamic", {builder.make_integer(static_cast<size_t>(DynamicRegister::kReadClock))});
+}
+
+}  // namespace alate

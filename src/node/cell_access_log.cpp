@@ -1,0 +1,164 @@
+#include "node/cell_access_log.h"
+
+#include <boost/container/small_vector.hpp>
+
+#include "data/hashing.h"
+#include "data/lists.h"
+#include "value/symbol.h"
+#include "vm/invoke_builtin.h"
+
+namespace alate {
+namespace {
+
+int64_t convert_time(Value time) { return time.is_fixnum() ? time.get_fixnum() : 0; }
+
+int64_t get_read_clock(const CallContext& call) {
+  return convert_time(call.get_dynamic(DynamicRegister::kReadClock));
+}
+
+using Interval = std::pair<int64_t, int64_t>;
+
+Interval convert_interval(Value interval) {
+  const auto pair = convert_argument<PairRef>(interval);
+  return {convert_time(pair.get_car()), convert_time(pair.get_cdr())};
+}
+
+}  // namespace
+
+/// A view of a process-local vector of the fields below.
+class CellAccessLog::Table {
+ public:
+  explicit Table(CallContext& call) : heap_(call.get_heap()) {
+    static const Value key = intern_permanent_symbol("%cell-access-log");
+    state_ = call.ensure_process_local(key, [&] {
+      return heap_.make_object(ObjectType::kVector, {allocate_entries(2), Value{}, Value{}});
+    });
+  }
+
+  Entry& ensure_entry(uint64_t cell_hash, int64_t time) {
+    if (Entry& entry = find_slot(cell_hash); entry.cell_hash != 0) return entry;
+    if (4 * (get_integer(kSize) + 1) > 3 * std::ssize(get_entries())) rebuild_table();
+    return insert_entry({.cell_hash = cell_hash, .creation_time = time});
+  }
+
+  int64_t get_eviction_time() const { return get_integer(kEvictionTime); }
+
+ private:
+  using EntriesRef = ArrayRef<ObjectType::kBytevector, Entry>;
+  enum Field : uint8_t { kEntries, kSize, kEvictionTime };
+  static constexpr size_t kMaxCapacity = 8192;
+  static constexpr size_t kRetainedCount = 4096;
+
+  Value allocate_entries(size_t capacity) {
+    const auto entries = heap_.allocate_array<EntriesRef>(capacity);
+    std::ranges::fill(Heap::get_writable_elements(entries), Entry{});
+    return entries;
+  }
+
+  std::span<Entry> get_entries() const {
+    return Heap::get_writable_elements(EntriesRef(load_slot(state_, kEntries)));
+  }
+  int64_t get_integer(Field field) const { return load_slot(state_, field).get_fixnum(); }
+  void set_integer(Field field, int64_t integer) {
+    heap_.store_slot(state_, field, Value::from_fixnum(integer));
+  }
+
+  Entry& find_slot(uint64_t cell_hash) const {
+    const std::span<Entry> entries = get_entries();
+    for (size_t index = cell_hash >> 1;; ++index) {
+      Entry& entry = entries[index & (entries.size() - 1)];
+      if (entry.cell_hash == cell_hash || entry.cell_hash == 0) return entry;
+    }
+  }
+
+  Entry& insert_entry(const Entry& entry) {
+    set_integer(kSize, get_integer(kSize) + 1);
+    return find_slot(entry.cell_hash) = entry;
+  }
+
+  /// Doubles the capacity, or at the limit evicts the least recently used entries.
+  void rebuild_table() {
+    Heap::ensure_writable(state_);
+    const Value new_entries = allocate_entries(std::min(2 * get_entries().size(), kMaxCapacity));
+    std::vector<Entry> entries;
+    std::ranges::copy_if(get_entries(), std::back_inserter(entries), &Entry::cell_hash);
+    if (entries.size() > kRetainedCount) {
+      std::ranges::nth_element(entries, entries.begin() + kRetainedCount, std::greater(),
+                               &Entry::get_last_use_time);
+      set_integer(kEvictionTime, entries[kRetainedCount].get_last_use_time());
+      entries.resize(kRetainedCount);
+    }
+    heap_.store_slot(state_, kEntries, new_entries);
+    set_integer(kSize, 0);
+    for (const Entry& entry : entries) insert_entry(entry);
+  }
+
+  Heap& heap_;
+  Value state_;
+};
+
+int64_t CellAccessLog::Entry::find_read_after(int64_t time) const {
+  if (time < read_times.back()) return std::max(time, creation_time) + 1;
+  const auto read = std::upper_bound(read_times.rbegin(), read_times.rend(), time);
+  return read == read_times.rend() ? INT64_MAX : *read;
+}
+
+CellAccessLog::CellAccessLog(CallContext& call, const BoundObject& cell) : call_(call) {
+  Table table(call);
+  entry_ = &table.ensure_entry(fold_multiply(hash_value(cell.get_id())) | 1, get_read_clock(call));
+  eviction_time_ = table.get_eviction_time();
+}
+
+void CellAccessLog::record_read(int64_t version) {
+  const int64_t time = get_read_clock(call_) + 1;
+  call_.set_dynamic(DynamicRegister::kReadClock, Value::from_fixnum(time));
+  const int64_t foreign_write_count = version - entry_->own_write_count;
+  if (std::exchange(entry_->foreign_write_count, foreign_write_count) != foreign_write_count)
+    entry_->stale_read_time = entry_->read_times[0];
+  int64_t shifted_time = time;
+  for (int64_t& read_time : entry_->read_times) std::swap(read_time, shifted_time);
+}
+
+std::optional<int64_t> CellAccessLog::find_expected_version(Value reads) const {
+  bool is_read_certain = false;
+  bool is_read_logged = false;
+  for (const Value element : ListElements(reads)) {
+    is_read_certain |= element == kTrue;
+    if (element == kTrue) continue;
+    const auto [start, end] = convert_interval(element);
+    // An unknown read is current only if no other process has ever written.
+    if (start < std::min({end, eviction_time_, entry_->creation_time}))
+      return entry_->own_write_count;
+    const int64_t read_time = entry_->find_read_after(start);
+    if (read_time > end) continue;
+    if (read_time <= entry_->stale_read_time) return -1;
+    is_read_logged = true;
+  }
+  if (is_read_logged) return entry_->own_write_count + entry_->foreign_write_count;
+  return is_read_certain ? std::optional(entry_->own_write_count) : std::nullopt;
+}
+
+Value join_read_sets(Heap& heap, Value first, Value second) {
+  constexpr size_t kMaxIntervalCount = 8;
+  if (first.is_null() || second.is_null()) return first.is_null() ? second : first;
+  boost::container::small_vector<Interval, 2 * kMaxIntervalCount> intervals;
+  for (const Value reads : {first, second}) {
+    for (const Value interval : ListElements(reads))
+      intervals.push_back(convert_interval(interval));
+  }
+  std::ranges::sort(intervals);
+  Value result = kNull;
+  for (size_t index = 0; index < intervals.size();) {
+    auto [start, end] = intervals[index++];
+    // The oldest intervals merge across their gaps.
+    while (index < intervals.size() &&
+           (intervals[index].first <= end || intervals.size() - index >= kMaxIntervalCount)) {
+      end = std::max(end, intervals[index++].second);
+    }
+    result =
+        heap.make_pair(heap.make_pair(Value::from_fixnum(start), Value::from_fixnum(end)), result);
+  }
+  return result;
+}
+
+}  // namespace alate

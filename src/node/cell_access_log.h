@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "objects/bound_object.h"
+#include "vm/call_context.h"
+
+// Detects a store that would overwrite another process's update of a shared cell.
+//
+// 1. A cell's version counts its writes, and a read returns the version of its content.
+// 2. A process counts its own writes of each cell, so it knows how many were by other processes.
+// 3. A process's read clock (DynamicRegister::kReadClock) counts its reads of shared cells. An
+//    expression made exactly the reads between the clock values before and after it.
+// 4. A store that depends on a read of its cell is applied only if the number of writes by other
+//    processes is still the one that the read saw. The home checks that atomically.
+// 5. The log is bounded. A read that it cannot exclude counts as made, so forgetting can cause an
+//    error but never a lost update.
+//
+// The clock and the log are process state, and migrate with it.
+//
+// A *read set* is a list of clock intervals (start . end), each for the reads after `start` up to
+// `end`, where the empty list stands for 0. An element #t asserts that the cell was read: if the
+// intervals have no read of it, that was before it was shared.
+
+namespace alate {
+
+/// The running process's record of one shared cell, for one call of a built-in procedure.
+class CellAccessLog {
+ public:
+  /// May throw a request to retry, so it must precede the operation.
+  CellAccessLog(CallContext& call, const BoundObject& cell);
+
+  void record_read(int64_t version);
+  void record_write() { ++entry_->own_write_count; }
+
+  /// Returns the version that the cell has unless another process wrote it after a read in the read
+  /// set `reads`; a negative one if that is known. Returns nothing if there was no such read.
+  std::optional<int64_t> find_expected_version(Value reads) const;
+
+ private:
+  /// A slot of an open-addressing hash table. Times are values of the read clock.
+  struct Entry {
+    uint64_t cell_hash = 0;  ///< Zero in an empty slot.
+    int64_t own_write_count = 0;
+    int64_t foreign_write_count = 0;  ///< As the last read saw it.
+    int64_t stale_read_time = 0;      ///< Of the last read that saw a lower count.
+    int64_t creation_time = 0;
+    std::array<int64_t, 5> read_times{};  ///< The last ones, newest first.
+
+    int64_t get_last_use_time() const { return std::max(creation_time, read_times[0]); }
+    /// A lower bound on the time of the first read after `time`, or INT64_MAX.
+    int64_t find_read_after(int64_t time) const;
+  };
+  class Table;
+
+  CallContext& call_;
+  Entry* entry_;
+  int64_t eviction_time_;  ///< No read after this time has been forgotten.
+};
+
+/// Returns the union of two read sets with no #t. To bound its length, it may include other reads.
+Value join_read_sets(Heap& heap, Value first, Value second);
+
+}  // namespace alate
