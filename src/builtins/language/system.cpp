@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "base/monotonic_wall_clock.h"
 #include "compiler/libraries.h"
 #include "data/lists.h"
 #include "value/symbol.h"
@@ -21,12 +22,11 @@ int64_t read_jiffies() {
   return time.tv_sec * kJiffiesPerSecond + time.tv_nsec / (1'000'000'000 / kJiffiesPerSecond);
 }
 
-/// Monotonic, and close to the wall clock, so that a difference stays meaningful after a migration.
 int64_t get_current_jiffy() {
-  static const int64_t offset = read_jiffies<CLOCK_REALTIME>() - read_jiffies<CLOCK_MONOTONIC>();
-  return offset + read_jiffies<CLOCK_MONOTONIC>();
+  static MonotonicWallClock clock;
+  const int64_t wall_time = read_jiffies<CLOCK_REALTIME>();
+  return clock.update_time(wall_time, read_jiffies<CLOCK_MONOTONIC>());
 }
-
 int64_t get_jiffies_per_second() { return kJiffiesPerSecond; }
 
 double get_current_second() {
@@ -58,7 +58,9 @@ Value list_features(Heap& heap) {
 constexpr Builtin kSystemBuiltins[] = {
     {"(current-second)", "Returns the seconds since 1970-01-01 00:00 UTC.",
      invoke_builtin<get_current_second>},
-    {"(current-jiffy)", "Returns a count of microseconds that never decreases on one node.",
+    {"(current-jiffy)",
+     "Returns a count of microseconds that follows the system clock, but never decreases on one "
+     "node.",
      invoke_builtin<get_current_jiffy>},
     {"(jiffies-per-second)", "Returns 1000000.", invoke_builtin<get_jiffies_per_second>},
     {"(get-environment-variable name)",
