@@ -8,22 +8,21 @@
 #include <map>
 #include <sstream>
 
+#include "base/control_groups.h"
+
 namespace alate {
 namespace {
 
 namespace fs = std::filesystem;
 
 struct ControlGroupFormat {
-  const char* mount_point;
   std::initializer_list<const char*> limit_files;
   const char* usage_file;
   const char* statistic_prefix;
 };
 
-const ControlGroupFormat kVersion1{
-    "sys/fs/cgroup/memory", {"memory.limit_in_bytes"}, "memory.usage_in_bytes", "total_"};
-const ControlGroupFormat kVersion2{
-    "sys/fs/cgroup", {"memory.max", "memory.high"}, "memory.current", ""};
+const ControlGroupFormat kVersion1{{"memory.limit_in_bytes"}, "memory.usage_in_bytes", "total_"};
+const ControlGroupFormat kVersion2{{"memory.max", "memory.high"}, "memory.current", ""};
 
 /// Reads a file whose lines start with a name and a number.
 std::map<std::string, int64_t> read_statistics(const fs::path& path) {
@@ -60,18 +59,8 @@ MachineMemory read_machine_memory(const std::string& root) {
   const int64_t physical_bytes = statistics["MemTotal:"] * 1024;
   MachineMemory memory{physical_bytes, statistics["MemAvailable:"] * 1024};
 
-  std::ifstream groups(fs::path(root) / "proc/self/cgroup");
-  for (std::string id, controllers, path; std::getline(groups, id, ':') &&
-                                          std::getline(groups, controllers, ':') &&
-                                          std::getline(groups, path);) {
-    if (!controllers.empty() && controllers.find("memory") == std::string::npos) continue;
-    const ControlGroupFormat& format = controllers.empty() ? kVersion2 : kVersion1;
-    // The limit of every ancestor applies. In a container, the mount point is the group itself.
-    fs::path directory = fs::path(root) / format.mount_point;
-    apply_group_limit(directory, format, physical_bytes, memory);
-    for (const fs::path& name : fs::path(path).relative_path()) {
-      apply_group_limit(directory /= name, format, physical_bytes, memory);
-    }
+  for (const auto& [directory, is_version_2] : list_control_groups("memory", root)) {
+    apply_group_limit(directory, is_version_2 ? kVersion2 : kVersion1, physical_bytes, memory);
   }
   return memory;
 }

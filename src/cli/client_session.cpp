@@ -1,6 +1,7 @@
 #include "cli/client_session.h"
 
 #include "base/log.h"
+#include "base/machine_cores.h"
 #include "cli/cluster_launcher.h"
 #include "cli/cluster_secret.h"
 #include "cli/host_environment.h"

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/machine_cores.h"
 #include "base/machine_memory.h"
 #include "cli/child_process.h"
 #include "cli/host_environment.h"

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/machine_cores.h"
 #include "cli/child_process.h"
 #include "cli/cluster_launcher.h"
 #include "cli/cluster_secret.h"

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/machine_cores.h"
 #include "cli/child_process.h"
 #include "cli/private_files.h"
 #include "net/attached_transport.h"

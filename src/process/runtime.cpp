@@ -1,5 +1,6 @@
 #include "process/runtime.h"
 
+#include "base/machine_cores.h"
 #include "process/workers/watchdog.h"
 #include "process/workers/worker.h"
 

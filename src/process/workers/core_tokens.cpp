@@ -36,11 +36,6 @@ bool has_expired(Token token, uint16_t now_ms) {
 
 }  // namespace
 
-size_t count_available_cores() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
-}
-
 CoreTokenTable::CoreTokenTable(const std::string& path, size_t core_count) {
   if (path.empty()) return;
   const int file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600);

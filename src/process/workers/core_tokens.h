@@ -9,9 +9,6 @@
 
 namespace alate {
 
-/// The number of CPUs on which this OS process may run.
-size_t count_available_cores();
-
 /// One token per core, in a file that all nodes of a machine map.
 ///
 /// The OS shares a core equally between nodes, so a node's batch work would delay its neighbors'

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "base/machine_cores.h"
 #include "base/resource_usage.h"
-#include "process/workers/core_tokens.h"
 #include "value/allocation_count.h"
 
 namespace alate {

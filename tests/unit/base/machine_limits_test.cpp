@@ -1,10 +1,11 @@
-#include "base/machine_memory.h"
-
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
+
+#include "base/machine_cores.h"
+#include "base/machine_memory.h"
 
 namespace alate {
 namespace {
@@ -74,6 +75,27 @@ TEST_F(MachineMemoryTest, FollowsAVersion1GroupWhosePathIsOutsideTheMount) {
   write_size("memory/memory.usage_in_bytes", 2);
   write_file("sys/fs/cgroup/memory/memory.stat", "total_inactive_file 1073741824");
   expect_memory(3, 2);
+}
+
+using CoreQuotaTest = MachineMemoryTest;
+
+TEST_F(CoreQuotaTest, IsTheTightestOfAnyAncestorRoundedUp) {
+  write_file("proc/self/cgroup", "0::/parent/child");
+  write_file("sys/fs/cgroup/cpu.max", "max 100000");
+  EXPECT_EQ(read_core_quota(root_), SIZE_MAX);
+  write_file("sys/fs/cgroup/parent/child/cpu.max", "400000 100000");
+  EXPECT_EQ(read_core_quota(root_), 4);
+  write_file("sys/fs/cgroup/parent/cpu.max", "75000 50000");
+  EXPECT_EQ(read_core_quota(root_), 2);
+}
+
+TEST_F(CoreQuotaTest, IsReadFromVersion1) {
+  write_file("proc/self/cgroup", "6:cpuset:/other\n5:cpu,cpuacct:/docker/1f2e\n0::/");
+  write_file("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000");
+  write_file("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "-1");
+  EXPECT_EQ(read_core_quota(root_), SIZE_MAX);
+  write_file("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "20000");
+  EXPECT_EQ(read_core_quota(root_), 1);
 }
 
 }  // namespace
