@@ -178,7 +178,19 @@ void Membership::admit_member(const Member& member) {
   send_records(member.id, FrameType::kAdmission, servers_.select_newer_records({}));
 }
 
+/// After a restart of every server, none is left to report the earlier ones as down.
+void Membership::expire_unlisted_servers(ByteReader records) {
+  std::set<NodeId> unlisted_servers;
+  for (const Member* server : get_servers()) {
+    if (endpoint_.is_unreachable(server->id)) unlisted_servers.insert(server->id);
+  }
+  for (; !records.is_at_end(); records.read_varint())
+    unlisted_servers.erase(read_member(records).id);
+  for (const NodeId server : unlisted_servers) set_member_state(server, MemberState::kDown);
+}
+
 void Membership::handle_admission(NodeId source, ByteReader& reader) {
+  if (self_.is_client) expire_unlisted_servers(reader);
   handle_records(source, reader);
   if (join_state_ != JoinState::kJoining) return;
   found_cluster();
@@ -292,10 +304,16 @@ void Membership::check_name_conflict(const Member& member) {
   });
 }
 
+/// A client without a subscription accepts any server.
+bool Membership::is_update_source(NodeId peer) const {
+  if (!self_.is_client || !neighbors_.empty()) return neighbors_.contains(peer);
+  return servers_.find_member(peer) != nullptr;
+}
+
 void Membership::handle_epoch_end(NodeId peer) {
   subscribers_.erase(peer);
+  if (is_update_source(peer) && !endpoint_.is_unreachable(peer)) return synchronize_with(peer);
   if (!neighbors_.contains(peer)) return;
-  if (!endpoint_.is_unreachable(peer)) return synchronize_with(peer);
   // A client's view is not gossiped, so the server could not refute its suspicion.
   if (self_.is_client) return schedule_neighbor_update();
   set_member_state(peer, MemberState::kSuspect);
@@ -312,9 +330,7 @@ void Membership::handle_peer_exit(NodeId peer) {
 void Membership::handle_peer_reachable(NodeId peer) {
   if (servers_.find_member(peer) == nullptr) return;
   if (self_.is_client) schedule_neighbor_update();
-  if (neighbors_.contains(peer) || (self_.is_client && neighbors_.empty())) {
-    return synchronize_with(peer);
-  }
+  if (is_update_source(peer)) return synchronize_with(peer);
   if (self_.is_client) return;
   regained_servers_.insert(peer);
   if (!is_merge_paused_) merge_with_regained_server();
@@ -409,6 +425,15 @@ void Membership::update_neighbors() {
   }
   for (const NodeId neighbor : std::exchange(neighbors_, selected))
     endpoint_.unwatch_peer(neighbor);
+  if (self_.is_client && neighbors_.empty()) rejoin_through_down_servers();
+}
+
+/// The servers that told this client that the others are down may have been cut off from them.
+/// The endpoint keeps probing those that do not answer.
+void Membership::rejoin_through_down_servers() {
+  for (const NodeId server : servers_.select_newer_records({})) {
+    if (!endpoint_.is_unreachable(server)) synchronize_with(server);
+  }
 }
 
 NodeId Membership::select_random_server() {

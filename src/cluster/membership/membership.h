@@ -87,6 +87,7 @@ class Membership final : public Service {
   void send_records(NodeId destination, FrameType type, const std::set<NodeId>& nodes);
   void handle_join(const Member& member);
   void admit_member(const Member& member);
+  void expire_unlisted_servers(ByteReader records);
   void handle_admission(NodeId source, ByteReader& reader);
   void handle_records(NodeId source, ByteReader& reader);
 
@@ -101,7 +102,9 @@ class Membership final : public Service {
   void synchronize_with(NodeId server);
   void schedule_neighbor_update();
   std::set<NodeId> select_subscriptions();
+  bool is_update_source(NodeId peer) const;
   void update_neighbors();
+  void rejoin_through_down_servers();
   void run_anti_entropy();
   void schedule_anti_entropy(Duration delay);
 

@@ -1,0 +1,43 @@
+#include "unit/cluster/simulation/scripted_scenario.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+class StrandedClient : public ScriptedScenario {
+ protected:
+  /// Cuts off the first client together with server 0, which tells it that the others are down.
+  void split_cluster() {
+    for (size_t index = 1; index < 4; ++index) {
+      network_.partition_pair(get_server(index), get_server(0));
+      network_.partition_pair(get_server(index), first_client_);
+    }
+    network_.run_for(20s);
+  }
+  void crash_server_and_heal() {
+    network_.crash_node(get_node(get_server(0)).get_node());
+    network_.heal_partitions();
+  }
+};
+
+TEST_F(StrandedClient, FindsTheServersThatItsLastServerReportedAsDown) {
+  split_cluster();
+  crash_server_and_heal();
+  EXPECT_TRUE(network_.run_until_converged(10s));
+}
+
+TEST_F(StrandedClient, AnswersAProcessThatHasLeftItsLastServer) {
+  const GlobalId watcher = create_process(get_server(0));
+  const GlobalId target = create_process(first_client_);
+  start_monitor(watcher, target);
+  migrate_process(watcher, second_client_);
+  split_cluster();
+  crash_server_and_heal();
+  get_node(first_client_).exit_process(get_process(target));
+  network_.run_for(20s);
+  EXPECT_TRUE(get_process(watcher).watches.empty());
+}
+
+}  // namespace
+}  // namespace alate
