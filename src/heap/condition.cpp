@@ -26,4 +26,15 @@ ConditionRef make_condition(Heap& heap, const SchemeError& error, Value backtrac
   return condition;
 }
 
+Value make_outcome_unknown(Heap& heap, Value raised) {
+  if (!ConditionRef::matches(raised) ||
+      load_slot(raised, ConditionRef::kOutcome) != intern_symbol("not-applied"))
+    return raised;
+  const ConditionRef copy = make_condition(heap, ErrorKind::kNodeDown, kFalse, kNull, kFalse);
+  for (size_t slot = 0; slot < ConditionRef::kSlotCount; ++slot)
+    initialize_slot(copy, slot, load_slot(raised, slot));
+  initialize_slot(copy, ConditionRef::kOutcome, intern_symbol("unknown"));
+  return copy;
+}
+
 }  // namespace alate

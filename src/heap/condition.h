@@ -31,5 +31,7 @@ class ConditionRef : public SlotsRef<ObjectType::kCondition> {
 ConditionRef make_condition(Heap& heap, ErrorKind kind, Value message, Value irritants,
                             Value backtrace);
 ConditionRef make_condition(Heap& heap, const SchemeError& error, Value backtrace = kFalse);
+/// If `raised` has the outcome `not-applied`, returns a copy with `unknown`; otherwise `raised`.
+Value make_outcome_unknown(Heap& heap, Value raised);
 
 }  // namespace alate

@@ -171,8 +171,10 @@ void add_waiter(AwaitedGroup& group, RequestToken token) {
 /// What the failed task of `group` raised, or an error object for its failure.
 Value get_raised_object(CallContext& call, const TaskGroup& group) {
   Heap& heap = call.get_heap();
-  if (!group.failure) return decode_value(heap, group.tasks[*group.failed_index].result);
-  return make_condition(heap, make_failure_error(*group.failure), call.capture_backtrace());
+  const Value raised = group.failure ? make_condition(heap, make_failure_error(*group.failure),
+                                                      call.capture_backtrace())
+                                     : decode_value(heap, group.tasks[*group.failed_index].result);
+  return group.may_have_caused_effects ? make_outcome_unknown(heap, raised) : raised;
 }
 
 Value await_task(CallContext& call, Value task, Value timeout, Value proxy_marker) {

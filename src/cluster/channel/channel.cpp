@@ -43,7 +43,8 @@ Channel::Channel(NodeId peer_id, const DormantChannel& dormant)
     : peer(peer_id), epoch(dormant.epoch) {
   for (size_t index = 0; index < kLaneCount; ++index) {
     lanes[index].output.reset(dormant.sent_offsets[index]);
-    lanes[index].received_offset = lanes[index].reported_offset = dormant.received_offsets[index];
+    lanes[index].received_offset = lanes[index].applied_offset = lanes[index].reported_offset =
+        dormant.received_offsets[index];
   }
 }
 

@@ -58,6 +58,7 @@ struct LaneState {
 
   SendStream output;
   uint64_t received_offset = 0;
+  uint64_t applied_offset = 0;   ///< The end of the last frame that a service has handled.
   uint64_t reported_offset = 0;  ///< The last `received_offset` that was sent to the peer.
   uint64_t release_barrier = 0;  ///< A packet that ends below this omits kReleasesFrames.
   uint64_t checked_offset = 0;   ///< The released offset of `output` at the last tick.

@@ -123,8 +123,20 @@ void Endpoint::order_acknowledgements_after_frame(NodeId peer) {
   lane.release_barrier = lane.output.get_end_offset();
 }
 
-std::optional<RetainedFrame> Endpoint::find_retained_frame(NodeId peer, uint64_t offset) {
-  const LaneState& lane = get_channel(peer).get_lane(Lane::kNormal);
+const Channel* Endpoint::find_retaining_channel(NodeId peer) const {
+  const bool is_ending = ended_channel_ != nullptr && ended_channel_->peer == peer;
+  return is_ending ? ended_channel_ : find_channel(peer);
+}
+
+StreamPosition Endpoint::get_final_position() const {
+  const LaneState& lane = ended_channel_->lanes[0];
+  return {ended_channel_->epoch, lane.applied_offset};
+}
+
+std::optional<RetainedFrame> Endpoint::find_retained_frame(NodeId peer, uint64_t offset) const {
+  const Channel* channel = find_retaining_channel(peer);
+  if (channel == nullptr) return std::nullopt;
+  const LaneState& lane = channel->lanes[0];
   const uint64_t index = offset - lane.output.get_released_offset();
   if (index >= lane.output.get_retained_size()) return std::nullopt;
   const auto frame = parse_stream_frame(lane.output.get_retained_bytes().substr(index));
@@ -140,14 +152,15 @@ std::optional<RetainedFrame> Endpoint::find_retained_frame(NodeId peer, uint64_t
   return RetainedFrame{frame->payload, is_attached ? attachment->value : nullptr};
 }
 
-void Endpoint::for_each_retained_frame(NodeId peer, ServiceId service,
-                                       const std::function<void(ByteView)>& visit) const {
-  const bool is_ending = ended_channel_ != nullptr && ended_channel_->peer == peer;
-  const Channel* channel = is_ending ? ended_channel_ : find_channel(peer);
+void Endpoint::for_each_retained_frame(
+    NodeId peer, ServiceId service,
+    const std::function<void(ByteView, uint64_t offset)>& visit) const {
+  const Channel* channel = find_retaining_channel(peer);
   if (channel == nullptr) return;
-  ByteView bytes = channel->lanes[0].output.get_retained_bytes();
+  const SendStream& output = channel->lanes[0].output;
+  ByteView bytes = output.get_retained_bytes();
   while (const auto frame = parse_stream_frame(bytes)) {
-    if (frame->service == service) visit(frame->payload);
+    if (frame->service == service) visit(frame->payload, output.get_end_offset() - bytes.size());
     bytes.remove_prefix(frame->encoded_size);
   }
 }
@@ -155,6 +168,15 @@ void Endpoint::for_each_retained_frame(NodeId peer, ServiceId service,
 size_t Endpoint::get_retained_size(NodeId peer) const {
   const Channel* channel = find_channel(peer);
   return channel == nullptr ? 0 : channel->lanes[0].output.get_retained_size();
+}
+
+std::vector<NodeId> Endpoint::list_peers() const {
+  std::vector<NodeId> peers;
+  peers.reserve(channels_.size() + dormant_channels_.size());
+  for (const auto& [peer, channel] : channels_) peers.push_back(peer);
+  for (const auto& [peer, channel] : dormant_channels_) peers.push_back(peer);
+  std::erase_if(peers, [this](NodeId peer) { return is_abandoned(peer); });
+  return peers;
 }
 
 std::vector<NodeId> Endpoint::list_peers_with_retained_frames() const {
@@ -169,7 +191,7 @@ std::vector<NodeId> Endpoint::list_peers_with_retained_frames() const {
 }
 
 void Endpoint::end_epoch(Channel& channel, uint64_t next_epoch) {
-  Channel ended(channel.peer, {});
+  Channel ended(channel.peer, {.epoch = channel.epoch});
   std::swap(ended.lanes, channel.lanes);
   ++reachability_version_;
   channel.epoch = next_epoch;

@@ -30,6 +30,9 @@ struct PacketHeader;
 /// A peer is live only while it echoes a packet that was sent within this time.
 inline constexpr std::chrono::milliseconds kFailureTimeout{3500};
 
+/// What a node keeps for an unreachable peer, such as a sleeping client, it keeps for this long.
+inline constexpr std::chrono::minutes kAbandonmentTimeout{5};
+
 /// Carries packets between endpoints. It may lose, duplicate, delay or reorder them.
 class PacketSink {
  public:
@@ -61,6 +64,12 @@ using TimerId = std::pair<Instant, uint64_t>;
 struct RetainedFrame {
   ByteView payload;
   std::shared_ptr<void> attachment;
+};
+
+/// Identifies a byte of the normal lane from one node to another.
+struct StreamPosition {
+  uint64_t epoch = 0;
+  uint64_t offset = 0;
 };
 
 /// One node's channels to all others: reliable ordered frames within an epoch, failure detection
@@ -114,9 +123,14 @@ class Endpoint {
   bool is_unreachable(NodeId peer) const {
     return silent_peers_.contains(peer) || has_exited(peer);
   }
-  /// Whether this node resumed from a long stall less than kFailureTimeout ago. It may then still
-  /// be learning of epochs that its peers ended during the stall.
-  bool has_recently_resumed() const;
+  /// Whether `peer` has exited, or has been unreachable for kAbandonmentTimeout.
+  bool is_abandoned(NodeId peer) const;
+  /// The peers that this node has had a channel with, unless they are abandoned.
+  std::vector<NodeId> list_peers() const;
+  /// Whether some peer is unreachable, but not abandoned.
+  bool has_recently_silent_peer() const;
+  /// Whether this node resumed from a long stall or a suspension less than `duration` ago.
+  bool has_resumed_within(Duration duration) const;
   bool has_exited(NodeId peer) const { return exited_peers_.contains(peer); }
   /// Increases whenever is_unreachable() or has_exited() may have changed for some peer.
   uint64_t get_reachability_version() const { return reachability_version_; }
@@ -149,11 +163,13 @@ class Endpoint {
   uint64_t get_current_frame_offset() const { return current_frame_offset_; }
   /// `peer` retains its unacknowledged frames until it has handled the frame just sent to it.
   void order_acknowledgements_after_frame(NodeId peer);
-  std::optional<RetainedFrame> find_retained_frame(NodeId peer, uint64_t offset);
-  /// Visits the unacknowledged normal-lane frames of `service`; during Service::handle_epoch_end()
-  /// for `peer`, those of the ended epoch. `visit` must not send.
+  /// During Service::handle_epoch_end() for `peer`, these two refer to the ended epoch.
+  std::optional<RetainedFrame> find_retained_frame(NodeId peer, uint64_t offset) const;
+  /// Visits the unacknowledged normal-lane frames of `service`. `visit` must not send.
   void for_each_retained_frame(NodeId peer, ServiceId service,
-                               const std::function<void(ByteView)>& visit) const;
+                               const std::function<void(ByteView, uint64_t offset)>& visit) const;
+  /// Only for Service::handle_epoch_end(): the end of the last frame applied in the ended epoch.
+  StreamPosition get_final_position() const;
   size_t get_retained_size(NodeId peer) const;
   std::vector<NodeId> list_peers_with_retained_frames() const;
 
@@ -161,6 +177,8 @@ class Endpoint {
 
   /// Sets the time that later calls use. An earlier time than the current one is ignored.
   void advance_time(Instant now) { now_ = std::max(now_, now); }
+  /// The machine was suspended, which advance_time() does not show.
+  void handle_suspension() { resume_time_ = now_; }
   void handle_packet(NodeId source, ByteView packet);
   /// Optional, before handle_packet() for several packets: loads the memory that they need in
   /// parallel. With sparse traffic every channel and target process is a cache and TLB miss.
@@ -188,6 +206,7 @@ class Endpoint {
 
  private:
   Channel* find_channel(NodeId peer) const;
+  const Channel* find_retaining_channel(NodeId peer) const;
   Channel& get_channel(NodeId peer);
   uint64_t get_timestamp_ms() const;
   void mark_dirty(Channel& channel);

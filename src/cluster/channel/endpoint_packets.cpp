@@ -118,6 +118,7 @@ void Endpoint::apply_stream_bytes(Channel& channel, LaneState& lane, ByteView by
       service->handle_frame(channel.peer, frame->payload);
     }
     if (channel.epoch != epoch) return;
+    lane.applied_offset = lane.received_offset - bytes.size();
   }
   if (!bytes.empty()) lane.partial_frame = bytes;
 }

@@ -87,8 +87,19 @@ void Endpoint::mark_active(Channel& channel) {
                                                                    : kTickInterval);
 }
 
-bool Endpoint::has_recently_resumed() const {
-  return now_ - next_tick_ > kLongStallDuration || now_ < resume_time_ + kFailureTimeout;
+bool Endpoint::is_abandoned(NodeId peer) const {
+  const auto silence = silent_peers_.find(peer);
+  return silence == silent_peers_.end() ? has_exited(peer)
+                                        : now_ - silence->second >= kAbandonmentTimeout;
+}
+
+bool Endpoint::has_recently_silent_peer() const {
+  return std::ranges::any_of(silent_peers_,
+                             [this](const auto& entry) { return !is_abandoned(entry.first); });
+}
+
+bool Endpoint::has_resumed_within(Duration duration) const {
+  return now_ - next_tick_ > kLongStallDuration || now_ < resume_time_ + duration;
 }
 
 void Endpoint::handle_tick() {

@@ -13,8 +13,6 @@ namespace alate {
 /// kAbandonmentTimeout, and, for one evaluation scope, when it asks.
 class ClientTracker final : public Service {
  public:
-  static constexpr std::chrono::minutes kAbandonmentTimeout{5};
-
   class Host {
    public:
     /// The clients that have a process on this node.

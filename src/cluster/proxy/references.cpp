@@ -6,7 +6,7 @@ namespace alate {
 namespace {
 
 constexpr std::chrono::seconds kCheckInterval{2};
-/// How long the grants to an exited node are kept, for those that it forwarded them to.
+/// After this time, a node that was probed has either answered or become unreachable.
 constexpr std::chrono::seconds kExitGracePeriod{5};
 constexpr size_t kMaxListedExports = 20;
 
@@ -145,11 +145,28 @@ void ReferenceService::handle_epoch_end(NodeId peer) {
   }
 }
 
+// `peer` may have forwarded a reference to any node. The probes show which ones cannot register.
 void ReferenceService::handle_peer_exit(NodeId peer) {
-  if (const auto holder = holders_.find(peer); holder != holders_.end()) {
-    holder->second.expiry = std::min(holder->second.expiry.value_or(Instant::max()),
-                                     endpoint_.get_now() + kExitGracePeriod);
-  }
+  const auto holder = holders_.find(peer);
+  if (holder == holders_.end() || holder->second.exit_time) return;
+  holder->second.exit_time = endpoint_.get_now();
+  if (!holder->second.expiry) holder->second.expiry = endpoint_.get_now() + kHolderTimeout;
+  std::erase_if(servers_, [this](NodeId server) { return endpoint_.is_abandoned(server); });
+  for (const NodeId node : servers_) queued_records_.try_emplace(node);
+  for (const NodeId node : endpoint_.list_peers()) queued_records_.try_emplace(node);
+  endpoint_.request_flush(ServiceId::kReferences);
+}
+
+bool ReferenceService::has_expired(const Holder& holder) const {
+  const Instant now = endpoint_.get_now();
+  if (holder.expiry.value_or(Instant::max()) <= now) return true;
+  return holder.exit_time && !endpoint_.has_recently_silent_peer() &&
+         now >= std::max(*holder.exit_time, last_recovery_time_) + kExitGracePeriod;
+}
+
+void ReferenceService::handle_peer_reachable(NodeId peer) {
+  last_recovery_time_ = endpoint_.get_now();
+  reconcile(peer);
 }
 
 void ReferenceService::reconcile(NodeId peer) {
@@ -176,9 +193,7 @@ void ReferenceService::schedule_check() {
 void ReferenceService::check_peers() {
   check_timer_ = {};
   const Instant now = endpoint_.get_now();
-  std::erase_if(holders_, [&](const auto& holder) {
-    return holder.second.expiry.value_or(Instant::max()) <= now;
-  });
+  std::erase_if(holders_, [this](const auto& holder) { return has_expired(holder.second); });
   for (const auto& [peer, holder] : holders_) {
     if (endpoint_.has_exited(peer)) handle_peer_exit(peer);
     queued_records_.try_emplace(peer);

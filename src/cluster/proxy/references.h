@@ -41,8 +41,9 @@ class ReferenceService final : public Service {
 
   void handle_frame(NodeId source, ByteView frame) override;
   void handle_epoch_end(NodeId peer) override;
-  void handle_peer_reachable(NodeId peer) override { reconcile(peer); }
+  void handle_peer_reachable(NodeId peer) override;
   void handle_peer_exit(NodeId peer) override;
+  void handle_member_change(const Member& member) override { servers_.insert(member.id); }
   void handle_flush() override;
   void continue_drain(std::vector<std::string>& remaining) override;
   bool can_move_state() const override { return false; }
@@ -57,6 +58,7 @@ class ReferenceService final : public Service {
   struct Holder {
     boost::unordered_flat_map<GlobalId, Grant> grants;
     std::optional<Instant> expiry;  ///< Set while it is unreachable.
+    std::optional<Instant> exit_time;
   };
   /// The grants that this node has from forwarders, while it waits for the home's.
   struct Registration {
@@ -70,6 +72,7 @@ class ReferenceService final : public Service {
   void end_registration(GlobalId id);
   void queue_record(NodeId destination, RecordKind kind, GlobalId id, uint64_t number = 0);
   void reconcile(NodeId peer);
+  bool has_expired(const Holder& holder) const;
   void schedule_check();
   void check_peers();
 
@@ -77,10 +80,12 @@ class ReferenceService final : public Service {
   BoundStore& store_;
   uint64_t last_grant_number_ = 0;
   std::map<NodeId, Holder> holders_;
+  std::set<NodeId> servers_;
   /// The number of the home's latest grant, for each proxy that has one.
   boost::unordered_flat_map<GlobalId, uint64_t> home_grants_;
   std::map<GlobalId, Registration> registrations_;
   std::map<NodeId, Bytes> queued_records_;
+  Instant last_recovery_time_;  ///< When a peer last became reachable again.
   TimerId check_timer_;
 };
 

@@ -131,7 +131,7 @@ void SignalRouter::set_route_retained(GlobalId pid, bool is_retained) {
 
 void SignalRouter::for_each_unacknowledged_signal(
     NodeId peer, const std::function<void(const RoutedSignal&)>& visit) {
-  endpoint_.for_each_retained_frame(peer, ServiceId::kSignals, [&](ByteView payload) {
+  endpoint_.for_each_retained_frame(peer, ServiceId::kSignals, [&](ByteView payload, uint64_t) {
     ByteReader reader(payload);
     visit(SignalHeader::read(reader, self_, peer).signal);
   });

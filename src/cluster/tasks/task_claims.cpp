@@ -7,8 +7,7 @@
 namespace alate {
 namespace {
 
-// A node that has joined an attempt is told of its cancellation, or kills it when the epoch ends.
-// The record only answers a join that was under way, so this is far longer than needed.
+// A node repeats its join of an undecided attempt for at most kAbandonmentTimeout.
 constexpr std::chrono::hours kCancellationLifetime{1};
 
 }  // namespace
@@ -19,10 +18,9 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
   if (location.attempt == nullptr) {
     const auto undecided = undecided_attempts_.find(id);
     if (undecided == undecided_attempts_.end()) {
-      const bool is_cancelled =
-          cancelled_attempts_.contains(id) && is_enabled(Safeguard::kAttemptOwnership);
+      const bool must_cancel = is_cancelled(id) && is_enabled(Safeguard::kAttemptOwnership);
       return send_attempt_frame(
-          endpoint, source, is_cancelled ? ExecutorFrame::kCancelPermitted : ExecutorFrame::kPermit,
+          endpoint, source, must_cancel ? ExecutorFrame::kCancelPermitted : ExecutorFrame::kPermit,
           id);
     }
     undecided->second.nodes.insert(source);
@@ -33,6 +31,7 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
   std::vector<NodeId>& joined_nodes = location.attempt->joined_nodes;
   if (source != location.attempt->node && std::ranges::count(joined_nodes, source) == 0) {
     joined_nodes.push_back(source);
+    endpoint.watch_peer(source);
   }
   TaskGroup& group = *location.group;
   Task& task = group.tasks[location.index];
@@ -49,6 +48,21 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
   }
 }
 
+std::optional<AttemptId> TaskDispatcher::make_exclusive(const AttemptId& id) {
+  const AttemptLocation location = find_attempt(id);
+  if (location.attempt == nullptr) {
+    const auto undecided = undecided_attempts_.find(id);
+    if (undecided == undecided_attempts_.end()) return std::nullopt;
+    return undecided->second.parent;
+  }
+  const TaskGroupPtr& group = location.group;
+  if (!std::exchange(group->tasks[location.index].is_exclusive, true)) {
+    const NodeId executor = cancel_other_attempts(location).node;
+    send_attempt_frame(services_.endpoint, executor, ExecutorFrame::kExclusive, id);
+  }
+  return group->request_parent_claim ? group->parent : std::nullopt;
+}
+
 void TaskDispatcher::send_decision(const AttemptId& id, const TaskAttempt& attempt,
                                    ExecutorFrame decision) {
   const auto send = [&](NodeId node) {
@@ -62,11 +76,16 @@ void TaskDispatcher::send_decision(const AttemptId& id, const TaskAttempt& attem
 
 void TaskDispatcher::cancel_attempt(TaskGroup& group, size_t index, const TaskAttempt& attempt) {
   release_attempt(group, attempt);
+  unwatch_joined_nodes(attempt);
   if (!attempt.is_sent) return;
   const AttemptId id = get_attempt_id(group, index, attempt);
   const bool is_claimed = group.tasks[index].is_claimed;
   send_decision(id, attempt, is_claimed ? ExecutorFrame::kCancelPermitted : ExecutorFrame::kCancel);
   record_cancellation(id);
+}
+
+void TaskDispatcher::unwatch_joined_nodes(const TaskAttempt& attempt) {
+  for (const NodeId node : attempt.joined_nodes) services_.endpoint.unwatch_peer(node);
 }
 
 void TaskDispatcher::record_cancellation(const AttemptId& id) {
@@ -92,7 +111,8 @@ void TaskDispatcher::permit_survivors(const TaskGroup& group, const AttemptId& i
                                       std::set<NodeId> nodes) {
   if (group.request_parent_claim && !nodes.empty()) {
     dependents_[*group.parent].undecided_attempts.push_back(id);
-    undecided_attempts_.emplace(id, UndecidedAttempt{group.request_parent_claim, std::move(nodes)});
+    undecided_attempts_.emplace(
+        id, UndecidedAttempt{*group.parent, group.request_parent_claim, std::move(nodes)});
     return;
   }
   for (const NodeId node : nodes) {

@@ -18,6 +18,7 @@ constexpr size_t kMaxBatchSize = 4 << 20;
 // A task that crashes its node must not take the whole cluster down.
 constexpr uint8_t kMaxLossCount = 8;
 constexpr Duration kMinStragglerAge = 30ms;
+constexpr Duration kReconnectionTimeout = 30s;
 
 const Failure kCancellation{FailureKind::kCancelled, "the task was cancelled"};
 
@@ -57,10 +58,9 @@ void TaskDispatcher::fail_group(const TaskGroupPtr& group, size_t index,
                                 std::optional<Failure> failure) {
   if (group->is_done) return;
   group->failed_index = index;
-  // A completed task may have left processes that cause effects.
+  group->may_have_caused_effects |= std::ranges::any_of(group->tasks, &Task::is_claimed);
   if (failure && failure->kind == FailureKind::kNodeDownNotApplied &&
-      (group->completed_count > 0 || group->has_lost_claimed_attempt ||
-       std::ranges::any_of(group->tasks, &Task::is_claimed))) {
+      group->may_have_caused_effects) {
     failure->kind = FailureKind::kNodeDownUnknown;
   }
   group->failure = std::move(failure);
@@ -197,11 +197,11 @@ void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
     Payload result = services_.transfer.read_payload(reader, source);
     const AttemptLocation location = find_attempt(id);
     if (location.attempt == nullptr) continue;  // Its cancellation is on the way.
-    if (kind == ResultKind::kAbandoned) {
-      handle_lost_attempt(location, /*counts_as_loss=*/false);
-      place_tasks(location.group);
-    } else if (kind == ResultKind::kMisplaced) {
+    if (kind == ResultKind::kMisplaced) {
       handle_misplaced_attempt(location);
+    } else if (kind >= ResultKind::kAbandoned) {
+      handle_lost_attempt(location, kind);
+      place_tasks(location.group);
     } else {
       complete_task(location, kind, std::move(result), has_survivors);
     }
@@ -218,6 +218,8 @@ void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind k
   const TaskAttempt& winner = cancel_other_attempts(location);
   std::set<NodeId> nodes(winner.joined_nodes.begin(), winner.joined_nodes.end());
   if (has_survivors) nodes.insert(winner.node);
+  group->may_have_caused_effects |= !nodes.empty();
+  unwatch_joined_nodes(winner);
   permit_survivors(*group, get_attempt_id(*group, location.index, winner), std::move(nodes));
   release_attempt(*group, winner);
 
@@ -253,11 +255,14 @@ void TaskDispatcher::handle_misplaced_attempt(const AttemptLocation& location) {
   place_tasks(location.group);
 }
 
-void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, bool counts_as_loss) {
+void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, ResultKind cause) {
   const TaskGroupPtr& group = location.group;
   Task& task = group->tasks[location.index];
   const TaskAttempt lost = remove_attempt(location);
   task.target->second.lost_node = lost.node;
+  task.is_exclusive = false;
+  // The executor never got the permit, and no other node was sent one.
+  if (cause == ResultKind::kNotFound && lost.joined_nodes.empty()) task.is_claimed = false;
 
   const auto fail = [&](const std::string& reason) {
     const FailureKind kind =
@@ -266,28 +271,46 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, bool c
     fail_group(group, location.index,
                Failure{kind, "node " + name + " is down, and the task " + reason, lost.node});
   };
-  if (group->pinned_node != kNoNode) return fail("was pinned to it");
+  if (group->pinned_node != kNoNode && cause != ResultKind::kNotFound)
+    return fail("was pinned to it");
   if (task.is_claimed && !group->is_idempotent && is_enabled(Safeguard::kClaimFinality)) {
     return fail("had begun an outside effect; (idempotent proc) allows a rerun");
   }
   if (!task.live_attempts.empty()) return;
-  if (counts_as_loss && ++task.loss_count >= kMaxLossCount)
+  if (cause != ResultKind::kAbandoned && !is_reconnecting() && ++task.loss_count >= kMaxLossCount)
     return fail("was lost too often to be rerun");
-  group->has_lost_claimed_attempt |= std::exchange(task.is_claimed, false);
+  group->may_have_caused_effects |= std::exchange(task.is_claimed, false);
   task.target->second.unplaced_indexes.push_back(location.index);
   ++counters_.rerun_count;
 }
 
+bool TaskDispatcher::is_reconnecting() const {
+  const bool is_client = services_.membership.get_self().is_client;
+  return services_.endpoint.has_resumed_within(is_client ? kReconnectionTimeout : kFailureTimeout);
+}
+
+bool TaskDispatcher::may_resume_attempts(NodeId executor) const {
+  const Endpoint& endpoint = services_.endpoint;
+  if (!services_.membership.get_self().is_client || endpoint.has_exited(executor)) return false;
+  const Member* member = services_.membership.find_member(executor);
+  return !endpoint.is_unreachable(executor) ||
+         (is_reconnecting() && member != nullptr && member->is_live());
+}
+
 void TaskDispatcher::handle_epoch_end(NodeId peer) {
   unsent_attempts_.erase(peer);
-  // A resumed caller learns in one burst of all the epochs that live peers ended during its stall.
-  // Each loses the rerun that the previous one started, although the task has crashed no node.
-  const Endpoint& endpoint = services_.endpoint;
-  const bool counts_as_loss = endpoint.is_unreachable(peer) || !endpoint.has_recently_resumed();
+  const bool may_resume = may_resume_attempts(peer);
+  Bytes resumed_ids;
+  ByteWriter writer(resumed_ids);
   for (const TaskGroupPtr& group : list_groups()) {
     for (size_t index = 0; index < group->tasks.size(); ++index) {
       Task& task = group->tasks[index];
-      // A joined node kills the processes of an unclaimed attempt, so that attempt is lost too.
+      if (may_resume && (task.is_claimed || group->pinned_node != kNoNode)) {
+        if (!task.live_attempts.empty() && task.live_attempts.front().node == peer)
+          write_attempt_id(writer, get_attempt_id(*group, index, task.live_attempts.front()));
+        continue;
+      }
+      // An attempt may be waiting for its process on a joined node that has failed.
       const auto is_lost = [&](const TaskAttempt& attempt) {
         return attempt.node == peer || (!task.is_claimed && group->pinned_node == kNoNode &&
                                         std::ranges::count(attempt.joined_nodes, peer) > 0);
@@ -295,11 +318,14 @@ void TaskDispatcher::handle_epoch_end(NodeId peer) {
       for (auto attempt = std::ranges::find_if(task.live_attempts, is_lost);
            attempt != task.live_attempts.end();
            attempt = std::ranges::find_if(task.live_attempts, is_lost)) {
-        handle_lost_attempt({group, index, &*attempt}, counts_as_loss);
+        handle_lost_attempt({group, index, &*attempt}, ResultKind::kLost);
       }
     }
     place_tasks(group);
   }
+  if (resumed_ids.empty()) return;
+  services_.endpoint.send_frame(peer, ServiceId::kTaskExecutor,
+                                encode_fields(ExecutorFrame::kResume), Lane::kNormal, resumed_ids);
 }
 
 }  // namespace alate

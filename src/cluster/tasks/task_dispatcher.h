@@ -27,6 +27,8 @@ struct DispatcherCounters {
 /// 1. An attempt is permitted only if it is its task's only live attempt, or its result was taken,
 ///    and only after the group's parent is permitted.
 /// 2. A claimed task gets another attempt only if it is idempotent and its node has failed.
+/// 3. An exclusive attempt is its task's only live attempt until its node fails.
+/// 4. A client does not fail a claimed or pinned task for an epoch that ended while it slept.
 class TaskDispatcher final : public Service {
  public:
   explicit TaskDispatcher(const ClusterServices& services);
@@ -39,6 +41,11 @@ class TaskDispatcher final : public Service {
   void apply_parent_decision(const AttemptId& parent, bool is_permitted);
   /// Whether that call would affect any group or process.
   bool has_dependents(const AttemptId& parent) const { return dependents_.contains(parent); }
+
+  /// Cancels the other attempts of the task of `id`, and stops hedging it. Returns the attempt that
+  /// the task belongs to, unless that is known to be exclusive too.
+  std::optional<AttemptId> make_exclusive(const AttemptId& id);
+  bool is_cancelled(const AttemptId& id) const { return cancelled_attempts_.contains(id); }
 
   /// The progress of the groups with several tasks that have run for at least `min_age`.
   TaskCounts count_map_progress(Duration min_age) const;
@@ -57,6 +64,7 @@ class TaskDispatcher final : public Service {
   };
   /// A finished attempt whose remaining processes wait for the decision on its group's parent.
   struct UndecidedAttempt {
+    AttemptId parent;
     std::function<void()> request_parent_claim;
     std::set<NodeId> nodes;
   };
@@ -74,8 +82,11 @@ class TaskDispatcher final : public Service {
   /// Cancels a live attempt and returns it.
   TaskAttempt remove_attempt(const AttemptLocation& location);
   void handle_misplaced_attempt(const AttemptLocation& location);
-  /// `counts_as_loss` charges the attempt to its task's limit on reruns.
-  void handle_lost_attempt(const AttemptLocation& location, bool counts_as_loss);
+  void handle_lost_attempt(const AttemptLocation& location, ResultKind cause);
+  /// After a sleep, a node learns in one burst of the epochs that live peers have ended, and its
+  /// network may take a while to return. Neither is evidence against a peer or a task.
+  bool is_reconnecting() const;
+  bool may_resume_attempts(NodeId executor) const;
   void fail_group(const TaskGroupPtr& group, size_t index, std::optional<Failure> failure);
   void finish_group(const TaskGroupPtr& group);
   std::vector<TaskGroupPtr> list_groups() const;
@@ -84,6 +95,7 @@ class TaskDispatcher final : public Service {
   void handle_join(NodeId source, const AttemptId& id, bool is_claim);
   void send_decision(const AttemptId& id, const TaskAttempt& attempt, ExecutorFrame decision);
   void cancel_attempt(TaskGroup& group, size_t index, const TaskAttempt& attempt);
+  void unwatch_joined_nodes(const TaskAttempt& attempt);
   void record_cancellation(const AttemptId& id);
   TaskAttempt& cancel_other_attempts(const AttemptLocation& location);
   void permit_survivors(const TaskGroup& group, const AttemptId& id, std::set<NodeId> nodes);

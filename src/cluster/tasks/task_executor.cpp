@@ -17,6 +17,7 @@ constexpr Duration kResultBatchDelay = 5ms;
 constexpr Duration kAbandonAge = 1s;
 // A later attempt fetches its dataset, so that a directory that stays stale cannot stop the task.
 constexpr uint32_t kMaxMisplacedAttemptNumber = 3;
+constexpr std::string_view kExclusiveRunMethod = "exclusive_run";
 
 }  // namespace
 
@@ -29,6 +30,9 @@ TaskExecutor::TaskExecutor(const ClusterServices& services, TaskDispatcher& disp
       admission_(services.endpoint, dispatcher.get_pacer(), host,
                  std::max(services.membership.get_self().thread_count, 1U)) {
   services.endpoint.register_service(ServiceId::kTaskExecutor, *this);
+  services.requests.register_method(
+      Bytes(kExclusiveRunMethod),
+      std::bind_front(&TaskExecutor::handle_exclusive_run_request, this));
   services.transfer.add_ready_listener([this](NodeId node) {
     if (unsent_results_.contains(node)) flush_results(node);
   });
@@ -38,7 +42,9 @@ void TaskExecutor::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
   const ExecutorFrame type = read_enum(reader, ExecutorFrame::kCancelPermitted);
   if (type == ExecutorFrame::kRun) return handle_run(source, reader);
+  if (type == ExecutorFrame::kResume) return handle_resume(source, reader);
   const AttemptId id = read_attempt_id(reader, source);
+  if (type == ExecutorFrame::kExclusive) return mark_exclusive(id);
   if (type == ExecutorFrame::kPermit) return permit_attempt(id);
   if (type == ExecutorFrame::kCancelPermitted && !attempts_.contains(id)) {
     host_.kill_untracked_attempt(id);
@@ -61,8 +67,7 @@ void TaskExecutor::handle_run(NodeId caller, ByteReader& reader) {
     const uint8_t weight = reader.read_byte();
 
     if (is_misplaced(request)) {
-      unsent_results_[caller].push_back({request.id, ResultKind::kMisplaced, false, {}});
-      flush_results(caller);
+      queue_result({request.id, ResultKind::kMisplaced});
       continue;
     }
     const auto [entry, is_new] = attempts_.try_emplace(request.id);
@@ -92,8 +97,9 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
   datasets_.record_task(attempt.dataset_name, services_.endpoint.get_now() - attempt.start_time);
   const bool awaits_decision = !attempt.is_permitted && (has_survivors || attempt.has_dependents ||
                                                          dispatcher_.has_dependents(id));
-  unsent_results_[id.task.node].push_back(
-      {id, kind, awaits_decision, std::move(result), std::move(charge)});
+  unsent_results_[id.task.node].push_back({id, kind, awaits_decision, std::move(result),
+                                           std::move(charge),
+                                           attempt.is_permitted || awaits_decision});
   if (is_batch_done || kind != ResultKind::kReturned) {
     flush_results(id.task.node);
   } else {
@@ -126,6 +132,35 @@ void TaskExecutor::request_claim(const AttemptId& id) {
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kClaim, id);
 }
 
+void TaskExecutor::request_exclusive_run(const AttemptId& id, std::function<void(bool)> on_done) {
+  mark_exclusive(id);
+  Bytes request;
+  ByteWriter writer(request);
+  write_attempt_id(writer, id);
+  // Without a reply there has been a failure, after which a rerun is allowed.
+  services_.requests.send_request(id.task.node, kExclusiveRunMethod, request,
+                                  [on_done = std::move(on_done)](std::optional<ByteView> reply) {
+                                    on_done(reply != encode_fields(false));
+                                  });
+}
+
+void TaskExecutor::handle_exclusive_run_request(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
+  const auto send_reply = [this, address](bool is_granted) {
+    services_.requests.send_reply(address, encode_fields(is_granted));
+  };
+  if (const auto parent = dispatcher_.make_exclusive(id)) {
+    return request_exclusive_run(*parent, send_reply);
+  }
+  send_reply(!dispatcher_.is_cancelled(id));
+}
+
+void TaskExecutor::mark_exclusive(const AttemptId& id) {
+  if (const auto entry = attempts_.find(id); entry != attempts_.end())
+    entry->second.is_exclusive = true;
+}
+
 void TaskExecutor::permit_attempt(const AttemptId& id) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end()) return;
@@ -151,17 +186,10 @@ void TaskExecutor::forget_attempt(const AttemptId& id) {
   attempts_.erase(id);
 }
 
-// A permitted attempt runs on, so that its effects are not cut short. Its result is dropped.
-void TaskExecutor::handle_epoch_end(NodeId peer) {
-  admission_.handle_epoch_end(peer);
-  unsent_results_.erase(peer);
-  std::map<AttemptId, bool> permissions;
-  for (const auto& [id, attempt] : attempts_) {
-    if (id.task.node == peer) permissions.emplace(id, attempt.is_permitted);
-  }
-  for (const auto& [id, is_permitted] : permissions) {
-    is_permitted ? forget_attempt(id) : cancel_attempt(id);
-  }
+void TaskExecutor::queue_result(Result result) {
+  const NodeId caller = result.id.task.node;
+  unsent_results_[caller].push_back(std::move(result));
+  flush_results(caller);
 }
 
 void TaskExecutor::flush_results(NodeId caller) {
@@ -185,19 +213,24 @@ void TaskExecutor::handle_flush() {
     writer.write_fixed(DispatcherFrame::kResults);
     writer.write_byte(host_.get_load());
     std::vector<Result>& results = unsent_results_[caller];
-    std::vector<std::shared_ptr<void>> charges;
+    std::vector<Result> retained;
     const size_t sent_count = std::erase_if(results, [&](const Result& result) {
       if (!services_.transfer.prepare_dependencies(caller, result.value.dependencies)) return false;
       write_attempt_id(writer, result.id);
       writer.write_fixed(result.kind);
       writer.write_byte(result.has_survivors);
       services_.transfer.write_payload(writer, caller, result.value);
-      if (result.charge) charges.push_back(result.charge);
+      if (result.is_irreplaceable) {
+        retained.push_back(result);
+      } else if (result.charge) {
+        retained.push_back({.charge = result.charge});
+      }
       return true;
     });
     if (sent_count > 0) services_.endpoint.send_frame(caller, ServiceId::kTaskDispatcher, frame);
-    for (auto& charge : charges) {
-      services_.endpoint.retain_until_acknowledged(caller, std::move(charge));
+    if (!retained.empty()) {
+      services_.endpoint.retain_until_acknowledged(
+          caller, std::make_shared<std::vector<Result>>(std::move(retained)));
     }
     if (results.empty()) unsent_results_.erase(caller);
   }
@@ -209,12 +242,12 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
   std::set<AttemptId> abandoned;
   size_t running_count = 0;
   for (const auto& [id, attempt] : attempts_) {
-    if (!attempt.batch) continue;
+    if (!attempt.batch || services_.endpoint.is_unreachable(id.task.node)) continue;
     ++running_count;
     // A task that keeps coming back has no other holder yet.
     const bool needs_this_holder = id.number > kMaxMisplacedAttemptNumber &&
                                    datasets_.find_held_value(attempt.dataset_name) != nullptr;
-    if (has_other_server && !needs_this_holder && !attempt.is_pinned &&
+    if (has_other_server && !needs_this_holder && !attempt.is_pinned && !attempt.is_exclusive &&
         !attempt.has_requested_claim && !attempt.is_permitted &&
         services_.endpoint.get_now() - attempt.start_time > kAbandonAge) {
       abandoned.insert(id);
@@ -222,8 +255,7 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
   }
   for (const AttemptId& id : abandoned) {
     cancel_attempt(id);
-    unsent_results_[id.task.node].push_back({id, ResultKind::kAbandoned, false, {}});
-    flush_results(id.task.node);
+    queue_result({id, ResultKind::kAbandoned});
   }
   for (const auto& entry : unsent_results_) running_count += entry.second.size();
   if (running_count > 0) remaining.push_back(format_count(running_count, "running task"));

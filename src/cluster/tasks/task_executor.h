@@ -68,8 +68,12 @@ class TaskHost {
 };
 
 /// Runs the attempts that callers send to this node and returns their results. It tracks each
-/// attempt that has processes here until its caller permits or cancels it. If the epoch with the
-/// caller ends first, it kills them, because the caller may then rerun the task.
+/// attempt that has processes here until its caller permits or cancels it.
+///
+/// Invariants:
+/// 1. While the caller may return, only the node of an attempt's first process kills the attempt
+///    without a cancellation. So no process waits for a child that was killed alone.
+/// 2. ResultKind::kNotFound is answered only for an attempt that was never permitted here.
 class TaskExecutor final : public Service {
  public:
   TaskExecutor(const ClusterServices& services, TaskDispatcher& dispatcher, DatasetStore& datasets,
@@ -85,6 +89,9 @@ class TaskExecutor final : public Service {
   void join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes);
   /// Asks the caller to permit a tracked attempt, which forbids other attempts of its task.
   void request_claim(const AttemptId& id);
+  /// Asks the callers of `id` and of its ancestors to cancel all other attempts, and to start none
+  /// except after a failure. `on_done` gets false if `id` itself has been cancelled.
+  void request_exclusive_run(const AttemptId& id, std::function<void(bool)> on_done);
   /// Asks to be told of the cancellation of a permitted attempt whose process has migrated here.
   void report_permitted_arrival(const AttemptId& id);
 
@@ -93,6 +100,7 @@ class TaskExecutor final : public Service {
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
+  void handle_peer_exit(NodeId peer) override;
   void handle_flush() override;
   void continue_drain(std::vector<std::string>& remaining) override;
 
@@ -104,24 +112,39 @@ class TaskExecutor final : public Service {
     Instant start_time;
     bool is_pinned = false;
     bool is_permitted = false;
+    bool is_exclusive = false;
     bool has_requested_claim = false;
     bool has_dependents = false;
   };
   struct Result {
     AttemptId id;
     ResultKind kind;
-    bool has_survivors;
+    bool has_survivors = false;
     Payload value;
     std::shared_ptr<void> charge;
+    bool is_irreplaceable = false;  // The attempt may have caused an effect.
+  };
+  /// An irreplaceable result for a client whose epoch ended before it was acknowledged.
+  struct KeptResult {
+    Result result;
+    TimerId expiry_timer;
   };
 
   void handle_run(NodeId caller, ByteReader& reader);
   bool is_misplaced(const AttemptRequest& request) const;
+  void mark_exclusive(const AttemptId& id);
   void permit_attempt(const AttemptId& id);
   void cancel_attempt(const AttemptId& id);
   void forget_attempt(const AttemptId& id);
+  void queue_result(Result result);
   void flush_results(NodeId caller);
   void flush_results_later();
+  void handle_exclusive_run_request(ReplyAddress address, ByteView request);
+
+  // In task_resumption.cpp.
+  void keep_unacknowledged_results(NodeId client);
+  void keep_result(Result result);
+  void handle_resume(NodeId client, ByteReader& reader);
 
   ClusterServices services_;
   TaskDispatcher& dispatcher_;
@@ -130,6 +153,8 @@ class TaskExecutor final : public Service {
   TaskAdmission admission_;
   boost::unordered_map<AttemptId, Attempt> attempts_;
   std::map<NodeId, std::vector<Result>> unsent_results_;
+  std::map<AttemptId, KeptResult> kept_results_;
+  std::set<NodeId> clients_with_expired_results_;
   std::set<NodeId> callers_to_flush_;
   bool is_flush_timer_running_ = false;
 };

@@ -22,6 +22,8 @@ struct AttemptId {
 enum class ExecutorFrame : uint8_t {
   kRun,              ///< A procedure, and any number of attempts that apply it.
   kPermit,           ///< The attempt may cause outside effects.
+  kExclusive,        ///< Only a failure may cause another attempt of the task.
+  kResume,           ///< A client still needs the results of these attempts, of ended epochs.
   kCancel,           ///< Kill the attempt, unless it has ended.
   kCancelPermitted,  ///< Kill its processes, also if the executor has forgotten the attempt.
 };
@@ -39,6 +41,8 @@ enum class ResultKind : uint8_t {
   kRaised,
   kKilled,
   kAbandoned,  ///< A draining node gave the attempt up before any effect.
+  kNotFound,   ///< Answers kResume: the attempt never started, or was killed before any effect.
+  kLost,       ///< Answers kResume: the attempt may have ended, and its result is no longer kept.
   kMisplaced,  ///< The node does not hold the dataset, and has not started the attempt.
 };
 

@@ -39,7 +39,7 @@ struct TaskAttempt {
   bool is_sent = false;
   uint8_t window_weight = 0;  ///< Zero once it is known to have started; see TaskPacer.
   NodeId node = kNoNode;
-  std::vector<NodeId> joined_nodes;  ///< Other nodes on which it has started processes.
+  std::vector<NodeId> joined_nodes;  ///< Other nodes on which it has processes. Watched.
 };
 
 struct Task {
@@ -50,7 +50,8 @@ struct Task {
   boost::container::small_vector<TaskAttempt, 1> live_attempts;
   uint32_t attempt_count = 0;
   uint8_t loss_count = 0;
-  bool is_claimed = false;  ///< Its one live attempt may have caused an outside effect.
+  bool is_claimed = false;    ///< Its one live attempt may have caused an outside effect.
+  bool is_exclusive = false;  ///< Its one live attempt is not hedged.
 };
 
 /// The tasks of one `async` or map, which apply one procedure. The first error ends the group.
@@ -83,6 +84,8 @@ struct TaskGroup {
   // Set by the dispatcher. None changes once `is_done` is true.
 
   bool is_done = false;
+  /// If false in a group that has failed, running the group again repeats no outside effect.
+  bool may_have_caused_effects = false;
   size_t completed_count = 0;
   /// The task that ended the group early: with `failure`, or else by raising its `result`.
   std::optional<size_t> failed_index;
@@ -91,7 +94,6 @@ struct TaskGroup {
   std::vector<Task> tasks;
   std::map<std::string, TaskTarget> targets;
   uint64_t first_serial = 0;
-  bool has_lost_claimed_attempt = false;
   Instant start_time;
   bool is_deferred = false;  ///< It waits in the TaskPacer.
   Instant next_straggler_check = Instant::max();

@@ -135,7 +135,7 @@ void TaskDispatcher::handle_blocked_target(const TaskGroupPtr& group, TaskTarget
                                            Failure failure) {
   const Instant now = services_.endpoint.get_now();
   if (!target.blocked_since) target.blocked_since = now;
-  if (now - *target.blocked_since < kPlacementTimeout) return;
+  if (now - *target.blocked_since < kPlacementTimeout || is_reconnecting()) return;
   if (target.lost_node != kNoNode) failure.node = target.lost_node;
   fail_group(group, target.unplaced_indexes.back(), std::move(failure));
 }
@@ -223,7 +223,8 @@ void TaskDispatcher::hedge_tasks(TaskGroup& group, bool checks_stragglers) {
     const Task& task = group.tasks[index];
     const auto& attempts = task.live_attempts;
     if (attempts.empty() || attempts.size() >= kMaxLiveAttemptCount) continue;
-    if (task.is_claimed && is_enabled(Safeguard::kClaimedHedgeCheck)) continue;
+    if (task.is_exclusive || (task.is_claimed && is_enabled(Safeguard::kClaimedHedgeCheck)))
+      continue;
     const bool is_stalled = std::ranges::all_of(attempts, is_silent);
     if (!is_stalled && !(straggler_budget > 0 && attempts.size() == 1)) continue;
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "codec/wire/wire.h"
+#include "node/components/task_component.h"
 #include "node/proxy/cell_combiner.h"
 #include "node/proxy/proxy_component.h"
 #include "objects/cell_activity.h"
@@ -122,6 +123,7 @@ Value write_to_port(CallContext& call, BoundObject& port, ByteView bytes) {
   heap.charge_fuel(16 + bytes.size());
   if (!may_change(port)) return call.suspend();
   const bool is_console = port.has_flag(BoundObject::kConsole);
+  if (is_console && !acquire_exclusive_run()) return call.suspend();
   if (!port.is_proxy() && !(is_console && get_current_owner().get_id().is_task())) {
     static_cast<OutputPort&>(port).write_bytes(heap, bytes);
     return kUnspecified;

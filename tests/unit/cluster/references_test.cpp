@@ -112,6 +112,34 @@ TEST(ReferenceTest, ObjectsLiveExactlyAsLongAsTheirReferences) {
   }
 }
 
+TEST(ReferenceTest, ForwardedReferenceOutlivesItsForwarderDuringAPartition) {
+  ReferenceCluster cluster(1);
+  ReferenceHolder& home = cluster.get_holder(0);
+  ReferenceHolder& forwarder = cluster.get_holder(1);
+  ReferenceHolder& holder = cluster.get_holder(2);
+  home.send_reference(home.intern_reference({home.node.get_id(), 1}, {}), forwarder.node.get_id());
+  cluster.network.run_for(1s);
+  cluster.network.partition_pair(home.node.get_id(), holder.node.get_id());
+  forwarder.send_reference(forwarder.held.at(0), holder.node.get_id());
+  cluster.network.stop_node(forwarder.node);
+  cluster.network.run_for(4min);
+  EXPECT_EQ(home.collect_garbage(), 1);
+  cluster.network.heal_partitions();
+  cluster.network.run_for(15s);
+  EXPECT_EQ(home.service.list_holders(), std::vector{holder.node.get_id()});
+}
+
+TEST(ReferenceTest, ExitedHolderIsDroppedWithinSecondsIfEveryNodeIsReachable) {
+  ReferenceCluster cluster(1);
+  ReferenceHolder& home = cluster.get_holder(0);
+  SimulatedNode& holder = cluster.get_holder(1).node;
+  home.send_reference(home.intern_reference({home.node.get_id(), 1}, {}), holder.get_id());
+  cluster.network.run_for(1s);
+  cluster.network.stop_node(holder);
+  cluster.network.run_for(8s);
+  EXPECT_EQ(home.collect_garbage(), 0);
+}
+
 TEST(ReferenceTest, CrashedHolderIsDroppedAfterItsTimeout) {
   ReferenceCluster cluster(1);
   ReferenceHolder& home = cluster.get_holder(0);

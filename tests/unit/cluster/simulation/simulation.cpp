@@ -243,6 +243,12 @@ void Simulation::check_cleanup() {
   for (const auto& [node, violation] : world_.pending_operations) {
     world_.history.check(node->get_node().is_crashed, violation);
   }
+  // A task's remote process waits for its caller, since a crash looks like a partition.
+  const auto has_attempts = [](const auto& node) {
+    return !node->get_node().is_crashed && node->get_tasks().executor.get_attempt_count() > 0;
+  };
+  if (crash_count > 0 && std::ranges::any_of(nodes_, has_attempts))
+    get_network().run_for(kAbandonmentTimeout);
   for (const auto& node : nodes_) {
     if (node->get_node().is_crashed) continue;
     SignalRouter& router = node->get_router();

@@ -1,0 +1,99 @@
+// The part of TaskExecutor that carries attempts and results past the end of an epoch.
+#include <utility>
+
+#include "cluster/tasks/task_executor.h"
+
+namespace alate {
+namespace {
+
+// A client may sleep for kAbandonmentTimeout, and then needs time to reconnect.
+constexpr Duration kResultRetention = kAbandonmentTimeout + std::chrono::minutes(1);
+
+}  // namespace
+
+void TaskExecutor::handle_epoch_end(NodeId peer) {
+  Endpoint& endpoint = services_.endpoint;
+  admission_.handle_epoch_end(peer);
+  const bool may_resume =
+      services_.membership.get_clients().contains(peer) && !endpoint.has_exited(peer);
+  if (may_resume) keep_unacknowledged_results(peer);
+  unsent_results_.erase(peer);
+
+  std::set<AttemptId> ids;
+  for (const auto& [id, attempt] : attempts_) {
+    if (id.task.node == peer) ids.insert(id);
+  }
+  for (const AttemptId& id : ids) {
+    const Attempt& attempt = attempts_.at(id);
+    if (attempt.is_permitted && !may_resume) {
+      forget_attempt(id);  // It runs on, so that its effects are not cut short.
+    } else if (!attempt.is_permitted && (attempt.batch || endpoint.is_abandoned(peer))) {
+      cancel_attempt(id);
+    } else {
+      // The join or the decision may have been lost.
+      const bool is_claim = attempt.has_requested_claim;
+      send_attempt_frame(endpoint, peer,
+                         is_claim ? DispatcherFrame::kClaim : DispatcherFrame::kJoin, id);
+    }
+  }
+}
+
+void TaskExecutor::handle_peer_exit(NodeId peer) {
+  clients_with_expired_results_.erase(peer);
+  std::erase_if(kept_results_, [&](const auto& entry) {
+    if (entry.first.task.node != peer) return false;
+    services_.endpoint.cancel_timer(entry.second.expiry_timer);
+    return true;
+  });
+}
+
+void TaskExecutor::keep_unacknowledged_results(NodeId client) {
+  const Endpoint& endpoint = services_.endpoint;
+  const auto keep_results = [this](std::vector<Result>& results) {
+    for (Result& result : results) {
+      if (result.is_irreplaceable) keep_result(std::move(result));
+    }
+  };
+  keep_results(unsent_results_[client]);
+  endpoint.for_each_retained_frame(
+      client, ServiceId::kTaskDispatcher, [&](ByteView, uint64_t offset) {
+        if (const auto results = endpoint.find_retained_frame(client, offset).value().attachment)
+          keep_results(*static_cast<std::vector<Result>*>(results.get()));
+      });
+}
+
+void TaskExecutor::keep_result(Result result) {
+  const AttemptId id = result.id;
+  result.charge.reset();  // It would delay the client's tasks, also if the client has given up.
+  const TimerId expiry_timer = services_.endpoint.start_timer(kResultRetention, [this, id] {
+    kept_results_.erase(id);
+    clients_with_expired_results_.insert(id.task.node);
+  });
+  kept_results_.emplace(id, KeptResult{std::move(result), expiry_timer});
+}
+
+// A result that was sent in this epoch arrives first, and the client then ignores the answer.
+void TaskExecutor::handle_resume(NodeId client, ByteReader& reader) {
+  std::set<AttemptId> queued_ids;
+  for (const Result& result : unsent_results_[client]) queued_ids.insert(result.id);
+  while (!reader.is_at_end()) {
+    const AttemptId id = read_attempt_id(reader, client);
+    if (auto kept = kept_results_.extract(id)) {
+      services_.endpoint.cancel_timer(kept.mapped().expiry_timer);
+      queue_result(std::move(kept.mapped().result));
+    } else if (const auto entry = attempts_.find(id);
+               (entry == attempts_.end() || !entry->second.batch) && !queued_ids.contains(id)) {
+      // A process of a killed attempt may have arrived here since, and may get the permit.
+      const bool is_lost =
+          entry != attempts_.end() || clients_with_expired_results_.contains(client);
+      queue_result({.id = id,
+                    .kind = is_lost ? ResultKind::kLost : ResultKind::kNotFound,
+                    .is_irreplaceable = is_lost});
+    }
+  }
+  // At once, so that no later join obtains a permit for an attempt that was not found.
+  flush_results(client);
+  handle_flush();
+}
+
+}  // namespace alate

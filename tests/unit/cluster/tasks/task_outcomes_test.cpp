@@ -1,0 +1,106 @@
+// What a caller observes of its tasks across sleeps and partitions.
+#include "unit/cluster/tasks/task_cluster.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Sleep {
+  Duration start_delay;
+  Duration duration;
+  /// If set, packets are dropped during the sleep, and for this long after it.
+  std::optional<Duration> reconnection_delay;
+};
+
+void suspend_client(TaskCluster& cluster, const Sleep& sleep) {
+  SimulatedNetwork& network = cluster.network;
+  network.run_for(sleep.start_delay);
+  network.pause_node(cluster.client->node);
+  if (sleep.reconnection_delay) network.isolate_node(cluster.client->get_id());
+  network.run_for(sleep.duration);
+  network.resume_node(cluster.client->node);
+  network.run_for(sleep.reconnection_delay.value_or(0s));
+  network.heal_partitions();
+}
+
+TaskGroupPtr submit_pinned_task(TaskCluster& cluster, const TaskScript& script) {
+  const auto group = std::make_shared<TaskGroup>();
+  group->pinned_node = cluster.servers[0]->get_id();
+  return cluster.submit_tasks(script, 1, "", group);
+}
+
+void expect_one_effect_per_task(TaskCluster& cluster, const TaskGroupPtr& group) {
+  ASSERT_TRUE(cluster.wait_for_group(group));
+  ASSERT_FALSE(group->failed_index) << group->failure.value_or(Failure()).message;
+  for (const Task& task : group->tasks) EXPECT_EQ(cluster.effect_counts[task.result.bytes], 1);
+}
+
+void expect_tasks_to_survive(const Sleep& sleep) {
+  TaskCluster cluster(3);
+  const TaskScript script{.time_before_effect = 1s, .has_effect = 1, .time_after_effect = 5s};
+  const TaskGroupPtr pinned = submit_pinned_task(cluster, script);
+  const TaskGroupPtr map = cluster.submit_tasks(script, 6);
+  const TaskGroupPtr nested = cluster.submit_tasks({500ms, 1, 1, 5s}, 3);
+  suspend_client(cluster, sleep);
+  for (const TaskGroupPtr& group : {pinned, map, nested})
+    expect_one_effect_per_task(cluster, group);
+}
+
+TEST(TaskOutcomes, TasksFinishWithOneEffectEachAfterTheirClientSlept) {
+  // Before the start, before the claim, during it, after it, and just before the result.
+  for (const Duration start_delay : {0ms, 100ms, 1001ms, 1500ms, 5900ms}) {
+    for (const Duration duration : {5s, 10s, 299s}) {
+      SCOPED_TRACE(testing::Message() << start_delay / 1ms << " ms, " << duration / 1s << " s");
+      expect_tasks_to_survive({start_delay, duration});
+      expect_tasks_to_survive({start_delay, duration, 0s});
+      expect_tasks_to_survive({start_delay, duration, 15s});
+    }
+  }
+}
+
+TEST(TaskOutcomes, AResultThatHasExpiredIsReportedAsUnknown) {
+  TaskCluster cluster(3);
+  const TaskGroupPtr group =
+      submit_pinned_task(cluster, {.time_before_effect = 1s, .has_effect = 1});
+  suspend_client(cluster, {100ms, 10min, 0s});
+  ASSERT_TRUE(cluster.wait_for_group(group));
+  EXPECT_EQ(group->failure.value().kind, FailureKind::kNodeDownUnknown);
+  EXPECT_EQ(cluster.effect_counts["0"], 1);
+}
+
+TEST(TaskOutcomes, ACrashDuringASleepIsReportedWithinFiveSecondsOfItsEnd) {
+  TaskCluster cluster(3);
+  const TaskGroupPtr group = submit_pinned_task(cluster, {1min});
+  cluster.network.schedule_event(5s, [&] { cluster.network.crash_node(cluster.servers[0]->node); });
+  suspend_client(cluster, {100ms, 20s});
+  ASSERT_TRUE(cluster.wait_for_group(group, 5s));
+  EXPECT_EQ(group->failure.value().kind, FailureKind::kNodeDownUnknown);
+}
+
+TEST(TaskOutcomes, ACancellationThatIsLostWithItsEpochIsRepeated) {
+  TaskCluster cluster(3);
+  const TaskGroupPtr group =
+      submit_pinned_task(cluster, {.time_before_effect = 30s, .has_effect = 1});
+  cluster.network.run_for(100ms);
+  cluster.network.isolate_node(cluster.client->get_id());
+  cluster.client->dispatcher.cancel_group(group);
+  cluster.network.run_for(10s);
+  cluster.network.heal_partitions();
+  cluster.network.run_for(1min);
+  EXPECT_TRUE(cluster.effect_counts.empty());
+}
+
+TEST(TaskOutcomes, AChildOutlivesAPartitionBetweenItsNodeAndTheCaller) {
+  TaskCluster cluster(3);
+  const NodeId child_node = cluster.add_client().get_id();
+  cluster.network.partition_pair(cluster.client->get_id(), child_node);
+  const TaskGroupPtr group = cluster.submit_tasks({.has_effect = 1, .child_node = child_node}, 2);
+  cluster.network.run_for(1min);
+  cluster.network.heal_partitions();
+  cluster.network.run_for(10s);
+  expect_one_effect_per_task(cluster, group);
+}
+
+}  // namespace
+}  // namespace alate
