@@ -23,6 +23,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr size_t kMinGrowthSize = size_t{8} << 20;
+constexpr Duration kStressPollInterval = milliseconds(1);
 constexpr Duration kBusyPollInterval = milliseconds(25);
 constexpr Duration kIdlePollInterval = milliseconds(1000);
 /// The period of cycles without growth is this multiple of a cycle's CPU time, within the bounds.
@@ -34,6 +35,15 @@ constexpr size_t kCostlyGarbageSize = size_t{1} << 20;
 constexpr size_t kCrowdedGarbageSize = 1024;
 constexpr size_t kLargeHeapSize = size_t{64} << 10;
 constexpr size_t kStepSize = 64;
+
+bool read_stress_mode() {
+  const char* value = std::getenv("ALATE_COLLECTOR");
+  const std::string mode = value == nullptr || *value == '\0' ? "normal" : value;
+  if (mode != "normal" && mode != "stress") {
+    throw std::invalid_argument("ALATE_COLLECTOR must be normal or stress, not " + mode);
+  }
+  return mode == "stress";
+}
 
 /// Decides when the next cycle starts.
 class CycleSchedule {
@@ -107,7 +117,9 @@ bool mark_fiber(const Fiber& fiber, size_t costly_size) {
 
 }  // namespace
 
-NodeCollector::NodeCollector(Node& node) : scheduler_(node.get_scheduler()) {
+NodeCollector::NodeCollector(Node& node)
+    : scheduler_(node.get_scheduler()), is_stress_mode_(read_stress_mode()) {
+  if (is_stress_mode_) enable_shared_block_poisoning();
   set_large_allocation_listener(
       [] { get_node().get_component<NodeCollector>().wakeup_.notify_one(); });
   get_runtime().request_census = std::bind_front(&NodeCollector::request_cycle, this);
@@ -141,9 +153,11 @@ void NodeCollector::run_thread() {
   pthread_setname_np(pthread_self(), "alate-collector");
   CycleSchedule schedule;
   for (std::unique_lock lock(mutex_);;) {
-    if (!is_stopping_ && callbacks_.empty()) wakeup_.wait_for(lock, schedule.get_poll_interval());
+    if (!is_stopping_ && callbacks_.empty()) {
+      wakeup_.wait_for(lock, is_stress_mode_ ? kStressPollInterval : schedule.get_poll_interval());
+    }
     if (is_stopping_) return;
-    if (!schedule.poll_is_due(heap_bytes_) && callbacks_.empty()) continue;
+    if (!schedule.poll_is_due(heap_bytes_) && callbacks_.empty() && !is_stress_mode_) continue;
 
     const auto callbacks = std::exchange(callbacks_, {});
     lock.unlock();
@@ -190,6 +204,21 @@ bool NodeCollector::visit_fiber(const Fiber& fiber, bool is_share_crowded) {
   return has_settled || is_due;
 }
 
+void NodeCollector::verify_marks() {
+  CollectionCycle::verify_marks([this] {
+    scheduler_.visit_roots({.visit_fiber =
+                                [](const Fiber& fiber) {
+                                  fiber.visit_shared_pointers(mark_if_collecting);
+                                  return false;
+                                },
+                            .visit_message = &Message::trace,
+                            .visit_value = mark_if_collecting,
+                            .begin_process = [](PayerId) {},
+                            .end_process = [](PayerId, Value) {}});
+    await_safepoints();
+  });
+}
+
 void NodeCollector::run_cycle() {
   ShareCensus census;
   CollectionCycle cycle;
@@ -212,6 +241,7 @@ void NodeCollector::run_cycle() {
   while (!cycle.trace_objects(kStepSize)) continue;
   await_safepoints();
   while (!cycle.trace_objects(kStepSize) || !cycle.try_finish_marking()) continue;
+  if (is_stress_mode_) verify_marks();
   while (!cycle.sweep_pages(kStepSize)) continue;
   census.apply_results();
   BlockAllocator::release_shared_pool();

@@ -20,6 +20,11 @@ class Scheduler;
 /// It runs CollectionCycle on a thread of its own, and stops only one process at a time. A cycle
 /// starts when the shared space has grown enough, and every few seconds, since a dropped proxy must
 /// be released whether or not anything is allocated. Thread-safe.
+///
+/// With ALATE_COLLECTOR=stress, cycles run continuously, each verifies the rooting invariant of
+/// NodeObject before it sweeps, and freed blocks are poisoned. That turns a rare corruption into an
+/// abort. It is off because it costs a core per node: turn it on to test a change to any holder of
+/// shared pointers. See journal/node-collector.md.
 class NodeCollector {
  public:
   explicit NodeCollector(Node& node);
@@ -43,9 +48,11 @@ class NodeCollector {
   void run_thread();
   void run_cycle();
   void await_safepoints();
+  void verify_marks();
   bool visit_fiber(const Fiber& fiber, bool is_share_crowded);
 
   Scheduler& scheduler_;
+  const bool is_stress_mode_;
   std::thread thread_;
   // Of the cycles so far; only the thread uses them.
   uint64_t cycle_count_ = 0;

@@ -1,5 +1,8 @@
 #include "value/collection_cycle.h"
 
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
 #include <mutex>
 #include <vector>
 
@@ -11,9 +14,12 @@ namespace {
 struct MarkQueue {
   std::mutex mutex;  ///< Also orders every change of phase.
   std::vector<const NodeObject*> objects;
+  bool is_open = false;  ///< Whether an unmarked object can still be marked.
 };
 
 std::atomic<uint32_t> birth_mark = 1;
+/// While it is set, NodeObject::mark appends to it instead of marking.
+thread_local constinit std::vector<const NodeObject*>* listed_references = nullptr;
 
 /// The birth mark between the start of a cycle and mark_new_objects.
 uint32_t get_root_mark() { return NodeObject::get_current_mark() - 2; }
@@ -32,27 +38,53 @@ NodeObject::NodeObject(ObjectType type) : header_(type, 0) { mark_.store(birth_m
   MarkQueue& queue = get_mark_queue();
   const std::lock_guard lock(queue.mutex);
   if (mark_ == current_mark_) return true;
-  if (!is_marking_) return false;
+  if (!queue.is_open) return false;
   mark_ = current_mark_.load();
   queue.objects.push_back(this);
   return true;
 }
 
-void NodeObject::report_reference() const { current_census_->record_reference(*this); }
+void NodeObject::mark() const {
+  if (listed_references != nullptr) return listed_references->push_back(this);
+  if (current_census_ != nullptr) current_census_->record_reference(*this);
+  if (is_marked() || (mark_ != 0 && mark_for_tracing())) return;
+  std::fprintf(stderr, "internal error: the node collector missed a reference to %p, of type %d\n",
+               static_cast<const void*>(this), static_cast<int>(get_type()));
+  std::abort();
+}
+
+std::vector<const NodeObject*> NodeObject::list_references() const {
+  std::vector<const NodeObject*> references;
+  listed_references = &references;
+  trace();
+  listed_references = nullptr;
+  return references;
+}
 
 CollectionCycle::CollectionCycle() {
   const std::lock_guard lock(get_mark_queue().mutex);
-  NodeObject::is_marking_ = true;
+  NodeObject::is_marking_ = get_mark_queue().is_open = true;
   NodeObject::current_mark_ += 4;  // Every mark is odd: zero means a free block.
   birth_mark = get_root_mark();
 }
 
 void CollectionCycle::mark_new_objects() { birth_mark = NodeObject::current_mark_.load(); }
 
+void CollectionCycle::defer_pins(std::span<const NodeObject* const> objects) {
+  deferred_pins_.assign(objects.begin(), objects.end());
+  std::ranges::sort(deferred_pins_);
+}
+
+size_t CollectionCycle::count_deferred_pins(const NodeObject* object) const {
+  return std::ranges::equal_range(deferred_pins_, object).size();
+}
+
 bool CollectionCycle::mark_root_objects(size_t page_count) {
-  const auto mark_if_root = [](void* block) __attribute__((no_sanitize("vptr"))) {
+  const auto mark_if_root = [this](void* block) __attribute__((no_sanitize("vptr"))) {
     const auto* object = static_cast<const NodeObject*>(block);
-    if (object->pin_count_ != 0 || object->mark_ == get_root_mark()) object->mark_for_tracing();
+    const uint32_t pin_count = object->pin_count_;
+    const bool is_pinned = pin_count != 0 && pin_count > count_deferred_pins(object);
+    if (is_pinned || object->mark_ == get_root_mark()) object->mark_for_tracing();
   };
   do {
     page_index_ = visit_shared_page(page_index_, mark_if_root);
@@ -75,12 +107,31 @@ bool CollectionCycle::trace_objects(size_t object_count) {
 }
 
 bool CollectionCycle::try_finish_marking() {
+  for (const NodeObject* object : std::exchange(deferred_pins_, {})) object->mark_for_tracing();
   MarkQueue& queue = get_mark_queue();
   const std::lock_guard lock(queue.mutex);
   if (!queue.objects.empty()) return false;
   queue.objects.shrink_to_fit();
-  NodeObject::is_marking_ = false;
+  NodeObject::is_marking_ = queue.is_open = false;
   return true;
+}
+
+void CollectionCycle::verify_marks(const std::function<void()>& mark_roots_and_await_safepoints) {
+  std::vector<const NodeObject*> survivors;
+  const auto add_if_marked = [&](void* block) __attribute__((no_sanitize("vptr"))) {
+    const auto* object = static_cast<const NodeObject*>(block);
+    if (object->mark_ == NodeObject::current_mark_) survivors.push_back(object);
+  };
+  for (size_t index = 0; (index = visit_shared_page(index, add_if_marked)) != 0;) continue;
+
+  NodeObject::is_marking_ = true;
+  mark_roots_and_await_safepoints();
+  // Each constructor has now returned, or has thrown and freed its block.
+  for (const NodeObject* object : std::exchange(survivors, {})) {
+    add_if_marked(const_cast<NodeObject*>(object));
+  }
+  std::ranges::for_each(survivors, &NodeObject::trace);
+  NodeObject::is_marking_ = false;
 }
 
 bool CollectionCycle::sweep_pages(size_t page_count) {

@@ -1,8 +1,13 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
+#include <span>
+#include <vector>
 
 namespace alate {
+
+class NodeObject;
 
 /// The steps of one mark-and-sweep cycle over the shared space. At most one cycle exists at a time,
 /// it must run to the end, and one thread at a time may call it. The node collector:
@@ -23,6 +28,10 @@ class CollectionCycle {
   /// created earlier in the cycle. Those are therefore roots, like pinned objects.
   void mark_new_objects();
 
+  /// Makes one pin per element of `objects` count only from try_finish_marking on, so that the
+  /// marks until then show what the other roots reach. Call it before mark_root_objects.
+  void defer_pins(std::span<const NodeObject* const> objects);
+
   /// Each of these does a bounded amount of work, and returns true when none is left.
   bool mark_root_objects(size_t page_count);
   bool trace_objects(size_t object_count);
@@ -31,7 +40,14 @@ class CollectionCycle {
   /// Ends marking unless an object is waiting to be traced.
   bool try_finish_marking();
 
+  /// Between marking and sweeping: aborts if a marked object refers to an unmarked one, or if
+  /// `mark_roots_and_await_safepoints` marks one. Needs enable_shared_block_poisoning.
+  static void verify_marks(const std::function<void()>& mark_roots_and_await_safepoints);
+
  private:
+  size_t count_deferred_pins(const NodeObject* object) const;
+
+  std::vector<const NodeObject*> deferred_pins_;  ///< Sorted.
   size_t page_index_ = 0;
 };
 

@@ -33,6 +33,14 @@ class InternTable {
     return objects_.contains(key);
   }
 
+  /// As contains, and `predicate(const Object&)`, which runs under the table's lock, must hold.
+  template <typename Predicate>
+  bool contains_if(const Key& key, Predicate&& predicate) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = objects_.find(key);
+    return entry != objects_.end() && predicate(*entry->second);
+  }
+
   void remove(const Object& object) {
     const std::lock_guard lock(mutex_);
     const auto entry = objects_.find(object.get_key());

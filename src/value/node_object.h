@@ -3,6 +3,7 @@
 #include <atomic>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "value/allocation_count.h"
 #include "value/header.h"
@@ -22,10 +23,20 @@ struct TrailingBytes {
 /// message, Pinned or reachable NodeObject refers to it. A destructor must not use another
 /// NodeObject, which may already be gone.
 ///
-/// Invariant while the collector marks: whatever a scanned process or a marked NodeObject refers to
-/// is marked, or is reachable from a marked object that is waiting to be traced. An object is born
-/// marked and is not traced in that cycle. So call mark_if_collecting on each Value that you put
-/// into a NodeObject or a message, or hand to a process from mutable or C++ state.
+/// The rooting invariant:
+/// 1. A reference that outlives its thread's next safepoint is held by a process (heap, frames,
+///    mailbox, answer, exit reason or watch), by a pin (Pinned, BlobPtr or BoundReference), or by a
+///    NodeObject whose trace marks it. A safepoint is the end of a built-in call, of a NodeLock or
+///    of a MutatorScope.
+/// 2. Any other holder is weak: it only compares the address, or calls try_retain under a lock that
+///    the object's destructor takes.
+/// 3. While the collector marks, whatever a scanned process or a marked NodeObject refers to is
+///    marked, or is reachable from a root or a marked object that has yet to be traced. So call
+///    mark_if_collecting on each Value that you put into a NodeObject or a message, or hand to a
+///    process from mutable or C++ state. A new object is no exception: it may never be traced.
+/// 4. An object survives the cycle in which it is created, so its creator need not mark it.
+///
+/// ALATE_COLLECTOR=stress checks this in every cycle: see NodeCollector.
 class NodeObject {
  public:
   NodeObject(const NodeObject&) = delete;
@@ -41,6 +52,8 @@ class NodeObject {
 
   /// Calls mark_if_collecting on every Value that this object holds. Other threads keep running.
   virtual void trace() const {}
+  /// The objects that trace would mark. Only while is_collecting().
+  std::vector<const NodeObject*> list_references() const;
   /// What the printer shows between `#<` and `>`.
   virtual std::string describe() const { return "object"; }
   /// The bytes that deleting it would free. It is called as trace is.
@@ -60,13 +73,8 @@ class NodeObject {
     return *reinterpret_cast<NodeObject*>(value.get_bits() - Value::kObjectTag - kHeaderOffset);
   }
 
-  /// Keeps a reachable object alive in the current cycle.
-  void mark() const {
-    if (current_census_ != nullptr) [[unlikely]] {
-      report_reference();
-    }
-    static_cast<void>(try_retain());
-  }
+  /// Keeps a reachable object alive in the current cycle. Aborts if marking has ended without it.
+  void mark() const;
   bool is_marked() const {
     return mark_.load(std::memory_order_relaxed) == current_mark_.load(std::memory_order_relaxed);
   }
@@ -84,7 +92,7 @@ class NodeObject {
     pin_count_.fetch_sub(1);
   }
 
-  /// True from the start of marking until its end.
+  /// True from the start of marking until its end, and during verification.
   static bool is_collecting() { return is_marking_.load(std::memory_order_relaxed); }
 
   /// Changes when a cycle starts. Until then, no object that is marked now is deleted.
@@ -103,7 +111,6 @@ class NodeObject {
   friend class CollectionCycle;
 
   bool mark_for_tracing() const;
-  void report_reference() const;
 
   static inline thread_local constinit Census* current_census_ = nullptr;
   static inline std::atomic<uint32_t> current_mark_ = 1;

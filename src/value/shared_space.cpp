@@ -1,13 +1,16 @@
 #include "value/shared_space.h"
 
+#include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 #if defined(__SANITIZE_ADDRESS__)
 #include <sanitizer/lsan_interface.h>
 #endif
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <set>
@@ -83,7 +86,6 @@ class BlockAllocator {
     Page& page = pages[index];
     std::unique_lock lock(mutex_);
     const uint32_t run_length = page.run_length;
-    live_bytes_ -= page.block_size != 0 ? page.block_size : run_length * kPageSize;
     if (page.block_size != 0 && !free_small_block(index, block)) return;
     page = {};
     lock.unlock();
@@ -121,6 +123,7 @@ class BlockAllocator {
   }
 
   void count_external_allocation(size_t size) { allocated_bytes_ += size; }
+  void count_release(size_t size) { live_bytes_ -= size; }
   SharedSpaceUsage get_usage() const { return {live_bytes_, allocated_bytes_}; }
 
  private:
@@ -213,6 +216,50 @@ BlockAllocator& get_allocator() {
   return *allocator;
 }
 
+/// Holds the most recently freed blocks, poisoned.
+class Quarantine {
+ public:
+  /// Returns the oldest block once the quarantine is full, and otherwise null.
+  void* exchange_block(void* block) {
+    const size_t size = get_shared_block_size(block);
+    auto* const words = static_cast<uint64_t*>(block);
+    words[0] = kPoisonWord;
+    // The collector keeps reading the second word, which must show a free block.
+    std::atomic_ref(words[1]).store(0);
+    std::fill(words + 2, words + std::min(size, kOverwrittenSize) / sizeof(uint64_t), kPoisonWord);
+    ASAN_POISON_MEMORY_REGION(words + 2, std::min(size, kOverwrittenSize) - sizeof(FreeBlock));
+    protect_tail(block, PROT_NONE);
+
+    const std::lock_guard lock(mutex_);
+    blocks_.push_back(block);
+    if (blocks_.size() <= kMaxBlockCount) return nullptr;
+    void* const oldest = blocks_.front();
+    blocks_.pop_front();
+    ASAN_UNPOISON_MEMORY_REGION(oldest, std::min(get_shared_block_size(oldest), kOverwrittenSize));
+    protect_tail(oldest, PROT_READ | PROT_WRITE);
+    return oldest;
+  }
+
+ private:
+  static constexpr size_t kMaxBlockCount = 4096;
+  static constexpr size_t kOverwrittenSize = kMaxSmallSize;
+  /// A pair, or a virtual table, at an address that cannot be mapped.
+  static constexpr uint64_t kPoisonWord = 0xDEAD'DEAD'DEAD'DEA0 | Value::kPairTag;
+
+  static void protect_tail(void* block, int protection) {
+    const size_t size = get_shared_block_size(block);
+    if (size <= kOverwrittenSize) return;
+    char* const tail = static_cast<char*>(block) + kOverwrittenSize;
+    mprotect(tail, size - kOverwrittenSize, protection);
+    madvise(tail, size - kOverwrittenSize, MADV_DONTNEED);
+  }
+
+  std::mutex mutex_;
+  std::deque<void*> blocks_;
+};
+
+std::atomic<Quarantine*> quarantine = nullptr;
+
 }  // namespace
 
 void* reserve_address_space(size_t size) {
@@ -246,7 +293,16 @@ void* allocate_shared_block(size_t size) {
 
 void set_large_allocation_listener(void (*listener)()) { large_allocation_listener = listener; }
 
-void free_shared_block(void* block) { get_allocator().free_block(block); }
+void free_shared_block(void* block) {
+  get_allocator().count_release(get_shared_block_size(block));
+  if (Quarantine* const blocks = quarantine) block = blocks->exchange_block(block);
+  if (block != nullptr) get_allocator().free_block(block);
+}
+
+void enable_shared_block_poisoning() {
+  static auto* blocks = new Quarantine;
+  quarantine = blocks;
+}
 
 void shrink_shared_block(void* block, size_t size) { get_allocator().shrink_block(block, size); }
 

@@ -34,6 +34,9 @@ void* reserve_address_space(size_t size);
 /// Returns a 16-byte aligned block whose second word is zero. Throws a limit error if none fits.
 void* allocate_shared_block(size_t size);
 void free_shared_block(void* block);
+/// From now on, a freed block is overwritten or made inaccessible, and is not reused until
+/// thousands of others have been freed, so that a dangling reference faults.
+void enable_shared_block_poisoning();
 /// Frees the pages of `block` past its first `size` bytes, which must not have been written.
 void shrink_shared_block(void* block, size_t size);
 

@@ -10,7 +10,9 @@ PROGRAM_PATHS = sorted(str(path.relative_to(SCHEME_DIRECTORY))
 
 
 @pytest.mark.parametrize("path", PROGRAM_PATHS)
-def test_scheme_program(alate, path):
+@pytest.mark.parametrize("collector_mode", ["normal", "stress"])
+def test_scheme_program(alate, path, collector_mode):
+    alate.environment["ALATE_COLLECTOR"] = collector_mode
     options = ["--nodes", 3] if path.startswith("cluster/") else []
     result = alate.run_command("run", *options, f"tests/scheme/{path}", check=False, timeout=500)
     assert result.returncode == 0, result.stdout + result.stderr
