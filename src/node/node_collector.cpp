@@ -9,7 +9,9 @@
 #include "base/resource_usage.h"
 
 #include "codec/segments/segment_instance.h"
+#include "node/idle_graph_builder.h"
 #include "node/node.h"
+#include "node/proxy/reference_component.h"
 #include "node/share_census.h"
 #include "objects/proxy.h"
 #include "process/runtime.h"
@@ -34,6 +36,9 @@ constexpr Duration kMaxUrgentPeriod = milliseconds(3500);  // A proxy in garbage
 constexpr size_t kCostlyGarbageSize = size_t{1} << 20;
 constexpr size_t kCrowdedGarbageSize = 1024;
 constexpr size_t kLargeHeapSize = size_t{64} << 10;
+/// The period of idle graph reports is this multiple of the CPU time of one, or the minimum.
+constexpr int kPeriodPerReportTime = 50;
+constexpr Duration kMinReportPeriod = milliseconds(250);
 constexpr size_t kStepSize = 64;
 
 bool read_stress_mode() {
@@ -113,6 +118,18 @@ bool mark_fiber(const Fiber& fiber, size_t costly_size) {
     has_costly_reference |= is_costly_to_retain(owner, costly_size);
   });
   return has_costly_reference;
+}
+
+/// The object of each grant to another node, or none if no cycle can pass through this node.
+std::vector<const NodeObject*> list_export_pins() {
+  std::vector<const NodeObject*> objects;
+  if (Proxy::get_live_count() == 0) return objects;
+  const NodeLock lock;
+  const ReferenceService& references = get_node().get_component<ReferenceComponent>().get_service();
+  for (const BoundHandle* handle : references.list_granted_objects()) {
+    objects.push_back(static_cast<const BoundObject*>(handle));
+  }
+  return objects;
 }
 
 }  // namespace
@@ -204,6 +221,17 @@ bool NodeCollector::visit_fiber(const Fiber& fiber, bool is_share_crowded) {
   return has_settled || is_due;
 }
 
+void NodeCollector::report_idle_graph(CollectionCycle& cycle,
+                                      std::span<const NodeObject* const> exports) {
+  const Duration start_cpu_time = get_thread_cpu_time();
+  IdleGraph graph = build_idle_graph(cycle, exports);
+  const NodeLock lock;
+  get_node().get_component<ReferenceComponent>().get_cycle_collector().report_graph(
+      std::move(graph));
+  const Duration cpu_time = get_thread_cpu_time() - start_cpu_time;
+  next_report_time_ = Clock::now() + std::max(kMinReportPeriod, cpu_time * kPeriodPerReportTime);
+}
+
 void NodeCollector::verify_marks() {
   CollectionCycle::verify_marks([this] {
     scheduler_.visit_roots({.visit_fiber =
@@ -225,6 +253,9 @@ void NodeCollector::run_cycle() {
   await_safepoints();
   cycle.mark_new_objects();
   await_safepoints();
+  const bool is_report_due = Clock::now() >= next_report_time_;
+  const auto exports = is_report_due ? list_export_pins() : std::vector<const NodeObject*>();
+  cycle.defer_pins(exports);
   while (!cycle.mark_root_objects(kStepSize)) continue;
   ++cycle_count_;
   heap_bytes_ = 0;
@@ -240,6 +271,7 @@ void NodeCollector::run_cycle() {
   });
   while (!cycle.trace_objects(kStepSize)) continue;
   await_safepoints();
+  if (is_report_due) report_idle_graph(cycle, exports);
   while (!cycle.trace_objects(kStepSize) || !cycle.try_finish_marking()) continue;
   if (is_stress_mode_) verify_marks();
   while (!cycle.sweep_pages(kStepSize)) continue;

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <unordered_map>
 #include <vector>
@@ -11,8 +12,10 @@
 
 namespace alate {
 
+class CollectionCycle;
 class Fiber;
 class Node;
+class NodeObject;
 class Scheduler;
 
 /// Frees the symbols, code, segments, cells and proxies that nothing on this node refers to.
@@ -48,6 +51,7 @@ class NodeCollector {
   void run_thread();
   void run_cycle();
   void await_safepoints();
+  void report_idle_graph(CollectionCycle& cycle, std::span<const NodeObject* const> exports);
   void verify_marks();
   bool visit_fiber(const Fiber& fiber, bool is_share_crowded);
 
@@ -58,6 +62,7 @@ class NodeCollector {
   uint64_t cycle_count_ = 0;
   std::unordered_map<const Fiber*, LargeHeap> large_heaps_;
   size_t heap_bytes_ = 0;
+  Instant next_report_time_;
 
   std::mutex mutex_;  ///< Guards the members below.
   std::condition_variable wakeup_;

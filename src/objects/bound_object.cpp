@@ -33,7 +33,9 @@ class NodeBoundStore final : public BoundStore {
       if (index > static_cast<uint64_t>(StandardStream::kError)) return nullptr;
       return &get_standard_port(static_cast<StandardStream>(index), id.node);
     }
-    return get_table().find(id);
+    const BoundObject* object = get_table().find(id);
+    if (object != nullptr) object->record_use();
+    return object;
   }
 };
 
@@ -62,6 +64,7 @@ BoundObject::~BoundObject() {
 }
 
 BoundReference BoundObject::get_reference() const {
+  record_use();
   if (!is_registered_) {
     get_table().intern(id_, [&] { return const_cast<BoundObject*>(this); });
     is_registered_ = true;
@@ -104,5 +107,10 @@ BoundStore& get_bound_store() {
 uint64_t count_collected_bound_objects() { return collected_count; }
 
 bool is_bound_object_registered(GlobalId id) { return get_table().contains(id); }
+
+bool is_bound_object_idle_since(GlobalId id, uint32_t collection_mark) {
+  return get_table().contains_if(
+      id, [=](const BoundObject& object) { return object.is_idle_since(collection_mark); });
+}
 
 }  // namespace alate

@@ -43,6 +43,12 @@ class BoundObject : public NodeObject, public BoundHandle {
   /// Pins the object, and makes get_bound_store() find it by its id.
   BoundReference get_reference() const;
 
+  /// Called when the object is looked up by id or written to a payload.
+  void record_use() const { last_use_mark_ = get_current_mark(); }
+  bool is_idle_since(uint32_t collection_mark) const {
+    return static_cast<int32_t>(collection_mark - last_use_mark_) > 0;
+  }
+
   bool is_proxy() const { return is_proxy_; }
   bool has_flag(Flag flag) const { return (descriptor_[1] & flag) != 0; }
   /// The name of a variable or a file; otherwise empty.
@@ -83,6 +89,7 @@ class BoundObject : public NodeObject, public BoundHandle {
   Bytes descriptor_;
   bool is_proxy_;
   mutable std::atomic<bool> is_registered_;
+  mutable std::atomic<uint32_t> last_use_mark_ = get_current_mark();
 };
 
 Bytes make_descriptor(ObjectType type, uint8_t flags, std::string_view name);
@@ -91,6 +98,9 @@ BoundStore& get_bound_store();
 
 /// Whether get_bound_store() has `id`. Unlike a look-up, this does not keep the object alive.
 bool is_bound_object_registered(GlobalId id);
+/// As is_bound_object_registered, and the object has not been used since the cycle of the node
+/// collector with `collection_mark` began.
+bool is_bound_object_idle_since(GlobalId id, uint32_t collection_mark);
 /// The number of objects that have left get_bound_store().
 uint64_t count_collected_bound_objects();
 

@@ -219,6 +219,41 @@ std::vector<BoundReference> ReferenceService::list_exports() const {
   return exports;
 }
 
+std::vector<const BoundHandle*> ReferenceService::list_granted_objects() const {
+  std::vector<const BoundHandle*> objects;
+  for (const auto& [peer, holder] : holders_) {
+    for (const auto& [id, grant] : holder.grants) {
+      if (id.node == endpoint_.get_node_id()) objects.push_back(&get_handle(grant.reference));
+    }
+  }
+  return objects;
+}
+
+void ReferenceService::fill_grant_numbers(IdleGraph& graph) const {
+  boost::unordered_flat_map<GlobalId, IdleGraph::Vertex*> objects;
+  for (IdleGraph::Vertex& vertex : graph.vertices) {
+    if (vertex.id.node == endpoint_.get_node_id()) {
+      objects[vertex.id] = &vertex;
+    } else if (const auto grant = home_grants_.find(vertex.id); grant != home_grants_.end()) {
+      vertex.grant_numbers = {grant->second};
+    }
+  }
+  for (const auto& [peer, holder] : holders_) {
+    for (const auto& [id, grant] : holder.grants) {
+      if (const auto object = objects.find(id); object != objects.end())
+        object->second->grant_numbers.push_back(grant.number);
+    }
+  }
+}
+
+void ReferenceService::revoke_grants(const std::set<uint64_t>& numbers) {
+  for (auto& [peer, holder] : holders_) {
+    erase_if(holder.grants,
+             [&](const auto& entry) { return numbers.contains(entry.second.number); });
+  }
+  std::erase_if(holders_, [](const auto& entry) { return entry.second.grants.empty(); });
+}
+
 std::vector<NodeId> ReferenceService::list_holders() const {
   std::vector<NodeId> nodes;
   for (const auto& [peer, holder] : holders_) {

@@ -7,6 +7,7 @@
 
 #include "base/bound_handle.h"
 #include "cluster/channel/endpoint.h"
+#include "cluster/proxy/idle_graph.h"
 
 namespace alate {
 
@@ -38,6 +39,13 @@ class ReferenceService final : public Service {
   std::vector<BoundReference> list_exports() const;
   /// The nodes that have a grant from this one.
   std::vector<NodeId> list_holders() const;
+
+  // For CycleCollector.
+  /// The object of each grant that this node has made as the home. Unlike list_exports, it adds no
+  /// reference, so the pointers are valid only while the grants are.
+  std::vector<const BoundHandle*> list_granted_objects() const;
+  void fill_grant_numbers(IdleGraph& graph) const;
+  void revoke_grants(const std::set<uint64_t>& numbers);
 
   void handle_frame(NodeId source, ByteView frame) override;
   void handle_epoch_end(NodeId peer) override;

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <span>
+
+#include "cluster/proxy/idle_graph.h"
+#include "value/collection_cycle.h"
+
+namespace alate {
+
+/// Returns the graph of the unmarked objects that `exports` reach, without grant numbers. `cycle`
+/// has deferred the pins of `exports`, and has traced all that the other roots reach.
+IdleGraph build_idle_graph(CollectionCycle& cycle, std::span<const NodeObject* const> exports);
+
+}  // namespace alate
