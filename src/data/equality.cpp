@@ -106,7 +106,11 @@ class GraphComparison {
     if (is_compared_by_identity(header)) return false;
     if (!header.has_slots()) {
       work_ += header.get_length() / 32;
-      return get_raw_bytes(left) == get_raw_bytes(right);
+      if (get_raw_bytes(left) == get_raw_bytes(right)) return true;
+      return visit_float_vector(left, false, [&](auto floats) {
+        return std::ranges::equal(floats.get_elements(), decltype(floats)(right).get_elements(), {},
+                                  kGetCanonicalBits, kGetCanonicalBits);
+      });
     }
     if (type == ObjectType::kParameter) return are_objects_eqv(left, right);
     if (left.is_closure() && (is_named_procedure(left) || is_named_procedure(right))) return false;

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <cmath>
+
 #include "bytecode/closure.h"
 #include "data/equality.h"
 #include "data/hash_table.h"
@@ -56,6 +58,20 @@ uint64_t hash_slots(Value object, size_t first_slot, int& budget) {
   return state;
 }
 
+uint64_t hash_raw_object(Value object) {
+  const bool has_nan = visit_float_vector(object, false, [](auto floats) {
+    return std::ranges::any_of(floats.get_elements(),
+                               [](auto number) { return std::isnan(number); });
+  });
+  if (!has_nan) return compute_bytes_hash(get_raw_bytes(object));
+  return visit_float_vector(object, uint64_t{0}, [](auto floats) {
+    uint64_t state = 0;
+    for (const double number : floats.get_elements())
+      state = combine_hashes(state, kGetCanonicalBits(number));
+    return state;
+  });
+}
+
 uint64_t hash_pointer(Value value, int& budget) {
   if (value.is_pair()) return hash_list(value, budget);
   if (value.is_closure()) {
@@ -66,7 +82,7 @@ uint64_t hash_pointer(Value value, int& budget) {
   const Header header = get_header(value);
   // Not even the type of a cell is stable: it changes when the cell is first sent.
   if (is_compared_by_identity(header)) return 0;
-  if (!header.has_slots()) return compute_bytes_hash(get_raw_bytes(value));
+  if (!header.has_slots()) return hash_raw_object(value);
   if (header.get_type() == ObjectType::kParameter) return hash_immediate(load_slot(value, 0));
   if (HashTableRef::matches(value)) return fold_multiply(HashTableRef(value).get_size());
   return hash_slots(value, 0, budget);

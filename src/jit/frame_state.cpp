@@ -74,6 +74,13 @@ void FrameState::emit_tagged_load(const x86::Gp& destination, int slot) {
     code_.mov(rax, address_slot(slot));
   }
   Assembler& cold = cache_.get_cold_code();
+  constexpr uint64_t kInfinityBits =
+      std::bit_cast<uint64_t>(std::numeric_limits<double>::infinity());
+  code_.lea(rcx, x86::ptr(rax, rax));
+  code_.cmp(rcx, cache_.intern_constant(kInfinityBits << 1));
+  code_.ja(cold.get_address());
+  cold.load_bits(rax, std::bit_cast<uint64_t>(std::numeric_limits<double>::quiet_NaN()));
+  cold.jmp(code_.get_address());
   code_.add(rax, cache_.intern_constant(Value::kFloatBias));
   code_.rol(rax, Value::kFloatRotation);
   code_.lea(ecx, x86::ptr(rax, 1));

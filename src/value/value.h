@@ -3,8 +3,18 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 
 namespace alate {
+
+/// The sign and payload of a computed NaN depend on the order of the operands, and so on the tier.
+/// A Value has only this one. A register or a numeric vector may hold any.
+template <typename Float>
+constexpr Float canonicalize_nan(Float number) {
+  if (__builtin_isnan(number)) [[unlikely]]
+    return std::numeric_limits<Float>::quiet_NaN();
+  return number;
+}
 
 /// A Scheme value in one tagged 64-bit word. Comparing two Values is `eq?`.
 ///
@@ -55,7 +65,8 @@ class Value {
   }
   /// The result is meaningful only if is_immediate_float(). Heap::make_float handles every double.
   static constexpr Value encode_float(double number) {
-    return Value(std::rotl(std::bit_cast<uint64_t>(number) + kFloatBias, kFloatRotation));
+    return Value(
+        std::rotl(std::bit_cast<uint64_t>(canonicalize_nan(number)) + kFloatBias, kFloatRotation));
   }
   static constexpr bool fits_fixnum(int64_t number) {
     return number >= kMinFixnum && number <= kMaxFixnum;
