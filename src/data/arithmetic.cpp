@@ -77,6 +77,32 @@ template <auto kIntegerOperation, auto kRationalOperation>
   return import_integer(heap, result);
 }
 
+/// Returns the sign of an exact `number`, and a float unchanged.
+double convert_to_sign_if_exact(Value number) {
+  if (is_float(number)) return get_float(number);
+  return is_negative(number) ? -1 : 1;
+}
+
+/// At least one operand is a float. An exact one is rounded first, unless that would lose it.
+template <typename Operation, auto kExactOperation>
+Value combine_inexactly(Heap& heap, Value left, Value right) {
+  const double left_number = convert_to_double(left);
+  const double right_number = convert_to_double(right);
+  const bool is_left_exact = !is_float(left);
+  if (std::isnormal(is_left_exact ? left_number : right_number) ||
+      !exceeds_double_range(is_left_exact ? left : right)) {
+    return heap.make_float(Operation()(left_number, right_number));
+  }
+  const double inexact = is_left_exact ? right_number : left_number;
+  constexpr bool kIsMultiplicative = Operation()(1.0, 1.0) == 1;
+  if (!std::isfinite(inexact) || (kIsMultiplicative && inexact == 0)) {
+    return heap.make_float(
+        Operation()(convert_to_sign_if_exact(left), convert_to_sign_if_exact(right)));
+  }
+  return heap.make_float(convert_to_double(combine_rationals<kExactOperation>(
+      heap, convert_to_exact(heap, left), convert_to_exact(heap, right))));
+}
+
 template <typename Operation, auto kIntegerOperation, auto kRationalOperation>
 Value add_or_subtract(Heap& heap, Value left, Value right) {
   constexpr Operation kCombine;
@@ -86,7 +112,7 @@ Value add_or_subtract(Heap& heap, Value left, Value right) {
     return make_wide_integer(heap, kCombine(wide_left, wide_right));
   }
   if (is_float(left) || is_float(right)) {
-    return heap.make_float(kCombine(convert_to_double(left), convert_to_double(right)));
+    return combine_inexactly<Operation, kRationalOperation>(heap, left, right);
   }
   if (CommonFractions common; common.load_numbers(left, right)) {
     return make_fraction(heap, kCombine(common.left_numerator, common.right_numerator),
@@ -166,7 +192,7 @@ Value subtract_numbers(Heap& heap, Value left, Value right) {
 
 Value multiply_numbers(Heap& heap, Value left, Value right) {
   if (is_float(left) || is_float(right)) {
-    return heap.make_float(convert_to_double(left) * convert_to_double(right));
+    return combine_inexactly<std::multiplies<>, mpq_mul>(heap, left, right);
   }
   WideInteger wide_left = 0;
   WideInteger wide_right = 0;
@@ -188,7 +214,7 @@ Value multiply_numbers(Heap& heap, Value left, Value right) {
 Value divide_numbers(Heap& heap, Value left, Value right) {
   if (right == Value::from_fixnum(0)) throw_division_by_zero();
   if (is_float(left) || is_float(right)) {
-    return heap.make_float(convert_to_double(left) / convert_to_double(right));
+    return combine_inexactly<std::divides<>, mpq_div>(heap, left, right);
   }
   const Value quotient = multiply_small_fractions(heap, get_numerator(left), get_denominator(left),
                                                   get_denominator(right), get_numerator(right));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <compare>
 #include <optional>
 
@@ -52,6 +53,12 @@ inline double convert_to_double(Value number) {
 }
 /// As convert_to_double, but throws a type error unless the result is in [0, 1].
 double convert_to_probability(Value number);
+
+/// Whether `number` is exact, and overflows or underflows as a double.
+inline bool exceeds_double_range(Value number) {
+  return (is_bignum(number) || is_ratio(number)) &&
+         !std::isnormal(convert_object_to_double(number));
+}
 
 /// Throws for an infinity or NaN.
 Value convert_to_exact(Heap& heap, Value number);

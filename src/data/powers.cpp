@@ -59,6 +59,26 @@ ScaledDouble scale_exact_number(Value number) {
   return {fraction, numerator_exponent - denominator_exponent};
 }
 
+/// For a `base` outside the range of a double. The binary exponent is multiplied exactly.
+double compute_scaled_power(Heap& heap, Value base, Value exponent) {
+  const auto [fraction, base_scale] = scale_exact_number(base);
+  const Value scale =
+      multiply_numbers(heap, Value::from_fixnum(base_scale), convert_to_exact(heap, exponent));
+  const Value whole_scale = round_number(heap, scale, Rounding::kNearestEven);
+  const double factor = math::pow(2, convert_to_double(subtract_numbers(heap, scale, whole_scale)));
+  return std::scalbln(math::pow(fraction, convert_to_double(exponent)) * factor,
+                      whole_scale.get_fixnum());
+}
+
+/// As convert_to_double, but an exact number stays finite and nonzero.
+double convert_with_saturation(Value number) {
+  const double approximation = convert_to_double(number);
+  if (!exceeds_double_range(number)) return approximation;
+  using Limits = std::numeric_limits<double>;
+  return std::clamp(std::abs(approximation), Limits::denorm_min(), Limits::max()) *
+         (is_negative(number) ? -1 : 1);
+}
+
 bool is_perfect_square(Value integer) { return mpz_perfect_square_p(IntegerView(integer)) != 0; }
 
 }  // namespace
@@ -67,7 +87,27 @@ Value compute_power(Heap& heap, Value base, Value exponent) {
   if (is_exact_number(base) && is_exact_integer(exponent)) {
     return compute_exact_power(heap, base, exponent);
   }
-  return heap.make_float(math::pow(convert_to_double(base), convert_to_double(exponent)));
+  const double power = convert_with_saturation(exponent);
+  if (exceeds_double_range(base) && std::abs(power) < 2)
+    return heap.make_float(compute_scaled_power(heap, base, exponent));
+  const double base_number = convert_with_saturation(base);
+  const double result = math::pow(base_number, power);
+  // Rounding a large exponent loses its parity.
+  const bool keeps_sign =
+      std::signbit(base_number) && is_exact_integer(exponent) && is_odd(exponent);
+  return heap.make_float(keeps_sign ? -std::abs(result) : result);
+}
+
+double compute_angle(Heap& heap, Value y, Value x) {
+  const double y_number = convert_with_saturation(y);
+  const double x_number = convert_with_saturation(x);
+  const auto is_ordinary = [](double number) { return std::isfinite(number) && number != 0; };
+  if (!(exceeds_double_range(y) || exceeds_double_range(x)) || !is_ordinary(y_number) ||
+      !is_ordinary(x_number)) {
+    return math::atan2(y_number, x_number);
+  }
+  const double slope = convert_to_double(divide_numbers(heap, y, x));
+  return math::atan2(std::copysign(slope, y_number), std::copysign(1.0, x_number));
 }
 
 Value compute_square_root(Heap& heap, Value number) {

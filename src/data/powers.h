@@ -21,4 +21,7 @@ std::pair<Value, Value> compute_integer_square_root(Heap& heap, Value integer);
 /// The natural logarithm, also of exact numbers beyond the range of a double.
 double compute_logarithm(Value number);
 
+/// The angle of the point (`x`, `y`), also for exact numbers outside the range of a double.
+double compute_angle(Heap& heap, Value y, Value x);
+
 }  // namespace alate

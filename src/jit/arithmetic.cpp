@@ -359,8 +359,10 @@ bool compile_math_call(Compiler& compiler, const Operation& operation) {
 
 bool compile_power(Compiler& compiler, const Operation& operation) {
   const bool is_square = compiler.state[operation[1]].constant == Value::from_fixnum(2);
-  return is_square ? compile_square(compiler, operation)
-                   : compile_math_call<math::pow>(compiler, operation);
+  if (is_square) return compile_square(compiler, operation);
+  if (specialize_numbers(compiler, operation) != Type::kFloat) return false;
+  guard_exact_conversion(compiler, operation[1]);
+  return compile_math_call<math::pow>(compiler, operation);
 }
 
 constexpr Intrinsic kIntrinsics[] = {

@@ -3,9 +3,11 @@
 import math
 import random
 import struct
+from decimal import Decimal
 from fractions import Fraction
 
 import numpy
+import pytest
 
 
 def evaluate_all(alate, expressions, definitions=""):
@@ -103,3 +105,29 @@ def test_linear_algebra_matches_numpy(alate):
     results = evaluate_all(alate, cases, f"(define series {format_array(series)})")
     for text, expected in zip(results, cases.values(), strict=True):
         numpy.testing.assert_allclose(parse_array(text), expected.ravel(), rtol=0, atol=1e-12)
+
+
+def test_exact_operands_outside_the_float_range(alate):
+    generator = random.Random(11)
+    cases = {}
+    for _ in range(200):
+        scale = generator.choice([-1, 1]) * generator.randint(1030, 1900)
+        exact = Fraction(generator.getrandbits(80), 3**50) * Fraction(2)**scale
+        inexact = math.ldexp(generator.uniform(-2, 2), -scale // 2)
+        exponent = generator.uniform(-0.5, 0.5)
+        decimal = Decimal(exact.numerator) / exact.denominator
+        slope = Fraction(generator.randint(-99, 99), 7)
+        cases |= {f"(* {exact} {inexact!r})": exact * Fraction(inexact),
+                  f"(/ {1 / inexact!r} {exact})": Fraction(1 / inexact) / exact,
+                  f"(expt {exact} {exponent!r})": decimal**Decimal(exponent),
+                  f"(expt {exact} 1/3)": decimal**(Decimal(1) / 3),
+                  f"(inexact (sqrt {exact}))": decimal.sqrt(), f"(log {exact})": decimal.ln(),
+                  f"(atan {slope * exact} {-exact})": math.atan2(slope, -1)}
+    cases |= {"(+ (expt 10 400) -inf.0)": -math.inf, "(* (expt 10 400) 0.0)": 0,
+              "(- (expt 2 1024) (expt 2.0 1023))": 2.0**1023, "(expt 0.0 (expt 10 -400))": 0,
+              "(/ +inf.0 (expt 10 400))": math.inf, "(expt -1.0 (+ (expt 10 400) 1))": -1,
+              "(expt (expt 10 400) 2.5)": math.inf, "(expt (- (expt 2 1030)) -1.0)": -2.0**-1030,
+              "(last (map (lambda (odd) (expt -1.0 odd)) (iota 999 (+ (expt 2 60) 1) 2)))": -1}
+    check_cases(alate, {expression: pytest.approx(float(expected), rel=1e-15, abs=0)
+                        for expression, expected in cases.items()},
+                lambda text: float(text.replace("inf.0", "inf")))

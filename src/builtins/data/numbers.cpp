@@ -92,9 +92,8 @@ double compute_logarithm_in_base(Value number, std::optional<Value> base) {
   return std::isnormal(power) && power == convert_to_double(number) ? exponent : quotient;
 }
 
-double compute_arctangent(Value y, std::optional<Value> x) {
-  return x ? math::atan2(convert_to_double(y), convert_to_double(*x))
-           : math::atan(convert_to_double(y));
+double compute_arctangent(Heap& heap, Value y, std::optional<Value> x) {
+  return x ? compute_angle(heap, y, *x) : math::atan(convert_to_double(y));
 }
 
 int check_radix(std::optional<int64_t> radix) {
