@@ -34,6 +34,51 @@
         (%merge-sort! less? scratch target middle end)
         (%merge-ranges! less? target start scratch start middle scratch middle end))))
 
+;; Raises if `vector` has a NaN that `less?` does not order, and another number.
+(define (%check-nan-order less? vector)
+  (define (find-number nan-expected?)
+    (vector-any (lambda (value) (and (number? value) (eq? (nan? value) nan-expected?) value)) vector))
+  (let* ((nan (find-number #t)) (other (and nan (find-number #f))))
+    (when (and other (eq? (not (less? nan other)) (not (less? other nan))))
+      (error "sort: the comparison procedure does not order NaN; remove it or compare it explicitly"))))
+
+;; Returns the index of an element that is ordered with one near it, or #f. The search takes linear
+;; time, because all elements may be tied.
+(define (%find-ordered-element less? vector)
+  (let* ((size (vector-length vector)) (max-distance (min size (max 8 (quotient 2048 (+ size 1))))))
+    (let search ((distance 1) (index 0))
+      (cond ((> distance max-distance) #f)
+            ((>= (+ index distance) size) (search (+ distance 1) 0))
+            ((let ((left (vector-ref vector index)) (right (vector-ref vector (+ index distance))))
+               (or (less? left right) (less? right left)))
+             index)
+            (else (search distance (+ index 1)))))))
+
+;; An element whose key is NaN is tied with every other, so comparing neighbors misses a pair that
+;; is out of order around it. This compares each element with the extreme of those before it.
+(define (%has-inversion? less? vector)
+  (define-syntax scan
+    (syntax-rules ()
+      ((_ start step end (extreme element) advances? retreats?)
+       (let loop ((index (+ start step)) (extreme (vector-ref vector start)))
+         (and (not (= index end))
+              (let ((element (vector-ref vector index)))
+                (if advances?
+                    (loop (+ index step) element)
+                    (or retreats? (loop (+ index step) extreme)))))))))
+  (let ((start (%find-ordered-element less? vector)))
+    (and start
+         (or (scan start 1 (vector-length vector) (high next) (less? high next) (less? next high))
+             (scan start -1 -1 (low next) (less? next low) (less? low next))))))
+
+;; Returns `vector`, the result of a sort or merge, or raises if it is not in order.
+(define (%check-order less? vector)
+  (%check-nan-order less? vector)
+  (when (%has-inversion? less? vector)
+    (error (string-append "sort: the result is out of order, because a key is NaN, the comparison "
+                          "procedure is inconsistent or a merged sequence was not sorted")))
+  vector)
+
 ;; Sorts a range of all fixnums or all floats in ascending order. Returns #f for any other range.
 (define (%sort-numbers! vector start end)
   (let ((boundary (%sort-or-split-numbers! vector start end)))
@@ -46,7 +91,8 @@
   (unless (procedure? less?) (%raise-argument-error 'sort "a comparison procedure" less?))
   (if (and (or (eq? less? <) (eq? less? >)) (%sort-numbers! vector 0 (vector-length vector)))
       (when (eq? less? >) (vector-reverse! vector))
-      (%merge-sort! less? vector (vector-copy vector) 0 (vector-length vector)))
+      (begin (%merge-sort! less? vector (vector-copy vector) 0 (vector-length vector))
+             (%check-order less? vector)))
   vector)
 
 ;; Returns a sorted copy of `sequence`, which is a list, a vector or an f64vector. Stable.
@@ -91,24 +137,21 @@
 ;; The same as `vector-sort!`.
 (define vector-stable-sort! vector-sort!)
 
-;; Returns #t if no element of `items` is less than its predecessor.
+;; Returns #t if no element of `items` is less than an earlier one.
 (define (list-sorted? less? items) (vector-sorted? less? (list->vector items)))
 
-;; Returns #t if no element of `vector`, or of its range [start, end), is less than its predecessor.
+;; Returns #t if no element of `vector`, or of its range [start, end), is less than an earlier one.
 (define (vector-sorted? less? vector #!optional (start 0) (end (vector-length vector)))
   (%check-range 'vector-sorted? start end (vector-length vector))
   (let loop ((index (+ start 1)))
-    (or (>= index end)
+    (if (>= index end)
+        (not (%has-inversion? less? (vector-copy vector start end)))
         (and (not (less? (vector-ref vector index) (vector-ref vector (- index 1))))
              (loop (+ index 1))))))
 
 ;; Merges the sorted lists `left` and `right`. Of equal elements, those of `left` come first.
 (define (list-merge less? left right)
-  (let loop ((left left) (right right) (merged '()))
-    (cond ((null? left) (append-reverse merged right))
-          ((null? right) (append-reverse merged left))
-          ((less? (car right) (car left)) (loop left (cdr right) (cons (car right) merged)))
-          (else (loop (cdr left) right (cons (car left) merged))))))
+  (vector->list (vector-merge less? (list->vector left) (list->vector right))))
 
 ;; Linear-update variant of `list-merge`.
 (define list-merge! list-merge)
@@ -121,7 +164,7 @@
   (%check-range 'vector-merge right-start right-end (vector-length right))
   (let ((result (make-vector (+ (- left-end left-start) (- right-end right-start)))))
     (%merge-ranges! less? result 0 left left-start left-end right right-start right-end)
-    result))
+    (%check-order less? result)))
 
 ;; As `vector-merge`, but stores the result into `target` at `offset`.
 (define (vector-merge! less? target left right
