@@ -18,8 +18,12 @@
     (if (< candidate bound) candidate (%draw-bignum! rng bound))))
 
 ;; Names the source of `random-integer` and `random-real`. Each process has its own stream, and a
-;; task has the same one when it is rerun.
+;; task has the same one when it is rerun. Seeding it also seeds later tasks and children.
 (define default-random-source '%default-random-source)
+
+(define (%call-seeded seed thunk)
+  (when seed (%seed-default-rng! seed))
+  (thunk))
 
 (define (%get-source-rng source)
   (if (eq? source default-random-source) (%default-rng) source))

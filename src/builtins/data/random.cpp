@@ -1,3 +1,4 @@
+#include "builtins/data/random.h"
 
 #include "data/arithmetic.h"
 #include "data/hashing.h"
@@ -61,11 +62,22 @@ Value draw_fixnum(GeneratorRef generator, Value bound) {
   return Value::from_fixnum(generator.get_writable_state().draw_integer(bound.get_fixnum()));
 }
 
-Value get_default_generator(CallContext& call) {
+Value get_generator_key() {
   static const Value key = intern_permanent_symbol("%default-rng");
-  return call.ensure_process_local(key, [&] {
-    const Value seed = Value::from_fixnum(get_current_lineage() & Value::kMaxFixnum);
-    return make_generator(call.get_heap(), seed, std::nullopt);
+  return key;
+}
+
+/// Names a seeded process's (base seed . number of children since it was seeded).
+Value get_child_seed_key() {
+  static const Value key = intern_permanent_symbol("%child-seed");
+  return key;
+}
+
+Value make_seed(uint64_t word) { return Value::from_fixnum(word & Value::kMaxFixnum); }
+
+Value get_default_generator(CallContext& call) {
+  return call.ensure_process_local(get_generator_key(), [&] {
+    return make_generator(call.get_heap(), make_seed(get_current_lineage()), std::nullopt);
   });
 }
 
@@ -73,12 +85,25 @@ Value get_generator_state(Heap& heap, GeneratorRef generator) {
   return heap.make_bytevector(get_raw_bytes(generator));
 }
 
-void set_generator_state(GeneratorRef generator, Value state) {
+void restart_child_seeds(CallContext& call, RandomGenerator state) {
+  const uint64_t seed = state.draw_word();
+  const Value base_seed = make_seed(RandomGenerator(seed, state.draw_word()).draw_word());
+  call.set_process_local(get_child_seed_key(), call.get_heap().make_pair(base_seed, Value{}));
+}
+
+Value get_base_seed(CallContext& call) {
+  const Value seeds = call.get_process_local(get_child_seed_key());
+  return seeds.is_pair() ? get_car(seeds) : kFalse;
+}
+
+void set_generator_state(CallContext& call, GeneratorRef generator, Value state) {
   if (!BytevectorRef::matches(state) ||
       BytevectorRef(state).get_length() != sizeof(RandomGenerator)) {
     throw_type_error("a state from random-source-state-ref", state);
   }
   generator.get_writable_state() = GeneratorRef(state).get_elements()[0];
+  if (generator.get_value() == call.get_process_local(get_generator_key()))
+    restart_child_seeds(call, generator.get_elements()[0]);
 }
 
 double compute_normal_cdf(Value number) { return math::normal_cdf(convert_to_double(number)); }
@@ -107,6 +132,10 @@ constexpr Builtin kRandomBuiltins[] = {
      invoke_builtin<draw_fixnum>},
     {"(%default-rng)", "Returns the running process's default generator.",
      invoke_builtin<get_default_generator>},
+    {"(%seed-default-rng! seed)", "Seeds the running process as a child of a seeded one.",
+     invoke_builtin<seed_default_generator>},
+    {"(%get-base-seed)", "Returns a number that identifies the running process's seed, or #f.",
+     invoke_builtin<get_base_seed>},
     {"(%rng-state rng)", "Returns the state of `rng` as a bytevector.",
      invoke_builtin<get_generator_state>},
     {"(%set-rng-state! rng state)", "Restores a state from `%rng-state`.",
@@ -116,4 +145,24 @@ constexpr Builtin kRandomBuiltins[] = {
 const BuiltinTopic kTopic("Random numbers", kRandomBuiltins);
 
 }  // namespace
+
+Value peek_child_seed(const CallContext& call) {
+  const Value seeds = call.get_process_local(get_child_seed_key());
+  if (!seeds.is_pair()) return kFalse;
+  return make_seed(
+      RandomGenerator(get_car(seeds).get_fixnum(), get_cdr(seeds).get_fixnum()).draw_word());
+}
+
+void advance_child_seed(CallContext& call) {
+  const Value seeds = call.get_process_local(get_child_seed_key());
+  if (seeds.is_pair())
+    call.get_heap().store_cdr(seeds, Value::from_fixnum(get_cdr(seeds).get_fixnum() + 1));
+}
+
+void seed_default_generator(CallContext& call, Value seed) {
+  const GeneratorRef generator = make_generator(call.get_heap(), seed, std::nullopt);
+  call.set_process_local(get_generator_key(), generator);
+  restart_child_seeds(call, generator.get_elements()[0]);
+}
+
 }  // namespace alate

@@ -1,5 +1,7 @@
+#include "builtins/data/random.h"
 #include "builtins/ports/port_arguments.h"
 #include "builtins/processes/process_support.h"
+#include "bytecode/named_procedure.h"
 #include "cluster/membership/membership.h"
 #include "codec/wire/wire.h"
 #include "node/node.h"
@@ -25,8 +27,11 @@ struct SpawnArguments {
   Value thunk;
 };
 
-Value make_start(CallContext& call, Value thunk) {
-  const Value parameters = call.get_dynamic(DynamicRegister::kParameters);
+Value make_start(CallContext& call, Value thunk, Value parameters) {
+  if (const Value seed = peek_child_seed(call); !seed.is_false()) {
+    static const Value call_seeded = find_named_procedure("%call-seeded").value_or(kFalse);
+    return call.get_heap().make_list({call_seeded, parameters, seed, thunk});
+  }
   return parameters.is_null() ? thunk : call.get_heap().make_list({thunk, parameters});
 }
 
@@ -45,6 +50,7 @@ Value spawn_locally(CallContext& call, Value start, Owner& owner, const Signal* 
   const Value pid = runtime.processes.generate_pid(worker.get_table_cache());
   Process& child = runtime.create_process(std::move(message), owner, watch);
   child.lineage = take_child_lineage();
+  advance_child_seed(call);
   add_parent_watch(worker.get_process(), watch, pid);
   return runtime.publish_process(child, pid, RunClass::kPreempted);
 }
@@ -60,6 +66,7 @@ Value spawn_remotely(CallContext& call, NodeNameRef node, Value start, const Own
   if (status == SendStatus::kNeedsCollection) throw CollectionRequest();
   if (status == SendStatus::kNodeDown) throw_unreachable_node(node);
   if (status == SendStatus::kBufferFull) return call.suspend();
+  advance_child_seed(call);
   add_parent_watch(parent, watch, pid);
   return pid;
 }
@@ -68,7 +75,8 @@ Value spawn_child(CallContext& call, const SpawnArguments& arguments, const Sign
   if (!check_memory_quota(get_worker(call))) return call.collect_and_retry(CollectionKind::kMajor);
   call.get_heap().charge_fuel(kFuelPerSpawn);
   Owner& owner = *get_process(call).owner;
-  const Value start = make_start(call, arguments.thunk);
+  const Value start =
+      make_start(call, arguments.thunk, call.get_dynamic(DynamicRegister::kParameters));
   if (!arguments.node || arguments.node->is_local())
     return spawn_locally(call, start, owner, watch);
   return spawn_remotely(call, *arguments.node, start, owner.get_id(), watch);
@@ -119,7 +127,7 @@ Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
     const Value binding = get_car(rest);
     if (binding.is_pair() && !is_port(get_cdr(binding))) bindings.push_back(binding);
   }
-  const Value start = call.get_heap().make_list({thunk, call.get_heap().make_list(bindings)});
+  const Value start = make_start(call, thunk, call.get_heap().make_list(bindings));
   check_daemon_placement(call.get_heap(), node, start);
   const OwnerId owner{.user = get_current_owner().get_id().user};
   if (!node.is_local()) return spawn_remotely(call, node, start, owner, nullptr);
@@ -128,8 +136,9 @@ Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
       share.get_pressure() > kMaxSpawnPressure) {
     throw SchemeError(ErrorKind::kLimit, describe_memory_use(share));
   }
-  return get_scheduler().spawn_process(copy_to_message(call.get_heap(), start, kSpawnOptions),
-                                       {.owner = local_owner});
+  MessagePtr message = copy_to_message(call.get_heap(), start, kSpawnOptions);
+  advance_child_seed(call);
+  return get_scheduler().spawn_process(std::move(message), {.owner = local_owner});
 }
 
 Value get_own_pid(CallContext& call) { return get_process(call).get_pid(); }

@@ -2,6 +2,7 @@
 #include <memory>
 #include <vector>
 
+#include "builtins/data/random.h"
 #include "builtins/tasks/task_support.h"
 #include "bytecode/closure.h"
 #include "codec/wire/node_blob.h"
@@ -109,7 +110,12 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
   return (new TaskHandle(group))->get_value();
 }
 
-void add_task(Heap& heap, TaskHandle& handle, Value arguments, std::optional<Value> dataset_name) {
+/// The task of a seeded process gets #(seed arguments) in place of the list.
+void add_task(CallContext& call, TaskHandle& handle, Value arguments,
+              std::optional<Value> dataset_name) {
+  Heap& heap = call.get_heap();
+  if (const Value seed = peek_child_seed(call); !seed.is_false())
+    arguments = heap.make_object(ObjectType::kVector, {seed, arguments});
   try {
     handle.group->add_task(arguments.is_null() ? Payload() : encode_value(heap, arguments),
                            dataset_name ? format_datum_name(*dataset_name) : "");
@@ -117,6 +123,7 @@ void add_task(Heap& heap, TaskHandle& handle, Value arguments, std::optional<Val
     set_migration_deferred(false);
     throw;
   }
+  advance_child_seed(call);
   const size_t byte_count = sizeof(Task) + handle.group->tasks.back().argument.bytes.size();
   *handle.group->held_bytes += byte_count;
   uncharged_shared_bytes += byte_count;
@@ -274,7 +281,10 @@ Value get_task_arguments(CallContext& call) {
   AttemptRequest& attempt = get_current_attempt();
   const auto take_arguments = [&] {
     const Payload argument = std::exchange(attempt.argument, {});
-    return argument.bytes.empty() ? kNull : decode_value(heap, argument);
+    const Value arguments = argument.bytes.empty() ? kNull : decode_value(heap, argument);
+    if (!VectorRef::matches(arguments) || VectorRef(arguments).get_length() != 2) return arguments;
+    seed_default_generator(call, load_slot(arguments, 0));
+    return load_slot(arguments, 1);
   };
   if (attempt.dataset_name.empty()) return take_arguments();
   const auto dataset = await_result<DatasetStore::FetchResult>(

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "vm/call_context.h"
+
+// Once a process has set the state of its default random source, that state and the order in which
+// the process starts its children and tasks determine their streams.
+
+namespace alate {
+
+/// Returns the seed of the running process's next child or task: a fixnum, or #f if the process is
+/// not seeded.
+Value peek_child_seed(const CallContext& call);
+/// Call it once the child has been created, because a built-in procedure may be executed again.
+void advance_child_seed(CallContext& call);
+
+/// `seed` is a result of peek_child_seed other than #f.
+void seed_default_generator(CallContext& call, Value seed);
+
+}  // namespace alate
