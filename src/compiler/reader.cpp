@@ -139,7 +139,7 @@ std::string Reader::read_delimited_text(char delimiter, SourcePosition start) {
     if (is_at_end()) throw_truncation_error(start, fmt::format("missing closing {}", delimiter));
     if (skip_prefix("\\")) {
       read_escape_sequence(content);
-    } else if (skip_line_ending()) {
+    } else if (delimiter == '"' && skip_line_ending()) {
       content += '\n';
     } else {
       content += peek_byte();

@@ -73,7 +73,7 @@ class SyntaxRules::Expansion {
   }
 
   bool is_pattern_variable(const Syntax& identifier) const {
-    return identifier.text != "_" && !macro_.is_literal(identifier) &&
+    return !macro_.is_auxiliary_keyword(identifier, "_") && !macro_.is_literal(identifier) &&
            !macro_.is_ellipsis(identifier);
   }
 
@@ -263,10 +263,16 @@ bool SyntaxRules::is_literal(const Syntax& identifier) const {
       literals_, [&](const Syntax* literal) { return is_same_identifier(*literal, identifier); });
 }
 
+bool SyntaxRules::is_auxiliary_keyword(const Syntax& identifier, std::string_view name) const {
+  // A look-up in the scope of lib/ would take a lock.
+  if (!identifier.alias && !scope_->get_parent()) return identifier.text == name;
+  return is_keyword(identifier, *scope_, name);
+}
+
 bool SyntaxRules::is_ellipsis(const Syntax& syntax) const {
   if (!syntax.is_identifier()) return false;
-  bool matches =
-      custom_ellipsis_ ? is_same_identifier(syntax, *custom_ellipsis_) : syntax.text == "...";
+  bool matches = custom_ellipsis_ ? is_same_identifier(syntax, *custom_ellipsis_)
+                                  : is_auxiliary_keyword(syntax, "...");
   return matches && !is_literal(syntax);
 }
 

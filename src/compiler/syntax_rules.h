@@ -21,6 +21,7 @@ class SyntaxRules {
   class Expansion;
 
   bool is_literal(const Syntax& identifier) const;
+  bool is_auxiliary_keyword(const Syntax& identifier, std::string_view name) const;
   bool is_ellipsis(const Syntax& syntax) const;
   void validate_pattern(const Syntax& pattern) const;
 

@@ -24,3 +24,14 @@
 (define depth 200000)
 (define nested (fold (lambda (index inner) (list inner)) '() (iota depth)))
 (check-equal (string-length (format "~s" nested)) (* 2 (+ depth 1)))
+
+;; `read` restores what `write` wrote, for a character alone and in symbols and strings: each one of
+;; the Basic Multilingual Plane, and a sample of the others.
+(do ((code 0 (+ code (if (< code #x10000) 1 97)))) ((> code #x10ffff))
+  (unless (<= #xd800 code #xdfff)
+    (let* ((character (integer->char code))
+           (texts (list (string character) (string character #\a) (string #\+ character)
+                        (string #\a character #\newline)))
+           (data (cons character (append texts (map string->symbol texts)))))
+      (check-equal (read (open-input-string (format "~s" data))) data))))
+(check-equal (symbol->string (read (open-input-string "|\r\r\n\n|"))) "\r\r\n\n")
