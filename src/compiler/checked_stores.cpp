@@ -349,24 +349,30 @@ class StoreChecker {
   /// The operands of `store` are variable references.
   Expression* make_checked_store(Expression& store, std::vector<Expression*> arguments) const {
     const ExpressionBuilder builder = get_builder(store);
-    const auto make_cell = [&] {
-      if (store.kind == kCall) return arena_.create(*store.operands[1]);
-      Expression* cell = builder.make_expression(store.global ? kGlobalCell : kLocalCell);
-      cell->variable = store.variable;
-      cell->global = store.global;
-      return cell;
-    };
-    arguments.insert(arguments.begin(), {make_cell(), arena_.create(*store.operands.back())});
+    Expression* binding = builder.make_expression(kLet);
+    Variable* cell = append_binding(*binding, builder.make_variable("cell"), make_target(store));
+    const auto make_cell = [&] { return builder.make_reference(cell); };
+    const auto make_value = [&] { return arena_.create(*store.operands.back()); };
+    arguments.insert(arguments.begin(), {make_cell(), make_value()});
     // It is no tail call, so that a backtrace shows the store.
     Expression* shared_store =
         builder.make_sequence({builder.make_builtin_call(kDependentStoreName, std::move(arguments)),
                                builder.make_constant(kUnspecified)});
-    if (store.kind == kCall) {
-      return builder.make_if(builder.make_builtin_call("%shared-cell?", {make_cell()}),
-                             shared_store, &store);
-    }
-    return builder.make_if(builder.make_builtin_call("%unshared-variable?", {make_cell()}), &store,
-                           shared_store);
+    const bool is_box = store.kind == kCall;
+    Expression* plain_store = builder.make_builtin_call(is_box ? "set-box!" : "%variable-set!",
+                                                        {make_cell(), make_value()});
+    Expression* test =
+        builder.make_builtin_call(is_box ? "%shared-cell?" : "%unshared-variable?", {make_cell()});
+    return finish_let(binding, is_box ? builder.make_if(test, shared_store, plain_store)
+                                      : builder.make_if(test, plain_store, shared_store));
+  }
+
+  Expression* make_target(const Expression& store) const {
+    if (store.kind == kCall) return store.operands[1];
+    Expression* cell = get_builder(store).make_expression(store.global ? kGlobalCell : kLocalCell);
+    cell->variable = store.variable;
+    cell->global = store.global;
+    return cell;
   }
 
   Arena& arena_;
