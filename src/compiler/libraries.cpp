@@ -56,11 +56,15 @@ std::optional<std::string> find_library_file(const Syntax& name) {
 ExportMap get_library_exports(TopLevelContext& context, const Syntax& name) {
   LibraryRegistry& registry = context.get_libraries();
   const std::string key = format_library_name(name);
-  if (registry.exports.contains(key)) return registry.exports[key];
+  if (registry.exports.contains(key) && !have_sources_changed(registry.sources[key]))
+    return registry.exports[key];
   if (std::optional<ExportMap> exports = find_standard_exports(key)) return *exports;
   if (const std::optional<std::string> path = find_library_file(name)) {
     if (!registry.loading_names.insert(key).second) throw_syntax_error(name, "circular import");
+    registry.exports.erase(key);
+    SourceRecorder recorder;
     context.scan_forms(read_source_file(context.get_expander().get_arena(), *path));
+    registry.sources[key] = recorder.hashes;
   }
   if (!registry.exports.contains(key)) throw_syntax_error(name, "unknown library");
   return registry.exports[key];

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "compiler/scope.h"
+#include "compiler/source_files.h"
 
 // Finds R7RS libraries and resolves import sets. Their syntax is in library_forms.cpp.
 
@@ -16,7 +17,15 @@ struct LibraryRegistry {
   std::map<std::string, ExportMap> exports;  ///< By the written form of the library's name.
   /// Importers refer to a scope's variables even after its library has been redefined.
   std::list<TopLevelScope> scopes;
+  /// For each library from a file: the files that it and its imports were expanded from.
+  std::map<std::string, SourceHashes> sources;
+  /// The libraries that the current compilation has loaded from files.
   std::set<std::string> loading_names;
+
+  /// Forgets the libraries of a compilation that failed, since their bodies have not run.
+  void discard_loading_libraries() {
+    for (const std::string& name : std::exchange(loading_names, {})) exports.erase(name);
+  }
 };
 
 /// Returns the key of LibraryRegistry::exports. Throws a syntax error unless `name` is a list.
@@ -25,7 +34,8 @@ std::string format_library_name(const Syntax& name);
 /// Whether `name` is a standard library, is in `registry` (which may be null), or has a file.
 bool is_library_available(const Syntax& name, const LibraryRegistry* registry);
 
-/// Binds the names of `import_set` in `context`. An unknown library (a b) is loaded from a/b.sld.
+/// Binds the names of `import_set` in `context`. A library (a b) is loaded from a/b.sld if it is
+/// unknown, or if its sources have changed.
 void import_library(TopLevelContext& context, const Syntax& import_set);
 
 /// Returns the name of a standard library that exports the built-in `name`.

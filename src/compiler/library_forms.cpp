@@ -130,6 +130,7 @@ void scan_library_definition(DefinitionContext& context, const Syntax& form) {
   scan_declarations(library, form.items.subspan(2), export_specifications);
   program.add_expanded_forms(library.expand_deferred_forms());
   registry.exports[name] = resolve_exports(scope, export_specifications);
+  registry.sources.erase(name);
 }
 
 [[noreturn]] FormList report_syntax_error(const Expander& /*expander*/, const Syntax& form) {

@@ -70,7 +70,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   const size_t old_hidden_count = count_hidden_state();
   arena.set_memory_quota(std::max(heap.get_allocation_limit(), retained_bytes_) - retained_bytes_);
   check_expansion_size(arena, {});  // A macro definition expands nothing.
-  libraries_.loading_names.clear();
+  libraries_.discard_loading_libraries();
   TopLevelScope* scope = &main_scope_;
   SyntaxSpan new_imports;
   const std::string key = import_sets ? format_syntax(*import_sets, SIZE_MAX) : "";
@@ -90,6 +90,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
 
   const VectorRef thunks =
       link_forms(heap, bindings, arena, expand_with_dependents(context, bindings));
+  libraries_.loading_names.clear();
   environment_scopes_[key] = scope;
   if (count_names() > old_name_count) retained_bytes_ += arena.get_allocated_bytes();
   heap.charge_fuel(arena.get_allocated_bytes());

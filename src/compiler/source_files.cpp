@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMaxSourceBytes = size_t{256} << 20;
 
 thread_local SourceBundle* current_bundle = nullptr;
+thread_local SourceRecorder* current_recorder = nullptr;
 
 std::string read_file(const std::string& path) {
   const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "rbe"), std::fclose);
@@ -36,7 +37,29 @@ bool is_bundled(const std::string& path) {
   return current_bundle && current_bundle->texts.contains(path);
 }
 
+std::string load_source_text(const std::string& path) {
+  if (is_bundled(path)) return current_bundle->texts[path];
+  std::string text = read_file(path);
+  if (has_utf16_byte_order_mark(text)) text = convert_to_utf8(text, "UTF-16");
+  if (current_bundle) current_bundle->texts[path] = text;
+  return text;
+}
+
 }  // namespace
+
+SourceRecorder::SourceRecorder() : outer_(std::exchange(current_recorder, this)) {}
+
+SourceRecorder::~SourceRecorder() {
+  current_recorder = outer_;
+  if (outer_) outer_->hashes.merge(hashes);
+}
+
+bool have_sources_changed(const SourceHashes& hashes) {
+  return std::ranges::any_of(hashes, [](const auto& entry) {
+    const auto& [path, hash] = entry;
+    return is_source_file(path) && std::hash<std::string>()(read_source_text(path)) != hash;
+  });
+}
 
 SourceBundle::SourceBundle() { current_bundle = this; }
 
@@ -54,10 +77,8 @@ std::string resolve_source_path(std::string_view path, SourcePosition position) 
 }
 
 std::string read_source_text(const std::string& path) {
-  if (is_bundled(path)) return current_bundle->texts[path];
-  std::string text = read_file(path);
-  if (has_utf16_byte_order_mark(text)) text = convert_to_utf8(text, "UTF-16");
-  if (current_bundle) current_bundle->texts[path] = text;
+  std::string text = load_source_text(path);
+  if (current_recorder) current_recorder->hashes[path] = std::hash<std::string>()(text);
   return text;
 }
 

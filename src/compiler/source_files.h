@@ -20,6 +20,26 @@ class SourceBundle {
   std::map<std::string, std::string> texts;  ///< By path.
 };
 
+/// A hash of the text of each source file, by path.
+using SourceHashes = std::map<std::string, size_t>;
+
+/// Records the files that this thread reads while it exists. Instances nest.
+class SourceRecorder {
+ public:
+  SourceRecorder();
+  SourceRecorder(const SourceRecorder&) = delete;
+  SourceRecorder& operator=(const SourceRecorder&) = delete;
+  ~SourceRecorder();
+
+  SourceHashes hashes;
+
+ private:
+  SourceRecorder* outer_;
+};
+
+/// Reads the files again. One that no longer exists has not changed.
+bool have_sources_changed(const SourceHashes& hashes);
+
 bool is_source_file(const std::string& path);
 
 /// Returns `path` relative to the file of `position` if that exists, and otherwise unchanged.

@@ -191,3 +191,33 @@ def test_piped_list_is_evaluated_without_a_newline(alate):
     process.stdin.flush()
     wait_until(lambda: process.poll() is not None)
     assert process.returncode == 7
+
+
+def test_importing_an_edited_library_again_takes_effect(cluster, tmp_path):
+    def write_library(name, declarations):
+        (tmp_path / f"{name}.sld").write_text(
+            f"(define-library ({name}) (import (scheme base)) {declarations})")
+
+    def import_libraries(names):
+        (tmp_path / "main.scm").write_text(f"#t (import {names})")
+        repl.evaluate(f'(guard (raised (#t #f)) (load "{tmp_path}/main.scm"))')
+
+    write_library("rates", '(export rate) (include "rate.scm")')
+    write_library("prices", """(export get-price state) (import (rates))
+        (begin (define state (list 0)) (define (get-price size) (* size rate)))""")
+    (tmp_path / "rate.scm").write_text("(define rate 2)")
+    repl = cluster.start_repl()
+    import_libraries("(prices) (missing)")
+    import_libraries("(prices)")
+    repl.evaluate("(define (report) (cons (car state) (parallel-map get-price '(10))))")
+    repl.evaluate("(set-car! state 1)")
+    import_libraries("(prices)")
+    assert repl.evaluate("(report)") == "(1 20)"
+
+    (tmp_path / "rate.scm").write_text("(define rate")
+    import_libraries("(prices)")
+    assert repl.evaluate("(report)") == "(1 20)"
+    (tmp_path / "rate.scm").write_text("(define rate 3)")
+    import_libraries("(rates)")
+    import_libraries("(prices)")
+    assert repl.evaluate("(report)") == "(0 30)"
