@@ -9,7 +9,7 @@
 #include <fstream>
 #include <system_error>
 
-#include "cli/private_files.h"
+#include "net/private_files.h"
 
 namespace alate {
 namespace {

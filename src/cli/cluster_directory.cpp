@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/host_environment.h"
-#include "cli/private_files.h"
+#include "net/private_files.h"
 #include "net/socket.h"
 
 namespace alate {
@@ -26,7 +26,13 @@ namespace fs = std::filesystem;
 
 constexpr const char* kConfigurationFileName = "cluster.json";
 
+fs::path get_user_state_directory() { return get_user_directory("XDG_STATE_HOME", ".local/state"); }
+
 }  // namespace
+
+std::string ServerOptions::get_machine_label() const {
+  return machine.empty() ? get_host_name() : machine;
+}
 
 std::string ClusterConfiguration::get_node_address(int index) const {
   return format_host_port(advertised_host, base_port + index);
@@ -40,8 +46,12 @@ int ClusterConfiguration::get_node_index(const std::string& name) const {
                            " to " + get_node_name(node_count - 1));
 }
 
+fs::path ClusterDirectory::get_default_node_path(const std::string& name, int port) {
+  return get_user_state_directory() / ("nodes/" + name + "-" + std::to_string(port));
+}
+
 ClusterDirectory::ClusterDirectory(const fs::path& path)
-    : path_(path.empty() ? get_user_directory("XDG_STATE_HOME", ".local/state") / "cluster"
+    : path_(path.empty() ? get_user_state_directory() / "cluster"
                          : (fs::absolute(path) / "").parent_path()) {}
 
 fs::path ClusterDirectory::get_log_path(const std::string& name) const {
@@ -69,6 +79,15 @@ std::optional<FileDescriptor> ClusterDirectory::try_lock(const std::string& name
   const struct flock lock = {.l_type = F_WRLCK};
   if (::fcntl(file.get(), F_SETLK, &lock) != 0) return std::nullopt;
   return file;
+}
+
+FileDescriptor ClusterDirectory::lock_store() const {
+  create_private_directory(path_);
+  std::optional<FileDescriptor> lock = try_lock(kStoreName);
+  if (lock) return std::move(*lock);
+  throw std::runtime_error(path_.string() + " is in use by OS process " +
+                           std::to_string(find_running_process(kStoreName)) +
+                           "; stop it first, or pass another --dir");
 }
 
 pid_t ClusterDirectory::find_running_process(const std::string& name) const {

@@ -21,6 +21,8 @@ struct ServerOptions {
   std::string http_address;
   std::string machine;
   int drain_timeout_seconds = 20;
+
+  std::string get_machine_label() const;
 };
 
 /// The nodes of one `alate cluster start`. A node's index is its slot in the router.
@@ -54,6 +56,11 @@ class ClusterDirectory {
   static constexpr const char* kRouterName = "router";
   /// The lock of the command that is starting nodes.
   static constexpr const char* kLauncherName = "launcher";
+  /// The lock of the process that uses the stored data: a router, or an `alate node`.
+  static constexpr const char* kStoreName = "store";
+
+  /// For `alate node`. Nodes of different clusters on one host may have the same `name`.
+  static std::filesystem::path get_default_node_path(const std::string& name, int port);
 
   /// An empty `path` selects the per-user default.
   explicit ClusterDirectory(const std::filesystem::path& path);
@@ -71,6 +78,8 @@ class ClusterDirectory {
   /// Returns the lock, or nothing if another process holds it. While this process holds it, it
   /// must call no other method with `name`, because closing the file again would release it.
   std::optional<FileDescriptor> try_lock(const std::string& name) const;
+  /// Creates the directory if necessary, and takes the lock kStoreName or throws.
+  FileDescriptor lock_store() const;
   /// The process that holds the lock `name`, or zero.
   pid_t find_running_process(const std::string& name) const;
 

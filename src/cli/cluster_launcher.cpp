@@ -11,9 +11,9 @@
 #include "base/machine_memory.h"
 #include "cli/child_process.h"
 #include "cli/host_environment.h"
-#include "cli/private_files.h"
 #include "cli/router_process.h"
 #include "net/node_id.h"
+#include "net/private_files.h"
 #include "net/socket.h"
 #include "process/workers/core_tokens.h"
 
@@ -218,7 +218,7 @@ void stop_cluster(const ClusterDirectory& directory) {
     names.push_back(configuration.get_node_name(index));
   }
   stop_processes(directory, names, SIGINT);
-  stop_processes(directory, {ClusterDirectory::kRouterName}, SIGKILL);
+  stop_processes(directory, {ClusterDirectory::kRouterName}, SIGTERM);
 }
 
 TemporaryCluster::TemporaryCluster(int node_count, const ServerOptions& options)

@@ -6,7 +6,7 @@
 #include "base/content_hash.h"
 #include "base/log.h"
 #include "cli/host_environment.h"
-#include "cli/private_files.h"
+#include "net/private_files.h"
 
 namespace alate {
 namespace {

@@ -14,9 +14,11 @@
 #include "cli/shared_options.h"
 #include "cli/startup_program.h"
 #include "cluster/membership/membership.h"
+#include "etcd/supervisor.h"
 #include "net/node_id.h"
 #include "net/socket.h"
 #include "net/standalone_transport.h"
+#include "node/components/catalog_component.h"
 #include "node/components/drain_component.h"
 #include "node/node.h"
 #include "process/workers/core_tokens.h"
@@ -28,6 +30,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kJoinTimeout = 30s;
 constexpr Duration kJoinTimeoutPerNode = 200ms;
+constexpr Duration kCatalogSettleTimeout = 10s;
 constexpr timespec kRefusalCheckInterval = {.tv_sec = 5};
 
 struct NodeCommandOptions {
@@ -35,6 +38,7 @@ struct NodeCommandOptions {
   std::string listen_address;
   std::string advertised_address;
   std::string secret_file;
+  std::string state_directory;
   ServerOptions server;
   // Set by `alate cluster`.
   std::string cluster_directory;
@@ -53,7 +57,7 @@ NodeOptions make_node_options(const std::string& name, const ServerOptions& serv
   for (const std::string& address : server.join_addresses) parse_host_port(address);
   const int thread_count = server.thread_count > 0 ? server.thread_count : count_available_cores();
   return {.name = name,
-          .machine = server.machine.empty() ? get_host_name() : server.machine,
+          .machine = server.get_machine_label(),
           .user = get_login_name(),
           .thread_count = static_cast<size_t>(thread_count),
           .max_memory_bytes = server.max_memory_bytes,
@@ -74,6 +78,9 @@ std::unique_ptr<Node> start_node(NodeOptions options, std::unique_ptr<Transport>
 
 int serve_until_stopped(Node& node, const std::string& address, const ServerOptions& server,
                         const std::function<void()>& report_ready) {
+  // A machine that fails right after this start must find the voters at their target.
+  wait_until([&] { return node.get_component<CatalogComponent>().get_status().is_settled; },
+             kCatalogSettleTimeout);
   std::optional<StartupProgram> program;
   if (!server.load_file.empty()) program.emplace(node, server.load_file);
   const sigset_t signals = get_stop_signals();
@@ -107,11 +114,28 @@ int run_standalone_node(const NodeCommandOptions& options) {
           ? format_host_port(get_default_advertised_host(listener.host), listener.port)
           : options.advertised_address;
   parse_host_port(address);
-  const auto node =
-      start_node(make_node_options(options.name, options.server),
-                 create_standalone_transport({.secret = load_cluster_secret(options.secret_file),
-                                              .listen_address = options.listen_address,
-                                              .advertised_address = address}));
+  const Bytes secret = load_cluster_secret(options.secret_file);
+  const ClusterDirectory directory(
+      options.state_directory.empty()
+          ? ClusterDirectory::get_default_node_path(options.name, listener.port)
+          : std::filesystem::path(options.state_directory));
+  const FileDescriptor store_lock = directory.lock_store();
+  log_info("store_opened", {{"directory", directory.get_path().string()}});
+
+  NodeOptions node_options = make_node_options(options.name, options.server);
+  node_options.state_directory = directory.get_path();
+  const auto supervisor =
+      create_catalog_supervisor({.state_directory = directory.get_path(),
+                                 .secret = secret,
+                                 .machine = node_options.machine,
+                                 .address = address,
+                                 .join_addresses = node_options.join_addresses});
+  auto transport = create_standalone_transport({.secret = secret,
+                                                .listen_address = options.listen_address,
+                                                .advertised_address = address,
+                                                .catalog_port = supervisor.get()});
+  supervisor->start_threads();
+  const auto node = start_node(std::move(node_options), std::move(transport));
   node->wait_until_joined(1, kJoinTimeout);
   return serve_until_stopped(*node, address, options.server, [] {});
 }
@@ -194,6 +218,10 @@ void add_node_command(Command root) {
       .set_value_name("HOST:PORT");
   command.add_option("--advertise", options->advertised_address, "Address that peers dial")
       .set_value_name("HOST:PORT");
+  command
+      .add_option("--dir", options->state_directory,
+                  "Stored data (~/.local/state/alate/nodes/NAME-PORT)")
+      .set_value_name("DIR");
   add_server_options(command, options->server);
   add_secret_option(command, options->secret_file);
   command.add_option("--cluster-dir", options->cluster_directory, "").set_hidden();

@@ -8,9 +8,11 @@
 #include "base/log.h"
 #include "base/machine_cores.h"
 #include "cli/child_process.h"
-#include "cli/private_files.h"
+#include "cli/termination_watcher.h"
+#include "etcd/supervisor.h"
 #include "net/attached_transport.h"
 #include "net/node_id.h"
+#include "net/private_files.h"
 #include "net/router_server.h"
 #include "process/workers/core_tokens.h"
 
@@ -66,7 +68,23 @@ void serve_cluster(const ClusterDirectory& directory) {
   const std::optional<FileDescriptor> lock = directory.try_lock(ClusterDirectory::kRouterName);
   if (!lock) return write_startup_report(kReadyReport);
   const ClusterConfiguration configuration = directory.read_configuration();
-  RouterServer server(make_server_options(directory, configuration));
+  RouterServerOptions options = make_server_options(directory, configuration);
+  const FileDescriptor store_lock = directory.lock_store();
+  std::unique_ptr<CatalogSupervisor> supervisor;
+  if (configuration.client_pid == 0) {
+    supervisor = create_catalog_supervisor({.state_directory = directory.get_path(),
+                                            .secret = options.router.secret,
+                                            .machine = configuration.server.get_machine_label(),
+                                            .address = configuration.get_node_address(0),
+                                            .join_addresses = configuration.server.join_addresses});
+    options.router.catalog_port = supervisor.get();
+  }
+  RouterServer server(options);
+  std::optional<TerminationWatcher> termination_watcher;
+  if (supervisor != nullptr) {
+    supervisor->start_threads();
+    termination_watcher.emplace([&] { supervisor->stop_threads(); });
+  }
   write_startup_report(kReadyReport);
   finish_startup_reports();
   log_info("router_ready", {{"os_pid", ::getpid()}});

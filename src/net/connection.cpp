@@ -46,6 +46,13 @@ void Connection::close(CloseReason reason) {
   });
 }
 
+ReleasedStream Connection::release_stream() {
+  close({});
+  ByteView unread_input = input_.get_content();
+  parse_frame(unread_input);
+  return {std::move(stream_), Bytes(unread_input), Bytes(normal_output_.get_content())};
+}
+
 template <typename Operation>
 void Connection::close_on_error(const Operation& operation) {
   if (is_closed_) return;

@@ -35,6 +35,9 @@ class Connection {
   /// Discards further input and output, and schedules `on_close`. Later calls do nothing.
   void close(CloseReason reason);
 
+  /// Closes the connection but not its stream. Only for the `on_frame` call of the first frame.
+  ReleasedStream release_stream();
+
   bool is_closed() const { return is_closed_; }
   bool has_unsent_output() const { return !is_closed_ && (has_queued_frames() || awaits_socket_); }
 

@@ -1,5 +1,7 @@
 #include "net/connector.h"
 
+#include <fmt/format.h>
+
 #include <thread>
 
 #include "base/log.h"
@@ -18,10 +20,12 @@ constexpr Duration kNameLookupLifetime = 5s;
 
 }  // namespace
 
-Connector::Connector(Reactor& reactor, Bytes secret, uint32_t wire_version)
+Connector::Connector(Reactor& reactor, Bytes secret, uint32_t wire_version,
+                     const CatalogPort* catalog_port)
     : reactor_(reactor),
       tls_context_(std::move(secret)),
       wire_version_(wire_version),
+      catalog_port_(catalog_port),
       max_handshake_count_(std::min(kMaxHandshakeCount, raise_descriptor_limit() / 4)) {}
 
 void Connector::listen(const std::string& address, std::function<RouterHello()> make_hello,
@@ -97,10 +101,12 @@ void Connector::send_hello(Connection& connection, const RouterHello& hello) con
   Bytes payload;
   ByteWriter writer(payload);
   writer.write_fixed(wire_version_);
+  writer.write_fixed(get_cluster_id());
   writer.write_fixed(hello.router);
   writer.write_fixed(hello.node);
   writer.write_byte(hello.lane == TransportLane::kBulk);
   writer.write_byte(hello.is_listening);
+  writer.write_byte(hello.is_catalog_stream);
   connection.send_frame({.kind = RoutedKind::kHello, .payload = payload});
 }
 
@@ -112,10 +118,19 @@ RouterHello Connector::parse_hello(const RoutedFrame& frame) const {
                                 " and this build uses wire version " +
                                 std::to_string(wire_version_));
   }
+  const uint64_t cluster_id = get_cluster_id();
+  if (const auto peer_id = reader.read_fixed<uint64_t>();
+      peer_id != cluster_id && peer_id != 0 && cluster_id != 0) {
+    throw IncompatiblePeerError(fmt::format(
+        "the peer has cluster id {:016x} and this data directory has cluster id {:016x}; "
+        "pass another --dir, or delete the stored data with `alate cluster reset`",
+        peer_id, cluster_id));
+  }
   return {.router = reader.read_fixed<RouterId>(),
           .node = reader.read_fixed<NodeId>(),
           .lane = reader.read_byte() != 0 ? TransportLane::kBulk : TransportLane::kNormal,
-          .is_listening = reader.read_byte() != 0};
+          .is_listening = reader.read_byte() != 0,
+          .is_catalog_stream = reader.read_byte() != 0};
 }
 
 void Connector::log_rejection(const CloseReason& reason) {

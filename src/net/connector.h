@@ -17,6 +17,18 @@ struct RouterHello {
   NodeId node = kNoNode;                        ///< From the acceptor: a server behind the port.
   TransportLane lane = TransportLane::kNormal;  ///< From the dialer: the connection's use.
   bool is_listening = false;
+  bool is_catalog_stream = false;  ///< From the dialer: the connection is for CatalogPort.
+};
+
+/// What a router needs from the supervisor of its machine's catalog. Thread-safe.
+class CatalogPort {
+ public:
+  virtual ~CatalogPort() = default;
+
+  /// Zero while unknown. Two different cluster ids make a connection fail permanently.
+  virtual uint64_t get_cluster_id() const = 0;
+  /// Takes over an authenticated connection from another machine's supervisor.
+  virtual void accept_stream(ReleasedStream stream) = 0;
 };
 
 /// Opens TCP connections between routers: name lookup, TLS, the version check and their limits.
@@ -29,7 +41,9 @@ class Connector {
   using HelloCallback = std::function<void(Connection&, const RouterHello&)>;
   using ErrorCallback = std::function<void(const CloseReason&)>;
 
-  Connector(Reactor& reactor, Bytes secret, uint32_t wire_version);
+  /// Without `catalog_port`, the cluster id is zero.
+  Connector(Reactor& reactor, Bytes secret, uint32_t wire_version,
+            const CatalogPort* catalog_port = nullptr);
 
   /// Accepts connections on `address`, sends each `make_hello()`, and waits for the dialer's.
   void listen(const std::string& address, std::function<RouterHello()> make_hello,
@@ -62,6 +76,9 @@ class Connector {
                               ErrorCallback on_error);
   void finish_handshake(HandshakeIterator handshake, const RoutedFrame& frame);
   RouterHello parse_hello(const RoutedFrame& frame) const;
+  uint64_t get_cluster_id() const {
+    return catalog_port_ != nullptr ? catalog_port_->get_cluster_id() : 0;
+  }
   void log_rejection(const CloseReason& reason);
   void evict_oldest_inbound_handshake();
   void expire_handshakes();
@@ -69,6 +86,7 @@ class Connector {
   Reactor& reactor_;
   TlsContext tls_context_;
   uint32_t wire_version_;
+  const CatalogPort* catalog_port_;
   size_t max_handshake_count_;
   std::list<Handshake> handshakes_;  // Oldest first.
   Instant next_rejection_log_time_;

@@ -61,6 +61,11 @@ void Reactor::add_listener(FileDescriptor listener, std::function<void(FileDescr
   });
 }
 
+void Reactor::remove_listener(int descriptor) {
+  unwatch_descriptor(descriptor);
+  std::erase_if(listeners_, [=](const auto& listener) { return listener.get() == descriptor; });
+}
+
 void Reactor::accept_connections(int listener,
                                  const std::function<void(FileDescriptor)>& on_accept) {
   for (int count = 0; count < kMaxAcceptsPerEvent; ++count) {

@@ -28,6 +28,8 @@ class Reactor {
 
   Connection& add_connection(std::unique_ptr<Stream> stream);
   void add_listener(FileDescriptor listener, std::function<void(FileDescriptor)> on_accept);
+  /// Closes the listener. Not for its own `on_accept`.
+  void remove_listener(int descriptor);
   void start_timer(Duration delay, Callback callback);
 
   void watch_descriptor(int descriptor, uint32_t epoll_events, Callback callback);

@@ -15,7 +15,7 @@ Router::Router(Reactor& reactor, LocalNodes& local_nodes, RouterOptions options)
     : reactor_(reactor),
       local_nodes_(local_nodes),
       options_(std::move(options)),
-      connector_(reactor, options_.secret, options_.wire_version) {
+      connector_(reactor, options_.secret, options_.wire_version, options_.catalog_port) {
   for (size_t index = 0; index < options_.listen_addresses.size(); ++index) {
     connector_.listen(
         options_.listen_addresses[index],

@@ -26,6 +26,7 @@ struct RouterOptions {
   std::vector<std::string> listen_addresses;      ///< Empty for a client.
   std::vector<std::string> advertised_addresses;  ///< Resolved with no connection.
   uint32_t wire_version = kWireVersion;
+  CatalogPort* catalog_port = nullptr;  ///< Null for a client. Must outlive the router.
 };
 
 /// Moves frames between its LocalNodes and other routers. It holds only soft state, which its

@@ -155,6 +155,10 @@ void Router::dial_bulk_connection(RouterId id, const std::string& address) {
 }
 
 void Router::handle_accepted(Connection& connection, const RouterHello& hello) {
+  if (hello.is_catalog_stream) {
+    if (options_.catalog_port == nullptr) return connection.close(kNoServer);
+    return options_.catalog_port->accept_stream(connection.release_stream());
+  }
   Peer& peer = peers_[hello.router];
   if (hello.lane == TransportLane::kBulk) {
     if (peer.connection == nullptr || peer.is_dialed_by_us || peer.bulk_connection != nullptr) {

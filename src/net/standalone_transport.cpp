@@ -8,8 +8,10 @@ namespace alate {
 namespace {
 
 RouterOptions make_router_options(NodeId node, const StandaloneTransportOptions& options) {
-  RouterOptions router_options{
-      .id = get_router_id(node), .secret = options.secret, .wire_version = options.wire_version};
+  RouterOptions router_options{.id = get_router_id(node),
+                               .secret = options.secret,
+                               .wire_version = options.wire_version,
+                               .catalog_port = options.catalog_port};
   if (!options.listen_address.empty()) {
     router_options.listen_addresses = {options.listen_address};
     router_options.advertised_addresses = {options.advertised_address};

@@ -8,11 +8,14 @@
 
 namespace alate {
 
+class CatalogPort;
+
 struct StandaloneTransportOptions {
   Bytes secret;                    ///< Empty for a client that connects to nothing.
   std::string listen_address;      ///< Empty for a client.
   std::string advertised_address;  ///< Empty for a client.
   uint32_t wire_version = kWireVersion;
+  CatalogPort* catalog_port = nullptr;  ///< See RouterOptions.
 };
 
 /// Creates a transport that runs its own router in this process. Throws NetworkError.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "net/byte_queue.h"
 #include "net/file_descriptor.h"
 #include "net/transport.h"
@@ -37,6 +39,13 @@ class Stream {
 
  private:
   FileDescriptor socket_;
+};
+
+/// A stream that changes owner, possibly to another thread, with the bytes that were buffered.
+struct ReleasedStream {
+  std::unique_ptr<Stream> stream;
+  Bytes unread_input;
+  Bytes unsent_output;
 };
 
 }  // namespace alate

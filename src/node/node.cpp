@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "cluster/membership/membership.h"
 #include "cluster/request_service.h"
+#include "node/components/catalog_component.h"
 #include "node/components/drain_component.h"
 #include "node/event_loop.h"
 #include "node/joiner.h"
@@ -87,6 +88,7 @@ void Node::start() {
   is_running_ = true;
   scheduler_->start_workers();
   get_component<NodeCollector>().start_thread();
+  get_component<CatalogComponent>().start_thread();
 }
 
 void Node::wait_until_joined(size_t min_server_count, Duration timeout) {
@@ -114,6 +116,7 @@ void Node::stop() {
   redirect_senders(*this);
   wait_for_acknowledgements();
   scheduler_->cancel_long_calls();
+  get_component<CatalogComponent>().stop_thread();
   get_component<NodeCollector>().stop_thread();
   scheduler_->stop_workers();
   announce_exit();

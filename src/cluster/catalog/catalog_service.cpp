@@ -21,6 +21,7 @@ void CatalogService::use_memory() {
 
 void CatalogService::use_host(NodeId host) {
   use_link(*this, host);
+  status_.has_quorum = status_.is_settled = true;
   select_host_ = [this, host] { return endpoint_.has_exited(host) ? kNoNode : host; };
 }
 

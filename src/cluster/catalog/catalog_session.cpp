@@ -57,7 +57,7 @@ void CatalogSession::start_watch(uint64_t serial, ByteReader& reader) {
 }
 
 void CatalogSession::report_status(CatalogStatus status) {
-  status.is_draining = is_peer_draining_;
+  status.is_draining = is_peer_draining();
   if (status == reported_status_) return;
   Bytes message = make_request_header(CatalogMessage::kStatus, 0);
   write_catalog_status(ByteWriter(message), status);

@@ -24,7 +24,9 @@ class CatalogSession {
   void handle_message(ByteView message);
   /// Sends `status` unless the peer already has it.
   void report_status(CatalogStatus status);
-  bool is_peer_draining() const { return is_peer_draining_; }
+  // Both are false until the peer has reported its state.
+  bool is_peer_draining() const { return is_peer_draining_ == true; }
+  bool is_peer_active() const { return is_peer_draining_ == false; }
 
  private:
   Catalog::Callback make_reply_callback(uint64_t serial) const;
@@ -33,7 +35,7 @@ class CatalogSession {
   Catalog& catalog_;
   std::shared_ptr<SendFunction> send_message_;
   std::map<uint64_t, WatchId> watches_;  // By the peer's serial.
-  bool is_peer_draining_ = false;
+  std::optional<bool> is_peer_draining_;
   std::optional<CatalogStatus> reported_status_;
 };
 

@@ -1,13 +1,11 @@
 #include "cluster/catalog/memory_catalog.h"
 
-#include <memory>
-
 namespace alate {
 
-MemoryCatalog::~MemoryCatalog() {
-  for (const auto& [watch, subscription] : subscriptions_)
-    state_.get_feed().unsubscribe(subscription);
-}
+MemoryCatalog::MemoryCatalog(Endpoint& endpoint, CatalogState& state)
+    : endpoint_(endpoint),
+      state_(state),
+      watches_(std::bind_front(&Endpoint::start_timer, &endpoint, Duration::zero())) {}
 
 void MemoryCatalog::get_entry(std::string key, Callback callback) {
   defer_callback(std::move(callback), state_.get_entry(key));
@@ -23,22 +21,8 @@ void MemoryCatalog::commit_transaction(CatalogTransaction transaction, Callback 
 
 WatchId MemoryCatalog::start_watch(std::string prefix, Revision after_revision,
                                    WatchCallback callback) {
-  const WatchId watch = ++watch_count_;
-  const auto shared_callback = std::make_shared<WatchCallback>(std::move(callback));
-  subscriptions_[watch] = state_.get_feed().subscribe(
-      std::move(prefix), after_revision, [this, watch, shared_callback](const WatchUpdate& update) {
-        endpoint_.start_timer({}, [this, watch, shared_callback, update] {
-          if (!subscriptions_.contains(watch)) return;
-          if (update.is_compacted) cancel_watch(watch);
-          (*shared_callback)(update);
-        });
-      });
-  return watch;
-}
-
-void MemoryCatalog::cancel_watch(WatchId watch) {
-  if (const auto entry = subscriptions_.extract(watch))
-    state_.get_feed().unsubscribe(entry.mapped());
+  return watches_.start_watch(state_.get_feed(), std::move(prefix), after_revision,
+                              std::move(callback));
 }
 
 void MemoryCatalog::defer_callback(Callback callback, CatalogResult result) {

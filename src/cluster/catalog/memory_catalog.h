@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
-
 #include "cluster/catalog/catalog.h"
 #include "cluster/catalog/catalog_state.h"
+#include "cluster/catalog/deferred_watches.h"
 #include "cluster/channel/endpoint.h"
 
 namespace alate {
@@ -13,22 +12,20 @@ namespace alate {
 class MemoryCatalog final : public Catalog {
  public:
   /// `state` must outlive the catalog, and `endpoint` must not be driven after it is destroyed.
-  MemoryCatalog(Endpoint& endpoint, CatalogState& state) : endpoint_(endpoint), state_(state) {}
-  ~MemoryCatalog() override;
+  MemoryCatalog(Endpoint& endpoint, CatalogState& state);
 
   void get_entry(std::string key, Callback callback) override;
   void list_entries(CatalogRange range, Callback callback) override;
   void commit_transaction(CatalogTransaction transaction, Callback callback) override;
   WatchId start_watch(std::string prefix, Revision after_revision, WatchCallback callback) override;
-  void cancel_watch(WatchId watch) override;
+  void cancel_watch(WatchId watch) override { watches_.cancel_watch(watch); }
 
  private:
   void defer_callback(Callback callback, CatalogResult result);
 
   Endpoint& endpoint_;
   CatalogState& state_;
-  std::map<WatchId, WatchId> subscriptions_;  // The feed's id for each watch.
-  WatchId watch_count_ = 0;
+  DeferredWatches watches_;
 };
 
 }  // namespace alate

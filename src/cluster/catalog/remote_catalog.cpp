@@ -7,8 +7,8 @@ namespace alate {
 namespace {
 
 CatalogResult make_unreachable_result(bool may_have_applied) {
-  using enum CatalogFailure::Kind;
-  return {.failure = CatalogFailure{may_have_applied ? kUnknown : kNotApplied,
+  using Kind = CatalogFailure::Kind;
+  return {.failure = CatalogFailure{may_have_applied ? Kind::kUnknown : Kind::kNotApplied,
                                     "the catalog is unreachable"}};
 }
 

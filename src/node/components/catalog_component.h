@@ -9,10 +9,19 @@
 
 namespace alate {
 
-/// The node's catalog and data directory. Every method needs a NodeLock.
+class GatewayLink;
+
+/// The node's catalog and data directory.
 class CatalogComponent {
  public:
   explicit CatalogComponent(Node& node);
+  ~CatalogComponent();
+
+  // Called by Node, without the NodeLock, so that no callback meets a partly built node.
+  void start_thread();
+  void stop_thread();
+
+  // The rest needs a NodeLock.
 
   Catalog& get_catalog() { return service_.get_catalog(); }
   const CatalogStatus& get_status() const { return service_.get_status(); }
@@ -30,6 +39,8 @@ class CatalogComponent {
   StoreId get_store_id() const { return store_id_; }
 
  private:
+  std::unique_ptr<GatewayLink> gateway_link_;
+  RemoteCatalog* gateway_catalog_ = nullptr;
   CatalogService service_;
   std::optional<std::filesystem::path> data_directory_;
   StoreId store_id_ = 0;

@@ -19,6 +19,11 @@ void create_private_directory(const std::filesystem::path& path);
 Bytes read_private_file(const std::filesystem::path& path);
 void write_private_file(const std::filesystem::path& path, ByteView content);
 
+/// Makes the content of the file or directory `path` survive a power loss.
+void sync_path(const std::filesystem::path& path);
+/// Atomically replaces `path`, and returns once that survives a power loss.
+void replace_file_durably(const std::filesystem::path& path, ByteView content);
+
 /// Atomically creates `path` unless it exists, so concurrent callers all read the same content.
 void publish_private_file(const std::filesystem::path& path, ByteView content);
 

@@ -1,4 +1,4 @@
-#include "cli/private_files.h"
+#include "net/private_files.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -44,6 +44,18 @@ Bytes read_private_file(const fs::path& path) {
     if (content.size() > kMaxFileSize) throw std::runtime_error(path.string() + " exceeds 1 MiB");
   }
   return content;
+}
+
+void sync_path(const fs::path& path) {
+  if (::fsync(open_private_file(path, O_RDONLY).get()) != 0) throw_file_error("sync", path);
+}
+
+void replace_file_durably(const fs::path& path, ByteView content) {
+  const fs::path temporary_path = path.string() + ".new";
+  write_private_file(temporary_path, content);
+  sync_path(temporary_path);
+  fs::rename(temporary_path, path);
+  sync_path(path.parent_path());
 }
 
 void publish_private_file(const fs::path& path, ByteView content) {

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/catalog/store_status.h"
+
+namespace alate {
+
+struct LocalMemberOptions {
+  std::string machine;
+  std::string address;
+  std::vector<std::string> join_addresses;
+  std::function<uint64_t()> generate_random;  ///< Never returns zero.
+};
+
+/// Decides which cluster a store belongs to, and when its etcd may run and with whom. It does no
+/// I/O: after any input, its owner calls update_state() and then makes the world match the getters.
+///
+/// 1. An empty store bootstraps only if it has no join address, or if it is the first one and every
+///    other one has reported no cluster id. A store never changes its cluster id.
+/// 2. A run is durable on its store before etcd starts, and on a peer before that peer exchanges
+///    Raft messages with it. So a disk that lacks a run or progress that a peer recorded is old.
+/// 3. A disk that is known to be old or corrupt never runs etcd again under the same key.
+/// 4. A member that meets a quorum of others without a clean stop that they recorded retires.
+/// 5. etcd's files are deleted only after a leader has confirmed the member's removal. Until then,
+///    a retired member that is not damaged resumes if the others lose their quorum.
+class LocalMember {
+ public:
+  /// `state` is what the disk holds.
+  LocalMember(LocalMemberOptions options, const StoreState& state, Instant now);
+
+  /// `dialed_address` is empty if the peer opened the connection.
+  void handle_peer_status(const StoreStatus& status, const std::string& dialed_address,
+                          Instant now);
+  void handle_peer_disconnected(StoreId store_id);
+  /// `member_list` is used only if `health.is_leader`.
+  void handle_etcd_health(const EtcdHealth& health, uint64_t log_index,
+                          const MemberList& member_list, Instant now);
+  /// etcd has exited, or must do so because it returned a corrupt record.
+  void handle_etcd_failure(Instant now);
+  /// The owner has stopped etcd for good, and synced its files, which have `digest`.
+  void handle_clean_stop(uint64_t digest);
+  void handle_state_saved(const StoreState& state) { saved_state_ = state; }
+  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+
+  void update_state(Instant now);
+
+  /// The owner saves it whenever it differs from get_saved_state().
+  const StoreState& get_state() const { return state_; }
+  const StoreState& get_saved_state() const { return saved_state_; }
+  bool should_run_etcd() const;
+  /// Whether the current run follows a recorded clean stop, is the member's first, or has served.
+  bool is_trusted() const { return is_trusted_; }
+  bool should_delete_etcd_files() const;
+  /// Whether etcd may exchange Raft messages with that of `store_id`.
+  bool may_replicate_with(StoreId store_id) const;
+
+  /// Without `sequence` and `settled_tokens`.
+  StoreStatus make_status() const;
+  const std::map<StoreId, StoreStatus>& get_live_peers() const { return peers_; }
+  /// The live peer that leads, or null.
+  const StoreStatus* find_leader() const;
+  bool have_peers_quorum() const;
+  /// Whether peers that would recognize an old disk have had time to connect.
+  bool has_waited_for_peers(Instant now) const { return now >= earliest_start_time_; }
+
+ private:
+  void merge_records(const StoreStatus& status);
+  void check_own_record(const MemberRun& recorded_run);
+  bool may_bootstrap() const;
+  void bootstrap_cluster();
+  void apply_member_list(const MemberList& member_list);
+  void start_run();
+  void end_run();
+
+  LocalMemberOptions options_;
+  StoreState state_;
+  StoreState saved_state_;
+  uint64_t session_id_;
+  MemberKey candidate_key_;
+  MemberPhase phase_;
+  bool is_draining_ = false;
+  EtcdHealth health_;
+
+  std::optional<MemberRun> cleanly_stopped_run_;
+  bool is_trusted_ = false;
+  Instant earliest_start_time_;
+  Instant next_progress_time_;
+  std::pair<uint64_t, uint64_t> recorded_position_;  // The term and log index.
+  uint64_t max_recorded_start_count_ = 0;
+
+  std::map<StoreId, StoreStatus> peers_;
+  struct Contact {
+    uint64_t session_id = 0;
+    uint64_t sequence = 0;
+    Instant time;
+  };
+  std::map<StoreId, Contact> contacts_;
+  std::map<std::string, StoreIdentity> identities_by_address_;
+};
+
+/// Whether a disk with `runs` is older than the one on which a peer saw `recorded_run`.
+bool is_old_disk(const std::vector<MemberRun>& runs, const MemberRun& recorded_run);
+
+}  // namespace alate

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/catalog/catalog_status.h"
+
+namespace alate {
+
+// What supervisors persist and tell each other about the catalog's members.
+
+/// Names one membership of one store. It is random and is first offered from memory, so no disk,
+/// however old, can join twice under one key.
+using MemberKey = uint64_t;
+
+/// A peer whose last status is older is not live.
+inline constexpr std::chrono::milliseconds kPeerStatusTimeout{2000};
+
+struct CatalogMember {
+  uint64_t etcd_id = 0;
+  StoreId store_id = 0;
+  MemberKey key = 0;
+  bool is_learner = false;
+
+  bool operator==(const CatalogMember&) const = default;
+};
+
+/// The members, as the leader of `term` read them while it had a quorum.
+struct MemberList {
+  uint64_t term = 0;
+  std::vector<CatalogMember> members;
+
+  const CatalogMember* find_member(MemberKey key) const {
+    const auto member = std::ranges::find(members, key, &CatalogMember::key);
+    return member != members.end() ? &*member : nullptr;
+  }
+  size_t count_voters() const {
+    return std::ranges::count(members, false, &CatalogMember::is_learner);
+  }
+  bool operator==(const MemberList&) const = default;
+};
+
+/// One execution of etcd on a store. Each value is durable there before any peer hears of it.
+struct MemberRun {
+  uint64_t start_count = 0;
+  uint64_t run_id = 0;    ///< Random. Distinguishes the runs of two copies of one disk.
+  uint64_t progress = 0;  ///< Counts the seconds in which the Raft log or term advanced.
+
+  bool operator==(const MemberRun&) const = default;
+};
+
+/// What peers remember about a store that is or was a member.
+struct StoreRecord {
+  std::string machine;
+  std::string address;
+  MemberRun last_run;
+
+  bool operator==(const StoreRecord&) const = default;
+};
+using StoreRecords = std::map<StoreId, StoreRecord>;
+
+struct StoreIdentity {
+  StoreId store_id = 0;
+  ClusterId cluster_id = 0;
+  /// The id before a forced recovery. With no `cluster_id`, the store joins only that recovery.
+  ClusterId previous_cluster_id = 0;
+
+  bool operator==(const StoreIdentity&) const = default;
+};
+
+struct MemberState {
+  MemberKey key = 0;            ///< Zero unless this store is a member.
+  bool has_log = false;         ///< etcd has created its files for `key`.
+  bool is_damaged = false;      ///< Those files are old or corrupt, and must not be used.
+  uint64_t stop_digest = 0;     ///< Of those files after a clean stop, else zero.
+  std::vector<MemberRun> runs;  ///< The latest ones, oldest first.
+  MemberList member_list;
+  StoreRecords records;  ///< Of the other stores.
+
+  bool operator==(const MemberState&) const = default;
+};
+
+/// Everything that a supervisor persists.
+struct StoreState {
+  StoreIdentity identity;
+  MemberState member;
+
+  bool operator==(const StoreState&) const = default;
+};
+
+struct EtcdHealth {
+  bool is_ready = false;    ///< It has caught up with its own admission, and answers.
+  bool is_serving = false;  ///< It is a voter, and its last linearizable read succeeded.
+  bool is_leader = false;   ///< Implies `is_serving`.
+  bool is_full = false;
+  uint64_t term = 0;
+  uint64_t database_bytes = 0;
+
+  bool operator==(const EtcdHealth&) const = default;
+};
+
+enum class MemberPhase : uint8_t {
+  kSpare,    ///< Not a member. It may be added under its key.
+  kWaiting,  ///< A member whose etcd does not run yet, or has stopped.
+  kRetired,  ///< A member that asks to be removed.
+  kRunning,
+};
+
+struct StoreStatus {
+  StoreIdentity identity;
+  uint64_t session_id = 0;  ///< Random for each supervisor.
+  uint64_t sequence = 0;    ///< Orders the statuses of one session.
+  std::string machine;
+  std::string address;
+  MemberKey key = 0;
+  MemberPhase phase = MemberPhase::kSpare;
+  bool is_draining = false;
+  EtcdHealth health;
+  std::vector<MemberRun> runs;
+  MemberList member_list;
+  StoreRecords records;
+  /// From a leader with no change to make: get_token() of each status that it has considered.
+  std::vector<uint64_t> settled_tokens;
+
+  /// Changes with each field that may cause a change of members or leader.
+  uint64_t get_token() const { return key + 2 * static_cast<uint64_t>(phase) + is_draining; }
+  bool operator==(const StoreStatus&) const = default;
+};
+
+}  // namespace alate

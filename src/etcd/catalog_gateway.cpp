@@ -1,0 +1,121 @@
+#include "etcd/catalog_gateway.h"
+
+#include "base/log.h"
+#include "base/mix_bits.h"
+#include "cluster/catalog/store_registry.h"
+#include "etcd/etcd_process.h"
+
+namespace alate {
+namespace {
+
+/// A paused node is disconnected at this backlog, and resumes its watches later.
+constexpr size_t kMaxUnsentBytes = size_t{64} << 20;
+
+}  // namespace
+
+CatalogGateway::CatalogGateway(Reactor& reactor, StoreDirectory directory,
+                               const LocalMember& member, PeerNetwork& peers)
+    : reactor_(reactor),
+      directory_(std::move(directory)),
+      member_(member),
+      peers_(peers),
+      store_id_(member.get_state().identity.store_id),
+      catalog_(reactor, std::bind_front(&CatalogGateway::connect_to_voter, this), store_id_,
+               generate_random_id()) {
+  reactor.add_listener(listen_unix(directory_.get_gateway_socket_path()),
+                       std::bind_front(&CatalogGateway::accept_node, this));
+}
+
+void CatalogGateway::accept_node(FileDescriptor socket) {
+  const auto connection = std::make_shared<StreamConnection>(reactor_);
+  connection->attach_socket(std::move(socket));
+  const auto session = sessions_.emplace(sessions_.end(), catalog_, [connection](ByteView message) {
+    if (connection->get_unsent_size() > kMaxUnsentBytes) return connection->close();
+    connection->send_message(message);
+  });
+  connection->receive_messages([session](ByteView message) { session->handle_message(message); });
+  connection->on_close = [this, session] { sessions_.erase(session); };
+}
+
+bool CatalogGateway::are_all_nodes_draining() const {
+  return std::ranges::any_of(sessions_, &CatalogSession::is_peer_draining) &&
+         std::ranges::none_of(sessions_, &CatalogSession::is_peer_active);
+}
+
+void CatalogGateway::select_voter(const StoreStatus& own_status) {
+  const auto compute_rank = [&](const StoreStatus* status) {
+    return std::tuple(status->health.is_serving, status->key != corrupt_voter_key_,
+                      status->health.is_serving && status == &own_status, status->key == voter_.key,
+                      mix_bits(status->key ^ store_id_));
+  };
+  const StoreStatus* best = nullptr;
+  const auto consider_store = [&](const StoreStatus& status) {
+    // An overloaded voter may fail its health check and still answer requests.
+    const bool is_current = status.key == voter_.key && status.phase == MemberPhase::kRunning;
+    if (!status.health.is_serving && !is_current) return;
+    if (best == nullptr || compute_rank(best) < compute_rank(&status)) best = &status;
+  };
+  consider_store(own_status);
+  for (const auto& [store_id, status] : member_.get_live_peers()) consider_store(status);
+
+  StoreStatus selected = best != nullptr ? *best : StoreStatus{};
+  if (selected.key == voter_.key)
+    selected.health.term = std::max(selected.health.term, voter_.health.term);
+  if (selected.key != voter_.key || selected.health.term != voter_.health.term)
+    catalog_.restart_attempts();
+  voter_ = std::move(selected);
+  catalog_.set_full(voter_.health.is_full);
+  if (has_quorum() && registration_ == Registration::kMissing) register_store(own_status.machine);
+}
+
+void CatalogGateway::connect_to_voter(const StreamConnectionPtr& connection) {
+  if (voter_.identity.store_id == 0) return connection->close();
+  if (voter_.identity.store_id != store_id_)
+    return peers_.connect_to_client_socket(connection, voter_);
+  connection->connect_to_path(directory_.get_sockets_path() / kClientSocketName);
+}
+
+void CatalogGateway::register_store(const std::string& machine) {
+  registration_ = Registration::kPending;
+  catalog_.commit_transaction(
+      {.conditions = {{make_store_key(kDecommissionedPrefix, store_id_), kAbsentRevision}},
+       .writes = {{make_store_key(kStorePrefix, store_id_), machine}}},
+      [this](const CatalogResult& result) {
+        registration_ = result.failure ? Registration::kMissing : Registration::kComplete;
+      });
+}
+
+bool CatalogGateway::handle_tick() {
+  catalog_.handle_tick();
+  if (!catalog_.take_corruption_flag() ||
+      std::exchange(corrupt_voter_key_, voter_.key) == voter_.key)
+    return false;
+  log_error("catalog_record_corrupt", {{"machine", voter_.machine}});
+  return voter_.identity.store_id == store_id_;
+}
+
+void CatalogGateway::report_status(const StoreStatus& own_status, bool is_settled) {
+  using Role = CatalogStatus::Role;
+  CatalogStatus status{
+      .cluster_id = own_status.identity.cluster_id,
+      .has_quorum = has_quorum(),
+      .is_settled = is_settled && (!has_quorum() || registration_ != Registration::kPending),
+      .database_bytes = voter_.health.database_bytes};
+  const std::map<StoreId, StoreStatus>& peers = member_.get_live_peers();
+  for (const CatalogMember& member : own_status.member_list.members) {
+    CatalogStatus::Member& entry = status.members.emplace_back();
+    entry.store_id = member.store_id;
+    entry.role = member.is_learner ? Role::kLearner : Role::kVoter;
+    if (own_status.records.contains(member.store_id))
+      entry.machine = own_status.records.at(member.store_id).machine;
+    if (member.store_id != store_id_ && !peers.contains(member.store_id)) continue;
+    const StoreStatus& store =
+        member.store_id == store_id_ ? own_status : peers.at(member.store_id);
+    entry.machine = store.machine;
+    entry.is_up = store.key == member.key && store.phase == MemberPhase::kRunning;
+    if (entry.is_up && store.health.is_leader) entry.role = Role::kLeader;
+  }
+  for (CatalogSession& session : sessions_) session.report_status(status);
+}
+
+}  // namespace alate

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <list>
+
+#include "cluster/catalog/catalog_session.h"
+#include "etcd/etcd_catalog.h"
+#include "etcd/peer_network.h"
+
+namespace alate {
+
+/// Serves the catalog to a store's nodes on a Unix socket, through the local etcd if that is
+/// serving, and otherwise through a tunnel to another voter.
+class CatalogGateway {
+ public:
+  /// Throws NetworkError if it cannot listen.
+  CatalogGateway(Reactor& reactor, StoreDirectory directory, const LocalMember& member,
+                 PeerNetwork& peers);
+
+  /// Chooses the voter. `own_status` is that of this store.
+  void select_voter(const StoreStatus& own_status);
+  /// Retries requests. Returns whether the local etcd has returned a corrupt record.
+  bool handle_tick();
+
+  /// `is_settled` holds for `own_status`.
+  void report_status(const StoreStatus& own_status, bool is_settled);
+  bool has_quorum() const { return voter_.health.is_serving; }
+  bool are_all_nodes_draining() const;
+
+ private:
+  void accept_node(FileDescriptor socket);
+  void connect_to_voter(const StreamConnectionPtr& connection);
+  void register_store(const std::string& machine);
+
+  Reactor& reactor_;
+  StoreDirectory directory_;
+  const LocalMember& member_;
+  PeerNetwork& peers_;
+  StoreId store_id_;
+  EtcdCatalog catalog_;
+  StoreStatus voter_;                // Its store id is zero if there is none.
+  MemberKey corrupt_voter_key_ = 0;  // Used only if no other voter serves.
+  enum class Registration : uint8_t { kMissing, kPending, kComplete };
+  Registration registration_ = Registration::kMissing;
+  std::list<CatalogSession> sessions_;
+};
+
+}  // namespace alate

@@ -1,0 +1,83 @@
+#include "etcd/etcd_catalog.h"
+
+#include "cluster/catalog/catalog_state.h"
+#include "cluster/catalog/store_registry.h"
+
+namespace alate {
+namespace {
+
+using Kind = CatalogFailure::Kind;
+
+constexpr std::string_view kLanePrefix = "gateway/";
+/// Leaves time for the failure to reach the caller before its own timeout, which is less precise.
+constexpr Duration kRequestTimeout = kCatalogTimeout - std::chrono::milliseconds(300);
+/// No key has it, so a condition on it fails and returns the key's entry.
+constexpr Revision kImpossibleRevision = UINT64_MAX;
+
+}  // namespace
+
+EtcdCatalog::EtcdCatalog(Reactor& reactor, ConnectFunction connect, StoreId store_id,
+                         uint64_t random_id)
+    : reactor_(reactor),
+      route_{{reactor, std::move(connect)}},
+      batcher_(route_, make_store_key(kLanePrefix, store_id) + "/", random_id),
+      watches_(std::bind_front(&Reactor::start_timer, &reactor, Duration::zero())) {}
+
+void EtcdCatalog::get_entry(std::string key, Callback callback) {
+  commit_transaction({.conditions = {{std::move(key), kImpossibleRevision}}}, std::move(callback));
+}
+
+void EtcdCatalog::list_entries(CatalogRange range, Callback callback) {
+  range.limit = std::clamp<size_t>(range.limit, 1, kMaxPageEntryCount);
+  page_reader_.add_request(
+      register_request({.range = std::move(range), .callback = std::move(callback)}));
+}
+
+void EtcdCatalog::commit_transaction(CatalogTransaction transaction, Callback callback) {
+  std::optional<CatalogFailure> failure = check_transaction_limits(transaction);
+  if (is_full_ && !transaction.writes.empty()) failure = {Kind::kNoSpace, "the catalog is full"};
+  if (failure) {
+    return reactor_.start_timer(Duration::zero(),
+                                [failure, callback = std::move(callback)] { callback({failure}); });
+  }
+  batcher_.add_request(
+      register_request({.transaction = std::move(transaction), .callback = std::move(callback)}));
+}
+
+WatchId EtcdCatalog::start_watch(std::string prefix, Revision after_revision,
+                                 WatchCallback callback) {
+  ChangeFeed& feed = streams_.get_feed(prefix, after_revision);
+  streams_.open_streams();
+  return watches_.start_watch(feed, std::move(prefix), after_revision, std::move(callback));
+}
+
+PendingRequestPtr EtcdCatalog::register_request(PendingRequest request) {
+  request.deadline = Clock::now() + kRequestTimeout;
+  // The requests of one iteration of the reactor share a batch.
+  if (!std::exchange(is_send_scheduled_, true))
+    reactor_.start_timer(Duration::zero(), [this] { send_requests(); });
+  return requests_.emplace_back(std::make_shared<PendingRequest>(std::move(request)));
+}
+
+void EtcdCatalog::send_requests() {
+  is_send_scheduled_ = false;
+  batcher_.send_batches();
+  page_reader_.send_requests();
+}
+
+void EtcdCatalog::handle_tick() {
+  for (const Instant now = Clock::now();;) {
+    discard_completed_requests(requests_);
+    if (requests_.empty() || requests_.front()->deadline > now) break;
+    PendingRequest& request = *requests_.front();
+    std::string message = "the catalog has no quorum or is overloaded";
+    if (!request.last_error.empty()) message += " (" + request.last_error + ")";
+    request.complete(
+        {CatalogFailure{request.may_have_applied ? Kind::kUnknown : Kind::kNotApplied, message}});
+  }
+  route_.is_usable = true;
+  send_requests();
+  streams_.open_streams();
+}
+
+}  // namespace alate

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "cluster/catalog/catalog_status.h"
+#include "cluster/catalog/deferred_watches.h"
+#include "etcd/page_reader.h"
+#include "etcd/transaction_batcher.h"
+#include "etcd/watch_streams.h"
+
+namespace alate {
+
+/// The catalog in etcd, as one machine reaches it. Not thread-safe: it runs on `reactor`, which
+/// must not be driven after it is destroyed.
+class EtcdCatalog final : public Catalog {
+ public:
+  /// `connect` reaches the current voter. `random_id` differs for each catalog of `store_id`.
+  EtcdCatalog(Reactor& reactor, ConnectFunction connect, StoreId store_id, uint64_t random_id);
+
+  void get_entry(std::string key, Callback callback) override;
+  void list_entries(CatalogRange range, Callback callback) override;
+  void commit_transaction(CatalogTransaction transaction, Callback callback) override;
+  WatchId start_watch(std::string prefix, Revision after_revision, WatchCallback callback) override;
+  void cancel_watch(WatchId watch) override { watches_.cancel_watch(watch); }
+
+  /// Expires and retries requests. Call it at least every 100 ms.
+  void handle_tick();
+  /// The voter or the leader has changed, so attempts in flight may never be answered.
+  void restart_attempts() { route_.client.close_connections(); }
+  /// While etcd exceeds its quota, transactions with writes fail with kNoSpace.
+  void set_full(bool is_full) { is_full_ = is_full; }
+  /// Whether a checksum has failed since the last call.
+  bool take_corruption_flag() { return std::exchange(route_.has_returned_corrupt_record, false); }
+
+ private:
+  PendingRequestPtr register_request(PendingRequest request);
+  void send_requests();
+
+  Reactor& reactor_;
+  EtcdRoute route_;
+  TransactionBatcher batcher_;
+  PageReader page_reader_{route_};
+  WatchStreams streams_{route_};
+  DeferredWatches watches_;
+  RequestQueue requests_;  // By deadline.
+  bool is_send_scheduled_ = false;
+  bool is_full_ = false;
+};
+
+}  // namespace alate

@@ -1,0 +1,128 @@
+#include "etcd/etcd_process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <charconv>
+#include <csignal>
+
+#include "net/private_files.h"
+
+namespace alate {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kUrlScheme = "unix://";
+
+/// posix_spawn() cannot set the parent-death signal, and fork() would copy a node's page tables.
+[[gnu::noinline]] pid_t spawn_dependent_process(char* const* arguments, const char* directory,
+                                                int output) {
+  // An ETCD_* variable would add an option. More threads only cost CPU time.
+  static const char* const environment[] = {"GOMAXPROCS=4", nullptr};
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  const pid_t parent = ::getpid();
+  // NOLINTBEGIN(clang-analyzer-*fork): the child makes only system calls.
+  const pid_t pid = ::vfork();
+  if (pid != 0) return pid;
+  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent && ::setpgid(0, 0) == 0 &&
+      ::chdir(directory) == 0 && ::dup2(output, STDOUT_FILENO) >= 0 &&
+      ::dup2(output, STDERR_FILENO) >= 0 && ::sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
+    ::closefrom(STDERR_FILENO + 1);
+    ::execve(arguments[0], arguments, const_cast<char* const*>(environment));
+  }
+  // NOLINTEND(clang-analyzer-*fork)
+  ::_exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+std::string format_member_socket_name(const CatalogMember& member) {
+  return fmt::format("{:016x}-{:016x}:0", member.store_id, member.key);
+}
+
+std::string format_member_url(const CatalogMember& member) {
+  return std::string(kUrlScheme) + format_member_socket_name(member);
+}
+
+CatalogMember parse_member_url(const std::string& url) {
+  CatalogMember member;
+  if (url.size() != format_member_url(member).size()) return {};
+  const char* const end = url.data() + url.size();
+  const char* const separator =
+      std::from_chars(url.data() + kUrlScheme.size(), end - 1, member.store_id, 16).ptr;
+  std::from_chars(separator + 1, end, member.key, 16);
+  return url == format_member_url(member) ? member : CatalogMember{};
+}
+
+std::vector<std::string> make_membership_arguments(const CatalogMember& self,
+                                                   const MemberList& member_list) {
+  std::vector<std::string> members;
+  members.reserve(member_list.members.size());
+  for (const CatalogMember& member : member_list.members)
+    members.push_back(fmt::format("{:016x}={}", member.key, format_member_url(member)));
+  return {fmt::format("--name={:016x}", self.key),
+          "--initial-advertise-peer-urls=" + format_member_url(self),
+          fmt::format("--initial-cluster={}", fmt::join(members, ","))};
+}
+
+std::vector<std::string> make_server_arguments(const StoreDirectory& directory) {
+  return {
+      "--data-dir=" + directory.get_etcd_path().string(),
+      fmt::format("--listen-peer-urls={}{}", kUrlScheme, kPeerSocketName),
+      fmt::format("--listen-client-urls={}{}", kUrlScheme, kClientSocketName),
+      fmt::format("--advertise-client-urls={}{}", kUrlScheme, kClientSocketName),
+      "--pre-vote",
+      "--strict-reconfig-check=false",  // VoterPlanner checks; etcd's check adds 5 s per change.
+      "--auto-compaction-retention=2m",
+      "--quota-backend-bytes=8589934592",
+      "--max-txn-ops=65536",
+      "--max-request-bytes=4194304",
+      "--snapshot-count=5000",  // An entry is a whole batch, and is in memory until a snapshot.
+      "--max-wals=2",
+      "--max-snapshots=2",
+      "--experimental-backend-bbolt-freelist-type=map",
+      "--experimental-watch-progress-notify-interval=5s",
+      "--logger=zap",
+      "--log-level=error"};
+}
+
+fs::path EtcdProcess::locate_program(const char* program) {
+  fs::path path = fs::read_symlink("/proc/self/exe").replace_filename(program);
+  if (::access(path.c_str(), X_OK) != 0) {
+    throw std::runtime_error("cannot run " + path.string() + ": a server needs " + program +
+                             " in the directory of alate; copy it from the build directory");
+  }
+  return path;
+}
+
+EtcdProcess::EtcdProcess(const StoreDirectory& directory, const char* program,
+                         std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), locate_program(program));
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(),
+                         [](std::string& text) { return text.data(); });
+  const FileDescriptor log =
+      open_private_file(directory.get_etcd_log_path(), O_WRONLY | O_CREAT | O_APPEND);
+  pid_ = spawn_dependent_process(pointers.data(), directory.get_sockets_path().c_str(), log.get());
+  if (pid_ < 0)
+    throw std::system_error(errno, std::generic_category(), "cannot run " + arguments[0]);
+}
+
+EtcdProcess::~EtcdProcess() {
+  if (poll_exit_status()) return;
+  // etcd syncs before it acknowledges, and SIGTERM would wait for its peers and clients.
+  ::kill(pid_, SIGKILL);
+  ::waitpid(pid_, nullptr, 0);
+}
+
+std::optional<int> EtcdProcess::poll_exit_status() {
+  if (int status = 0; !exit_status_ && ::waitpid(pid_, &status, WNOHANG) != 0)
+    exit_status_ = status;
+  return exit_status_;
+}
+
+}  // namespace alate

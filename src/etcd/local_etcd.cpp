@@ -1,0 +1,147 @@
+#include "etcd/local_etcd.h"
+
+#include "base/log.h"
+#include "cluster/catalog/store_registry.h"
+#include "etcd/etcd_encoding.h"
+#include "net/private_files.h"
+
+namespace alate {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr std::chrono::seconds kStepTimeout{1};
+
+struct ChangeRequest {
+  std::string_view path;
+  json body;
+};
+
+std::optional<ChangeRequest> encode_change(const MemberChange& change) {
+  const std::string id = std::to_string(change.member.etcd_id);
+  switch (change.kind) {
+    case MemberChange::Kind::kAddLearner:
+      return ChangeRequest{
+          "cluster/member/add",
+          {{"peerURLs", json::array({format_member_url(change.member)})}, {"isLearner", true}}};
+    case MemberChange::Kind::kPromote:
+      return ChangeRequest{"cluster/member/promote", {{"ID", id}}};
+    case MemberChange::Kind::kRemove:
+      return ChangeRequest{"cluster/member/remove", {{"ID", id}}};
+    case MemberChange::Kind::kMoveLeader:
+      return ChangeRequest{"maintenance/transfer-leadership", {{"targetID", id}}};
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+LocalEtcd::LocalEtcd(Reactor& reactor, StoreDirectory directory)
+    : directory_(std::move(directory)),
+      client_(reactor, [this](const StreamConnectionPtr& connection) {
+        connection->connect_to_path(directory_.get_sockets_path() / kClientSocketName);
+      }) {}
+
+void LocalEtcd::start_process(const MemberState& member) {
+  const CatalogMember* const self = member.member_list.find_member(member.key);
+  if (self == nullptr) throw std::runtime_error("this store is not in its own member list");
+  std::vector<std::string> arguments = make_server_arguments(directory_);
+  std::ranges::move(make_membership_arguments(*self, member.member_list),
+                    std::back_inserter(arguments));
+  if (member.has_log || member.member_list.members.size() > 1)
+    arguments.emplace_back("--initial-cluster-state=existing");
+  if (!member.has_log) {
+    // etcd does not sync the directories that it creates.
+    const fs::path path = directory_.get_etcd_path();
+    fs::remove_all(path);
+    for (const fs::path& created : {path, path / "member", path / "member/snap"}) {
+      create_private_directory(created);
+      sync_path(created.parent_path());
+    }
+  }
+  for (const char* name : {kPeerSocketName, kClientSocketName})
+    fs::remove(directory_.get_sockets_path() / name);
+  process_.emplace(directory_, EtcdProcess::kServerProgram, std::move(arguments));
+}
+
+void LocalEtcd::stop_process() {
+  operation_.reset();
+  process_.reset();
+  client_.close_connections();
+}
+
+void LocalEtcd::send_step(std::string_view path, const json& body, EtcdClient::Callback callback) {
+  client_.send_request(path, body, kStepTimeout,
+                       [operation = std::weak_ptr(operation_),
+                        callback = std::move(callback)](const EtcdResponse& response) {
+                         if (!operation.expired()) callback(response);
+                       });
+}
+
+void LocalEtcd::apply_and_observe(const MemberChange& change, ObservationCallback callback) {
+  operation_ = std::make_shared<Operation>(Operation{std::move(callback)});
+  const std::optional<ChangeRequest> request = encode_change(change);
+  if (!request) return read_decommissioned_stores();
+  send_step(request->path, request->body,
+            [this, change, path = request->path](const EtcdResponse& response) {
+              log_info("catalog_member_change",
+                       {{"action", path.substr(path.rfind('/') + 1)},
+                        {"store", make_store_key("", change.member.store_id)},
+                        {"result", response.error.empty() ? "ok" : response.error}});
+              read_decommissioned_stores();
+            });
+}
+
+// This read is linearizable, so it also proves a quorum and that all committed changes are applied.
+void LocalEtcd::read_decommissioned_stores() {
+  const std::string prefix(kDecommissionedPrefix);
+  send_step("kv/range", encode_key_range(prefix, compute_prefix_end(prefix)),
+            [this](const EtcdResponse& response) {
+              if (!response.error.empty()) return read_status();
+              EtcdObservation& observation = operation_->observation;
+              observation.health.is_serving = true;
+              observation.member_list.term =
+                  read_integer_field(get_field(response.body, "header"), "raft_term");
+              for (const json& record : get_field(response.body, "kvs")) {
+                observation.decommissioned_stores.insert(
+                    parse_store_key(read_bytes_field(record, "key")));
+              }
+              read_members();
+            });
+}
+
+void LocalEtcd::read_members() {
+  send_step("cluster/member/list", json::object(), [this](const EtcdResponse& response) {
+    for (const json& entry : get_field(response.body, "members")) {
+      CatalogMember member = parse_member_url(entry.at("peerURLs").at(0));
+      member.etcd_id = read_integer_field(entry, "ID");
+      member.is_learner = read_flag_field(entry, "isLearner");
+      operation_->observation.member_list.members.push_back(member);
+    }
+    read_status();
+  });
+}
+
+void LocalEtcd::read_status() {
+  send_step("maintenance/status", json::object(), [this](const EtcdResponse& response) {
+    const std::shared_ptr<Operation> operation = std::exchange(operation_, nullptr);
+    EtcdObservation& observation = operation->observation;
+    EtcdHealth& health = observation.health;
+    const json& status = response.body;
+    health.is_ready = response.error.empty();
+    health.is_serving &= health.is_ready;
+    health.is_full = get_field(status, "errors").dump().find("NOSPACE") != std::string::npos;
+    health.term = read_integer_field(status, "raftTerm");
+    health.database_bytes = read_integer_field(status, "dbSize");
+    health.is_leader = health.is_serving && health.term == observation.member_list.term &&
+                       !observation.member_list.members.empty() &&
+                       read_integer_field(status, "leader") ==
+                           read_integer_field(get_field(status, "header"), "member_id");
+    observation.log_index = read_integer_field(status, "raftIndex");
+    operation->callback(observation);
+  });
+}
+
+}  // namespace alate

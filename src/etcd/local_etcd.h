@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "cluster/catalog/voter_planner.h"
+#include "etcd/etcd_client.h"
+#include "etcd/etcd_process.h"
+
+namespace alate {
+
+struct EtcdObservation {
+  EtcdHealth health;
+  uint64_t log_index = 0;
+  // Only for a leader.
+  MemberList member_list;
+  std::set<StoreId> decommissioned_stores;
+};
+
+/// Runs, observes and reconfigures the etcd of one store. At most one operation may be in progress,
+/// and its callback does not run after stop_process().
+class LocalEtcd {
+ public:
+  using ObservationCallback = std::function<void(const EtcdObservation&)>;
+
+  LocalEtcd(Reactor& reactor, StoreDirectory directory);
+
+  /// Discards any files unless `member.has_log`. Throws if the process cannot be created.
+  void start_process(const MemberState& member);
+  void stop_process();
+  bool is_started() const { return process_.has_value(); }
+  bool has_exited() { return process_ && process_->poll_exit_status(); }
+  bool is_busy() const { return operation_ != nullptr; }
+
+  /// Applies `change`, if it is one, and then observes the member. A failed change is only logged.
+  void apply_and_observe(const MemberChange& change, ObservationCallback callback);
+
+ private:
+  struct Operation {
+    ObservationCallback callback;
+    EtcdObservation observation;
+  };
+
+  void send_step(std::string_view path, const nlohmann::json& body, EtcdClient::Callback callback);
+  void read_decommissioned_stores();
+  void read_members();
+  void read_status();
+
+  StoreDirectory directory_;
+  EtcdClient client_;
+  std::optional<EtcdProcess> process_;
+  std::shared_ptr<Operation> operation_;
+};
+
+}  // namespace alate

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+#include <string>
+
+#include "cluster/catalog/local_member.h"
+#include "etcd/store_directory.h"
+#include "net/connector.h"
+#include "net/stream_connection.h"
+
+namespace alate {
+
+/// A supervisor's TLS connections to those of other stores, which arrive through their routers'
+/// ports. A link carries StoreStatus both ways. A tunnel carries one connection of etcd, and its
+/// receiver checks the cluster id and that it runs the member that the dialer means.
+class PeerNetwork {
+ public:
+  /// Passes statuses to `member`, and then calls `on_change`.
+  PeerNetwork(Reactor& reactor, Connector& connector, StoreDirectory directory, LocalMember& member,
+              std::function<void()> on_change);
+
+  void accept_stream(ReleasedStream stream);
+  /// Closes silent links, and dials those of `addresses` that have none.
+  void maintain_links(const std::set<std::string>& addresses);
+  /// Sends `status` on every link, and first on each later one.
+  void broadcast_status(const StoreStatus& status);
+
+  /// Tunnels the local etcd's connections to each other member in `member_list`.
+  void listen_for_members(const MemberList& member_list);
+  /// Attaches `connection` to the client socket of the etcd of `voter`, or closes it.
+  void connect_to_client_socket(const StreamConnectionPtr& connection, const StoreStatus& voter);
+
+ private:
+  enum class StreamKind : uint8_t { kLink, kRaftTunnel, kClientTunnel };
+  struct Link {
+    StreamConnectionPtr connection;
+    std::string dialed_address;
+    Instant input_time;
+    StoreId store_id = 0;
+  };
+
+  void dial_stream(const StreamConnectionPtr& connection, const std::string& address,
+                   StreamKind kind, MemberKey target_key);
+  void handle_stream_header(const StreamConnectionPtr& connection, ByteView header);
+  void add_link(const StreamConnectionPtr& connection, const std::string& dialed_address);
+  /// Splices `connection` with one that `connect` attaches.
+  void splice_connection(const StreamConnectionPtr& connection, const ConnectFunction& connect);
+  /// Does so once replication with `peer` is allowed.
+  void splice_when_allowed(const StreamConnectionPtr& connection, StoreId peer, Instant deadline,
+                           const ConnectFunction& connect);
+
+  Reactor& reactor_;
+  Connector& connector_;
+  StoreDirectory directory_;
+  LocalMember& member_;
+  std::function<void()> on_change_;
+  Bytes status_message_;
+  std::list<Link> links_;
+  std::map<std::string, Instant> next_dial_times_;
+  std::set<std::string> incompatible_addresses_;  // Another secret, wire version or cluster id.
+  std::map<std::string, int> listeners_;          // Descriptors by socket name.
+};
+
+}  // namespace alate

@@ -1,0 +1,102 @@
+#include "etcd/store_directory.h"
+
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <fstream>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "etcd/store_json.h"
+#include "net/private_files.h"
+
+namespace alate {
+
+namespace fs = std::filesystem;
+
+uint64_t generate_random_id() {
+  uint64_t id = 0;
+  while (id == 0) ALATE_CHECK(::getentropy(&id, sizeof(id)) == 0);
+  return id;
+}
+
+void StoreDirectory::create_store() const {
+  for (const fs::path& path : {root_, get_sockets_path(), get_data_path(), get_files_path()})
+    create_private_directory(path);
+  if (has_store()) return;
+  replace_file_durably(get_identity_path(),
+                       encode_checked_json(StoreIdentity{.store_id = generate_random_id()}));
+  for (fs::path path = root_; path.has_relative_path() && ::access(path.c_str(), R_OK | W_OK) == 0;
+       path = path.parent_path()) {
+    sync_path(path);  // Any of them may be new.
+  }
+}
+
+bool StoreDirectory::has_store() const {
+  // Data without an identity is not an empty store: a new catalog would delete the files.
+  return fs::exists(get_identity_path()) || fs::exists(get_etcd_path()) ||
+         (fs::exists(get_files_path()) && !fs::is_empty(get_files_path()));
+}
+
+StoreIdentity StoreDirectory::read_identity() const {
+  try {
+    return decode_checked_json<StoreIdentity>(read_private_file(get_identity_path()));
+  } catch (const std::exception& error) {
+    throw std::runtime_error(get_identity_path().string() + " is unreadable (" + error.what() +
+                             "); restore it from a backup, or run `alate cluster reset`");
+  }
+}
+
+StoreState StoreDirectory::load_state() const {
+  StoreState state{.identity = read_identity()};
+  if (state.identity.cluster_id == 0) return state;
+  try {
+    state.member = decode_checked_json<MemberState>(read_private_file(get_member_path()));
+    if (!are_etcd_files_intact(state.member))
+      throw std::runtime_error("etcd's files are missing or have changed since it stopped");
+  } catch (const std::exception& error) {
+    log_error("catalog_files_damaged", {{"reason", error.what()}});
+    state.member.is_damaged = true;
+  }
+  return state;
+}
+
+bool StoreDirectory::are_etcd_files_intact(const MemberState& member) const {
+  if (!member.has_log) return true;
+  if (member.stop_digest != 0) return member.stop_digest == seal_etcd_files();
+  // Without a log, etcd would start again as the same member with no memory of its votes.
+  return std::ranges::count(list_etcd_files(), ".wal", &fs::path::extension) != 0;
+}
+
+void StoreDirectory::save_state(const StoreState& state, const StoreState& saved_state) const {
+  const bool has_new_identity = state.identity != saved_state.identity;
+  // load_state() ignores the member file until the identity has a cluster id.
+  if (has_new_identity || state.member != saved_state.member)
+    replace_file_durably(get_member_path(), encode_checked_json(state.member));
+  if (has_new_identity)
+    replace_file_durably(get_identity_path(), encode_checked_json(state.identity));
+}
+
+std::vector<fs::path> StoreDirectory::list_etcd_files() const {
+  std::vector<fs::path> paths;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(get_etcd_path())) {
+    if (entry.is_regular_file() && entry.path().extension() != ".tmp") paths.push_back(entry);
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+uint64_t StoreDirectory::seal_etcd_files() const {
+  uint64_t digest = 0;
+  std::vector<char> buffer(size_t{256} << 10);
+  for (const fs::path& path : list_etcd_files()) {
+    sync_path(path);
+    std::ifstream file(path, std::ios::binary);
+    while (file.read(buffer.data(), std::ssize(buffer)).gcount() > 0)
+      digest = XXH3_64bits_withSeed(buffer.data(), file.gcount(), digest);
+    sync_path(path.parent_path());
+  }
+  return digest | 1;
+}
+
+}  // namespace alate

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "cluster/catalog/store_status.h"
+
+namespace alate {
+
+/// The durable data of one `--dir`, and the sockets of its supervisor. Failures throw.
+///
+///   data/identity.json  StoreIdentity
+///   data/member.json    MemberState, with a checksum
+///   data/etcd/          etcd's data directory, if the store is a member
+///   data/files/         stored values
+///   sockets/            etcd's working directory
+class StoreDirectory {
+ public:
+  explicit StoreDirectory(std::filesystem::path state_directory)
+      : root_(std::move(state_directory)) {}
+
+  std::filesystem::path get_data_path() const { return root_ / "data"; }
+  std::filesystem::path get_etcd_path() const { return get_data_path() / "etcd"; }
+  std::filesystem::path get_files_path() const { return get_data_path() / "files"; }
+  std::filesystem::path get_etcd_log_path() const { return root_ / "etcd.log"; }
+  std::filesystem::path get_sockets_path() const { return root_ / "sockets"; }
+  std::filesystem::path get_gateway_socket_path() const { return get_sockets_path() / "gateway"; }
+
+  /// Creates the directories and a store id, unless they exist.
+  void create_store() const;
+  bool has_store() const;
+  StoreIdentity read_identity() const;
+  /// Sets MemberState::is_damaged if etcd's files are missing or have changed since a clean stop.
+  StoreState load_state() const;
+  /// Durably writes the parts of `state` that differ from `saved_state`.
+  void save_state(const StoreState& state, const StoreState& saved_state) const;
+
+  /// Syncs the files of a stopped etcd, and returns a nonzero digest of their content.
+  uint64_t seal_etcd_files() const;
+
+ private:
+  std::filesystem::path get_identity_path() const { return get_data_path() / "identity.json"; }
+  std::filesystem::path get_member_path() const { return get_data_path() / "member.json"; }
+  std::vector<std::filesystem::path> list_etcd_files() const;
+  bool are_etcd_files_intact(const MemberState& member) const;
+
+  std::filesystem::path root_;
+};
+
+/// A nonzero number from the operating system's generator.
+uint64_t generate_random_id();
+
+}  // namespace alate

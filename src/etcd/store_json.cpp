@@ -1,0 +1,66 @@
+#include "etcd/store_json.h"
+
+#include <xxhash.h>
+
+#include <nlohmann/json.hpp>
+
+namespace alate {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CatalogMember, etcd_id, store_id, key, is_learner)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberList, term, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRun, start_count, run_id, progress)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreRecord, machine, address, last_run)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreIdentity, store_id, cluster_id,
+                                                previous_cluster_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberState, key, has_log, is_damaged, stop_digest,
+                                                runs, member_list, records)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdHealth, is_ready, is_serving, is_leader,
+                                                is_full, term, database_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreStatus, identity, session_id, sequence,
+                                                machine, address, key, phase, is_draining, health,
+                                                runs, member_list, records, settled_tokens)
+
+namespace {
+
+using nlohmann::json;
+
+std::string format_json(const json& value) {
+  return value.dump(-1, ' ', false, json::error_handler_t::replace);  // A label may not be UTF-8.
+}
+
+uint64_t compute_checksum(const json& content) {
+  const std::string text = format_json(content);
+  return XXH3_64bits(text.data(), text.size());
+}
+
+}  // namespace
+
+template <typename T>
+std::string encode_checked_json(const T& content) {
+  json document;
+  document["content"] = content;
+  document["checksum"] = compute_checksum(document["content"]);
+  return format_json(document) + "\n";
+}
+
+template <typename T>
+T decode_checked_json(ByteView text) {
+  try {
+    const json document = json::parse(text);
+    const json& content = document.at("content");
+    if (document.at("checksum") != compute_checksum(content))
+      throw DecodeError("the checksum does not match");
+    return content.get<T>();
+  } catch (const json::exception& error) {
+    throw DecodeError(error.what());
+  }
+}
+
+template std::string encode_checked_json(const StoreIdentity&);
+template std::string encode_checked_json(const MemberState&);
+template std::string encode_checked_json(const StoreStatus&);
+template StoreIdentity decode_checked_json(ByteView);
+template MemberState decode_checked_json(ByteView);
+template StoreStatus decode_checked_json(ByteView);
+
+}  // namespace alate

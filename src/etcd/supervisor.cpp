@@ -1,0 +1,262 @@
+#include "etcd/supervisor.h"
+
+#include <future>
+
+#include "base/log.h"
+#include "cluster/catalog/store_registry.h"
+#include "etcd/catalog_gateway.h"
+#include "etcd/local_etcd.h"
+#include "net/reactor_thread.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+using ChangeKind = MemberChange::Kind;
+
+constexpr Duration kTickInterval = 50ms;
+/// Of statuses, and of observations of a healthy etcd.
+constexpr Duration kHeartbeatInterval = 250ms;
+constexpr Duration kSaveRetryDelay = 1s;
+constexpr Duration kLeaderMoveTimeout = 500ms;
+
+constexpr std::array kPhaseNames = {"spare", "waiting", "retired", "running"};
+
+/// Makes the disk, etcd, the peers and the nodes follow the decisions of LocalMember and, on the
+/// leader, of VoterPlanner.
+class Supervisor final : public CatalogSupervisor {
+ public:
+  Supervisor(const SupervisorOptions& options, const StoreState& state)
+      : directory_(options.state_directory),
+        join_addresses_(options.join_addresses),
+        cluster_id_(state.identity.cluster_id),
+        connector_(reactor_, options.secret, kWireVersion, this),
+        member_({options.machine, options.address, join_addresses_, generate_random_id}, state,
+                Clock::now()) {}
+
+  ~Supervisor() override { stop_threads(); }
+
+  void stop_threads() override {
+    if (!std::exchange(is_started_, false)) return;
+    thread_.post_task([this] {
+      is_stopping_ = true;
+      reconcile_state();
+    });
+    leadership_released_.get_future().wait_for(kLeaderMoveTimeout);
+    thread_.stop_thread();
+    disk_thread_.stop_thread();
+    record_clean_stop();
+  }
+
+  void start_threads() override {
+    is_started_ = true;
+    thread_.post_task([this] { handle_tick(); });
+    disk_thread_.start_thread();
+    thread_.start_thread();
+  }
+
+  uint64_t get_cluster_id() const override { return cluster_id_; }
+
+  void accept_stream(ReleasedStream stream) override {
+    thread_.post_task([this, shared = std::make_shared<ReleasedStream>(std::move(stream))] {
+      peers_.accept_stream(std::move(*shared));
+    });
+  }
+
+ private:
+  void handle_tick() {
+    reactor_.start_timer(kTickInterval, [this] { handle_tick(); });
+    const bool is_corrupt = gateway_.handle_tick();
+    // If every replica has the same corrupt record, a second replacement would not help.
+    const bool must_be_replaced = is_corrupt && member_.have_peers_quorum() &&
+                                  !std::exchange(has_replaced_corrupt_member_, true);
+    if (etcd_.has_exited() || must_be_replaced) {
+      log_error("etcd_failed", {{"log", directory_.get_etcd_log_path().string()}});
+      member_.handle_etcd_failure(Clock::now());
+    }
+    reconcile_state();
+  }
+
+  void reconcile_state() {
+    if (has_stopped_) return;
+    const Instant now = Clock::now();
+    // The only voter keeps its vote when it stops, because the whole cluster may be stopping.
+    member_.set_draining(is_stopping_ ? member_.get_state().member.member_list.count_voters() > 2
+                                      : gateway_.are_all_nodes_draining());
+    member_.update_state(now);
+    cluster_id_ = member_.get_state().identity.cluster_id;
+    save_state();
+    reconcile_process(now);
+
+    StoreStatus status = member_.make_status();
+    const MemberChange change = status.health.is_leader ? plan_change(status, now) : MemberChange{};
+    publish_status(std::move(status), now);
+    observe_etcd(change, now);
+    maintain_links();
+    gateway_.select_voter(status_);
+    gateway_.report_status(status_, is_settled(now));
+    if (is_stopping_ && change.kind != ChangeKind::kMoveLeader) {
+      has_stopped_ = true;
+      leadership_released_.set_value();
+    }
+  }
+
+  /// A sync can take a second on a busy disk, so it must not block the tunnels.
+  void save_state() {
+    if (is_saving_ || member_.get_state() == member_.get_saved_state()) return;
+    is_saving_ = true;
+    disk_thread_.post_task([this, state = member_.get_state(), saved = member_.get_saved_state()] {
+      try {
+        directory_.save_state(state, saved);
+        thread_.post_task([this, state] {
+          is_saving_ = false;
+          member_.handle_state_saved(state);
+          reconcile_state();
+        });
+      } catch (const std::exception& error) {
+        log_error("catalog_state_not_saved", {{"reason", error.what()}});
+        thread_.post_task(
+            [this] { reactor_.start_timer(kSaveRetryDelay, [this] { is_saving_ = false; }); });
+      }
+    });
+  }
+
+  void reconcile_process(Instant now) {
+    const MemberState& state = member_.get_state().member;
+    const bool should_run = member_.should_run_etcd();
+    if (!should_run && etcd_.is_started()) etcd_.stop_process();
+    try {
+      peers_.listen_for_members(should_run ? state.member_list : MemberList{});
+      if (should_run && !etcd_.is_started()) etcd_.start_process(state);
+    } catch (const std::exception& error) {
+      log_error("etcd_failed", {{"reason", error.what()}});
+      member_.handle_etcd_failure(now);
+    }
+    if (std::error_code ignored; member_.should_delete_etcd_files())
+      std::filesystem::remove_all(directory_.get_etcd_path(), ignored);
+  }
+
+  /// Also fills in the settled tokens of `status`.
+  MemberChange plan_change(StoreStatus& status, Instant now) {
+    const MemberChange change =
+        planner_.plan_change(status, member_.get_live_peers(), decommissioned_stores_, now);
+    if (change.kind != ChangeKind::kNone) return change;
+    status.settled_tokens.push_back(status.get_token());
+    for (const auto& [store_id, peer] : member_.get_live_peers())
+      status.settled_tokens.push_back(peer.get_token());
+    return change;
+  }
+
+  void publish_status(StoreStatus status, Instant now) {
+    status.sequence = status_.sequence;
+    if (status == status_ && now < publication_time_ + kHeartbeatInterval) return;
+    if (status.phase != status_.phase || status.identity != status_.identity) {
+      log_info("catalog_phase", {{"phase", kPhaseNames[static_cast<size_t>(status.phase)]},
+                                 {"is_damaged", member_.get_state().member.is_damaged},
+                                 {"store", make_store_key("", status.identity.store_id)},
+                                 {"cluster", make_store_key("", status.identity.cluster_id)}});
+    }
+    ++status.sequence;
+    status_ = std::move(status);
+    publication_time_ = now;
+    peers_.broadcast_status(status_);
+  }
+
+  void observe_etcd(const MemberChange& change, Instant now) {
+    const bool is_urgent = change.kind > ChangeKind::kWait || !is_member_healthy();
+    if (!etcd_.is_started() || etcd_.is_busy() ||
+        now < observation_time_ + (is_urgent ? kTickInterval / 2 : kHeartbeatInterval)) {
+      return;
+    }
+    observation_time_ = now;
+    etcd_.apply_and_observe(change, [this](const EtcdObservation& observation) {
+      decommissioned_stores_ = observation.decommissioned_stores;
+      member_.handle_etcd_health(observation.health, observation.log_index, observation.member_list,
+                                 Clock::now());
+      reconcile_state();
+    });
+  }
+
+  void maintain_links() {
+    std::set<std::string> addresses(join_addresses_.begin(), join_addresses_.end());
+    for (const auto& [store_id, record] : status_.records) addresses.insert(record.address);
+    peers_.maintain_links(addresses);
+  }
+
+  /// True also for a store that is not a member.
+  bool is_member_healthy() const {
+    const CatalogMember* const self = status_.member_list.find_member(status_.key);
+    return self == nullptr || status_.health.is_serving ||
+           (self->is_learner && status_.health.is_ready);
+  }
+
+  bool is_settled(Instant now) const {
+    if (const StoreStatus* leader = status_.health.is_leader ? &status_ : member_.find_leader()) {
+      return is_member_healthy() &&
+             std::ranges::count(leader->settled_tokens, status_.get_token()) != 0;
+    }
+    // Without a leader, waiting helps only if the live voters can elect one.
+    const auto can_vote = [&](const StoreStatus& store) {
+      const CatalogMember* const member = status_.member_list.find_member(store.key);
+      return member != nullptr && !member->is_learner && store.phase != MemberPhase::kRetired;
+    };
+    size_t vote_count = can_vote(status_);
+    for (const auto& [store_id, peer] : member_.get_live_peers()) vote_count += can_vote(peer);
+    const bool is_joining =
+        status_.member_list.members.empty() && !member_.get_live_peers().empty();
+    return member_.has_waited_for_peers(now) && !is_joining && !member_.have_peers_quorum() &&
+           2 * vote_count <= status_.member_list.count_voters();
+  }
+
+  /// Runs after both threads have stopped.
+  void record_clean_stop() {
+    has_stopped_ = true;
+    const bool was_healthy = etcd_.is_started() && member_.is_trusted();
+    etcd_.stop_process();
+    try {
+      if (was_healthy) member_.handle_clean_stop(directory_.seal_etcd_files());
+      directory_.save_state(member_.get_state(), member_.get_saved_state());
+      member_.handle_state_saved(member_.get_state());
+      publish_status(member_.make_status(), Clock::now());
+      reactor_.dispatch_events();  // Sends the status.
+    } catch (const std::exception& error) {
+      log_error("catalog_state_not_saved", {{"reason", error.what()}});
+    }
+  }
+
+  ReactorThread thread_;
+  ReactorThread disk_thread_;
+  Reactor& reactor_ = thread_.get_reactor();
+  const StoreDirectory directory_;
+  const std::vector<std::string> join_addresses_;
+  std::atomic<ClusterId> cluster_id_;
+  bool is_started_ = false;
+  std::promise<void> leadership_released_;
+
+  // While `thread_` runs, only it uses the rest.
+  Connector connector_;
+  LocalMember member_;
+  VoterPlanner planner_;
+  LocalEtcd etcd_{reactor_, directory_};
+  PeerNetwork peers_{reactor_, connector_, directory_, member_, [this] { reconcile_state(); }};
+  CatalogGateway gateway_{reactor_, directory_, member_, peers_};
+  StoreStatus status_;  // As last published.
+  std::set<StoreId> decommissioned_stores_;
+  Instant publication_time_;
+  Instant observation_time_;
+  bool is_saving_ = false;
+  bool has_replaced_corrupt_member_ = false;
+  bool is_stopping_ = false;
+  bool has_stopped_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<CatalogSupervisor> create_catalog_supervisor(const SupervisorOptions& options) {
+  EtcdProcess::locate_program(EtcdProcess::kServerProgram);
+  const StoreDirectory directory(options.state_directory);
+  directory.create_store();
+  return std::make_unique<Supervisor>(options, directory.load_state());
+}
+
+}  // namespace alate
