@@ -34,6 +34,7 @@ void CatalogGateway::accept_node(FileDescriptor socket) {
     connection->send_message(message);
   });
   connection->receive_messages([session](ByteView message) { session->handle_message(message); });
+  session->report_status(status_);
   connection->on_close = [this, session] { sessions_.erase(session); };
 }
 
@@ -115,7 +116,8 @@ void CatalogGateway::report_status(const StoreStatus& own_status, bool is_settle
     entry.is_up = store.key == member.key && store.phase == MemberPhase::kRunning;
     if (entry.is_up && store.health.is_leader) entry.role = Role::kLeader;
   }
-  for (CatalogSession& session : sessions_) session.report_status(status);
+  status_ = std::move(status);
+  for (CatalogSession& session : sessions_) session.report_status(status_);
 }
 
 }  // namespace alate

@@ -41,6 +41,7 @@ class CatalogGateway {
   MemberKey corrupt_voter_key_ = 0;  // Used only if no other voter serves.
   enum class Registration : uint8_t { kMissing, kPending, kComplete };
   Registration registration_ = Registration::kMissing;
+  CatalogStatus status_;
   std::list<CatalogSession> sessions_;
 };
 

@@ -44,7 +44,7 @@ LocalEtcd::LocalEtcd(Reactor& reactor, StoreDirectory directory)
         connection->connect_to_path(directory_.get_sockets_path() / kClientSocketName);
       }) {}
 
-void LocalEtcd::start_process(const MemberState& member) {
+void LocalEtcd::start_process(const LocalMemberState& member) {
   const CatalogMember* const self = member.member_list.find_member(member.key);
   if (self == nullptr) throw std::runtime_error("this store is not in its own member list");
   std::vector<std::string> arguments = make_server_arguments(directory_);

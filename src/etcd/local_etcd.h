@@ -26,7 +26,7 @@ class LocalEtcd {
   LocalEtcd(Reactor& reactor, StoreDirectory directory);
 
   /// Discards any files unless `member.has_log`. Throws if the process cannot be created.
-  void start_process(const MemberState& member);
+  void start_process(const LocalMemberState& member);
   void stop_process();
   bool is_started() const { return process_.has_value(); }
   bool has_exited() { return process_ && process_->poll_exit_status(); }

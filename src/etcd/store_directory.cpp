@@ -51,7 +51,7 @@ StoreState StoreDirectory::load_state() const {
   StoreState state{.identity = read_identity()};
   if (state.identity.cluster_id == 0) return state;
   try {
-    state.member = decode_checked_json<MemberState>(read_private_file(get_member_path()));
+    state.member = decode_checked_json<LocalMemberState>(read_private_file(get_member_path()));
     if (!are_etcd_files_intact(state.member))
       throw std::runtime_error("etcd's files are missing or have changed since it stopped");
   } catch (const std::exception& error) {
@@ -61,7 +61,7 @@ StoreState StoreDirectory::load_state() const {
   return state;
 }
 
-bool StoreDirectory::are_etcd_files_intact(const MemberState& member) const {
+bool StoreDirectory::are_etcd_files_intact(const LocalMemberState& member) const {
   if (!member.has_log) return true;
   if (member.stop_digest != 0) return member.stop_digest == seal_etcd_files();
   // Without a log, etcd would start again as the same member with no memory of its votes.

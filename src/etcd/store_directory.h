@@ -10,7 +10,7 @@ namespace alate {
 /// The durable data of one `--dir`, and the sockets of its supervisor. Failures throw.
 ///
 ///   data/identity.json  StoreIdentity
-///   data/member.json    MemberState, with a checksum
+///   data/member.json    LocalMemberState, with a checksum
 ///   data/etcd/          etcd's data directory, if the store is a member
 ///   data/files/         stored values
 ///   sockets/            etcd's working directory
@@ -30,7 +30,7 @@ class StoreDirectory {
   void create_store() const;
   bool has_store() const;
   StoreIdentity read_identity() const;
-  /// Sets MemberState::is_damaged if etcd's files are missing or have changed since a clean stop.
+  /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean stop.
   StoreState load_state() const;
   /// Durably writes the parts of `state` that differ from `saved_state`.
   void save_state(const StoreState& state, const StoreState& saved_state) const;
@@ -42,7 +42,7 @@ class StoreDirectory {
   std::filesystem::path get_identity_path() const { return get_data_path() / "identity.json"; }
   std::filesystem::path get_member_path() const { return get_data_path() / "member.json"; }
   std::vector<std::filesystem::path> list_etcd_files() const;
-  bool are_etcd_files_intact(const MemberState& member) const;
+  bool are_etcd_files_intact(const LocalMemberState& member) const;
 
   std::filesystem::path root_;
 };

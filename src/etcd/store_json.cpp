@@ -12,7 +12,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRun, start_count, run_id, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreRecord, machine, address, last_run)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreIdentity, store_id, cluster_id,
                                                 previous_cluster_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberState, key, has_log, is_damaged, stop_digest,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalMemberState, key, has_log, is_damaged, stop_digest,
                                                 runs, member_list, records)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdHealth, is_ready, is_serving, is_leader,
                                                 is_full, term, database_bytes)
@@ -57,10 +57,10 @@ T decode_checked_json(ByteView text) {
 }
 
 template std::string encode_checked_json(const StoreIdentity&);
-template std::string encode_checked_json(const MemberState&);
+template std::string encode_checked_json(const LocalMemberState&);
 template std::string encode_checked_json(const StoreStatus&);
 template StoreIdentity decode_checked_json(ByteView);
-template MemberState decode_checked_json(ByteView);
+template LocalMemberState decode_checked_json(ByteView);
 template StoreStatus decode_checked_json(ByteView);
 
 }  // namespace alate

@@ -9,7 +9,7 @@ namespace alate {
 
 // The format of a supervisor's files and messages: {"checksum": N, "content": {...}}, where N is
 // the XXH3 hash of the compact content. A missing field has its default value. `T` is
-// StoreIdentity, MemberState or StoreStatus.
+// StoreIdentity, LocalMemberState or StoreStatus.
 
 template <typename T>
 std::string encode_checked_json(const T& content);

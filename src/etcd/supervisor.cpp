@@ -94,7 +94,7 @@ class Supervisor final : public CatalogSupervisor {
     observe_etcd(change, now);
     maintain_links();
     gateway_.select_voter(status_);
-    gateway_.report_status(status_, is_settled(now));
+    gateway_.report_status(status_, member_.is_settled(status_, now));
     if (is_stopping_ && change.kind != ChangeKind::kMoveLeader) {
       has_stopped_ = true;
       leadership_released_.set_value();
@@ -122,7 +122,7 @@ class Supervisor final : public CatalogSupervisor {
   }
 
   void reconcile_process(Instant now) {
-    const MemberState& state = member_.get_state().member;
+    const LocalMemberState& state = member_.get_state().member;
     const bool should_run = member_.should_run_etcd();
     if (!should_run && etcd_.is_started()) etcd_.stop_process();
     try {
@@ -163,7 +163,7 @@ class Supervisor final : public CatalogSupervisor {
   }
 
   void observe_etcd(const MemberChange& change, Instant now) {
-    const bool is_urgent = change.kind > ChangeKind::kWait || !is_member_healthy();
+    const bool is_urgent = change.kind > ChangeKind::kWait || !status_.is_healthy();
     if (!etcd_.is_started() || etcd_.is_busy() ||
         now < observation_time_ + (is_urgent ? kTickInterval / 2 : kHeartbeatInterval)) {
       return;
@@ -181,31 +181,6 @@ class Supervisor final : public CatalogSupervisor {
     std::set<std::string> addresses(join_addresses_.begin(), join_addresses_.end());
     for (const auto& [store_id, record] : status_.records) addresses.insert(record.address);
     peers_.maintain_links(addresses);
-  }
-
-  /// True also for a store that is not a member.
-  bool is_member_healthy() const {
-    const CatalogMember* const self = status_.member_list.find_member(status_.key);
-    return self == nullptr || status_.health.is_serving ||
-           (self->is_learner && status_.health.is_ready);
-  }
-
-  bool is_settled(Instant now) const {
-    if (const StoreStatus* leader = status_.health.is_leader ? &status_ : member_.find_leader()) {
-      return is_member_healthy() &&
-             std::ranges::count(leader->settled_tokens, status_.get_token()) != 0;
-    }
-    // Without a leader, waiting helps only if the live voters can elect one.
-    const auto can_vote = [&](const StoreStatus& store) {
-      const CatalogMember* const member = status_.member_list.find_member(store.key);
-      return member != nullptr && !member->is_learner && store.phase != MemberPhase::kRetired;
-    };
-    size_t vote_count = can_vote(status_);
-    for (const auto& [store_id, peer] : member_.get_live_peers()) vote_count += can_vote(peer);
-    const bool is_joining =
-        status_.member_list.members.empty() && !member_.get_live_peers().empty();
-    return member_.has_waited_for_peers(now) && !is_joining && !member_.have_peers_quorum() &&
-           2 * vote_count <= status_.member_list.count_voters();
   }
 
   /// Runs after both threads have stopped.

@@ -27,7 +27,7 @@ void CatalogSession::handle_message(ByteView message) {
       return;
     case CatalogMessage::kNodeState:
       is_peer_draining_ = serial != 0;
-      return;
+      return reported_status_.reset();
     default:
       throw DecodeError("unexpected catalog message type");
   }
@@ -56,12 +56,13 @@ void CatalogSession::start_watch(uint64_t serial, ByteReader& reader) {
       });
 }
 
-void CatalogSession::report_status(CatalogStatus status) {
-  status.is_draining = is_peer_draining();
+void CatalogSession::report_status(const CatalogStatus& status) {
   if (status == reported_status_) return;
+  reported_status_ = status;
+  CatalogStatus echo = status;
+  echo.is_draining = is_peer_draining();
   Bytes message = make_request_header(CatalogMessage::kStatus, 0);
-  write_catalog_status(ByteWriter(message), status);
-  reported_status_ = std::move(status);
+  write_catalog_status(ByteWriter(message), echo);
   (*send_message_)(message);
 }
 

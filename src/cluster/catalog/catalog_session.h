@@ -23,7 +23,7 @@ class CatalogSession {
   /// Throws DecodeError.
   void handle_message(ByteView message);
   /// Sends `status` unless the peer already has it.
-  void report_status(CatalogStatus status);
+  void report_status(const CatalogStatus& status);
   // Both are false until the peer has reported its state.
   bool is_peer_draining() const { return is_peer_draining_ == true; }
   bool is_peer_active() const { return is_peer_draining_ == false; }

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <set>
+
 namespace alate {
 
 size_t measure_transaction(const CatalogTransaction& transaction) {
@@ -13,6 +16,12 @@ size_t measure_transaction(const CatalogTransaction& transaction) {
 }
 
 std::optional<CatalogFailure> check_transaction_limits(const CatalogTransaction& transaction) {
+  std::set<std::string_view> written_keys;
+  for (const auto& write : transaction.writes) written_keys.insert(write.key);
+  if (written_keys.size() < transaction.writes.size() || written_keys.contains("") ||
+      std::ranges::count(transaction.conditions, "", &CatalogTransaction::Condition::key) != 0) {
+    return CatalogFailure{CatalogFailure::Kind::kNotApplied, "a catalog transaction has an empty key, or writes a key twice"};
+  }
   const size_t key_count = std::max(transaction.conditions.size(), transaction.writes.size());
   const size_t byte_count = measure_transaction(transaction);
   if (key_count <= kMaxTransactionKeyCount && byte_count <= kMaxTransactionBytes)

@@ -37,7 +37,7 @@ class CatalogState {
 
 /// The bytes of all keys and values.
 size_t measure_transaction(const CatalogTransaction& transaction);
-/// Returns the failure for a transaction that exceeds the limits in catalog.h.
+/// Returns the failure for a transaction that violates the limits in catalog.h.
 std::optional<CatalogFailure> check_transaction_limits(const CatalogTransaction& transaction);
 
 }  // namespace alate

@@ -8,8 +8,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Exceeds the interval at which peers redial.
+/// Gives peers that would recognize an old disk the time to redial.
 constexpr Duration kRecognitionDelay = 500ms;
+/// How long the start of an empty store waits for a cluster id.
+constexpr Duration kDiscoveryTimeout = 2s;
 constexpr Duration kRestartDelay = 1s;
 constexpr Duration kProgressInterval = 1s;
 constexpr size_t kMaxRunCount = 16;
@@ -88,7 +90,7 @@ void LocalMember::merge_records(const StoreStatus& status) {
 }
 
 void LocalMember::check_own_record(const MemberRun& recorded_run) {
-  MemberState& member = state_.member;
+  LocalMemberState& member = state_.member;
   max_recorded_start_count_ = std::max(max_recorded_start_count_, recorded_run.start_count);
   is_trusted_ |= recorded_run == cleanly_stopped_run_;
   if (member.is_damaged || !is_old_disk(member.runs, recorded_run)) return;
@@ -100,7 +102,7 @@ void LocalMember::check_own_record(const MemberRun& recorded_run) {
 void LocalMember::handle_etcd_health(const EtcdHealth& health, uint64_t log_index,
                                      const MemberList& member_list, Instant now) {
   if (!should_run_etcd()) return;
-  MemberState& member = state_.member;
+  LocalMemberState& member = state_.member;
   health_ = health;
   if (!health.is_ready) return;
   member.has_log = true;
@@ -138,7 +140,7 @@ void LocalMember::update_state(Instant now) {
   const bool has_quorum = have_peers_quorum();
   if (state_.member.is_damaged || (has_quorum && !is_trusted_)) {
     phase_ = MemberPhase::kRetired;
-  } else if (has_quorum || has_waited_for_peers(now)) {
+  } else if (has_quorum || now >= earliest_start_time_) {
     start_run();
   }
 }
@@ -163,7 +165,7 @@ void LocalMember::bootstrap_cluster() {
 }
 
 void LocalMember::apply_member_list(const MemberList& member_list) {
-  MemberState& member = state_.member;
+  LocalMemberState& member = state_.member;
   member.member_list = member_list;
   if (member_list.find_member(member.key) != nullptr) return;
 
@@ -229,6 +231,28 @@ StoreStatus LocalMember::make_status() const {
           .runs = saved_state_.member.runs,
           .member_list = state_.member.member_list,
           .records = state_.member.records};
+}
+
+bool LocalMember::is_settled(const StoreStatus& own_status, Instant now) const {
+  if (const StoreStatus* leader = own_status.health.is_leader ? &own_status : find_leader()) {
+    return own_status.is_healthy() &&
+           std::ranges::count(leader->settled_tokens, own_status.get_token()) != 0;
+  }
+  if (state_.identity.cluster_id == 0) return now >= earliest_start_time_ + kDiscoveryTimeout;
+  return now >= earliest_start_time_ && !have_peers_quorum() && !can_elect_leader(own_status);
+}
+
+bool LocalMember::can_elect_leader(const StoreStatus& own_status) const {
+  std::vector<const StoreStatus*> stores = {&own_status};
+  for (const auto& [store_id, peer] : peers_) stores.push_back(&peer);
+  const MemberList& latest_list = std::ranges::max(stores, {}, [](const StoreStatus* store) {
+    return std::pair(store->member_list.term, store->member_list.count_voters());
+  })->member_list;
+  const size_t vote_count = std::ranges::count_if(stores, [&](const StoreStatus* store) {
+    const CatalogMember* const member = latest_list.find_member(store->key);
+    return member != nullptr && !member->is_learner && store->phase != MemberPhase::kRetired;
+  });
+  return 2 * vote_count > latest_list.count_voters();
 }
 
 const StoreStatus* LocalMember::find_leader() const {

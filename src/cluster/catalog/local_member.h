@@ -63,13 +63,14 @@ class LocalMember {
   /// Without `sequence` and `settled_tokens`.
   StoreStatus make_status() const;
   const std::map<StoreId, StoreStatus>& get_live_peers() const { return peers_; }
-  /// The live peer that leads, or null.
-  const StoreStatus* find_leader() const;
   bool have_peers_quorum() const;
-  /// Whether peers that would recognize an old disk have had time to connect.
-  bool has_waited_for_peers(Instant now) const { return now >= earliest_start_time_; }
+  /// See CatalogStatus::is_settled. `own_status` is the published one.
+  bool is_settled(const StoreStatus& own_status, Instant now) const;
 
  private:
+  /// The live peer that leads, or null.
+  const StoreStatus* find_leader() const;
+  bool can_elect_leader(const StoreStatus& own_status) const;
   void merge_records(const StoreStatus& status);
   void check_own_record(const MemberRun& recorded_run);
   bool may_bootstrap() const;

@@ -72,7 +72,7 @@ struct StoreIdentity {
   bool operator==(const StoreIdentity&) const = default;
 };
 
-struct MemberState {
+struct LocalMemberState {
   MemberKey key = 0;            ///< Zero unless this store is a member.
   bool has_log = false;         ///< etcd has created its files for `key`.
   bool is_damaged = false;      ///< Those files are old or corrupt, and must not be used.
@@ -81,13 +81,13 @@ struct MemberState {
   MemberList member_list;
   StoreRecords records;  ///< Of the other stores.
 
-  bool operator==(const MemberState&) const = default;
+  bool operator==(const LocalMemberState&) const = default;
 };
 
 /// Everything that a supervisor persists.
 struct StoreState {
   StoreIdentity identity;
-  MemberState member;
+  LocalMemberState member;
 
   bool operator==(const StoreState&) const = default;
 };
@@ -126,6 +126,11 @@ struct StoreStatus {
   /// From a leader with no change to make: get_token() of each status that it has considered.
   std::vector<uint64_t> settled_tokens;
 
+  /// True also for a store that is not a member.
+  bool is_healthy() const {
+    const CatalogMember* const self = member_list.find_member(key);
+    return self == nullptr || health.is_serving || (self->is_learner && health.is_ready);
+  }
   /// Changes with each field that may cause a change of members or leader.
   uint64_t get_token() const { return key + 2 * static_cast<uint64_t>(phase) + is_draining; }
   bool operator==(const StoreStatus&) const = default;

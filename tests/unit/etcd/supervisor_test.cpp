@@ -1,0 +1,178 @@
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "cluster/catalog/store_registry.h"
+#include "etcd/recovery.h"
+#include "net/private_files.h"
+#include "unit/etcd/test_machine.h"
+
+namespace alate {
+namespace {
+
+namespace fs = std::filesystem;
+
+class SupervisorTest : public testing::Test, public TestMachines {
+ protected:
+  /// Returns whether `key` was absent and is now bound.
+  bool bind_key(char label, const std::string& key, const Bytes& value = "confirmed") {
+    return commit_transaction(label, {{{key}}, {{key, value}}}).is_committed;
+  }
+  Bytes read_value(char label, const std::string& key) {
+    const CatalogResult result = get_entry(label, key);
+    return result.failure ? "(failure)" : result.entries.at(0).value;
+  }
+  MemberKey read_member_key(char label) {
+    return get_machine(label).get_directory().load_state().member.key;
+  }
+  fs::path get_data_path(char label) { return get_machine(label).get_directory().get_data_path(); }
+
+  void copy_disk(char label) {
+    stop_machines({&label, 1});
+    fs::copy(get_data_path(label), get_data_path(label) += ".old", fs::copy_options::recursive);
+    start_machines({&label, 1});
+  }
+  void restore_disk(char label) {
+    fs::remove_all(get_data_path(label));
+    fs::rename(get_data_path(label) += ".old", get_data_path(label));
+  }
+  /// Alters each copy of the value "confirmed" in etcd's database. Returns whether there was one.
+  bool corrupt_database(char label) {
+    const fs::path path = get_data_path(label) / "etcd/member/snap/db";
+    const Bytes content = read_private_file(path);
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    for (size_t offset = 0; (offset = content.find("confirmed", offset)) != Bytes::npos; ++offset)
+      file.seekp(static_cast<std::streamoff>(offset)).put('X');
+    return content.find("confirmed") != Bytes::npos;
+  }
+};
+
+TEST_F(SupervisorTest, VotersGrowToFiveAndSurviveTheLossOfTwo) {
+  const std::map<char, std::string> expected_members = {
+      {'a', "a/"}, {'b', "a/b"}, {'c', "abc/"}, {'d', "abc/"}, {'e', "abcde/"}, {'f', "abcde/"}};
+  for (const auto& [label, members] : expected_members) {
+    start_machines({&label, 1});
+    EXPECT_EQ(describe_members(label), members);
+    EXPECT_TRUE(bind_key(label, {label}));
+  }
+  stop_machines("ab");
+  for (const auto& [label, members] : expected_members) EXPECT_EQ(read_value('f', {label}), "confirmed");
+}
+
+TEST_F(SupervisorTest, ClusterRestartsOnNewPorts) {
+  start_machines("abc");
+  ASSERT_TRUE(bind_key('a', "name"));
+  const ClusterId cluster_id = get_machine('a').get_status().cluster_id;
+  stop_machines("abc");
+  start_machines("abc");
+  EXPECT_EQ(describe_members('c'), "abc/");
+  EXPECT_EQ(get_machine('c').get_status().cluster_id, cluster_id);
+  EXPECT_EQ(read_value('c', "name"), "confirmed");
+}
+
+TEST_F(SupervisorTest, MemberIsKeptAfterACleanStopAndReplacedAfterACrash) {
+  start_machines("abc");
+  ASSERT_TRUE(bind_key('a', "name"));
+  const MemberKey key = read_member_key('a');
+  stop_machines("a");
+  start_machines("a");
+  EXPECT_EQ(read_member_key('a'), key);
+
+  ::kill(get_machine('a').get_etcd_pid(), SIGKILL);
+  wait_until([&] { return read_member_key('a') != key; });
+  wait_until([&] { return get_machine('a').get_status().is_settled && describe_members('a') == "abc/"; });
+  EXPECT_EQ(read_value('a', "name"), "confirmed");
+}
+
+enum class DiskFault : uint8_t { kOld, kEmpty, kMissingLog, kCorruptDatabase, kCorruptState };
+
+class DiskFaultTest : public SupervisorTest, public testing::WithParamInterface<DiskFault> {};
+
+// Only a and b have the name. If the faulty a voted for c, the name could be bound again.
+TEST_P(DiskFaultTest, FaultyDiskDoesNotVoteUntilItHasCaughtUp) {
+  start_machines("abc");
+  ASSERT_TRUE(bind_key('a', "earlier"));
+  if (GetParam() == DiskFault::kOld) copy_disk('a');
+  stop_machines("c");
+  ASSERT_TRUE(bind_key('a', "name"));
+  wait_until([&] { return read_private_file(get_data_path('a') / "etcd/member/snap/db").find("confirmed") != Bytes::npos; });
+  stop_machines("ba");
+  switch (GetParam()) {
+    case DiskFault::kOld: restore_disk('a'); break;
+    case DiskFault::kEmpty: fs::remove_all(get_data_path('a')); break;
+    case DiskFault::kMissingLog: fs::remove_all(get_data_path('a') / "etcd"); break;
+    case DiskFault::kCorruptDatabase: corrupt_database('a'); break;
+    case DiskFault::kCorruptState: fs::resize_file(get_data_path('a') / "member.json", 20); break;
+  }
+  start_machines("ca");
+  EXPECT_FALSE(bind_key('a', "name", "second"));
+
+  start_machines("b");
+  wait_until([&] { return get_machine('a').get_status().has_quorum; });
+  wait_until([&] { return get_machine('a').get_status().is_settled && describe_members('a') == "abc/"; });
+  stop_machines("b");
+  EXPECT_EQ(read_value('a', "name"), "confirmed");
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, DiskFaultTest,
+                         testing::Values(DiskFault::kOld, DiskFault::kEmpty, DiskFault::kMissingLog,
+                                         DiskFault::kCorruptDatabase, DiskFault::kCorruptState));
+
+TEST_F(SupervisorTest, DiskFromBeforeGrowthDoesNotServeAlone) {
+  start_machines("a");
+  copy_disk('a');
+  start_machines("bc");
+  ASSERT_TRUE(bind_key('a', "name"));
+  stop_machines("a");
+  restore_disk('a');
+  start_machines("a");
+  EXPECT_FALSE(bind_key('a', "name", "second"));
+  EXPECT_EQ(read_value('a', "name"), "confirmed");
+  EXPECT_EQ(describe_members('a'), "abc/");
+}
+
+TEST_F(SupervisorTest, CorruptRecordIsReadFromAnotherVoterAndItsMemberIsReplaced) {
+  start_machines("abc");
+  ASSERT_TRUE(bind_key('c', "name"));
+  const MemberKey key = read_member_key('c');
+  wait_until([&] { return corrupt_database('c'); });
+  wait_until([&] {
+    EXPECT_EQ(read_value('c', "name"), "confirmed");
+    return read_member_key('c') != key;
+  });
+}
+
+TEST_F(SupervisorTest, DecommissionedLeaderIsReplacedByASpare) {
+  start_machines("abcd");
+  const StoreId store_id = get_machine('a').get_directory().read_identity().store_id;
+  ASSERT_TRUE(bind_key('d', make_store_key(kDecommissionedPrefix, store_id)));
+  wait_until([&] { return describe_members('d') == "bcd/"; });
+  stop_machines("ab");
+  EXPECT_TRUE(bind_key('d', "name"));
+}
+
+TEST_F(SupervisorTest, ForcedRecoveryFromALearnerMakesANewCluster) {
+  start_machines("a");
+  ASSERT_TRUE(bind_key('a', "name"));
+  start_machines("b");
+  const ClusterId old_id = get_machine('b').get_status().cluster_id;
+  stop_machines("ab");
+
+  recover_catalog(get_machine('b').get_directory());
+  start_machines("b");
+  EXPECT_NE(get_machine('b').get_status().cluster_id, old_id);
+  EXPECT_EQ(read_value('b', "name"), "confirmed");
+  EXPECT_TRUE(bind_key('b', "later"));
+
+  const StoreId store_id = get_machine('a').get_directory().read_identity().store_id;
+  prepare_to_follow_recovery(get_machine('a').get_directory());
+  start_machines("ac");
+  EXPECT_EQ(describe_members('c'), "abc/");
+  EXPECT_EQ(read_value('a', "name"), "confirmed");
+  EXPECT_EQ(read_value('a', "later"), "confirmed");
+  EXPECT_EQ(get_machine('a').get_directory().read_identity().store_id, store_id);
+}
+
+}  // namespace
+}  // namespace alate
