@@ -43,14 +43,14 @@ bool CatalogGateway::are_all_nodes_draining() const {
          std::ranges::none_of(sessions_, &CatalogSession::is_peer_active);
 }
 
-void CatalogGateway::select_voter(const StoreStatus& own_status) {
-  const auto compute_rank = [&](const StoreStatus* status) {
+void CatalogGateway::select_voter(const SupervisorStatus& own_status) {
+  const auto compute_rank = [&](const SupervisorStatus* status) {
     return std::tuple(status->health.is_serving, status->key != corrupt_voter_key_,
                       status->health.is_serving && status == &own_status, status->key == voter_.key,
                       mix_bits(status->key ^ store_id_));
   };
-  const StoreStatus* best = nullptr;
-  const auto consider_store = [&](const StoreStatus& status) {
+  const SupervisorStatus* best = nullptr;
+  const auto consider_store = [&](const SupervisorStatus& status) {
     // An overloaded voter may fail its health check and still answer requests.
     const bool is_current = status.key == voter_.key && status.phase == MemberPhase::kRunning;
     if (!status.health.is_serving && !is_current) return;
@@ -59,7 +59,7 @@ void CatalogGateway::select_voter(const StoreStatus& own_status) {
   consider_store(own_status);
   for (const auto& [store_id, status] : member_.get_live_peers()) consider_store(status);
 
-  StoreStatus selected = best != nullptr ? *best : StoreStatus{};
+  SupervisorStatus selected = best != nullptr ? *best : SupervisorStatus{};
   if (selected.key == voter_.key)
     selected.health.term = std::max(selected.health.term, voter_.health.term);
   if (selected.key != voter_.key || selected.health.term != voter_.health.term)
@@ -95,14 +95,14 @@ bool CatalogGateway::handle_tick() {
   return voter_.identity.store_id == store_id_;
 }
 
-void CatalogGateway::report_status(const StoreStatus& own_status, bool is_settled) {
+void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_settled) {
   using Role = CatalogStatus::Role;
   CatalogStatus status{
       .cluster_id = own_status.identity.cluster_id,
       .has_quorum = has_quorum(),
       .is_settled = is_settled && (!has_quorum() || registration_ != Registration::kPending),
       .database_bytes = voter_.health.database_bytes};
-  const std::map<StoreId, StoreStatus>& peers = member_.get_live_peers();
+  const std::map<StoreId, SupervisorStatus>& peers = member_.get_live_peers();
   for (const CatalogMember& member : own_status.member_list.members) {
     CatalogStatus::Member& entry = status.members.emplace_back();
     entry.store_id = member.store_id;
@@ -110,7 +110,7 @@ void CatalogGateway::report_status(const StoreStatus& own_status, bool is_settle
     if (own_status.records.contains(member.store_id))
       entry.machine = own_status.records.at(member.store_id).machine;
     if (member.store_id != store_id_ && !peers.contains(member.store_id)) continue;
-    const StoreStatus& store =
+    const SupervisorStatus& store =
         member.store_id == store_id_ ? own_status : peers.at(member.store_id);
     entry.machine = store.machine;
     entry.is_up = store.key == member.key && store.phase == MemberPhase::kRunning;

@@ -17,12 +17,12 @@ class CatalogGateway {
                  PeerNetwork& peers);
 
   /// Chooses the voter. `own_status` is that of this store.
-  void select_voter(const StoreStatus& own_status);
+  void select_voter(const SupervisorStatus& own_status);
   /// Retries requests. Returns whether the local etcd has returned a corrupt record.
   bool handle_tick();
 
   /// `is_settled` holds for `own_status`.
-  void report_status(const StoreStatus& own_status, bool is_settled);
+  void report_status(const SupervisorStatus& own_status, bool is_settled);
   bool has_quorum() const { return voter_.health.is_serving; }
   bool are_all_nodes_draining() const;
 
@@ -37,7 +37,7 @@ class CatalogGateway {
   PeerNetwork& peers_;
   StoreId store_id_;
   EtcdCatalog catalog_;
-  StoreStatus voter_;                // Its store id is zero if there is none.
+  SupervisorStatus voter_;                // Its store id is zero if there is none.
   MemberKey corrupt_voter_key_ = 0;  // Used only if no other voter serves.
   enum class Registration : uint8_t { kMissing, kPending, kComplete };
   Registration registration_ = Registration::kMissing;

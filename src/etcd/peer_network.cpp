@@ -69,7 +69,7 @@ void PeerNetwork::handle_stream_header(const StreamConnectionPtr& connection, By
   const auto source = reader.read_fixed<StoreId>();
   const auto target_key = reader.read_fixed<MemberKey>();
   const auto connect = [=, this](const StreamConnectionPtr& local) {
-    const StoreState& state = member_.get_state();
+    const SupervisorState& state = member_.get_state();
     if (cluster_id != state.identity.cluster_id || target_key != state.member.key)
       return local->close();
     local->connect_to_path(directory_.get_sockets_path() /
@@ -96,7 +96,7 @@ void PeerNetwork::splice_when_allowed(const StreamConnectionPtr& connection, Sto
 }
 
 void PeerNetwork::connect_to_client_socket(const StreamConnectionPtr& connection,
-                                           const StoreStatus& voter) {
+                                           const SupervisorStatus& voter) {
   dial_stream(connection, voter.address, StreamKind::kClientTunnel, voter.key);
 }
 
@@ -148,7 +148,7 @@ void PeerNetwork::add_link(const StreamConnectionPtr& connection,
   const auto link = links_.insert(links_.end(), {connection, dialed_address, Clock::now()});
   connection->send_message(status_message_);
   connection->receive_messages([this, link](ByteView message) {
-    const auto status = decode_checked_json<StoreStatus>(message);
+    const auto status = decode_checked_json<SupervisorStatus>(message);
     link->input_time = Clock::now();
     link->store_id = status.identity.store_id;
     member_.handle_peer_status(status, link->dialed_address, link->input_time);
@@ -163,7 +163,7 @@ void PeerNetwork::add_link(const StreamConnectionPtr& connection,
   };
 }
 
-void PeerNetwork::broadcast_status(const StoreStatus& status) {
+void PeerNetwork::broadcast_status(const SupervisorStatus& status) {
   status_message_ = encode_checked_json(status);
   for (const Link& link : links_) link.connection->send_message(status_message_);
 }

@@ -13,7 +13,7 @@
 namespace alate {
 
 /// A supervisor's TLS connections to those of other stores, which arrive through their routers'
-/// ports. A link carries StoreStatus both ways. A tunnel carries one connection of etcd, and its
+/// ports. A link carries SupervisorStatus both ways. A tunnel carries one connection of etcd, and its
 /// receiver checks the cluster id and that it runs the member that the dialer means.
 class PeerNetwork {
  public:
@@ -25,12 +25,12 @@ class PeerNetwork {
   /// Closes silent links, and dials those of `addresses` that have none.
   void maintain_links(const std::set<std::string>& addresses);
   /// Sends `status` on every link, and first on each later one.
-  void broadcast_status(const StoreStatus& status);
+  void broadcast_status(const SupervisorStatus& status);
 
   /// Tunnels the local etcd's connections to each other member in `member_list`.
   void listen_for_members(const MemberList& member_list);
   /// Attaches `connection` to the client socket of the etcd of `voter`, or closes it.
-  void connect_to_client_socket(const StreamConnectionPtr& connection, const StoreStatus& voter);
+  void connect_to_client_socket(const StreamConnectionPtr& connection, const SupervisorStatus& voter);
 
  private:
   enum class StreamKind : uint8_t { kLink, kRaftTunnel, kClientTunnel };

@@ -75,8 +75,8 @@ void recover_catalog(const StoreDirectory& directory) {
   prepare_to_follow_recovery(directory);
   if (::renameat2(AT_FDCWD, restored_path.c_str(), AT_FDCWD, directory.get_etcd_path().c_str(), RENAME_EXCHANGE) != 0)
     throw std::system_error(errno, std::generic_category(), "cannot rename " + restored_path.string());
-  const StoreState old_state = directory.load_state();
-  StoreState state{.identity = old_state.identity,
+  const SupervisorState old_state = directory.load_state();
+  SupervisorState state{.identity = old_state.identity,
                    .member = {.key = self.key,
                               .has_log = true,
                               .stop_digest = directory.seal_etcd_files(),

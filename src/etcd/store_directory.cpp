@@ -47,8 +47,8 @@ StoreIdentity StoreDirectory::read_identity() const {
   }
 }
 
-StoreState StoreDirectory::load_state() const {
-  StoreState state{.identity = read_identity()};
+SupervisorState StoreDirectory::load_state() const {
+  SupervisorState state{.identity = read_identity()};
   if (state.identity.cluster_id == 0) return state;
   try {
     state.member = decode_checked_json<LocalMemberState>(read_private_file(get_member_path()));
@@ -68,7 +68,7 @@ bool StoreDirectory::are_etcd_files_intact(const LocalMemberState& member) const
   return std::ranges::count(list_etcd_files(), ".wal", &fs::path::extension) != 0;
 }
 
-void StoreDirectory::save_state(const StoreState& state, const StoreState& saved_state) const {
+void StoreDirectory::save_state(const SupervisorState& state, const SupervisorState& saved_state) const {
   const bool has_new_identity = state.identity != saved_state.identity;
   // load_state() ignores the member file until the identity has a cluster id.
   if (has_new_identity || state.member != saved_state.member)

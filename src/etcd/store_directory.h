@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <string>
 
-#include "cluster/catalog/store_status.h"
+#include "cluster/catalog/supervisor_status.h"
 
 namespace alate {
 
@@ -31,9 +31,9 @@ class StoreDirectory {
   bool has_store() const;
   StoreIdentity read_identity() const;
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean stop.
-  StoreState load_state() const;
+  SupervisorState load_state() const;
   /// Durably writes the parts of `state` that differ from `saved_state`.
-  void save_state(const StoreState& state, const StoreState& saved_state) const;
+  void save_state(const SupervisorState& state, const SupervisorState& saved_state) const;
 
   /// Syncs the files of a stopped etcd, and returns a nonzero digest of their content.
   uint64_t seal_etcd_files() const;

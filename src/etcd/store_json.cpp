@@ -9,14 +9,14 @@ namespace alate {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CatalogMember, etcd_id, store_id, key, is_learner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberList, term, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRun, start_count, run_id, progress)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreRecord, machine, address, last_run)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerRecord, machine, address, last_run)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreIdentity, store_id, cluster_id,
                                                 previous_cluster_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalMemberState, key, has_log, is_damaged, stop_digest,
                                                 runs, member_list, records)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdHealth, is_ready, is_serving, is_leader,
                                                 is_full, term, database_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreStatus, identity, session_id, sequence,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, identity, session_id, sequence,
                                                 machine, address, key, phase, is_draining, health,
                                                 runs, member_list, records, settled_tokens)
 
@@ -58,9 +58,9 @@ T decode_checked_json(ByteView text) {
 
 template std::string encode_checked_json(const StoreIdentity&);
 template std::string encode_checked_json(const LocalMemberState&);
-template std::string encode_checked_json(const StoreStatus&);
+template std::string encode_checked_json(const SupervisorStatus&);
 template StoreIdentity decode_checked_json(ByteView);
 template LocalMemberState decode_checked_json(ByteView);
-template StoreStatus decode_checked_json(ByteView);
+template SupervisorStatus decode_checked_json(ByteView);
 
 }  // namespace alate

@@ -26,7 +26,7 @@ constexpr std::array kPhaseNames = {"spare", "waiting", "retired", "running"};
 /// leader, of VoterPlanner.
 class Supervisor final : public CatalogSupervisor {
  public:
-  Supervisor(const SupervisorOptions& options, const StoreState& state)
+  Supervisor(const SupervisorOptions& options, const SupervisorState& state)
       : directory_(options.state_directory),
         join_addresses_(options.join_addresses),
         cluster_id_(state.identity.cluster_id),
@@ -88,7 +88,7 @@ class Supervisor final : public CatalogSupervisor {
     save_state();
     reconcile_process(now);
 
-    StoreStatus status = member_.make_status();
+    SupervisorStatus status = member_.make_status();
     const MemberChange change = status.health.is_leader ? plan_change(status, now) : MemberChange{};
     publish_status(std::move(status), now);
     observe_etcd(change, now);
@@ -137,7 +137,7 @@ class Supervisor final : public CatalogSupervisor {
   }
 
   /// Also fills in the settled tokens of `status`.
-  MemberChange plan_change(StoreStatus& status, Instant now) {
+  MemberChange plan_change(SupervisorStatus& status, Instant now) {
     const MemberChange change =
         planner_.plan_change(status, member_.get_live_peers(), decommissioned_stores_, now);
     if (change.kind != ChangeKind::kNone) return change;
@@ -147,7 +147,7 @@ class Supervisor final : public CatalogSupervisor {
     return change;
   }
 
-  void publish_status(StoreStatus status, Instant now) {
+  void publish_status(SupervisorStatus status, Instant now) {
     status.sequence = status_.sequence;
     if (status == status_ && now < publication_time_ + kHeartbeatInterval) return;
     if (status.phase != status_.phase || status.identity != status_.identity) {
@@ -215,7 +215,7 @@ class Supervisor final : public CatalogSupervisor {
   LocalEtcd etcd_{reactor_, directory_};
   PeerNetwork peers_{reactor_, connector_, directory_, member_, [this] { reconcile_state(); }};
   CatalogGateway gateway_{reactor_, directory_, member_, peers_};
-  StoreStatus status_;  // As last published.
+  SupervisorStatus status_;  // As last published.
   std::set<StoreId> decommissioned_stores_;
   Instant publication_time_;
   Instant observation_time_;

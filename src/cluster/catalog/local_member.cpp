@@ -25,7 +25,7 @@ bool is_old_disk(const std::vector<MemberRun>& runs, const MemberRun& recorded_r
   return runs.empty() || recorded_run.start_count >= runs.front().start_count;
 }
 
-LocalMember::LocalMember(LocalMemberOptions options, const StoreState& state, Instant now)
+LocalMember::LocalMember(LocalMemberOptions options, const SupervisorState& state, Instant now)
     : options_(std::move(options)),
       state_(state),
       saved_state_(state),
@@ -36,7 +36,7 @@ LocalMember::LocalMember(LocalMemberOptions options, const StoreState& state, In
   if (state.member.stop_digest != 0) cleanly_stopped_run_ = state.member.runs.back();
 }
 
-void LocalMember::handle_peer_status(const StoreStatus& status, const std::string& dialed_address,
+void LocalMember::handle_peer_status(const SupervisorStatus& status, const std::string& dialed_address,
                                      Instant now) {
   StoreIdentity& identity = state_.identity;
   const StoreId peer_id = status.identity.store_id;
@@ -69,8 +69,8 @@ void LocalMember::handle_peer_status(const StoreStatus& status, const std::strin
 
 void LocalMember::handle_peer_disconnected(StoreId store_id) { peers_.erase(store_id); }
 
-void LocalMember::merge_records(const StoreStatus& status) {
-  StoreRecords& records = state_.member.records;
+void LocalMember::merge_records(const SupervisorStatus& status) {
+  PeerRecords& records = state_.member.records;
   for (const auto& [store_id, record] : status.records) {
     if (store_id == state_.identity.store_id) continue;
     const MemberRun& known_run = records[store_id].last_run;
@@ -134,7 +134,7 @@ void LocalMember::update_state(Instant now) {
     return now - contacts_[entry.first].time > kPeerStatusTimeout;
   });
   if (may_bootstrap()) bootstrap_cluster();
-  if (const StoreStatus* leader = find_leader()) apply_member_list(leader->member_list);
+  if (const SupervisorStatus* leader = find_leader()) apply_member_list(leader->member_list);
   if (phase_ == MemberPhase::kSpare || phase_ == MemberPhase::kRunning) return;
 
   const bool has_quorum = have_peers_quorum();
@@ -217,7 +217,7 @@ bool LocalMember::may_replicate_with(StoreId store_id) const {
          record->second.last_run.run_id == peer->second.runs.back().run_id;
 }
 
-StoreStatus LocalMember::make_status() const {
+SupervisorStatus LocalMember::make_status() const {
   const bool is_run_unsaved = phase_ == MemberPhase::kRunning && !should_run_etcd();
   return {.identity = saved_state_.identity,
           .session_id = session_id_,
@@ -233,8 +233,8 @@ StoreStatus LocalMember::make_status() const {
           .records = state_.member.records};
 }
 
-bool LocalMember::is_settled(const StoreStatus& own_status, Instant now) const {
-  if (const StoreStatus* leader = own_status.health.is_leader ? &own_status : find_leader()) {
+bool LocalMember::is_settled(const SupervisorStatus& own_status, Instant now) const {
+  if (const SupervisorStatus* leader = own_status.health.is_leader ? &own_status : find_leader()) {
     return own_status.is_healthy() &&
            std::ranges::count(leader->settled_tokens, own_status.get_token()) != 0;
   }
@@ -242,21 +242,21 @@ bool LocalMember::is_settled(const StoreStatus& own_status, Instant now) const {
   return now >= earliest_start_time_ && !have_peers_quorum() && !can_elect_leader(own_status);
 }
 
-bool LocalMember::can_elect_leader(const StoreStatus& own_status) const {
-  std::vector<const StoreStatus*> stores = {&own_status};
+bool LocalMember::can_elect_leader(const SupervisorStatus& own_status) const {
+  std::vector<const SupervisorStatus*> stores = {&own_status};
   for (const auto& [store_id, peer] : peers_) stores.push_back(&peer);
-  const MemberList& latest_list = std::ranges::max(stores, {}, [](const StoreStatus* store) {
+  const MemberList& latest_list = std::ranges::max(stores, {}, [](const SupervisorStatus* store) {
     return std::pair(store->member_list.term, store->member_list.count_voters());
   })->member_list;
-  const size_t vote_count = std::ranges::count_if(stores, [&](const StoreStatus* store) {
+  const size_t vote_count = std::ranges::count_if(stores, [&](const SupervisorStatus* store) {
     const CatalogMember* const member = latest_list.find_member(store->key);
     return member != nullptr && !member->is_learner && store->phase != MemberPhase::kRetired;
   });
   return 2 * vote_count > latest_list.count_voters();
 }
 
-const StoreStatus* LocalMember::find_leader() const {
-  const StoreStatus* leader = nullptr;
+const SupervisorStatus* LocalMember::find_leader() const {
+  const SupervisorStatus* leader = nullptr;
   uint64_t min_term = state_.member.member_list.term;
   for (const auto& [store_id, peer] : peers_) {
     if (!peer.health.is_leader || peer.member_list.term < min_term) continue;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "cluster/catalog/store_status.h"
+#include "cluster/catalog/supervisor_status.h"
 
 namespace alate {
 
@@ -32,10 +32,10 @@ struct LocalMemberOptions {
 class LocalMember {
  public:
   /// `state` is what the disk holds.
-  LocalMember(LocalMemberOptions options, const StoreState& state, Instant now);
+  LocalMember(LocalMemberOptions options, const SupervisorState& state, Instant now);
 
   /// `dialed_address` is empty if the peer opened the connection.
-  void handle_peer_status(const StoreStatus& status, const std::string& dialed_address,
+  void handle_peer_status(const SupervisorStatus& status, const std::string& dialed_address,
                           Instant now);
   void handle_peer_disconnected(StoreId store_id);
   /// `member_list` is used only if `health.is_leader`.
@@ -45,14 +45,14 @@ class LocalMember {
   void handle_etcd_failure(Instant now);
   /// The owner has stopped etcd for good, and synced its files, which have `digest`.
   void handle_clean_stop(uint64_t digest);
-  void handle_state_saved(const StoreState& state) { saved_state_ = state; }
+  void handle_state_saved(const SupervisorState& state) { saved_state_ = state; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
 
   void update_state(Instant now);
 
   /// The owner saves it whenever it differs from get_saved_state().
-  const StoreState& get_state() const { return state_; }
-  const StoreState& get_saved_state() const { return saved_state_; }
+  const SupervisorState& get_state() const { return state_; }
+  const SupervisorState& get_saved_state() const { return saved_state_; }
   bool should_run_etcd() const;
   /// Whether the current run follows a recorded clean stop, is the member's first, or has served.
   bool is_trusted() const { return is_trusted_; }
@@ -61,17 +61,17 @@ class LocalMember {
   bool may_replicate_with(StoreId store_id) const;
 
   /// Without `sequence` and `settled_tokens`.
-  StoreStatus make_status() const;
-  const std::map<StoreId, StoreStatus>& get_live_peers() const { return peers_; }
+  SupervisorStatus make_status() const;
+  const std::map<StoreId, SupervisorStatus>& get_live_peers() const { return peers_; }
   bool have_peers_quorum() const;
   /// See CatalogStatus::is_settled. `own_status` is the published one.
-  bool is_settled(const StoreStatus& own_status, Instant now) const;
+  bool is_settled(const SupervisorStatus& own_status, Instant now) const;
 
  private:
   /// The live peer that leads, or null.
-  const StoreStatus* find_leader() const;
-  bool can_elect_leader(const StoreStatus& own_status) const;
-  void merge_records(const StoreStatus& status);
+  const SupervisorStatus* find_leader() const;
+  bool can_elect_leader(const SupervisorStatus& own_status) const;
+  void merge_records(const SupervisorStatus& status);
   void check_own_record(const MemberRun& recorded_run);
   bool may_bootstrap() const;
   void bootstrap_cluster();
@@ -80,8 +80,8 @@ class LocalMember {
   void end_run();
 
   LocalMemberOptions options_;
-  StoreState state_;
-  StoreState saved_state_;
+  SupervisorState state_;
+  SupervisorState saved_state_;
   uint64_t session_id_;
   MemberKey candidate_key_;
   MemberPhase phase_;
@@ -95,7 +95,7 @@ class LocalMember {
   std::pair<uint64_t, uint64_t> recorded_position_;  // The term and log index.
   uint64_t max_recorded_start_count_ = 0;
 
-  std::map<StoreId, StoreStatus> peers_;
+  std::map<StoreId, SupervisorStatus> peers_;
   struct Contact {
     uint64_t session_id = 0;
     uint64_t sequence = 0;

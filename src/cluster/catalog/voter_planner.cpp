@@ -12,8 +12,8 @@ constexpr std::chrono::minutes kCatchUpTimeout{2};
 
 }  // namespace
 
-MemberChange VoterPlanner::plan_change(const StoreStatus& leader,
-                                       const std::map<StoreId, StoreStatus>& live_peers,
+MemberChange VoterPlanner::plan_change(const SupervisorStatus& leader,
+                                       const std::map<StoreId, SupervisorStatus>& live_peers,
                                        const std::set<StoreId>& decommissioned_stores,
                                        Instant now) {
   Candidates candidates = list_candidates(leader, live_peers, decommissioned_stores);
@@ -38,7 +38,7 @@ MemberChange VoterPlanner::plan_change(const StoreStatus& leader,
 }
 
 VoterPlanner::Candidates VoterPlanner::list_candidates(
-    const StoreStatus& leader, const std::map<StoreId, StoreStatus>& live_peers,
+    const SupervisorStatus& leader, const std::map<StoreId, SupervisorStatus>& live_peers,
     const std::set<StoreId>& decommissioned_stores) {
   std::map<StoreId, Candidate> stores;
   stores[leader.identity.store_id].status = &leader;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "cluster/catalog/store_status.h"
+#include "cluster/catalog/supervisor_status.h"
 
 namespace alate {
 
@@ -38,15 +38,15 @@ struct MemberChange {
 class VoterPlanner {
  public:
   /// `leader` is this store's status.
-  MemberChange plan_change(const StoreStatus& leader,
-                           const std::map<StoreId, StoreStatus>& live_peers,
+  MemberChange plan_change(const SupervisorStatus& leader,
+                           const std::map<StoreId, SupervisorStatus>& live_peers,
                            const std::set<StoreId>& decommissioned_stores, Instant now);
 
  private:
   struct Candidate {
     StoreId store_id = 0;
     std::string machine;
-    const StoreStatus* status = nullptr;    // Null unless the store is live.
+    const SupervisorStatus* status = nullptr;    // Null unless the store is live.
     const CatalogMember* member = nullptr;  // Null unless the store is a member.
     bool is_decommissioned = false;
     bool is_lost = false;
@@ -61,8 +61,8 @@ class VoterPlanner {
   };
   using Candidates = std::vector<Candidate>;
 
-  static Candidates list_candidates(const StoreStatus& leader,
-                                    const std::map<StoreId, StoreStatus>& live_peers,
+  static Candidates list_candidates(const SupervisorStatus& leader,
+                                    const std::map<StoreId, SupervisorStatus>& live_peers,
                                     const std::set<StoreId>& decommissioned_stores);
   static size_t compute_voter_target(const Candidates& candidates);
   static void select_members(Candidates& candidates, size_t voter_target);

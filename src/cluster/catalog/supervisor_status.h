@@ -54,14 +54,14 @@ struct MemberRun {
 };
 
 /// What peers remember about a store that is or was a member.
-struct StoreRecord {
+struct PeerRecord {
   std::string machine;
   std::string address;
   MemberRun last_run;
 
-  bool operator==(const StoreRecord&) const = default;
+  bool operator==(const PeerRecord&) const = default;
 };
-using StoreRecords = std::map<StoreId, StoreRecord>;
+using PeerRecords = std::map<StoreId, PeerRecord>;
 
 struct StoreIdentity {
   StoreId store_id = 0;
@@ -79,17 +79,17 @@ struct LocalMemberState {
   uint64_t stop_digest = 0;     ///< Of those files after a clean stop, else zero.
   std::vector<MemberRun> runs;  ///< The latest ones, oldest first.
   MemberList member_list;
-  StoreRecords records;  ///< Of the other stores.
+  PeerRecords records;  ///< Of the other stores.
 
   bool operator==(const LocalMemberState&) const = default;
 };
 
 /// Everything that a supervisor persists.
-struct StoreState {
+struct SupervisorState {
   StoreIdentity identity;
   LocalMemberState member;
 
-  bool operator==(const StoreState&) const = default;
+  bool operator==(const SupervisorState&) const = default;
 };
 
 struct EtcdHealth {
@@ -110,7 +110,7 @@ enum class MemberPhase : uint8_t {
   kRunning,
 };
 
-struct StoreStatus {
+struct SupervisorStatus {
   StoreIdentity identity;
   uint64_t session_id = 0;  ///< Random for each supervisor.
   uint64_t sequence = 0;    ///< Orders the statuses of one session.
@@ -122,7 +122,7 @@ struct StoreStatus {
   EtcdHealth health;
   std::vector<MemberRun> runs;
   MemberList member_list;
-  StoreRecords records;
+  PeerRecords records;
   /// From a leader with no change to make: get_token() of each status that it has considered.
   std::vector<uint64_t> settled_tokens;
 
@@ -133,7 +133,7 @@ struct StoreStatus {
   }
   /// Changes with each field that may cause a change of members or leader.
   uint64_t get_token() const { return key + 2 * static_cast<uint64_t>(phase) + is_draining; }
-  bool operator==(const StoreStatus&) const = default;
+  bool operator==(const SupervisorStatus&) const = default;
 };
 
 }  // namespace alate
