@@ -37,7 +37,7 @@ class CatalogGateway {
   PeerNetwork& peers_;
   StoreId store_id_;
   EtcdCatalog catalog_;
-  SupervisorStatus voter_;                // Its store id is zero if there is none.
+  SupervisorStatus voter_;           // Its store id is zero if there is none.
   MemberKey corrupt_voter_key_ = 0;  // Used only if no other voter serves.
   enum class Registration : uint8_t { kMissing, kPending, kComplete };
   Registration registration_ = Registration::kMissing;

@@ -6,7 +6,8 @@
 
 namespace alate {
 
-/// Asks the supervisor of `directory`. Returns nothing if none runs, or it does not answer in 0.5 s.
+/// Asks the supervisor of `directory`. Returns nothing if none runs, or it does not answer in 0.5
+/// s.
 std::optional<CatalogStatus> fetch_gateway_status(const StoreDirectory& directory);
 
 }  // namespace alate

@@ -13,8 +13,8 @@
 namespace alate {
 
 /// A supervisor's TLS connections to those of other stores, which arrive through their routers'
-/// ports. A link carries SupervisorStatus both ways. A tunnel carries one connection of etcd, and its
-/// receiver checks the cluster id and that it runs the member that the dialer means.
+/// ports. A link carries SupervisorStatus both ways. A tunnel carries one connection of etcd, and
+/// its receiver checks the cluster id and that it runs the member that the dialer means.
 class PeerNetwork {
  public:
   /// Passes statuses to `member`, and then calls `on_change`.
@@ -30,7 +30,8 @@ class PeerNetwork {
   /// Tunnels the local etcd's connections to each other member in `member_list`.
   void listen_for_members(const MemberList& member_list);
   /// Attaches `connection` to the client socket of the etcd of `voter`, or closes it.
-  void connect_to_client_socket(const StreamConnectionPtr& connection, const SupervisorStatus& voter);
+  void connect_to_client_socket(const StreamConnectionPtr& connection,
+                                const SupervisorStatus& voter);
 
  private:
   enum class StreamKind : uint8_t { kLink, kRaftTunnel, kClientTunnel };

@@ -33,7 +33,8 @@ void replay_log(const StoreDirectory& directory) {
   // etcd opens this socket after it has loaded its files, and does not wait for a quorum first.
   const std::string socket_name = "metrics:0";
   std::vector<std::string> arguments = make_server_arguments(directory);
-  arguments.insert(arguments.end(), {"--initial-cluster-state=existing", "--listen-metrics-urls=unix://" + socket_name});
+  arguments.insert(arguments.end(), {"--initial-cluster-state=existing",
+                                     "--listen-metrics-urls=unix://" + socket_name});
   fs::remove_all(directory.get_sockets_path());
   directory.create_store();
   EtcdProcess server(directory, EtcdProcess::kServerProgram, std::move(arguments));
@@ -41,7 +42,8 @@ void replay_log(const StoreDirectory& directory) {
   for (Instant active_time = Clock::now(); Clock::now() < active_time + kIdleDatabaseTime;) {
     std::this_thread::sleep_for(kPollInterval);
     if (server.poll_exit_status()) throw_etcd_error(directory);
-    const auto previous_time = std::exchange(write_time, fs::last_write_time(get_database_path(directory)));
+    const auto previous_time =
+        std::exchange(write_time, fs::last_write_time(get_database_path(directory)));
     if (write_time != previous_time || !fs::exists(directory.get_sockets_path() / socket_name))
       active_time = Clock::now();
   }
@@ -49,7 +51,8 @@ void replay_log(const StoreDirectory& directory) {
 
 /// Creates at `path` a data directory with the store's database and only the member `self`.
 /// etcd's --force-new-cluster would keep its cluster id, and cannot promote a learner.
-void restore_database(const StoreDirectory& directory, const CatalogMember& self, const fs::path& path) {
+void restore_database(const StoreDirectory& directory, const CatalogMember& self,
+                      const fs::path& path) {
   fs::remove_all(path);
   std::vector<std::string> arguments = make_membership_arguments(self, {.members = {self}});
   arguments.insert(arguments.begin(), {"snapshot", "restore", get_database_path(directory),
@@ -66,22 +69,25 @@ void recover_catalog(const StoreDirectory& directory) {
     throw std::runtime_error(directory.get_data_path().string() +
                              " has no replica of the catalog; recover on a voter or a learner");
   }
-  const CatalogMember self{.store_id = directory.read_identity().store_id, .key = generate_random_id()};
+  const CatalogMember self{.store_id = directory.read_identity().store_id,
+                           .key = generate_random_id()};
   const fs::path restored_path = directory.get_etcd_path() += ".restored";
   replay_log(directory);
   restore_database(directory, self, restored_path);
 
   // From here on, an interrupted recovery leaves a store that does not run etcd.
   prepare_to_follow_recovery(directory);
-  if (::renameat2(AT_FDCWD, restored_path.c_str(), AT_FDCWD, directory.get_etcd_path().c_str(), RENAME_EXCHANGE) != 0)
-    throw std::system_error(errno, std::generic_category(), "cannot rename " + restored_path.string());
+  if (::renameat2(AT_FDCWD, restored_path.c_str(), AT_FDCWD, directory.get_etcd_path().c_str(),
+                  RENAME_EXCHANGE) != 0)
+    throw std::system_error(errno, std::generic_category(),
+                            "cannot rename " + restored_path.string());
   const SupervisorState old_state = directory.load_state();
   SupervisorState state{.identity = old_state.identity,
-                   .member = {.key = self.key,
-                              .has_log = true,
-                              .stop_digest = directory.seal_etcd_files(),
-                              .runs = {{1, generate_random_id()}},
-                              .member_list = {.members = {self}}}};
+                        .member = {.key = self.key,
+                                   .has_log = true,
+                                   .stop_digest = directory.seal_etcd_files(),
+                                   .runs = {{1, generate_random_id()}},
+                                   .member_list = {.members = {self}}}};
   state.identity.cluster_id = generate_random_id();
   directory.save_state(state, old_state);
   fs::remove_all(restored_path);
@@ -90,7 +96,8 @@ void recover_catalog(const StoreDirectory& directory) {
 void prepare_to_follow_recovery(const StoreDirectory& directory) {
   const StoreIdentity identity = directory.read_identity();
   if (identity.cluster_id == 0) return;
-  directory.save_state({{.store_id = identity.store_id, .previous_cluster_id = identity.cluster_id}}, {identity});
+  directory.save_state(
+      {{.store_id = identity.store_id, .previous_cluster_id = identity.cluster_id}}, {identity});
 }
 
 }  // namespace alate

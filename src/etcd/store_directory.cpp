@@ -68,7 +68,8 @@ bool StoreDirectory::are_etcd_files_intact(const LocalMemberState& member) const
   return std::ranges::count(list_etcd_files(), ".wal", &fs::path::extension) != 0;
 }
 
-void StoreDirectory::save_state(const SupervisorState& state, const SupervisorState& saved_state) const {
+void StoreDirectory::save_state(const SupervisorState& state,
+                                const SupervisorState& saved_state) const {
   const bool has_new_identity = state.identity != saved_state.identity;
   // load_state() ignores the member file until the identity has a cluster id.
   if (has_new_identity || state.member != saved_state.member)

@@ -30,7 +30,8 @@ class StoreDirectory {
   void create_store() const;
   bool has_store() const;
   StoreIdentity read_identity() const;
-  /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean stop.
+  /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean
+  /// stop.
   SupervisorState load_state() const;
   /// Durably writes the parts of `state` that differ from `saved_state`.
   void save_state(const SupervisorState& state, const SupervisorState& saved_state) const;

@@ -4,6 +4,7 @@ import fcntl
 import os
 import queue
 import random
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -285,6 +286,8 @@ class Alate(ClientRunner):
             cluster.stop()
         for lock in self._port_locks:
             lock.close()
+        for path in list(self.directory.rglob("data/etcd")):  # Each preallocates 128 MB.
+            shutil.rmtree(path, ignore_errors=True)
         for path in self.directory.rglob("*.log"):
             text = path.read_text(errors="replace")
             for marker in ("Sanitizer", "runtime error:", "internal error:"):

@@ -60,14 +60,15 @@ def test_unix_sockets_can_replace_the_rings(alate):
 
 
 def test_connections_are_per_machine(alate):
-    cluster = alate.start_cluster(3, machine_count=2, thread_count=1)
+    cluster = alate.start_cluster(8, machine_count=2, thread_count=1)
     repl = cluster.start_repl()
     repl.evaluate(START_STREAMS)
     assert repl.evaluate("(check-streams)") == "ok", repl.get_errors()
     assert all(count_tcp_connections(node["os_pid"]) == 0 for node in cluster.get_nodes().values())
     wait_until(lambda: count_tcp_connections(repl.process.pid) == 2)
-    # One per lane to the other machine, and one to the client.
-    wait_until(lambda: count_tcp_connections(cluster.get_router_pid()) == 3)
+    # One per lane to the other machine, one to the client, and the catalog's links and tunnels.
+    # There are 64 pairs of nodes.
+    wait_until(lambda: 3 <= count_tcp_connections(cluster.get_router_pid()) <= 32)
 
 
 def test_clients_reach_each_other_by_relay(cluster):

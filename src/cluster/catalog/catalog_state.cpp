@@ -20,7 +20,8 @@ std::optional<CatalogFailure> check_transaction_limits(const CatalogTransaction&
   for (const auto& write : transaction.writes) written_keys.insert(write.key);
   if (written_keys.size() < transaction.writes.size() || written_keys.contains("") ||
       std::ranges::count(transaction.conditions, "", &CatalogTransaction::Condition::key) != 0) {
-    return CatalogFailure{CatalogFailure::Kind::kNotApplied, "a catalog transaction has an empty key, or writes a key twice"};
+    return CatalogFailure{CatalogFailure::Kind::kNotApplied,
+                          "a catalog transaction has an empty key, or writes a key twice"};
   }
   const size_t key_count = std::max(transaction.conditions.size(), transaction.writes.size());
   const size_t byte_count = measure_transaction(transaction);

@@ -36,8 +36,8 @@ LocalMember::LocalMember(LocalMemberOptions options, const SupervisorState& stat
   if (state.member.stop_digest != 0) cleanly_stopped_run_ = state.member.runs.back();
 }
 
-void LocalMember::handle_peer_status(const SupervisorStatus& status, const std::string& dialed_address,
-                                     Instant now) {
+void LocalMember::handle_peer_status(const SupervisorStatus& status,
+                                     const std::string& dialed_address, Instant now) {
   StoreIdentity& identity = state_.identity;
   const StoreId peer_id = status.identity.store_id;
   if (!dialed_address.empty()) identities_by_address_[dialed_address] = status.identity;
@@ -245,9 +245,10 @@ bool LocalMember::is_settled(const SupervisorStatus& own_status, Instant now) co
 bool LocalMember::can_elect_leader(const SupervisorStatus& own_status) const {
   std::vector<const SupervisorStatus*> stores = {&own_status};
   for (const auto& [store_id, peer] : peers_) stores.push_back(&peer);
-  const MemberList& latest_list = std::ranges::max(stores, {}, [](const SupervisorStatus* store) {
-    return std::pair(store->member_list.term, store->member_list.count_voters());
-  })->member_list;
+  const MemberList& latest_list =
+      std::ranges::max(stores, {}, [](const SupervisorStatus* store) {
+        return std::pair(store->member_list.term, store->member_list.count_voters());
+      })->member_list;
   const size_t vote_count = std::ranges::count_if(stores, [&](const SupervisorStatus* store) {
     const CatalogMember* const member = latest_list.find_member(store->key);
     return member != nullptr && !member->is_learner && store->phase != MemberPhase::kRetired;

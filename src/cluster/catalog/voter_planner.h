@@ -46,8 +46,8 @@ class VoterPlanner {
   struct Candidate {
     StoreId store_id = 0;
     std::string machine;
-    const SupervisorStatus* status = nullptr;    // Null unless the store is live.
-    const CatalogMember* member = nullptr;  // Null unless the store is a member.
+    const SupervisorStatus* status = nullptr;  // Null unless the store is live.
+    const CatalogMember* member = nullptr;     // Null unless the store is a member.
     bool is_decommissioned = false;
     bool is_lost = false;
     bool should_vote = false;

@@ -30,7 +30,8 @@ class EtcdCatalogTest : public testing::Test, public TestMachines {
         if (change.value) values[change.key] = *change.value;
       }
     };
-    get_machine(label).get_catalog().start_watch(prefix, get_entry(label, prefix).revision, apply_update);
+    get_machine(label).get_catalog().start_watch(prefix, get_entry(label, prefix).revision,
+                                                 apply_update);
   }
 };
 
@@ -48,7 +49,8 @@ TEST_F(EtcdCatalogTest, AgreesWithTheInMemoryCatalogThroughATunnel) {
   for (int step = 0; step < 150; ++step) {
     const std::string read_key = generate_key();
     CatalogTransaction transaction{{{read_key}}, {{generate_key()}}};
-    if (random() % 4 != 0) transaction.writes[0].value = Bytes(random() % 5, static_cast<char>(step));
+    if (random() % 4 != 0)
+      transaction.writes[0].value = Bytes(random() % 5, static_cast<char>(step));
     CatalogTransaction model_transaction = transaction;
     if (random() % 2 == 0) {
       transaction.conditions[0].revision = get_entry('b', read_key).entries.at(0).revision;
@@ -61,7 +63,8 @@ TEST_F(EtcdCatalogTest, AgreesWithTheInMemoryCatalogThroughATunnel) {
 
     for (CatalogRange range{.prefix = generate_key(), .limit = 1 + random() % 3};;) {
       const CatalogResult page = list_entries('b', range);
-      ASSERT_EQ(collect_existing_entries(page), collect_existing_entries(model.list_entries(range)));
+      ASSERT_EQ(collect_existing_entries(page),
+                collect_existing_entries(model.list_entries(range)));
       ASSERT_EQ(page.has_more, model.list_entries(range).has_more);
       if (!page.has_more) break;
       range.after_key = page.entries.back().key;
@@ -76,8 +79,9 @@ TEST_F(EtcdCatalogTest, OneOfConcurrentCreationsOfAKeyCommits) {
   int pending_count = 0;
   for (; pending_count < 600; ++pending_count) {
     const std::string key = std::to_string(pending_count / 6);
-    get_machine("ab"[pending_count % 2]).get_catalog().commit_transaction(
-        {{{key}}, {{key, "value"}}}, [&, key](const CatalogResult& result) {
+    get_machine("ab"[pending_count % 2])
+        .get_catalog()
+        .commit_transaction({{{key}}, {{key, "value"}}}, [&, key](const CatalogResult& result) {
           EXPECT_FALSE(result.failure);
           commit_counts[key] += result.is_committed;
           --pending_count;
@@ -121,14 +125,16 @@ TEST_F(EtcdCatalogTest, TransactionsAcrossAPausedLeaderApplyOnceAndReportTheTrut
       unknown_count += result.failure.has_value();
       EXPECT_TRUE(result.is_committed || result.failure);
     };
-    catalog.commit_transaction({{{key}}, {{key, ""}}}, [&, check_result, key, label](const CatalogResult& put) {
-      check_result(put);
-      if (put.failure) return run_chain(label);
-      catalog.commit_transaction({{{key, put.revision}}, {{key}}}, [&, check_result, label](const CatalogResult& deletion) {
-        check_result(deletion);
-        run_chain(label);
-      });
-    });
+    catalog.commit_transaction(
+        {{{key}}, {{key, ""}}}, [&, check_result, key, label](const CatalogResult& put) {
+          check_result(put);
+          if (put.failure) return run_chain(label);
+          catalog.commit_transaction({{{key, put.revision}}, {{key}}},
+                                     [&, check_result, label](const CatalogResult& deletion) {
+                                       check_result(deletion);
+                                       run_chain(label);
+                                     });
+        });
   };
   for (; chain_count < 16; ++chain_count) run_chain("abcd"[chain_count % 4]);
   const auto await_steps = [&] {
@@ -168,14 +174,17 @@ TEST_F(EtcdCatalogTest, WatchFromACompactedRevisionEnds) {
   const Revision first = commit_transaction('a', {.writes = {{"k/1", "1"}}}).revision;
   commit_transaction('a', {.writes = {{"k/1", "2"}}});
   const Revision last = commit_transaction('a', {.writes = {{"k/1"}}}).revision;
-  EtcdProcess compaction(get_machine('a').get_directory(), EtcdProcess::kControlProgram,
-                         {std::string("--endpoints=unix://") + kClientSocketName, "compact", std::to_string(last)});
+  EtcdProcess compaction(
+      get_machine('a').get_directory(), EtcdProcess::kControlProgram,
+      {std::string("--endpoints=unix://") + kClientSocketName, "compact", std::to_string(last)});
   wait_until([&] { return compaction.poll_exit_status().has_value(); });
   ASSERT_EQ(compaction.poll_exit_status(), 0);
 
   for (const Revision after_revision : {last - 1, first}) {
     bool is_compacted = false;
-    get_machine('a').get_catalog().start_watch("k/", after_revision, [&](const WatchUpdate& update) { is_compacted = update.is_compacted; });
+    get_machine('a').get_catalog().start_watch(
+        "k/", after_revision,
+        [&](const WatchUpdate& update) { is_compacted = update.is_compacted; });
     wait_until([&] { return is_compacted; });
   }
   KeyValues watched;

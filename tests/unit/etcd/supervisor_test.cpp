@@ -57,7 +57,8 @@ TEST_F(SupervisorTest, VotersGrowToFiveAndSurviveTheLossOfTwo) {
     EXPECT_TRUE(bind_key(label, {label}));
   }
   stop_machines("ab");
-  for (const auto& [label, members] : expected_members) EXPECT_EQ(read_value('f', {label}), "confirmed");
+  for (const auto& [label, members] : expected_members)
+    EXPECT_EQ(read_value('f', {label}), "confirmed");
 }
 
 TEST_F(SupervisorTest, ClusterRestartsOnNewPorts) {
@@ -81,7 +82,8 @@ TEST_F(SupervisorTest, MemberIsKeptAfterACleanStopAndReplacedAfterACrash) {
 
   ::kill(get_machine('a').get_etcd_pid(), SIGKILL);
   wait_until([&] { return read_member_key('a') != key; });
-  wait_until([&] { return get_machine('a').get_status().is_settled && describe_members('a') == "abc/"; });
+  wait_until(
+      [&] { return get_machine('a').get_status().is_settled && describe_members('a') == "abc/"; });
   EXPECT_EQ(read_value('a', "name"), "confirmed");
 }
 
@@ -96,21 +98,35 @@ TEST_P(DiskFaultTest, FaultyDiskDoesNotVoteUntilItHasCaughtUp) {
   if (GetParam() == DiskFault::kOld) copy_disk('a');
   stop_machines("c");
   ASSERT_TRUE(bind_key('a', "name"));
-  wait_until([&] { return read_private_file(get_data_path('a') / "etcd/member/snap/db").find("confirmed") != Bytes::npos; });
+  wait_until([&] {
+    return read_private_file(get_data_path('a') / "etcd/member/snap/db").find("confirmed") !=
+           Bytes::npos;
+  });
   stop_machines("ba");
   switch (GetParam()) {
-    case DiskFault::kOld: restore_disk('a'); break;
-    case DiskFault::kEmpty: fs::remove_all(get_data_path('a')); break;
-    case DiskFault::kMissingLog: fs::remove_all(get_data_path('a') / "etcd"); break;
-    case DiskFault::kCorruptDatabase: corrupt_database('a'); break;
-    case DiskFault::kCorruptState: fs::resize_file(get_data_path('a') / "member.json", 20); break;
+    case DiskFault::kOld:
+      restore_disk('a');
+      break;
+    case DiskFault::kEmpty:
+      fs::remove_all(get_data_path('a'));
+      break;
+    case DiskFault::kMissingLog:
+      fs::remove_all(get_data_path('a') / "etcd");
+      break;
+    case DiskFault::kCorruptDatabase:
+      corrupt_database('a');
+      break;
+    case DiskFault::kCorruptState:
+      fs::resize_file(get_data_path('a') / "member.json", 20);
+      break;
   }
   start_machines("ca");
   EXPECT_FALSE(bind_key('a', "name", "second"));
 
   start_machines("b");
   wait_until([&] { return get_machine('a').get_status().has_quorum; });
-  wait_until([&] { return get_machine('a').get_status().is_settled && describe_members('a') == "abc/"; });
+  wait_until(
+      [&] { return get_machine('a').get_status().is_settled && describe_members('a') == "abc/"; });
   stop_machines("b");
   EXPECT_EQ(read_value('a', "name"), "confirmed");
 }

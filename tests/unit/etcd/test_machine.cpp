@@ -59,15 +59,18 @@ void TestMachine::stop_supervisor() {
 }
 
 pid_t TestMachine::get_etcd_pid() const {
-  const FileDescriptor socket = connect_unix(get_directory().get_sockets_path() / kClientSocketName);
+  const FileDescriptor socket =
+      connect_unix(get_directory().get_sockets_path() / kClientSocketName);
   ucred peer{};
   socklen_t size = sizeof(peer);
-  ALATE_CHECK(::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.pid > 0);
+  ALATE_CHECK(::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+              peer.pid > 0);
   return peer.pid;
 }
 
 TestMachines::TestMachines()
-    : root_(std::filesystem::temp_directory_path() / ("alate-" + std::to_string(generate_random_id()))),
+    : root_(std::filesystem::temp_directory_path() /
+            ("alate-" + std::to_string(generate_random_id()))),
       endpoint_({.node_id = 1, .start_time = Clock::now()}, *this) {}
 
 TestMachines::~TestMachines() {
@@ -107,7 +110,8 @@ void TestMachines::wait_until(const std::function<bool()>& condition) {
   }
 }
 
-CatalogResult TestMachines::await_result(const std::function<void(Catalog::Callback)>& start_request) {
+CatalogResult TestMachines::await_result(
+    const std::function<void(Catalog::Callback)>& start_request) {
   bool is_complete = false;
   CatalogResult result;
   endpoint_.advance_time(Clock::now());
@@ -124,11 +128,13 @@ CatalogResult TestMachines::get_entry(char label, const std::string& key) {
 }
 
 CatalogResult TestMachines::list_entries(char label, const CatalogRange& range) {
-  return await_result(std::bind_front(&Catalog::list_entries, &get_machine(label).get_catalog(), range));
+  return await_result(
+      std::bind_front(&Catalog::list_entries, &get_machine(label).get_catalog(), range));
 }
 
 CatalogResult TestMachines::commit_transaction(char label, const CatalogTransaction& transaction) {
-  return await_result(std::bind_front(&Catalog::commit_transaction, &get_machine(label).get_catalog(), transaction));
+  return await_result(std::bind_front(&Catalog::commit_transaction,
+                                      &get_machine(label).get_catalog(), transaction));
 }
 
 std::string TestMachines::describe_members(char label) {
