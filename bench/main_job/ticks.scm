@@ -9,6 +9,10 @@
   (min (- histogram-bucket-count 1)
        (exact (ceiling (/ (log (max 1.0 (* seconds 1e6))) (log 1.05))))))
 
+;; The first send after a possible loss sends nothing: it reports that loss.
+(define (send-despite-loss pid message)
+  (or (try-send pid message) (try-send pid message)))
+
 ;; A violation is a duplicate, a reordering, or a gap that the feeder was not told of.
 (define (run-live-position)
   (let loop ((expected 0) (received-count 0) (violation-count 0) (value 0.0))
@@ -21,7 +25,7 @@
                      (+ violation-count 1))
                  (* 50.0 (+ (f64vector-ref quotes 0) (f64vector-ref quotes 1)))))
           (('stop collector)
-           (try-send collector (list 'totals received-count violation-count))))))
+           (send-despite-loss collector (list 'totals received-count violation-count))))))
 
 ;; Answers a call with (stopped-count received-count violation-count bucket-count ...), where the
 ;; buckets of the calm phase precede those of the failure phase.
@@ -89,9 +93,7 @@
                              (apply feed-positions positions collector settings)))))
       ;; The timeout keeps this recv from raising for ticks that were lost in a failure.
       (recv (('call from 'report)
-             (vector-for-each (lambda (position)
-                                (or (try-send position (list 'stop collector))
-                                    (try-send position (list 'stop collector))))
+             (vector-for-each (lambda (position) (send-despite-loss position (list 'stop collector)))
                               positions)
              (reply from (cons sent-count (call collector 'report))))
             (after 600 #f)))))

@@ -33,7 +33,13 @@ enum class SignalKind : uint8_t {
 };
 
 /// Replaces the payload of kReply, kExit or kDown.
-enum class SignalFailure : uint8_t { kNone, kNoProcess, kNodeDownNotApplied, kNodeDownUnknown };
+enum class SignalFailure : uint8_t {
+  kNone,
+  kMemoryLimit,
+  kNoProcess,
+  kNodeDownNotApplied,
+  kNodeDownUnknown
+};
 
 constexpr bool has_ref(SignalKind kind) {
   using enum SignalKind;

@@ -27,6 +27,7 @@ enum class Safeguard : uint8_t {
   kWatchFailure,            ///< Links, monitors and requests fail when the epoch ends.
   kLossMark,                ///< An unacknowledged message at the end of an epoch marks its pair.
   kHeldSignalFailure,       ///< A loss mark also fails the pair's held signals.
+  kEpochReceipt,            ///< A lost message is sent again only if it was not applied.
   kNodeDownSubstitute,      ///< A lost reply, down or exit is replaced by node-down.
   kMarkedAnswerSubstitute,  ///< So is one that meets a loss mark.
   kHoldOrder,               ///< Later signals to a pid queue behind a held one.

@@ -1,6 +1,7 @@
 #include "node/event_loop.h"
 
 #include <algorithm>
+#include <ctime>
 #include <random>
 
 #include "node/joiner.h"
@@ -8,6 +9,17 @@
 #include "process/workers/worker.h"
 
 namespace alate {
+namespace {
+
+/// For how long the machine has been suspended since it started. Clock omits that time.
+Duration read_suspended_duration() {
+  timespec uptime{};
+  clock_gettime(CLOCK_BOOTTIME, &uptime);
+  return std::chrono::seconds(uptime.tv_sec) + Duration(uptime.tv_nsec) -
+         Clock::now().time_since_epoch();
+}
+
+}  // namespace
 
 EventLoop::EventLoop(std::unique_ptr<Transport> transport)
     : transport_(std::move(transport)),
@@ -15,7 +27,8 @@ EventLoop::EventLoop(std::unique_ptr<Transport> transport)
                  .random_seed = transport_->get_node_id() ^ std::random_device()(),
                  .start_time = Clock::now(),
                  .tick_phase = transport_->get_tick_phase()},
-                *this) {}
+                *this),
+      suspended_duration_(read_suspended_duration()) {}
 
 void EventLoop::publish_and_unlock() {
   const bool needs_flush = endpoint_.needs_flush();
@@ -45,6 +58,10 @@ void EventLoop::poll_events(Duration timeout) {
   // Timers run after the poll, so that an echo that is already here prevents a timeout.
   if (Clock::now() >= deadline_.load(std::memory_order_relaxed)) {
     const NodeLock lock;
+    const Duration suspended_duration = read_suspended_duration();
+    if (suspended_duration - std::exchange(suspended_duration_, suspended_duration) >
+        kFailureTimeout / 2)
+      endpoint_.handle_suspension();
     endpoint_.handle_timeout();
   }
   flush_output();

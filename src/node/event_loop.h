@@ -54,6 +54,7 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
   std::unique_ptr<Transport> transport_;
   AdaptiveMutex mutex_;
   Endpoint endpoint_;
+  Duration suspended_duration_;  // As of the last timeout.
   Joiner* joiner_ = nullptr;
 
   // The endpoint's state as of the last unlock, so that an idle check takes no lock.

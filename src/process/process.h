@@ -33,8 +33,10 @@ struct Request : BlockAllocated {
 
 /// A possible message loss that the process has not been told of.
 struct Loss {
+  bool is_refusal() const { return node_name.get_value().is_false(); }
+
   Value target;
-  Pinned node_name;
+  Pinned node_name;  ///< The node that was down, or #f if the message was refused for its size.
 };
 
 /// See process/messaging/flow_control.h.

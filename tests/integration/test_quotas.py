@@ -332,10 +332,28 @@ def test_client_with_more_memory_than_the_server_gets_a_limit_error(server, othe
     assert other_client.evaluate("(call counter 'count)") == "10000"
 
 
-def test_refused_message_is_reported_as_lost(server, other_client):
-    assert server.evaluate("""
-        (send (whereis 'counter 'server) (make-bytevector 40000000 1))
-        (guard (error ((node-down-error? error) 'lost)) (recv))""") == "lost"
+OVERSIZE_OPERATIONS = {
+    "send, then recv": "(send counter (make-large-value)) (recv)",
+    "send, then call": "(send counter (make-large-value)) (call counter 'count)",
+    "send, then send": "(send counter (make-large-value)) (do () (#f) (sleep 0.01) (send counter 0))",
+    "migrate!": """(let ((pid (spawn (lambda () (let ((kept (make-large-value)))
+                                                  (reply (cadr (recv)) #t)
+                                                  (send (recv) kept))))))
+                     (call pid 'ready)
+                     (migrate! pid 'server))""",
+    "proxy write": "(set-box! (await (async (lambda () (box 0)))) (make-large-value))",
+}
+
+
+@pytest.mark.parametrize("operation", OVERSIZE_OPERATIONS)
+def test_oversize_value_raises_a_limit_error_and_fires_no_monitor(server, other_client, operation):
+    assert server.evaluate(f"""
+        (define (make-large-value) (make-bytevector 40000000 1))
+        (define counter (whereis 'counter 'server))
+        (monitor-node 'server)
+        (let ((outcome {catch_limit(OVERSIZE_OPERATIONS[operation])}))
+          (list outcome (recv (message message) (after 0.1 'no-report))))
+        """) == "(limited no-report)"
     assert other_client.evaluate("(call counter 'count)") == "10000"
 
 

@@ -1,4 +1,5 @@
 #include "builtins/processes/process_support.h"
+#include "codec/wire/wire.h"
 #include "process/accounting/memory_quota.h"
 #include "process/messaging/flow_control.h"
 #include "process/messaging/signal_delivery.h"
@@ -17,8 +18,10 @@ void remove_losses(Process& process, Value target) {
                 [&](const Loss& loss) { return loss.target == target; });
 }
 
-[[noreturn]] void throw_send_failure(Process& process, Value target) {
+void check_send_status(Process& process, Value target, SendStatus status) {
+  if (status < SendStatus::kNodeDown) return;
   remove_losses(process, target);
+  if (status == SendStatus::kRefused) throw_refusal_error();
   throw_node_down_error(find_process_node_name(target), ErrorOutcome::kNotApplied);
 }
 
@@ -39,7 +42,7 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
   Process& process = get_process(call);
   const SendStatus status =
       send_payload(call, {.sender = process.get_pid(), .target = target}, message);
-  if (status == SendStatus::kNodeDown) throw_send_failure(process, target);
+  check_send_status(process, target, status);
   return status == SendStatus::kSent ? kUnspecified : call.suspend();
 }
 
@@ -76,7 +79,7 @@ Value try_send_message(CallContext& call, PidRef target, Value message) {
   if (!acquire_signal_permission(call, target)) return call.suspend();
   const SendStatus status = send_payload(
       call, {.sender = get_current_pid(), .target = target, .is_loss_silent = true}, message);
-  if (status == SendStatus::kNodeDown) remove_losses(get_process(call), target);
+  if (status >= SendStatus::kNodeDown) remove_losses(get_process(call), target);
   return status == SendStatus::kBufferFull ? call.suspend()
                                            : Value::from_boolean(status == SendStatus::kSent);
 }
@@ -103,7 +106,7 @@ Value exchange_signals(CallContext& call, SignalKind kind, Value target, Value p
     throw;
   }
   if (status != SendStatus::kSent) cancel_unsent_request();
-  if (status == SendStatus::kNodeDown) throw_send_failure(process, target);
+  check_send_status(process, target, status);
   if (status == SendStatus::kSent && timeout) get_worker(call).wake_at(*process.request->deadline);
   return call.suspend();
 }

@@ -11,10 +11,17 @@ namespace {
 
 Value list_nodes(Heap& heap) {
   const NodeLock lock;
-  const std::vector<const Member*>& servers = get_node().get_membership().get_servers();
+  const Membership& membership = get_node().get_membership();
+  const std::vector<const Member*>& servers = membership.get_servers();
   ListBuilder names(heap);
   if (servers.empty() && get_node().get_options().join_addresses.empty()) {
     names.append_element(get_local_node_name());
+  } else if (membership.get_self().is_client &&
+             std::ranges::all_of(
+                 servers, [&](const Member* server) { return membership.is_down(server->id); })) {
+    SchemeError error(ErrorKind::kNodeDown, "no server is reachable");
+    error.outcome = ErrorOutcome::kNotApplied;
+    throw error;
   }
   std::string_view previous_name;  // A restarted node's old incarnation is briefly live too.
   for (const Member* server : servers) {
@@ -98,7 +105,8 @@ Value migrate_process(CallContext& call, Value first, std::optional<NodeNameRef>
 
 constexpr Builtin kNodeBuiltins[] = {
     {"(nodes)",
-     "Returns the names of the live servers, sorted. A client that runs alone lists itself.",
+     "Returns the names of the live servers, sorted. A client that runs alone lists itself; one "
+     "that reaches no server raises a node-down error.",
      invoke_builtin<list_nodes>},
     {"(current-node)", "Returns the name of the node that runs this process.",
      invoke_builtin<get_local_node_name>},

@@ -52,6 +52,7 @@ Value await_reply(CallContext& call, Value subject) {
   if (answer->has_timed_out)
     throw SchemeError(ErrorKind::kTimeout, "no reply arrived within the timeout from", {subject});
   if (answer->failure == SignalFailure::kNone) return value;
+  if (answer->failure == SignalFailure::kMemoryLimit) throw_refusal_error();
   if (answer->failure == SignalFailure::kNoProcess) {
     if (!answer->message)
       throw SchemeError(ErrorKind::kNoProcess, "the process has exited", {subject});

@@ -2,6 +2,7 @@
 // on the process's own clock, or #f for none.
 
 #include "builtins/processes/process_support.h"
+#include "codec/wire/wire.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -47,13 +48,14 @@ bool is_loss_watched(const Process& process, const Loss& loss) {
   if (process.has_incoming_messages()) return;
   std::vector<Loss>& losses = process.get_extension().losses;
   const auto position = std::find_if(losses.rbegin(), losses.rend(), [&](const Loss& loss) {
-    return !is_loss_watched(process, loss);
+    return loss.is_refusal() || !is_loss_watched(process, loss);
   });
   if (position == losses.rend()) return;
   const Loss loss = *position;
   losses.erase(std::next(position).base());
   guard.unlock();
   get_runtime().transport->clear_loss_mark(process.get_pid(), loss.target);
+  if (loss.is_refusal()) throw_refusal_error();
   throw_node_down_error(std::string(get_symbol_name(loss.node_name.get_value())),
                         ErrorOutcome::kUnknown);
 }

@@ -69,6 +69,7 @@ struct LaneState {
   bool needs_packet = false;  ///< The next flush sends a packet, even an empty one.
   bool has_blocked_writer = false;
   Bytes partial_frame;
+  uint64_t rejected_offset = 0;  ///< See EpochReceipt.
   /// Null until needed. A node's channels are seldom in the cache, so a plain message should touch
   /// few lines.
   std::unique_ptr<Waiters> waiters;

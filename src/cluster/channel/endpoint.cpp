@@ -121,6 +121,7 @@ void Endpoint::fence_epoch(NodeId peer, uint64_t epoch) {
 void Endpoint::order_acknowledgements_after_frame(NodeId peer) {
   LaneState& lane = get_channel(peer).get_lane(Lane::kNormal);
   lane.release_barrier = lane.output.get_end_offset();
+  lane.rejected_offset = current_frame_offset_ + 1;
 }
 
 const Channel* Endpoint::find_retaining_channel(NodeId peer) const {
@@ -128,9 +129,9 @@ const Channel* Endpoint::find_retaining_channel(NodeId peer) const {
   return is_ending ? ended_channel_ : find_channel(peer);
 }
 
-StreamPosition Endpoint::get_final_position() const {
+EpochReceipt Endpoint::get_epoch_receipt() const {
   const LaneState& lane = ended_channel_->lanes[0];
-  return {ended_channel_->epoch, lane.applied_offset};
+  return {ended_channel_->epoch, lane.applied_offset, lane.rejected_offset};
 }
 
 std::optional<RetainedFrame> Endpoint::find_retained_frame(NodeId peer, uint64_t offset) const {

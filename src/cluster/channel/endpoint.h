@@ -32,6 +32,8 @@ inline constexpr std::chrono::milliseconds kFailureTimeout{3500};
 
 /// What a node keeps for an unreachable peer, such as a sleeping client, it keeps for this long.
 inline constexpr std::chrono::minutes kAbandonmentTimeout{5};
+/// Messages and results wait longer, since the peer needs time to reconnect and ask for them.
+inline constexpr std::chrono::minutes kRedeliveryTimeout{6};
 
 /// Carries packets between endpoints. It may lose, duplicate, delay or reorder them.
 class PacketSink {
@@ -66,10 +68,11 @@ struct RetainedFrame {
   std::shared_ptr<void> attachment;
 };
 
-/// Identifies a byte of the normal lane from one node to another.
-struct StreamPosition {
+/// What became of the normal-lane frames that a peer sent in an ended epoch.
+struct EpochReceipt {
   uint64_t epoch = 0;
-  uint64_t offset = 0;
+  uint64_t applied_offset = 0;   ///< No frame at or above this offset reached its service.
+  uint64_t rejected_offset = 0;  ///< A frame below this offset may have bounced or been malformed.
 };
 
 /// One node's channels to all others: reliable ordered frames within an epoch, failure detection
@@ -168,8 +171,8 @@ class Endpoint {
   /// Visits the unacknowledged normal-lane frames of `service`. `visit` must not send.
   void for_each_retained_frame(NodeId peer, ServiceId service,
                                const std::function<void(ByteView, uint64_t offset)>& visit) const;
-  /// Only for Service::handle_epoch_end(): the end of the last frame applied in the ended epoch.
-  StreamPosition get_final_position() const;
+  /// Only for Service::handle_epoch_end().
+  EpochReceipt get_epoch_receipt() const;
   size_t get_retained_size(NodeId peer) const;
   std::vector<NodeId> list_peers_with_retained_frames() const;
 

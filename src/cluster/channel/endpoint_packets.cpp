@@ -62,6 +62,7 @@ void Endpoint::handle_packet(NodeId source, ByteView packet) {
   } catch (const DecodeError& error) {
     ++counters_.malformed_frame_count;
     log_error("malformed_frame", {{"peer", source}, {"reason", error.what()}});
+    channel.get_lane(Lane::kNormal).rejected_offset = UINT64_MAX;
     silent_peers_.emplace(source, now_);
     end_epoch(channel, channel.epoch + 1);
   }

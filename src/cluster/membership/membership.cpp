@@ -181,12 +181,16 @@ void Membership::admit_member(const Member& member) {
 /// After a restart of every server, none is left to report the earlier ones as down.
 void Membership::expire_unlisted_servers(ByteReader records) {
   std::set<NodeId> unlisted_servers;
-  for (const Member* server : get_servers()) {
-    if (endpoint_.is_unreachable(server->id)) unlisted_servers.insert(server->id);
-  }
+  for (const Member* server : get_servers()) unlisted_servers.insert(server->id);
   for (; !records.is_at_end(); records.read_varint())
     unlisted_servers.erase(read_member(records).id);
-  for (const NodeId server : unlisted_servers) set_member_state(server, MemberState::kDown);
+  for (const NodeId server : unlisted_servers) {
+    const auto expire_server = [this, server](bool /*is_acknowledged*/) {
+      if (endpoint_.is_unreachable(server)) set_member_state(server, MemberState::kDown);
+    };
+    expire_server(false);
+    endpoint_.call_when_acknowledged(server, expire_server);
+  }
 }
 
 void Membership::handle_admission(NodeId source, ByteReader& reader) {

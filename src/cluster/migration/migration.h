@@ -71,7 +71,7 @@ class Migration final : public Service, private RouteListener {
   void continue_drain(std::vector<std::string>& remaining) override;
 
  private:
-  enum class FrameType : uint8_t { kState, kPrepared, kRefused, kExit };
+  enum class FrameType : uint8_t { kState, kPrepared, kRefused, kTooLarge, kExit };
   enum class Phase : uint8_t { kPausing, kSettling, kSnapshotting, kTransferring, kPreparing };
 
   /// A local process with migration requests. The first request is being served.
@@ -99,7 +99,7 @@ class Migration final : public Service, private RouteListener {
   void take_snapshot(GlobalId pid);
   MigrationState::Watch export_watch(const RoutedSignal& watch);
   void send_state(GlobalId pid, Departure& departure);
-  void handle_vote(NodeId destination, const Location& location, bool is_prepared);
+  void handle_vote(NodeId destination, const Location& location, FrameType vote);
   void commit_departure(GlobalId pid, Route route);
   void notify_watchers(GlobalId pid, Route route, const Departure& departure);
   void abort_departure(GlobalId pid, SignalFailure failure);

@@ -13,13 +13,13 @@ constexpr auto kOrphanedStateRetention = std::chrono::minutes(10);
 
 void Migration::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
-  switch (reader.read_fixed<FrameType>()) {
+  switch (const auto type = reader.read_fixed<FrameType>()) {
     case FrameType::kState:
       return handle_state(source, reader);
     case FrameType::kPrepared:
-      return handle_vote(source, reader.read_fixed<Location>(), /*is_prepared=*/true);
     case FrameType::kRefused:
-      return handle_vote(source, reader.read_fixed<Location>(), /*is_prepared=*/false);
+    case FrameType::kTooLarge:
+      return handle_vote(source, reader.read_fixed<Location>(), type);
     case FrameType::kExit: {
       const auto location = reader.read_fixed<Location>();
       router_.update_route(location.pid, location.route);
@@ -33,8 +33,6 @@ void Migration::handle_frame(NodeId source, ByteView payload) {
 void Migration::handle_state(NodeId source, ByteReader& reader) {
   PreparedState prepared{source};
   prepared.snapshot.dependencies = signal_host_.decode_dependencies(source, reader.read_bytes());
-  if (prepared.snapshot.dependencies.is_refused)
-    throw DecodeError("a migrating process does not fit in --max-memory");
   prepared.state = MigrationState::read(reader);
   prepared.snapshot.bytes = reader.get_remaining();
   const Location location{prepared.state.pid, {self_, prepared.state.version}};
@@ -48,6 +46,10 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
                                      : router_.get_route(location.pid).version;
   if (location.route.version <= known_version && is_enabled(Safeguard::kStateVersionCheck)) {
     return;
+  }
+  if (prepared.snapshot.dependencies.is_refused) {
+    return endpoint_.send_frame(source, ServiceId::kMigration,
+                                encode_fields(FrameType::kTooLarge, location));
   }
   const bool is_eviction = prepared.state.requests.front().requester.node == kNoNode;
   if (is_eviction && membership_.get_self().is_draining) {

@@ -133,14 +133,16 @@ void Migration::send_state(GlobalId pid, Departure& departure) {
                        std::exchange(departure.snapshot.bytes, {}));
 }
 
-void Migration::handle_vote(NodeId destination, const Location& location, bool is_prepared) {
+void Migration::handle_vote(NodeId destination, const Location& location, FrameType vote) {
   const auto departure = departures_.find(location.pid);
   if (departure == departures_.end() || departure->second.phase != Phase::kPreparing ||
       departure->second.get_destination() != destination ||
       location.route.version != router_.get_route(location.pid).version + 1) {
     return;
   }
-  if (!is_prepared) return abort_departure(location.pid, SignalFailure::kNone);
+  if (vote == FrameType::kRefused) return abort_departure(location.pid, SignalFailure::kNone);
+  if (vote == FrameType::kTooLarge)
+    return abort_departure(location.pid, SignalFailure::kMemoryLimit);
   commit_departure(location.pid, {destination, location.route.version});
 }
 

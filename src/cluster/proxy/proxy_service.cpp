@@ -69,6 +69,10 @@ void ProxyService::handle_frame(NodeId source, ByteView frame) {
           .source = source,
           .epoch = endpoint_.get_epoch(source),
           .serial = serial};
+      if (request.payload.dependencies.is_refused) {
+        return endpoint_.send_frame(source, ServiceId::kProxy,
+                                    make_request_header(FrameKind::kTooLarge, serial));
+      }
       return request.object ? handler_(std::move(request)) : refuse_request(request);
     }
     case FrameKind::kReply:
@@ -76,6 +80,8 @@ void ProxyService::handle_frame(NodeId source, ByteView frame) {
           source, serial, {ProxyReply::Status::kApplied, transfer_.read_payload(reader, source)});
     case FrameKind::kCollected:
       return complete_request(source, serial, {.status = ProxyReply::Status::kNotApplied});
+    case FrameKind::kTooLarge:
+      return complete_request(source, serial, {.status = ProxyReply::Status::kTooLarge});
     case FrameKind::kProbe:
       return;
   }

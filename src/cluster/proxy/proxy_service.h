@@ -12,7 +12,7 @@ namespace alate {
 class Transfer;
 
 struct ProxyReply {
-  enum class Status : uint8_t { kApplied, kNotApplied, kUnknown };
+  enum class Status : uint8_t { kApplied, kNotApplied, kUnknown, kTooLarge };
 
   Status status;
   Payload payload;
@@ -60,7 +60,7 @@ class ProxyService final : public Service {
   void handle_epoch_end(NodeId peer) override;
 
  private:
-  enum class FrameKind : uint8_t { kRequest, kReply, kCollected, kProbe };
+  enum class FrameKind : uint8_t { kRequest, kReply, kCollected, kTooLarge, kProbe };
 
   void complete_request(NodeId home, uint64_t serial, const ProxyReply& reply);
   void probe_peer(NodeId peer);

@@ -12,8 +12,8 @@ namespace alate {
 
 /// A message from one process to another may have been lost, and the sender has not been told.
 struct LossMark {
-  NodeId node = kNoNode;
-  bool is_silent = false;  ///< Every lost message was a `try-send`.
+  NodeId node = kNoNode;   ///< The node that was down, or kNoNode if the message was refused.
+  bool is_silent = false;  ///< Every lost message was a `try-send`, or its loss is deferred.
   /// An answer to the target has been replaced by node-down, so later answers may pass.
   bool has_told_target = false;
 };

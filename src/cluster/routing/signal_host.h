@@ -31,11 +31,14 @@ class SignalHost {
   /// A hint that signals for `pids`, whose home is this node, are about to be delivered.
   virtual void prefetch_processes(std::span<const GlobalId> /*pids*/) {}
   virtual bool has_process(GlobalId pid) = 0;
+  /// The client on whose behalf the local process `pid` runs, or kNoNode.
+  virtual NodeId find_client(GlobalId pid) = 0;
   /// Whether the sender of `watch` is a local process that still holds it.
   virtual bool is_watch_held(const RoutedSignal& watch) = 0;
   /// `sender` got SendResult::kBlocked, and should try again.
   virtual void wake_sender(GlobalId sender) = 0;
-  /// A message from `sender` to `target` on `node` may have been lost.
+  /// A message from `sender` to `target` on `node` may have been lost. If `node` is kNoNode, the
+  /// message was refused for its size.
   virtual void report_loss(GlobalId sender, GlobalId target, NodeId node) = 0;
   /// Whether local senders may bypass the router for the local process `pid`.
   virtual void set_direct_delivery(GlobalId pid, bool is_enabled) = 0;
@@ -46,6 +49,7 @@ class SignalHost {
   /// Starts putting `dependencies` at `node`. Returns whether a frame sent now will find them;
   /// otherwise SignalRouter::handle_dependencies_ready() or the end of the epoch follows.
   virtual bool prepare_dependencies(NodeId node, const Dependencies& dependencies) = 0;
+  virtual bool are_dependencies_refused(NodeId node, const Dependencies& dependencies) = 0;
   virtual Bytes encode_dependencies(NodeId node, const Dependencies& dependencies) = 0;
   /// Called exactly once for each encode_dependencies() whose frame arrives. Throws DecodeError.
   virtual Dependencies decode_dependencies(NodeId source, ByteView bytes) = 0;

@@ -31,10 +31,14 @@ SignalRouter::SignalRouter(Endpoint& endpoint, Membership& membership, RequestSe
             if (!starts_watch(signal.kind)) return;
             route_signal(make_failure_answer(signal, SignalFailure::kNodeDownNotApplied, self_));
           }),
-      directory_(endpoint, membership, requests, [this] {
-        handle_writable(kNoNode);
-        for (const GlobalId pid : std::exchange(holds_awaiting_lookup_, {})) schedule_hold(pid);
-      }) {
+      directory_(endpoint, membership, requests,
+                 [this] {
+                   handle_writable(kNoNode);
+                   for (const GlobalId pid : std::exchange(holds_awaiting_lookup_, {}))
+                     schedule_hold(pid);
+                 }),
+      undelivered_(endpoint, membership, requests,
+                   std::bind_front(&SignalRouter::handle_removed_backlog, this)) {
   endpoint.register_service(ServiceId::kSignals, *this);
   endpoint.register_service(ServiceId::kRoutes, control_service_);
   sweep_routes();
@@ -55,13 +59,12 @@ SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
     return SendResult::kSent;
   }
 
-  if (losses_.find_mark(signal.sender, signal.target) != nullptr) {
-    clear_loss_mark(signal.sender, signal.target);
-    return SendResult::kNodeDown;
-  }
+  if (const LossMark* mark = losses_.find_mark(signal.sender, signal.target))
+    return send_after_failure(signal, mark->node, bytes, dependencies);
   Route route;
   const RouteStatus status = resolve_route(signal.target, route);
-  if (status == RouteStatus::kDown) return SendResult::kNodeDown;
+  if (status == RouteStatus::kDown)
+    return send_after_failure(signal, route.node, bytes, dependencies);
   if (status == RouteStatus::kLookingUp) {
     // The sender waits only if the result can make this send fail. A drain needs a lookup per pid.
     if (!membership_.may_answer(route.node) || holds_.size() >= kMaxLookupHoldCount)
@@ -90,8 +93,8 @@ void SignalRouter::end_burst(const RoutedSignal& signal, ByteView payloads) {
   ByteReader reader(payloads);
   if (const LossMark* mark = losses_.find_mark(signal.sender, signal.target)) {
     // The messages follow a gap that the sender has not been told of, so they are lost too.
-    if (!payloads.empty())
-      add_loss_mark(signal.sender, signal.target, {mark->node, signal.is_loss_silent});
+    for (const NodeId node = mark->node; !reader.is_at_end();)
+      mark_loss({{signal, {Bytes(reader.read_bytes())}}}, node);
   } else if (const Route route = get_route(signal.target); route.node == self_ ||
                                                            needs_lookup(route.node) ||
                                                            find_hold(signal.target) != nullptr) {
@@ -182,7 +185,9 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
     return true;
   }
   const bool has_dependencies = !dependencies.is_empty();
-  if (has_dependencies && !host_.prepare_dependencies(route.node, dependencies)) return false;
+  if (has_dependencies && (!host_.prepare_dependencies(route.node, dependencies) ||
+                           is_refused(signal, route.node, dependencies)))
+    return false;
   if (!pending_fences_.empty()) send_fences(route.node);
   if (starts_watch(signal.kind)) {
     // A repeated kLink may have been held while the link ended.
@@ -209,6 +214,12 @@ bool SignalRouter::transmit_signal(const RoutedSignal& signal, Route route, Byte
   }
   if (signal.kind != SignalKind::kMessage) endpoint_.request_urgency(route.node, request_urgency_);
   return true;
+}
+
+/// The destination itself reports the refusal of any other kind of signal.
+bool SignalRouter::is_refused(const RoutedSignal& signal, NodeId node,
+                              const Dependencies& dependencies) {
+  return signal.kind == SignalKind::kMessage && host_.are_dependencies_refused(node, dependencies);
 }
 
 /// Consecutive spawns usually have the same dependencies, and then share one copy.

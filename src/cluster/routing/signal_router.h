@@ -19,6 +19,7 @@
 #include "cluster/routing/routed_signal.h"
 #include "cluster/routing/serial_leases.h"
 #include "cluster/routing/signal_host.h"
+#include "cluster/routing/undelivered_messages.h"
 #include "cluster/routing/watch_table.h"
 
 namespace alate {
@@ -27,6 +28,7 @@ enum class SendResult : uint8_t {
   kSent,
   kBlocked,   ///< Nothing was sent. SignalHost::wake_sender() follows.
   kNodeDown,  ///< Nothing was sent. The pair's loss mark, if any, is now reported and cleared.
+  kRefused,   ///< As kNodeDown, for an earlier message that did not fit in its node's memory.
 };
 
 /// The calls from routing to migration.
@@ -110,9 +112,9 @@ class SignalRouter final : public Service {
   void handle_frame(NodeId source, ByteView payload) override;
   void preview_frames(std::span<const PreviewedFrame> frames) override;
   void handle_epoch_end(NodeId peer) override;
-  void handle_peer_exit(NodeId peer) override { pending_fences_.erase(peer); }
-  void handle_peer_reachable(NodeId peer) override { retry_parked_signals(peer); }
-  void handle_member_change(const Member& member) override { retry_parked_signals(member.id); }
+  void handle_peer_exit(NodeId peer) override;
+  void handle_peer_reachable(NodeId peer) override { retry_lost_signals(peer); }
+  void handle_member_change(const Member& member) override { retry_lost_signals(member.id); }
   void handle_writable(NodeId peer) override;
   void handle_flush() override;
   void continue_drain(std::vector<std::string>& remaining) override;
@@ -167,6 +169,7 @@ class SignalRouter final : public Service {
                     const Dependencies& dependencies = {});
   bool transmit_signal(const RoutedSignal& signal, Route route, ByteView bytes,
                        const Dependencies& dependencies);
+  bool is_refused(const RoutedSignal& signal, NodeId node, const Dependencies& dependencies);
   void write_header(HeaderBuffer& buffer, SignalHeader&& header, Route route);
   std::shared_ptr<Dependencies> share_dependencies(const Dependencies& dependencies);
   void send_fences(NodeId peer);
@@ -196,6 +199,9 @@ class SignalRouter final : public Service {
   void unfreeze_process(GlobalId pid, Route route);
   void settle_route(GlobalId pid, NodeId old_node);
   bool may_have_signals_in_flight(GlobalId pid, NodeId node);
+  /// Appends the signals of a frame that was sent to `peer` to `signals`. Throws DecodeError.
+  SignalHeader read_retained_signals(NodeId peer, uint64_t frame_offset,
+                                     std::vector<HeldSignal>& signals);
   void handle_bounce(NodeId source, uint64_t frame_offset, Route route);
   void update_direct_delivery(GlobalId pid);
   void for_each_unacknowledged_signal(NodeId peer,
@@ -207,15 +213,24 @@ class SignalRouter final : public Service {
   void schedule_client_probes();
 
   // signal_router_losses.cpp
-  std::vector<RoutedSignal> mark_losses(const std::vector<RoutedSignal>& lost, NodeId node);
+  SendResult send_after_failure(const RoutedSignal& signal, NodeId node, ByteView bytes,
+                                const Dependencies& dependencies);
+  bool may_defer_loss(const RoutedSignal& signal, NodeId node);
+  std::vector<LostSignal> read_lost_signals(NodeId peer);
+  std::vector<LostSignal> mark_losses(const std::vector<LostSignal>& lost, NodeId node);
+  void mark_loss(const LostSignal& lost, NodeId node, bool is_redeliverable = true);
+  void handle_removed_backlog(NodeId node, const UndeliveredMessages::ProcessPair& pair,
+                              const UndeliveredMessages::Backlog& backlog, bool is_deliverable);
   void fail_held_signals(GlobalId pid, NodeId node);
-  void abandon_unsent_signals(const std::vector<RoutedSignal>& signals, NodeId node);
+  void refuse_held_messages(GlobalId sender, GlobalId target, NodeId node);
+  void abandon_unsent_signals(const std::vector<LostSignal>& signals, NodeId node);
   void report_watch_failure(const RoutedSignal& watch, NodeId node, SignalFailure failure);
   void fail_watch(const RoutedSignal& watch, NodeId node, SignalFailure failure);
-  std::vector<RoutedSignal> take_held_signals(
+  std::vector<LostSignal> take_held_signals(
       GlobalId pid, const std::function<bool(const RoutedSignal&)>& matches);
   void add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark);
   void park_signal(const RoutedSignal& signal, NodeId node);
+  void retry_lost_signals(NodeId node);
   void retry_parked_signals(NodeId node);
   void sweep_parked_signals(NodeId node);
 
@@ -231,6 +246,7 @@ class SignalRouter final : public Service {
   WatchTable watches_;
   SerialLeases leases_;
   LocationDirectory directory_;
+  UndeliveredMessages undelivered_;
 
   boost::unordered_flat_map<GlobalId, std::unique_ptr<Hold>> holds_;
   std::vector<GlobalId> scheduled_holds_;

@@ -87,8 +87,10 @@ NodeId SignalRouter::transmit_held_signals(GlobalId pid, Hold& hold) {
     HeldSignal held = std::move(hold.queued.front());
     hold.queued.pop_front();
     if (!transmit_signal(held.signal, route, held.payload.bytes, held.payload.dependencies)) {
-      hold.queued.push_front(std::move(held));
-      return route.node == self_ ? kNoNode : route.node;
+      const HeldSignal& first = hold.queued.emplace_front(std::move(held));
+      if (route.node == self_) return kNoNode;
+      if (!is_refused(first.signal, route.node, first.payload.dependencies)) return route.node;
+      refuse_held_messages(first.signal.sender, pid, route.node);
     }
   }
   return kNoNode;
@@ -99,6 +101,7 @@ void SignalRouter::update_route(GlobalId pid, Route route) {
   if (route.version <= old_route.version) return;
   routes_.get_entry(pid).route = route;
   track_client_route(pid, route.node);
+  if (losses_.has_marks_for(pid)) undelivered_.abandon_backlogs_for(old_route.node, pid);
   if (may_have_signals_in_flight(pid, old_route.node)) settle_route(pid, old_route.node);
   if (find_hold(pid) != nullptr) schedule_hold(pid);
 
@@ -157,27 +160,34 @@ void SignalRouter::settle_route(GlobalId pid, NodeId old_node) {
   });
 }
 
-void SignalRouter::handle_bounce(NodeId source, uint64_t frame_offset, Route route) {
-  const std::optional<RetainedFrame> frame = endpoint_.find_retained_frame(source, frame_offset);
-  if (!frame) throw DecodeError("bounce names a frame that is not retained");
+SignalHeader SignalRouter::read_retained_signals(NodeId peer, uint64_t frame_offset,
+                                                 std::vector<HeldSignal>& signals) {
+  const std::optional<RetainedFrame> frame = endpoint_.find_retained_frame(peer, frame_offset);
+  if (!frame) throw DecodeError("frame_offset names a frame that is not retained");
   ByteReader reader(frame->payload);
-  const SignalHeader header = SignalHeader::read(reader, self_, source);
+  const SignalHeader header = SignalHeader::read(reader, self_, peer);
   HeldSignal held{header.signal};
   if (header.has_dependencies) {
-    if (frame->attachment == nullptr) throw DecodeError("bounce does not name a signal");
+    if (frame->attachment == nullptr) throw DecodeError("frame_offset does not name a signal");
     reader.read_bytes();
     held.payload.dependencies = *static_cast<const Dependencies*>(frame->attachment.get());
   }
   if (!is_enabled(Safeguard::kDependencyRetention)) held.payload.dependencies = {};
+  do {
+    signals.emplace_back(held).payload.bytes =
+        header.is_burst ? reader.read_bytes() : reader.get_remaining();
+  } while (header.is_burst && !reader.is_at_end());
+  return header;
+}
 
+void SignalRouter::handle_bounce(NodeId source, uint64_t frame_offset, Route route) {
+  std::vector<HeldSignal> signals;
+  const SignalHeader header = read_retained_signals(source, frame_offset, signals);
   const GlobalId pid = header.signal.target;
   if (starts_watch(header.signal.kind)) watches_.remove_watch(header.signal);
   Hold& hold = get_hold(pid);
   const bool starts_round = hold.bounced.empty();
-  do {
-    hold.bounced.emplace_back(held).payload.bytes =
-        header.is_burst ? reader.read_bytes() : reader.get_remaining();
-  } while (header.is_burst && !reader.is_at_end());
+  std::ranges::move(signals, std::back_inserter(hold.bounced));
   if (route.version == header.target_version) hold.frozen_version = route.version;
   settle_route(pid, source);
   update_route(pid, route);
@@ -230,7 +240,11 @@ void SignalRouter::check_settling_senders() {
       for (const HeldSignal& held : hold->queued) keep_waiting(held.signal);
     }
   }
-  for (const auto& [sender, callback] : settled) callback();
+  for (const auto& [sender, callback] : settled) {
+    for (const auto& [target, mark] : get_losses(sender).marks)
+      undelivered_.abandon_backlog(mark.node, {sender, target});
+    callback();
+  }
 }
 
 void SignalRouter::continue_drain(std::vector<std::string>& remaining) {

@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <ranges>
 
+#include "base/log.h"
 #include "cluster/routing/signal_router.h"
 #include "cluster/wire_format.h"
 
@@ -20,10 +22,10 @@ void SignalRouter::handle_epoch_end(NodeId peer) {
   if (const auto pending = pending_fences_.find(peer); pending != pending_fences_.end()) {
     pending->second.are_sent = false;
   }
-  std::vector<RoutedSignal> lost;
-  for_each_unacknowledged_signal(peer, [&](const RoutedSignal& signal) { lost.push_back(signal); });
+  undelivered_.record_receipt(peer);
+  const std::vector<LostSignal> lost = read_lost_signals(peer);
   const EpochFence fence{self_, peer, endpoint_.get_epoch(peer) - 1};
-  for (const RoutedSignal& signal : lost) {
+  for (const RoutedSignal& signal : lost | std::views::transform(&LostSignal::signal)) {
     if (is_message(signal.kind) && host_.has_process(signal.sender)) {
       losses_.add_fence(signal.sender, fence);
     }
@@ -32,7 +34,7 @@ void SignalRouter::handle_epoch_end(NodeId peer) {
   // Losses are marked before any watcher is told, so that it cannot send past the gap.
   const std::vector<RoutedSignal> watches =
       watches_.list_watches(is_enabled(Safeguard::kWatchFailure) ? peer : kNoNode);
-  std::vector<RoutedSignal> unsent = mark_losses(lost, peer);
+  std::vector<LostSignal> unsent = mark_losses(lost, peer);
   for (const auto& [pid, hold] : holds_) {
     if (get_route(pid).node != peer) continue;
     hold->frozen_version.reset();  // The report of the decision may be among the lost frames.
@@ -45,47 +47,114 @@ void SignalRouter::handle_epoch_end(NodeId peer) {
     unsent.insert(unsent.end(), signals.begin(), signals.end());
   }
 
-  for (const RoutedSignal& signal : lost) park_signal(signal, peer);
+  for (const LostSignal& entry : lost) park_signal(entry.signal, peer);
   for (const RoutedSignal& watch : watches)
     fail_watch(watch, peer, SignalFailure::kNodeDownUnknown);
   abandon_unsent_signals(unsent, peer);
-  retry_parked_signals(peer);
+  retry_lost_signals(peer);
   handle_writable(peer);
 }
 
+void SignalRouter::handle_peer_exit(NodeId peer) {
+  pending_fences_.erase(peer);
+  undelivered_.handle_peer_exit(peer);
+}
+
+std::vector<LostSignal> SignalRouter::read_lost_signals(NodeId peer) {
+  const uint64_t epoch = endpoint_.get_epoch_receipt().epoch;
+  std::vector<LostSignal> lost;
+  endpoint_.for_each_retained_frame(peer, ServiceId::kSignals, [&](ByteView, uint64_t offset) {
+    std::vector<HeldSignal> signals;
+    read_retained_signals(peer, offset, signals);
+    for (HeldSignal& held : signals) lost.push_back({std::move(held), {{epoch, offset}}});
+  });
+  return lost;
+}
+
+/// `node` is down, or is that of the pair's loss mark.
+SendResult SignalRouter::send_after_failure(const RoutedSignal& signal, NodeId node, ByteView bytes,
+                                            const Dependencies& dependencies) {
+  const LossMark* mark = losses_.find_mark(signal.sender, signal.target);
+  const std::pair pair(signal.sender, signal.target);
+  if (may_defer_loss(signal, node) &&
+      (mark == nullptr || (mark->is_silent && undelivered_.has_backlog(node, pair)))) {
+    if (undelivered_.is_full(node)) return block_sender(signal.sender, node);
+    mark_loss({{signal, {Bytes(bytes), dependencies}}}, node);
+    return SendResult::kSent;
+  }
+  if (!undelivered_.is_loss_deferred(node, pair)) clear_loss_mark(signal.sender, signal.target);
+  return node == kNoNode ? SendResult::kRefused : SendResult::kNodeDown;
+}
+
+/// A client's processes outlast its sleep, so their messages to it wait instead of failing.
+bool SignalRouter::may_defer_loss(const RoutedSignal& signal, NodeId node) {
+  return signal.kind == SignalKind::kMessage && !signal.is_loss_silent &&
+         get_route(signal.target).node == node && host_.find_client(signal.sender) == node &&
+         !endpoint_.is_abandoned(node);
+}
+
 /// Marks the pair of each message in `lost`. Removes and returns the held signals of those pairs.
-std::vector<RoutedSignal> SignalRouter::mark_losses(const std::vector<RoutedSignal>& lost,
-                                                    NodeId node) {
+std::vector<LostSignal> SignalRouter::mark_losses(const std::vector<LostSignal>& lost,
+                                                  NodeId node) {
   std::map<GlobalId, std::set<GlobalId>> senders_by_held_target;
-  const auto mark_loss = [&](const RoutedSignal& signal) {
-    // A request needs no mark, because its sender is told by its failure or its timeout.
-    if (is_message(signal.kind) && !starts_watch(signal.kind) && is_enabled(Safeguard::kLossMark)) {
-      add_loss_mark(signal.sender, signal.target, {node, signal.is_loss_silent});
-    }
-  };
-  for (const RoutedSignal& signal : lost) {
-    mark_loss(signal);
-    if (is_message(signal.kind) && find_hold(signal.target) != nullptr) {
-      senders_by_held_target[signal.target].insert(signal.sender);
+  for (const LostSignal& entry : lost) {
+    const Hold* hold = find_hold(entry.signal.target);
+    // A bounced signal may precede `entry`, or be `entry` itself.
+    mark_loss(entry, node, /*is_redeliverable=*/hold == nullptr || hold->bounced.empty());
+    if (is_message(entry.signal.kind) && hold != nullptr) {
+      senders_by_held_target[entry.signal.target].insert(entry.signal.sender);
     }
   }
-  std::vector<RoutedSignal> unsent;
+  std::vector<LostSignal> unsent;
   if (!is_enabled(Safeguard::kHeldSignalFailure)) return unsent;
   for (const auto& entry : senders_by_held_target) {
-    const auto signals = take_held_signals(
-        entry.first, [&](const RoutedSignal& held) { return entry.second.contains(held.sender); });
-    unsent.insert(unsent.end(), signals.begin(), signals.end());
+    const bool is_redeliverable = find_hold(entry.first)->bounced.empty();
+    const auto has_loss = [&](const RoutedSignal& held) {
+      return entry.second.contains(held.sender);
+    };
+    for (LostSignal& held : take_held_signals(entry.first, has_loss))
+      mark_loss(unsent.emplace_back(std::move(held)), node, is_redeliverable);
   }
-  std::ranges::for_each(unsent, mark_loss);
   return unsent;
 }
 
-std::vector<RoutedSignal> SignalRouter::take_held_signals(
+void SignalRouter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeliverable) {
+  const RoutedSignal& signal = lost.signal;
+  // A request needs no mark, because its sender is told by its failure or its timeout.
+  if (!is_message(signal.kind) || starts_watch(signal.kind) || !is_enabled(Safeguard::kLossMark))
+    return;
+  const bool follows_gap = losses_.find_mark(signal.sender, signal.target) != nullptr &&
+                           !undelivered_.has_backlog(node, {signal.sender, signal.target});
+  const bool is_kept = is_redeliverable && !follows_gap && signal.kind == SignalKind::kMessage &&
+                       !endpoint_.has_exited(node);
+  const bool is_deferred = is_kept && may_defer_loss(signal, node);
+  // The target may have left `node`. The retries of a parked signal keep looking it up.
+  if (is_deferred && !undelivered_.is_loss_deferred(node, {signal.sender, signal.target}))
+    park_signal({SignalKind::kDemonitor, signal.sender, signal.target, {self_, 0}}, node);
+  if (is_kept) undelivered_.add_message(node, lost, is_deferred);
+  add_loss_mark(signal.sender, signal.target, {node, signal.is_loss_silent || is_deferred});
+}
+
+void SignalRouter::handle_removed_backlog(NodeId node, const UndeliveredMessages::ProcessPair& pair,
+                                          const UndeliveredMessages::Backlog& backlog,
+                                          bool is_deliverable) {
+  const auto [sender, target] = pair;
+  if (is_deliverable) {
+    for (const LostSignal& message : backlog.messages)
+      route_signal(message.signal, message.payload.bytes, message.payload.dependencies);
+  }
+  if (const LossMark* mark = losses_.find_mark(sender, target);
+      mark != nullptr && mark->is_silent && backlog.is_loss_deferred)
+    is_deliverable ? clear_loss_mark(sender, target) : add_loss_mark(sender, target, {node});
+  handle_writable(node);
+}
+
+std::vector<LostSignal> SignalRouter::take_held_signals(
     GlobalId pid, const std::function<bool(const RoutedSignal&)>& matches) {
-  std::vector<RoutedSignal> signals;
+  std::vector<LostSignal> signals;
   const auto take_signal = [&](const HeldSignal& held) {
     if (!matches(held.signal)) return false;
-    signals.push_back(held.signal);
+    signals.push_back({held});
     return true;
   };
   Hold& hold = *find_hold(pid);
@@ -103,13 +172,26 @@ void SignalRouter::fail_held_signals(GlobalId pid, NodeId node) {
   abandon_unsent_signals(signals, node);
 }
 
-void SignalRouter::abandon_unsent_signals(const std::vector<RoutedSignal>& signals, NodeId node) {
+/// The first held message of `sender` does not fit at `node`, and later ones must not pass the gap.
+void SignalRouter::refuse_held_messages(GlobalId sender, GlobalId target, NodeId node) {
+  log_warning("message_refused", {{"peer", membership_.get_name(node)}});
+  const auto follows_gap = [&](const RoutedSignal& held) {
+    return held.sender == sender && (is_message(held.kind) || is_answer(held.kind));
+  };
+  for (const LostSignal& lost : take_held_signals(target, follows_gap)) {
+    mark_loss(lost, kNoNode, /*is_redeliverable=*/false);
+    if (starts_watch(lost.signal.kind)) fail_watch(lost.signal, node, SignalFailure::kMemoryLimit);
+    park_signal(lost.signal, node);
+  }
+}
+
+void SignalRouter::abandon_unsent_signals(const std::vector<LostSignal>& signals, NodeId node) {
   const SignalFailure failure = is_enabled(Safeguard::kLookupNodeDown)
                                     ? SignalFailure::kNodeDownNotApplied
                                     : SignalFailure::kNoProcess;
-  for (const RoutedSignal& signal : signals) {
-    if (starts_watch(signal.kind)) fail_watch(signal, node, failure);
-    park_signal(signal, node);
+  for (const LostSignal& lost : signals) {
+    if (starts_watch(lost.signal.kind)) fail_watch(lost.signal, node, failure);
+    park_signal(lost.signal, node);
   }
 }
 
@@ -147,6 +229,11 @@ void SignalRouter::park_signal(const RoutedSignal& signal, NodeId node) {
   if (!is_new) return;
   parked->second.expiry = endpoint_.get_now() + kParkedRetention;
   endpoint_.start_timer(kParkedRetryInterval, [this, node] { sweep_parked_signals(node); });
+}
+
+void SignalRouter::retry_lost_signals(NodeId node) {
+  undelivered_.start_delivery(node);
+  retry_parked_signals(node);
 }
 
 void SignalRouter::retry_parked_signals(NodeId node) {
@@ -192,7 +279,11 @@ void SignalRouter::add_loss_mark(GlobalId sender, GlobalId target, const LossMar
 }
 
 void SignalRouter::clear_loss_mark(GlobalId sender, GlobalId target) {
+  const LossMark* mark = losses_.find_mark(sender, target);
+  if (mark == nullptr) return;
+  const NodeId node = mark->node;
   losses_.remove_mark(sender, target);
+  undelivered_.abandon_backlog(node, {sender, target});  // The next message could overtake it.
   update_direct_delivery(target);
 }
 

@@ -4,12 +4,6 @@
 #include "cluster/tasks/task_executor.h"
 
 namespace alate {
-namespace {
-
-// A client may sleep for kAbandonmentTimeout, and then needs time to reconnect.
-constexpr Duration kResultRetention = kAbandonmentTimeout + std::chrono::minutes(1);
-
-}  // namespace
 
 void TaskExecutor::handle_epoch_end(NodeId peer) {
   Endpoint& endpoint = services_.endpoint;
@@ -65,7 +59,7 @@ void TaskExecutor::keep_unacknowledged_results(NodeId client) {
 void TaskExecutor::keep_result(Result result) {
   const AttemptId id = result.id;
   result.charge.reset();  // It would delay the client's tasks, also if the client has given up.
-  const TimerId expiry_timer = services_.endpoint.start_timer(kResultRetention, [this, id] {
+  const TimerId expiry_timer = services_.endpoint.start_timer(kRedeliveryTimeout, [this, id] {
     kept_results_.erase(id);
     clients_with_expired_results_.insert(id.task.node);
   });

@@ -40,6 +40,12 @@ bool Transfer::prepare_dependencies(NodeId destination, const Dependencies& depe
   return is_ready || !is_enabled(Safeguard::kTransferWait);
 }
 
+bool Transfer::are_dependencies_refused(NodeId destination, const Dependencies& dependencies) {
+  return std::ranges::any_of(dependencies.blobs, [&](const BlobPtr& blob) {
+    return sender_.is_refused(destination, blob->get_hash());
+  });
+}
+
 void Transfer::add_ready_listener(std::function<void(NodeId)> listener) {
   ready_listeners_.push_back(std::move(listener));
 }
@@ -140,7 +146,7 @@ void Transfer::handle_frame(NodeId source, ByteView frame) {
       receiver_.handle_define(source, reader);
       break;
     case TransferFrameKind::kSettled:
-      sender_.handle_settled(source, reader.read_fixed<ContentHash>());
+      sender_.handle_settled(source, reader);
       answered_peers_.insert(source);
       endpoint_.request_flush(ServiceId::kTransfer);
       break;

@@ -48,6 +48,8 @@ class Transfer final : public Service, private TransferHost {
   /// now will find all of `dependencies` there. After false, either the ready listeners or
   /// Service::handle_epoch_end will be called for `destination`; then call this again.
   bool prepare_dependencies(NodeId destination, const Dependencies& dependencies);
+  /// Whether `destination` has answered that it refuses one of the prepared `dependencies`.
+  bool are_dependencies_refused(NodeId destination, const Dependencies& dependencies);
   void add_ready_listener(std::function<void(NodeId)> listener);
 
   /// Only for a frame that is sent at once, after prepare_dependencies has returned true. Empty

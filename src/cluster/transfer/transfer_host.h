@@ -28,7 +28,7 @@ class TransferHost {
 /// The first byte of each frame of the transfer protocol.
 enum class TransferFrameKind : uint8_t {
   kDefine,   ///< Manifest, references, whether to answer, and for a body its source and rank.
-  kSettled,  ///< Hash. The answer to kDefine: the blob is pinned, malformed or refused.
+  kSettled,  ///< Hash, and whether it is refused. Answers kDefine. A malformed blob is not refused.
   kRelease,  ///< Hashes that the sender will define again before it next uses them.
   kFetch,    ///< Hash, the requester's tree position, and a range of chunk indexes.
   kChunk,    ///< Hash, chunk index, bytes.

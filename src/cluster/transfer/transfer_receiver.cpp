@@ -32,9 +32,7 @@ void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
   const ContentHash hash = definition.manifest.compute_hash();
   if (const BlobPtr blob = store_.find_blob(hash)) {
     pin_blob(peer, hash, blob);
-    if (needs_answer) {
-      host_.send_ordered_frame(peer, make_transfer_frame(TransferFrameKind::kSettled, hash));
-    }
+    if (needs_answer) send_settled(peer, hash);
     return;
   }
   definition.start_time = host_.get_time();
@@ -42,6 +40,12 @@ void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
   entry->second.senders[peer] = needs_answer;
   if (entry->second.manifest.body_size > 0) body_hashes_.insert(hash);
   advance_downloads({hash});
+}
+
+void TransferReceiver::send_settled(NodeId sender, const ContentHash& hash) {
+  Bytes frame = make_transfer_frame(TransferFrameKind::kSettled, hash);
+  ByteWriter(frame).write_byte(is_refused(hash));
+  host_.send_ordered_frame(sender, frame);
 }
 
 void TransferReceiver::pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob) {
@@ -194,8 +198,7 @@ bool TransferReceiver::advance_download(const ContentHash& hash, Download& downl
     log_warning("blob_rejected", {{"hash", format_hex(hash)}, {"cause", error.what()}});
   }
   for (const auto& [sender, needs_answer] : download.senders) {
-    if (!needs_answer) continue;
-    host_.send_ordered_frame(sender, make_transfer_frame(TransferFrameKind::kSettled, hash));
+    if (needs_answer) send_settled(sender, hash);
   }
   return true;
 }

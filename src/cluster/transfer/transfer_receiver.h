@@ -84,6 +84,7 @@ class TransferReceiver {
   };
   using UploadKey = std::pair<ContentHash, NodeId>;
 
+  void send_settled(NodeId sender, const ContentHash& hash);
   void pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob);
   /// Calls BlobStore::begin_blob if the result is kAccept.
   BlobStore::Admission admit_download(const ContentHash& hash, Download& download);

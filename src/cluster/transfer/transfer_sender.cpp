@@ -107,9 +107,16 @@ NodeId TransferSender::choose_source(NodeId peer, Distribution& distribution) {
   return best_node;
 }
 
-void TransferSender::handle_settled(NodeId peer, const ContentHash& hash) {
+bool TransferSender::is_refused(NodeId peer, const ContentHash& hash) {
+  const Recipient* recipient = find_recipient(peer, hash);
+  return recipient != nullptr && recipient->is_refused;
+}
+
+void TransferSender::handle_settled(NodeId peer, ByteReader& reader) {
+  const auto hash = reader.read_fixed<ContentHash>();
   Recipient* recipient = find_recipient(peer, hash);
   if (recipient == nullptr || !recipient->pending_blob) return;
+  recipient->is_refused = reader.read_byte() != 0;
   recipient->pending_blob.reset();
   if (--pending_counts_[peer] == 0) pending_counts_.erase(peer);
   if (!deferred_peers_.empty() && count_downloads(peer, hash) <= kMaxDownloadsPerMachine * 3 / 4) {

@@ -28,7 +28,8 @@ class TransferSender {
   /// Defines `blob` and its dependencies at `peer`. Returns whether a frame that is sent now will
   /// find them there.
   bool prepare_blob(NodeId peer, const BlobPtr& blob);
-  void handle_settled(NodeId peer, const ContentHash& hash);
+  bool is_refused(NodeId peer, const ContentHash& hash);
+  void handle_settled(NodeId peer, ByteReader& reader);
   void handle_epoch_end(NodeId peer);
   /// Returns the peers that waited for other downloads, and whose blobs should be prepared again.
   std::set<NodeId> take_resumed_peers() { return std::exchange(resumed_peers_, {}); }
@@ -48,6 +49,7 @@ class TransferSender {
     BlobPtr pending_blob;  ///< Set until the recipient answers.
     uint32_t child_count = 0;
     bool is_needed = true;
+    bool is_refused = false;
     uint64_t rank = 0;
   };
   struct Distribution {

@@ -114,6 +114,8 @@ MessagePtr decode_to_message(ByteView bytes, const Dependencies& dependencies) {
   return decode_graph(bytes, dependencies);
 }
 
+void throw_refusal_error() { throw SchemeError(ErrorKind::kLimit, kRefusalMessage); }
+
 Value decode_value(Heap& heap, ByteView bytes) {
   if (const size_t word_count = peek_small_word_count(bytes); word_count <= kMaxSmallWordCount) {
     // After a failure the words are unreachable, and the nursery is never scanned linearly.
@@ -125,7 +127,7 @@ Value decode_value(Heap& heap, ByteView bytes) {
 }
 
 Value decode_value(Heap& heap, const Payload& payload) {
-  if (payload.dependencies.is_refused) throw SchemeError(ErrorKind::kLimit, kRefusalMessage);
+  if (payload.dependencies.is_refused) throw_refusal_error();
   return unpack_message(heap, *decode_to_message(payload));
 }
 

@@ -46,4 +46,7 @@ ContentHash compute_frozen_hash(Value frozen);
 /// The shared cells, ports, weak tables and proxies that a payload reaches, also through segments.
 std::vector<Value> list_bound_objects(const Dependencies& dependencies);
 
+/// Throws the limit error for a value that its destination has no memory for.
+[[noreturn]] void throw_refusal_error();
+
 }  // namespace alate

@@ -4,16 +4,12 @@
 
 #include "base/log.h"
 #include "cluster/request_service.h"
+#include "node/proxy/proxy_component.h"
+#include "objects/standard_ports.h"
 #include "process/scheduler.h"
 
 namespace alate {
 namespace {
-
-constexpr std::string_view kErrorReportMethod = "error-report";
-
-void print_error_report(std::string_view report) {
-  std::fputs((std::string(report) + "\n").c_str(), stderr);
-}
 
 void register_kill_method(RequestService& requests, std::string_view method,
                           std::string OwnerId::*field) {
@@ -32,13 +28,14 @@ void send_error_report(const OwnerId& owner, std::string_view event, const std::
   Node& node = get_node();
   if (owner.client == kNoNode)
     return log_error(event, {{"user", owner.user}, {"job", owner.job}, {"report", report}});
-  if (owner.client == node.get_id()) return print_error_report(report);
+  const std::string text = report + "\n";
+  if (owner.client == node.get_id()) return static_cast<void>(std::fputs(text.c_str(), stderr));
   const NodeLock lock;
-  if (node.get_endpoint().is_unreachable(owner.client) ||
-      node.get_endpoint().is_congested(owner.client))
-    return;
-  node.get_requests().send_request(owner.client, kErrorReportMethod, report,
-                                   [](std::optional<ByteView>) {});
+  if (node.get_endpoint().is_congested(owner.client)) return;
+  const auto writer = static_cast<int64_t>(node.get_endpoint().generate_random());
+  node.get_component<ProxyComponent>().get_console_relay().write_text(
+      {get_standard_port(StandardStream::kError, owner.client).get_reference(), text, writer},
+      [] {});
 }
 
 }  // namespace
@@ -48,11 +45,6 @@ AdminComponent::AdminComponent(Node& node)
   register_kill_method(node.get_requests(), kKillUserMethod, &OwnerId::user);
   register_kill_method(node.get_requests(), kKillJobMethod, &OwnerId::job);
   node.get_scheduler().set_error_logger(send_error_report);
-  node.get_requests().register_method(std::string(kErrorReportMethod),
-                                      [&node](ReplyAddress address, ByteView report) {
-                                        print_error_report(report);
-                                        node.get_requests().send_reply(address, {});
-                                      });
 }
 
 void AdminComponent::kill_scope(std::optional<uint64_t> scope) {

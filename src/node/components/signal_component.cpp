@@ -46,6 +46,7 @@ thread_local constinit MessageBursts bursts;
 
 SendStatus convert_to_send_status(SendResult result) {
   if (result == SendResult::kSent) return SendStatus::kSent;
+  if (result == SendResult::kRefused) return SendStatus::kRefused;
   return result == SendResult::kBlocked ? SendStatus::kBufferFull : SendStatus::kNodeDown;
 }
 
@@ -199,8 +200,8 @@ void SignalComponent::handle_process_exit(Value pid) {
 }
 
 bool SignalComponent::limit_sender(const RoutedSignal& message, const Dependencies& dependencies) {
-  // A sender that waits is stopped before it can leave a gap. A plain message that is refused fails
-  // to decode, which ends the epoch and so reports the loss.
+  // A sender that waits is stopped before it can leave a gap. A plain message gets here only if its
+  // refused blob is small. It then fails to decode, which ends the epoch and so reports the loss.
   const bool is_dropped = dependencies.is_refused && message.kind != SignalKind::kMessage;
   const std::optional<SignalKind> kind =
       is_dropped ? SignalKind::kStopFlood
@@ -289,6 +290,11 @@ void SignalComponent::prefetch_processes(std::span<const GlobalId> pids) {
 
 bool SignalComponent::has_process(GlobalId pid) { return scheduler_.has_process(make_pid(pid)); }
 
+NodeId SignalComponent::find_client(GlobalId pid) {
+  const LockedProcess process = get_runtime().processes.find_process(make_pid(pid));
+  return process ? process->owner->get_id().client : kNoNode;
+}
+
 bool SignalComponent::is_watch_held(const RoutedSignal& watch) {
   return has_watch(make_pid(watch.sender),
                    starts_link(watch.kind) ? make_pid(watch.target) : make_ref(watch.ref));
@@ -297,7 +303,8 @@ bool SignalComponent::is_watch_held(const RoutedSignal& watch) {
 void SignalComponent::wake_sender(GlobalId sender) { scheduler_.wake_process(make_pid(sender)); }
 
 void SignalComponent::report_loss(GlobalId sender, GlobalId target, NodeId node) {
-  scheduler_.report_loss(make_pid(sender), make_pid(target), intern_node_name(node));
+  scheduler_.report_loss(make_pid(sender), make_pid(target),
+                         node == kNoNode ? kFalse : intern_node_name(node));
 }
 
 void SignalComponent::set_direct_delivery(GlobalId pid, bool is_enabled) {
@@ -308,6 +315,10 @@ uint64_t SignalComponent::lease_serials(uint32_t count) { return scheduler_.leas
 
 bool SignalComponent::prepare_dependencies(NodeId node, const Dependencies& dependencies) {
   return transfer_.prepare_dependencies(node, dependencies);
+}
+
+bool SignalComponent::are_dependencies_refused(NodeId node, const Dependencies& dependencies) {
+  return transfer_.are_dependencies_refused(node, dependencies);
 }
 
 Bytes SignalComponent::encode_dependencies(NodeId node, const Dependencies& dependencies) {

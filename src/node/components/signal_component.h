@@ -43,12 +43,14 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
                      bool accepts_direct_delivery) override;
   void prefetch_processes(std::span<const GlobalId> pids) override;
   bool has_process(GlobalId pid) override;
+  NodeId find_client(GlobalId pid) override;
   bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;
   void report_loss(GlobalId sender, GlobalId target, NodeId node) override;
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;
   uint64_t lease_serials(uint32_t count) override;
   bool prepare_dependencies(NodeId node, const Dependencies& dependencies) override;
+  bool are_dependencies_refused(NodeId node, const Dependencies& dependencies) override;
   Bytes encode_dependencies(NodeId node, const Dependencies& dependencies) override;
   Dependencies decode_dependencies(NodeId source, ByteView bytes) override;
 

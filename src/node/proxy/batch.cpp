@@ -1,5 +1,6 @@
 #include "node/proxy/batch.h"
 
+#include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/node.h"
 #include "node/proxy/home.h"
@@ -14,6 +15,7 @@ namespace {
 
 /// As Answer::data. Otherwise it is the result itself, if that is no pointer.
 struct RaisedMessage {};
+struct TooLarge {};
 struct NodeDown {
   std::string node_name;
   ErrorOutcome outcome;
@@ -75,6 +77,8 @@ Payload OperationBatch::encode_request() {
 }
 
 void OperationBatch::complete(const BoundObject& proxy, const ProxyReply& reply) const {
+  if (reply.status == ProxyReply::Status::kTooLarge || reply.payload.dependencies.is_refused)
+    return answer_all(TooLarge{});
   if (reply.status != ProxyReply::Status::kApplied) {
     const bool is_unknown = reply.status == ProxyReply::Status::kUnknown;
     return fail(proxy, is_unknown ? ErrorOutcome::kUnknown : ErrorOutcome::kNotApplied);
@@ -100,7 +104,10 @@ void OperationBatch::deliver_results(const BoundObject& proxy, const Payload& pa
 }
 
 void OperationBatch::fail(const BoundObject& proxy, ErrorOutcome outcome) const {
-  const NodeDown failure = {get_node().get_node_name(proxy.get_id().node), outcome};
+  answer_all(NodeDown{get_node().get_node_name(proxy.get_id().node), outcome});
+}
+
+void OperationBatch::answer_all(const std::any& failure) const {
   for (const auto* tokens : {&waiters_, &readers_}) {
     for (const RequestToken& token : *tokens) token.complete({.data = failure});
   }
@@ -108,6 +115,7 @@ void OperationBatch::fail(const BoundObject& proxy, ErrorOutcome outcome) const 
 
 Value convert_answer(CallContext& call, const Answer& answer) {
   if (const auto* immediate = std::any_cast<Value>(&answer.data)) return *immediate;
+  if (std::any_cast<TooLarge>(&answer.data) != nullptr) throw_refusal_error();
   if (const auto* failure = std::any_cast<NodeDown>(&answer.data)) {
     throw_node_down_error(failure->node_name, failure->outcome);
   }

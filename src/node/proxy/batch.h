@@ -28,6 +28,7 @@ class OperationBatch {
   void complete(const BoundObject& proxy, const ProxyReply& reply) const;
 
  private:
+  void answer_all(const std::any& failure) const;
   void deliver_results(const BoundObject& proxy, const Payload& payload) const;
   void fail(const BoundObject& proxy, ErrorOutcome outcome) const;
 

@@ -110,8 +110,7 @@ std::optional<Results> apply_to_object(const ProxyRequest& request, Heap& heap, 
 
 void ProxyHome::handle_request(ProxyRequest&& request) {
   BoundObject& object = BoundObject::from_reference(request.object);
-  if (object.is_proxy() || request.payload.dependencies.is_refused)
-    return service_.refuse_request(request);
+  if (object.is_proxy()) return service_.refuse_request(request);
   // A request does not overtake an earlier one that was reported to have an unknown outcome.
   if (get_runtime().background.has_work(&object) || !is_small_payload(request.payload))
     return offload_request(request);

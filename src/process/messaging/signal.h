@@ -29,6 +29,8 @@ enum class SendStatus : uint8_t {
   kNeedsCollection,
   /// Nothing was sent: the node is down, or this call reported and cleared a loss mark.
   kNodeDown,
+  /// As kNodeDown, for an earlier message that did not fit in the memory of its node.
+  kRefused,
 };
 
 /// What the scheduler needs from the cluster. Called by any thread, with no scheduler lock held,

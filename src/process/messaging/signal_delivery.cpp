@@ -22,6 +22,7 @@ MessagePtr get_reason(const Signal& signal, MessagePtr payload) {
 void remove_reported_losses(Process& process, const Signal& signal, Value peer) {
   if (!is_node_down(signal.failure) || process.find_extension() == nullptr) return;
   std::erase_if(process.find_extension()->losses, [&](const Loss& loss) {
+    if (loss.is_refusal()) return false;
     return loss.target == peer || loss.node_name.get_value() == peer ||
            loss.node_name.get_value() == signal.failed_node;
   });

@@ -105,7 +105,8 @@ TEST_F(BurstTest, IsDroppedAfterAnUnreportedLoss) {
   network_.heal_partitions();
   network_.run_for(1s);
   end_burst();
-  EXPECT_EQ(simulation_.get_world().delivery_count, 0);
+  EXPECT_EQ(simulation_.get_world().delivery_count,
+            1);  // The message before the burst, redelivered.
   EXPECT_TRUE(sender_.unraised_losses.contains(target_));
 }
 

@@ -276,6 +276,10 @@ void ModelNode::spawn_process(const RoutedSignal& signal, ByteView bytes,
   if (starts_watch(signal.kind)) accept_watch(process, signal);
 }
 
+NodeId ModelNode::find_client(GlobalId pid) {
+  return has_process(pid) ? world_.owning_client : kNoNode;
+}
+
 void ModelNode::wake_sender(GlobalId sender) {
   if (ModelProcess* process = find_process(sender)) process->is_blocked = false;
 }

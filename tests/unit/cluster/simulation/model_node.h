@@ -67,6 +67,7 @@ struct ModelWorld {
   std::map<NodeId, ModelNode*> nodes;
   double dependency_probability = 0.15;  ///< That a payload refers to blobs or cells.
   bool has_permanent_payloads = false;   ///< Datasets or jobs keep some blobs and cells alive.
+  NodeId owning_client = kNoNode;        ///< If set, every process runs on its behalf.
   uint64_t ref_count = 0;
   uint64_t node_down_count = 0;
   uint64_t delivery_count = 0;
@@ -126,6 +127,10 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;
   uint64_t lease_serials(uint32_t count) override;
   bool prepare_dependencies(NodeId node, const Dependencies& dependencies) override;
+  bool are_dependencies_refused(NodeId node, const Dependencies& dependencies) override {
+    return tasks_.transfer.are_dependencies_refused(node, dependencies);
+  }
+  NodeId find_client(GlobalId pid) override;
   Bytes encode_dependencies(NodeId node, const Dependencies& dependencies) override;
   Dependencies decode_dependencies(NodeId source, ByteView bytes) override;
 

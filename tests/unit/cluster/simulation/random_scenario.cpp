@@ -17,7 +17,8 @@ class RandomScenario {
       : simulation_(seed, server_count, mix_bits(~seed) % 4 == 0 ? 2 + server_count / 3 : 0) {}
 
   ScenarioResult run_and_check() {
-    for (size_t count = network_.draw_integer(3); count > 0; --count) simulation_.add_client();
+    for (size_t count = network_.draw_integer(3); count > 0; --count)
+      world_.owning_client = simulation_.add_client();
     network_.run_for(100ms);
     FaultInjector faults(simulation_);
     select_workloads(faults);
@@ -40,6 +41,7 @@ class RandomScenario {
     simulation_.reconnect_clients();
     simulation_.run_receivers(2s);
     world_.history.check(network_.run_until_converged(), "membership: the lists did not converge");
+    simulation_.check_losses(/*allows_backlogs=*/false);
     for (const auto& workload : workloads_) workload->check_final_state();
     simulation_.check_cleanup();
     return make_result();

@@ -41,6 +41,7 @@ constexpr SafeguardCase kCases[] = {
      "SignalScenario.GossipDoesNotBreakAWorkingChannel"},
     {"WatchFailure", kWatchFailure},
     {"LossMark", kLossMark},
+    {"EpochReceipt", kEpochReceipt, "Redelivery.MessageWhoseAcknowledgementWasLostArrivesOnce"},
     {"HeldSignalFailure", kHeldSignalFailure,
      "SignalScenario.HeldMessageFailsWithAnEarlierLostOne"},
     {"NodeDownSubstitute", kNodeDownSubstitute},

@@ -203,8 +203,18 @@ void Simulation::check_quiescent_state() {
         "P4: a process was lost although both of its nodes live");
   }
   for_each_process([this](ModelNode&, ModelProcess& process) { check_process(process); });
+  check_losses(/*allows_backlogs=*/true);
+}
+
+void Simulation::check_losses(bool allows_backlogs) {
+  History& history = world_.history;
   for (const auto& [pair, stream] : history.get_streams()) {
     if (!world_.is_running(pair.first) || !world_.is_running(pair.second)) continue;
+    const NodeId client = world_.owning_client;
+    const Endpoint& sender = world_.nodes.at(world_.last_nodes.at(pair.first))->get_node().endpoint;
+    if (allows_backlogs && world_.last_nodes.at(pair.second) == client &&
+        sender.is_unreachable(client))
+      continue;
     for (const auto& message : stream.messages) {
       history.check(message.is_delivered || message.told_at_count != SIZE_MAX,
                     "P1: a message was lost in silence");

@@ -56,6 +56,8 @@ class Simulation {
   void check_pauses(Duration duration);
   /// After faults and load have stopped: checks that nothing is lost, stuck or unreported.
   void check_quiescent_state();
+  /// With `allows_backlogs`, a message may still wait for ModelWorld::owning_client.
+  void check_losses(bool allows_backlogs);
   /// After every partition has healed: checks that processes can call each other again.
   void check_progress();
   /// Makes every process exit, and checks that no node still holds state for one, for an operation,

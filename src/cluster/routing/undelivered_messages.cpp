@@ -1,0 +1,151 @@
+#include "cluster/routing/undelivered_messages.h"
+
+#include <algorithm>
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr std::string_view kReceiptsMethod = "epoch_receipts";
+constexpr size_t kMaxByteCountPerNode = 4 << 20;
+constexpr std::chrono::seconds kSweepInterval{10};
+
+/// Removes the `messages` that were applied. Returns false if that is unknown for one of them.
+bool remove_applied_messages(std::vector<LostSignal>& messages,
+                             const std::vector<EpochReceipt>& receipts) {
+  bool is_known = true;
+  std::erase_if(messages, [&](const LostSignal& message) {
+    if (!message.position || !is_enabled(Safeguard::kEpochReceipt)) return false;
+    const auto receipt = std::ranges::find(receipts, message.position->epoch, &EpochReceipt::epoch);
+    if (receipt == receipts.end()) return false;
+    is_known &= message.position->offset >= receipt->rejected_offset;
+    return message.position->offset < receipt->applied_offset;
+  });
+  return is_known;
+}
+
+}  // namespace
+
+UndeliveredMessages::UndeliveredMessages(Endpoint& endpoint, const Membership& membership,
+                                         RequestService& requests, Callback on_removed)
+    : endpoint_(endpoint),
+      membership_(membership),
+      requests_(requests),
+      on_removed_(std::move(on_removed)) {
+  requests.register_method(Bytes(kReceiptsMethod),
+                           std::bind_front(&UndeliveredMessages::send_receipts, this));
+}
+
+const UndeliveredMessages::Backlog* UndeliveredMessages::find_backlog(
+    NodeId node, const ProcessPair& pair) const {
+  const auto destination = destinations_.find(node);
+  if (destination == destinations_.end()) return nullptr;
+  const auto entry = destination->second.backlogs.find(pair);
+  return entry == destination->second.backlogs.end() ? nullptr : &entry->second;
+}
+
+bool UndeliveredMessages::is_loss_deferred(NodeId node, const ProcessPair& pair) const {
+  const Backlog* backlog = find_backlog(node, pair);
+  return backlog != nullptr && backlog->is_loss_deferred;
+}
+
+bool UndeliveredMessages::is_full(NodeId node) const {
+  const auto entry = destinations_.find(node);
+  return entry != destinations_.end() && entry->second.added_byte_count > kMaxByteCountPerNode;
+}
+
+void UndeliveredMessages::add_message(NodeId node, LostSignal message, bool defers_loss) {
+  const auto [entry, is_new] = destinations_.try_emplace(node);
+  if (is_new) schedule_sweep(node);
+  Destination& destination = entry->second;
+  destination.added_byte_count += sizeof(message) + message.payload.bytes.size();
+  if (message.position)
+    destination.first_epoch = std::min(destination.first_epoch, message.position->epoch);
+  Backlog& backlog = destination.backlogs[{message.signal.sender, message.signal.target}];
+  if (backlog.messages.empty()) backlog.expiry = endpoint_.get_now() + kRedeliveryTimeout;
+  backlog.is_loss_deferred |= defers_loss;
+  backlog.messages.push_back(std::move(message));
+}
+
+void UndeliveredMessages::abandon_backlog(NodeId node, const ProcessPair& pair) {
+  if (!has_backlog(node, pair)) return;
+  const auto entry = destinations_.at(node).backlogs.extract(pair);
+  on_removed_(node, entry.key(), entry.mapped(), false);
+}
+
+void UndeliveredMessages::abandon_backlogs_for(NodeId node, GlobalId target) {
+  if (!destinations_.contains(node)) return;
+  abandon_backlogs_if(
+      node, [&](const ProcessPair& pair, const Backlog&) { return pair.second == target; });
+}
+
+void UndeliveredMessages::abandon_backlogs_if(
+    NodeId node, const std::function<bool(const ProcessPair&, const Backlog&)>& matches) {
+  const auto& backlogs = destinations_.at(node).backlogs;
+  for (auto entry = backlogs.begin(); entry != backlogs.end();) {
+    const auto& [pair, backlog] = *entry++;
+    if (matches(pair, backlog)) abandon_backlog(node, pair);
+  }
+}
+
+void UndeliveredMessages::record_receipt(NodeId peer) {
+  const EpochReceipt receipt = endpoint_.get_epoch_receipt();
+  if (receipt.applied_offset > 0 || receipt.rejected_offset > 0) receipts_[peer].push_back(receipt);
+}
+
+void UndeliveredMessages::handle_peer_exit(NodeId peer) {
+  receipts_.erase(peer);
+  remove_destination(peer, std::nullopt);
+}
+
+void UndeliveredMessages::send_receipts(ReplyAddress address, ByteView request) {
+  const std::vector<EpochReceipt>& receipts = receipts_[address.node];
+  const auto first = std::ranges::lower_bound(receipts, ByteReader(request).read_fixed<uint64_t>(),
+                                              {}, &EpochReceipt::epoch);
+  Bytes reply;
+  ByteWriter writer(reply);
+  write_fixed_list(writer, std::span(first, receipts.end()));
+  requests_.send_reply(address, reply);
+}
+
+// The end of an epoch fails the request before it adds a message, so a reply covers every position.
+void UndeliveredMessages::start_delivery(NodeId node) {
+  const auto entry = destinations_.find(node);
+  if (entry == destinations_.end() || membership_.is_down(node) ||
+      std::exchange(entry->second.is_request_in_flight, true))
+    return;
+  const auto handle_reply = [this, node](std::optional<ByteView> reply) {
+    destinations_.at(node).is_request_in_flight = false;
+    if (!reply) return;
+    ByteReader reader(*reply);
+    remove_destination(node, read_fixed_list<EpochReceipt>(reader));
+  };
+  requests_.send_request(node, kReceiptsMethod, encode_fields(entry->second.first_epoch),
+                         handle_reply);
+}
+
+void UndeliveredMessages::remove_destination(
+    NodeId node, const std::optional<std::vector<EpochReceipt>>& receipts) {
+  const auto entry = destinations_.extract(node);
+  if (entry.empty()) return;
+  endpoint_.cancel_timer(entry.mapped().sweep_timer);
+  for (auto& [pair, backlog] : entry.mapped().backlogs) {
+    const bool is_deliverable = receipts && remove_applied_messages(backlog.messages, *receipts);
+    on_removed_(node, pair, backlog, is_deliverable);
+  }
+}
+
+void UndeliveredMessages::schedule_sweep(NodeId node) {
+  Destination& destination = destinations_.at(node);
+  destination.sweep_timer = endpoint_.start_timer(kSweepInterval, [this, node, &destination] {
+    abandon_backlogs_if(node, [this](const ProcessPair&, const Backlog& backlog) {
+      return backlog.expiry <= endpoint_.get_now();
+    });
+    if (!destination.backlogs.empty() || destination.is_request_in_flight)
+      return schedule_sweep(node);
+    destinations_.erase(node);
+  });
+}
+
+}  // namespace alate

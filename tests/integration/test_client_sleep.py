@@ -1,0 +1,41 @@
+"""A client that stops for longer than the failure timeout, or that reaches no server."""
+
+import signal
+import time
+
+from harness import wait_until
+
+
+def test_messages_and_tasks_outlast_a_sleep(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define parent (self))
+        (define total (await (async 'n0 (lambda () (box 0)))))
+        (define (add-between-delays delay) (sleep delay) (box-add! total 1) (sleep 2) delay)
+        (define delays '(0 1 5))
+        (define tasks
+          (cons (async (current-node) (lambda () (parallel-map add-between-delays delays)))
+                (map (lambda (delay) (async 'n1 (lambda () (add-between-delays delay)))) delays)))
+        (spawn 'n2 (lambda () (for-each (lambda (index) (sleep 0.5) (send parent index)) (iota 11))))
+        (spawn 'n2 (lambda () (sleep 5) (send parent 'late)))
+        (sleep 0.2)""")
+    repl.process.send_signal(signal.SIGSTOP)
+    time.sleep(6)
+    repl.process.send_signal(signal.SIGCONT)
+    assert repl.evaluate("(map await tasks)") == "((0 1 5) 0 1 5)", repl.get_errors()
+    assert repl.evaluate("(recv ('late (map-in-order (lambda (_) (recv)) (iota 11))))") == (
+        "(0 1 2 3 4 5 6 7 8 9 10)")
+    assert repl.evaluate("(unbox total)") == "6"
+
+
+def test_nodes_raises_while_no_server_is_reachable(alate):
+    server = alate.start_node("server")
+    repl = server.start_repl()
+    list_nodes = "(guard (raised ((node-down-error? raised) 'unreachable)) (nodes))"
+    assert repl.evaluate(list_nodes) == "(server)"
+    server.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: repl.evaluate(list_nodes) == "unreachable")
+    server.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: repl.evaluate(list_nodes) == "(server)")
+    server.process.terminate()
+    wait_until(lambda: repl.evaluate(list_nodes) == "unreachable")
