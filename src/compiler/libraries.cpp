@@ -53,6 +53,28 @@ std::optional<std::string> find_library_file(const Syntax& name) {
   return is_source_file(relative_path) ? std::optional(relative_path.string()) : std::nullopt;
 }
 
+/// Redefines the variables of a library's earlier versions as those that it now exports, so that
+/// existing closures and other libraries use the new definitions too.
+void redefine_earlier_versions(TopLevelContext& context, const Syntax& name) {
+  LibraryRegistry& registry = context.get_libraries();
+  const std::string key = format_library_name(name);
+  const ExpressionBuilder builder = context.get_expander().get_builder(name);
+  for (TopLevelScope& scope : registry.scopes) {
+    if (scope.get_library_name() != key) continue;
+    for (const auto& [exported_name, entry] : registry.exports[key]) {
+      auto* variable = get_denoted<GlobalVariable>(entry.denotation);
+      if (!variable) continue;
+      GlobalVariable& earlier = scope.get_variable(make_identifier(variable->name));
+      if (&earlier == variable || !earlier.binding_index) continue;
+      Expression* value = builder.make_expression(ExpressionKind::kGlobalReference);
+      value->global = variable;
+      Expression* definition = builder.make_expression(ExpressionKind::kGlobalDefinition, {value});
+      definition->global = &earlier;
+      context.add_expanded_forms({definition});
+    }
+  }
+}
+
 ExportMap get_library_exports(TopLevelContext& context, const Syntax& name) {
   LibraryRegistry& registry = context.get_libraries();
   const std::string key = format_library_name(name);
@@ -67,6 +89,7 @@ ExportMap get_library_exports(TopLevelContext& context, const Syntax& name) {
     registry.sources[key] = recorder.hashes;
   }
   if (!registry.exports.contains(key)) throw_syntax_error(name, "unknown library");
+  redefine_earlier_versions(context, name);
   return registry.exports[key];
 }
 

@@ -219,5 +219,6 @@ def test_importing_an_edited_library_again_takes_effect(cluster, tmp_path):
     assert repl.evaluate("(report)") == "(1 20)"
     (tmp_path / "rate.scm").write_text("(define rate 3)")
     import_libraries("(rates)")
+    assert repl.evaluate("(report)") == "(1 30)"
     import_libraries("(prices)")
     assert repl.evaluate("(report)") == "(0 30)"
