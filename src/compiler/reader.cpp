@@ -297,6 +297,7 @@ const Syntax* Reader::read_label(SourcePosition start) {
 
 const Syntax* Reader::read_character(SourcePosition start) {
   if (is_at_end()) throw_truncation_error(start, "no character after #\\");
+  if (skip_prefix("\r\n")) return make_value_node(Value::from_character('\n'), start);
   const size_t name_start = offset_;
   std::string_view rest = get_remaining_text();
   std::optional<char32_t> character = take_utf8_character(rest);

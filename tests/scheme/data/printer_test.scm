@@ -35,3 +35,4 @@
            (data (cons character (append texts (map string->symbol texts)))))
       (check-equal (read (open-input-string (format "~s" data))) data))))
 (check-equal (symbol->string (read (open-input-string "|\r\r\n\n|"))) "\r\r\n\n")
+(check-equal (read (open-input-string "(#\\\r\n)")) '(#\newline))
