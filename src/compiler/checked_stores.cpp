@@ -14,18 +14,13 @@ namespace {
 using enum ExpressionKind;
 using Node = ReadDependence::Node;
 
+/// A variable that depends on more gets a shadow, so that a long chain has code of linear size.
+constexpr size_t kMaxIntervalCount = 8;
+
 /// Appends a variable to the kLet `binding`, which has no body yet.
 Variable* append_binding(Expression& binding, Variable* variable, Expression* value) {
   binding.operands.push_back(value);
   return binding.variables.emplace_back(variable);
-}
-
-void add_unconditional_reads(const Expression& expression, std::vector<CellName>& cells) {
-  check_stack_depth(expression.position);
-  if (const auto cell = find_read_cell(expression)) cells.push_back(*cell);
-  const bool has_body = expression.kind == kLet || expression.kind == kSequence;
-  for (size_t index = 0; index < count_leading_operands(expression) + has_body; ++index)
-    add_unconditional_reads(*expression.operands[index], cells);
 }
 
 class StoreChecker {
@@ -141,8 +136,9 @@ class StoreChecker {
         continue;
       }
       const ReadSet reads = append_tracked_binding(*binding, variable, value, tests);
-      const bool may_change = variable->is_assigned || reads.is_mutable();
-      read_sets[index] = may_change ? declare_reads(variable, variable->is_assigned) : reads;
+      const bool is_kept = !variable->is_assigned && !reads.is_mutable() &&
+                           reads.intervals.size() <= kMaxIntervalCount;
+      read_sets[index] = is_kept ? reads : declare_reads(variable, variable->is_assigned);
       if (!shadows_.contains(variable)) continue;
       append_binding(*shadow_binding, shadows_[variable], reads.make_shadow_value(builder));
     }

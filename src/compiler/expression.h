@@ -26,6 +26,8 @@ struct Variable {
   /// During simplification: the constant or variable that replaces each reference, or the lambda
   /// that replaces the only call.
   Expression* known_value = nullptr;
+
+  std::vector<CellName> call_reads;  ///< The list_call_reads of its initializer.
 };
 
 enum class ExpressionKind : uint8_t {

@@ -5,6 +5,7 @@
 #include "compiler/datum.h"
 #include "compiler/namespace.h"
 #include "compiler/optimizer.h"
+#include "compiler/read_dependence.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -58,6 +59,8 @@ class Namespace::Linker {
   void analyze_expression(const Expression& expression, bool may_run_later) {
     check_stack_depth(expression.position);
     if (expression.kind == kGlobalAssignment) add_assignment(*expression.global, may_run_later);
+    if (expression.kind == kGlobalDefinition)
+      expression.global->call_reads = list_call_reads(*expression.operands[0]);
     if (expression.kind == kGlobalReference && expression.global->shadowed_builtin) {
       add_initial_definition(*expression.global);
     }
@@ -69,6 +72,7 @@ class Namespace::Linker {
   /// Converts an existing binding to a cell, unless it has been sent as a constant.
   void add_assignment(GlobalVariable& variable, bool may_run_later) {
     assigned_variables_.insert(&variable);
+    variable.call_reads.clear();
     const BindingRef binding = get_binding(variable);
     if (may_run_later) binding.set_always_cell(heap_);
     if (is_constant(binding) && !binding.is_sent()) {

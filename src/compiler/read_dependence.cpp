@@ -8,6 +8,9 @@ namespace {
 
 using enum ExpressionKind;
 
+/// Keeps the analysis of a long chain of procedures linear.
+constexpr size_t kMaxCertainReadCount = 64;
+
 /// The procedures in these files call their arguments before they return, in the same process.
 constexpr std::string_view kSynchronousFiles[] = {"lib/control.scm",    "lib/data/mapping.scm",
                                                   "lib/exceptions.scm", "lib/ports.scm",
@@ -80,6 +83,32 @@ size_t count_leading_operands(const Expression& expression) {
   if (expression.kind == kLet || expression.kind == kSequence)
     return expression.operands.size() - 1;
   return expression.kind == kIf ? 1 : 0;
+}
+
+void add_unconditional_reads(const Expression& expression, std::vector<CellName>& cells) {
+  check_stack_depth(expression.position);
+  const auto add_cell = [&](const CellName& cell) {
+    if (cells.size() < kMaxCertainReadCount && std::ranges::count(cells, cell) == 0)
+      cells.push_back(cell);
+  };
+  if (const auto cell = find_read_cell(expression)) add_cell(*cell);
+  const bool has_body = expression.kind == kLet || expression.kind == kSequence;
+  for (size_t index = 0; index < count_leading_operands(expression) + has_body; ++index)
+    add_unconditional_reads(*expression.operands[index], cells);
+  if (expression.kind != kCall || !is_reference(*expression.operands[0])) return;
+  const Expression& callee = *expression.operands[0];
+  std::ranges::for_each(callee.global ? callee.global->call_reads : callee.variable->call_reads,
+                        add_cell);
+}
+
+std::vector<CellName> list_call_reads(Expression& value) {
+  std::vector<CellName> cells;
+  if (!value.is_lambda()) return cells;
+  add_unconditional_reads(*value.get_body(), cells);
+  std::erase_if(cells, [variables = list_free_variables(value)](const CellName& cell) {
+    return cell.variable && std::ranges::count(variables, cell.variable) == 0;
+  });
+  return cells;
 }
 
 ReadDependence::ReadDependence(Expression& root, const VariableSet& cells) : cells_(cells) {
@@ -160,6 +189,7 @@ void ReadDependence::scan_bindings(Expression& binding, const Expression* lambda
     if (binding.is_lambda()) continue;
     Expression* value = binding.operands[index];
     nodes_[variable].values.push_back(value);
+    if (!variable->is_assigned) binding.variables[index]->call_reads = list_call_reads(*value);
     if (!value->is_lambda() || value->has_rest || variable->is_assigned) continue;
     bindings_[variable].bound_lambda = value;
     bound_lambdas_.insert(value);

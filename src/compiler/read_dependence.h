@@ -12,15 +12,6 @@ namespace alate {
 
 using VariableSet = std::unordered_set<const Variable*>;
 
-/// Names a variable's cell, or the box that is the variable's value.
-struct CellName {
-  const Variable* variable;
-  const GlobalVariable* global;
-  bool is_box;
-
-  bool operator==(const CellName&) const = default;
-};
-
 /// For a variable reference, or `unbox` of one.
 std::optional<CellName> find_read_cell(const Expression& expression);
 /// For an assignment, or `set-box!` of a variable reference.
@@ -31,6 +22,11 @@ std::vector<const Variable*> list_free_variables(Expression& expression);
 
 /// Returns how many operands `expression` always evaluates, in order, before it does anything else.
 size_t count_leading_operands(const Expression& expression);
+
+/// Adds the cells that every evaluation of `expression` reads, also in procedures called by name.
+void add_unconditional_reads(const Expression& expression, std::vector<CellName>& cells);
+/// If `value` is a lambda, returns the outer cells that every call of it reads.
+std::vector<CellName> list_call_reads(Expression& value);
 
 /// The dependence graph of one top-level form. Dependence stays within one *procedure*: a lambda,
 /// with the local procedures that only it calls and the lambdas that it passes to built-ins such as

@@ -13,10 +13,20 @@
 namespace alate {
 
 struct BuiltinDefinition;
+struct GlobalVariable;
 struct LibraryRegistry;
 struct SpecialForm;
 struct Variable;
 class SyntaxRules;
+
+/// Names a variable's cell, or the box that is the variable's value.
+struct CellName {
+  const Variable* variable;
+  const GlobalVariable* global;
+  bool is_box;
+
+  bool operator==(const CellName&) const = default;
+};
 
 /// The compile-time view of a top-level variable. Its value is in the heap of the process.
 struct GlobalVariable {
@@ -25,6 +35,7 @@ struct GlobalVariable {
   std::optional<size_t> binding_index;
   /// The built-in that the name meant before it was defined. It is the variable's initial value.
   BuiltinDefinition* shadowed_builtin = nullptr;
+  std::vector<CellName> call_reads;  ///< The list_call_reads of its latest definition.
 };
 
 /// What an identifier means; std::monostate if it is unbound.

@@ -125,6 +125,10 @@
 (let ((total (box 1)))
   (set-box! total (add (unbox total) (await (async (lambda () (box-add! total 10) 100)))))
   (check-equal (unbox total) 111))
+(define grand-total 1)
+(define (get-grand-total) grand-total)
+(check-raises lost-update-error?
+              (set! grand-total (list (get-grand-total) (await (async (lambda () (set! grand-total 5)))))))
 
 ;; Every kind of write counts, and a failed compare-and-swap does not.
 (for-each

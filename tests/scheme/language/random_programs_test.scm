@@ -10,7 +10,7 @@
     (generate-expression rng (- depth 1 (rng-integer! rng 2)) (append new-variables variables)
                          (append new-procedures procedures)))
   (let ((x (choose '(a b c))) (y (choose '(d e))) (f (gensym)) (g (gensym)) (n (gensym)))
-    (case (if (<= depth 0) (rng-integer! rng 3) (rng-integer! rng 22))
+    (case (if (<= depth 0) (rng-integer! rng 3) (rng-integer! rng 25))
       ((0) (rng-integer! rng 10))
       ((1 2) (choose variables))
       ((3) `(,(choose '(+ - max)) ,(generate) ,(generate) ,(generate)))
@@ -32,6 +32,9 @@
       ((19) `(call-with-values (lambda () (values ,(generate) ,(generate)))
                                (lambda (,x ,y) ,(generate (list x y)))))
       ((20) `(save-continuation! ,(generate)))
+      ((21 22) `(begin (freeze (lambda () (list ,@variables))) ,(generate)))  ; Shares the cells.
+      ((23) (let ((target (choose variables)))
+              `(begin (set! ,target (,(choose procedures) (+ ,target ,(generate)))) ,(generate))))
       (else `(record-value! ,(generate))))))
 
 (define (interpret-expression form environment)
@@ -41,6 +44,7 @@
     ((? symbol?) (cond ((assq form environment) => cdr) (else (eval form))))
     (('if test then otherwise) (interpret (if (interpret test) then otherwise)))
     (('or left right) (or (interpret left) (interpret right)))
+    (('freeze _) #f)
     (('begin . forms) (last (map interpret forms)))
     (('set! name value) (set-cdr! (assq name environment) (interpret value)))
     (('lambda names body)
