@@ -114,5 +114,11 @@ servers contact its seed again. The next three runs had 6, 6 and 4.
 
 Each fix has a scripted test that fails without it.
 
-**Still open.** docs/guarantees.md lists the 4 failures at 7c61602; each run has a crash of a machine. In 6037091, at 109281e, a
-draining node kept a job and never stopped. That seed passes now, but the cause was not found, so it may only be masked.
+**The run at 7c61602.** Seeds 7,000,000-7,099,999 (3 to 8 servers), 500 seeds with 20 servers, 10 with 150 and 2 with 1,000 run 49 million messages, 8.4 million
+migrations, 21 million cell operations, 3.6 million tasks and 416,000 jobs. None gives a wrong answer, an unreported loss or a
+repeated effect. Four fail to make progress after several faults (explained in [silent-failures.md](silent-failures.md)):
+
+| Seeds | Failure |
+| --- | --- |
+| 7043323 | A request gets no answer. |
+| 7060998, 7071339, 7073802 | The lists of members do not converge. |
