@@ -13,12 +13,19 @@ inline constexpr uint64_t kFirstPermanentSerial = UINT64_MAX - 15;
 /// The protocols' view of a node-bound object or its proxy. Every BoundReference points to one.
 class BoundHandle : public Retainable {
  public:
-  /// Its `node` is the home.
+  /// Its `node` is the home, unless there is a successor.
   virtual GlobalId get_id() const = 0;
   /// What another node needs, besides the id, to make a proxy.
   virtual ByteView get_descriptor() const = 0;
   /// A phrase for messages, such as "the variable total".
   virtual std::string get_subject() const = 0;
+
+  /// Whether this is a cell of this node that a drain moves, or has moved.
+  virtual bool is_movable() const { return false; }
+  /// For a cell that is known to have moved, the latest cell that continues its state. Else null.
+  virtual BoundReference get_successor() const { return nullptr; }
+  /// Keeps `successor` alive for as long as this handle. Only the first call has an effect.
+  virtual void set_successor(const BoundReference& /*successor*/) const {}
 
  protected:
   ~BoundHandle() = default;

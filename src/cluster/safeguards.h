@@ -90,6 +90,17 @@ enum class Safeguard : uint8_t {
   kPinExpiry,            ///< It delays that for at most a second.
   kLeavingNodeRouting,   ///< Signals still go to a drained node while it is leaving.
 
+  // Moved cells.
+  kCellLock,           ///< Writers of a cell wait between its snapshot and the decision.
+  kCellMoveAbort,      ///< A failure of the destination unlocks the cell.
+  kFormerHomeRefusal,  ///< A former home applies no request.
+  kSuccessorResend,    ///< A request that it refuses is resent to the successor.
+  kRequestDrainWait,   ///< A drain waits until the requests for its moved cells are answered.
+  kSuccessorTransfer,  ///< A reference to a moved cell is sent with its successor.
+  kSuccessorNotice,    ///< The former home tells each holder of the successor.
+  kSuccessorRelay,     ///< A holder tells the nodes to which it forwarded the cell.
+  kNoticeDelegation,   ///< The destination tells a holder that was unreachable.
+
   // Process groups.
   kGroupChangeWait,    ///< A join or leave returns only after every cache has applied it.
   kGroupForwarding,    ///< A lookup follows a member that has migrated.

@@ -28,6 +28,7 @@ enum class ServiceId : uint8_t {
   kDecisions,
   kPins,
   kMigration,
+  kCellMigration,
   kGroupCache,
   kGroups,
   kPayloadRequests,

@@ -11,6 +11,7 @@
 #include "node/monitoring/monitoring_component.h"
 #include "node/node.h"
 #include "node/node_collector.h"
+#include "node/proxy/cell_migration_component.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
 
@@ -24,6 +25,7 @@ void add_node_components(Node& node) {
   node.add_component<ReferenceComponent>();
   node.add_component<TransferComponent>();
   node.add_component<ProxyComponent>();
+  node.add_component<CellMigrationComponent>();
 
   // Processes.
   node.add_component<SignalComponent>();

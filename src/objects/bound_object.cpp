@@ -72,6 +72,34 @@ BoundReference BoundObject::get_reference() const {
   return this;
 }
 
+BoundObject* BoundObject::load_successor() const {
+  BoundObject* const successor = successor_.load(std::memory_order_acquire);
+  if (successor != nullptr) mark_if_collecting(successor->get_value());
+  return successor;
+}
+
+/// Shortens the chain, so that the cells in between can be collected.
+BoundObject& BoundObject::find_last_successor() const {
+  BoundObject* const first = load_successor();
+  BoundObject* last = first;
+  while (BoundObject* const next = last->load_successor()) last = next;
+  if (last != first) successor_.store(last, std::memory_order_release);
+  return *last;
+}
+
+BoundReference BoundObject::get_successor() const {
+  return load_successor() == nullptr ? nullptr : find_last_successor().get_reference();
+}
+
+void BoundObject::set_successor(const BoundReference& successor) const {
+  BoundObject& cell = from_reference(successor);
+  if (cell.get_type() != get_type() || &cell.resolve_moves() == this)
+    throw DecodeError("invalid successor of a cell");
+  mark_if_collecting(cell.get_value());
+  BoundObject* expected = nullptr;
+  successor_.compare_exchange_strong(expected, &cell);
+}
+
 std::optional<Value> BoundObject::apply(const OperationContext&, const Operation&) {
   throw_unsupported_operation();
 }

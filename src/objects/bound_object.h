@@ -49,6 +49,11 @@ class BoundObject : public NodeObject, public BoundHandle {
     return static_cast<int32_t>(collection_mark - last_use_mark_) > 0;
   }
 
+  /// The object or proxy that operations go to: this one, unless it is a cell that has moved. A
+  /// program must never see another as a value.
+  BoundObject& resolve_moves() {
+    return successor_.load(std::memory_order_acquire) == nullptr ? *this : find_last_successor();
+  }
   bool is_proxy() const { return is_proxy_; }
   bool has_flag(Flag flag) const { return (descriptor_[1] & flag) != 0; }
   /// The name of a variable or a file; otherwise empty.
@@ -67,6 +72,9 @@ class BoundObject : public NodeObject, public BoundHandle {
   ByteView get_descriptor() const final { return descriptor_; }
   std::string get_subject() const final;
   std::string describe() const final;
+  BoundReference get_successor() const final;
+  void set_successor(const BoundReference& successor) const final;
+  void trace() const override { load_successor(); }
   void add_reference() const final { pin(); }
   void remove_reference() const final { unpin(); }
 
@@ -83,13 +91,18 @@ class BoundObject : public NodeObject, public BoundHandle {
   BoundObject(GlobalId id, ByteView descriptor);
 
   [[noreturn]] void throw_unsupported_operation() const;
+  /// Returns null unless this is a cell that has moved.
+  BoundObject* load_successor() const;
 
  private:
+  BoundObject& find_last_successor() const;
+
   GlobalId id_;
   Bytes descriptor_;
   bool is_proxy_;
   mutable std::atomic<bool> is_registered_;
   mutable std::atomic<uint32_t> last_use_mark_ = get_current_mark();
+  mutable std::atomic<BoundObject*> successor_ = nullptr;
 };
 
 Bytes make_descriptor(ObjectType type, uint8_t flags, std::string_view name);

@@ -61,9 +61,10 @@ CellTransition compute_transition(Heap& heap, CellState state, const Operation& 
 
 SharedCell& SharedCell::create_from(Value private_cell, std::string_view box_name) {
   if (has_type(private_cell, ObjectType::kBox))
-    return *new SharedCell(ObjectType::kSharedBox, box_name);
+    return *new SharedCell(ObjectType::kSharedBox, box_name, is_daemon_running);
   const Value name = load_slot(private_cell, 1);
-  return *new SharedCell(ObjectType::kSharedVariable, is_symbol(name) ? get_symbol_name(name) : "");
+  return *new SharedCell(ObjectType::kSharedVariable, is_symbol(name) ? get_symbol_name(name) : "",
+                         is_daemon_running);
 }
 
 CellState SharedCell::get_state() const {
@@ -88,7 +89,7 @@ void SharedCell::store_state(CellState state) {
 
 bool SharedCell::try_begin_update() {
   const std::lock_guard lock(mutex_);
-  return !std::exchange(is_updating_, true);
+  return load_successor() == nullptr && !std::exchange(is_updating_, true);
 }
 
 void SharedCell::end_update() {
@@ -104,7 +105,7 @@ std::optional<Value> SharedCell::apply(const OperationContext& context,
   count_cell_operations(*this, 1);
   if (operation.kind == OperationKind::kRead) return get_content();
   const std::lock_guard lock(mutex_);
-  if (is_updating_) return std::nullopt;
+  if (is_updating_ || load_successor() != nullptr) return std::nullopt;
   const auto [state, result] = compute_transition(context.heap, get_state(), operation);
   store_state({context.freeze(context.heap, state.content, *this), state.version});
   return result;

@@ -35,14 +35,20 @@ CellTransition compute_transition(Heap& heap, CellState state, const Operation& 
 bool has_written_cell(OperationKind kind, Value result);
 
 /// A cell that has been sent, at its home. Its content is read-only, and it outlives the process
-/// that made it.
+/// that made it. Once it has a successor it refuses writers, who then find that.
 class SharedCell final : public BoundObject {
  public:
   /// Returns the replacement for `private_cell`. Its content is #f until initialize is called. A
   /// box takes `box_name` for messages.
   static SharedCell& create_from(Value private_cell, std::string_view box_name = {});
 
-  SharedCell(ObjectType type, std::string_view name) : BoundObject(type, 0, name) {}
+  /// Whether this thread is running a daemon or a job, whose cells a drain moves.
+  static inline thread_local constinit bool is_daemon_running = false;
+
+  SharedCell(ObjectType type, std::string_view name, bool is_movable = false)
+      : BoundObject(type, 0, name), is_movable_(is_movable) {}
+
+  bool is_movable() const override { return is_movable_; }
 
   /// `frozen` is a shared pointer or no pointer.
   void initialize(Value frozen) { store_state({frozen}); }
@@ -63,9 +69,13 @@ class SharedCell final : public BoundObject {
 
   std::optional<Value> apply(const OperationContext& context, const Operation& operation) override;
   void call_when_ready(std::function<void()>&& callback) override;
-  void trace() const override { get_content(); }
+  void trace() const override {
+    BoundObject::trace();
+    get_content();
+  }
 
  private:
+  const bool is_movable_;
   std::atomic<Value> content_ = kFalse;
   std::atomic<int64_t> version_ = 0;  ///< Negative during store_state, as in a sequence lock.
   std::mutex mutex_;                  ///< Guards stores and the members below.

@@ -1,5 +1,7 @@
 """Long-lived services: their names, groups and cells during drains, and their logs."""
 
+import signal
+
 from harness import wait_until
 
 SERVE_THUNKS = """
@@ -49,6 +51,82 @@ def test_drain_leaves_and_reports_a_name_that_the_destination_has(cluster):
     assert repl.evaluate(
         "(equal? servers (map (lambda (node) (whereis 'pricer node)) (nodes)))") == "#t"
     assert repl.evaluate("(node-of (cadr servers))") != "n1"
+
+
+def test_drain_moves_the_cells_of_a_daemon(cluster):
+    repl = start_repl(cluster, """
+        (define server (start-server 'n1))
+        (define (make-chain length) (if (= length 0) '() (box (list (make-chain (- length 1))))))
+        (define (count-links chain) (if (null? chain) 0 (+ 1 (count-links (car (unbox chain))))))
+        (define (make-cells)
+          (let ((cycle (box #f)) (count 0))
+            (set-box! cycle (list cycle))
+            (list (box 1.5) cycle (box (make-vector 500000 7)) (make-chain 3000)
+                  (lambda () (set! count (+ count 1)) count))))
+        (define-values (total cycle large chain increment!) (apply values (call server make-cells)))
+        (increment!)""")
+    for _ in range(2):
+        node = repl.evaluate("(node-of total)")
+        assert cluster.run_client("drain", node).stdout == f"{node} is drained\n"
+        cluster.kill_node(node)
+    assert repl.evaluate("""
+        (list (box-update! total (lambda (value) (* 2 value)))
+              (eq? cycle (car (unbox cycle)))
+              (vector-fold + 0 (unbox large))
+              (await (async (lambda () (count-links chain))))
+              (increment!)
+              (eq? total (call server (lambda () total)))
+              (equal? (nodes) (list (node-of total)))
+              (guard (raised (#t (read-only-error? raised))) (set-car! (unbox cycle) 0)))""") == (
+        "(3.0 #t 3500000 3000 2 #t #t #t)")
+
+
+def test_client_that_sleeps_through_a_drain_follows_a_moved_cell(cluster):
+    repl = start_repl(cluster, "(define total (call (start-server 'n1) (lambda () (box 42))))")
+    repl.process.send_signal(signal.SIGSTOP)
+    cluster.run_client("drain", "n1")
+    cluster.restart_node("n1")
+    repl.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: repl.evaluate("(unbox total)") == "42")
+
+
+def test_stateful_service_survives_the_rolling_upgrade(alate):
+    cluster = alate.start_cluster(2, machine_count=3)
+    repl = start_repl(cluster, """
+        (define server (start-server 'a0 'ledger))
+        (define total (call server (lambda () (group-join! 'ledgers) (box 0))))
+        (define updates
+          (list (lambda () (box-add! total 1))
+                (lambda () (box-update! total (lambda (value) (+ value 1))))
+                (lambda () (call (car (group-members 'ledgers)) (lambda () (box-add! total 1))))
+                (lambda ()
+                  (let retry ((value (unbox total)))
+                    (if (box-cas! total value (+ value 1)) (+ value 1) (retry (unbox total)))))))
+        (define (run-writer update count)
+          (let ((written (update)))
+            (when (< (unbox total) written) (error "stale read")))
+          (recv (('call from _) (reply from (+ count 1)))
+                (after 0.002 (run-writer update (+ count 1)))))
+        (trap-exits! #t)
+        (define writers
+          (append-map (lambda (node)
+                        (map (lambda (update) (spawn-link node (lambda () (run-writer update 0))))
+                             updates))
+                      (list 'a0 'b1 (current-node))))""")
+    for label, machine in zip("abc", cluster.machines):
+        nodes = machine.get_status()["nodes"]
+        other_address = cluster.get_nodes()["b0" if label == "a" else "a0"]["address"]
+        alate.run_command("drain", "--connect", other_address, *(node["name"] for node in nodes))
+        machine.close()
+        machine.start_nodes(2, nodes[0]["address"].split(":")[1], "--join", other_address,
+                            "--threads", "2", "--name-prefix", label, "--machine", label)
+
+    assert repl.evaluate("(recv (message message) (after 0 'no-exit))") == "no-exit"
+    count = repl.evaluate("(apply + (map (lambda (writer) (call writer 'stop)) writers))")
+    assert repl.evaluate("(unbox total)") == count
+    assert cluster.evaluate("""
+        (let ((pids (filter-map (lambda (node) (whereis 'ledger node)) (nodes))))
+          (list (length pids) (equal? pids (group-members 'ledgers))))""") == "(1 #t)"
 
 
 def test_supervisor_logs_each_failure_and_its_exit(cluster):

@@ -78,7 +78,7 @@ Value find_node_of(CallContext& call, Value value) {
     }
   }
   if (BoundObject::matches(value)) {
-    return intern_node_name(BoundObject::from_value(value).get_id().node);
+    return intern_node_name(BoundObject::from_value(value).resolve_moves().get_id().node);
   }
   if (!is_private_bound_value(value))
     throw_type_error("a pid, a box, a port or a weak table", value);

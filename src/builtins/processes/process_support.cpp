@@ -75,7 +75,8 @@ std::optional<Value> find_client_object(const Payload& payload) {
   const Membership& membership = get_node().get_membership();
   if (membership.get_servers().empty()) return std::nullopt;
   for (const Value object : list_bound_objects(payload.dependencies)) {
-    const Member* home = membership.find_member(BoundObject::from_value(object).get_id().node);
+    const Member* home =
+        membership.find_member(BoundObject::from_value(object).resolve_moves().get_id().node);
     if (home == nullptr || home->is_client) return object;
   }
   return std::nullopt;

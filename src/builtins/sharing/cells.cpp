@@ -112,7 +112,7 @@ Value freeze_operand(Heap& heap, Value cell, Value operand) {
 std::string describe_cell(Value cell) { return get_shared_cell(cell).get_subject(); }
 
 bool is_proxy_box(BoxRef box) {
-  return is_shared_cell(box) && BoundObject::from_value(box).is_proxy();
+  return is_shared_cell(box) && BoundObject::from_value(box).resolve_moves().is_proxy();
 }
 
 Value update_proxy_box(CallContext& call, BoxRef box, ProcedureRef procedure, ProcedureRef update) {
@@ -124,13 +124,15 @@ Value update_proxy_box(CallContext& call, BoxRef box, ProcedureRef procedure, Pr
 
 SharedCell& get_home_cell(BoxRef box) {
   if (!is_shared_cell(box) || is_proxy_box(box)) throw_type_error("a shared box on this node", box);
-  return static_cast<SharedCell&>(BoundObject::from_value(box));
+  return static_cast<SharedCell&>(BoundObject::from_value(box).resolve_moves());
 }
 
 /// Returns #f if `box` is not, or after a migration no longer, a shared box at its home.
 Value begin_update(CallContext& call, BoxRef box) {
-  if (!is_shared_cell(box) || is_proxy_box(box)) return kFalse;
-  SharedCell& cell = get_home_cell(box);
+  if (!is_shared_cell(box)) return kFalse;
+  BoundObject& target = BoundObject::from_value(box).resolve_moves();
+  if (target.is_proxy()) return has_started_request() ? wait_until_ready(call, target) : kFalse;
+  auto& cell = static_cast<SharedCell&>(target);
   if (is_in_critical_section())
     throw SchemeError("box-update!: the procedure may not update another shared box");
   if (!acquire_effect_permission()) return call.suspend();

@@ -16,21 +16,31 @@ ProxyService::ProxyService(Endpoint& endpoint, Transfer& transfer, BoundStore& s
   endpoint.register_service(ServiceId::kProxy, *this);
 }
 
-void ProxyService::send_request(GlobalId object, ByteView details, const Payload& payload,
+void ProxyService::send_request(GlobalId object, ByteView details, Payload payload,
                                 ReplyCallback callback) {
+  PendingRequest request{object, Bytes(details), std::move(payload), std::move(callback)};
   if (endpoint_.is_unreachable(object.node)) {
     probe_peer(object.node);
-    return callback({.status = ProxyReply::Status::kNotApplied});
+    return handle_refusal(std::move(request));
   }
   const uint64_t serial = ++last_serial_;
-  pending_requests_.emplace(std::pair(object.node, serial), std::move(callback));
   endpoint_.watch_peer(object.node);
   Bytes header = make_request_header(FrameKind::kRequest, serial);
   ByteWriter writer(header);
   writer.write_varint(object.serial);
   writer.write_bytes(details);
-  transfer_.send_payload_frame(object.node, ServiceId::kProxy, std::move(header), {&payload, 1},
-                               serial);
+  transfer_.send_payload_frame(object.node, ServiceId::kProxy, std::move(header),
+                               {&request.payload, 1}, serial);
+  pending_requests_.emplace(std::pair(object.node, serial), std::move(request));
+}
+
+void ProxyService::handle_refusal(PendingRequest request) {
+  const BoundReference object = store_.find_reference(request.object);
+  const BoundReference successor = object ? get_handle(object).get_successor() : nullptr;
+  if (!successor || !is_enabled(Safeguard::kSuccessorResend))
+    return request.callback({.status = ProxyReply::Status::kNotApplied});
+  send_request(get_handle(successor).get_id(), request.details, std::move(request.payload),
+               std::move(request.callback));
 }
 
 /// Lets the endpoint find out when a partition has healed.
@@ -52,8 +62,21 @@ void ProxyService::send_reply(const ProxyRequest& request, const Payload& payloa
 
 void ProxyService::refuse_request(const ProxyRequest& request) {
   if (!is_enabled(Safeguard::kCollectedReply)) return;
-  endpoint_.send_frame(request.source, ServiceId::kProxy,
-                       make_request_header(FrameKind::kCollected, request.serial));
+  Payload payload;
+  // The reference carries the successor, of which the requester may not have been notified.
+  if (request.object) payload.dependencies.references = {request.object};
+  transfer_.send_payload_frame(request.source, ServiceId::kProxy,
+                               make_request_header(FrameKind::kRefusal, request.serial),
+                               {&payload, 1}, ++last_serial_);
+}
+
+void ProxyService::dispatch_request(ProxyRequest&& request) {
+  if (!request.object ||
+      (get_handle(request.object).get_successor() && is_enabled(Safeguard::kFormerHomeRefusal)))
+    return refuse_request(request);
+  if (get_handle(request.object).is_movable() && is_enabled(Safeguard::kRequestDrainWait))
+    request.drain_guard = drain_guard_;
+  handler_(std::move(request));
 }
 
 void ProxyService::handle_frame(NodeId source, ByteView frame) {
@@ -73,13 +96,15 @@ void ProxyService::handle_frame(NodeId source, ByteView frame) {
         return endpoint_.send_frame(source, ServiceId::kProxy,
                                     make_request_header(FrameKind::kTooLarge, serial));
       }
-      return request.object ? handler_(std::move(request)) : refuse_request(request);
+      return dispatch_request(std::move(request));
     }
     case FrameKind::kReply:
       return complete_request(
           source, serial, {ProxyReply::Status::kApplied, transfer_.read_payload(reader, source)});
-    case FrameKind::kCollected:
-      return complete_request(source, serial, {.status = ProxyReply::Status::kNotApplied});
+    case FrameKind::kRefusal:
+      return complete_request(
+          source, serial,
+          {ProxyReply::Status::kNotApplied, transfer_.read_payload(reader, source)});
     case FrameKind::kTooLarge:
       return complete_request(source, serial, {.status = ProxyReply::Status::kTooLarge});
     case FrameKind::kProbe:
@@ -91,7 +116,11 @@ void ProxyService::handle_frame(NodeId source, ByteView frame) {
 void ProxyService::complete_request(NodeId home, uint64_t serial, const ProxyReply& reply) {
   const auto request = pending_requests_.extract({home, serial});
   if (request.empty()) return;
-  request.mapped()(reply);
+  if (reply.status == ProxyReply::Status::kNotApplied) {
+    handle_refusal(std::move(request.mapped()));
+  } else {
+    request.mapped().callback(reply);
+  }
   endpoint_.unwatch_peer(home);
 }
 
@@ -102,6 +131,10 @@ void ProxyService::handle_epoch_end(NodeId peer) {
     complete_request(peer, serial,
                      {is_enabled(Safeguard::kUnknownOutcome) ? kUnknown : kNotApplied});
   }
+}
+
+void ProxyService::continue_drain(std::vector<std::string>& remaining) {
+  if (drain_guard_.use_count() > 1) remaining.emplace_back("unanswered requests for cells");
 }
 
 }  // namespace alate

@@ -26,10 +26,12 @@ struct ProxyRequest {
   NodeId source = kNoNode;
   uint64_t epoch = 0;
   uint64_t serial = 0;
+  std::shared_ptr<void> drain_guard;  ///< A drain waits until every copy of the request is gone.
 };
 
-/// Carries requests to the home of a node-bound object, and their replies. A request is sent once,
-/// so it is applied at most once, and is never answered from a cache.
+/// Carries requests to the home of a node-bound object, and their replies. A request is applied at
+/// most once, and is never answered from a cache. It is sent again only if it certainly was not
+/// applied and its cell has moved.
 class ProxyService final : public Service {
  public:
   using ReplyCallback = std::function<void(const ProxyReply&)>;
@@ -41,8 +43,7 @@ class ProxyService final : public Service {
 
   /// Calls `callback` exactly once: at once if the home is known to be unreachable, and otherwise
   /// with the reply or at the end of the epoch.
-  void send_request(GlobalId object, ByteView details, const Payload& payload,
-                    ReplyCallback callback);
+  void send_request(GlobalId object, ByteView details, Payload payload, ReplyCallback callback);
 
   /// False once the requester has been told of a failure.
   bool is_awaited(const ProxyRequest& request) {
@@ -50,27 +51,39 @@ class ProxyService final : public Service {
            !is_enabled(Safeguard::kFailedRequestCheck);
   }
   void send_reply(const ProxyRequest& request, const Payload& payload);
-  /// Reports that the object no longer exists.
+  /// Reports that the request was not applied.
   void refuse_request(const ProxyRequest& request);
+  /// Passes a request that has arrived or waited to the handler, unless its object is not here.
+  void dispatch_request(ProxyRequest&& request);
 
   Endpoint& get_endpoint() { return endpoint_; }
   uint64_t get_served_request_count() const { return served_request_count_; }
 
   void handle_frame(NodeId source, ByteView frame) override;
   void handle_epoch_end(NodeId peer) override;
+  void continue_drain(std::vector<std::string>& remaining) override;
 
  private:
-  enum class FrameKind : uint8_t { kRequest, kReply, kCollected, kTooLarge, kProbe };
+  enum class FrameKind : uint8_t { kRequest, kReply, kRefusal, kTooLarge, kProbe };
+
+  struct PendingRequest {
+    GlobalId object;
+    Bytes details;
+    Payload payload;
+    ReplyCallback callback;
+  };
 
   void complete_request(NodeId home, uint64_t serial, const ProxyReply& reply);
+  void handle_refusal(PendingRequest request);
   void probe_peer(NodeId peer);
 
   Endpoint& endpoint_;
   Transfer& transfer_;
   BoundStore& store_;
   RequestHandler handler_;
-  PendingRequests<ReplyCallback> pending_requests_;
+  PendingRequests<PendingRequest> pending_requests_;
   std::map<NodeId, Instant> next_probe_times_;
+  const std::shared_ptr<void> drain_guard_ = std::make_shared<char>();
   uint64_t last_serial_ = 0;
   uint64_t served_request_count_ = 0;
 };

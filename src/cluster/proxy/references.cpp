@@ -9,6 +9,8 @@ constexpr std::chrono::seconds kCheckInterval{2};
 /// After this time, a node that was probed has either answered or become unreachable.
 constexpr std::chrono::seconds kExitGracePeriod{5};
 constexpr size_t kMaxListedExports = 20;
+/// In place of a grant number: the cell has moved, and a reference to its successor follows.
+constexpr uint64_t kSuccessorMarker = 0;
 
 void write_id(ByteWriter& writer, GlobalId id) {
   writer.write_fixed(id.node);
@@ -31,15 +33,35 @@ void ReferenceService::write_reference(ByteWriter& writer, NodeId destination,
   const BoundHandle& handle = get_handle(reference);
   write_id(writer, handle.get_id());
   writer.write_bytes(handle.get_descriptor());
-  if (handle.get_id().serial < kFirstPermanentSerial)
-    writer.write_varint(add_grant(destination, reference));
+  if (handle.get_id().serial >= kFirstPermanentSerial) return;
+  const BoundReference successor = handle.get_successor();
+  if (!successor || (!is_enabled(Safeguard::kSuccessorTransfer) && !handle.is_movable()))
+    return writer.write_varint(add_grant(destination, reference));
+  writer.write_varint(kSuccessorMarker);
+  write_reference(writer, destination, successor);
 }
 
 BoundReference ReferenceService::read_reference(ByteReader& reader, NodeId source) {
   const GlobalId id = read_id(reader);
   BoundReference reference = store_.intern_reference(id, reader.read_bytes());
-  if (id.serial < kFirstPermanentSerial) handle_grant(source, id, reader.read_varint());
+  if (id.serial >= kFirstPermanentSerial) return reference;
+  if (const uint64_t number = reader.read_varint(); number != kSuccessorMarker) {
+    handle_grant(source, id, number);
+    return reference;
+  }
+  const BoundReference successor = read_successor(reader, source);
+  if (get_handle(reference).get_successor()) return reference;
+  get_handle(reference).set_successor(successor);
+  const auto has_grant = [id](const auto& holder) { return holder.second.grants.contains(id); };
+  if (std::ranges::any_of(holders_, has_grant)) successor_listener_();
   return reference;
+}
+
+BoundReference ReferenceService::read_successor(ByteReader& reader, NodeId source) {
+  const GlobalId id = read_id(reader);
+  BoundReference successor = store_.intern_reference(id, reader.read_bytes());
+  handle_grant(source, id, reader.read_varint());
+  return successor;
 }
 
 uint64_t ReferenceService::add_grant(NodeId holder, const BoundReference& reference) {
@@ -207,6 +229,13 @@ void ReferenceService::check_peers() {
   if (!holders_.empty() || !registrations_.empty()) schedule_check();
 }
 
+void ReferenceService::for_each_grant(
+    const std::function<void(NodeId, const BoundReference&)>& visit) const {
+  for (const auto& [peer, holder] : holders_) {
+    for (const auto& [id, grant] : holder.grants) visit(peer, grant.reference);
+  }
+}
+
 std::vector<BoundReference> ReferenceService::list_exports() const {
   std::set<GlobalId> ids;
   std::vector<BoundReference> exports;
@@ -263,7 +292,8 @@ std::vector<NodeId> ReferenceService::list_holders() const {
 }
 
 void ReferenceService::continue_drain(std::vector<std::string>& remaining) {
-  const std::vector<BoundReference> exports = list_exports();
+  std::vector<BoundReference> exports = list_exports();
+  std::erase_if(exports, [](const auto& object) { return get_handle(object).is_movable(); });
   for (size_t index = 0; index < std::min(exports.size(), kMaxListedExports); ++index) {
     remaining.push_back(get_handle(exports[index]).get_subject() +
                         " is referenced by another node");

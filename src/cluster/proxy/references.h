@@ -35,6 +35,12 @@ class ReferenceService final : public Service {
 
   void handle_proxy_collected(GlobalId id);
 
+  /// `listener` is called when read_reference() finds that an existing proxy's cell has moved.
+  void set_successor_listener(std::function<void()> listener) {
+    successor_listener_ = std::move(listener);
+  }
+
+  void for_each_grant(const std::function<void(NodeId holder, const BoundReference&)>& visit) const;
   /// The objects of this node that another node holds.
   std::vector<BoundReference> list_exports() const;
   /// The nodes that have a grant from this one.
@@ -74,6 +80,7 @@ class ReferenceService final : public Service {
     Instant expiry;
   };
 
+  BoundReference read_successor(ByteReader& reader, NodeId source);
   uint64_t add_grant(NodeId holder, const BoundReference& reference);
   void handle_grant(NodeId source, GlobalId id, uint64_t number);
   void handle_release(NodeId source, GlobalId id, uint64_t number);
@@ -95,6 +102,7 @@ class ReferenceService final : public Service {
   std::map<NodeId, Bytes> queued_records_;
   Instant last_recovery_time_;  ///< When a peer last became reachable again.
   TimerId check_timer_;
+  std::function<void()> successor_listener_ = [] {};
 };
 
 }  // namespace alate

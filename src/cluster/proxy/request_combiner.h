@@ -53,10 +53,12 @@ class RequestCombiner {
   }
 
   void send_batch(ProxyService& service, const BoundReference& proxy, Batch batch) {
-    const std::optional<EncodedBatch> encoded = encode_batch(batch);
+    std::optional<EncodedBatch> encoded = encode_batch(batch);
     if (!encoded) return handle_reply(service, proxy, batch, {ProxyReply::Status::kNotApplied});
+    const BoundReference successor = get_handle(proxy).get_successor();
     service.send_request(
-        get_handle(proxy).get_id(), encoded->details, encoded->payload,
+        get_handle(successor ? successor : proxy).get_id(), encoded->details,
+        std::move(encoded->payload),
         [this, &service, proxy, batch = std::move(batch)](const ProxyReply& reply) {
           handle_reply(service, proxy, batch, reply);
         });

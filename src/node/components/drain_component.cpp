@@ -7,6 +7,7 @@
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
 #include "node/node_collector.h"
+#include "node/proxy/cell_migration_component.h"
 #include "node/proxy/reference_component.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
@@ -24,6 +25,8 @@ constexpr Duration kFinalInterval = 250ms;
 constexpr size_t kMaxDepartureCount = 4096;
 /// More daemons than this are spread over all servers, because they might not fit on one.
 constexpr size_t kMaxColocatedDaemonCount = 1024;
+/// After this time the daemons get another destination, because theirs may be refusing them.
+constexpr Duration kDaemonDestinationTimeout = 5s;
 /// Exports that only the departed processes used are released within this time.
 constexpr Duration kExportReleaseTimeout = 3s;
 constexpr Duration kCollectionInterval = 100ms;
@@ -92,16 +95,22 @@ void DrainComponent::set_draining(bool is_draining) {
 void DrainComponent::continue_drain() {
   Endpoint& endpoint = node_.get_endpoint();
   const std::vector<NodeId> destinations = list_destinations();
-  if (std::ranges::count(destinations, successor_) == 0)
-    successor_ = select_destination(destinations);
-  if (!destinations.empty()) evict_processes(destinations);
+  if (std::ranges::count(destinations, daemon_destination_) == 0 ||
+      endpoint.get_now() > daemon_destination_expiry_) {
+    daemon_destination_ = select_destination(destinations);
+    daemon_destination_expiry_ = endpoint.get_now() + kDaemonDestinationTimeout;
+  }
+  if (!destinations.empty()) {
+    evict_processes(destinations);
+    node_.get_component<CellMigrationComponent>().get_migration().evict_cells(daemon_destination_);
+  }
 
   const bool was_complete = std::exchange(status_, {}).remaining.empty();
   if (const size_t count = node_.get_scheduler().get_stats().process_count; count > 0) {
     status_.remaining.push_back(format_count(count, "process"));
   }
   auto& names = node_.get_component<NameComponent>();
-  names.continue_drain(successor_, status_.remaining);
+  names.continue_drain(daemon_destination_, status_.remaining);
   status_.notices = names.describe_conflicts();
   std::vector<std::string> immovable;
   endpoint.for_each_service([&](Service& service) {
@@ -160,7 +169,7 @@ void DrainComponent::evict_processes(const std::vector<NodeId>& destinations) {
     if (!process.is_migratable) continue;
     const bool is_colocated = process.is_daemon && daemon_count_ <= kMaxColocatedDaemonCount;
     migration.evict_process(get_global_id(process.pid),
-                            is_colocated ? successor_ : select_destination(destinations));
+                            is_colocated ? daemon_destination_ : select_destination(destinations));
   }
 }
 

@@ -50,7 +50,8 @@ class DrainComponent {
   TimerId timer_;
   Instant last_progress_time_;
   /// Gets the daemons and their cells, so that a service keeps its names and cells on one node.
-  NodeId successor_ = kNoNode;
+  NodeId daemon_destination_ = kNoNode;
+  Instant daemon_destination_expiry_;
   std::vector<Scheduler::ListedProcess> unvisited_processes_;
   size_t daemon_count_ = 0;  // The most that were listed at once during this drain.
 };

@@ -104,7 +104,9 @@ void OperationBatch::deliver_results(const BoundObject& proxy, const Payload& pa
 }
 
 void OperationBatch::fail(const BoundObject& proxy, ErrorOutcome outcome) const {
-  answer_all(NodeDown{get_node().get_node_name(proxy.get_id().node), outcome});
+  const BoundReference successor = proxy.get_successor();
+  const NodeId home = (successor ? get_handle(successor) : proxy).get_id().node;
+  answer_all(NodeDown{get_node().get_node_name(home), outcome});
 }
 
 void OperationBatch::answer_all(const std::any& failure) const {

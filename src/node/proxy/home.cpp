@@ -57,6 +57,7 @@ OperationResult make_read_result(Heap& heap, CellState state) {
 std::optional<Results> apply_to_cell(const ProxyRequest& request, Heap& heap, SharedCell& cell,
                                      std::span<const Operation> operations) {
   if (operations.size() == 1 && operations[0].kind == OperationKind::kRead) {
+    if (&cell.resolve_moves() != &cell) return std::nullopt;
     return Results{make_read_result(heap, cell.get_state())};
   }
   Results results;
@@ -154,7 +155,7 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
     return send_results(request, heap, *results, operations.size() + combined_read_count);
   object.call_when_ready([this, request = request]() mutable {
     const NodeLock lock;
-    if (service_.is_awaited(request)) handle_request(std::move(request));
+    if (service_.is_awaited(request)) service_.dispatch_request(std::move(request));
   });
 }
 

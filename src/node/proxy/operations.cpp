@@ -68,20 +68,14 @@ void send_operation(Heap& heap, Proxy& proxy, const Operation& operation, Reques
   combiner.submit_operation(proxy, operation, token);
 }
 
-Value perform_at_home(CallContext& call, BoundObject& object, const Operation& operation) {
-  if (!has_started_request()) {
-    if (const auto result = object.apply({call.get_heap(), freeze_content}, operation))
-      return *result;
-  }
-  return wait_until_ready(call, object);
+void wake_when_ready(BoundObject& object, RequestToken token) {
+  object.call_when_ready([token] { token.complete(); });
 }
 
 }  // namespace
 
 Value wait_until_ready(CallContext& call, BoundObject& object) {
-  const auto start = [&](RequestToken token) {
-    object.call_when_ready([token] { token.complete(); });
-  };
+  const auto start = [&](RequestToken token) { wake_when_ready(object, token); };
   return await_request(start, {.is_restartable = true}) ? call.yield_and_retry() : call.suspend();
 }
 
@@ -92,17 +86,25 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
     operation.first = freeze_content(heap, operation.first, object);
     operation.second = freeze_content(heap, operation.second, object);
   }
-  if (!object.is_proxy()) return perform_at_home(call, object, operation);
+  BoundObject& target = object.resolve_moves();
+  if (!target.is_proxy() && !has_started_request()) {
+    if (const auto result = target.apply({heap, freeze_content}, operation)) return *result;
+  }
   const auto answer = await_request(
       [&](RequestToken token) {
-        send_operation(heap, static_cast<Proxy&>(object), operation, token);
+        if (!target.is_proxy()) return wake_when_ready(target, token);
+        send_operation(heap, static_cast<Proxy&>(target), operation, token);
       },
-      {.is_restartable = !operation.has_effect()});
-  return answer ? convert_answer(call, *answer) : call.suspend();
+      {.is_restartable = !target.is_proxy() || !operation.has_effect()});
+  if (!answer) return call.suspend();
+  // A cell may have moved during the request, so only the answer shows which kind it was.
+  const bool was_sent = answer->message || answer->data.has_value();
+  return was_sent ? convert_answer(call, *answer) : call.yield_and_retry();
 }
 
-CellState read_shared_cell(CallContext& call, BoundObject& cell) {
-  if (!cell.is_proxy()) {
+CellState read_shared_cell(CallContext& call, BoundObject& original) {
+  BoundObject& cell = original.resolve_moves();
+  if (!cell.is_proxy() && (&cell == &original || !has_started_request())) {
     count_cell_operations(cell, 1);
     return static_cast<SharedCell&>(cell).get_state();
   }
@@ -167,7 +169,7 @@ Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Va
     ByteWriter writer(details);
     writer.write_fixed(ProxyHome::RequestKind::kUpdate);
     write_owner_id(writer, owner);
-    send_single_request(box, details, start, token);
+    send_single_request(box.resolve_moves(), details, start, token);
   });
   return answer ? convert_answer(call, *answer) : call.suspend();
 }

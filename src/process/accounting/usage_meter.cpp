@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/resource_usage.h"
+#include "objects/shared_cell.h"
 
 namespace alate {
 
@@ -10,6 +11,7 @@ void UsageMeter::switch_account(Account* account, Instant now) {
   flush_usage(now);
   account_ = account != nullptr ? account->shared_from_this() : nullptr;
   current_payer = account_ ? account_->get_share().get_payer() : kNoPayer;
+  SharedCell::is_daemon_running = account_ && !account_->get_share().is_of_client();
   if (account_) flush_memory();
 }
 

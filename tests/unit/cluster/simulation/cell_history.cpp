@@ -1,13 +1,15 @@
 #include "unit/cluster/simulation/cell_history.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace alate {
 
 using enum ProxyReply::Status;
 
-size_t CellHistory::record_start(const SimulatedNode& caller, GlobalId cell, bool is_write) {
-  operations_.push_back({&caller, cell, is_write, network_.get_now(), get_version(cell)});
+size_t CellHistory::record_start(const SimulatedNode& caller, GlobalId cell, GlobalId target,
+                                 bool is_write) {
+  operations_.push_back({&caller, cell, target, is_write, network_.get_now(), get_version(cell)});
   return operations_.size() - 1;
 }
 
@@ -16,14 +18,21 @@ uint64_t CellHistory::record_write(size_t index) {
   Cell& cell = cells_[operation.cell];
   history_.check(!operation.written_version, "P3: a write was applied twice");
   history_.check(operation.status != kNotApplied, "P3: an applied write raised not-applied");
-  history_.check(std::exchange(cell.last_write_indexes[operation.caller->get_id()], index) <= index,
-                 "P3: a write was applied after a later one from the same node");
+  auto& last_indexes = cell.last_write_indexes[operation.caller->get_id()];
+  for (const auto& [target, last_index] : last_indexes) {
+    // Writes to different targets have separate queues, so only those that do not overlap are
+    // ordered.
+    history_.check(last_index < (target == operation.target ? index : operation.end_index),
+                   "P3: a write was applied after a later one from the same node");
+  }
+  last_indexes[operation.target] = index;
   return operation.written_version.emplace(++cell.version);
 }
 
 void CellHistory::record_result(size_t index, ProxyReply::Status status, uint64_t version) {
   Operation& operation = operations_.at(index);
   history_.check(!std::exchange(operation.status, status), "P3: an operation returned twice");
+  operation.end_index = operations_.size();
   if (status != kApplied) {
     history_.check(status == kUnknown || !operation.written_version,
                    "P3: an applied write raised not-applied");
@@ -39,9 +48,10 @@ void CellHistory::record_holder(const SimulatedNode& node, GlobalId cell) {
   cells_[cell].holders[node.get_id()] = &node;
 }
 
-void CellHistory::record_collection(GlobalId cell) {
+void CellHistory::record_collection(GlobalId cell, bool has_moved) {
   Cell& record = cells_[cell];
   record.must_be_unused = true;
+  record.has_moved = has_moved;
   // A documented limit: a node that exits may take along the grants that it has just forwarded.
   for (const auto& [id, holder] : record.holders) {
     if (!holder->is_crashed) continue;
@@ -51,15 +61,23 @@ void CellHistory::record_collection(GlobalId cell) {
   }
 }
 
-void CellHistory::check_lifetime(GlobalId cell) {
-  history_.check(!cells_[cell].must_be_unused, "P3: a cell was collected while it had a proxy");
+void CellHistory::check_lifetime(GlobalId cell, bool may_have_successor) {
+  const Cell& record = cells_[cell];
+  history_.check(!record.must_be_unused || (record.has_moved && may_have_successor),
+                 "P3: a cell was collected while it had a proxy");
 }
 
 void CellHistory::check_failure_reports(NodeId home, Instant time) {
   for (const Operation& operation : operations_) {
-    history_.check(operation.status || operation.cell.node != home || operation.start_time > time,
+    history_.check(operation.status || operation.target.node != home || operation.start_time > time,
                    "P5: a proxy operation did not fail within 5 s");
   }
+}
+
+size_t CellHistory::count_failed_operations() const {
+  return std::ranges::count_if(operations_, [](const Operation& operation) {
+    return operation.status.value_or(kApplied) != kApplied;
+  });
 }
 
 void CellHistory::check_completion() {

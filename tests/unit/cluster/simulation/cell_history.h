@@ -17,8 +17,9 @@ class CellHistory {
   CellHistory(const SimulatedNetwork& network, History& history)
       : network_(network), history_(history) {}
 
-  /// Returns the index of the new operation.
-  size_t record_start(const SimulatedNode& caller, GlobalId cell, bool is_write);
+  /// Returns the index of the new operation. `target` is `cell` or its successor as `caller` knows
+  /// it.
+  size_t record_start(const SimulatedNode& caller, GlobalId cell, GlobalId target, bool is_write);
   /// The home applies a write. Returns the new version.
   uint64_t record_write(size_t index);
   /// The caller gets `status`, and with kApplied also `version`.
@@ -28,31 +29,35 @@ class CellHistory {
   /// `node` has made `cell` or a proxy of it.
   void record_holder(const SimulatedNode& node, GlobalId cell);
   /// The home has freed `cell`.
-  void record_collection(GlobalId cell);
-  /// A proxy of `cell` is in use.
-  void check_lifetime(GlobalId cell);
+  void record_collection(GlobalId cell, bool has_moved);
+  /// A proxy of `cell` is in use. One that has a successor does not need the cell itself.
+  void check_lifetime(GlobalId cell, bool may_have_successor);
 
   /// Checks that no operation that another node began on a cell of `home` by `time` is pending.
   void check_failure_reports(NodeId home, Instant time);
   /// Checks that every operation of a live caller has a result.
   void check_completion();
+  size_t count_failed_operations() const;
   size_t get_operation_count() const { return operations_.size(); }
 
  private:
   struct Operation {
     const SimulatedNode* caller;
     GlobalId cell;
+    GlobalId target;
     bool is_write;
     Instant start_time;
     uint64_t start_version;
     std::optional<uint64_t> written_version;
     std::optional<ProxyReply::Status> status;
+    size_t end_index = SIZE_MAX;  ///< Of the first operation that started after this one returned.
   };
   struct Cell {
     uint64_t version = 0;
-    std::map<NodeId, size_t> last_write_indexes;  ///< By caller.
+    std::map<NodeId, std::map<GlobalId, size_t>> last_write_indexes;  ///< By caller and target.
     std::map<NodeId, const SimulatedNode*> holders;
     bool must_be_unused = false;
+    bool has_moved = false;
   };
 
   const SimulatedNetwork& network_;

@@ -22,12 +22,6 @@ struct Batch {
 
 }  // namespace
 
-Dependencies& get_cell_content(const BoundReference& cell) {
-  std::shared_ptr<void>& state = ModelMemory::get_state(cell);
-  if (state == nullptr) state = std::make_shared<Dependencies>();
-  return *static_cast<Dependencies*>(state.get());
-}
-
 // A request lists its writes, and has the content that they leave. A reply has the version after
 // each write, the version for the reads, and the content.
 class ModelCells::Combiner final : private RequestCombiner<Batch, std::mutex> {
@@ -84,17 +78,29 @@ ModelCells::ModelCells(ModelWorld& world, SimulatedNode& node, ModelMemory& memo
     : world_(world),
       node_(node),
       memory_(memory),
-      service_(node.endpoint, transfer, memory,
-               std::bind_front(&ModelCells::handle_request, this)) {}
+      service_(node.endpoint, transfer, memory, std::bind_front(&ModelCells::handle_request, this)),
+      migration_(node.endpoint, node.membership, transfer, memory.get_references(), *this) {}
 
 void ModelCells::start_operation(const BoundReference& cell, bool is_write) {
-  CellHistory& history = world_.cell_history;
-  const GlobalId id = get_handle(cell).get_id();
-  const size_t index = history.record_start(node_, id, is_write);
-  if (id.node == node_.get_id()) {
-    if (is_write) get_cell_content(cell) = world_.draw_payload(memory_, {}).dependencies;
-    const uint64_t version = is_write ? history.record_write(index) : history.get_version(id);
-    return history.record_result(index, ProxyReply::Status::kApplied, version);
+  const BoundReference successor = get_handle(cell).get_successor();
+  const size_t index =
+      world_.cell_history.record_start(node_, get_handle(cell).get_id(),
+                                       get_handle(successor ? successor : cell).get_id(), is_write);
+  continue_operation(cell, index, is_write);
+}
+
+void ModelCells::continue_operation(const BoundReference& cell, size_t index, bool is_write) {
+  if (const BoundReference successor = get_handle(cell).get_successor())
+    return continue_operation(successor, index, is_write);
+  if (get_handle(cell).is_movable()) {
+    ModelCellState& state = ModelMemory::get_cell_state(cell);
+    if (const auto lock = locks_.find(get_handle(cell).get_id());
+        is_write && lock != locks_.end()) {
+      lock->second.emplace_back([=, this] { continue_operation(cell, index, is_write); });
+      return;
+    }
+    if (is_write) apply_write(state, index, world_.draw_payload(memory_, {}).dependencies);
+    return world_.cell_history.record_result(index, ProxyReply::Status::kApplied, state.version);
   }
   std::shared_ptr<void>& state = ModelMemory::get_state(cell);
   if (state == nullptr) state = std::make_shared<Combiner>(*this);
@@ -103,28 +109,68 @@ void ModelCells::start_operation(const BoundReference& cell, bool is_write) {
 
 /// A request sometimes waits at the home, as for a `box-update!` or an empty input port.
 void ModelCells::handle_request(ProxyRequest&& request) {
+  if (!get_handle(request.object).is_movable()) return service_.refuse_request(request);
   SimulatedNetwork& network = world_.network;
   Duration delay = std::exchange(next_delay_, {});
   if (network.draw_boolean(0.1)) {
     delay += network.draw_duration({}, network.draw_boolean(0.1) ? 8s : 20ms);
   }
+  if (locks_.contains(get_handle(request.object).get_id())) delay += 5ms;
   if (delay == Duration::zero()) return apply_request(request);
-  node_.endpoint.start_timer(delay, [this, request = std::move(request)] {
-    if (service_.is_awaited(request)) apply_request(request);
+  node_.endpoint.start_timer(delay, [this, request = std::move(request)]() mutable {
+    if (service_.is_awaited(request)) service_.dispatch_request(std::move(request));
   });
 }
 
 void ModelCells::apply_request(const ProxyRequest& request) {
   check_payload(world_.history, request.payload.bytes, request.payload.dependencies);
-  CellHistory& history = world_.cell_history;
+  ModelCellState& state = ModelMemory::get_cell_state(request.object);
   ByteReader reader(request.payload.bytes);
   Bytes versions;
   for (const size_t index : read_fixed_list<size_t>(reader)) {
-    versions += encode_fields(history.record_write(index));
-    get_cell_content(request.object) = request.payload.dependencies;
+    apply_write(state, index, request.payload.dependencies);
+    versions += encode_fields(state.version);
   }
-  versions += encode_fields(history.get_version(get_handle(request.object).get_id()));
-  service_.send_reply(request, seal_payload(versions, get_cell_content(request.object)));
+  service_.send_reply(request,
+                      seal_payload(versions + encode_fields(state.version), state.content));
+}
+
+void ModelCells::apply_write(ModelCellState& state, size_t index, const Dependencies& content) {
+  state.content = content;
+  world_.history.check(world_.cell_history.record_write(index) == ++state.version,
+                       "P3: a write was applied to a stale copy");
+}
+
+// A snapshot has the version of each cell, and for each a blob that refers to its content.
+void ModelCells::snapshot_cells(std::vector<BoundReference> cells,
+                                std::function<void(CellSnapshot)> on_done) {
+  Bytes versions;
+  Dependencies contents;
+  for (const BoundReference& cell : cells) {
+    const ModelCellState& state = ModelMemory::get_cell_state(cell);
+    locks_.try_emplace(get_handle(cell).get_id());
+    versions += encode_fields(state.version);
+    contents.blobs.push_back(memory_.create_blob(
+        encode_fields(get_handle(cell).get_id(), state.version), {}, state.content));
+  }
+  on_done({std::move(cells), seal_payload(versions, contents)});
+}
+
+void ModelCells::unlock_cell(const BoundReference& cell) {
+  const auto lock = locks_.extract(get_handle(cell).get_id());
+  if (lock.empty()) return;
+  for (const auto& resume_writer : lock.mapped()) resume_writer();
+}
+
+std::vector<BoundReference> ModelCells::restore_cells(const Payload& payload) {
+  check_payload(world_.history, payload.bytes, payload.dependencies);
+  ByteReader reader(payload.bytes);
+  std::vector<BoundReference> cells;
+  for (const BlobPtr& blob : payload.dependencies.blobs) {
+    ModelMemory::get_cell_state(cells.emplace_back(memory_.create_cell())) = {
+        blob->get_dependencies(), reader.read_fixed<uint64_t>()};
+  }
+  return cells;
 }
 
 }  // namespace alate

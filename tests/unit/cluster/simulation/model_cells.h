@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/migration/cell_migration.h"
 #include "cluster/proxy/proxy_service.h"
 #include "unit/cluster/simulation/model_memory.h"
 
@@ -7,11 +8,8 @@ namespace alate {
 
 struct ModelWorld;
 
-/// Only for a cell at its home.
-Dependencies& get_cell_content(const BoundReference& cell);
-
-/// The production proxy service and combiner of one node, over cells whose content is a payload.
-class ModelCells {
+/// The production proxy and cell migration services of one node, over cells that hold dependencies.
+class ModelCells final : private CellMigrationHost {
  public:
   ModelCells(ModelWorld& world, SimulatedNode& node, ModelMemory& memory, Transfer& transfer);
 
@@ -20,10 +18,18 @@ class ModelCells {
   /// Makes the next request wait for `delay` at this node.
   void delay_next_request(Duration delay) { next_delay_ = delay; }
   ProxyService& get_service() { return service_; }
+  CellMigration& get_migration() { return migration_; }
 
  private:
   class Combiner;
 
+  void snapshot_cells(std::vector<BoundReference> cells,
+                      std::function<void(CellSnapshot)> on_done) override;
+  void unlock_cell(const BoundReference& cell) override;
+  std::vector<BoundReference> restore_cells(const Payload& payload) override;
+
+  void continue_operation(const BoundReference& cell, size_t index, bool is_write);
+  void apply_write(ModelCellState& state, size_t index, const Dependencies& content);
   void handle_request(ProxyRequest&& request);
   void apply_request(const ProxyRequest& request);
 
@@ -31,6 +37,9 @@ class ModelCells {
   SimulatedNode& node_;
   ModelMemory& memory_;
   ProxyService service_;
+  CellMigration migration_;
+  /// The locked cells, each with the writers that wait for it.
+  std::map<GlobalId, std::vector<std::function<void()>>> locks_;
   Duration next_delay_{};
 };
 

@@ -62,12 +62,22 @@ struct ModelMemory::Object final : BoundHandle {
   GlobalId get_id() const override { return id; }
   ByteView get_descriptor() const override { return {}; }
   std::string get_subject() const override { return "a cell"; }
+  bool is_movable() const override { return is_cell; }
+  BoundReference get_successor() const override {
+    const BoundReference later = successor ? get_handle(successor).get_successor() : nullptr;
+    return later ? later : successor;
+  }
+  void set_successor(const BoundReference& cell) const override {
+    if (!successor) successor = cell;
+  }
   void add_reference() const override { ++reference_count; }
   void remove_reference() const override {
     if (--reference_count == 0) delete this;
   }
 
   GlobalId id;
+  bool is_cell = false;
+  mutable BoundReference successor;
   mutable size_t reference_count = 0;
   mutable std::shared_ptr<void> state;
 };
@@ -77,6 +87,14 @@ ModelMemory::ModelMemory(SimulatedNetwork& network, SimulatedNode& node, CellHis
 
 ModelMemory::~ModelMemory() {
   for (const auto& [id, object] : objects_) object->state.reset();
+}
+
+BoundReference ModelMemory::create_cell() {
+  const GlobalId id{node_.get_id(), ++serial_count_};
+  BoundReference cell = intern_reference(id, {});
+  objects_[id]->is_cell = true;
+  get_state(cell) = std::make_shared<ModelCellState>();
+  return cell;
 }
 
 BlobPtr ModelMemory::draw_blob(size_t body_size) {
@@ -114,7 +132,7 @@ void ModelMemory::add_roots(const Dependencies& dependencies) {
 
 void ModelMemory::clear_cells() {
   for (const auto& [id, object] : objects_) {
-    if (id.node == node_.get_id()) object->state.reset();
+    if (object->is_cell) get_cell_state(object).content = {};
   }
 }
 
@@ -124,13 +142,15 @@ size_t ModelMemory::collect_garbage() {
     blob_count = collect_blobs();
     for (auto entry = objects_.begin(); entry != objects_.end();) {
       const GlobalId id = entry->first;
+      const bool is_cell = entry->second->is_cell;
+      const bool has_moved = entry->second->successor != nullptr;
       if (entry++->second->reference_count > 1) continue;
       objects_.erase(id);
-      id.node == node_.get_id() ? history_.record_collection(id)
-                                : references_.handle_proxy_collected(id);
+      is_cell ? history_.record_collection(id, has_moved) : references_.handle_proxy_collected(id);
     }
   }
-  for (const auto& entry : objects_) history_.check_lifetime(entry.first);
+  for (const auto& [id, object] : objects_)
+    history_.check_lifetime(id, object->successor != nullptr);
   return blob_count + objects_.size();
 }
 
@@ -143,7 +163,7 @@ BoundReference ModelMemory::intern_reference(GlobalId id, ByteView /*descriptor*
   if (object == nullptr) {
     object = new Object(id);
     history_.record_holder(node_, id);
-    history_.check_lifetime(id);
+    history_.check_lifetime(id, /*may_have_successor=*/true);
   }
   return object;
 }

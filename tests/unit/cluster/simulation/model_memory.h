@@ -15,6 +15,11 @@ Payload seal_payload(Bytes bytes, Dependencies dependencies = {});
 /// Checks P2 for a payload from seal_payload().
 void check_payload(History& history, ByteView bytes, const Dependencies& dependencies);
 
+struct ModelCellState {
+  Dependencies content;
+  uint64_t version = 0;
+};
+
 /// The shared space of one node: blobs, cells and proxies under the production reference listing.
 /// A few blobs and references are roots, which stand for the heaps of the node's processes.
 class ModelMemory final : public FakeBlobStore, public BoundStore {
@@ -22,7 +27,7 @@ class ModelMemory final : public FakeBlobStore, public BoundStore {
   ModelMemory(SimulatedNetwork& network, SimulatedNode& node, CellHistory& history);
   ~ModelMemory() override;
 
-  BoundReference create_cell() { return intern_reference({node_.get_id(), ++serial_count_}, {}); }
+  BoundReference create_cell();
   /// A new blob that refers to some of the roots. One with a body is fetched in chunks.
   BlobPtr draw_blob(size_t body_size);
   /// Some of the roots, and sometimes a new blob or cell.
@@ -40,6 +45,11 @@ class ModelMemory final : public FakeBlobStore, public BoundStore {
 
   /// The content of a cell, or the combiner of a proxy. It lives as long as `reference`.
   static std::shared_ptr<void>& get_state(const BoundReference& reference);
+  /// Only for a cell at its home.
+  static ModelCellState& get_cell_state(const BoundReference& cell) {
+    return *static_cast<ModelCellState*>(get_state(cell).get());
+  }
+  ReferenceService& get_references() { return references_; }
 
   BoundReference intern_reference(GlobalId id, ByteView descriptor) override;
   BoundReference find_reference(GlobalId id) override;

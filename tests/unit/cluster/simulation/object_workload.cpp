@@ -5,7 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-enum class Action : uint8_t { kRead, kReadAndWrite, kShare, kBroadcast, kDrop, kCount };
+enum class Action : uint8_t { kRead, kReadAndWrite, kShare, kBroadcast, kDrop, kMove, kCount };
 
 class ObjectWorkload final : public Workload {
  public:
@@ -22,6 +22,9 @@ class ObjectWorkload final : public Workload {
 
   void check_final_state() override {
     world_.cell_history.check_completion();
+    history_.check(faults_.get_profile() != FaultProfile::kRollingRestart ||
+                       world_.cell_history.count_failed_operations() == 0,
+                   "drain: an operation on a cell failed during a rolling restart");
     const std::vector<ModelNode*> nodes = simulation_.draw_running_nodes();
     const BoundReference cell = nodes[0]->get_memory().create_cell();
     for (ModelNode* node : nodes) nodes[0]->share_payload(*node, seal_payload({}, {{}, {cell}}));
@@ -42,6 +45,9 @@ class ObjectWorkload final : public Workload {
     if (action == Action::kDrop) {
       memory.clear_roots();
       memory.collect_garbage();
+    } else if (action == Action::kMove) {
+      node.get_cells().get_migration().evict_cells(
+          node.get_node().membership.select_random_server());
     } else if (action == Action::kShare || action == Action::kBroadcast) {
       Dependencies dependencies = memory.draw_dependencies();
       dependencies.references.push_back(memory.draw_reference());

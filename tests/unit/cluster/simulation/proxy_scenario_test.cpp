@@ -49,7 +49,8 @@ TEST_F(ProxyScenario, LargeUnchangedContentIsSentOnce) {
   ModelNode& reader = get_node(first_client_);
   ModelNode& home = get_node(get_server(0));
   const BoundReference cell = home.get_memory().create_cell();
-  get_cell_content(cell).blobs = {home.get_memory().create_blob(Bytes(kContentSize, 'x'))};
+  ModelMemory::get_cell_state(cell).content.blobs = {
+      home.get_memory().create_blob(Bytes(kContentSize, 'x'))};
   home.share_payload(reader, seal_payload({}, {{}, {cell}}));
   for (int count = 0; count < 10; ++count) {
     network_.run_for(10s);

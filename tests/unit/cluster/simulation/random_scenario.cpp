@@ -84,11 +84,15 @@ class RandomScenario {
   }
 
   ScenarioResult make_result() const {
+    uint64_t moved_cell_count = 0;
+    for (const auto& node : simulation_.get_nodes())
+      moved_cell_count += node->get_cells().get_migration().get_arrival_count();
     return {world_.history.get_violation(),
             network_.get_trace_hash(),
             {{"messages", world_.delivery_count},
              {"migrations", count_migrations()},
              {"cell operations", world_.cell_history.get_operation_count()},
+             {"moved cells", moved_cell_count},
              {"tasks", world_.task_count},
              {"dataset operations", world_.dataset_operation_count},
              {"jobs", world_.job_count},

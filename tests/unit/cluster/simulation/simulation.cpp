@@ -70,6 +70,7 @@ void Simulation::drain_node(ModelNode& node, const std::function<void()>& on_dra
       node.get_migration().evict_process(pid, host.membership.select_random_server());
       remaining.emplace_back("a process");
     }
+    node.get_cells().get_migration().evict_cells(host.membership.select_random_server());
     host.endpoint.for_each_service([&](Service& service) {
       if (service.can_move_state()) service.continue_drain(remaining);
     });

@@ -1,0 +1,114 @@
+#include "unit/cluster/simulation/scripted_scenario.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The first server has a cell, and the first client a proxy of it.
+class MovedCellScenario : public ScriptedScenario {
+ protected:
+  MovedCellScenario() { share_cell(home_, first_client_); }
+
+  BoundReference find_cell(NodeId node) {
+    return get_node(node).get_memory().find_reference(cell_);
+  }
+
+  void share_cell(NodeId source, NodeId destination) {
+    get_node(source).share_payload(get_node(destination),
+                                   seal_payload({}, {{}, {find_cell(source)}}));
+    network_.run_for(1s);
+  }
+
+  void start_write(NodeId node) {
+    ++write_count_;
+    network_.run_on_node(get_node(node).get_node(), [&] {
+      get_node(node).get_cells().start_operation(find_cell(node), /*is_write=*/true);
+    });
+  }
+
+  void start_move() {
+    network_.run_on_node(get_node(home_).get_node(), [&] {
+      get_node(home_).get_cells().get_migration().evict_cells(get_server(1));
+    });
+  }
+
+  void drain_and_stop_node(NodeId node) {
+    const auto is_stopped = std::make_shared<bool>(false);
+    simulation_.drain_and_stop_node(get_node(node), [is_stopped] { *is_stopped = true; });
+    ASSERT_TRUE(simulation_.wait_until([&] { return *is_stopped; }));
+  }
+
+  void expect_applied_writes() {
+    network_.run_for(30s);
+    EXPECT_EQ(world_.cell_history.count_failed_operations(), 0);
+    EXPECT_EQ(world_.cell_history.get_version(cell_), write_count_);
+  }
+
+  const NodeId home_ = get_server(0);
+  const GlobalId cell_ = get_handle(get_node(home_).get_memory().draw_reference()).get_id();
+  size_t write_count_ = 0;
+};
+
+TEST_F(MovedCellScenario, WriteDuringTheMoveIsKept) {
+  start_move();
+  start_write(home_);
+  network_.run_for(1s);
+  start_write(first_client_);
+  expect_applied_writes();
+}
+
+TEST_F(MovedCellScenario, FailureOfTheDestinationLeavesTheCellAtHome) {
+  start_move();
+  network_.crash_node(get_node(get_server(1)).get_node());
+  start_write(home_);
+  expect_applied_writes();
+  EXPECT_EQ(get_handle(find_cell(home_)).get_successor(), nullptr);
+}
+
+TEST_F(MovedCellScenario, RequestAtTheFormerHomeIsAppliedAtTheNewOne) {
+  get_node(home_).get_cells().delay_next_request(1s);
+  start_write(first_client_);
+  start_move();
+  network_.run_for(100ms);
+  start_write(home_);
+  expect_applied_writes();
+}
+
+TEST_F(MovedCellScenario, DrainWaitsForADelayedRequest) {
+  get_node(home_).get_cells().delay_next_request(3s);
+  start_write(first_client_);
+  drain_and_stop_node(home_);
+  expect_applied_writes();
+}
+
+TEST_F(MovedCellScenario, ProxyIsSentOnAfterEveryFormerHomeIsGone) {
+  drain_and_stop_node(home_);
+  const BoundReference successor = get_handle(find_cell(first_client_)).get_successor();
+  ASSERT_NE(successor, nullptr);
+  drain_and_stop_node(get_handle(successor).get_id().node);
+  share_cell(first_client_, second_client_);
+  start_write(second_client_);
+  expect_applied_writes();
+}
+
+TEST_F(MovedCellScenario, HolderThatTheHomeDoesNotKnowFollows) {
+  network_.partition_pair(home_, second_client_);
+  share_cell(first_client_, second_client_);
+  drain_and_stop_node(home_);
+  start_write(second_client_);
+  expect_applied_writes();
+}
+
+TEST_F(MovedCellScenario, HolderThatMissesTheDrainFollows) {
+  network_.isolate_node(first_client_);
+  drain_and_stop_node(home_);
+  network_.run_for(1min);
+  network_.heal_partitions();
+  network_.run_for(5s);
+  start_write(first_client_);
+  expect_applied_writes();
+}
+
+}  // namespace
+}  // namespace alate
