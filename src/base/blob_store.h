@@ -31,6 +31,8 @@ class BlobStore {
   virtual BlobPtr find_blob(const ContentHash& hash) = 0;
   /// Unlike find_blob, does not delay the blob's collection.
   virtual bool contains_blob(const ContentHash& hash) = 0;
+  /// Whether a peer's pin on the blob may be what keeps it alive here, through a node-bound object.
+  virtual bool may_be_in_cycle(const ContentHash& /*hash*/) { return false; }
 
   enum class Admission : uint8_t { kAccept, kWait, kRefuse };
   /// Whether there is memory for a blob that has waited `wait_time`. Only one with a body may wait.

@@ -134,7 +134,7 @@ BoundStore& get_bound_store() {
 
 uint64_t count_collected_bound_objects() { return collected_count; }
 
-bool is_bound_object_registered(GlobalId id) { return get_table().contains(id); }
+const BoundObject* peek_bound_object(GlobalId id) { return get_table().peek_object(id); }
 
 bool is_bound_object_idle_since(GlobalId id, uint32_t collection_mark) {
   return get_table().contains_if(

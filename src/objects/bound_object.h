@@ -109,9 +109,9 @@ Bytes make_descriptor(ObjectType type, uint8_t flags, std::string_view name);
 
 BoundStore& get_bound_store();
 
-/// Whether get_bound_store() has `id`. Unlike a look-up, this does not keep the object alive.
-bool is_bound_object_registered(GlobalId id);
-/// As is_bound_object_registered, and the object has not been used since the cycle of the node
+/// The entry of get_bound_store() for `id`: see InternTable::peek_object.
+const BoundObject* peek_bound_object(GlobalId id);
+/// Whether that entry exists, and has not been used since the cycle of the node
 /// collector with `collection_mark` began.
 bool is_bound_object_idle_since(GlobalId id, uint32_t collection_mark);
 /// The number of objects that have left get_bound_store().

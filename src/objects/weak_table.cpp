@@ -32,6 +32,17 @@ void write_key(ByteWriter& writer, Value key) {
   }
 }
 
+const NodeObject* peek_tracked_key(ByteView encoded_key) {
+  ByteReader reader(encoded_key);
+  if (reader.read_fixed<Value>() == kGensymKeyTag) return peek_symbol(reader.get_remaining());
+  return peek_bound_object(reader.read_fixed<GlobalId>());
+}
+
+/// An expired holder can bring back the id of a collected key, as a proxy. The value is gone too.
+bool is_proxy_value(Value key) {
+  return BoundObject::matches(key) && BoundObject::from_value(key).is_proxy();
+}
+
 Bytes encode_creator(Value pid) {
   Bytes hidden_name(1, '\0');
   ByteWriter(hidden_name).write_fixed(get_global_id(pid));
@@ -62,12 +73,7 @@ bool try_track_weak_key(Value key) {
   return true;
 }
 
-bool is_weak_key_alive(ByteView encoded_key) {
-  ByteReader reader(encoded_key);
-  return reader.read_fixed<Value>() == kGensymKeyTag
-             ? is_symbol_interned(reader.get_remaining())
-             : is_bound_object_registered(reader.read_fixed<GlobalId>());
-}
+bool is_weak_key_alive(ByteView encoded_key) { return peek_tracked_key(encoded_key) != nullptr; }
 
 uint64_t get_weak_key_epoch() {
   return count_collected_bound_objects() + count_collected_weak_keys();
@@ -88,6 +94,7 @@ std::optional<Value> WeakTable::apply(const OperationContext& context, const Ope
     case OperationKind::kLookUp: {
       const auto entry = entries_.find(encode_weak_key(operation.first));
       if (entry == entries_.end()) return kNull;
+      if (entry->second.key == kAbsent && is_proxy_value(operation.first)) return kNull;
       mark_if_collecting(entry->second.value);
       return context.heap.make_pair(entry->second.value, kNull);
     }
@@ -138,8 +145,13 @@ void WeakTable::trace() const {
   size_t entry_bytes = 0;
   for (const auto& [bytes, entry] : entries_) {
     entry_bytes += get_entry_size(bytes);
-    mark_if_collecting(entry.key);
-    mark_if_collecting(entry.value);
+    if (entry.key != kAbsent) {
+      mark_if_collecting(entry.key);
+      mark_if_collecting(entry.value);
+    } else if (const NodeObject* key = peek_tracked_key(bytes);
+               key != nullptr && !is_proxy_value(key->get_value())) {
+      key->mark_dependent(entry.value);
+    }
   }
   entry_bytes_ = entry_bytes;
   if (entries_.bucket_count() > 256 + 8 * entries_.size()) entries_.rehash(0);

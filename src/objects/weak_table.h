@@ -25,7 +25,8 @@ uint64_t get_weak_key_epoch();
 
 /// A weak table that has been sent, at its home. It holds the entries whose keys have cluster-wide
 /// identity, with read-only values. An entry is dropped when its key is collected, if that is a
-/// node-bound object of this node or a gensym that has never left it. Other keys could come back
+/// node-bound object of this node or a gensym that has never left it; the entry's own value
+/// does not keep it alive. Other keys could come back
 /// from another node or be made again, so their entries stay.
 ///
 /// An entry whose key is an object in the creator's heap is kept in that heap (see EphemeronTable).

@@ -1,6 +1,7 @@
 #include "value/collection_cycle.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdio>
 #include <cstdlib>
 #include <mutex>
@@ -15,6 +16,8 @@ struct MarkQueue {
   std::mutex mutex;  ///< Also orders every change of phase.
   std::vector<const NodeObject*> objects;
   bool is_open = false;  ///< Whether an unmarked object can still be marked.
+  /// See NodeObject::mark_dependent. Only the collector's thread uses it, without the mutex.
+  boost::unordered_flat_map<const NodeObject*, std::vector<Value>> dependents;
 };
 
 std::atomic<uint32_t> birth_mark = 1;
@@ -27,6 +30,14 @@ uint32_t get_root_mark() { return NodeObject::get_current_mark() - 2; }
 MarkQueue& get_mark_queue() {
   static auto* queue = new MarkQueue;
   return *queue;
+}
+
+void trace_with_dependents(const NodeObject& object) {
+  object.trace();
+  const auto& dependents = get_mark_queue().dependents;
+  if (const auto entry = dependents.find(&object); entry != dependents.end()) {
+    std::ranges::for_each(entry->second, mark_if_collecting);
+  }
 }
 
 }  // namespace
@@ -53,10 +64,16 @@ void NodeObject::mark() const {
   std::abort();
 }
 
+void NodeObject::mark_dependent(Value value) const {
+  if (listed_references != nullptr || is_marked()) return mark_if_collecting(value);
+  MarkQueue& queue = get_mark_queue();
+  if (queue.is_open && is_shared_pointer(value)) queue.dependents[this].push_back(value);
+}
+
 std::vector<const NodeObject*> NodeObject::list_references() const {
   std::vector<const NodeObject*> references;
   listed_references = &references;
-  trace();
+  trace_with_dependents(*this);
   listed_references = nullptr;
   return references;
 }
@@ -101,7 +118,7 @@ bool CollectionCycle::trace_objects(size_t object_count) {
     queue.objects.pop_back();
     lock.unlock();
     if (Census* census = NodeObject::current_census_) census->record_object(*object);
-    object->trace();
+    trace_with_dependents(*object);
   }
   return false;
 }
@@ -112,6 +129,7 @@ bool CollectionCycle::try_finish_marking() {
   const std::lock_guard lock(queue.mutex);
   if (!queue.objects.empty()) return false;
   queue.objects.shrink_to_fit();
+  queue.dependents = decltype(queue.dependents)();
   NodeObject::is_marking_ = queue.is_open = false;
   return true;
 }

@@ -14,7 +14,8 @@ std::string_view export_symbol_key(const Symbol& symbol);
 /// later export keeps it alive for good.
 bool try_register_weak_key(const Symbol& symbol);
 
-bool is_symbol_interned(std::string_view key);
+/// See InternTable::peek_object.
+const Symbol* peek_symbol(std::string_view key);
 /// Increases whenever a symbol that was registered as a weak key is collected.
 uint64_t count_collected_weak_keys();
 

@@ -27,13 +27,15 @@ class InternTable {
     return *object;
   }
 
-  /// Unlike find, this does not keep the object alive.
-  bool contains(const Key& key) {
+  /// Unlike find, this does not keep the object alive, so only the node collector may dereference
+  /// it.
+  const Object* peek_object(const Key& key) {
     const std::lock_guard lock(mutex_);
-    return objects_.contains(key);
+    const auto entry = objects_.find(key);
+    return entry == objects_.end() ? nullptr : entry->second;
   }
 
-  /// As contains, and `predicate(const Object&)`, which runs under the table's lock, must hold.
+  /// Whether `predicate`, which runs under the table's lock, holds for the result of peek_object.
   template <typename Predicate>
   bool contains_if(const Key& key, Predicate&& predicate) {
     const std::lock_guard lock(mutex_);

@@ -52,7 +52,7 @@ class NodeObject {
 
   /// Calls mark_if_collecting on every Value that this object holds. Other threads keep running.
   virtual void trace() const {}
-  /// The objects that trace would mark. Only while is_collecting().
+  /// The objects that this one may keep alive. Only on the collector's thread, while it marks.
   std::vector<const NodeObject*> list_references() const;
   /// What the printer shows between `#<` and `>`.
   virtual std::string describe() const { return "object"; }
@@ -75,6 +75,8 @@ class NodeObject {
 
   /// Keeps a reachable object alive in the current cycle. Aborts if marking has ended without it.
   void mark() const;
+  /// For trace: marks `value` if and when this object is marked in the current cycle.
+  void mark_dependent(Value value) const;
   bool is_marked() const {
     return mark_.load(std::memory_order_relaxed) == current_mark_.load(std::memory_order_relaxed);
   }

@@ -90,7 +90,9 @@ bool try_register_weak_key(const Symbol& symbol) {
   return state != KeyState::kExported;
 }
 
-bool is_symbol_interned(std::string_view key) { return get_shard(KeyHash()(key)).contains(key); }
+const Symbol* peek_symbol(std::string_view key) {
+  return get_shard(KeyHash()(key)).peek_object(key);
+}
 
 uint64_t count_collected_weak_keys() { return collected_weak_key_count; }
 

@@ -73,3 +73,15 @@
   (collect-garbage)
   (check-equal (weak-table-count table) 50000)
   (check-equal (weak-table-ref table (vector-ref holder 0) #f) '(0)))
+
+;; In a table that has been sent, a value keeps alive the keys that it refers to, except its own.
+(let ((table (freeze (make-weak-table))) (first-key (box 'first)))
+  (define (add-chain! key)
+    (let ((next-key (gensym)))
+      (weak-table-set! table key (list key next-key))
+      (weak-table-set! table next-key (list next-key key "last"))))
+  (add-chain! first-key)
+  (for-each (lambda (index) (add-chain! (box index))) (iota 100))
+  (collect-garbage)
+  (check-equal (weak-table-count table) 2)
+  (check-equal (last (weak-table-ref table (second (weak-table-ref table first-key #f)) #f)) "last"))

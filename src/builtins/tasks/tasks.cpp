@@ -5,6 +5,7 @@
 #include "builtins/data/random.h"
 #include "builtins/tasks/task_support.h"
 #include "bytecode/closure.h"
+#include "codec/wire/deferred_message.h"
 #include "codec/wire/node_blob.h"
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
@@ -36,6 +37,20 @@ struct AwaitedGroup : TaskGroup {
     }
   }
 
+  /// A pin would keep a cycle through the handle of a finished `async` alive for ever.
+  void unpin_result() {
+    if (tasks[0].result.dependencies.is_empty()) return;
+    result_message = defer_payload(std::exchange(tasks[0].result, {}));
+    has_result_message = true;
+  }
+
+  Value decode_result(Heap& heap, size_t index) const {
+    return has_result_message ? unpack_message(heap, *result_message)
+                              : decode_value(heap, tasks[index].result);
+  }
+
+  MessagePtr result_message;  ///< Only the handle traces it.
+  std::atomic<bool> has_result_message = false;
   MemorySharePtr share = get_current_owner().get_account().get_share().shared_from_this();
   Value caller = get_current_pid();
   /// The size of the group without its blobs. The node collector may read it after the group is
@@ -63,12 +78,16 @@ class TaskHandle final : public BoundObject {
         held_bytes_(group->held_bytes) {}
 
   size_t get_memory_size() const override { return BoundObject::get_memory_size() + *held_bytes_; }
+  void trace() const override {
+    if (is_async && group->has_result_message) group->result_message->trace();
+  }
   void release_group() {
     group.reset();
     *held_bytes_ = 0;
   }
 
   std::shared_ptr<AwaitedGroup> group;
+  std::atomic<bool> is_async = false;  ///< If so, `group` is never released.
 
  private:
   const std::shared_ptr<std::atomic<size_t>> held_bytes_;
@@ -98,12 +117,13 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
   *group->held_bytes = kTaskOverheadBytes / 2 + group->procedure.bytes.size();
   group->on_result = [&target = *group](const Task& task) { target.charge_result(task); };
   group->on_done = [&done = *group] {
-    done.charge.reset();
     done.on_result = nullptr;
     done.share.reset();
     // Only the node collector frees the result of an `async`.
     if (done.tasks.size() == 1)
       count_external_allocation(sizeof(done) + done.tasks[0].result.bytes.size());
+    if (done.charge) done.unpin_result();
+    done.charge.reset();
     for (const RequestToken& waiter : std::exchange(done.waiters, {})) waiter.complete();
   };
   set_migration_deferred(true);
@@ -142,6 +162,7 @@ Value start_group(CallContext& call, TaskHandle& handle) {
   }
   handle.group->charge.emplace(get_process(call).get_account(),
                                kTaskOverheadBytes + handle.group->procedure.bytes.size());
+  handle.is_async = true;
   submit_group(handle);
   return kUnspecified;
 }
@@ -176,11 +197,11 @@ void add_waiter(AwaitedGroup& group, RequestToken token) {
 }
 
 /// What the failed task of `group` raised, or an error object for its failure.
-Value get_raised_object(CallContext& call, const TaskGroup& group) {
+Value get_raised_object(CallContext& call, const AwaitedGroup& group) {
   Heap& heap = call.get_heap();
   const Value raised = group.failure ? make_condition(heap, make_failure_error(*group.failure),
                                                       call.capture_backtrace())
-                                     : decode_value(heap, group.tasks[*group.failed_index].result);
+                                     : group.decode_result(heap, *group.failed_index);
   return group.may_have_caused_effects ? make_outcome_unknown(heap, raised) : raised;
 }
 
@@ -196,7 +217,7 @@ Value await_task(CallContext& call, Value task, Value timeout, Value proxy_marke
                       {timeout});
   }
   if (group.failed_index) return call.raise(get_raised_object(call, group));
-  return decode_value(call.get_heap(), group.tasks[0].result);
+  return group.decode_result(call.get_heap(), 0);
 }
 
 /// Names the process's (object . index) for the last map that raised an object with no index slot.

@@ -8,8 +8,8 @@ namespace {
 constexpr Duration kSweepInterval = std::chrono::seconds(1);
 /// A blob that this node still has is released at its recipients after this many idle sweeps.
 constexpr uint32_t kMaxIdleSweepCount = 120;
-/// The limit for a blob that a peer has pinned here, since such pins can form a cycle.
-constexpr uint32_t kMaxIdleSweepCountIfPinned = 3;
+/// The limit for a blob whose pins can be part of a cycle, as when a peer has pinned it here.
+constexpr uint32_t kMaxIdleSweepCountInCycle = 3;
 /// Peers that have pins here are probed in rounds, so that their failure ends the epoch.
 constexpr uint64_t kSweepsPerProbe = 15;
 constexpr Duration kReclaimDelay = std::chrono::milliseconds(10);
@@ -226,8 +226,9 @@ void Transfer::schedule_sweep() {
 
 void Transfer::release_idle_blobs() {
   sender_.release_blobs([this](const ContentHash& hash, uint32_t idle_sweep_count) {
-    const uint32_t limit =
-        receiver_.is_pinned(hash) ? kMaxIdleSweepCountIfPinned : kMaxIdleSweepCount;
+    const uint32_t limit = receiver_.is_pinned(hash) || store_.may_be_in_cycle(hash)
+                               ? kMaxIdleSweepCountInCycle
+                               : kMaxIdleSweepCount;
     return idle_sweep_count >= limit || !store_.contains_blob(hash);
   });
 }

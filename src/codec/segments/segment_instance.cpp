@@ -116,6 +116,7 @@ void SegmentInstance::set_subject(std::string_view subject) const {
 const SegmentInstance& SegmentInstance::obtain_instance(
     SegmentKind kind, const std::function<bool(const SegmentInstance&)>& is_excluded) const {
   primary_->mark();
+  if (kind == SegmentKind::kCellContent) primary_->has_cell_instance_ = true;
   SegmentKind unassigned = SegmentKind::kUnassigned;
   if (primary_->get_kind() == unassigned &&
       primary_->kind_.compare_exchange_strong(unassigned, kind) &&

@@ -70,6 +70,10 @@ class alignas(16) SegmentInstance final : public Segment {
   Value get_first_object() const;
 
   SegmentKind get_kind() const { return kind_.load(std::memory_order_relaxed); }
+  /// For the primary: whether any instance of this content has had the kind kCellContent.
+  bool has_been_cell_content() const {
+    return has_cell_instance_ || get_kind() == SegmentKind::kCellContent;
+  }
   /// What the error message of a write calls the content; may be empty.
   std::string_view get_subject() const;
   void set_subject(std::string_view subject) const;
@@ -113,6 +117,7 @@ class alignas(16) SegmentInstance final : public Segment {
   mutable std::atomic<SegmentKind> kind_;
   bool is_filled_later_ = false;
   bool is_writable_ = false;
+  mutable std::atomic<bool> has_cell_instance_ = false;
   mutable std::atomic<bool> is_examined_ = false;
   mutable std::atomic<bool> is_acquired_ = true;  ///< Only a writable instance is ever released.
   size_t word_count_;

@@ -71,6 +71,11 @@ MessagePtr decode_or_defer(ByteView bytes, const Dependencies& dependencies) {
                                   list_possibly_mutable_segments(encoding, dependencies));
 }
 
+MessagePtr defer_payload(const Payload& payload) {
+  if (payload.dependencies.is_refused) return make_refused_message();
+  return Message::create_deferred(pack_payload(payload.bytes, payload.dependencies), 0, {});
+}
+
 MessagePtr make_refused_message() { return Message::create_deferred({}, 1, {}); }
 
 [[gnu::noinline]] Value unpack_deferred_message(Heap& heap, const Message& message) {

@@ -11,6 +11,9 @@ namespace alate {
 /// As decode_to_message, but the result is deferred if the encoding is large.
 MessagePtr decode_or_defer(ByteView bytes, const Dependencies& dependencies);
 
+/// A message that decodes `payload` whenever it is unpacked. Unlike `payload`, it pins nothing.
+MessagePtr defer_payload(const Payload& payload);
+
 /// Stands for a value with Dependencies::is_refused. Unpacking it throws a limit error.
 MessagePtr make_refused_message();
 

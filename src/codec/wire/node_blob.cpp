@@ -70,7 +70,9 @@ NodeBlob::NodeBlob(const NodeObject& owner, Content content)
   for (const BlobPtr& blob : content.dependencies.blobs) blobs_.push_back(&from_pointer(blob));
   for (const BoundReference& reference : content.dependencies.references) {
     bound_objects_.push_back(BoundObject::from_reference(reference).get_value());
+    reaches_bound_object_ |= get_handle(reference).get_id().serial < kFirstPermanentSerial;
   }
+  reaches_bound_object_ |= std::ranges::any_of(blobs_, &NodeBlob::reaches_bound_object_);
 }
 
 NodeBlob::~NodeBlob() {
@@ -101,6 +103,18 @@ bool NodeBlob::is_published(const ContentHash& hash) {
   const std::lock_guard lock(table.mutex);
   const auto entry = table.blobs.lower_bound({hash, 0});
   return entry != table.blobs.end() && entry->first.first == hash;
+}
+
+bool NodeBlob::is_cycle_candidate(const ContentHash& hash) {
+  const auto is_candidate = [](const auto& entry) {
+    const NodeBlob& blob = *entry.second;
+    return blob.reaches_bound_object_ &&
+           (blob.manifest_.body_size == 0 || blob.find_segment()->has_been_cell_content());
+  };
+  BlobTable& table = get_blob_table();
+  const std::lock_guard lock(table.mutex);
+  return std::any_of(table.blobs.lower_bound({hash, 0}),
+                     table.blobs.upper_bound({hash, UINT64_MAX}), is_candidate);
 }
 
 void NodeBlob::set_stored(bool is_stored) const {

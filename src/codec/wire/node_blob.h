@@ -33,6 +33,9 @@ class NodeBlob : public Blob {
   /// The oldest live published blob with `hash`, or null.
   static BlobPtr find_published(const ContentHash& hash);
   static bool is_published(const ContentHash& hash);
+  /// Whether a published blob with `hash` reaches a node-bound object, and is either the content of
+  /// a cell or so small that sending it again costs no round trip.
+  static bool is_cycle_candidate(const ContentHash& hash);
 
   /// Call once the owner holds this blob.
   void publish();
@@ -56,6 +59,7 @@ class NodeBlob : public Blob {
   BlobManifest manifest_;
   ContentHash hash_;
   uint64_t serial_ = 0;
+  bool reaches_bound_object_ = false;
   mutable int storage_count_ = 0;
   std::vector<const NodeBlob*> blobs_;
   std::vector<Value> bound_objects_;

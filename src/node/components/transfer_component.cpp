@@ -19,6 +19,10 @@ bool TransferComponent::contains_blob(const ContentHash& hash) {
   return NodeBlob::is_published(hash);
 }
 
+bool TransferComponent::may_be_in_cycle(const ContentHash& hash) {
+  return NodeBlob::is_cycle_candidate(hash);
+}
+
 std::unique_ptr<BlobAssembler> TransferComponent::begin_blob(NodeId sender, const ContentHash& hash,
                                                              const BlobManifest& manifest) {
   return admission_.begin_blob(sender, hash, manifest);

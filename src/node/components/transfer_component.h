@@ -21,6 +21,7 @@ class TransferComponent final : private BlobStore {
  private:
   BlobPtr find_blob(const ContentHash& hash) override;
   bool contains_blob(const ContentHash& hash) override;
+  bool may_be_in_cycle(const ContentHash& hash) override;
   Admission admit_blob(NodeId sender, const BlobManifest& manifest, Duration wait_time) override {
     return admission_.admit_blob(sender, manifest, wait_time);
   }

@@ -38,6 +38,7 @@
     ((box) (box (cons id child)))
     ((remote-box) (make-remote-box id (cons id child)))
     ((variable) (let ((content #f)) (set! content (cons id child)) (lambda () content)))
+    ((task) (async (select-server id) (lambda () (cons (make-name id) child))))
     ((ring) (make-ring id child))
     ((weak-table) (let ((table (make-weak-table)) (key (box id)))
                     (weak-table-set! table key (cons key child))
@@ -68,6 +69,7 @@
     ((hash-table) (hash-table-ref value (make-name (+ id 49))))
     ((box remote-box) (unwrap-pair (unbox value) id))
     ((variable) (unwrap-pair (value) id))
+    ((task) (unwrap-pair (await value) (make-name id)))
     ((ring) (let ((content (unbox (unbox (unbox value)))))
               (check-true (eq? (car content) value))
               (cdr content)))
@@ -77,7 +79,7 @@
 
 (define layer-kinds
   '(list record cycle frozen closure new-code vector long-list floats hash-table box remote-box
-    variable ring weak-table))
+    variable task ring weak-table))
 
 (define (check-sample model value)
   (check-equal (fold (lambda (layer value) (unwrap-layer (car layer) (cdr layer) value)) value model)
