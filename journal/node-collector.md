@@ -22,3 +22,34 @@ a large segment, and of a large heap that has stopped growing.
 
 Objects were born marked from the start of a cycle. A thread that had gathered an object's contents just before that put unmarked values in an object that was
 never traced. `node_collector_test.scm` failed 12 times in 100, and 0 in 200 once objects were born marked only after the first safepoint.
+
+## The second failure: live segments were freed
+
+That fix left a window. Between the start of a cycle and the first safepoint objects were born unmarked, and the birth mark then changed while other threads were inside
+built-in calls. A call that copied a large segment to a new instance (unmarked) and then created the small segment that points to it (marked, never traced) lost
+the instance. The symptoms were another value's contents in a remote box, faults in `Census::record_object` and `GraphCopy::scan_objects`, and node-down errors for a live
+node. The old test had only small values, whose allocations are nanoseconds apart. Wrong guesses, all ruled out by reading: blobs that mark only
+primary instances, the spare instance, and the background pool missing the safepoint.
+
+| Option | Verdict |
+| --- | --- |
+| Mark each new object wherever it is stored | About ten sites, and the next one would be forgotten. |
+| A birth mark per thread, changed at its safepoint | One thread can still attach an unmarked closed segment or shared closure to another thread's marked object. |
+| Queue objects for tracing in their constructor | A constructor that throws leaves a dangling entry. |
+| Objects born in the window get a mark that makes them roots | Chosen. The scan for pins finds them after the second safepoint, when they are complete. An abandoned segment is flagged as not traceable. |
+
+## Stress mode
+
+Poisoning finds a lost object only if it is used. So the mode also traces every marked object and scans every process again after marking, and aborts on an unmarked
+referent. The barriers are off between cycles, as in production, so that the fast paths for small messages are tested too.
+
+Holders that were checked against the invariant: heaps, frames, overlays, mailboxes, send buffers, answers, exit reasons, watches, early signals, the name registry, cell
+batches, payloads and blobs, the tables of instances, blobs, symbols, record types and bound objects, the decoder's symbol cache, closed segments, code attachments, weak
+tables and task handles. Two were safe but leaked: a shared weak table marked a value that referred to its own key, and a finished task pinned its result, which may refer
+to the task.
+
+## Datasets in a spawned thunk
+
+They stay read-only. A mutable copy needs a second instance of the shard, which raised the p99 of a desk VaR from 0.1 s to 0.9 s. Letting the spawned process treat the
+dataset's own instance as copy-on-write costs nothing, but its pointers could not be told from those that `dataset-ref` or a cell gives the same process, so a write would
+silently change those too. An error that names `thaw` is better than either.
