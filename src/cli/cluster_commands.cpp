@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/router_process.h"
 #include "cli/shared_options.h"
+#include "cli/store_commands.h"
 
 namespace alate {
 namespace {
@@ -21,6 +22,7 @@ struct ClusterCommandOptions {
   std::string secret_file;
   std::string node_name;
   bool prints_json = false;
+  bool follows_recovery = false;
   ClusterConfiguration configuration{.base_port = kDefaultBasePort};
 };
 
@@ -50,11 +52,10 @@ nlohmann::ordered_json convert_pid(pid_t pid) {
   return pid != 0 ? nlohmann::ordered_json(pid) : nlohmann::ordered_json();
 }
 
-int run_cluster_status(const ClusterCommandOptions& options) {
+/// Adds the fields `nodes` and `router` to `status`, and returns the same as text.
+std::string describe_processes(const ClusterDirectory& directory, nlohmann::ordered_json& status) {
   constexpr auto kRowFormat = "{:<16} {:<24} {:>8}  {}\n";
-  const ClusterDirectory directory(options.directory);
   const ClusterConfiguration configuration = directory.read_configuration();
-  nlohmann::ordered_json status;
   std::string table = fmt::format(kRowFormat, "NAME", "ADDRESS", "OS PID", "STATE");
   for (int index = 0; index < configuration.node_count; ++index) {
     const std::string name = configuration.get_node_name(index);
@@ -69,7 +70,17 @@ int run_cluster_status(const ClusterCommandOptions& options) {
   const pid_t router_pid = directory.find_running_process(ClusterDirectory::kRouterName);
   status["router"] = {{"os_pid", convert_pid(router_pid)}, {"up", router_pid != 0}};
   table += fmt::format(kRowFormat, "(router)", "", router_pid, router_pid != 0 ? "up" : "down");
-  fmt::print("{}", options.prints_json ? status.dump() + "\n" : table);
+  return table;
+}
+
+int run_cluster_status(const ClusterCommandOptions& options) {
+  const ClusterDirectory directory(options.directory);
+  const bool is_single_node = !directory.has_configuration() &&
+                              directory.find_running_process(ClusterDirectory::kStoreName) != 0;
+  nlohmann::ordered_json status;
+  std::string text = is_single_node ? "" : describe_processes(directory, status);
+  text += describe_store(directory, status);
+  fmt::print("{}", options.prints_json ? status.dump() + "\n" : text);
   return 0;
 }
 
@@ -80,6 +91,16 @@ int run_cluster_restart(const ClusterCommandOptions& options) {
 
 int run_cluster_stop(const ClusterCommandOptions& options) {
   stop_cluster(ClusterDirectory(options.directory));
+  return 0;
+}
+
+int run_cluster_reset(const ClusterCommandOptions& options) {
+  reset_store(ClusterDirectory(options.directory));
+  return 0;
+}
+
+int run_cluster_recover(const ClusterCommandOptions& options) {
+  recover_store(ClusterDirectory(options.directory), options.follows_recovery);
   return 0;
 }
 
@@ -117,19 +138,25 @@ void add_cluster_commands(Command root) {
   Command cluster = root.add_subcommand("cluster", "Manage the server nodes of this machine");
   const auto add_command = [&](const char* name, const char* description, auto run_command) {
     Command command = cluster.add_subcommand(name, description);
-    command.add_option("--dir", options->directory, "State and logs (~/.local/state/alate/cluster)")
+    command.add_option("--dir", options->directory, "Data and logs (~/.local/state/alate/cluster)")
         .set_value_name("DIR");
     command.set_action([=] { return run_command(*options); });
     return command;
   };
 
   add_start_options(add_command("start", "Start server nodes", run_cluster_start), *options);
-  add_command("status", "List the nodes and their OS processes", run_cluster_status)
+  add_command("status", "Show the nodes, the catalog and the disk use", run_cluster_status)
       .add_flag("--json", options->prints_json, "Print JSON");
   add_command("restart", "Start one node again, as a new incarnation", run_cluster_restart)
       .add_option("NAME", options->node_name, "Name of the node")
       .set_required();
   add_command("stop", "Stop every node", run_cluster_stop);
+  add_command("reset", "Delete the stored data of this stopped machine", run_cluster_reset);
+  add_command("recover",
+              "Make a new cluster from this stopped machine after a quorum is lost for good",
+              run_cluster_recover)
+      .add_flag("--follow", options->follows_recovery,
+                "Keep the files, and prepare to join the machine that was recovered");
   add_command("router", "", run_cluster_router);
 }
 

@@ -75,7 +75,7 @@ void ClusterDirectory::write_configuration(const ClusterConfiguration& configura
 }
 
 std::optional<FileDescriptor> ClusterDirectory::try_lock(const std::string& name) const {
-  FileDescriptor file = open_private_file(path_ / (name + ".lock"), O_RDWR | O_CREAT);
+  FileDescriptor file = open_private_file(get_lock_path(name), O_RDWR | O_CREAT);
   const struct flock lock = {.l_type = F_WRLCK};
   if (::fcntl(file.get(), F_SETLK, &lock) != 0) return std::nullopt;
   return file;
@@ -90,8 +90,10 @@ FileDescriptor ClusterDirectory::lock_store() const {
                            "; stop it first, or pass another --dir");
 }
 
+bool ClusterDirectory::has_held_store() const { return fs::exists(get_lock_path(kStoreName)); }
+
 pid_t ClusterDirectory::find_running_process(const std::string& name) const {
-  const FileDescriptor file(::open((path_ / (name + ".lock")).c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor file(::open(get_lock_path(name).c_str(), O_RDONLY | O_CLOEXEC));
   struct flock lock = {.l_type = F_WRLCK};
   const bool is_locked = ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
   return is_locked ? std::max(lock.l_pid, 0) : 0;

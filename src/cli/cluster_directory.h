@@ -80,6 +80,8 @@ class ClusterDirectory {
   std::optional<FileDescriptor> try_lock(const std::string& name) const;
   /// Creates the directory if necessary, and takes the lock kStoreName or throws.
   FileDescriptor lock_store() const;
+  /// Whether lock_store() was ever called for this directory.
+  bool has_held_store() const;
   /// The process that holds the lock `name`, or zero.
   pid_t find_running_process(const std::string& name) const;
 
@@ -95,6 +97,10 @@ class ClusterDirectory {
   void write_start_record(const std::string& name, const StartRecord& record) const;
 
  private:
+  std::filesystem::path get_lock_path(const std::string& name) const {
+    return path_ / (name + ".lock");
+  }
+
   std::filesystem::path path_;
 };
 

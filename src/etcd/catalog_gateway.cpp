@@ -34,7 +34,11 @@ void CatalogGateway::accept_node(FileDescriptor socket) {
     connection->send_message(message);
   });
   connection->receive_messages([session](ByteView message) { session->handle_message(message); });
-  session->report_status(status_);
+  CatalogStatus first_status = status_;
+  for (const CatalogSession& other : sessions_) {
+    if (other.get_store_usage()) first_status.usage = other.get_store_usage();
+  }
+  session->report_status(first_status);
   connection->on_close = [this, session] { sessions_.erase(session); };
 }
 

@@ -88,7 +88,7 @@ void LocalEtcd::apply_and_observe(const MemberChange& change, ObservationCallbac
             [this, change, path = request->path](const EtcdResponse& response) {
               log_info("catalog_member_change",
                        {{"action", path.substr(path.rfind('/') + 1)},
-                        {"store", make_store_key("", change.member.store_id)},
+                        {"store", format_id(change.member.store_id)},
                         {"result", response.error.empty() ? "ok" : response.error}});
               read_decommissioned_stores();
             });

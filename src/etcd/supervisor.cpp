@@ -153,8 +153,8 @@ class Supervisor final : public CatalogSupervisor {
     if (status.phase != status_.phase || status.identity != status_.identity) {
       log_info("catalog_phase", {{"phase", kPhaseNames[static_cast<size_t>(status.phase)]},
                                  {"is_damaged", member_.get_state().member.is_damaged},
-                                 {"store", make_store_key("", status.identity.store_id)},
-                                 {"cluster", make_store_key("", status.identity.cluster_id)}});
+                                 {"store", format_id(status.identity.store_id)},
+                                 {"cluster", format_id(status.identity.cluster_id)}});
     }
     ++status.sequence;
     status_ = std::move(status);

@@ -100,6 +100,15 @@ WatchUpdate read_watch_update(ByteReader& reader) {
   return update;
 }
 
+void write_store_usage(ByteWriter writer, const std::optional<StoreUsage>& usage) {
+  writer.write_byte(usage.has_value());
+  if (usage) writer.write_fixed(*usage);
+}
+
+std::optional<StoreUsage> read_store_usage(ByteReader& reader) {
+  return read_flag(reader) ? std::optional(reader.read_fixed<StoreUsage>()) : std::nullopt;
+}
+
 void write_catalog_status(ByteWriter writer, const CatalogStatus& status) {
   writer.write_varint(status.cluster_id);
   writer.write_byte(status.has_quorum);
@@ -113,6 +122,7 @@ void write_catalog_status(ByteWriter writer, const CatalogStatus& status) {
     writer.write_fixed(member.role);
     writer.write_byte(member.is_up);
   }
+  write_store_usage(writer, status.usage);
 }
 
 CatalogStatus read_catalog_status(ByteReader& reader) {
@@ -125,6 +135,7 @@ CatalogStatus read_catalog_status(ByteReader& reader) {
     status.members.push_back({reader.read_varint(), read_string(reader),
                               read_enum(reader, CatalogStatus::Role::kLeader), read_flag(reader)});
   }
+  status.usage = read_store_usage(reader);
   return status;
 }
 

@@ -13,7 +13,7 @@ enum class CatalogMessage : uint8_t {
   kCommit,
   kStartWatch,
   kCancelWatch,
-  kNodeState,  ///< The serial is 1 if the node is draining, else 0.
+  kNodeState,  ///< The serial is 1 if the node is draining, else 0. Its StoreUsage follows.
   // From the session.
   kResult,
   kWatchUpdate,
@@ -31,6 +31,9 @@ CatalogResult read_catalog_result(ByteReader& reader);
 
 void write_watch_update(ByteWriter writer, const WatchUpdate& update);
 WatchUpdate read_watch_update(ByteReader& reader);
+
+void write_store_usage(ByteWriter writer, const std::optional<StoreUsage>& usage);
+std::optional<StoreUsage> read_store_usage(ByteReader& reader);
 
 void write_catalog_status(ByteWriter writer, const CatalogStatus& status);
 CatalogStatus read_catalog_status(ByteReader& reader);

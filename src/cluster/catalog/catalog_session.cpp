@@ -27,6 +27,7 @@ void CatalogSession::handle_message(ByteView message) {
       return;
     case CatalogMessage::kNodeState:
       is_peer_draining_ = serial != 0;
+      store_usage_ = read_store_usage(reader);
       return reported_status_.reset();
     default:
       throw DecodeError("unexpected catalog message type");

@@ -27,6 +27,7 @@ class CatalogSession {
   // Both are false until the peer has reported its state.
   bool is_peer_draining() const { return is_peer_draining_ == true; }
   bool is_peer_active() const { return is_peer_draining_ == false; }
+  const std::optional<StoreUsage>& get_store_usage() const { return store_usage_; }
 
  private:
   Catalog::Callback make_reply_callback(uint64_t serial) const;
@@ -36,6 +37,7 @@ class CatalogSession {
   std::shared_ptr<SendFunction> send_message_;
   std::map<uint64_t, WatchId> watches_;  // By the peer's serial.
   std::optional<bool> is_peer_draining_;
+  std::optional<StoreUsage> store_usage_;
   std::optional<CatalogStatus> reported_status_;
 };
 

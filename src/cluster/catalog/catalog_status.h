@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +12,15 @@ namespace alate {
 using ClusterId = uint64_t;
 /// Names one data directory. Random: a directory that was emptied has a new id.
 using StoreId = uint64_t;
+
+struct StoreUsage {
+  uint64_t stored_bytes = 0;            ///< In this store's replicas.
+  uint64_t free_bytes = 0;              ///< On this store's disk.
+  uint64_t file_count = 0;              ///< In the cluster.
+  uint64_t under_replicated_count = 0;  ///< In the cluster. Take the maximum over the stores.
+
+  bool operator==(const StoreUsage&) const = default;
+};
 
 /// What one machine knows about the catalog's replication.
 struct CatalogStatus {
@@ -29,8 +40,17 @@ struct CatalogStatus {
   bool is_settled = false;
   bool is_draining = false;  ///< Echoes the last report of the node that receives this status.
   uint64_t database_bytes = 0;
-  std::vector<Member> members;  ///< Empty for an in-memory catalog.
+  std::vector<Member> members;      ///< Empty for an in-memory catalog.
+  std::optional<StoreUsage> usage;  ///< Only in the first status from a gateway.
 
+  size_t count_voters() const {
+    return members.size() - std::ranges::count(members, Role::kLearner, &Member::role);
+  }
+  size_t count_live_voters() const {
+    return std::ranges::count_if(members, [](const Member& member) {
+      return member.is_up && member.role != Role::kLearner;
+    });
+  }
   bool operator==(const CatalogStatus&) const = default;
 };
 

@@ -88,8 +88,14 @@ void RemoteCatalog::set_draining(bool is_draining) {
   if (std::exchange(is_draining_, is_draining) != is_draining && is_connected_) send_node_state();
 }
 
+void RemoteCatalog::set_store_usage(const std::optional<StoreUsage>& usage) {
+  if (std::exchange(store_usage_, usage) != usage && is_connected_) send_node_state();
+}
+
 void RemoteCatalog::send_node_state() {
-  link_.send_message(make_request_header(CatalogMessage::kNodeState, is_draining_));
+  Bytes message = make_request_header(CatalogMessage::kNodeState, is_draining_);
+  write_store_usage(ByteWriter(message), store_usage_);
+  link_.send_message(message);
 }
 
 void RemoteCatalog::handle_connected() {

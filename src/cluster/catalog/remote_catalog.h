@@ -33,8 +33,10 @@ class RemoteCatalog final : public Catalog {
   WatchId start_watch(std::string prefix, Revision after_revision, WatchCallback callback) override;
   void cancel_watch(WatchId watch) override;
 
-  /// Reports this node's state to the current session and to later ones.
+  // These report this node's state to the current session and to later ones.
   void set_draining(bool is_draining);
+  void set_store_usage(const std::optional<StoreUsage>& usage);
+
   bool is_connected() const { return is_connected_; }
 
   void handle_connected();
@@ -68,6 +70,7 @@ class RemoteCatalog final : public Catalog {
   StatusCallback on_status_;
   bool is_connected_ = false;  // Whether all of `requests_` and `watches_` were sent, or none.
   bool is_draining_ = false;
+  std::optional<StoreUsage> store_usage_;
   ClusterId cluster_id_ = 0;
   uint64_t serial_count_ = 0;
   std::map<uint64_t, Request> requests_;

@@ -17,8 +17,11 @@ inline constexpr std::string_view kStorePrefix = "cluster/stores/";
 /// The stores whose files and vote must move away, and that get none again.
 inline constexpr std::string_view kDecommissionedPrefix = "cluster/decommissioned/";
 
+/// For a StoreId or a ClusterId.
+inline std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
+
 inline std::string make_store_key(std::string_view prefix, StoreId store_id) {
-  return fmt::format("{}{:016x}", prefix, store_id);
+  return std::string(prefix) + format_id(store_id);
 }
 
 /// The inverse of make_store_key(), for any prefix.

@@ -1,6 +1,7 @@
 #include "node/components/catalog_component.h"
 
 #include "etcd/store_directory.h"
+#include "node/components/statistics_component.h"
 #include "node/gateway_link.h"
 
 namespace alate {
@@ -22,6 +23,13 @@ CatalogComponent::CatalogComponent(Node& node)
   } else {
     service_.use_host(options.catalog_host);
   }
+
+  auto& statistics = node.get_component<StatisticsComponent>();
+  const CatalogStatus& status = get_status();
+  statistics.add_statistic("catalog-quorum", [&] { return status.has_quorum; });
+  statistics.add_statistic("catalog-voter-count", [&] { return status.count_voters(); });
+  statistics.add_statistic("catalog-live-voter-count", [&] { return status.count_live_voters(); });
+  statistics.add_statistic("catalog-bytes", [&] { return status.database_bytes; });
 }
 
 CatalogComponent::~CatalogComponent() = default;

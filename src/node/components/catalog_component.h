@@ -37,6 +37,10 @@ class CatalogComponent {
   const std::optional<std::filesystem::path>& get_data_directory() const { return data_directory_; }
   /// Zero without a data directory.
   StoreId get_store_id() const { return store_id_; }
+  /// For `alate cluster status`. One node of a store reports it, and the others nothing.
+  void report_store_usage(const std::optional<StoreUsage>& usage) {
+    if (gateway_catalog_ != nullptr) gateway_catalog_->set_store_usage(usage);
+  }
 
  private:
   std::unique_ptr<GatewayLink> gateway_link_;

@@ -9,7 +9,8 @@ namespace {
 
 /// A statistic is cumulative unless its name has one of these suffixes.
 bool is_gauge(std::string_view name) {
-  return name.ends_with("-count") || name.ends_with("-bytes") || name.ends_with("-objects");
+  return name.ends_with("-count") || name.ends_with("-bytes") || name.ends_with("-objects") ||
+         name.ends_with("-quorum");
 }
 
 std::string make_metric_name(std::string name) {

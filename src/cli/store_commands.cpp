@@ -1,0 +1,102 @@
+#include "cli/store_commands.h"
+
+#include <fmt/format.h>
+
+#include "cluster/catalog/store_registry.h"
+#include "etcd/gateway_status.h"
+#include "etcd/recovery.h"
+#include "net/private_files.h"
+
+namespace alate {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::ordered_json;
+
+constexpr std::array kRoleNames = {"learner", "voter", "leader"};
+
+std::string format_mebibytes(uint64_t byte_count) {
+  return fmt::format("{:.1f} MiB", static_cast<double>(byte_count) / (1 << 20));
+}
+
+std::string describe_catalog(const CatalogStatus& catalog, ordered_json& fields) {
+  constexpr auto kRowFormat = "{:<16} {:<24} {:>8}  {}\n";
+  fields = {{"cluster_id", format_id(catalog.cluster_id)},
+            {"quorum", catalog.has_quorum},
+            {"voters", catalog.count_voters()},
+            {"live_voters", catalog.count_live_voters()},
+            {"bytes", catalog.database_bytes},
+            {"members", ordered_json::array()}};
+  std::string text = "\n" + fmt::format(kRowFormat, "MACHINE", "STORE", "ROLE", "STATE");
+  for (const CatalogStatus::Member& member : catalog.members) {
+    const char* const role = kRoleNames[static_cast<size_t>(member.role)];
+    const std::string store = format_id(member.store_id);
+    fields["members"].push_back(
+        {{"machine", member.machine}, {"store", store}, {"role", role}, {"up", member.is_up}});
+    text += fmt::format(kRowFormat, member.machine, store, role, member.is_up ? "up" : "down");
+  }
+  return text + fmt::format("\nCatalog: {}, {} of {} voters up, {}, cluster id {}\n",
+                            catalog.has_quorum ? "quorum" : "NO QUORUM",
+                            catalog.count_live_voters(), catalog.count_voters(),
+                            format_mebibytes(catalog.database_bytes),
+                            format_id(catalog.cluster_id));
+}
+
+std::string describe_usage(const StoreUsage& usage, ordered_json& fields) {
+  fields = {{"stored_bytes", usage.stored_bytes},
+            {"free_bytes", usage.free_bytes},
+            {"files", usage.file_count},
+            {"under_replicated_files", usage.under_replicated_count}};
+  return fmt::format(
+      "Storage: {} used and {} free here; {} of the cluster's {} files under-replicated\n",
+      format_mebibytes(usage.stored_bytes), format_mebibytes(usage.free_bytes),
+      usage.under_replicated_count, usage.file_count);
+}
+
+}  // namespace
+
+std::string describe_store(const ClusterDirectory& directory, ordered_json& status) {
+  status["catalog"] = nullptr;
+  status["storage"] = nullptr;
+  const std::optional<CatalogStatus> catalog =
+      fetch_gateway_status(StoreDirectory(directory.get_path()));
+  if (!catalog) return "";
+  std::string text = describe_catalog(*catalog, status["catalog"]);
+  if (catalog->usage) text += describe_usage(*catalog->usage, status["storage"]);
+  return text;
+}
+
+void reset_store(const ClusterDirectory& directory) {
+  const fs::path data_path = StoreDirectory(directory.get_path()).get_data_path();
+  // A wrong --dir may have an unrelated subdirectory of the same name.
+  if (!directory.has_held_store())
+    return fmt::print("{} has no stored data\n", directory.get_path().string());
+  const FileDescriptor lock = directory.lock_store();
+  // An interrupted deletion must not leave a part of the store.
+  const fs::path deleted_path = data_path.string() + ".deleted";
+  fs::remove_all(deleted_path);
+  if (fs::exists(data_path)) fs::rename(data_path, deleted_path);
+  sync_path(directory.get_path());
+  fs::remove_all(deleted_path);
+  fmt::print("Deleted {}\n", data_path.string());
+}
+
+void recover_store(const ClusterDirectory& directory, bool follows_recovery) {
+  const StoreDirectory store(directory.get_path());
+  if (!store.has_store())
+    throw std::runtime_error(directory.get_path().string() + " has no stored data");
+  const FileDescriptor lock = directory.lock_store();
+  if (follows_recovery) {
+    prepare_to_follow_recovery(store);
+    fmt::print("Start this machine with --join and the address of the recovered one.\n");
+    return;
+  }
+  recover_catalog(store);
+  fmt::print(
+      "This machine is now the only voter of the new cluster {}. Start it without --join.\n"
+      "On each other machine, run `alate cluster recover --follow` and then start it with "
+      "--join.\n",
+      format_id(store.read_identity().cluster_id));
+}
+
+}  // namespace alate

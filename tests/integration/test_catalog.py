@@ -1,0 +1,216 @@
+"""The catalog's members under the commands that start, stop, drain, reset and recover machines."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import EXECUTABLE, is_process_running, wait_until
+from testbed import NodeGroup
+
+
+class Machines:
+    """One-node machines that are named by letters and keep their ports and directories."""
+
+    def __init__(self, alate):
+        self.alate = alate
+        self.groups = {label: NodeGroup([EXECUTABLE], alate.directory / label, alate.environment)
+                       for label in "abcdefgh"}
+        self.ports = {label: alate.allocate_ports() for label in self.groups}
+
+    def get_addresses(self, labels):
+        return ",".join(f"127.0.0.1:{self.ports[label]}" for label in labels)
+
+    def make_options(self, label, seeds):
+        return [f"--name-prefix={label}", f"--machine={label}", "--threads=1",
+                *([f"--join={self.get_addresses(seeds)}"] if seeds else [])]
+
+    def start_machine(self, label, seeds=""):
+        self.groups[label].start_nodes(1, self.ports[label], *self.make_options(label, seeds))
+
+    def start_in_turn(self, labels):
+        for index, label in enumerate(labels):
+            self.start_machine(label, labels[:index])
+
+    def run_cluster_command(self, label, *arguments, check=True):
+        return self.alate.run_command("cluster", *arguments, "--dir", self.groups[label].directory,
+                                      check=check)
+
+    def assert_start_is_refused(self, label, seeds, reason):
+        result = self.run_cluster_command(
+            label, "start", "--nodes=1", f"--base-port={self.ports[label]}",
+            *self.make_options(label, seeds), check=False)
+        assert result.returncode == 1 and reason in result.stderr, result.stderr
+
+    def evaluate(self, label, source):
+        return self.alate.evaluate(source, "--connect", self.get_addresses(label))
+
+    def get_catalog(self, label):
+        return wait_until(lambda: self.groups[label].get_status()["catalog"])
+
+    def get_roles(self, label):
+        return {member["machine"]: member["role"] for member in self.get_catalog(label)["members"]}
+
+    def find_leader(self, label):
+        return wait_until(lambda: "".join(machine for machine, role in self.get_roles(label).items()
+                                          if role == "leader")[:1])
+
+    def wait_for_voters(self, label, count, timeout=30):
+        expected = {"quorum": True, "voters": count, "live_voters": count}
+        wait_until(lambda: expected.items() <= self.get_catalog(label).items(), timeout)
+
+    def kill_machines(self, labels):
+        pids = [pid for label in labels for pid in self.groups[label].get_pids().values()]
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for pid in pids:
+                os.kill(pid, signal_number)
+        wait_until(lambda: not any(map(is_process_running, pids)))
+
+
+@pytest.fixture
+def machines(alate):
+    machines = Machines(alate)
+    yield machines
+    for group in machines.groups.values():
+        group.close()
+
+
+def find_etcd_pid(group):
+    router_pid = group.get_pids()["router"]
+    return int(subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(router_pid)]))
+
+
+def test_one_machine_reports_its_catalog_and_etcd_opens_no_tcp_socket(machines):
+    machines.start_machine("a")
+    assert "Catalog: quorum, 1 of 1 voters up" in machines.run_cluster_command("a", "status").stdout
+    assert machines.evaluate("a", """
+      (map (lambda (name) (cdr (assq name (node-stats 'a0))))
+           '(catalog-quorum catalog-voter-count catalog-live-voter-count))""") == "(1 1 1)"
+    process = Path(f"/proc/{find_etcd_pid(machines.groups['a'])}")
+    tcp_sockets = {f"socket:[{line.split()[9]}]" for table in process.glob("net/tcp*")
+                   for line in table.read_text().splitlines()[1:]}
+    assert not tcp_sockets & {path.resolve().name for path in process.glob("fd/*")}
+
+
+def test_eight_machines_that_start_at_once_form_one_catalog(machines):
+    labels = "abcdefgh"
+    with ThreadPoolExecutor(len(labels)) as pool:
+        list(pool.map(lambda label: machines.start_machine(label, labels), labels))
+    for label in labels:
+        machines.wait_for_voters(label, 5)
+    assert len({machines.get_catalog(label)["cluster_id"] for label in labels}) == 1
+
+
+def test_first_address_bootstraps_only_after_every_listed_peer_has_answered(machines):
+    machines.start_machine("a", "ab")
+    assert int(machines.get_catalog("a")["cluster_id"], 16) == 0
+    machines.start_machine("b", "ab")
+    wait_until(lambda: machines.get_roles("b") == {"a": "leader", "b": "learner"})
+
+
+def test_killed_machines_take_etcd_with_them_and_restart_without_a_quorum(machines):
+    machines.start_in_turn("abc")
+    cluster_id = machines.get_catalog("a")["cluster_id"]
+    etcd_pids = [find_etcd_pid(machines.groups[label]) for label in "abc"]
+    machines.kill_machines("abc")
+    wait_until(lambda: not any(map(is_process_running, etcd_pids)))
+    machines.start_machine("c")
+    assert "NO QUORUM, 1 of 3" in machines.run_cluster_command("c", "status").stdout
+    machines.start_machine("b", "c")
+    machines.start_machine("a", "c")
+    machines.wait_for_voters("a", 3)
+    assert machines.get_catalog("a")["cluster_id"] == cluster_id
+
+
+@pytest.mark.slow
+def test_lost_voter_is_replaced_by_a_spare_machine(machines):
+    machines.start_in_turn("abcd")
+    machines.kill_machines("a")
+    wait_until(lambda: set(machines.get_roles("d")) == set("bcd"), timeout=90, interval=1)
+    machines.wait_for_voters("d", 3)
+    machines.start_machine("a", "b")
+    assert set(machines.get_roles("a")) == set("bcd")
+    wait_until(lambda: not (machines.groups["a"].directory / "data/etcd").exists())
+
+
+@pytest.mark.parametrize("labels", ["ab", "abc"])
+def test_drain_moves_leadership(machines, labels):
+    machines.start_in_turn(labels)
+    leader = machines.find_leader("a")
+    other = labels.replace(leader, "")[0]
+    machines.alate.run_command("drain", f"{leader}0", "--connect", machines.get_addresses(other))
+    assert machines.get_roles(leader)[leader] == ("voter" if len(labels) == 3 else "learner")
+    machines.groups[leader].close()
+    assert machines.find_leader(other) != leader and machines.get_catalog(other)["quorum"]
+
+
+def test_directory_of_another_cluster_is_refused_until_it_is_reset(machines):
+    machines.start_machine("a")
+    machines.start_machine("b")
+    assert "is in use" in machines.run_cluster_command("b", "reset", check=False).stderr
+    machines.groups["b"].close()
+    machines.assert_start_is_refused("b", "a", "alate cluster reset")
+    machines.run_cluster_command("b", "reset")
+    machines.start_machine("b", "a")
+    assert machines.get_roles("b") == {"a": "leader", "b": "learner"}
+
+
+def test_reset_leaves_an_unrelated_directory_alone(alate):
+    (alate.directory / "data").mkdir()
+    assert "no stored data" in alate.run_command("cluster", "reset", "--dir", alate.directory).stdout
+    assert (alate.directory / "data").exists()
+
+
+def test_store_without_its_identity_is_refused(machines):
+    machines.start_machine("a")
+    machines.groups["a"].close()
+    (machines.groups["a"].directory / "data/identity.json").unlink()
+    machines.assert_start_is_refused("a", "", "identity.json is unreadable")
+
+
+def test_forced_recovery_admits_only_machines_that_follow_it(machines):
+    machines.start_in_turn("abcd")
+    old_id = machines.get_catalog("c")["cluster_id"]
+    machines.kill_machines("abcd")
+    assert "no replica" in machines.run_cluster_command("d", "recover", check=False).stderr
+    machines.run_cluster_command("c", "recover")
+    machines.start_machine("c")
+    machines.assert_start_is_refused("d", "c", "cluster id")
+    machines.run_cluster_command("d", "recover", "--follow")
+    machines.start_machine("d", "c")
+    wait_until(lambda: machines.get_roles("d") == {"c": "leader", "d": "learner"})
+    assert machines.get_catalog("d")["cluster_id"] != old_id
+
+
+def test_single_nodes_of_one_host_have_their_own_stores(alate):
+    first = alate.start_node("first")
+    alate.start_node("second", "--join", first.address)
+    directory = alate.create_path("third")
+    alate.start_node("third", "--join", first.address, "--dir", directory)
+    duplicate = alate.run_command("node", "--name=fourth", "--dir", directory,
+                                  f"--listen=127.0.0.1:{alate.allocate_ports()}", check=False)
+    assert duplicate.returncode == 1 and "is in use" in duplicate.stderr
+    first.process.kill()
+
+    def has_failed_over():
+        output = alate.run_command("cluster", "status", "--json", "--dir", directory).stdout
+        catalog = json.loads(output)["catalog"]
+        return catalog and sorted((member["role"], member["up"]) for member in catalog["members"]) == [
+            ("leader", True), ("voter", False), ("voter", True)]
+
+    wait_until(has_failed_over)
+
+
+def test_missing_etcd_is_named_and_only_servers_need_it(alate):
+    copy = shutil.copy(EXECUTABLE, alate.directory)
+    options = {"env": alate.environment, "capture_output": True, "text": True, "timeout": 120}
+    assert subprocess.run([copy, "eval", "--nodes=1", "(nodes)"], **options).stdout == "(n0)\n"
+    server = subprocess.run(
+        [copy, "node", "--name=a", f"--listen=127.0.0.1:{alate.allocate_ports()}"], **options)
+    assert server.returncode == 1 and "alate-etcd" in server.stderr
+    os.remove(copy)

@@ -1,0 +1,190 @@
+#include "cluster/catalog/local_member.h"
+
+#include <gtest/gtest.h>
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr StoreId kSelf = 1;
+constexpr StoreId kPeer = 2;
+constexpr ClusterId kCluster = 77;
+constexpr MemberKey kOwnKey = 11;
+constexpr MemberRun kLastRun{.start_count = 3, .run_id = 300, .progress = 5};
+
+class LocalMemberTest : public testing::Test {
+ protected:
+  void start_member(const SupervisorState& state, std::vector<std::string> join_addresses = {}) {
+    member_ =
+        std::make_unique<LocalMember>(LocalMemberOptions{"a", "a:1", std::move(join_addresses),
+                                                         [this] { return ++random_count_; }},
+                                      state, now_);
+    advance_time();
+  }
+  void advance_time(Duration delay = {}) {
+    member_->update_state(now_ += delay);
+    member_->handle_state_saved(member_->get_state());
+  }
+  void receive_status(const SupervisorStatus& status, const std::string& address = "") {
+    member_->handle_peer_status(status, address, now_);
+    advance_time();
+  }
+  void make_peer_leader() {
+    peer_.health = {.is_ready = true, .is_serving = true, .is_leader = true};
+  }
+  MemberPhase get_phase() const { return member_->make_status().phase; }
+  ClusterId get_cluster_id() const { return member_->get_state().identity.cluster_id; }
+
+  const MemberList three_voters_{4, {{1, kSelf, kOwnKey}, {2, kPeer, 22}, {3, 3, 33}}};
+  SupervisorState voter_{
+      {kSelf, kCluster},
+      {.key = kOwnKey, .has_log = true, .runs = {kLastRun}, .member_list = three_voters_}};
+  SupervisorStatus peer_{.identity = {kPeer, kCluster},
+                         .key = 22,
+                         .phase = MemberPhase::kRunning,
+                         .runs = {{1, 100}},
+                         .member_list = three_voters_,
+                         .records = {{kSelf, {.last_run = kLastRun}}}};
+  std::unique_ptr<LocalMember> member_;
+  Instant now_;
+  uint64_t random_count_ = 1000;
+};
+
+TEST(OldDiskTest, ComparesRunsAndProgress) {
+  const std::vector<MemberRun> runs = {{2, 200, 9}, {3, 300, 5}};
+  for (const MemberRun& known : {MemberRun{3, 300, 5}, {3, 300, 4}, {2, 200, 9}, {1, 100, 50}})
+    EXPECT_FALSE(is_old_disk(runs, known));
+  for (const MemberRun& unknown : {MemberRun{3, 300, 6}, {2, 200, 10}, {3, 301, 0}, {4, 400, 0}})
+    EXPECT_TRUE(is_old_disk(runs, unknown));
+  EXPECT_TRUE(is_old_disk({}, {1, 100}));
+}
+
+TEST_F(LocalMemberTest, OnlyTheFirstAddressBootstrapsAndOnlyAfterAllAnswers) {
+  for (const bool is_first : {true, false}) {
+    start_member({{kSelf}}, {is_first ? "a:1" : "b:1", is_first ? "b:1" : "a:1"});
+    receive_status(member_->make_status(), "a:1");
+    advance_time(1h);
+    EXPECT_EQ(get_cluster_id(), 0);
+    receive_status({{kPeer}}, "b:1");
+    EXPECT_EQ(member_->should_run_etcd(), is_first);
+  }
+}
+
+TEST_F(LocalMemberTest, EmptyFirstAddressAdoptsTheClusterOfAPeer) {
+  start_member({{9}}, {"a:1", "b:1"});
+  receive_status(member_->make_status(), "a:1");
+  receive_status(peer_, "b:1");
+  EXPECT_EQ(get_cluster_id(), kCluster);
+  EXPECT_EQ(get_phase(), MemberPhase::kSpare);
+}
+
+TEST_F(LocalMemberTest, FollowerOfARecoveryJoinsNoOtherCluster) {
+  start_member({{.store_id = 9, .previous_cluster_id = kCluster}});
+  receive_status(peer_);
+  EXPECT_EQ(get_cluster_id(), 0);
+  receive_status({{kPeer, 78, kCluster}});
+  EXPECT_EQ(get_cluster_id(), 78);
+}
+
+TEST_F(LocalMemberTest, PeerOfAnotherClusterIsIgnored) {
+  start_member(voter_);
+  make_peer_leader();
+  peer_.identity.cluster_id = 78;
+  peer_.member_list.members.clear();
+  receive_status(peer_);
+  advance_time(1s);
+  EXPECT_TRUE(member_->should_run_etcd());
+  EXPECT_FALSE(member_->may_replicate_with(kPeer));
+}
+
+TEST_F(LocalMemberTest, RunsAreDurableOnBothSidesBeforeReplication) {
+  start_member(voter_);
+  member_->update_state(now_ += 1s);
+  EXPECT_FALSE(member_->should_run_etcd());
+  EXPECT_EQ(member_->make_status().runs.back(), kLastRun);
+  advance_time();
+  EXPECT_TRUE(member_->should_run_etcd());
+  member_->handle_peer_status(peer_, "", now_);
+  EXPECT_FALSE(member_->may_replicate_with(kPeer));
+  advance_time();
+  EXPECT_TRUE(member_->may_replicate_with(kPeer));
+}
+
+TEST_F(LocalMemberTest, OnlyARecordedCleanStopResumesBesideAQuorum) {
+  make_peer_leader();
+  voter_.member.stop_digest = 1;
+  start_member(voter_);
+  receive_status(peer_);
+  EXPECT_EQ(get_phase(), MemberPhase::kRunning);
+
+  --peer_.records[kSelf].last_run.progress;
+  start_member(voter_);
+  receive_status(peer_);
+  EXPECT_EQ(get_phase(), MemberPhase::kRetired);
+}
+
+TEST_F(LocalMemberTest, CrashedMemberThatStartedAloneRetiresWhenItMeetsAQuorum) {
+  start_member(voter_);
+  advance_time(1s);
+  make_peer_leader();
+  receive_status(peer_);
+  EXPECT_EQ(get_phase(), MemberPhase::kRetired);
+}
+
+TEST_F(LocalMemberTest, RetiredMemberKeepsItsFilesAndResumesIfTheQuorumIsLost) {
+  start_member(voter_);
+  make_peer_leader();
+  receive_status(peer_);
+  EXPECT_EQ(get_phase(), MemberPhase::kRetired);
+  EXPECT_FALSE(member_->should_delete_etcd_files());
+  peer_.health = {};
+  advance_time(1s);
+  receive_status(peer_);
+  EXPECT_TRUE(member_->should_run_etcd());
+  EXPECT_EQ(member_->make_status().key, kOwnKey);
+}
+
+TEST_F(LocalMemberTest, OldDiskStaysRetiredAcrossRestartsAndRejoinsUnderANewKey) {
+  start_member(voter_);
+  peer_.records[kSelf].last_run = {8, 800};
+  receive_status(peer_);
+  start_member(SupervisorState(member_->get_saved_state()));
+  advance_time(1h);
+  EXPECT_EQ(get_phase(), MemberPhase::kRetired);
+
+  make_peer_leader();
+  peer_.member_list.members.erase(peer_.member_list.members.begin());
+  receive_status(peer_);
+  EXPECT_TRUE(member_->should_delete_etcd_files());
+  const MemberKey new_key = member_->make_status().key;
+  EXPECT_NE(new_key, kOwnKey);
+  peer_.member_list.members.push_back({4, kSelf, new_key, /*is_learner=*/true});
+  receive_status(peer_);
+  receive_status(peer_);
+  EXPECT_TRUE(member_->should_run_etcd());
+  EXPECT_FALSE(member_->get_state().member.has_log);
+}
+
+TEST_F(LocalMemberTest, PeerWithAnOldDiskIsNeitherFollowedNorReplicatedWith) {
+  voter_.member.records[kPeer].last_run = {2, 200};
+  start_member(voter_);
+  advance_time(1s);
+  make_peer_leader();
+  peer_.member_list = {99, {{2, kPeer, 22}}};
+  receive_status(peer_);
+  EXPECT_TRUE(member_->should_run_etcd());
+  EXPECT_FALSE(member_->may_replicate_with(kPeer));
+  EXPECT_EQ(member_->make_status().records.at(kPeer).last_run.run_id, 200);
+}
+
+TEST_F(LocalMemberTest, LeaderOfAnEarlierTermCannotRemoveTheMember) {
+  start_member(voter_);
+  make_peer_leader();
+  peer_.member_list = {3, {{2, kPeer, 22}}};
+  receive_status(peer_);
+  EXPECT_EQ(member_->get_state().member.key, kOwnKey);
+}
+
+}  // namespace
+}  // namespace alate
