@@ -119,6 +119,7 @@
 ;; Returns `table` with its rows stably sorted by `less?` on the column `name`.
 (define (table-sort table name less?)
   (let ((column (table-column table name)))
+    (%check-nan-order less? column)
     (%select-rows table (list-sort (lambda (left right)
                                      (less? (vector-ref column left) (vector-ref column right)))
                                    (iota (vector-length column))))))

@@ -1,4 +1,5 @@
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
 #include <deque>
 
 #include "base/check.h"
@@ -320,6 +321,8 @@ class StoredWriter {
         writer_.flush_bytes();
         output_.append(-output_.size() % kStoredAlignment, '\0');
         output_.append(get_raw_bytes(object));
+        canonicalize_written_floats<ArrayRef<ObjectType::kF32Vector, float>>(object);
+        canonicalize_written_floats<F64VectorRef>(object);
         return;
       case StoredContents::kCodePoints:
         for (const char32_t character : get_text(StringRef(object)))
@@ -340,6 +343,16 @@ class StoredWriter {
       }
       default:
         visit_references(object, [this](Value value) { write_reference(value); });
+    }
+  }
+
+  /// If the output ends with `object`, an `Array`, gives each NaN in it the same bits.
+  template <typename Array>
+  void canonicalize_written_floats(Value object) {
+    if (!Array::matches(object)) return;
+    auto* const end = reinterpret_cast<typename Array::Element*>(output_.data() + output_.size());
+    for (auto& number : std::span(end - Array(object).get_length(), end)) {
+      if (std::isnan(number)) number = canonicalize_nan(number);
     }
   }
 

@@ -14,3 +14,5 @@
   (check-true (eq? (vector-ref copy 0) cell)))
 
 (check-raises read-error? (deserialize (bytevector 1 2 3 4 5 6 7 8 9)))
+(check-equal (serialize (f64vector-tabulate (lambda (index) (- (sqrt (- +inf.0 +inf.0)))) 1000))
+             (serialize (make-f64vector 1000 +nan.0)))

@@ -20,3 +20,4 @@
 (check-error-message (table-column positions 'price) "no column is named price")
 (check-error-message (make-table '((a 1) (b 1 2))) "column b has 2 rows, but column a has 1")
 (check-error-message (make-table '((a 1) (a 2))) "duplicate column name")
+(check-raises error-object? (table-sort (make-table '((a 2.0 +nan.0 1.0))) 'a <))
