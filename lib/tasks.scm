@@ -101,6 +101,9 @@
 (define (%read-names texts)
   (map (lambda (text) (read (open-input-string text))) texts))
 
-;; Returns the names of the datasets that have a live holder.
-(define (datasets)
-  (%read-names (%list-dataset-names)))
+;; Returns the names of the datasets, in the order of their first put. With a list as `prefix`, only
+;; the lists that begin with its elements; with a string, only the strings that begin with it.
+(define datasets
+  (case-lambda
+    (() (datasets '()))
+    ((prefix) (%read-names (%list-dataset-names prefix)))))

@@ -16,6 +16,17 @@ ContentHash compute_content_hash(ByteView content) {
   return hash;
 }
 
+ContentHash compute_stream_hash(const std::function<Bytes()>& read_block) {
+  ContentHash hash;
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  for (Bytes block = read_block(); !block.empty(); block = read_block()) {
+    SHA256_Update(&context, block.data(), block.size());
+  }
+  SHA256_Final(hash.data(), &context);
+  return hash;
+}
+
 std::string format_hex(const ContentHash& hash) {
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/bytes.h"
@@ -13,5 +14,7 @@ using ContentHash = std::array<uint8_t, 32>;
 
 ContentHash compute_content_hash(ByteView content);
 std::string format_hex(const ContentHash& hash);
+/// The hash of the concatenated results of `read_block`, up to the first empty one.
+ContentHash compute_stream_hash(const std::function<Bytes()>& read_block);
 
 }  // namespace alate

@@ -26,10 +26,9 @@ void RequestService::send_request(NodeId peer, std::string_view method, ByteView
   endpoint_.send_frame(peer, ServiceId::kRequests, header, Lane::kNormal, request);
 }
 
-void RequestService::send_reply(ReplyAddress address, ByteView reply) {
+void RequestService::send_reply(ReplyAddress address, ByteView reply, Lane lane) {
   endpoint_.send_frame(address.node, ServiceId::kRequests,
-                       make_request_header(FrameType::kReply, address.request_id), Lane::kNormal,
-                       reply);
+                       make_request_header(FrameType::kReply, address.request_id), lane, reply);
 }
 
 void RequestService::handle_frame(NodeId source, ByteView payload) {

@@ -34,7 +34,7 @@ class RequestService final : public Service {
 
   /// Watches `peer`, which may be this node, until `callback` has run. It runs exactly once.
   void send_request(NodeId peer, std::string_view method, ByteView request, ReplyCallback callback);
-  void send_reply(ReplyAddress address, ByteView reply);
+  void send_reply(ReplyAddress address, ByteView reply, Lane lane = Lane::kNormal);
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;

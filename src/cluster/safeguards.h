@@ -108,19 +108,14 @@ enum class Safeguard : uint8_t {
 
   // Directory, tasks and jobs.
   kDistinctMachines,   ///< Registrars and holders are on different machines.
-  kReannouncement,     ///< Records are announced again when their registrars change.
   kStaleHintRetry,     ///< A read whose cached holders lack the dataset looks it up again.
-  kAllRegistrars,      ///< A name is bound only if all of its registrars accept.
-  kRegistrarQuorum,    ///< Most of the nodes that bind a name, or deny it, know that they are its
-                       ///< registrars.
-  kRegistrarCatchUp,   ///< A new registrar fetches its records before it answers.
-  kMajority,           ///< A node that reaches at most half of the servers binds no name.
-  kHashRetention,      ///< A node keeps the first hash that it saw for a name.
-  kServingByHash,      ///< A holder serves only the hash that was requested.
-  kConflictDetection,  ///< A name that is found with two hashes raises on use.
+  kMajority,           ///< A node that reaches at most half of the servers replaces no holder.
+  kWriteOnceCommit,    ///< A put commits by compare-and-set on the name's record and tombstone.
+  kWriteQuorum,        ///< A file is committed only after a quorum of the machines has synced it.
+  kUploadRecords,      ///< A replica is not collected while its upload record exists.
+  kReplicaRepair,      ///< Lost and damaged replicas are replaced.
   kHotHolders,         ///< A hot dataset gains holders.
   kHolderReplacement,  ///< A lost holder is replaced.
-  kRepairPaceReset,    ///< Nodes that have come back do not slow the replacement.
   kLoadBalancing,      ///< A task goes to the less loaded node.
   kTaskBatching,       ///< The tasks of a group for one node share a frame.
   kHedging,            ///< An unclaimed task on a suspect node gets another attempt.

@@ -11,6 +11,7 @@
 #include "node/event_loop.h"
 #include "node/joiner.h"
 #include "node/node_collector.h"
+#include "node/storage/storage_component.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
 
@@ -118,6 +119,7 @@ void Node::stop() {
   scheduler_->cancel_long_calls();
   get_component<CatalogComponent>().stop_thread();
   get_component<NodeCollector>().stop_thread();
+  get_component<StorageComponent>().stop_threads();
   scheduler_->stop_workers();
   announce_exit();
 }

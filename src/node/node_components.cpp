@@ -14,6 +14,7 @@
 #include "node/proxy/cell_migration_component.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
+#include "node/storage/storage_component.h"
 
 namespace alate {
 
@@ -36,6 +37,7 @@ void add_node_components(Node& node) {
 
   // Tasks and data.
   node.add_component<CatalogComponent>();
+  node.add_component<StorageComponent>();
   node.add_component<TaskComponent>();
 
   // Operations.

@@ -112,13 +112,11 @@ def test_a_dataset_outlives_both_of_its_first_holders(alate):
     assert cluster.evaluate("(with-dataset 'prices mean)") == "2.0"
 
 
-def test_the_loss_of_every_holder_is_reported(cluster):
+def test_a_dataset_is_loaded_from_disk_after_the_loss_of_every_holder(cluster):
     repl = cluster.start_repl()
     repl.evaluate("(dataset-put! 'prices '(1 2) '(n1))")
     cluster.kill_node("n1")
-    for expression in ("(with-dataset 'prices car)", "(dataset-ref 'prices)"):
-        assert "every holder" in repl.evaluate(
-            f"(guard (e ((dataset-error? e) (error-object-message e))) {expression})")
+    assert repl.evaluate("(list (with-dataset 'prices car) (dataset-ref 'prices))") == "(1 (1 2))"
 
 
 def test_only_the_owner_drops_a_dataset(cluster):

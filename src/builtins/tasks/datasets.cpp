@@ -3,13 +3,17 @@
 
 #include "builtins/tasks/task_support.h"
 #include "codec/segments/freeze.h"
+#include "codec/stored/equality_digest.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
+#include "node/storage/storage_component.h"
 
 namespace alate {
 namespace {
 
 using Completion = std::optional<Failure>;
+
+DatasetStore& get_datasets() { return get_storage_component().get_service().get_datasets(); }
 
 Value return_completion(CallContext& call, const std::optional<Completion>& completion) {
   if (!completion) return call.suspend();
@@ -37,26 +41,25 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
   const std::string written_name = format_datum_name(name);
   std::vector<NodeId> holders;
   Payload payload;
-  ContentHash hash{};
+  ContentHash digest{};
   if (!has_started_request()) {
+    if (!acquire_exclusive_run()) return call.suspend();
     if (node_names) holders = resolve_holders(*node_names);
     const Value frozen = freeze_value(call.get_heap(), value, SegmentKind::kDataset);
     payload = encode_frozen(frozen);
-    hash = compute_frozen_hash(frozen);
+    digest = compute_equality_digest(frozen);
   }
   return return_completion(call, await_result<Completion>([&](auto on_done) {
-                             get_task_component().get_datasets().put_dataset(
-                                 written_name, hash, payload, get_current_owner().get_id().user,
-                                 holders, on_done);
+                             get_datasets().put_dataset(written_name, digest, payload,
+                                                        get_current_owner().get_id().user, holders,
+                                                        on_done);
                            }));
 }
 
 Value get_dataset(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
   const auto result = await_result<DatasetStore::FetchResult>(
-      [&](auto on_done) {
-        get_task_component().get_datasets().fetch_dataset(written_name, on_done);
-      },
+      [&](auto on_done) { get_datasets().fetch_dataset(written_name, on_done); },
       {.is_restartable = true});
   if (!result) return call.suspend();
   if (const auto* failure = std::get_if<Failure>(&*result)) throw make_failure_error(*failure);
@@ -67,39 +70,55 @@ Value drop_dataset(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
   if (!acquire_effect_permission()) return call.suspend();
   return return_completion(call, await_result<Completion>([&](auto on_done) {
-                             get_task_component().get_datasets().drop_dataset(
+                             get_datasets().drop_dataset(
                                  written_name, get_current_owner().get_id().user, on_done);
                            }));
 }
 
 Value list_holders(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
-  const auto result = await_result<std::optional<DirectoryRecord>>(
-      [&](auto on_done) {
-        get_task_component().get_directory().look_up_key(kDatasetKeyPrefix + written_name, on_done);
-      },
+  const auto result = await_result<DatasetStore::HolderListResult>(
+      [&](auto on_done) { get_datasets().list_holders(written_name, on_done); },
       {.is_restartable = true});
   if (!result) return call.suspend();
-  const std::optional<DirectoryRecord>& record = *result;
-  const Completion failure = record ? check_dataset_state(written_name, record->binding.state)
-                                    : make_holders_lost_failure(written_name, kNoNode);
-  if (failure) throw make_failure_error(*failure);
+  if (const auto* failure = std::get_if<Failure>(&*result)) throw make_failure_error(*failure);
   std::set<std::string> node_names;
-  for (const auto& entry : record->entries)
-    node_names.insert(get_node().get_node_name(entry.first));
+  for (const NodeId node : std::get<0>(*result)) node_names.insert(get_node().get_node_name(node));
   ListBuilder list(call.get_heap());
   for (const std::string& node_name : node_names) list.append_element(intern_symbol(node_name));
   return list.finish_list();
 }
 
-Value list_dataset_names(CallContext& call) {
-  return list_directory_names(call, kDatasetKeyPrefix);
+/// The written form of `prefix`, without the closing delimiter.
+std::string format_name_prefix(Value prefix) {
+  std::string text = format_datum_name(prefix);
+  if (!prefix.is_pair() && prefix != kNull && !StringRef::matches(prefix)) return "(" + text;
+  text.pop_back();
+  return prefix == kNull ? "" : text;
+}
+
+Value list_dataset_names(CallContext& call, Value prefix) {
+  const std::string text = format_name_prefix(prefix);
+  const auto result = await_result<DatasetStore::ListResult>(
+      [&](auto on_done) { get_datasets().list_datasets(text, on_done); }, {.is_restartable = true});
+  if (!result) return call.suspend();
+  if (const auto* failure = std::get_if<Failure>(&*result)) throw make_failure_error(*failure);
+  std::deque<ListedDataset>& datasets = *std::get<0>(*result);
+  std::ranges::stable_sort(datasets, {}, &ListedDataset::first_revision);
+  ListBuilder list(call.get_heap());
+  for (const auto& [revision, name] : datasets) {
+    const bool ends_at_element =
+        !text.starts_with('(') || name[text.size()] == ' ' || name[text.size()] == ')';
+    if (ends_at_element) list.append_element(call.get_heap().make_string(name));
+  }
+  return list.finish_list();
 }
 
 constexpr Builtin kDatasetBuiltins[] = {
     {"(dataset-put! name value [node-list])",
-     "Stores a read-only copy of `value` in the memory of the nodes in `node-list`, by default two "
-     "on different machines. `name` is any datum, and can never be given another value.",
+     "Stores a read-only copy of `value` durably, and in the memory of the nodes in `node-list`, "
+     "by default two on different machines. `name` is any datum, and can never be given a value "
+     "that is not `equal?` to this one.",
      invoke_builtin<put_dataset>},
     {"(dataset-ref name)",
      "Returns the dataset's read-only value: in place on a holder, fetched and cached elsewhere.",
@@ -108,7 +127,7 @@ constexpr Builtin kDatasetBuiltins[] = {
      invoke_builtin<list_holders>},
     {"(dataset-drop! name)", "Frees the dataset. Only the user who put it may do so.",
      invoke_builtin<drop_dataset>},
-    {"(%list-dataset-names)", "Returns the written form of every dataset's name.",
+    {"(%list-dataset-names prefix)", "As `datasets`, but returns the written form of each name.",
      invoke_builtin<list_dataset_names>},
 };
 const BuiltinTopic kTopic("Datasets", kDatasetBuiltins);

@@ -9,6 +9,7 @@
 #include "codec/wire/node_blob.h"
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
+#include "node/storage/storage_component.h"
 #include "objects/bound_object.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/memory_review.h"
@@ -290,11 +291,8 @@ Value get_task_procedure(CallContext& call) {
 
 // The caller's list of holders is only a hint, so this node may have to fetch the value.
 void fetch_task_dataset(const AttemptRequest& attempt, const DatasetStore::FetchCallback& on_done) {
-  TaskComponent& tasks = get_task_component();
-  if (auto failure = tasks.get_locator().check_hash(attempt.dataset_name, attempt.dataset_hash)) {
-    return on_done(*failure);
-  }
-  tasks.get_datasets().fetch_dataset(attempt.dataset_name, on_done);
+  get_storage_component().get_service().get_datasets().fetch_dataset(attempt.dataset_name, on_done,
+                                                                     attempt.dataset_hash);
 }
 
 Value get_task_arguments(CallContext& call) {

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "cluster/directory/dataset_locator.h"
+#include "cluster/directory/directory.h"
 #include "cluster/directory/payload_requests.h"
+#include "cluster/storage/dataset_locator.h"
 
 namespace alate {
 
@@ -13,6 +14,10 @@ struct ClusterServices {
   Transfer& transfer;
   PayloadRequests& payload_requests;
   Directory& directory;
+  const ServerView& servers;
+  Catalog& catalog;
+  FileStore& files;
+  StorageQuota& quota;
   DatasetLocator& locator;
 };
 

@@ -63,7 +63,7 @@ void Directory::bind_key(const std::string& key, const NameBinding& binding,
 void Directory::start_bind(Bind bind) {
   if (bind.retry_count-- < 0) return bind.on_done(std::nullopt);
   bind.registrars = select_registrars(bind.key);
-  if (!is_enabled(Safeguard::kAllRegistrars)) bind.registrars.resize(1);
+
   bind.answer_count = bind.confirmed_registrar_count = 0;
   continue_bind(std::move(bind));
 }
@@ -93,9 +93,7 @@ void Directory::continue_bind(Bind bind) {
 
 // Just after a partition, a node may reach most servers and yet none of a key's registrars.
 void Directory::send_answer(ReplyAddress address, const std::string& key, const Bytes& message) {
-  const bool is_registrar =
-      std::ranges::count(select_registrars(key), endpoint_.get_node_id()) > 0 ||
-      !is_enabled(Safeguard::kRegistrarQuorum);
+  const bool is_registrar = std::ranges::count(select_registrars(key), endpoint_.get_node_id()) > 0;
   requests_.send_reply(address, static_cast<char>(is_registrar) + message);
 }
 
@@ -271,7 +269,6 @@ void Directory::update_registrars(const std::string& key) {
 }
 
 void Directory::schedule_repair() {
-  if (!is_enabled(Safeguard::kReannouncement)) return;
   if (keys_.empty() || std::exchange(is_repair_scheduled_, true)) return;
   endpoint_.start_timer(kRepairDelay, [this] {
     is_repair_scheduled_ = false;
@@ -395,7 +392,7 @@ void Directory::handle_list(ReplyAddress address, ByteView request) {
 }
 
 void Directory::run_after_catch_up(std::function<void()> action) {
-  if (is_caught_up_ || !is_enabled(Safeguard::kRegistrarCatchUp)) return action();
+  if (is_caught_up_) return action();
   actions_after_catch_up_.push_back(std::move(action));
   if (actions_after_catch_up_.size() > 1) return;
   const std::vector<const Member*> servers = servers_.list_reachable_servers();

@@ -10,7 +10,7 @@
 
 #include "cluster/directory/directory_record.h"
 #include "cluster/directory/server_view.h"
-#include "cluster/directory/storage_quota.h"
+#include "cluster/storage/storage_quota.h"
 #include "cluster/request_service.h"
 
 namespace alate {

@@ -12,7 +12,7 @@ void NameBinding::merge(const NameBinding& other) {
   if (other.state == kUnbound || state == kConflicting) return;
   if (other.state == kReserved && state != kUnbound) return;
   if (state >= kStored && (hash != other.hash || other.state == kConflicting)) {
-    if (is_enabled(Safeguard::kConflictDetection)) state = kConflicting;
+    state = kConflicting;
   } else if (std::pair(generation, state) < std::pair(other.generation, other.state)) {
     *this = other;
   }

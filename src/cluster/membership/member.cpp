@@ -16,6 +16,7 @@ void write_member(ByteWriter& writer, const Member& member) {
   writer.write_fixed(member.state);
   writer.write_varint(member.version);
   writer.write_varint(member.join_order);
+  writer.write_fixed(member.store_id);
 }
 
 Member read_member(ByteReader& reader) {
@@ -31,6 +32,7 @@ Member read_member(ByteReader& reader) {
   member.state = reader.read_fixed<MemberState>();
   member.version = reader.read_varint();
   member.join_order = reader.read_varint();
+  member.store_id = reader.read_fixed<uint64_t>();
   if (member.id == kNoNode || member.state > MemberState::kExited) {
     throw DecodeError("member record has an invalid id or state");
   }

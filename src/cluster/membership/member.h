@@ -25,6 +25,7 @@ struct Member {
   MemberState state = MemberState::kAlive;
   uint64_t version = 0;     ///< Incremented only by the member itself.
   uint64_t join_order = 0;  ///< Exceeds that of every server known when this one joined.
+  uint64_t store_id = 0;    ///< Of its data directory, or zero if it has none.
 
   bool is_live() const { return state <= MemberState::kSuspect; }
 };

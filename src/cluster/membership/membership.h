@@ -28,6 +28,9 @@ class Membership final : public Service {
   /// `self` describes this node. Follow with found_cluster() or join_cluster().
   Membership(Endpoint& endpoint, Member self);
 
+  /// Only before the join.
+  void set_store_id(uint64_t store_id) { self_.store_id = store_id; }
+
   /// Makes this node a cluster of its own.
   void found_cluster();
   /// Asks the server `seed` to admit this node. Call it again, with any seed, while

@@ -39,7 +39,7 @@ struct DiskResult {
   uint64_t free_bytes = 0;         ///< list_files().
 };
 
-/// One node's access to the immutable files of its machine, which all its nodes share. A path has
+/// One node's access to the immutable files of its store, which all its nodes share. A path has
 /// the form DIRECTORY/NAME, and has a committed file, a partial file, both or neither.
 ///
 /// 1. A file whose commit_file() has succeeded survives a power loss. Nothing else has to: a

@@ -25,15 +25,15 @@ FileRecord read_fields(ByteView bytes, Revision revision) {
   }
   record.hash = reader.read_fixed<ContentHash>();
   for (size_t count = reader.read_count(); count > 0; --count) {
-    record.replicas.push_back({std::string(reader.read_bytes()), reader.read_fixed<UploadId>()});
+    record.replicas.push_back({reader.read_fixed<StoreId>(), reader.read_fixed<UploadId>()});
   }
   return record;
 }
 
 }  // namespace
 
-const Replica* FileRecord::find_replica(std::string_view machine) const {
-  const auto replica = std::ranges::find(replicas, machine, &Replica::machine);
+const Replica* FileRecord::find_replica(StoreId store) const {
+  const auto replica = std::ranges::find(replicas, store, &Replica::store);
   return replica == replicas.end() ? nullptr : &*replica;
 }
 
@@ -50,7 +50,7 @@ Bytes FileRecord::encode() const {
   writer.write_fixed(hash);
   writer.write_varint(replicas.size());
   for (const Replica& replica : replicas) {
-    writer.write_bytes(replica.machine);
+    writer.write_fixed(replica.store);
     writer.write_fixed(replica.upload_id);
   }
   return bytes;

@@ -4,28 +4,36 @@
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/content_hash.h"
+#include "base/ids.h"
 #include "cluster/catalog/catalog.h"
+#include "cluster/catalog/catalog_status.h"
 
 namespace alate {
 
 /// Random. It names one attempt to write a file, and the disk files that the attempt creates.
 using UploadId = std::array<uint64_t, 2>;
 
-/// Catalog keys: a FileRecord by the file's key, and the writing node by upload id.
+/// Catalog keys: a FileRecord by the file's key, and an UploadRecord by its id.
 inline constexpr char kFileKeyPrefix[] = "file/";
 inline constexpr char kUploadKeyPrefix[] = "upload/";
+/// An entry with this prefix and the key of a file records that the file was removed on purpose.
+inline constexpr char kTombstoneKeyPrefix[] = "tombstone/";
 inline constexpr char kReplicaDirectory[] = "replicas";
 
 /// Content up to this size is stored in the record, so writing it takes a single transaction.
 inline constexpr size_t kMaxInlineFileSize = 2048;
 inline constexpr size_t kTargetReplicaCount = 3;
 
+struct UploadRecord {
+  UploadId id{};
+  NodeId writer = kNoNode;
+};
+
 struct Replica {
-  std::string machine;
+  StoreId store = 0;
   UploadId upload_id{};
 };
 
@@ -36,14 +44,14 @@ struct FileRecord {
   uint64_t size = 0;
   Bytes inline_content;           ///< Only if is_inline().
   ContentHash hash{};             ///< Only if not is_inline().
-  std::vector<Replica> replicas;  ///< Only if not is_inline(). On distinct machines.
+  std::vector<Replica> replicas;  ///< Only if not is_inline(). In distinct stores.
   Bytes metadata;                 ///< Belongs to the writer.
   /// Of the first commit. kAbsentRevision stands for that of the commit that writes this record.
   Revision first_revision = kAbsentRevision;
   Revision revision = kAbsentRevision;  ///< Of the catalog entry. Not part of encode().
 
   bool is_inline() const { return size <= kMaxInlineFileSize; }
-  const Replica* find_replica(std::string_view machine) const;
+  const Replica* find_replica(StoreId store) const;
 
   Bytes encode() const;
   /// Returns nothing if `bytes` are malformed or have a later format version.
@@ -56,7 +64,7 @@ struct FileRecord {
 
 std::string format_upload_id(const UploadId& id);
 std::string get_upload_key(const UploadId& id);
-/// The path of a replica on its machine's Disk.
+/// The path of a replica on its store's Disk.
 std::string get_replica_path(const UploadId& id);
 
 }  // namespace alate

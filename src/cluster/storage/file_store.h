@@ -6,9 +6,9 @@
 #include <variant>
 #include <vector>
 
-#include "cluster/directory/failure.h"
-#include "cluster/storage/disk.h"
 #include "cluster/storage/file_record.h"
+#include "cluster/storage/replica_transfer.h"
+#include "cluster/storage/store_table.h"
 
 namespace alate {
 
@@ -57,15 +57,42 @@ class FileStore {
   using WriteCallback = std::function<void(const WriteResult&)>;
   using ReadCallback = std::function<void(const ReadResult&)>;
 
-  virtual ~FileStore() = default;
+  using RecordResult = std::variant<FileRecord, Failure>;
+  using RecordCallback = std::function<void(const RecordResult&)>;
 
-  /// Stores `content` for `user`, on `preferred_machines` if possible, and on others in place of
+  explicit FileStore(const StorageContext& context);
+
+  /// Stores `content` for `user`, in `preferred_stores` if possible, and in others in place of
   /// those that are full or fail. `on_done` may run during the call.
-  virtual void write_file(const std::string& user, SharedBytes content, WriteCallback on_done,
-                          std::vector<std::string> preferred_machines = {}) = 0;
+  void write_file(const std::string& user, const SharedBytes& content, WriteCallback on_done,
+                  std::vector<StoreId> preferred_stores = {});
   /// If the catalog is slow or has no quorum, this uses a commit marker, so it may return a file
   /// that has been removed. Never reuse a key for different content.
-  virtual void read_file(const std::string& key, ReadCallback on_done) = 0;
+  void read_file(const std::string& key, ReadCallback on_done);
+
+  /// The two steps of read_file().
+  void find_record(const std::string& key, RecordCallback on_done);
+  void read_content(const std::string& key, const FileRecord& record, const ReadCallback& on_done);
+
+  /// Creates an upload record with a new id. It is not collected while the result exists.
+  void begin_upload(SharedBytes content, const WriteCallback& on_done);
+  UploadId generate_upload_id();
+  ReplicaTransfer& get_transfer() { return transfer_; }
+  StoreTable& get_store_table() { return stores_; }
+  /// Asks the leader of `store` to replace its replica of `key`.
+  void report_damaged_replica(StoreId store, const std::string& key);
+
+ private:
+  class Write;
+  class Lookup;
+
+  void read_replica(const std::string& key, const FileRecord& record, std::vector<Replica> replicas,
+                    const std::string& reasons, const ReadCallback& on_done);
+
+  StorageContext context_;
+  ReplicaTransfer transfer_;
+  StoreTable stores_;
+  uint64_t upload_count_ = 0;
 };
 
 }  // namespace alate

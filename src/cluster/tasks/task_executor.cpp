@@ -237,8 +237,8 @@ void TaskExecutor::handle_flush() {
 }
 
 void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
-  const bool has_other_server = !std::ranges::all_of(
-      services_.directory.get_server_view().list_reachable_servers(), &Member::is_draining);
+  const bool has_other_server =
+      !std::ranges::all_of(services_.servers.list_reachable_servers(), &Member::is_draining);
   std::set<AttemptId> abandoned;
   size_t running_count = 0;
   for (const auto& [id, attempt] : attempts_) {

@@ -29,7 +29,7 @@ void prefer_nodes(std::vector<NodeId>& nodes, const Predicate& is_preferred) {
 
 std::vector<NodeId> TaskDispatcher::list_candidates(TaskGroup& group,
                                                     const std::string& dataset_name) {
-  ServerView& servers = services_.directory.get_server_view();
+  const ServerView& servers = services_.servers;
   std::vector<NodeId> nodes;
   if (group.pinned_node != kNoNode) {
     nodes = {group.pinned_node};

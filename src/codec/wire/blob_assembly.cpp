@@ -128,8 +128,8 @@ class ImageAssembler final : public BlobAssembler {
 
   void start_relocation_threads() {
     while (relocation_threads_.size() < count_helper_threads(layout_.chunk_scan_starts.size())) {
-      relocation_threads_.push_back(
-          std::async(std::launch::async, [this] { relocate_chunks(SIZE_MAX); }));
+      relocation_threads_.push_back(std::async(std::launch::async | std::launch::deferred,
+                                               [this] { relocate_chunks(SIZE_MAX); }));
     }
   }
 
@@ -137,7 +137,7 @@ class ImageAssembler final : public BlobAssembler {
   bool try_join_relocation_threads() {
     for (; !relocation_threads_.empty(); relocation_threads_.pop_back()) {
       std::future<void>& thread = relocation_threads_.back();
-      if (thread.wait_for(Duration::zero()) != std::future_status::ready) return false;
+      if (thread.wait_for(Duration::zero()) == std::future_status::timeout) return false;
       thread.get();
     }
     return true;

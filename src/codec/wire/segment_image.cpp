@@ -3,6 +3,8 @@
 #include <map>
 #include <thread>
 
+#include "codec/page_prefault.h"
+
 #include "bytecode/closure.h"
 #include "codec/concurrent_pass.h"
 #include "codec/wire/code_blob.h"
@@ -82,7 +84,7 @@ void hash_chunks(const SegmentInstance& segment, const SegmentLayout& layout,
   };
   std::vector<std::jthread> threads;
   while (threads.size() < count_helper_threads(hashes.size())) {
-    threads.emplace_back(hash_remaining_chunks);
+    threads.push_back(start_optional_thread(hash_remaining_chunks));
   }
   hash_remaining_chunks();
 }

@@ -8,6 +8,7 @@
 #include "heap/condition.h"
 #include "node/components/job_log_buffer.h"
 #include "node/components/transfer_component.h"
+#include "node/storage/storage_component.h"
 #include "objects/console_port.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/result_backlog.h"
@@ -52,22 +53,6 @@ class ChargedAccount final : public BatchAccount {
   std::optional<MemoryCharge> charge_;
 };
 
-/// Returns how much more the machine can store and still have a reserve for processes.
-class MachineRoomReader {
- public:
-  int64_t operator()() {
-    if (const Instant now = Clock::now(); now >= next_read_time_) {
-      next_read_time_ = now + std::chrono::milliseconds(20);
-      room_bytes_ = read_machine_memory().get_storage_room();
-    }
-    return room_bytes_;
-  }
-
- private:
-  Instant next_read_time_;
-  int64_t room_bytes_ = 0;
-};
-
 std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value value) {
   if (kind == ExitKind::kKilled) return {ResultKind::kKilled, {}};
   if (kind == ExitKind::kMemoryLimit) {
@@ -107,23 +92,24 @@ Bytes encode_task_context(const OwnerId& owner, size_t fan_out) {
 
 TaskComponent::TaskComponent(Node& node)
     : scheduler_(node.get_scheduler()),
-      payload_requests_(node.get_endpoint(), node.get_requests(),
-                        node.get_component<TransferComponent>().get_transfer()),
+      storage_(node.get_component<StorageComponent>()),
       directory_(node.get_endpoint(), node.get_membership(), node.get_requests()),
-      locator_(node.get_endpoint(), directory_),
+
       services_{node.get_endpoint(),
                 node.get_membership(),
                 node.get_requests(),
                 node.get_component<TransferComponent>().get_transfer(),
-                payload_requests_,
+                storage_.get_payload_requests(),
                 directory_,
-                locator_},
-      datasets_(services_),
+                storage_.get_service().get_server_view(),
+                node.get_component<CatalogComponent>().get_catalog(),
+                storage_.get_service().get_files(),
+                storage_.get_quota(),
+                storage_.get_service().get_locator()},
       dispatcher_(services_),
-      executor_(services_, dispatcher_, datasets_, *this),
+      executor_(services_, dispatcher_, storage_.get_service().get_datasets(), *this),
       job_keeper_(services_, dispatcher_),
       job_client_(services_) {
-  directory_.get_quota().set_limits(get_runtime().owners.get_budget(), MachineRoomReader());
   job_keeper_.set_admission_check([](const std::string& user) {
     return get_runtime().owners.obtain_share(kNoNode, user)->get_pressure() <= kMaxSpawnPressure;
   });

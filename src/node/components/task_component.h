@@ -12,15 +12,15 @@
 
 namespace alate {
 
-/// Owns the protocols for datasets, tasks and jobs, and runs task attempts as
+class StorageComponent;
+
+/// Owns the protocols for tasks and jobs, and runs task attempts as
 /// processes. The processes of one attempt are those of one Owner. Every method needs a NodeLock.
 class TaskComponent final : private TaskHost {
  public:
   explicit TaskComponent(Node& node);
 
   Directory& get_directory() { return directory_; }
-  DatasetLocator& get_locator() { return locator_; }
-  DatasetStore& get_datasets() { return datasets_; }
   TaskExecutor& get_executor() { return executor_; }
   TaskDispatcher& get_dispatcher() { return dispatcher_; }
   JobClient& get_job_client() { return job_client_; }
@@ -42,11 +42,9 @@ class TaskComponent final : private TaskHost {
   void handle_attempt_exit(const Owner& owner, ExitKind kind, Value value);
 
   Scheduler& scheduler_;
-  PayloadRequests payload_requests_;
+  StorageComponent& storage_;
   Directory directory_;
-  DatasetLocator locator_;
   ClusterServices services_;
-  DatasetStore datasets_;
   TaskDispatcher dispatcher_;
   TaskExecutor executor_;
   JobKeeper job_keeper_;

@@ -53,13 +53,23 @@ void BackgroundPool::submit_work(const void* key, std::function<void()> work) {
   }
   if (threads_.size() >= std::min(queues_.size(), kMaxThreadCount)) return;
   try {
-    const pthread_t thread = threads_.emplace_back([this] { run_thread(); }).native_handle();
-    pthread_setname_np(thread, "alate-offload");
-    undo_inherited_idle_class(thread);
+    start_thread(false);
   } catch (const std::system_error& error) {
     // The next submission tries again.
     log_warning("background_thread_unavailable", {{"reason", error.what()}});
   }
+}
+
+void BackgroundPool::reserve_thread() {
+  const std::lock_guard guard(mutex_);
+  start_thread(true);
+}
+
+void BackgroundPool::start_thread(bool is_permanent) {
+  const pthread_t thread =
+      threads_.emplace_back([=, this] { run_thread(is_permanent); }).native_handle();
+  pthread_setname_np(thread, "alate-offload");
+  undo_inherited_idle_class(thread);
 }
 
 bool BackgroundPool::has_work(const void* key) {
@@ -67,7 +77,7 @@ bool BackgroundPool::has_work(const void* key) {
   return queues_.contains(key);
 }
 
-void BackgroundPool::run_thread() {
+void BackgroundPool::run_thread(bool is_permanent) {
   constexpr std::chrono::seconds kIdleTimeout{5};
   const auto has_event = [this] { return is_stopping_ || !ready_keys_.empty(); };
   for (std::unique_lock guard(mutex_);;) {
@@ -75,6 +85,7 @@ void BackgroundPool::run_thread() {
       guard.unlock();
       trim_thread_arena();
       guard.lock();
+      if (!has_event() && is_permanent) continue;
       if (!has_event()) return ended_thread_ids_.push_back(std::this_thread::get_id());
     }
     if (is_stopping_) return;

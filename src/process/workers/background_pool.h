@@ -21,6 +21,8 @@ class BackgroundPool {
   /// Functions with the same `key` run one at a time, in order. They may use Values as a built-in
   /// procedure does, but have no worker.
   void submit_work(const void* key, std::function<void()> work);
+  /// Starts a thread that never ends, so that work runs even if no further thread can start.
+  void reserve_thread();
   /// Whether a function with `key` is waiting or running.
   bool has_work(const void* key);
 
@@ -28,7 +30,8 @@ class BackgroundPool {
   void stop_threads();
 
  private:
-  void run_thread();
+  void start_thread(bool is_permanent);
+  void run_thread(bool is_permanent);
 
   std::mutex mutex_;
   std::condition_variable work_added_;

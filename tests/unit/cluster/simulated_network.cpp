@@ -42,6 +42,7 @@ SimulatedNode& SimulatedNetwork::add_node(Member member) {
                                 .start_time = now_};
   if (member.name.empty()) member.name = format_client_name(options.node_id);
   if (member.address.empty() && !member.is_client) member.address = member.name + ":1";
+  if (!member.is_client) member.store_id = get_simulated_store_id(member.machine);
   SimulatedNode& node =
       *nodes_.emplace_back(std::make_unique<SimulatedNode>(*this, options, std::move(member)));
   nodes_by_id_[node.get_id()] = &node;
@@ -78,7 +79,7 @@ std::vector<SimulatedNode*> SimulatedNetwork::add_servers(size_t server_count,
 }
 
 SimulatedNode& SimulatedNetwork::add_client() {
-  return add_node({.machine = "desktop", .user = "analyst", .is_client = true});
+  return add_node({.machine = kSimulatedClientMachine, .user = "analyst", .is_client = true});
 }
 
 void SimulatedNetwork::stop_node(SimulatedNode& node) {

@@ -18,6 +18,13 @@
 
 namespace alate {
 
+inline constexpr char kSimulatedClientMachine[] = "desktop";
+
+/// Each simulated machine has one store.
+inline uint64_t get_simulated_store_id(const std::string& machine) {
+  return std::hash<std::string>()(machine);
+}
+
 class SimulatedNetwork;
 
 /// One incarnation of a node: the production endpoint and membership on a simulated network.

@@ -1,6 +1,6 @@
 #include <array>
 #include <optional>
-#include "cluster/wire_format.h"
+
 #include "unit/cluster/simulation/workload.h"
 
 namespace alate {
@@ -8,15 +8,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Each name has two possible values, which are numbered by their first byte.
+/// Each name has two possible values, which are numbered by their first byte. Every check holds
+/// under every fault; only the availability of a read depends on the faults of its node.
 class DatasetWorkload final : public Workload {
  public:
   DatasetWorkload(Simulation& simulation, const FaultInjector& faults)
       : Workload(simulation, faults) {
-    world_.has_permanent_payloads = true;
     for (size_t index = 0; index < datasets_.size(); ++index) {
       datasets_[index] = {std::to_string(index), network_.draw_boolean(0.5),
-                          network_.draw_boolean(0.2)};
+                          network_.draw_boolean(0.3),
+                          network_.draw_boolean(0.7) ? kMaxInlineFileSize : 0};
     }
   }
 
@@ -29,59 +30,115 @@ class DatasetWorkload final : public Workload {
       ++world_.dataset_operation_count;
       if (network_.draw_boolean(0.4)) return put_dataset(node, dataset);
       if (dataset.may_be_dropped && network_.draw_boolean(0.3)) return drop_dataset(node, dataset);
+      if (network_.draw_boolean(0.1)) return list_datasets(node, dataset);
       network_.draw_boolean(0.5) ? read_dataset(node, dataset) : run_task(node, dataset);
     });
     return network_.draw_boolean(0.3) ? 2 * network_.conditions.max_delay : 350ms;
   }
 
   void check_final_state() override {
-    const auto has_its_holders = [this](const Dataset& dataset) { return is_repaired(dataset); };
-    history_.check(
-        simulation_.wait_until([&] { return std::ranges::all_of(datasets_, has_its_holders); }),
-        "datasets: a lost holder was not replaced");
-    ModelNode& reader = simulation_.get_late_client();
-    for (Dataset& dataset : datasets_) check_final_read(reader, dataset);
+    history_.check(wait_for_holders(), "datasets: the holders were not reconciled");
+    ModelNode& client = simulation_.get_late_client();
+    for (Dataset& dataset : datasets_) check_final_read(client, dataset);
+    history_.check(simulation_.wait_until([this] { return final_read_count_ == datasets_.size(); }),
+                   "progress: a read of a dataset never ended");
+    simulation_.check_repair();
+    for (Dataset& dataset : datasets_) {
+      if (is_in_catalog(dataset)) drop_dataset(client, dataset);
+    }
+    history_.check(simulation_.wait_until([this] {
+      return std::ranges::none_of(
+          datasets_, [this](const Dataset& dataset) { return is_in_catalog(dataset); });
+    }) && wait_for_holders(),
+                   "leak: a dropped dataset is still held");
+    network_.run_for(kUnusedValueLifetime);
   }
 
  private:
+  /// The puts of one name, or its drops.
+  struct Operations {
+    size_t started_count = 0;
+    size_t decided_count = 0;  ///< Those that have ended with a known outcome.
+    /// If set, one has succeeded after this many of the opposite operation had all been decided.
+    std::optional<size_t> superseded_count;
+
+    bool is_latest(const Operations& opposite) const {
+      return superseded_count == opposite.started_count;
+    }
+  };
   struct Dataset {
     std::string name;
     bool is_contested = false;
     bool may_be_dropped = false;
-    std::set<char> confirmed_values;
-    std::map<NodeId, char> read_values;
-    size_t put_count = 0;
-    size_t confirmed_put_count = 0;
-    bool is_dropped = false;  ///< By a confirmed drop that no put can follow.
+    size_t padding_size = 0;
+    std::optional<char> value;  ///< The first that was confirmed or read.
+    std::array<size_t, 2> possible_put_counts{};
+    Operations puts;
+    Operations drops;
+
+    bool must_exist() const { return puts.is_latest(drops); }
   };
+
+  CompletionCallback begin_write(ModelNode& node, Operations& own, const Operations& opposite) {
+    const auto finish = world_.begin_operation(node, "progress: a put or a drop never ended");
+    ++own.started_count;
+    const bool follows_all = opposite.decided_count == opposite.started_count;
+    return [=, this, &own,
+            opposite_count = opposite.started_count](const std::optional<Failure>& failure) {
+      finish();
+      if (!failure || failure->kind != FailureKind::kNodeDownUnknown) ++own.decided_count;
+      if (!failure && follows_all)
+        own.superseded_count = std::max(own.superseded_count.value_or(0), opposite_count);
+      if (failure && failure->kind != FailureKind::kInvalidName) ++world_.node_down_count;
+    };
+  }
+
+  void record_value(Dataset& dataset, char value) {
+    history_.check(dataset.value.value_or(value) == value, "datasets: a name had two values");
+    dataset.value = value;
+  }
 
   void put_dataset(ModelNode& node, Dataset& dataset) {
     const char value = static_cast<char>(dataset.is_contested && network_.draw_boolean(0.5));
     const Bytes text = value + dataset.name;
-    const Payload payload = seal_payload(text, {{node.get_memory().create_blob(text, text)}});
-    const auto finish = world_.begin_operation(node, "progress: a put never ended");
-    ++dataset.put_count;
-    dataset.is_dropped = false;
+    const Payload payload = seal_payload(
+        text, {{node.get_memory().create_blob(text, text + Bytes(dataset.padding_size, 'x'))}});
+    ++dataset.possible_put_counts.at(value);
     node.get_tasks().datasets.put_dataset(
         dataset.name, compute_content_hash(text), payload, "owner", {},
-        [=, this, &dataset](const std::optional<Failure>& failure) {
-          finish();
-          if (failure) return record_failure(*failure);
-          ++dataset.confirmed_put_count;
-          dataset.confirmed_values.insert(value);
-          history_.check(dataset.confirmed_values.size() == 1 || faults_.has_overlapping_faults(),
-                         "datasets: two values of a name were confirmed");
+        [=, this, &dataset, finish = begin_write(node, dataset.puts, dataset.drops)](
+            const std::optional<Failure>& failure) {
+          finish(failure);
+          if (!failure) return record_value(dataset, value);
+          if (failure->kind == FailureKind::kInvalidName)
+            record_value(dataset, static_cast<char>(1 - value));
+          if (failure->kind != FailureKind::kNodeDownUnknown)
+            --dataset.possible_put_counts.at(value);
         });
   }
 
   void drop_dataset(ModelNode& node, Dataset& dataset) {
-    const auto finish = world_.begin_operation(node, "progress: a drop never ended");
-    const size_t earlier_put_count = dataset.confirmed_put_count;
-    node.get_tasks().datasets.drop_dataset(
-        dataset.name, "owner", [=, this, &dataset](const auto& failure) {
+    node.get_tasks().datasets.drop_dataset(dataset.name, "owner",
+                                           begin_write(node, dataset.drops, dataset.puts));
+  }
+
+  /// Returns whether `dataset` has had to exist ever since this call.
+  static auto track_existence(const Dataset& dataset) {
+    return [&dataset, existed = dataset.must_exist(), drop_count = dataset.drops.started_count] {
+      return existed && dataset.drops.started_count == drop_count;
+    };
+  }
+
+  void list_datasets(ModelNode& node, const Dataset& dataset) {
+    const auto finish = world_.begin_operation(node, "progress: a listing of datasets never ended");
+    node.get_tasks().datasets.list_datasets(
+        "", [=, this, &dataset,
+             must_exist = track_existence(dataset)](const DatasetStore::ListResult& result) {
           finish();
-          if (failure) return record_failure(*failure);
-          dataset.is_dropped |= dataset.put_count == earlier_put_count;
+          if (result.index() != 0 || !must_exist()) return;
+          history_.check(
+              std::ranges::count(*std::get<0>(result), dataset.name, &ListedDataset::name) == 1,
+              "datasets: a confirmed name was not listed");
         });
   }
 
@@ -105,78 +162,70 @@ class DatasetWorkload final : public Workload {
   DatasetStore::FetchCallback begin_read(ModelNode& node, Dataset& dataset) {
     const NodeId reader = node.get_node().get_id();
     const auto finish = world_.begin_operation(node, "progress: a read of a dataset never ended");
-    const bool must_exist = is_guaranteed(dataset);
-    return [=, this, &dataset](const DatasetStore::FetchResult& result) {
+    return [=, this, &dataset,
+            must_exist = track_existence(dataset)](const DatasetStore::FetchResult& result) {
       finish();
       if (const auto* failure = std::get_if<Failure>(&result)) {
-        history_.check(!must_exist || failure->kind != FailureKind::kInvalidName,
+        history_.check(!must_exist() || failure->kind != FailureKind::kInvalidName,
                        "datasets: a confirmed name was reported as invalid");
-        return history_.check(!must_exist || faults_.is_affected(reader),
+        return history_.check(!must_exist() || faults_.is_affected(reader),
                               "datasets: a confirmed dataset was unreadable");
       }
       const auto& [bytes, dependencies] = std::get<Payload>(result);
       check_payload(history_, bytes, dependencies);
-      history_.check(dataset.read_values.emplace(reader, bytes[0]).first->second == bytes[0],
-                     "datasets: a node read two values under one name");
-      history_.check(!must_exist || dataset.confirmed_values.contains(bytes[0]),
-                     "datasets: a read returned another value than the confirmed one");
+      record_value(dataset, bytes[0]);
     };
   }
 
-  void record_failure(const Failure& failure) {
-    if (failure.kind != FailureKind::kInvalidName) ++world_.node_down_count;
+  bool is_in_catalog(const Dataset& dataset) {
+    return world_.storage.quorum.get_state()
+        .get_entry(get_dataset_key(dataset.name))
+        .entries[0]
+        .exists();
   }
 
-  bool is_guaranteed(const Dataset& dataset) const {
-    return !dataset.confirmed_values.empty() && !dataset.may_be_dropped &&
-           !faults_.has_overlapping_faults();
-  }
-
-  std::multiset<char> list_held_values(const Dataset& dataset) {
-    std::multiset<char> values;
+  bool has_expected_holders(const Dataset& dataset) {
+    std::set<std::string> available_machines;
+    std::multiset<std::string> holder_machines;
     for (const auto& node : simulation_.get_nodes()) {
-      const Payload* payload = node->get_tasks().datasets.find_held_value(dataset.name);
-      if (payload != nullptr && node->get_node().is_running()) values.insert(payload->bytes[0]);
+      const Member& member = node->get_member();
+      if (!node->get_node().is_running() || member.is_client) continue;
+      if (!member.is_draining) available_machines.insert(member.machine);
+      if (node->get_tasks().datasets.find_held_value(dataset.name) != nullptr)
+        holder_machines.insert(member.machine);
     }
-    return values;
+    if (!is_in_catalog(dataset)) return holder_machines.empty();
+    if (available_machines.size() < 2) return !holder_machines.empty();
+    return holder_machines.size() == 2 && *holder_machines.begin() != *holder_machines.rbegin();
   }
 
-  bool is_repaired(const Dataset& dataset) {
-    size_t available_count = 0;
-    for (const auto& node : simulation_.get_nodes()) {
-      if (!node->get_node().is_running() || node->get_member().is_client) continue;
-      available_count += node->get_member().is_draining ? 0 : 1;
-      if (node->get_tasks().datasets.find_held_value(dataset.name) != nullptr &&
-          !node->get_tasks().directory.get_server_view().reaches_majority()) {
-        return true;
-      }
-    }
-    return list_held_values(dataset).size() != 1 || available_count < 2;
+  bool wait_for_holders() {
+    return simulation_.wait_until([this] {
+      return std::ranges::all_of(
+          datasets_, [this](const Dataset& dataset) { return has_expected_holders(dataset); });
+    });
   }
 
   void check_final_read(ModelNode& reader, Dataset& dataset) {
-    const std::multiset<char> held_values = list_held_values(dataset);
-    const bool must_succeed =
-        is_guaranteed(dataset) ||
-        (!held_values.empty() && !dataset.is_contested && !dataset.may_be_dropped);
-    const auto finish_read = begin_read(reader, dataset);
     reader.get_tasks().datasets.fetch_dataset(
-        dataset.name, [=, this, &dataset](const auto& result) {
+        dataset.name,
+        [this, &dataset, finish_read = begin_read(reader, dataset)](const auto& result) {
           finish_read(result);
-          const auto* payload = std::get_if<Payload>(&result);
-          if (payload == nullptr) {
-            return history_.check(!must_succeed,
-                                  "datasets: a holder was not found after the faults ended");
-          }
-          history_.check(held_values.count(payload->bytes[0]) == held_values.size(),
-                         "datasets: a name with two values did not raise");
-          history_.check(!dataset.is_dropped || faults_.has_overlapping_faults(),
+          ++final_read_count_;
+          const bool is_readable = std::holds_alternative<Payload>(result);
+          history_.check(is_readable || !dataset.must_exist(), "datasets: confirmed data was lost");
+          history_.check(is_readable == is_in_catalog(dataset),
+                         "datasets: a read disagrees with the catalog");
+          history_.check(!is_readable || !dataset.drops.is_latest(dataset.puts),
                          "datasets: a dropped dataset is readable");
+          history_.check(!dataset.value || dataset.possible_put_counts.at(*dataset.value) > 0,
+                         "datasets: a put that was reported as not applied took effect");
         });
   }
 
   std::array<Dataset, 10> datasets_;
   size_t operation_count_ = 0;
+  size_t final_read_count_ = 0;
 };
 
 }  // namespace

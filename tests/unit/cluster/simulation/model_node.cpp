@@ -37,7 +37,7 @@ ModelNode::ModelNode(ModelWorld& world, SimulatedNode& node)
     : world_(world),
       node_(node),
       memory_(world.network, node, world.cell_history),
-      tasks_(node, memory_, world.effect_counts),
+      tasks_(node, world.storage, memory_, world.effect_counts),
       cells_(world, node, memory_, tasks_.transfer),
       router_(node.endpoint, node.membership, node.requests, *this),
       migration_(node.endpoint, node.membership, router_, *this, *this) {

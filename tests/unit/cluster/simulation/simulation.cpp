@@ -1,5 +1,7 @@
 #include "unit/cluster/simulation/simulation.h"
 
+#include "unit/cluster/storage/storage_checks.h"
+
 namespace alate {
 
 using namespace std::chrono_literals;
@@ -243,7 +245,19 @@ void Simulation::check_progress() {
                        "progress: a live process is unreachable after the faults ended");
 }
 
+bool Simulation::wait_for_storage(bool (*condition)(SimulatedStorage&)) {
+  for (int second = 0; second < 180 && !condition(world_.storage); ++second) run_receivers(1s);
+  return condition(world_.storage);
+}
+
+void Simulation::check_repair() {
+  world_.history.check(wait_for_storage(is_storage_repaired), "storage: a file was not repaired");
+}
+
 void Simulation::check_cleanup() {
+  check_repair();
+  world_.history.check(wait_for_storage(is_storage_collected),
+                       "leak: an upload or a replica remains");
   for (const GlobalId pid : world_.pids) {
     run_process(pid, [](ModelNode& node, ModelProcess& process) { node.exit_process(process); });
   }

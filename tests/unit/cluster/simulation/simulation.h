@@ -63,8 +63,11 @@ class Simulation {
   /// Makes every process exit, and checks that no node still holds state for one, for an operation,
   /// or for a blob or cell that nothing uses.
   void check_cleanup();
+  /// Checks that every stored file reaches its target number of intact replicas.
+  void check_repair();
 
  private:
+  bool wait_for_storage(bool (*condition)(SimulatedStorage&));
   void add_node(SimulatedNode& node);
   void drain_node(ModelNode& node, const std::function<void()>& on_drained, bool was_empty = true);
   void check_release();

@@ -10,12 +10,16 @@ TaskCluster::TaskCluster(size_t server_count, size_t machine_count, uint64_t see
 }
 
 TaskNode& TaskCluster::attach_services(SimulatedNode& node) {
-  return *(nodes_[node.get_id()] =
-               std::make_unique<TaskNode>(node, blob_stores_.emplace_back(), effect_counts));
+  return *(nodes_[node.get_id()] = std::make_unique<TaskNode>(
+               node, storage, blob_stores_.emplace_back(), effect_counts));
 }
 
 TaskNode& TaskCluster::add_server() {
   return *servers.emplace_back(&attach_services(*network.add_servers(1)[0]));
+}
+
+TaskNode& TaskCluster::add_server(const Member& member) {
+  return *servers.emplace_back(&attach_services(network.add_node(member)));
 }
 
 TaskNode& TaskCluster::add_client() {
@@ -45,6 +49,11 @@ std::optional<Failure> TaskCluster::put_dataset(TaskNode& caller, const std::str
     caller.datasets.put_dataset(name, compute_content_hash(value), {value}, "owner", holders,
                                 on_done);
   });
+}
+
+std::optional<Failure> TaskCluster::drop_dataset(const std::string& name, const std::string& user) {
+  return wait_for_result<std::optional<Failure>>(
+      [&](auto on_done) { client->datasets.drop_dataset(name, user, on_done); });
 }
 
 std::string TaskCluster::fetch_dataset(TaskNode& caller, const std::string& name) {

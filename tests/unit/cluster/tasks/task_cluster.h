@@ -19,6 +19,7 @@ class TaskCluster {
   explicit TaskCluster(size_t server_count, size_t machine_count = 0, uint64_t seed = 1);
 
   TaskNode& add_server();
+  TaskNode& add_server(const Member& member);
   TaskNode& add_client();
   TaskNode& get_node(NodeId id) { return *nodes_.at(id); }
 
@@ -39,11 +40,13 @@ class TaskCluster {
   }
   std::optional<Failure> put_dataset(TaskNode& caller, const std::string& name, const Bytes& value,
                                      const std::vector<NodeId>& holders = {});
+  std::optional<Failure> drop_dataset(const std::string& name, const std::string& user);
   /// Returns the value, or the message of the failure.
   std::string fetch_dataset(TaskNode& caller, const std::string& name);
   std::vector<TaskNode*> list_holders(const std::string& name);
 
   SimulatedNetwork network;
+  SimulatedStorage storage{network};
   std::map<Bytes, int> effect_counts;
   std::vector<TaskNode*> servers;
   TaskNode* client = nullptr;

@@ -51,9 +51,14 @@ class TaskNode::SoleAccount final : public BatchAccount {
   uint32_t depth_;
 };
 
-TaskNode::TaskNode(SimulatedNode& simulated, FakeBlobStore& store,
-                   std::map<Bytes, int>& effect_counts)
-    : node(simulated), blobs(store), effect_counts_(effect_counts) {
+TaskNode::TaskNode(SimulatedNode& simulated, SimulatedStorage& simulated_storage,
+                   FakeBlobStore& store, std::map<Bytes, int>& effect_counts)
+    : node(simulated),
+      blobs(store),
+      catalog(simulated_storage.quorum, simulated),
+      disk(simulated_storage, simulated),
+      effect_counts_(effect_counts) {
+  if (!node.membership.get_self().is_client) storage.start_serving();
   node.requests.register_method("spawn_child", std::bind_front(&TaskNode::handle_spawn, this));
 }
 
@@ -93,14 +98,12 @@ void TaskNode::run_process(const std::shared_ptr<Process>& process) {
 
 void TaskNode::read_dataset(const std::shared_ptr<Process>& process) {
   const AttemptRequest& request = process->request;
-  if (locator.check_hash(request.dataset_name, request.dataset_hash)) {
-    return finish_process(process, ResultKind::kRaised);
-  }
-  datasets.fetch_dataset(request.dataset_name, [=, this](const DatasetStore::FetchResult& result) {
+  const auto return_value = [=, this](const DatasetStore::FetchResult& result) {
     const auto* value = std::get_if<Payload>(&result);
     if (value != nullptr) process->request.argument = *value;
     finish_process(process, value != nullptr ? ResultKind::kReturned : ResultKind::kRaised);
-  });
+  };
+  datasets.fetch_dataset(request.dataset_name, return_value, request.dataset_hash);
 }
 
 void TaskNode::spawn_child(const std::shared_ptr<Process>& process) {

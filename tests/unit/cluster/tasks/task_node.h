@@ -3,12 +3,14 @@
 #include <map>
 #include <memory>
 
+#include "cluster/storage/storage_service.h"
 #include "cluster/tasks/job_client.h"
 #include "cluster/tasks/job_keeper.h"
 #include "cluster/tasks/task_executor.h"
 #include "cluster/transfer/transfer.h"
 #include "unit/cluster/fake_blob_store.h"
-#include "unit/cluster/simulated_network.h"
+#include "unit/cluster/simulated_disk.h"
+#include "unit/cluster/tasks/fake_storage_host.h"
 
 namespace alate {
 
@@ -35,7 +37,8 @@ struct TaskScript {
 class TaskNode final : private TaskHost {
  public:
   /// `effect_counts` counts the effects of all nodes by the argument of their task.
-  TaskNode(SimulatedNode& simulated, FakeBlobStore& store, std::map<Bytes, int>& effect_counts);
+  TaskNode(SimulatedNode& simulated, SimulatedStorage& simulated_storage, FakeBlobStore& store,
+           std::map<Bytes, int>& effect_counts);
 
   NodeId get_id() const { return node.get_id(); }
   /// Returns whether the drain is complete.
@@ -46,10 +49,25 @@ class TaskNode final : private TaskHost {
   Transfer transfer{node.endpoint, node.membership, blobs};
   PayloadRequests payload_requests{node.endpoint, node.requests, transfer};
   Directory directory{node.endpoint, node.membership, node.requests};
-  DatasetLocator locator{node.endpoint, directory};
-  ClusterServices services{node.endpoint,    node.membership, node.requests, transfer,
-                           payload_requests, directory,       locator};
-  DatasetStore datasets{services};
+  SimulatedCatalog catalog;
+  SimulatedDisk disk;
+  StorageQuota quota;
+  FakeStorageHost storage_host{node.endpoint, blobs};
+  StorageService storage{node.endpoint, node.membership, node.requests, payload_requests, catalog,
+                         disk,          quota,           storage_host};
+  DatasetLocator& locator = storage.get_locator();
+  DatasetStore& datasets = storage.get_datasets();
+  ClusterServices services{node.endpoint,
+                           node.membership,
+                           node.requests,
+                           transfer,
+                           payload_requests,
+                           directory,
+                           storage.get_server_view(),
+                           catalog,
+                           storage.get_files(),
+                           quota,
+                           locator};
   TaskDispatcher dispatcher{services};
   TaskExecutor executor{services, dispatcher, datasets, *this};
   JobKeeper job_keeper{services, dispatcher};

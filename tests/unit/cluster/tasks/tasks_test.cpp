@@ -169,12 +169,15 @@ TEST(Tasks, SurviveAPauseOfTheirCaller) {
 
 TEST(Tasks, FailWithinFiveSecondsWhenEveryHolderIsLost) {
   TaskCluster cluster(3);
+  for (TaskNode* server : cluster.servers) server->storage_host.has_disks = false;
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value", {cluster.servers[1]->get_id()}));
-  const TaskGroupPtr group = cluster.submit_tasks({1s}, 2, "a");
+  const TaskGroupPtr group =
+      cluster.submit_tasks({.time_after_effect = 1s, .returns_dataset = 1}, 2, "a");
   cluster.network.run_for(100ms);
   cluster.network.crash_node(cluster.servers[1]->node);
   ASSERT_TRUE(cluster.wait_for_group(group, 5s));
-  EXPECT_EQ(group->failure.value().kind, FailureKind::kHoldersLost);
+  EXPECT_TRUE(group->failed_index);
+  EXPECT_NE(cluster.fetch_dataset(*cluster.client, "a").find("every holder"), std::string::npos);
 }
 
 TEST(Tasks, LeaveADrainingNode) {

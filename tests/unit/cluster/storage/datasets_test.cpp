@@ -15,11 +15,6 @@ void expect_two_machines(TaskCluster& cluster, const std::string& name) {
             holders[1]->node.membership.get_self().machine);
 }
 
-std::optional<Failure> drop_dataset(TaskCluster& cluster, const std::string& user) {
-  return cluster.wait_for_result<std::optional<Failure>>(
-      [&](auto on_done) { cluster.client->datasets.drop_dataset("a", user, on_done); });
-}
-
 TEST(Datasets, HaveHoldersOnTwoMachinesAlsoAfterOneIsLost) {
   TaskCluster cluster(9, 3);
   for (int index = 0; index < 20; ++index) {
@@ -65,30 +60,13 @@ TEST(Datasets, AreNotCopiedWithinAMinorityAndLoseSurplusHoldersAfterAPartition) 
   for (int index = 0; index < 20; ++index) expect_two_machines(cluster, std::to_string(index));
 }
 
-TEST(Datasets, AreNotCopiedByANodeThatRegainsItsPeersOneByOne) {
-  TaskCluster cluster(9, 9);
-  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
-  SimulatedNode& isolated = cluster.list_holders("a")[0]->node;
-  for (const TaskNode* server : cluster.servers) isolated.endpoint.watch_peer(server->get_id());
-  cluster.network.isolate_node(isolated.get_id());
-  cluster.network.run_for(30s);
-  const std::vector<TaskNode*> holders = cluster.list_holders("a");
-  for (const TaskNode* server : cluster.servers) {
-    if (std::ranges::count(holders, server) > 0) continue;
-    cluster.network.unblock_link(isolated.get_id(), server->get_id());
-    cluster.network.unblock_link(server->get_id(), isolated.get_id());
-  }
-  EXPECT_FALSE(cluster.network.run_until(
-      [&] { return cluster.list_holders("a").size() > holders.size(); }, 2500ms));
-}
-
 TEST(Datasets, KeepTheirValueAfterADropAndAreDroppedOnlyByTheirOwner) {
   TaskCluster cluster(5);
   EXPECT_THAT(cluster.fetch_dataset(*cluster.client, "a"), HasSubstr("does not exist"));
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "first"));
   for (TaskNode* server : cluster.servers) EXPECT_EQ(cluster.fetch_dataset(*server, "a"), "first");
-  EXPECT_THAT(drop_dataset(cluster, "other").value().message, HasSubstr("only the user owner"));
-  ASSERT_FALSE(drop_dataset(cluster, "owner"));
+  EXPECT_THAT(cluster.drop_dataset("a", "other").value().message, HasSubstr("only the user owner"));
+  ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
   cluster.network.run_for(5ms);
   for (TaskNode* server : cluster.servers) {
     EXPECT_THAT(cluster.fetch_dataset(*server, "a"), HasSubstr("dropped"));
@@ -109,7 +87,7 @@ TEST(Datasets, AreReleasedByAHolderThatTheCallerOfADropCannotReach) {
     cluster.network.partition_pair(cluster.client->get_id(), holder);
     cluster.client->node.endpoint.watch_peer(holder);
     cluster.network.run_for(40s);
-    ASSERT_FALSE(drop_dataset(cluster, "owner"));
+    ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
     cluster.network.run_for(5s);
     EXPECT_TRUE(cluster.list_holders("a").empty()) << "seed " << seed;
   }
@@ -130,7 +108,7 @@ TEST(Datasets, HaveOneWinnerWhenPutsRace) {
   EXPECT_EQ(cluster.fetch_dataset(*cluster.client, "a"), winners[0]);
 }
 
-TEST(Datasets, StayBoundWhenEveryRegistrarIsNew) {
+TEST(Datasets, StayBoundAndGainAHolderWhenTheClusterGrows) {
   TaskCluster cluster(1);
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "first"));
   for (int count = 0; count < 40; ++count) cluster.add_server();
@@ -148,8 +126,8 @@ TEST(Datasets, StayReadableAfterAFailedPutOfAnotherValue) {
   ASSERT_FALSE(cluster.put_dataset(isolated, "earlier", "value"));
   cluster.network.isolate_node(isolated.get_id());
   for (const std::string& name : names) {
-    isolated.directory.bind_key(kDatasetKeyPrefix + name, {BindingState::kReserved},
-                                [](const auto& binding) { EXPECT_FALSE(binding); });
+    isolated.datasets.put_dataset(name, {}, {"other"}, "owner", {},
+                                  [](const auto& failure) { EXPECT_TRUE(failure); });
   }
   cluster.network.run_for(20s);
   for (const std::string& name : names) {
@@ -165,9 +143,9 @@ TEST(Datasets, AreNotBoundByAMinority) {
   cluster.network.isolate_node(cluster.servers[4]->get_id());
   cluster.network.run_for(20s);
   EXPECT_THAT(cluster.put_dataset(*cluster.servers[4], "a", "minority").value().message,
-              HasSubstr("majority"));
+              HasSubstr("quorum"));
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "first"));
-  EXPECT_THAT(cluster.fetch_dataset(*cluster.servers[4], "a"), HasSubstr("too few servers"));
+  EXPECT_THAT(cluster.fetch_dataset(*cluster.servers[4], "a"), HasSubstr("cannot look up"));
   cluster.network.heal_partitions();
   ASSERT_TRUE(cluster.network.run_until_converged());
   EXPECT_EQ(cluster.fetch_dataset(*cluster.servers[4], "a"), "first");
@@ -186,8 +164,9 @@ TEST(Datasets, AreFoundByAReadThatJoinsALookupFromBeforeThePut) {
   EXPECT_EQ(cluster.fetch_dataset(reader, "a"), "value");
 }
 
-TEST(Datasets, ReportTheLossOfEveryHolderAndCanBeRestored) {
+TEST(Datasets, WithoutDisksReportTheLossOfEveryHolderAndCanBeRestored) {
   TaskCluster cluster(7);
+  for (TaskNode* server : cluster.servers) server->storage_host.has_disks = false;
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
   for (TaskNode* holder : cluster.list_holders("a")) cluster.network.crash_node(holder->node);
   EXPECT_THAT(cluster.fetch_dataset(*cluster.client, "a"), HasSubstr("every holder"));
@@ -236,8 +215,31 @@ TEST(Datasets, AreLocatedInAdvanceByAClientThatUsesSeveral) {
   cluster.network.run_for(1s);
   ASSERT_NE(analyst.locator.find_location("a"), nullptr);
   EXPECT_EQ(analyst.locator.find_location("a")->holders.size(), 2);
-  ASSERT_FALSE(drop_dataset(cluster, "owner"));
+  ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
   EXPECT_THAT(cluster.fetch_dataset(analyst, "a"), HasSubstr("dropped"));
+}
+
+TEST(Datasets, AreListedByPrefixWithTheRevisionOfTheirFirstPut) {
+  TaskCluster cluster(3);
+  for (const char* name : {"p2", "q", "p1", "p3"})
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, name, name));
+  for (const char* name : {"p2", "p3"}) ASSERT_FALSE(cluster.drop_dataset(name, "owner"));
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "p2", "p2"));
+  const auto listed = *std::get<0>(cluster.wait_for_result<DatasetStore::ListResult>(
+      [&](auto on_done) { cluster.client->datasets.list_datasets("p", on_done); }));
+  ASSERT_EQ(listed.size(), 2);
+  EXPECT_EQ(listed[0].name + listed[1].name, "p1p2");
+  EXPECT_LT(listed[1].first_revision, listed[0].first_revision);
+}
+
+TEST(Datasets, GainNoHolderOnABusyNode) {
+  TaskCluster cluster(6);
+  for (TaskNode* server : cluster.servers) server->storage_host.is_idle = false;
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({100ms}, 20, "a")));
+  }
+  EXPECT_EQ(cluster.list_holders("a").size(), 2);
 }
 
 TEST(Datasets, GainHoldersWhileTheyAreHot) {

@@ -1,4 +1,4 @@
-#include "cluster/directory/storage_quota.h"
+#include "cluster/storage/storage_quota.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
 

@@ -1,0 +1,352 @@
+#include "cluster/storage/dataset_locator.h"
+
+#include <utility>
+
+#include "cluster/storage/failure_encoding.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// About 30,000 records.
+constexpr size_t kMaxEvictableBytes = 32 << 20;
+constexpr size_t kInitialPageCount = 4;
+constexpr Duration kRefreshAge = 2s;
+constexpr Duration kHolderOmissionDuration = 1s;
+/// Longer than a reply that carries the removed record can be in transit.
+constexpr Duration kRemovalLifetime = 10s;
+/// A client asks a further server after this long.
+constexpr Duration kQueryHedgeDelay = 50ms;
+constexpr size_t kMaxQueriedServerCount = 3;
+constexpr Duration kQueryTimeout = kCatalogTimeout + 300ms;
+
+// A refresh and a prefetch wait until the current map is probably done.
+constexpr Duration kRefreshDelay = 100ms;
+constexpr size_t kLookupCountBeforePrefetch = 3;
+constexpr Duration kPrefetchDelay = 500ms;
+constexpr size_t kMaxPrefetchBytes = 512 << 10;
+
+}  // namespace
+
+struct DatasetLocator::ServerQuery {
+  std::string name;
+  LookupCallback on_done;  // Null once it has run.
+  Revision cached_revision = kAbsentRevision;
+  std::vector<NodeId> asked_servers;
+  size_t pending_count = 0;
+  Failure failure;
+  TimerId hedge_timer;
+  TimerId timeout_timer;
+
+  LookupCallback take_callback(Endpoint& endpoint) {
+    endpoint.cancel_timer(hedge_timer);
+    endpoint.cancel_timer(timeout_timer);
+    return std::exchange(on_done, nullptr);
+  }
+};
+
+DatasetLocator::DatasetLocator(const StorageContext& context, FileStore& files)
+    : context_(context), files_(files) {
+  context.requests.register_method("dataset.look_up",
+                                   std::bind_front(&DatasetLocator::handle_lookup, this));
+  context.requests.register_method("dataset.prefetch",
+                                   std::bind_front(&DatasetLocator::handle_prefetch, this));
+}
+
+void DatasetLocator::start_watching(std::function<void(const std::string& name)> on_change,
+                                    std::function<void()> on_reset) {
+  on_change_ = std::move(on_change);
+  const auto apply_change = [this](const CatalogChange& change) {
+    if (!change.value) return remove_record(change.key, change.revision);
+    if (auto record = DatasetRecord::decode(change.key, *change.value, change.revision))
+      add_record(record, true);
+  };
+  follower_.emplace(
+      context_.endpoint, context_.catalog,
+      CatalogFollower::Options{get_dataset_key(""), apply_change, [this] { ++listing_number_; },
+                               std::move(on_reset), kInitialPageCount});
+  follower_->start_following();
+}
+
+void DatasetLocator::clear_records() {
+  entries_.clear();
+  eviction_order_.clear();
+  evictable_bytes_ = 0;
+  recent_removals_.clear();
+}
+
+void DatasetLocator::set_evictable(const std::string& name, Entry& entry, bool is_evictable) {
+  if (is_evictable == entry.eviction_position.has_value()) return;
+  if (is_evictable) {
+    entry.eviction_position = eviction_order_.insert(eviction_order_.end(), &name);
+    evictable_bytes_ += entry.record->estimate_memory_size();
+  } else {
+    eviction_order_.erase(*std::exchange(entry.eviction_position, std::nullopt));
+    evictable_bytes_ -= entry.record->estimate_memory_size();
+  }
+}
+
+void DatasetLocator::set_pinned(const std::string& name, bool is_pinned) {
+  const auto entry = entries_.find(name);
+  if (entry != entries_.end()) set_evictable(entry->first, entry->second, !is_pinned);
+}
+
+void DatasetLocator::add_record(const DatasetRecordPtr& record, bool is_current) {
+  const Revision revision = record->file.revision;
+  const auto removal = recent_removals_.find(record->name);
+  if (removal != recent_removals_.end() && removal->second >= revision) return;
+  auto& [name, entry] = *entries_.try_emplace(record->name).first;
+  const Revision cached_revision = entry.record ? entry.record->file.revision : kAbsentRevision;
+  if (revision < cached_revision) return;
+  entry.refresh_time = context_.endpoint.get_now();
+  if (is_current) entry.listing_number = listing_number_;
+  if (revision == cached_revision) return;
+
+  const bool is_evictable = !entry.record || entry.eviction_position;
+  set_evictable(name, entry, false);
+  entry.record = record;
+  entry.location_expiry_time = {};
+  while (evictable_bytes_ > kMaxEvictableBytes) {
+    const auto evicted = entries_.find(*eviction_order_.front());
+    set_evictable(evicted->first, evicted->second, false);
+    entries_.erase(evicted);
+  }
+  set_evictable(name, entry, is_evictable);
+  on_change_(record->name);
+}
+
+void DatasetLocator::remove_record(const std::string& name, Revision revision) {
+  const Instant now = context_.endpoint.get_now();
+  for (; !removal_times_.empty(); removal_times_.pop_front()) {
+    const auto& [time, old_name, old_revision] = removal_times_.front();
+    if (now - time < kRemovalLifetime) break;
+    if (recent_removals_[old_name] <= old_revision) recent_removals_.erase(old_name);
+  }
+  if (Revision& latest = recent_removals_[name]; latest < revision) {
+    latest = revision;
+    removal_times_.emplace_back(now, name, revision);
+  }
+  const auto entry = entries_.find(name);
+  if (entry == entries_.end() || entry->second.record->file.revision > revision) return;
+  set_evictable(entry->first, entry->second, false);
+  const auto removed = entries_.extract(entry);
+  on_change_(removed.key());
+}
+
+DatasetRecordPtr DatasetLocator::find_record(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? nullptr : entry->second.record;
+}
+
+bool DatasetLocator::is_confirmed(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return entry != entries_.end() && listing_number_ != 0 &&
+         entry->second.listing_number == listing_number_;
+}
+
+DatasetLocator::Entry* DatasetLocator::use_entry(const std::string& name) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return nullptr;
+  Entry& entry = found->second;
+  if (entry.eviction_position) {
+    eviction_order_.splice(eviction_order_.end(), eviction_order_, *entry.eviction_position);
+  }
+  const Instant now = context_.endpoint.get_now();
+  if (now - entry.refresh_time <= kRefreshAge) return &entry;
+  entry.refresh_time = now;
+  if (is_confirmed(name)) return &entry;
+  context_.endpoint.start_timer(kRefreshDelay, [this, name] {
+    const auto ignore_result = [](const LookupResult&) {};
+    follower_ ? read_record(name, ignore_result) : queue_lookup(name, ignore_result);
+  });
+  return &entry;
+}
+
+const DatasetLocation* DatasetLocator::find_location(const std::string& name) {
+  Entry* entry = use_entry(name);
+  if (entry == nullptr) return nullptr;
+  const uint64_t version = context_.placement.get_version();
+  if (std::exchange(entry->placement_version, version) != version ||
+      context_.endpoint.get_now() >= entry->location_expiry_time) {
+    entry->location = {entry->record->metadata.digest,
+                       context_.placement.compute_all_holders(*entry->record)};
+    entry->location_expiry_time = Instant::max();
+  }
+  return entry->location.holders.empty() ? nullptr : &entry->location;
+}
+
+void DatasetLocator::remove_holder(const std::string& name, NodeId node) {
+  const auto entry = entries_.find(name);
+  if (entry == entries_.end()) return;
+  std::erase(entry->second.location.holders, node);
+  entry->second.location_expiry_time = context_.endpoint.get_now() + kHolderOmissionDuration;
+}
+
+void DatasetLocator::refresh_location(const std::string& name, const CompletionCallback& on_done) {
+  const auto compute_location = [=, this](const LookupResult& result) {
+    if (const auto entry = entries_.find(name); entry != entries_.end())
+      entry->second.location_expiry_time = {};
+    if (find_location(name) != nullptr) return on_done(std::nullopt);
+    const auto* failure = std::get_if<Failure>(&result);
+    on_done(failure != nullptr ? *failure : make_holders_lost_failure(name, kNoNode));
+  };
+  if (!is_confirmed(name)) return queue_lookup(name, compute_location);
+  context_.endpoint.start_timer(Duration::zero(),
+                                [=, this] { look_up_record(name, compute_location); });
+}
+
+void DatasetLocator::look_up_record(const std::string& name, LookupCallback on_done) {
+  if (const Entry* entry = use_entry(name)) return on_done(entry->record);
+  queue_lookup(name, std::move(on_done));
+}
+
+void DatasetLocator::queue_lookup(const std::string& name, LookupCallback on_done) {
+  std::vector<LookupCallback>& callbacks = lookups_[name];
+  callbacks.push_back(std::move(on_done));
+  if (callbacks.size() == 1) start_lookup(name);
+}
+
+void DatasetLocator::start_lookup(const std::string& name) {
+  const auto initial_count = std::ssize(lookups_[name]);
+  const LookupCallback finish_lookup = [=, this](const LookupResult& result) {
+    std::vector<LookupCallback> callbacks = std::move(lookups_.extract(name).mapped());
+    const auto* failure = std::get_if<Failure>(&result);
+    if (failure != nullptr && failure->kind == FailureKind::kInvalidName &&
+        std::ssize(callbacks) > initial_count) {
+      // A put may have returned between the catalog's answer and the later calls.
+      lookups_[name].assign(callbacks.begin() + initial_count, callbacks.end());
+      callbacks.resize(initial_count);
+      start_lookup(name);
+    }
+    for (const LookupCallback& callback : callbacks) callback(result);
+  };
+  if (follower_) {
+    return files_.find_record(
+        kDatasetFilePrefix + name, [=, this](const FileStore::RecordResult& result) {
+          if (const auto* failure = std::get_if<Failure>(&result)) {
+            return failure->kind == FailureKind::kInvalidName ? read_record(name, finish_lookup)
+                                                              : finish_lookup(*failure);
+          }
+          const DatasetRecordPtr record = DatasetRecord::decode(name, std::get<FileRecord>(result));
+          record ? accept_record(record, finish_lookup)
+                 : finish_lookup(make_unreadable_record_failure(name));
+        });
+  }
+  Endpoint& endpoint = context_.endpoint;
+  if (++lookup_count_ == kLookupCountBeforePrefetch)
+    endpoint.start_timer(kPrefetchDelay, [this] { prefetch_records(); });
+  const auto query = std::make_shared<ServerQuery>(
+      ServerQuery{.name = name,
+                  .on_done = finish_lookup,
+                  .failure = {FailureKind::kHoldersLost,
+                              "cannot look up dataset " + name + ": no server is reachable"}});
+  if (const DatasetRecordPtr cached = find_record(name))
+    query->cached_revision = cached->file.revision;
+  const bool has_server = !context_.placement.get_stores().empty();
+  query->timeout_timer =
+      endpoint.start_timer(has_server ? kQueryTimeout : Duration::zero(),
+                           [query, &endpoint] { query->take_callback(endpoint)(query->failure); });
+  query_server(query);
+}
+
+void DatasetLocator::query_server(const std::shared_ptr<ServerQuery>& query) {
+  Endpoint& endpoint = context_.endpoint;
+  if (query->asked_servers.size() == kMaxQueriedServerCount) return;
+  // Each client has its own order, so its lookups share packets.
+  const std::vector<NodeId> servers = context_.placement.get_servers().select_on_distinct_machines(
+      1, query->asked_servers,
+      [&](NodeId node) { return mix_bits(node ^ endpoint.get_node_id()); });
+  if (servers.empty() || servers.front() == endpoint.get_node_id()) return;
+  query->asked_servers.push_back(servers.front());
+  ++query->pending_count;
+  endpoint.cancel_timer(query->hedge_timer);
+  query->hedge_timer = endpoint.start_timer(kQueryHedgeDelay, [=, this] { query_server(query); });
+  context_.requests.send_request(
+      servers.front(), "dataset.look_up", query->name, [=, this](std::optional<ByteView> reply) {
+        --query->pending_count;
+        if (!query->on_done) return;
+        if (reply) {
+          ByteReader reader(*reply);
+          const std::optional<Failure> failure = read_completion(reader);
+          if (!failure) {
+            const DatasetRecordPtr record = DatasetRecord::read(reader);
+            return accept_record(record, query->take_callback(context_.endpoint));
+          }
+          query->failure = *failure;
+        }
+        const bool is_final = query->failure.kind == FailureKind::kInvalidName;
+        if (!is_final) query_server(query);
+        if (!is_final && query->pending_count > 0) return;
+        if (is_final && query->cached_revision != kAbsentRevision)
+          remove_record(query->name, query->cached_revision);
+        query->take_callback(context_.endpoint)(query->failure);
+      });
+}
+
+// Another node's cache may lag behind a drop that this node knows of.
+void DatasetLocator::accept_record(const DatasetRecordPtr& record, const LookupCallback& on_done) {
+  add_record(record, false);
+  if (const DatasetRecordPtr accepted = find_record(record->name)) return on_done(accepted);
+  read_record(record->name, on_done);
+}
+
+void DatasetLocator::read_record(const std::string& name, const LookupCallback& on_done) {
+  const auto handle_result = [=, this](const CatalogResult& result) {
+    if (result.failure) {
+      return on_done(
+          make_catalog_failure("look up dataset " + name, {.message = result.failure->message}));
+    }
+    if (result.is_committed || !result.entries.front().exists()) {
+      if (!result.is_committed || entries_.contains(name)) remove_record(name, result.revision);
+      return on_done(result.is_committed
+                         ? Failure{FailureKind::kInvalidName, "dataset " + name + " does not exist"}
+                         : make_dropped_failure(name));
+    }
+    const CatalogEntry& entry = result.entries.front();
+    const DatasetRecordPtr record = DatasetRecord::decode(name, entry.value, entry.revision);
+    if (!record) return on_done(make_unreadable_record_failure(name));
+    add_record(record, follower_ && result.revision >= follower_->get_listing_revision());
+    on_done(record);
+  };
+  // Without writes, this reads both keys atomically.
+  context_.catalog.commit_transaction({{{get_dataset_key(name)}, {get_tombstone_key(name)}}},
+                                      handle_result);
+}
+
+void DatasetLocator::handle_lookup(ReplyAddress address, ByteView request) {
+  look_up_record(std::string(request), [=, this](const LookupResult& result) {
+    context_.requests.send_reply(address, encode_lookup_result(result));
+  });
+}
+
+void DatasetLocator::prefetch_records() {
+  const NodeId server = context_.membership.select_random_server();
+  if (server == kNoNode) return;
+  context_.requests.send_request(
+      server, "dataset.prefetch", {}, [this](std::optional<ByteView> reply) {
+        for (ByteReader reader(reply.value_or(ByteView())); !reader.is_at_end();) {
+          add_record(DatasetRecord::read(reader), false);
+        }
+      });
+}
+
+void DatasetLocator::handle_prefetch(ReplyAddress address, ByteView /*request*/) {
+  Bytes reply;
+  ByteWriter writer(reply);
+  for (auto entry = entries_.begin(); entry != entries_.end() && reply.size() < kMaxPrefetchBytes;
+       ++entry) {
+    entry->second.record->write(writer);
+  }
+  context_.requests.send_reply(address, reply, Lane::kBulk);
+}
+
+Bytes encode_lookup_result(const DatasetLocator::LookupResult& result) {
+  if (const auto* failure = std::get_if<Failure>(&result)) return encode_completion(*failure);
+  Bytes bytes = encode_completion(std::nullopt);
+  ByteWriter writer(bytes);
+  std::get<DatasetRecordPtr>(result)->write(writer);
+  return bytes;
+}
+
+}  // namespace alate

@@ -1,0 +1,230 @@
+#include "cluster/storage/dataset_store.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "cluster/directory/completion_barrier.h"
+#include "cluster/storage/failure_encoding.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxPutAttemptCount = 16;
+constexpr Duration kAvoidanceDuration = 10s;
+/// A put that takes this long checks that the catalog has a quorum, so that trying one silent
+/// server after another does not postpone the error.
+constexpr Duration kQuorumCheckDelay = 500ms;
+/// Holders learn of a drop from their watches too, so a silent one is not awaited.
+constexpr Duration kReleaseTimeout = 500ms;
+
+}  // namespace
+
+struct DatasetStore::Put {
+  PutRequest request;
+  Payload value;
+  CompletionCallback on_done;  // Null once it has run.
+  std::set<NodeId> failed_nodes;
+  bool has_unknown_outcome = false;
+  std::optional<Failure> quorum_failure;
+  TimerId quorum_timer;
+};
+
+void DatasetStore::put_dataset(const std::string& name, const ContentHash& digest,
+                               const Payload& value, const std::string& user,
+                               const std::vector<NodeId>& holders,
+                               const CompletionCallback& on_done) {
+  const auto put =
+      std::make_shared<Put>(Put{{name, user, digest, !holders.empty(), holders}, value, on_done});
+  put->quorum_timer = context_.endpoint.start_timer(kQuorumCheckDelay, [=, this] {
+    context_.catalog.get_entry(get_tombstone_key(name), [=, this](const CatalogResult& result) {
+      if (!result.failure) return;
+      put->quorum_failure = make_catalog_failure(
+          "put dataset " + name, {CatalogFailure::Kind::kUnknown, result.failure->message});
+      if (!put->failed_nodes.empty()) finish_put(*put, put->quorum_failure);
+    });
+  });
+  send_put(put);
+}
+
+// Among the nodes that got the fewest copies from this one, this node is first: it needs no
+// transfer.
+std::vector<NodeId> DatasetStore::select_holders(const std::set<NodeId>& failed_nodes) {
+  Endpoint& endpoint = context_.endpoint;
+  return context_.placement.get_servers().select_on_distinct_machines(
+      kDefaultHolderCount, {}, [&](NodeId node) {
+        const PlacementHistory& history = placement_history_[node];
+        return uint64_t{failed_nodes.contains(node)} << 63 |
+               uint64_t{endpoint.get_now() < history.avoidance_end_time} << 62 |
+               uint64_t{history.copy_count} << 30 |
+               (node == endpoint.get_node_id() ? 0 : endpoint.generate_random() >> 34);
+      });
+}
+
+void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
+  PutRequest& request = put->request;
+  if (request.holders.empty()) request.holders = select_holders({});
+  if (request.holders.empty()) {
+    return finish_put(*put, Failure{FailureKind::kNodeDownNotApplied, "no server is reachable"});
+  }
+  for (const NodeId node : request.holders) ++placement_history_[node].copy_count;
+  const NodeId self = context_.endpoint.get_node_id();
+  const NodeId coordinator =
+      std::ranges::count(request.holders, self) > 0 ? self : request.holders.front();
+  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+    if (!reply) {
+      return handle_put_failure(put, {FailureKind::kNodeDownUnknown,
+                                      "cannot store dataset " + put->request.name + ": node " +
+                                          context_.membership.get_name(coordinator) + " is down",
+                                      coordinator});
+    }
+    ByteReader reader(*reply);
+    if (std::optional<Failure> failure = read_completion(reader))
+      return handle_put_failure(put, std::move(*failure));
+    locator_.add_record(DatasetRecord::read(reader), false);
+    finish_put(*put, std::nullopt);
+  };
+  context_.payload_requests.send_request(coordinator, kPutDatasetMethod, put->value,
+                                         request.encode(), handle_reply);
+}
+
+// A retry is safe after an unknown outcome, because putting an equal value again succeeds.
+void DatasetStore::handle_put_failure(const std::shared_ptr<Put>& put, Failure failure) {
+  put->has_unknown_outcome |= failure.kind == FailureKind::kNodeDownUnknown;
+  if (failure.node != kNoNode && put->on_done && !put->request.has_fixed_holders &&
+      !put->quorum_failure) {
+    placement_history_[failure.node].avoidance_end_time =
+        context_.endpoint.get_now() + kAvoidanceDuration;
+    put->failed_nodes.insert(failure.node);
+    for (const NodeId node : put->request.holders) {
+      uint32_t& copy_count = placement_history_[node].copy_count;
+      if (copy_count > 0) --copy_count;
+    }
+    put->request.holders = select_holders(put->failed_nodes);
+    const auto has_failed = [&](NodeId node) { return put->failed_nodes.contains(node); };
+    if (!put->request.holders.empty() && put->failed_nodes.size() < kMaxPutAttemptCount &&
+        std::ranges::none_of(put->request.holders, has_failed)) {
+      return send_put(put);
+    }
+  }
+  if (put->has_unknown_outcome && failure.kind != FailureKind::kInvalidName)
+    failure.kind = FailureKind::kNodeDownUnknown;
+  finish_put(*put, failure);
+}
+
+void DatasetStore::finish_put(Put& put, const std::optional<Failure>& failure) {
+  context_.endpoint.cancel_timer(put.quorum_timer);
+  if (put.on_done) std::exchange(put.on_done, nullptr)(failure);
+}
+
+void DatasetStore::fetch_dataset(const std::string& name, const FetchCallback& on_done,
+                                 const std::optional<ContentHash>& digest) {
+  locator_.look_up_record(name, [=, this](const DatasetLocator::LookupResult& result) {
+    if (const auto* failure = std::get_if<Failure>(&result)) return on_done(*failure);
+    const auto& record = std::get<DatasetRecordPtr>(result);
+    if (digest && *digest != record->metadata.digest) {
+      return on_done(
+          Failure{FailureKind::kInvalidName,
+                  "dataset " + name + " has another value, because the cluster was replaced"});
+    }
+    if (const Payload* value = holder_.find_value(name)) return on_done(*value);
+    if (!holder_.is_holder(*record)) return cache_.fetch_value(record, on_done);
+    holder_.load_dataset(record, [=, this](const std::optional<Failure>& failure) {
+      if (const Payload* value = holder_.find_value(name)) return on_done(*value);
+      if (failure && failure->kind != FailureKind::kMemoryLimit) return on_done(*failure);
+      cache_.fetch_value(record, on_done);
+    });
+  });
+}
+
+void DatasetStore::drop_dataset(const std::string& name, const std::string& user,
+                                const CompletionCallback& on_done) {
+  const DatasetRecordPtr record = locator_.find_record(name);
+  record && record->file.user == user ? drop_record(record, on_done)
+                                      : read_and_drop(name, user, on_done);
+}
+
+void DatasetStore::read_and_drop(const std::string& name, const std::string& user,
+                                 const CompletionCallback& on_done) {
+  locator_.read_record(name, [=, this](const DatasetLocator::LookupResult& result) {
+    if (const auto* failure = std::get_if<Failure>(&result)) return on_done(*failure);
+    const auto& record = std::get<DatasetRecordPtr>(result);
+    if (record->file.user == user) return drop_record(record, on_done);
+    on_done(Failure{FailureKind::kInvalidName, "only the user " + record->file.user +
+                                                   ", who put dataset " + name + ", may drop it"});
+  });
+}
+
+void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done) {
+  const std::string& name = record->name;
+  const FileRecord& file = record->file;
+  CatalogTransaction transaction{{{get_dataset_key(name), file.revision}}};
+  add_file_removal(transaction, kDatasetFilePrefix + name);
+  if (!record->metadata.has_tombstone) {
+    transaction.writes.push_back(
+        {get_tombstone_key(name),
+         DatasetTombstone{record->metadata.digest, file.first_revision, file.user}.encode()});
+  }
+  context_.catalog.commit_transaction(
+      std::move(transaction), [=, this](const CatalogResult& result) {
+        if (result.failure)
+          return on_done(make_catalog_failure("drop dataset " + name, *result.failure));
+        if (!result.is_committed) return read_and_drop(name, record->file.user, on_done);
+        locator_.remove_record(name, result.revision);
+        cache_.erase_value(record->file.id);
+        release_holders(*record, result.revision, on_done);
+      });
+}
+
+void DatasetStore::release_holders(const DatasetRecord& record, Revision revision,
+                                   const CompletionCallback& on_done) {
+  const auto finish_drop = [callback = std::make_shared<CompletionCallback>(on_done)] {
+    if (*callback) std::exchange(*callback, nullptr)(std::nullopt);
+  };
+  const TimerId timer = context_.endpoint.start_timer(kReleaseTimeout, finish_drop);
+  const std::vector<NodeId> holders = context_.placement.compute_all_holders(record);
+  const auto arrive = make_completion_barrier(holders.size(), [=, this] {
+    context_.endpoint.cancel_timer(timer);
+    finish_drop();
+  });
+  for (const NodeId node : holders) {
+    context_.requests.send_request(node, kReleaseDatasetMethod,
+                                   encode_fields(revision) + record.name,
+                                   [arrive](std::optional<ByteView>) { arrive(); });
+  }
+}
+
+void DatasetStore::list_holders(const std::string& name,
+                                const std::function<void(const HolderListResult&)>& on_done) {
+  locator_.refresh_location(name, [=, this](const std::optional<Failure>& failure) {
+    if (failure) return on_done(*failure);
+    const DatasetRecordPtr record = locator_.find_record(name);
+    holder_.request_loads(record, context_.placement.compute_all_holders(*record),
+                          [=](const std::vector<NodeId>& nodes) {
+                            if (nodes.empty())
+                              return on_done(make_holders_lost_failure(name, kNoNode));
+                            on_done(nodes);
+                          });
+  });
+}
+
+void DatasetStore::list_datasets(const std::string& prefix,
+                                 const std::function<void(const ListResult&)>& on_done) {
+  const auto datasets = std::make_shared<std::deque<ListedDataset>>();
+  const auto add_dataset = [datasets,
+                            name_offset = get_dataset_key("").size()](const CatalogEntry& entry) {
+    const std::optional<FileRecord> file = FileRecord::decode(entry.value, entry.revision);
+    datasets->push_back(
+        {file ? file->first_revision : entry.revision, entry.key.substr(name_offset)});
+  };
+  visit_catalog_entries(context_.catalog, {get_dataset_key(prefix)}, add_dataset,
+                        [=](const std::optional<CatalogFailure>& failure) {
+                          if (failure)
+                            return on_done(make_catalog_failure("list the datasets", *failure));
+                          on_done(datasets);
+                        });
+}
+
+}  // namespace alate

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/storage/dataset_cache.h"
+#include "cluster/storage/dataset_writer.h"
+#include "cluster/storage/extra_holders.h"
+
+namespace alate {
+
+struct ListedDataset {
+  Revision first_revision;
+  std::string name;
+};
+
+/// The operations of this node's processes and tasks on datasets. A callback may run during the
+/// call.
+class DatasetStore {
+ public:
+  using FetchResult = ValueResult;
+  using FetchCallback = ValueCallback;
+  using HolderListResult = std::variant<std::vector<NodeId>, Failure>;
+  using ListResult = std::variant<std::shared_ptr<std::deque<ListedDataset>>, Failure>;
+
+  DatasetStore(const StorageContext& context, DatasetLocator& locator, DatasetLoader& loader,
+               DatasetHolder& holder, ExtraHolders& extra_holders)
+      : context_(context),
+        locator_(locator),
+        holder_(holder),
+        extra_holders_(extra_holders),
+        cache_(context, loader) {}
+
+  /// Stores `value` durably, and in the memory of `holders`, or of two nodes if that is empty.
+  /// `digest` identifies the value. A Failure has the kind kInvalidName only if `name` has another.
+  void put_dataset(const std::string& name, const ContentHash& digest, const Payload& value,
+                   const std::string& user, const std::vector<NodeId>& holders,
+                   const CompletionCallback& on_done);
+  /// Fails unless the dataset has `digest`, if that is given.
+  void fetch_dataset(const std::string& name, const FetchCallback& on_done,
+                     const std::optional<ContentHash>& digest = std::nullopt);
+  void drop_dataset(const std::string& name, const std::string& user,
+                    const CompletionCallback& on_done);
+  /// The nodes that have the value in memory. It waits for those that are loading it.
+  void list_holders(const std::string& name,
+                    const std::function<void(const HolderListResult&)>& on_done);
+  /// The datasets whose names start with `prefix`, sorted by name.
+  void list_datasets(const std::string& prefix,
+                     const std::function<void(const ListResult&)>& on_done);
+
+  /// The value if it is in this node's memory as a holder, else null.
+  const Payload* find_held_value(const std::string& name) const { return holder_.find_value(name); }
+  void record_task(const std::string& name, Duration duration) {
+    extra_holders_.record_task(name, duration);
+  }
+  void forget_node(NodeId node) { placement_history_.erase(node); }
+
+ private:
+  struct Put;
+  struct PlacementHistory {
+    uint32_t copy_count = 0;
+    Instant avoidance_end_time;  // The node has refused a dataset.
+  };
+
+  std::vector<NodeId> select_holders(const std::set<NodeId>& failed_nodes);
+  void send_put(const std::shared_ptr<Put>& put);
+  void handle_put_failure(const std::shared_ptr<Put>& put, Failure failure);
+  void finish_put(Put& put, const std::optional<Failure>& failure);
+  void drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done);
+  void release_holders(const DatasetRecord& record, Revision revision,
+                       const CompletionCallback& on_done);
+  void read_and_drop(const std::string& name, const std::string& user,
+                     const CompletionCallback& on_done);
+
+  StorageContext context_;
+  DatasetLocator& locator_;
+  DatasetHolder& holder_;
+  ExtraHolders& extra_holders_;
+  DatasetCache cache_;
+  std::map<NodeId, PlacementHistory> placement_history_;
+};
+
+}  // namespace alate

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/storage/dataset_holder.h"
+#include "cluster/storage/name_quota.h"
+
+namespace alate {
+
+/// What a caller sends to the first of `holders`, after the value. The reply is an
+/// encode_lookup_result().
+struct PutRequest {
+  std::string name;
+  std::string user;
+  ContentHash digest{};
+  bool has_fixed_holders = false;
+  std::vector<NodeId> holders;
+
+  Bytes encode() const;
+  static PutRequest read(ByteReader& reader);
+};
+inline constexpr char kPutDatasetMethod[] = "dataset.put";
+
+/// Carries out puts on a server: stages the value on its holders, writes its file, and commits it.
+///
+/// 1. The commit is a compare-and-set on the name's record and its tombstone, and replaces either
+///    only if it has the same digest. So a name has one value, for good.
+/// 2. A put that fails before its commit leaves the name free, and no memory reserved.
+class DatasetWriter {
+ public:
+  DatasetWriter(const StorageContext& context, FileStore& files, DatasetLocator& locator,
+                DatasetHolder& holder, NameQuota& name_quota);
+
+  bool is_staged(const std::string& name) const { return staged_names_.contains(name); }
+  void handle_epoch_end(NodeId peer);
+
+ private:
+  class Put;
+  struct Stage {
+    std::multiset<std::string>::iterator name;
+    StagedValue content;
+  };
+  using StageMap = std::map<GlobalId, Stage>;  // By the coordinator and its serial of the put.
+
+  void handle_stage(ReplyAddress address, ByteView request);
+  void handle_unstage(ReplyAddress address, ByteView request);
+  StageMap::iterator erase_stage(StageMap::iterator stage);
+
+  StorageContext context_;
+  FileStore& files_;
+  DatasetLocator& locator_;
+  DatasetHolder& holder_;
+  NameQuota& name_quota_;
+  StageMap stages_;
+  std::multiset<std::string> staged_names_;
+  uint64_t put_count_ = 0;
+};
+
+}  // namespace alate

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/storage/catalog_follower.h"
+#include "cluster/storage/incremental_scan.h"
+#include "cluster/storage/marker_log.h"
+#include "cluster/storage/storage_context.h"
+
+namespace alate {
+
+/// Roughly what the catalog needs for an entry.
+inline int64_t estimate_catalog_bytes(std::string_view key, ByteView value) {
+  constexpr size_t kOverheadBytes = 128;
+  return kOverheadBytes + key.size() + value.size();
+}
+
+/// A store leader's copy of every file record: loaded from the commit markers, then fed by a watch.
+///
+/// Markers with another cluster id date from before a forced recovery. Records that the recovered
+/// catalog lacks are committed again from them, before anything is collected.
+class FileIndex {
+ public:
+  struct Entry {
+    Bytes encoded_record;
+    Revision revision = kAbsentRevision;
+    uint32_t listing_number = 0;  ///< Of the last listing since which the catalog has reported it.
+    bool needs_adoption = false;
+  };
+  using EntryMap = std::map<std::string, Entry>;
+  /// A null record is absent.
+  using Listener = std::function<void(const std::string& key, const FileRecord* old_record,
+                                      const FileRecord* new_record)>;
+
+  explicit FileIndex(const StorageContext& context);
+
+  /// Listeners also get the markers, and the changes that precede is_synchronized().
+  void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
+  void handle_tick();
+  /// Call before destruction while the node keeps running.
+  void release_entries() { destroy_incrementally(context_.endpoint, std::move(entries_)); }
+
+  /// Whether the entries reflect every transaction up to get_revision().
+  bool is_synchronized() const {
+    return !is_listing_ && !removal_scan_.is_running() && adoption_count_ == 0;
+  }
+  Revision get_revision() const { return follower_.get_revision(); }
+  /// Markers may be arbitrarily old, so they are served only if the catalog is unavailable.
+  bool may_serve_records() const { return is_synchronized() || follower_.is_stalled(); }
+  /// A later release has written a record, so a replica that seems unreferenced may not be.
+  bool has_unreadable_record() const { return has_unreadable_record_; }
+
+  const EntryMap& get_entries() const { return entries_; }
+  const std::map<std::string, int64_t>& get_catalog_bytes_by_user() const { return catalog_bytes_; }
+  std::optional<FileRecord> find_record(const std::string& key) const;
+
+  /// A transaction with no effect, except that get_revision() reaches its revision.
+  static CatalogTransaction make_barrier();
+
+ private:
+  void apply_marker(const CatalogChange& marker, uint64_t cluster_id);
+  void apply_change(const CatalogChange& change);
+  void store_entry(const CatalogChange& change);
+  void remove_if_unlisted(const std::string& key);
+  void adopt_record(const std::string& key, Revision catalog_revision);
+
+  StorageContext context_;
+  EntryMap entries_;
+  uint64_t byte_count_ = 0;
+  std::map<std::string, int64_t> catalog_bytes_;
+  std::vector<Listener> listeners_;
+  MarkerLog markers_;
+  CatalogFollower follower_;
+  IncrementalScan<EntryMap> removal_scan_;
+  IncrementalScan<EntryMap> compaction_scan_;
+  Instant next_compaction_time_;
+  uint32_t listing_number_ = 0;
+  size_t adoption_count_ = 0;
+  bool is_listing_ = true;
+  bool has_unreadable_record_ = false;
+  CallbackGuard guard_;
+};
+
+}  // namespace alate

@@ -1,0 +1,221 @@
+// The part of FileStore that creates uploads and their replicas.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+#include <utility>
+
+#include "base/format_count.h"
+#include "cluster/directory/completion_barrier.h"
+#include "cluster/storage/file_store.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+
+using namespace std::chrono_literals;
+
+/// Writes the replicas of one file.
+class FileStore::Write : public std::enable_shared_from_this<Write> {
+ public:
+  Write(FileStore& store, FileRecord record, std::vector<StoreId> preferred_stores,
+        WriteCallback on_done)
+      : store_(store),
+        context_(store.context_),
+        record_(std::move(record)),
+        preferred_stores_(std::move(preferred_stores)),
+        on_done_(std::move(on_done)) {}
+
+  void start_write(const SharedBytes& content) {
+    // Each callback keeps this object alive through the barrier.
+    const auto arrive =
+        make_completion_barrier(3, [self = shared_from_this()] { self->rank_stores(); });
+    context_.disk.compute_hash(content, [=, this](const DiskResult& result) {
+      record_.hash = result.hash;
+      arrive();
+    });
+    store_.begin_upload(content, [=, this](const WriteResult& result) {
+      if (std::holds_alternative<Failure>(result)) return finish_write(result);
+      upload_ = std::get<UploadPtr>(result);
+      arrive();
+    });
+    store_.stores_.refresh_stores([=, this](const std::optional<CatalogFailure>& failure) {
+      if (failure) return finish_write(make_catalog_failure("write a file", *failure));
+      arrive();
+    });
+  }
+
+ private:
+  enum class CopyState : uint8_t { kFailed, kUnused, kPending, kSynced };
+  struct Target {
+    StoreId store;
+    std::string machine;
+    std::tuple<bool, bool, bool, double> rank;
+    CopyState state = CopyState::kUnused;
+    TimerId timer;
+  };
+
+  /// Once enough replicas exist, the others get this long, or as long again. Repair adds the rest.
+  static constexpr Duration kMinGracePeriod = 250ms;
+  /// A disk that takes longer than this counts as failed.
+  static constexpr Duration kBaseCopyTimeout = 60s;
+  static constexpr Duration kCopyTimeoutPerByte = 2us;
+
+  void rank_stores() {
+    record_.id = upload_->record.id;
+    store_.stores_.update_states();
+    std::set<std::string> machines;
+    for (const auto& [id, store] : store_.stores_.get_stores()) {
+      if (store.is_decommissioned) continue;
+      machines.insert(store.machine);
+      if (store.state != StoreState::kReachable) {
+        reasons_ += "; machine " + store.machine + ": unreachable";
+        continue;
+      }
+      // Sorting by the last key draws stores in proportion to their free space.
+      const double uniform = std::ldexp(context_.endpoint.generate_random() >> 11 | 1, -53);
+      targets_.push_back({id,
+                          store.machine,
+                          {store.free_bytes < record_.size,
+                           context_.placement.get_stores().at(id).available_servers.empty(),
+                           std::ranges::count(preferred_stores_, id) == 0,
+                           -std::log(uniform) / (static_cast<double>(store.free_bytes) + 1)}});
+    }
+    std::ranges::sort(targets_, {}, &Target::rank);
+    if (is_enabled(Safeguard::kWriteQuorum))
+      required_count_ = std::min(kTargetReplicaCount, machines.size() / 2 + 1);
+    start_time_ = context_.endpoint.get_now();
+    continue_write();
+  }
+
+  std::set<std::string_view> list_machines(CopyState min_state) const {
+    std::set<std::string_view> machines;
+    for (const Target& target : targets_) {
+      if (target.state >= min_state) machines.insert(target.machine);
+    }
+    return machines;
+  }
+
+  size_t count_targets(CopyState state) const {
+    return std::ranges::count(targets_, state, &Target::state);
+  }
+
+  void continue_write() {
+    using enum CopyState;
+    if (list_machines(kUnused).size() < required_count_) {
+      return finish_write(
+          Failure{has_full_disk_ ? FailureKind::kMemoryLimit : FailureKind::kNodeDownNotApplied,
+                  fmt::format("cannot write {} bytes to disk on {}{}", record_.size,
+                              format_count(required_count_, "machine"), reasons_)});
+    }
+    for (Target& target : targets_) {
+      const std::set<std::string_view> used = list_machines(kPending);
+      if (used.size() >= kTargetReplicaCount) break;
+      if (target.state == kUnused && !used.contains(target.machine)) start_copy(target);
+    }
+    for (Target& target : targets_) {
+      if (count_targets(kPending) + count_targets(kSynced) >= kTargetReplicaCount) break;
+      if (target.state == kUnused) start_copy(target);
+    }
+    if (count_targets(kPending) == 0) return complete_upload();
+    if (list_machines(kSynced).size() < required_count_ || grace_timer_ != TimerId()) return;
+    grace_timer_ = context_.endpoint.start_timer(
+        std::max(kMinGracePeriod, context_.endpoint.get_now() - start_time_),
+        [self = shared_from_this()] { self->complete_upload(); });
+  }
+
+  void start_copy(Target& target) {
+    const auto finish = std::bind_front(&Write::finish_copy, shared_from_this(), std::ref(target));
+    const NodeId node = context_.placement.select_random_node(target.store);
+    const Duration timeout = kBaseCopyTimeout + kCopyTimeoutPerByte * record_.size;
+    target.state = CopyState::kPending;
+    target.timer = context_.endpoint.start_timer(
+        node == kNoNode ? Duration::zero() : timeout,
+        [finish] { finish(TransferFailure{.message = "no answer"}); });
+    if (node == kNoNode) return;
+    store_.transfer_.request_copy(
+        node, {context_.endpoint.get_node_id(), record_.id, record_.size, record_.hash}, finish);
+  }
+
+  void finish_copy(Target& target, const std::optional<TransferFailure>& failure) {
+    if (!on_done_ || target.state != CopyState::kPending) return;
+    context_.endpoint.cancel_timer(target.timer);
+    target.state = failure ? CopyState::kFailed : CopyState::kSynced;
+    if (failure) {
+      reasons_ += "; machine " + target.machine + ": " + failure->message;
+      has_full_disk_ |= failure->kind == TransferFailure::Kind::kNoSpace;
+    } else {
+      record_.replicas.push_back({target.store, record_.id});
+    }
+    continue_write();
+  }
+
+  void complete_upload() {
+    upload_->record = record_;
+    finish_write(upload_);
+  }
+
+  void finish_write(const WriteResult& result) {
+    if (!on_done_) return;
+    context_.endpoint.cancel_timer(grace_timer_);
+    for (const Target& target : targets_) context_.endpoint.cancel_timer(target.timer);
+    upload_.reset();
+    std::exchange(on_done_, nullptr)(result);
+  }
+
+  FileStore& store_;
+  const StorageContext& context_;
+  FileRecord record_;
+  std::vector<StoreId> preferred_stores_;
+  WriteCallback on_done_;
+  UploadPtr upload_;
+  std::vector<Target> targets_;  // The best is first.
+  size_t required_count_ = 1;
+  Instant start_time_;
+  TimerId grace_timer_;
+  std::string reasons_;
+  bool has_full_disk_ = false;
+};
+
+UploadId FileStore::generate_upload_id() {
+  return {context_.endpoint.generate_random(), context_.endpoint.get_node_id() + ++upload_count_};
+}
+
+void FileStore::begin_upload(SharedBytes content, const WriteCallback& on_done) {
+  const UploadId id = generate_upload_id();
+  transfer_.add_upload(id, std::move(content));
+  const UploadPtr upload(new Upload{{id}},
+                         [end_upload = transfer_.make_upload_remover(id)](Upload* ended) {
+                           end_upload();
+                           delete ended;
+                         });
+  const std::string key = get_upload_key(id);
+  const Bytes value = encode_fields(UploadRecord{id, context_.endpoint.get_node_id()});
+  context_.catalog.commit_transaction({{{key}}, {{key, value}}}, [=](const CatalogResult& result) {
+    if (!result.failure && result.is_committed) {
+      upload->upload_revision = result.revision;
+      return on_done(upload);
+    }
+    Failure failure = make_catalog_failure(
+        "write a file",
+        result.failure.value_or(CatalogFailure{.message = "its upload id is in use"}));
+    // An upload record that commits late is only garbage.
+    if (failure.kind == FailureKind::kNodeDownUnknown)
+      failure.kind = FailureKind::kNodeDownNotApplied;
+    on_done(failure);
+  });
+}
+
+void FileStore::write_file(const std::string& user, const SharedBytes& content,
+                           WriteCallback on_done, std::vector<StoreId> preferred_stores) {
+  FileRecord record{.user = user, .size = content->size()};
+  if (record.is_inline()) {
+    record.id = generate_upload_id();
+    record.inline_content = *content;
+    return on_done(std::make_shared<Upload>(Upload{std::move(record)}));
+  }
+  std::make_shared<Write>(*this, std::move(record), std::move(preferred_stores), std::move(on_done))
+      ->start_write(content);
+}
+
+}  // namespace alate

@@ -1,0 +1,216 @@
+#include "cluster/storage/replica_reconciler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// While files are under-replicated. A scan retries failed repairs, and sees changes of free space.
+constexpr Duration kRescanInterval = 5s;
+constexpr Duration kRescanIntervalPerFile = 50us;
+constexpr Duration kDiskRetryDelay = 30s;
+constexpr size_t kMaxActiveRepairCount = 16;
+constexpr uint64_t kMaxActiveBytes = 4 << 20;
+/// 50 MB/s per machine, which leaves most of a disk and a core to requests.
+constexpr Duration kCopyTimePerByte = 20ns;
+constexpr Duration kMaxCopyBurst = 1s;
+
+}  // namespace
+
+ReplicaReconciler::ReplicaReconciler(const StorageContext& context, FileStore& files,
+                                     FileIndex& index)
+    : context_(context),
+      files_(files),
+      index_(index),
+      stores_(files.get_store_table()),
+      scan_(context.endpoint, index.get_entries(),
+            std::bind_front(&ReplicaReconciler::review_key, this), [this] {
+              has_scanned_ = true;
+              start_repairs();
+            }) {
+  index.add_listener([this](const std::string& key, const FileRecord*, const FileRecord* record) {
+    review_file(key, record);
+  });
+}
+
+void ReplicaReconciler::handle_tick() {
+  const bool was_ready =
+      std::exchange(is_ready_, index_.is_synchronized() && stores_.has_read_catalog());
+  if (!is_ready_) return;
+  const Instant now = context_.endpoint.get_now();
+  const uint64_t state_version = stores_.update_states();
+  if (std::exchange(state_version_, state_version) != state_version || !was_ready ||
+      (!under_replicated_keys_.empty() && queued_keys_.empty() && now >= next_scan_time_)) {
+    next_scan_time_ = now + kRescanInterval + kRescanIntervalPerFile * index_.get_entries().size();
+    scan_.request_scan();
+  }
+  start_repairs();
+}
+
+void ReplicaReconciler::record_damaged_replica(const std::string& key) {
+  if (damaged_keys_.empty()) log_warning("replica_damaged", {{"key", key}});
+  damaged_keys_.insert(key);
+  review_key(key);
+}
+
+FileRecord ReplicaReconciler::remove_surplus_replicas(FileRecord record) const {
+  const auto get_state = [this](const Replica& replica) {
+    return stores_.get_state(replica.store);
+  };
+  std::vector<Replica>& replicas = record.replicas;
+  std::ranges::stable_sort(replicas, {}, get_state);
+  std::set<std::string_view> machines;
+  auto next_distinct = replicas.begin();
+  for (auto replica = replicas.begin(); replica != replicas.end(); ++replica) {
+    if (stores_.is_lasting(replica->store) &&
+        machines.insert(stores_.get_stores().at(replica->store).machine).second) {
+      std::rotate(next_distinct++, replica, replica + 1);
+    }
+  }
+  // A lost store may return, so its replica stays unless it has been replaced.
+  if (replicas.size() > kTargetReplicaCount &&
+      stores_.is_lasting(replicas[kTargetReplicaCount - 1].store)) {
+    replicas.resize(kTargetReplicaCount);
+  }
+  if (count_reachable_replicas(record) >= stores_.get_target_replica_count()) {
+    std::erase_if(replicas, [&](const Replica& replica) {
+      return get_state(replica) == StoreState::kDecommissioned;
+    });
+  }
+  return record;
+}
+
+size_t ReplicaReconciler::count_reachable_replicas(const FileRecord& record) const {
+  return std::ranges::count_if(record.replicas, [this](const Replica& replica) {
+    return stores_.get_state(replica.store) == StoreState::kReachable;
+  });
+}
+
+ReplicaReconciler::Action ReplicaReconciler::select_action(const std::string& key,
+                                                           const FileRecord& record) const {
+  if (record.is_inline() || !is_enabled(Safeguard::kReplicaRepair)) return Action::kNone;
+  const StoreId store = context_.get_store();
+  if (record.find_replica(store) == nullptr) {
+    return stores_.select_repair_target(record) == store ? Action::kAddReplica : Action::kNone;
+  }
+  if (damaged_keys_.contains(key)) return Action::kRestoreReplica;
+  const std::vector<Replica> kept = remove_surplus_replicas(record).replicas;
+  return kept.size() < record.replicas.size() && kept.front().store == store
+             ? Action::kRemoveReplicas
+             : Action::kNone;
+}
+
+void ReplicaReconciler::review_key(const std::string& key) {
+  const std::optional<FileRecord> record = index_.find_record(key);
+  review_file(key, record ? &*record : nullptr);
+}
+
+void ReplicaReconciler::review_file(const std::string& key, const FileRecord* record) {
+  under_replicated_keys_.erase(key);
+  if (record == nullptr || record->find_replica(context_.get_store()) == nullptr)
+    damaged_keys_.erase(key);
+  if (!is_ready_ || record == nullptr || record->is_inline()) return;
+  const bool needs_action = select_action(key, *record) != Action::kNone;
+  if (needs_action) queued_keys_.insert(key);
+  if (needs_action || count_reachable_replicas(*record) < stores_.get_target_replica_count())
+    under_replicated_keys_.insert(key);
+}
+
+void ReplicaReconciler::start_repairs() {
+  const Instant now = context_.endpoint.get_now();
+  for (size_t count = 0; count < kScanStepSize; ++count) {
+    if (!is_ready_ || queued_keys_.empty() || active_keys_.size() >= kMaxActiveRepairCount ||
+        active_bytes_ >= kMaxActiveBytes || next_copy_time_ > now) {
+      return;
+    }
+    const std::string key = std::move(queued_keys_.extract(queued_keys_.begin()).value());
+    const std::optional<FileRecord> record = index_.find_record(key);
+    const Action action = record ? select_action(key, *record) : Action::kNone;
+    if (action == Action::kNone || !active_keys_.insert(key).second) continue;
+    active_bytes_ += record->size;
+    start_repair({key, *record}, action);
+  }
+}
+
+void ReplicaReconciler::start_repair(const Repair& repair, Action action) {
+  if (action == Action::kRemoveReplicas) return commit_repair(repair);
+  next_copy_time_ = std::max(next_copy_time_, context_.endpoint.get_now() - kMaxCopyBurst) +
+                    kCopyTimePerByte * repair.record.size;
+  if (action == Action::kRestoreReplica) return copy_replica(repair, 0);
+  const auto is_unreachable = [this](const Replica& replica) {
+    return context_.placement.find_leader(replica.store) == kNoNode;
+  };
+  if (std::ranges::all_of(repair.record.replicas, is_unreachable))
+    return finish_repair(repair, false);
+  files_.begin_upload(nullptr, guard_.wrap([=, this](const FileStore::WriteResult& result) {
+    if (std::holds_alternative<Failure>(result)) return finish_repair(repair, false);
+    copy_replica({repair.key, repair.record, std::get<UploadPtr>(result)}, 0);
+  }));
+}
+
+// A replica that is reported as damaged is among the sources, because the error may have been
+// transient.
+void ReplicaReconciler::copy_replica(const Repair& repair, size_t source_index) {
+  const FileRecord& record = repair.record;
+  const UploadId target_id = repair.upload ? repair.upload->record.id
+                                           : record.find_replica(context_.get_store())->upload_id;
+  if (source_index == record.replicas.size() || is_disk_failing()) {
+    if (repair.upload)
+      context_.disk.remove_file(get_replica_path(target_id), [](const DiskResult&) {});
+    return finish_repair(repair, false);
+  }
+  const Replica source = record.replicas[(record.id[0] % record.replicas.size() + source_index) %
+                                         record.replicas.size()];
+  const NodeId node = context_.placement.select_random_node(source.store);
+  if (node == kNoNode) return copy_replica(repair, source_index + 1);
+  const auto handle_copy = [=, this](const std::optional<TransferFailure>& failure) {
+    if (!failure) {
+      if (repair.upload) return commit_repair(repair);
+      damaged_keys_.erase(repair.key);
+      review_key(repair.key);
+      return finish_repair(repair, true);
+    }
+    if (failure->kind == TransferFailure::Kind::kSourceDamaged) {
+      if (source.store != context_.get_store() && repair.upload)
+        files_.report_damaged_replica(source.store, repair.key);
+    } else if (failure->kind != TransferFailure::Kind::kNodeDown) {
+      log_error("replica_write_failed", {{"key", repair.key}, {"reason", failure->message}});
+      disk_retry_time_ = context_.endpoint.get_now() + kDiskRetryDelay;
+    }
+    copy_replica(repair, source_index + 1);
+  };
+  files_.get_transfer().copy_to_disk({node, source.upload_id, record.size, record.hash}, target_id,
+                                     guard_.wrap(handle_copy));
+}
+
+void ReplicaReconciler::commit_repair(const Repair& repair) {
+  // The metadata or the other replicas may have changed during a long copy.
+  std::optional<FileRecord> record = index_.find_record(repair.key);
+  if (!record || record->id != repair.record.id) return finish_repair(repair, false);
+  const std::string key = kFileKeyPrefix + repair.key;
+  CatalogTransaction transaction{{{key, record->revision}}};
+  if (repair.upload && record->find_replica(context_.get_store()) == nullptr) {
+    const UploadId& id = repair.upload->record.id;
+    record->replicas.insert(record->replicas.begin(), {context_.get_store(), id});
+    transaction.conditions.push_back({get_upload_key(id), repair.upload->upload_revision});
+    transaction.writes.push_back({get_upload_key(id), std::nullopt});
+  }
+  transaction.writes.push_back({key, remove_surplus_replicas(*record).encode()});
+  context_.catalog.commit_transaction(
+      std::move(transaction), guard_.wrap([=, this](const CatalogResult& result) {
+        finish_repair(repair, !result.failure && result.is_committed);
+      }));
+}
+
+void ReplicaReconciler::finish_repair(const Repair& repair, bool has_succeeded) {
+  active_keys_.erase(repair.key);
+  active_bytes_ -= repair.record.size;
+  if (has_succeeded) start_repairs();
+}
+
+}  // namespace alate

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "cluster/storage/file_index.h"
+#include "cluster/storage/file_store.h"
+
+namespace alate {
+
+/// Brings files to their target number of replicas. Each store leader copies only to its own disk.
+///
+/// 1. A replica enters a record only after it is synced and verified.
+/// 2. A replica leaves a record only if the others, on stores that are neither lost nor
+/// decommissioned,
+///    reach the target without it.
+class ReplicaReconciler {
+ public:
+  ReplicaReconciler(const StorageContext& context, FileStore& files, FileIndex& index);
+
+  void handle_tick();
+  /// This store's replica of `key` is missing, or failed verification.
+  void record_damaged_replica(const std::string& key);
+
+  /// The files with too few reachable replicas, or with a damaged one on this store.
+  size_t get_under_replicated_count() const { return under_replicated_keys_.size(); }
+  /// Whether that count covers all files.
+  bool has_scanned() const { return has_scanned_; }
+  bool is_disk_failing() const { return context_.endpoint.get_now() < disk_retry_time_; }
+
+ private:
+  enum class Action : uint8_t { kNone, kRestoreReplica, kAddReplica, kRemoveReplicas };
+  struct Repair {
+    std::string key;
+    FileRecord record;
+    UploadPtr upload;  // Null when a replica is restored under its existing upload id.
+  };
+
+  Action select_action(const std::string& key, const FileRecord& record) const;
+  FileRecord remove_surplus_replicas(FileRecord record) const;
+  size_t count_reachable_replicas(const FileRecord& record) const;
+  void review_file(const std::string& key, const FileRecord* record);
+  void review_key(const std::string& key);
+  void start_repairs();
+  void start_repair(const Repair& repair, Action action);
+  void copy_replica(const Repair& repair, size_t source_index);
+  void commit_repair(const Repair& repair);
+  void finish_repair(const Repair& repair, bool has_succeeded);
+
+  StorageContext context_;
+  FileStore& files_;
+  FileIndex& index_;
+  StoreTable& stores_;
+  uint64_t state_version_ = 0;
+  IncrementalScan<FileIndex::EntryMap> scan_;
+  Instant next_scan_time_;
+  std::set<std::string> under_replicated_keys_;
+  std::set<std::string> damaged_keys_;
+  std::set<std::string> queued_keys_;
+  std::set<std::string> active_keys_;
+  uint64_t active_bytes_ = 0;
+  Instant next_copy_time_;
+  Instant disk_retry_time_;
+  bool is_ready_ = false;
+  bool has_scanned_ = false;
+  CallbackGuard guard_;
+};
+
+}  // namespace alate

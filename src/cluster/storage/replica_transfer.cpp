@@ -1,0 +1,161 @@
+#include "cluster/storage/replica_transfer.h"
+
+#include <algorithm>
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kChunkSize = 256 << 10;
+constexpr size_t kMaxPendingChunkCount = 4;
+
+std::optional<TransferFailure> convert_write_failure(const DiskResult& result) {
+  if (!result.failure) return std::nullopt;
+  using enum TransferFailure::Kind;
+  TransferFailure::Kind kind = kTargetDiskFailed;
+  if (result.failure->kind == DiskFailure::Kind::kNoSpace) kind = kNoSpace;
+  if (result.failure->kind == DiskFailure::Kind::kHashMismatch) kind = kSourceDamaged;
+  return TransferFailure{kind, result.failure->message};
+}
+
+}  // namespace
+
+struct ReplicaTransfer::Download {
+  ReplicaSource source;
+  std::function<void(uint64_t offset, ByteView chunk, const Callback& on_consumed)> consume_chunk;
+  Callback on_done;
+  uint64_t next_offset = 0;
+  size_t pending_count = 0;
+  std::optional<TransferFailure> failure;
+};
+
+ReplicaTransfer::ReplicaTransfer(const StorageContext& context) : context_(context) {
+  RequestService& requests = context.requests;
+  requests.register_method("file.chunk",
+                           std::bind_front(&ReplicaTransfer::handle_chunk_request, this));
+  requests.register_method("file.copy", [this](ReplyAddress address, ByteView request) {
+    const auto source = ByteReader(request).read_fixed<ReplicaSource>();
+    copy_to_disk(
+        source, source.upload_id, [=, this](const std::optional<TransferFailure>& failure) {
+          // The writer asks each machine once, so this replica is never committed.
+          if (failure)
+            context_.disk.remove_file(get_replica_path(source.upload_id), [](const DiskResult&) {});
+          context_.requests.send_reply(
+              address, failure ? encode_fields(failure->kind) + failure->message : "");
+        });
+  });
+  requests.register_method("file.is_uploading", [this](ReplyAddress address, ByteView request) {
+    const auto id = ByteReader(request).read_fixed<UploadId>();
+    context_.requests.send_reply(address, encode_fields(uploads_.contains(id)));
+  });
+}
+
+std::function<void()> ReplicaTransfer::make_upload_remover(const UploadId& id) {
+  return guard_.wrap([this, id] { uploads_.erase(id); });
+}
+
+TransferFailure ReplicaTransfer::make_node_down_failure(NodeId node) const {
+  return {TransferFailure::Kind::kNodeDown,
+          "node " + context_.membership.get_name(node) + " is down"};
+}
+
+// An empty reply means that the chunk cannot be read.
+void ReplicaTransfer::handle_chunk_request(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto id = reader.read_fixed<UploadId>();
+  const auto offset = reader.read_fixed<uint64_t>();
+  if (const auto upload = uploads_.find(id); upload != uploads_.end() && upload->second) {
+    const ByteView content = *upload->second;
+    return context_.requests.send_reply(
+        address, content.substr(std::min(offset, content.size()), kChunkSize), Lane::kBulk);
+  }
+  context_.disk.read_chunk(
+      get_replica_path(id), offset, kChunkSize, [=, this](const DiskResult& result) {
+        context_.requests.send_reply(address, result.failure ? ByteView() : *result.content,
+                                     Lane::kBulk);
+      });
+}
+
+void ReplicaTransfer::request_chunks(const std::shared_ptr<Download>& download) {
+  const ReplicaSource& source = download->source;
+  const Callback finish_chunk = [=, this](const std::optional<TransferFailure>& failure) {
+    --download->pending_count;
+    if (!download->failure) download->failure = failure;
+    request_chunks(download);
+  };
+  while (!download->failure && download->next_offset < source.size &&
+         download->pending_count < kMaxPendingChunkCount) {
+    const uint64_t offset = download->next_offset;
+    const size_t size = std::min(kChunkSize, source.size - offset);
+    download->next_offset += size;
+    ++download->pending_count;
+    const auto handle_reply = [=, this](std::optional<ByteView> chunk) {
+      if (!chunk) return finish_chunk(make_node_down_failure(download->source.node));
+      if (chunk->size() == size) return download->consume_chunk(offset, *chunk, finish_chunk);
+      finish_chunk(TransferFailure{TransferFailure::Kind::kSourceDamaged,
+                                   "the file is missing, truncated or unreadable"});
+    };
+    context_.requests.send_request(source.node, "file.chunk",
+                                   encode_fields(source.upload_id, offset), handle_reply);
+  }
+  if (download->pending_count == 0) download->on_done(download->failure);
+}
+
+void ReplicaTransfer::copy_to_disk(const ReplicaSource& source, const UploadId& target_id,
+                                   const Callback& on_done) {
+  Disk& disk = context_.disk;
+  const std::string path = get_replica_path(target_id);
+  const auto write_chunk = [&disk, path](uint64_t offset, ByteView chunk,
+                                         const Callback& on_written) {
+    disk.write_chunk(path, offset, share_bytes(Bytes(chunk)),
+                     [=](const DiskResult& result) { on_written(convert_write_failure(result)); });
+  };
+  const auto commit_file = [=, &disk](const std::optional<TransferFailure>& failure) {
+    if (failure) return on_done(failure);
+    disk.commit_file(path, source.hash,
+                     [=](const DiskResult& result) { on_done(convert_write_failure(result)); });
+  };
+  request_chunks(std::make_shared<Download>(Download{source, write_chunk, commit_file}));
+}
+
+void ReplicaTransfer::request_copy(NodeId target, const ReplicaSource& source,
+                                   const Callback& on_done) {
+  context_.requests.send_request(
+      target, "file.copy", encode_fields(source), [=, this](std::optional<ByteView> reply) {
+        if (!reply) return on_done(make_node_down_failure(target));
+        if (reply->empty()) return on_done(std::nullopt);
+        ByteReader reader(*reply);
+        on_done(TransferFailure{read_enum(reader, TransferFailure::Kind::kTargetDiskFailed),
+                                std::string(reader.get_remaining())});
+      });
+}
+
+void ReplicaTransfer::read_to_memory(const ReplicaSource& source, const ContentCallback& on_done) {
+  using enum TransferFailure::Kind;
+  if (source.node == context_.endpoint.get_node_id()) {
+    return context_.disk.read_file(
+        get_replica_path(source.upload_id), source.hash, [=](const DiskResult& result) {
+          if (result.failure)
+            return on_done(TransferFailure{kSourceDamaged, result.failure->message});
+          on_done(result.content);
+        });
+  }
+  const auto content = std::make_shared<Bytes>();
+  content->reserve(source.size);
+  const auto copy_chunk = [content](uint64_t offset, ByteView chunk, const Callback& on_copied) {
+    content->resize(std::max(content->size(), offset));
+    content->replace(offset, chunk.size(), chunk);
+    on_copied(std::nullopt);
+  };
+  const auto verify_content = [=, this](const std::optional<TransferFailure>& failure) {
+    if (failure) return on_done(*failure);
+    context_.disk.compute_hash(content, [=](const DiskResult& result) {
+      if (result.hash == source.hash) return on_done(SharedBytes(content));
+      on_done(TransferFailure{kSourceDamaged, "the file does not match its hash"});
+    });
+  };
+  request_chunks(std::make_shared<Download>(Download{source, copy_chunk, verify_content}));
+}
+
+}  // namespace alate

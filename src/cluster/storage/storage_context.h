@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <variant>
+
+#include "base/payload.h"
+#include "cluster/catalog/catalog.h"
+#include "cluster/directory/failure.h"
+#include "cluster/directory/payload_requests.h"
+#include "cluster/storage/disk.h"
+#include "cluster/storage/placement.h"
+#include "cluster/storage/storage_quota.h"
+
+namespace alate {
+
+using ValueResult = std::variant<Payload, Failure>;
+using ValueCallback = std::function<void(const ValueResult&)>;
+
+/// What storage needs from its node, besides the catalog and the disk.
+class StorageHost {
+ public:
+  using EncodeCallback = std::function<void(const std::variant<SharedBytes, Failure>&)>;
+
+  virtual ~StorageHost() = default;
+
+  /// These convert to and from the stored format. Their callbacks run like timer callbacks.
+  virtual void encode_dataset(Payload value, EncodeCallback on_done) = 0;
+  virtual void decode_dataset(SharedBytes content, ValueCallback on_done) = 0;
+  /// False in a cluster that ends with its client. Its datasets are only in their holders' memory.
+  virtual bool is_durable() = 0;
+  virtual uint64_t get_cluster_id() = 0;
+  virtual bool has_idle_worker() = 0;
+  /// The bytes that one user's records and tombstones may take in the catalog.
+  virtual int64_t get_catalog_share() = 0;
+};
+
+/// What the parts of StorageService share. Each must outlive them.
+struct StorageContext {
+  Endpoint& endpoint;
+  Membership& membership;
+  RequestService& requests;
+  PayloadRequests& payload_requests;
+  Catalog& catalog;
+  Disk& disk;
+  StorageHost& host;
+  Placement& placement;
+  StorageQuota& quota;
+
+  StoreId get_store() const { return get_member_store(membership.get_self()); }
+};
+
+/// `action` completes "cannot ...".
+inline Failure make_catalog_failure(const std::string& action, const CatalogFailure& failure) {
+  FailureKind kind = FailureKind::kNodeDownNotApplied;
+  if (failure.kind == CatalogFailure::Kind::kUnknown) kind = FailureKind::kNodeDownUnknown;
+  if (failure.kind == CatalogFailure::Kind::kNoSpace) kind = FailureKind::kMemoryLimit;
+  return {kind, "cannot " + action + ": " + failure.message};
+}
+
+}  // namespace alate

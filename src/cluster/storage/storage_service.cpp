@@ -1,0 +1,71 @@
+#include "cluster/storage/storage_service.h"
+
+namespace alate {
+namespace {
+
+constexpr std::chrono::milliseconds kTickInterval{500};
+
+}  // namespace
+
+StorageService::StorageService(Endpoint& endpoint, Membership& membership, RequestService& requests,
+                               PayloadRequests& payload_requests, Catalog& catalog, Disk& disk,
+                               StorageQuota& quota, StorageHost& host)
+    : placement_(endpoint, membership), context_{endpoint, membership, requests, payload_requests,
+                                                 catalog,  disk,       host,     placement_,
+                                                 quota} {
+  endpoint.register_service(ServiceId::kDatasets, *this);
+  requests.register_method("file.find_marker", [this](ReplyAddress address, ByteView key) {
+    Bytes reply;
+    ByteWriter writer(reply);
+    if (leader_ && leader_->get_index().may_serve_records()) {
+      if (const auto record = leader_->get_index().find_record(std::string(key)))
+        record->write(writer);
+    }
+    context_.requests.send_reply(address, reply);
+  });
+  requests.register_method("file.damaged", [this](ReplyAddress address, ByteView key) {
+    if (leader_) leader_->get_reconciler().record_damaged_replica(std::string(key));
+    context_.requests.send_reply(address, {});
+  });
+  requests.register_method(kReassignDatasetsMethod, [this](ReplyAddress address, ByteView) {
+    if (leader_) leader_->reassign_datasets(address.node);
+    context_.requests.send_reply(address, {});
+  });
+}
+
+void StorageService::start_serving() {
+  holder_.start_holding(std::bind_front(&DatasetWriter::is_staged, &writer_));
+  name_quota_.start_following();
+  context_.endpoint.start_timer(kTickInterval, [this] { handle_tick(); });
+}
+
+void StorageService::discard_caches() {
+  locator_.clear_records();
+  files_.get_store_table().clear_stores();
+}
+
+void StorageService::handle_tick() {
+  context_.endpoint.start_timer(kTickInterval, [this] { handle_tick(); });
+  if (context_.membership.get_join_state() != JoinState::kJoined) return;
+  holder_.handle_tick();
+  extra_holders_.handle_tick(kTickInterval);
+  if (context_.host.get_cluster_id() == 0) return;
+  if (placement_.find_leader(context_.get_store()) == context_.endpoint.get_node_id()) {
+    if (!leader_) leader_ = std::make_unique<StoreLeader>(context_, files_, name_quota_);
+    leader_->handle_tick();
+  } else if (leader_) {
+    leader_->get_index().release_entries();
+    leader_.reset();
+  }
+}
+
+void StorageService::handle_member_change(const Member& member) {
+  placement_.record_member_change(member);
+  if (leader_) leader_->reassign_datasets(member.id);
+}
+
+std::optional<StoreStatus> StorageService::get_store_status() const {
+  return leader_ ? leader_->get_status() : std::nullopt;
+}
+
+}  // namespace alate

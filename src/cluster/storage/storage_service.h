@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "cluster/storage/dataset_store.h"
+#include "cluster/storage/store_leader.h"
+
+namespace alate {
+
+/// Replicated files and datasets on one node: see docs/storage.md. It only connects their parts.
+class StorageService final : public Service {
+ public:
+  /// The arguments must outlive the service.
+  StorageService(Endpoint& endpoint, Membership& membership, RequestService& requests,
+                 PayloadRequests& payload_requests, Catalog& catalog, Disk& disk,
+                 StorageQuota& quota, StorageHost& host);
+
+  /// For a server, and for a client that is the whole cluster.
+  void start_serving();
+  /// For a client that has met another cluster.
+  void discard_caches();
+
+  FileStore& get_files() { return files_; }
+  DatasetLocator& get_locator() { return locator_; }
+  DatasetStore& get_datasets() { return datasets_; }
+  const NameQuota& get_name_quota() const { return name_quota_; }
+  const ServerView& get_server_view() const { return placement_.get_servers(); }
+
+  /// Nothing unless this node leads its store and has caught up with the catalog.
+  std::optional<StoreStatus> get_store_status() const;
+
+  void handle_frame(NodeId /*source*/, ByteView /*payload*/) override {}
+  void handle_epoch_end(NodeId peer) override { writer_.handle_epoch_end(peer); }
+  void handle_peer_exit(NodeId peer) override { datasets_.forget_node(peer); }
+  void handle_member_change(const Member& member) override;
+  void continue_drain(std::vector<std::string>& remaining) override {
+    holder_.continue_drain(remaining);
+  }
+
+ private:
+  void handle_tick();
+
+  Placement placement_;
+  StorageContext context_;
+  FileStore files_{context_};
+  DatasetLocator locator_{context_, files_};
+  DatasetLoader loader_{context_, files_};
+  DatasetHolder holder_{context_, locator_, loader_};
+  NameQuota name_quota_{context_};
+  DatasetWriter writer_{context_, files_, locator_, holder_, name_quota_};
+  ExtraHolders extra_holders_{context_, locator_, holder_};
+  DatasetStore datasets_{context_, locator_, loader_, holder_, extra_holders_};
+  std::unique_ptr<StoreLeader> leader_;
+};
+
+}  // namespace alate

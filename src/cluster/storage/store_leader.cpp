@@ -1,0 +1,114 @@
+#include "cluster/storage/store_leader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/storage/dataset_holder.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kAssignmentBatchBytes = 32 << 10;
+constexpr std::chrono::seconds kMeasurementInterval{5};
+
+}  // namespace
+
+StoreLeader::StoreLeader(const StorageContext& context, FileStore& files,
+                         const NameQuota& name_quota)
+    : context_(context),
+      stores_(files.get_store_table()),
+      name_quota_(name_quota),
+      index_(context),
+      reconciler_(context, files, index_),
+      collector_(context, index_,
+                 std::bind_front(&ReplicaReconciler::record_damaged_replica, &reconciler_)),
+      scrubber_(context, index_,
+                std::bind_front(&ReplicaReconciler::record_damaged_replica, &reconciler_)),
+      assignment_scan_(context.endpoint, index_.get_entries(),
+                       std::bind_front(&StoreLeader::assign_dataset, this),
+                       [this] { finish_assignment(); }) {}
+
+void StoreLeader::handle_tick() {
+  stores_.refresh_stores([](const std::optional<CatalogFailure>&) {});
+  index_.handle_tick();
+  reconciler_.handle_tick();
+  collector_.handle_tick();
+  measure_free_space();
+
+  const Placement::StoreMap& stores = context_.placement.get_stores();
+  if (stores.begin()->first != context_.get_store()) {
+    accounting_.reset();
+  } else {
+    if (!accounting_) accounting_.emplace(context_, index_, name_quota_);
+    accounting_->handle_tick();
+  }
+
+  const uint64_t version = context_.placement.get_version();
+  if (!index_.is_synchronized()) {
+    // The watches of the other nodes may have a gap as well.
+    assigned_version_.reset();
+    informed_nodes_.clear();
+  } else if (std::exchange(assigned_version_, version) != version) {
+    assignment_scan_.request_scan();
+  }
+}
+
+void StoreLeader::reassign_datasets(NodeId node) {
+  informed_nodes_.erase(node);
+  assigned_version_.reset();
+}
+
+std::optional<StoreStatus> StoreLeader::get_status() const {
+  if (!reconciler_.has_scanned()) return std::nullopt;
+  return StoreStatus{collector_.get_used_bytes(), free_bytes_, index_.get_entries().size(),
+                     reconciler_.get_under_replicated_count()};
+}
+
+void StoreLeader::measure_free_space() {
+  if (!context_.host.is_durable() || context_.endpoint.get_now() < next_measurement_time_) return;
+  next_measurement_time_ = Instant::max();
+  // No file is ever in this directory.
+  context_.disk.list_files("none", guard_.wrap([this](const DiskResult& result) {
+    next_measurement_time_ = context_.endpoint.get_now() + kMeasurementInterval;
+    free_bytes_ = result.failure ? 0 : result.free_bytes;
+    stores_.publish_free_space(reconciler_.is_disk_failing() ? 0 : free_bytes_);
+  }));
+}
+
+void StoreLeader::assign_dataset(const std::string& key) {
+  if (!key.starts_with(kDatasetFilePrefix)) return;
+  const DatasetRecordPtr record = DatasetRecord::decode(key.substr(std::strlen(kDatasetFilePrefix)),
+                                                        index_.find_record(key).value());
+  if (!record) return;
+  for (const NodeId node : context_.placement.compute_holders(*record)) {
+    const Member& member = *context_.membership.find_member(node);
+    if (get_member_store(member) != context_.get_store() ||
+        (informed_nodes_.contains(node) &&
+         std::ranges::count(record->metadata.holder_names, member.name) > 0)) {
+      continue;
+    }
+    Bytes& batch = unsent_assignments_[node];
+    ByteWriter writer(batch);
+    record->write(writer);
+    if (batch.size() >= kAssignmentBatchBytes) send_assignments(node);
+  }
+}
+
+void StoreLeader::send_assignments(NodeId node) {
+  context_.requests.send_request(node, kAssignDatasetsMethod,
+                                 unsent_assignments_.extract(node).mapped(),
+                                 guard_.wrap([this, node](std::optional<ByteView> reply) {
+                                   if (!reply) reassign_datasets(node);
+                                 }));
+}
+
+void StoreLeader::finish_assignment() {
+  while (!unsent_assignments_.empty()) send_assignments(unsent_assignments_.begin()->first);
+  if (assigned_version_ != context_.placement.get_version()) return;
+  for (const Placement::Server& server :
+       context_.placement.get_stores().at(context_.get_store()).available_servers) {
+    informed_nodes_.insert(server.id);
+  }
+}
+
+}  // namespace alate

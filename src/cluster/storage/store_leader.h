@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "cluster/storage/name_quota.h"
+#include "cluster/storage/replica_collector.h"
+#include "cluster/storage/replica_reconciler.h"
+#include "cluster/storage/replica_scrubber.h"
+
+namespace alate {
+
+/// What the leader of a store knows.
+struct StoreStatus {
+  uint64_t stored_bytes = 0;            ///< In this store's replicas.
+  uint64_t free_bytes = 0;              ///< On this store's disk.
+  uint64_t file_count = 0;              ///< In the cluster.
+  uint64_t under_replicated_count = 0;  ///< In the cluster. Take the maximum over the stores.
+};
+
+/// The work that one node does for its whole store: it alone follows every record, keeps the commit
+/// markers, repairs and collects replicas, and tells the store's other nodes what they should hold.
+class StoreLeader {
+ public:
+  StoreLeader(const StorageContext& context, FileStore& files, const NameQuota& name_quota);
+
+  void handle_tick();
+  /// `node` may have missed or released datasets that it should hold.
+  void reassign_datasets(NodeId node);
+
+  FileIndex& get_index() { return index_; }
+  ReplicaReconciler& get_reconciler() { return reconciler_; }
+  /// Nothing until the leader has caught up with the catalog.
+  std::optional<StoreStatus> get_status() const;
+
+ private:
+  void assign_dataset(const std::string& key);
+  void send_assignments(NodeId node);
+  void finish_assignment();
+  void measure_free_space();
+
+  StorageContext context_;
+  StoreTable& stores_;
+  const NameQuota& name_quota_;
+  FileIndex index_;
+  ReplicaReconciler reconciler_;
+  ReplicaCollector collector_;
+  ReplicaScrubber scrubber_;
+  std::optional<NameAccounting> accounting_;
+  IncrementalScan<FileIndex::EntryMap> assignment_scan_;
+  std::optional<uint64_t> assigned_version_;
+  std::map<NodeId, Bytes> unsent_assignments_;
+  std::set<NodeId> informed_nodes_;  // They know the datasets that name them as holders.
+  uint64_t free_bytes_ = 0;
+  Instant next_measurement_time_;
+  CallbackGuard guard_;
+};
+
+}  // namespace alate

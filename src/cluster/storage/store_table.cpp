@@ -1,0 +1,117 @@
+#include "cluster/storage/store_table.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "cluster/catalog/store_registry.h"
+#include "cluster/storage/catalog_follower.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+/// Each value is the free bytes, followed by the machine.
+constexpr std::string_view kCapacityPrefix = "capacity/";
+constexpr std::chrono::seconds kTableLifetime{2};
+
+}  // namespace
+
+void StoreTable::refresh_stores(Callback on_done) {
+  if (context_.endpoint.get_now() < expiry_time_) return on_done(std::nullopt);
+  waiting_callbacks_.push_back(std::move(on_done));
+  if (waiting_callbacks_.size() > 1) return;
+  const auto read_capacity = [this](const CatalogEntry& entry) {
+    if (entry.value.size() < sizeof(uint64_t)) return;
+    ByteReader reader(entry.value);
+    Store& store = stores_[parse_store_key(entry.key)];
+    store.free_bytes = reader.read_fixed<uint64_t>();
+    store.machine = reader.get_remaining();
+  };
+  const auto mark_decommissioned = [this](const CatalogEntry& entry) {
+    stores_[parse_store_key(entry.key)].is_decommissioned = true;
+  };
+  visit_catalog_entries(context_.catalog, {std::string(kCapacityPrefix)}, read_capacity,
+                        [=, this](const std::optional<CatalogFailure>& failure) {
+                          if (failure) return finish_refresh(failure);
+                          visit_catalog_entries(context_.catalog,
+                                                {std::string(kDecommissionedPrefix)},
+                                                mark_decommissioned,
+                                                std::bind_front(&StoreTable::finish_refresh, this));
+                        });
+}
+
+void StoreTable::finish_refresh(const std::optional<CatalogFailure>& failure) {
+  if (!failure) expiry_time_ = context_.endpoint.get_now() + kTableLifetime;
+  for (const Callback& callback : std::exchange(waiting_callbacks_, {})) callback(failure);
+}
+
+void StoreTable::clear_stores() {
+  stores_.clear();
+  expiry_time_ = {};
+}
+
+uint64_t StoreTable::update_states() {
+  const Instant now = context_.endpoint.get_now();
+  const Placement::StoreMap& reachable = context_.placement.get_stores();
+  for (const auto& [id, store] : reachable) stores_[id].machine = store.machine;
+  for (auto& [id, store] : stores_) {
+    StoreState state = reachable.contains(id) ? StoreState::kReachable : StoreState::kUnreachable;
+    if (state == StoreState::kReachable || store.state == StoreState::kReachable ||
+        !store.last_contact_time) {
+      store.last_contact_time = now;
+    }
+    if (now - *store.last_contact_time > kStoreLossTimeout) state = StoreState::kLost;
+    if (store.is_decommissioned) state = StoreState::kDecommissioned;
+    if (std::exchange(store.state, state) != state) ++state_version_;
+  }
+  return state_version_;
+}
+
+StoreState StoreTable::get_state(StoreId store) const {
+  const auto entry = stores_.find(store);
+  return entry == stores_.end() ? StoreState::kLost : entry->second.state;
+}
+
+size_t StoreTable::get_target_replica_count() const {
+  const size_t store_count = std::ranges::count_if(
+      stores_, [](const auto& entry) { return entry.second.state <= StoreState::kUnreachable; });
+  return std::clamp<size_t>(store_count, 1, kTargetReplicaCount);
+}
+
+StoreId StoreTable::select_repair_target(const FileRecord& record) const {
+  size_t lasting_count = 0;
+  std::set<std::string_view> used_machines;
+  for (const Replica& replica : record.replicas) {
+    if (!is_lasting(replica.store)) continue;
+    ++lasting_count;
+    used_machines.insert(stores_.at(replica.store).machine);
+  }
+  if (used_machines.size() >= kTargetReplicaCount) return 0;
+  std::tuple<bool, uint64_t, StoreId> best;
+  for (const auto& [id, store] : stores_) {
+    const bool adds_machine = !used_machines.contains(store.machine);
+    if (store.state == StoreState::kReachable && store.free_bytes >= record.size &&
+        record.find_replica(id) == nullptr &&
+        (adds_machine || lasting_count < kTargetReplicaCount)) {
+      best = std::max(best, {adds_machine, rank_for_file(record.id, id), id});
+    }
+  }
+  return std::get<2>(best);
+}
+
+void StoreTable::publish_free_space(uint64_t free_bytes) {
+  if (published_free_bytes_) {
+    const auto [low, high] = std::minmax({*published_free_bytes_, free_bytes});
+    if (high - low <= high / 16) return;
+  }
+  published_free_bytes_ = free_bytes;
+  context_.catalog.commit_transaction(
+      {.writes = {{make_store_key(kCapacityPrefix, context_.get_store()),
+                   encode_fields(free_bytes) + context_.membership.get_self().machine}}},
+      [this](const CatalogResult& result) {
+        if (result.failure) published_free_bytes_.reset();
+      });
+}
+
+}  // namespace alate

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/storage/storage_context.h"
+
+namespace alate {
+
+/// A store that is unreachable for this long has its replicas replaced. A restart takes less.
+inline constexpr std::chrono::seconds kStoreLossTimeout{60};
+
+/// In the order of preference.
+enum class StoreState : uint8_t { kReachable, kUnreachable, kLost, kDecommissioned };
+
+/// Every store that the cluster has had, from a briefly cached reading of the catalog.
+class StoreTable {
+ public:
+  struct Store {
+    std::string machine;
+    uint64_t free_bytes = uint64_t{1} << 40;  ///< Approximate. Zero while its disk refuses writes.
+    bool is_decommissioned = false;
+    StoreState state = StoreState::kLost;
+    std::optional<Instant> last_contact_time;
+  };
+  using Callback = std::function<void(const std::optional<CatalogFailure>&)>;
+
+  explicit StoreTable(const StorageContext& context) : context_(context) {}
+
+  /// Reads the catalog, unless the table is recent. Then `on_done` runs during the call.
+  void refresh_stores(Callback on_done);
+  bool has_read_catalog() const { return expiry_time_ != Instant(); }
+  void clear_stores();
+  /// Applies the current membership. Returns a number that increases whenever a state changes.
+  uint64_t update_states();
+
+  const std::map<StoreId, Store>& get_stores() const { return stores_; }
+  StoreState get_state(StoreId store) const;
+  /// Whether `store` is reachable, or is expected to return.
+  bool is_lasting(StoreId store) const { return get_state(store) <= StoreState::kUnreachable; }
+  size_t get_target_replica_count() const;
+  /// The store that should get another replica of `record`, or zero.
+  StoreId select_repair_target(const FileRecord& record) const;
+
+  /// Updates the record of this node's store, if `free_bytes` differs much from the last one.
+  void publish_free_space(uint64_t free_bytes);
+
+ private:
+  void finish_refresh(const std::optional<CatalogFailure>& failure);
+
+  StorageContext context_;
+  std::map<StoreId, Store> stores_;
+  uint64_t state_version_ = 0;
+  Instant expiry_time_;
+  std::vector<Callback> waiting_callbacks_;
+  std::optional<uint64_t> published_free_bytes_;
+};
+
+}  // namespace alate

@@ -1,0 +1,125 @@
+#include "node/storage/storage_component.h"
+
+#include "base/machine_memory.h"
+#include "codec/stored/stored_format.h"
+#include "node/components/statistics_component.h"
+#include "node/components/transfer_component.h"
+#include "node/storage/background_call.h"
+#include "node/storage/directory_disk.h"
+#include "node/storage/memory_disk.h"
+#include "process/runtime.h"
+
+namespace alate {
+namespace {
+
+/// About two million short names.
+constexpr int64_t kMaxCatalogShare = int64_t{512} << 20;
+
+/// Returns how much more the machine can store and still have a reserve for processes.
+class MachineRoomReader {
+ public:
+  int64_t operator()() {
+    if (const Instant now = Clock::now(); now >= next_read_time_) {
+      next_read_time_ = now + std::chrono::milliseconds(20);
+      room_bytes_ = read_machine_memory().get_storage_room();
+    }
+    return room_bytes_;
+  }
+
+ private:
+  Instant next_read_time_;
+  int64_t room_bytes_ = 0;
+};
+
+template <typename Convert, typename Result>
+void convert_in_background(Convert convert, std::function<void(const Result&)> on_done) {
+  auto catch_errors = [convert = std::move(convert)]() -> Result {
+    try {
+      return convert();
+    } catch (const DecodeError& error) {
+      return Failure{FailureKind::kHoldersLost,
+                     std::string("a stored value is malformed: ") + error.what()};
+    } catch (const std::exception& error) {
+      return Failure{FailureKind::kMemoryLimit,
+                     std::string("cannot convert a stored value: ") + error.what()};
+    }
+  };
+  call_in_background(get_runtime().background, std::move(catch_errors), std::move(on_done));
+}
+
+}  // namespace
+
+void encode_in_background(Payload value, StorageHost::EncodeCallback on_done) {
+  convert_in_background(
+      [value = std::move(value)] { return share_bytes(encode_stored_value(value)); },
+      std::move(on_done));
+}
+
+void decode_in_background(SharedBytes content, SegmentKind kind, ValueCallback on_done) {
+  convert_in_background(
+      [content = std::move(content), kind] { return decode_stored_value(*content, kind); },
+      std::move(on_done));
+}
+
+StorageComponent::StorageComponent(Node& node)
+    : node_(node),
+      catalog_(node.get_component<CatalogComponent>()),
+      disk_(create_disk()),
+      payload_requests_(node.get_endpoint(), node.get_requests(),
+                        node.get_component<TransferComponent>().get_transfer()),
+      service_(node.get_endpoint(), node.get_membership(), node.get_requests(), payload_requests_,
+               catalog_.get_catalog(), *disk_, quota_, *this) {
+  quota_.set_limits(get_runtime().owners.get_budget(), MachineRoomReader());
+  node.get_membership().set_store_id(catalog_.get_store_id());
+  const NodeOptions& options = node.get_options();
+  if (options.is_client) {
+    catalog_.add_cluster_id_listener([this, has_cluster = false]() mutable {
+      if (std::exchange(has_cluster, true)) service_.discard_caches();
+    });
+  }
+  if (options.is_client && !options.join_addresses.empty()) return;
+  service_.start_serving();
+  add_statistics();
+}
+
+std::unique_ptr<Disk> StorageComponent::create_disk() {
+  const auto& directory = catalog_.get_data_directory();
+  if (!directory)
+    return std::make_unique<MemoryDisk>(node_.get_endpoint(), disk_threads_,
+                                        get_runtime().owners.get_budget());
+  disk_threads_.reserve_thread();
+  get_runtime().background.reserve_thread();
+  return std::make_unique<DirectoryDisk>(disk_threads_, *directory);
+}
+
+void StorageComponent::add_statistics() {
+  const auto add_statistic = [this](std::string name, uint64_t StoreStatus::*field) {
+    node_.get_component<StatisticsComponent>().add_statistic(std::move(name), [this, field] {
+      return service_.get_store_status().value_or(StoreStatus()).*field;
+    });
+  };
+  add_statistic("stored-bytes", &StoreStatus::stored_bytes);
+  add_statistic("disk-free-bytes", &StoreStatus::free_bytes);
+  add_statistic("file-count", &StoreStatus::file_count);
+  add_statistic("under-replicated-count", &StoreStatus::under_replicated_count);
+}
+
+void StorageComponent::encode_dataset(Payload value, EncodeCallback on_done) {
+  encode_in_background(std::move(value), std::move(on_done));
+}
+
+void StorageComponent::decode_dataset(SharedBytes content, ValueCallback on_done) {
+  decode_in_background(std::move(content), SegmentKind::kDataset, std::move(on_done));
+}
+
+bool StorageComponent::has_idle_worker() {
+  return node_.get_scheduler().get_runnable_count() < node_.get_options().thread_count;
+}
+
+int64_t StorageComponent::get_catalog_share() {
+  // A store leader has the records in memory, and without disks so has the catalog itself.
+  const int64_t max_bytes = get_runtime().owners.get_budget()->max_bytes;
+  return std::min(kMaxCatalogShare, max_bytes / (is_durable() ? 4 : 16));
+}
+
+}  // namespace alate
