@@ -19,4 +19,4 @@ add_dependencies(alate_etcd etcd_programs)
 
 install(PROGRAMS ${etcd_programs} TYPE BIN)
 install(FILES ${etcd_root}/usr/share/doc/etcd-server/copyright OPTIONAL
-  DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright.etcd)
+  DESTINATION ${CMAKE_INSTALL_DOCDIR}/licenses RENAME etcd)

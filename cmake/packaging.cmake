@@ -5,6 +5,19 @@ install(DIRECTORY examples tools/jupyter DESTINATION ${CMAKE_INSTALL_DATADIR}/al
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES packaging/alate.service DESTINATION lib/systemd/system)
 
+# The licence notices of the code in the executables, and the licence texts that they refer to. The
+# paths are Debian's, so `cmake --install` on another system omits them.
+set(licence_directory ${CMAKE_INSTALL_DOCDIR}/licenses)
+foreach(package libasmjit-dev libboost1.81-dev libbsd-dev libcli11-dev libedit-dev libfmt-dev
+    libgmp-dev libmd-dev libncurses-dev librandom123-dev libssl-dev libstdc++6 libutf8proc-dev
+    libxxhash-dev nlohmann-json3-dev)
+  install(FILES /usr/share/doc/${package}/copyright OPTIONAL
+    DESTINATION ${licence_directory} RENAME ${package})
+endforeach()
+foreach(licence Apache-2.0 GPL-2 GPL-3 LGPL-3)
+  install(FILES /usr/share/common-licenses/${licence} OPTIONAL DESTINATION ${licence_directory})
+endforeach()
+
 set(manual_page ${PROJECT_BINARY_DIR}/alate.1.gz)
 add_custom_command(OUTPUT ${manual_page} DEPENDS packaging/alate.1 VERBATIM
   COMMAND gzip -9nc ${PROJECT_SOURCE_DIR}/packaging/alate.1 > ${manual_page})

@@ -1,9 +1,14 @@
 #include "cli/host_environment.h"
 
 #include <pwd.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <climits>
+
+#include "base/log.h"
+#include "net/file_descriptor.h"
 
 namespace alate {
 
@@ -34,6 +39,22 @@ std::string get_host_name() {
 
 std::string get_default_advertised_host(const std::string& listen_host) {
   return listen_host == "0.0.0.0" || listen_host == "::" ? get_host_name() : listen_host;
+}
+
+// libsystemd has no static archive, and the executable may need only glibc.
+void report_ready_to_systemd() {
+  const char* const path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t path_size = std::string_view(path).copy(address.sun_path, sizeof(address.sun_path));
+  if (*path == '@') address.sun_path[0] = '\0';  // The abstract namespace.
+  constexpr std::string_view kMessage = "READY=1";
+  const FileDescriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (::sendto(socket.get(), kMessage.data(), kMessage.size(), 0,
+               reinterpret_cast<const sockaddr*>(&address),
+               offsetof(sockaddr_un, sun_path) + path_size) < 0) {
+    log_warning("notify_failed", {{"reason", std::generic_category().message(errno)}});
+  }
 }
 
 }  // namespace alate

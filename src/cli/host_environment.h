@@ -15,4 +15,7 @@ std::string get_host_name();
 /// The host for peers to dial: `listen_host`, or the host name if that is a wildcard.
 std::string get_default_advertised_host(const std::string& listen_host);
 
+/// Sends READY=1 to `$NOTIFY_SOCKET` if that is set, as sd_notify(3) does.
+void report_ready_to_systemd();
+
 }  // namespace alate

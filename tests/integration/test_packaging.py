@@ -1,14 +1,16 @@
 """The installed product, run outside the checkout."""
 
+import socket
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness import EXECUTABLE
+from harness import EXECUTABLE, REPOSITORY_ROOT
 
 BUILD_DIRECTORY = Path(EXECUTABLE).parent
 PACKAGE_CONFIGURATION = BUILD_DIRECTORY / "CPackConfig.cmake"
+UNLINKED_PACKAGES = {"libgtest-dev", "libgmock-dev", "libmpfr-dev", "libbenchmark-dev"}
 
 
 def install_with_cmake(root):
@@ -27,7 +29,30 @@ def test_installed_product_runs_the_risk_example(alate, install_product):
     prefix = alate.directory / "usr"
     assert (prefix / "lib/systemd/system/alate.service").exists()
     assert (prefix / "share/man/man1/alate.1.gz").exists()
+    packages = (REPOSITORY_ROOT / "scripts/packages/build.txt").read_text().split()
+    linked_packages = {name for name in packages if name.endswith("-dev")} - UNLINKED_PACKAGES
+    for name in [*linked_packages, "libstdc++6", "etcd", "Apache-2.0", "LGPL-3"]:
+        assert b"copyright" in (prefix / "share/doc/alate/licenses" / name).read_bytes().lower()
     output = subprocess.check_output(
         [prefix / "bin/alate", "run", "--nodes=2", prefix / "share/alate/examples/risk/main.scm"],
         cwd=alate.directory, env=alate.environment, text=True)
     assert "99% value at risk" in output
+
+
+def test_node_reports_ready_to_systemd_only_after_it_has_joined(alate):
+    assert "\nType=notify\n" in (REPOSITORY_ROOT / "packaging/alate.service").read_text()
+    seed_port = alate.allocate_ports()
+    address = f"127.0.0.1:{alate.allocate_ports()}"
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind("")  # The kernel selects an abstract name.
+        alate.environment["NOTIFY_SOCKET"] = "@" + manager.getsockname()[1:].decode()
+        alate.start_process("node", "--name=joiner", f"--listen={address}", "--threads=1",
+                            f"--join=127.0.0.1:{seed_port}", output=subprocess.DEVNULL)
+        del alate.environment["NOTIFY_SOCKET"]
+        manager.settimeout(0.5)
+        with pytest.raises(TimeoutError):
+            manager.recv(64)
+        seed = alate.start_node("seed", port=seed_port)
+        manager.settimeout(60)
+        assert manager.recv(64) == b"READY=1"
+    assert seed.evaluate("(nodes)") == "(joiner seed)"
