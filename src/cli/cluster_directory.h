@@ -20,7 +20,7 @@ struct ServerOptions {
   std::string load_file;
   std::string http_address;
   std::string machine;
-  int drain_timeout_seconds = 20;
+  int drain_timeout_seconds = -1;  ///< Negative if it was not given.
 
   std::string get_machine_label() const;
 };

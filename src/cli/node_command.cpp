@@ -31,6 +31,7 @@ using namespace std::chrono_literals;
 constexpr Duration kJoinTimeout = 30s;
 constexpr Duration kJoinTimeoutPerNode = 200ms;
 constexpr Duration kCatalogSettleTimeout = 10s;
+constexpr Duration kDefaultDrainTimeout = 20s;
 constexpr timespec kRefusalCheckInterval = {.tv_sec = 5};
 
 struct NodeCommandOptions {
@@ -76,6 +77,15 @@ std::unique_ptr<Node> start_node(NodeOptions options, std::unique_ptr<Transport>
   return node;
 }
 
+void drain_before_exit(Node& node, const ServerOptions& server) {
+  const DrainStatus status = server.drain_timeout_seconds < 0
+                                 ? drain_node_and_await_jobs(node, kDefaultDrainTimeout)
+                                 : drain_node(node, server.drain_timeout_seconds * 1s);
+  for (const auto* items : {&status.remaining, &status.notices}) {
+    for (const std::string& item : *items) log_warning("not_drained", {{"item", item}});
+  }
+}
+
 int serve_until_stopped(Node& node, const std::string& address, const ServerOptions& server,
                         const std::function<void()>& report_ready) {
   // A machine that fails right after this start must find the voters at their target.
@@ -97,10 +107,7 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
   }
   log_info("node_stopping", {{"signal", signal_number}});
   ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the drain.
-  if (signal_number == SIGTERM) {
-    const DrainStatus status = drain_node(node, server.drain_timeout_seconds * 1s);
-    for (const std::string& item : status.remaining) log_warning("not_drained", {{"item", item}});
-  }
+  if (signal_number == SIGTERM) drain_before_exit(node, server);
   node.stop();
   return 0;
 }
@@ -137,7 +144,7 @@ int run_standalone_node(const NodeCommandOptions& options) {
   supervisor->start_threads();
   const auto node = start_node(std::move(node_options), std::move(transport));
   node->wait_until_joined(1, kJoinTimeout);
-  return serve_until_stopped(*node, address, options.server, [] {});
+  return serve_until_stopped(*node, address, options.server, report_ready_to_systemd);
 }
 
 bool knows_nodes_of_router(Node& node, int node_count) {

@@ -28,7 +28,7 @@ void add_server_options(Command command, ServerOptions& options) {
       .set_value_name("LABEL");
   command
       .add_option("--drain-timeout", options.drain_timeout_seconds,
-                  "How long SIGTERM may drain a node (20)")
+                  "How long SIGTERM may drain a node (20, and until jobs that cannot be rerun end)")
       .set_range(0, 86'400)
       .set_value_name("SECONDS");
 }

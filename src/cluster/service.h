@@ -95,6 +95,8 @@ class Service {
   virtual void continue_drain(std::vector<std::string>& /*remaining*/) {}
   /// False if continue_drain() only lists its state, so that a drain does not wait long for it.
   virtual bool can_move_state() const { return true; }
+  /// Whether stopping this node now would fail a job, because its work here cannot be rerun.
+  virtual bool has_unrepeatable_work() const { return false; }
 };
 
 }  // namespace alate

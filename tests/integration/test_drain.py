@@ -133,6 +133,27 @@ def test_sigterm_drains(cluster):
     assert repl.evaluate(POLL_MAILBOX) == "empty"
 
 
+def test_sigterm_waits_for_a_job_that_cannot_be_rerun(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define client (self))
+        (define (await-release) (send client (self)) (recv))
+        (job-submit 'settlement
+                    (lambda ()
+                      (let* ((task (async (car (delete (current-node) (nodes))) await-release))
+                             (value (await-release)))
+                        (+ value (await task)))))
+        (define pids (list (recv) (recv)))""")
+    names = repl.evaluate("(map node-of pids)").strip("()").split()
+    for name in names:
+        cluster.signal_node(name, signal.SIGTERM)
+    wait_until(lambda: all("event=drain_waiting" in cluster.read_log(name) for name in names),
+               timeout=60, interval=0.5)
+    repl.evaluate("(for-each (lambda (pid) (send pid 21)) pids)")
+    wait_until(lambda: not any(cluster.get_nodes()[name]["up"] for name in names))
+    assert repl.evaluate("(job-result 'settlement)") == "42"
+
+
 def test_processes_that_arrive_after_a_drain_stay_reachable_while_the_node_stops(cluster):
     repl = cluster.start_repl()
     repl.evaluate(COUNTERS + "(define counters (start-counters 'n0 200))")

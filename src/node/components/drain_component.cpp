@@ -3,13 +3,14 @@
 #include <thread>
 
 #include "base/format_count.h"
+#include "base/log.h"
 #include "cluster/wire_format.h"
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
 #include "node/node_collector.h"
 #include "node/proxy/cell_migration_component.h"
 #include "node/proxy/reference_component.h"
-#include "process/scheduler.h"
+#include "process/runtime.h"
 #include "value/identity.h"
 
 namespace alate {
@@ -51,6 +52,20 @@ DrainStatus decode_status(ByteView bytes) {
       lines->emplace_back(reader.read_bytes());
   }
   return status;
+}
+
+bool has_unrepeatable_work(Node& node) {
+  bool has_work = false;
+  node.get_endpoint().for_each_service(
+      [&](const Service& service) { has_work |= service.has_unrepeatable_work(); });
+  // A job on any node fails with a task that has begun an effect. If the drain is blocked, such an
+  // owner may have only processes that outlived their task.
+  const auto is_claimed_job_task = [](const OwnerPtr& owner) {
+    return owner->get_id().is_task() && !owner->get_id().job.empty() &&
+           owner->may_cause_effects() && owner->get_process_count() > 0;
+  };
+  return has_work || (!node.get_component<DrainComponent>().get_status().is_blocked &&
+                      std::ranges::any_of(get_runtime().owners.list_owners(), is_claimed_job_task));
 }
 
 }  // namespace
@@ -183,6 +198,15 @@ DrainStatus drain_node(Node& node, Duration timeout) {
   };
   wait_until(is_final, timeout);
   return status;
+}
+
+DrainStatus drain_node_and_await_jobs(Node& node, Duration timeout) {
+  for (;;) {
+    DrainStatus status = drain_node(node, timeout);
+    if (const NodeLock lock; !has_unrepeatable_work(node)) return status;
+    for (const std::string& item : status.remaining) log_warning("drain_waiting", {{"item", item}});
+    wait_until([&] { return !has_unrepeatable_work(node); }, Duration::max());
+  }
 }
 
 void redirect_senders(Node& node) {

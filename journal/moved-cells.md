@@ -1,0 +1,37 @@
+# Moving names and cells in a drain
+
+## Problem
+
+A daemon that had shared a box made `alate drain` fail for as long as anyone held a proxy, and SIGTERM lost the box. A
+registered name vanished with the drained node. So no stateful service survived the documented rolling upgrade.
+
+## Cells: options
+
+| Option | Result |
+| --- | --- |
+| Treat a cell like a process: versioned routes, two-phase commit and the location directory | Not built. Reference listing, the cycle collector and weak tables all assume that an id names its home, so grants would have to move too. The destination may already have a proxy with that id, which would have to become the cell in place. |
+| Replace the cell by a new one, and rewrite references | Not built. `eq?`, hash tables and weak tables use the id. |
+| Keep the id, and let every handle point to a successor cell | Chosen. The successor is an ordinary cell to every other protocol. Only the source can name it before the commit, so an abort needs no message. The home already lists its holders, so no directory is needed. An unmoved cell pays one load per operation. |
+
+The price: a holder that is unreachable during the drain cannot look the cell up. The destination notifies it for the 5
+minutes for which its grant would have lasted, and an operation before the notice arrives raises `not-applied`.
+
+## What the simulator found
+
+Random moves were added to the object workload, with two new checks: no write is applied to a stale copy, and no operation
+fails during a rolling restart. In 1,500 seeds (22,000 moved cells):
+
+- 7 of the first 1,000 failed the second check. The drain ended while a request was still waiting at the former home, so
+  its caller got `unknown`. The scripted scenarios and the tests on real nodes had all passed. A drain now waits for those.
+- 5 leaked. I first suspected long chains of successors. In fact each retry of a notice to a dead holder granted the
+  successor again, so the grant outlived the notice by another 5 minutes. A notice now waits until its holder is reachable.
+
+## Other decisions
+
+- A snapshot includes the movable cells that it reaches. Otherwise a chain of n boxes takes n rounds of 10 ms.
+- Daemons and their cells go to one server. `box-update!` may not use a proxy, and `whereis` defaults to the local node,
+  so scattering a service could break it. Above 1,024 daemons, memory matters more, and they are spread.
+- Names travel in the process's snapshot, so that its own `whereis` and `unregister!` work at once. Names of processes
+  that had left earlier, or were never local, are registered by a request.
+- Supervisors log in Scheme. A daemon that died through a link was silent for the same reason, since a link counted as an
+  observer. Logging at the origin would repeat each supervised failure, so the last process of the chain logs.
