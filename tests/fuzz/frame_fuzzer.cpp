@@ -43,7 +43,7 @@ class ProcessServices final : private SignalHost, private MigrationHost, private
   void pause_process(GlobalId) override {}
   void snapshot_process(GlobalId) override {}
   void resume_process(GlobalId) override {}
-  void remove_process(GlobalId) override {}
+  void remove_process(GlobalId, Route /*route*/) override {}
   void restore_process(GlobalId, const Payload&) override {}
   void handle_departed_exit(GlobalId) override {}
 
