@@ -3,7 +3,8 @@
 (define iteration-count 20000000)
 (define (add left right) (+ left right))
 (define (get-weight index) (modulo index 7))
-(define expected-sum (fold (lambda (index sum) (+ sum (get-weight index))) 0 (iota iteration-count)))
+(define expected-sum
+  (fold (lambda (index sum) (+ sum (get-weight index))) 0 (iota iteration-count)))
 
 (define-syntax measure
   (syntax-rules ()

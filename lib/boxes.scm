@@ -42,8 +42,8 @@
                 content))))
 
 ;;; The compiler calls this for a store to a shared cell that may depend on a read of it; see
-;;; src/compiler/checked_stores.cpp. `recompute` is #f, or maps a content to the value, from operands
-;;; that depend on `operand-reads`.
+;;; src/compiler/checked_stores.cpp. `recompute` is #f, or maps a content to the value, from
+;;; operands that depend on `operand-reads`.
 (define (%store-dependent! cell value value-reads test-reads recompute operand-reads)
   (unless (or (%store-unless-stale! cell value value-reads test-reads)
               (and recompute

@@ -37,10 +37,11 @@
 ;; Raises if `vector` has a NaN that `less?` does not order, and another number.
 (define (%check-nan-order less? vector)
   (define (find-number nan-expected?)
-    (vector-any (lambda (value) (and (number? value) (eq? (nan? value) nan-expected?) value)) vector))
+    (vector-any (lambda (value) (and (number? value) (eq? (nan? value) nan-expected?) value))
+                vector))
   (let* ((nan (find-number #t)) (other (and nan (find-number #f))))
     (when (and other (eq? (not (less? nan other)) (not (less? other nan))))
-      (error "sort: the comparison procedure does not order NaN; remove it or compare it explicitly"))))
+      (error "sort: the comparison procedure does not order NaN; remove it or test for it"))))
 
 ;; Returns the index of an element that is ordered with one near it, or #f. The search takes linear
 ;; time, because all elements may be tied.

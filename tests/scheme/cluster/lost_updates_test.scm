@@ -1,4 +1,4 @@
-;; A store that depends on a read of its shared cell is atomic or raises. Any other is a plain write.
+;; A store that depends on a read of its shared cell is atomic or raises. Others are plain writes.
 
 (load "tests/scheme/cluster/support.scm")
 
@@ -11,7 +11,7 @@
               '("total" "box-update!" "parallel-sum"))))
 
 ;; Returns the final content of a cell that starts at 1, or `conflict`. `make-accessors` returns
-;; thunks (get add-100! update!), and `update!` takes a thunk to call between its read and its store.
+;; thunks (get add-100! update!), and `update!` takes a thunk to call between its read and store.
 (define (run-update make-accessors node interfere)
   (match-let (((get add-100! update!) (make-accessors)))
     (guard (raised ((lost-update-error? raised) (check-equal (get) 101) 'conflict))
@@ -89,13 +89,15 @@
   (1 'conflict (let ((old 0)) (set! old (get)) (pause) (put! old)))
   (1 'conflict (let ((old 0)) (set! old (get)) (let ((copy old)) (set! old (pause)) (put! copy))))
   (1 'conflict ((identity (lambda (old) (set! old (get)) (pause) (put! old))) 0))
-  (4 'conflict (do ((sum (get) (+ sum index)) (index 0 (+ index 1))) ((= index 3) (pause) (put! sum))))
+  (4 'conflict (do ((sum (get) (+ sum index)) (index 0 (+ index 1)))
+                   ((= index 3) (pause) (put! sum))))
   (20 'conflict (let loop ((sum 0) (count 0))
                   (when (= count 1) (pause))
                   (if (= count 20) (put! sum) (loop (+ sum (call-get)) (+ count 1)))))
   (1 'conflict (let ((old (get))) (pause) (guard (raised ((string? raised) #f)) (put! old))))
   (1 'conflict (let ((old (get))) (dynamic-wind pause (lambda () (put! old)) list)))
-  (1 'conflict (let ((old (get))) (pause) (for-each (lambda (index) (call-get)) (iota 9)) (put! old)))
+  (1 'conflict (let ((old (get)))
+                 (pause) (for-each (lambda (index) (call-get)) (iota 9)) (put! old)))
   (1 'conflict (let () (define (store! new) (put! new)) (store! 1) (store! (+ (get) (pause))) #f))
   ;; Through tests.
   (5 'conflict (when (< (get) 5) (pause) (put! 5)))
@@ -113,14 +115,16 @@
   (5 5 (let ((new (get))) (set! new 5) (pause) (put! new)))
   (5 5 (begin (when (< (get) 5) (pause)) (put! 5)))
   (5 5 (let loop ((new (get)) (done? #f)) (if done? (put! new) (loop (+ (pause) 5) #t))))
-  (2 102 (let loop ((old (get)) (done? #f)) (if done? (put! (+ old 1)) (loop (+ (pause) (get)) #t))))
+  (2 102 (let loop ((old (get)) (done? #f))
+           (if done? (put! (+ old 1)) (loop (+ (pause) (get)) #t))))
   ;; The process's own writes are no conflict.
   (2 102 (begin (pause) (let ((old (get))) (put! 7) (put! (+ (get) 1)) (put! (+ old 1))))))
 
 ;; The read precedes the first send of the cell.
 (let ((total 1))
   (check-raises lost-update-error?
-                (let ((old total)) (await (async (lambda () (set! total 5)))) (set! total (+ old 1))))
+                (let ((old total))
+                  (await (async (lambda () (set! total 5)))) (set! total (+ old 1))))
   (check-equal total 5))
 (let ((total (box 1)))
   (set-box! total (add (unbox total) (await (async (lambda () (box-add! total 10) 100)))))
@@ -128,7 +132,8 @@
 (define grand-total 1)
 (define (get-grand-total) grand-total)
 (check-raises lost-update-error?
-              (set! grand-total (list (get-grand-total) (await (async (lambda () (set! grand-total 5)))))))
+              (set! grand-total
+                    (list (get-grand-total) (await (async (lambda () (set! grand-total 5)))))))
 
 ;; Every kind of write counts, and a failed compare-and-swap does not.
 (for-each
@@ -138,7 +143,8 @@
        (run-on node (lambda () (let ((old (unbox total))) (thunk) (set-box! total old)))))
      (for-each (lambda (write!)
                  (update-around! write!)
-                 (check-raises lost-update-error? (update-around! (lambda () (run-on node write!)))))
+                 (check-raises lost-update-error?
+                               (update-around! (lambda () (run-on node write!)))))
                (list (lambda () (box-cas! total 1 2))
                      (lambda () (box-add! total 1))
                      (lambda () (box-update! total -))

@@ -5,7 +5,8 @@
 (define (make-nans zero infinity nan)
   (let ((computed (/ zero zero)))
     (list computed (- computed) (- nan) (- infinity infinity) (* zero infinity) (sqrt (- infinity))
-          (+ nan computed nan) (* computed nan) (abs computed) (max zero computed) (log (- infinity))
+          (+ nan computed nan) (* computed nan) (abs computed) (max zero computed)
+          (log (- infinity))
           (sin infinity) (round computed) (string->number "-nan.0"))))
 
 (define (make-nan-vector zero)

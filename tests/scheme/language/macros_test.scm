@@ -78,14 +78,17 @@
 (check-error-message (eval '#0=(list 1 #0#)) "circular datum")
 
 ;; A local binding makes `...` and `_` ordinary identifiers in the macros that are in its scope.
-(check-equal (let ((... 'b)) (let-syntax ((pair (syntax-rules () ((_ head) (list head ...))))) (pair 'a)))
+(check-equal (let ((... 'b))
+               (let-syntax ((pair (syntax-rules () ((_ head) (list head ...))))) (pair 'a)))
              '(a b))
-(check-equal (let ((... #f)) (let-syntax ((swap (syntax-rules () ((_ a ...) (list ... a))))) (swap 1 2)))
+(check-equal (let ((... #f))
+               (let-syntax ((swap (syntax-rules () ((_ a ...) (list ... a))))) (swap 1 2)))
              '(2 1))
 (check-equal (let ((_ #f)) (let-syntax ((same (syntax-rules () ((same _) _)))) (same 1))) 1)
 (check-equal (let-syntax ((all (syntax-rules () ((_ _ item ...) (list item ...)))))
                (let ((... 1) (_ 2)) (all 0 ... _)))
              '(1 2))
 (define-syntax define-lister
-  (syntax-rules () ((_ name) (define-syntax name (syntax-rules () ((_ item (... ...)) (list item (... ...))))))))
+  (syntax-rules ()
+    ((_ name) (define-syntax name (syntax-rules () ((_ item (... ...)) (list item (... ...))))))))
 (check-equal (let ((... #f)) (define-lister all) (all 1 2 3)) '(1 2 3))

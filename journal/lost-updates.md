@@ -1,0 +1,64 @@
+# Lost updates
+
+## The problem
+
+`(set! total (add total x))` in a `parallel-map` over 1,000 elements gave about 800 in place of 499,500. Only six built-in
+operators were atomic. The new rule is that a store which depends on a read of its cell is atomic or raises, while an
+independent store stays a plain write. So both a missed dependence and an invented one are faults.
+
+## Finding the dependence
+
+Only the last option was built. The others failed on paper.
+
+| Option | Why not |
+| --- | --- |
+| Check every store against the process's last read of the cell | `(display x) (set! x 0)` would raise. |
+| Static analysis alone | It cannot see into a callee that is redefined or passed in. |
+| A register with the current read set, saved and merged around each expression | An escape through a continuation drops the saved set, which loses an update silently. |
+| A linked log of all reads, with a mark as a pointer into it | `(set! result (simulate))` retains every read of the simulation. |
+| A read clock, and a bounded table of recent read times per cell | Chosen. The marks are plain loads, so escapes, re-entry and migration need no code. |
+
+An immutable variable's reads are known statically as pairs of marks. A loop parameter or assigned variable needs a shadow
+variable: one interval over all of its values would make a retry loop that reads afresh fail for ever. The pass runs after
+inlining, so `do`, `match`, `let-values` and `for-each` are ordinary bindings by then. `guard` bodies are still lambdas, which
+is why a "procedure" includes the lambdas that it passes to synchronous built-ins. No opcode was added.
+
+Reads of an unshared cell are not logged, since that would cost every variable a store. A cell can be first sent between the
+read and the store, so the compiler also marks a store whose read is unconditional; such a read saw version 0. Assuming a read
+whenever a callee might have made one was rejected, because `(set! status (run-workers))` would raise.
+
+## Versions, not values
+
+Compare-and-swap on the content needs no protocol change. But the log would retain old contents, and a process's own atomic
+`+` returns no content, so its own writes would look like conflicts. A writer id on each write would defeat the run-length
+encoding of batches. So each process counts its own writes and subtracts them from the version.
+
+## Making `(set! x (f x y))` atomic
+
+Running `f` at the home changes where its effects happen and discards its mutations. A remote lock needs leases. Repeating `f`
+is invisible only without effects, so after a conflict the reachable bytecode is searched for them. Rejecting mutation
+instructions would reject inlined `vector-map`; the retry runs on a read-only copy instead, where only new objects can change.
+
+A wrong guess: library procedures would pass that search. Nearly all failed, because their argument errors called `format`,
+which can write to a port. Exempting the error procedure by name changed nothing, since it is inlined. It now uses `%format`.
+
+## Cost
+
+`bench/cell_updates.scm` with 2 million iterations, in ns per iteration, before and after. Each figure is the minimum of 20
+alternating runs (6 interpreted) on a 32-core machine at a load of 60, where single runs varied by a factor of two. The first
+row's bytecode is unchanged, so it shows the noise.
+
+| Loop body | Native | Interpreted |
+| --- | --- | --- |
+| Unshared, atomic form | 2.8, 3.1 | 31, 33 |
+| Unshared, `(set! x (f x (g i)))` | 3.9, 4.3 | 27, 44 |
+| The same, a local float | 6.1, 6.9 | 34, 58 |
+| Unshared, guarded | 2.4, 3.2 | 23, 40 |
+| Unshared box, call | 2.3, 3.3 | 37, 49 |
+| Shared, atomic form | 52, 75 | 81, 75 |
+| Shared, read | 29, 18 | 45, 42 |
+| Shared, call | 74, 107 | 106, 165 |
+
+Five other native pairs for the shared atomic form gave 71/62, 55/60, 84/78, 69/67 and 70/72. Reads became faster because they
+no longer take the general operation path. One run of `bench/hot_cell.scm` on 3 nodes gave 2.58 and 2.35 million reads per
+second, and 2.46 and 2.30 million additions. The native tier does not yet merge consecutive loads of the clock.

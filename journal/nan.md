@@ -1,0 +1,27 @@
+# One NaN, and sorting with it
+
+## The tiers
+
+x86 gives `0/0` the sign bit, and a sum of two NaNs the bits of its first operand. The native tier may exchange operands, so
+`(equal? (+ a b a) +nan.0)` changed once the procedure was compiled.
+
+| Option | Verdict |
+| --- | --- |
+| Fix the operand order in both tiers | C++ compilers and SIMD code commute too, and `(/ 0. 0.)` would still differ from `+nan.0`. |
+| Canonicalize after each operation | Two more instructions for each one in a float loop. |
+| Ignore the bits in each observer | Free, but `eq?`, `memv`, `case`, weak tables and content hashes all compare immediates by their bits. |
+| Canonicalize when a double becomes a Value | Chosen. Registers and numeric vectors hold any NaN, so only `equal?` and `hash` of float vectors need more. |
+
+Tagging gains a compare and a branch. A `vector-map!` that tags every result took 5.3 ms before and 6.0 ms after natively, and
+58 and 63 ms interpreted (minima of alternating runs on a loaded machine).
+
+## Sorting
+
+NaN is tied with everything, so a merge sort leaves the other elements unordered. A NaN element is easy to reject, but the
+common case is a key inside a row, which only the comparison procedure sees. Making `<` raise would break IEEE semantics. The
+CPU's invalid-operation flag does not survive migration, and is also set by procedures that handle NaN deliberately.
+
+So the result is checked. Comparing neighbors misses `3 NaN 1`; the check compares with a running maximum, starting from an
+element known to be ordered with another. Finding that element is quadratic when all keys are tied, so the search is limited to
+a distance of 8, or all pairs up to 44 elements. Sorting 100,000 rows by a key went from 16.7 to 21.2 ms. Sorting plain numbers by
+`<` or `>` takes another path and is unchanged.
