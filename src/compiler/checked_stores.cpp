@@ -39,6 +39,8 @@ class StoreChecker {
       return rewrite_shadowed_assignment(*expression, tests);
     if (const Expression* callee = graph_.find_local_callee(*expression))
       return rewrite_local_call(*expression, *callee, tests);
+    if (expression->kind == kCall && !graph_.is_store(*expression) && graph_.find_node(expression))
+      return rewrite_higher_order_call(*expression, tests);
     return rewrite_operation(*expression, tests);
   }
 
@@ -229,10 +231,13 @@ class StoreChecker {
     Expression* binding = builder.make_expression(kLet);
     declare_parameters(lambda);
     for (const auto& [key, reads] : parameter_reads_[&lambda]) {
-      enter_scope(key, reads);
-      if (shadows_.contains(key) && !graph_.is_local_procedure(lambda))
-        append_binding(*binding, shadows_[key], builder.make_constant(kNull));
+      if (shadows_.contains(key) && !graph_.is_local_procedure(lambda)) {
+        bool is_complete = false;
+        const ReadSet initial_reads = collect_outer_reads(*graph_.find_node(key), is_complete);
+        append_binding(*binding, shadows_[key], initial_reads.make_shadow_value(builder));
+      }
     }
+    for (const auto& [key, reads] : parameter_reads_[&lambda]) enter_scope(key, reads);
     tests.add_reads(get_reads(&lambda));
     lambda.get_body() = finish_let(binding, rewrite_expression(lambda.get_body(), tests));
     for (const auto& [key, reads] : parameter_reads_[&lambda]) scope_.erase(graph_.find_node(key));
@@ -281,6 +286,22 @@ class StoreChecker {
     if (shadows_.contains(&callee)) read_sets.push_back(tests);
     for (const ReadSet& reads : read_sets)
       call.operands.push_back(reads.make_shadow_value(builder));
+    return finish_let(binding, &call);
+  }
+
+  Expression* rewrite_higher_order_call(Expression& call, const ReadSet& tests) {
+    const ExpressionBuilder builder = get_builder(call);
+    Expression* binding = builder.make_expression(kLet);
+    ReadSet reads;
+    for (Expression*& argument : std::span(call.operands).subspan(1)) {
+      if (argument->is_lambda()) continue;
+      Variable* variable = builder.make_variable("argument");
+      reads.add_reads(append_tracked_binding(*binding, variable, argument, tests));
+      argument = builder.make_reference(variable);
+    }
+    enter_scope(&call, std::move(reads));
+    rewrite_operation(call, tests);
+    scope_.erase(graph_.find_node(&call));
     return finish_let(binding, &call);
   }
 

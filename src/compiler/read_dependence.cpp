@@ -13,8 +13,9 @@ constexpr size_t kMaxCertainReadCount = 64;
 
 /// The procedures in these files call their arguments before they return, in the same process.
 constexpr std::string_view kSynchronousFiles[] = {"lib/control.scm",    "lib/data/mapping.scm",
-                                                  "lib/exceptions.scm", "lib/ports.scm",
-                                                  "lib/srfi/",          "lib/tables/"};
+                                                  "lib/evaluation.scm", "lib/exceptions.scm",
+                                                  "lib/ports.scm",      "lib/srfi/",
+                                                  "lib/tables/"};
 
 bool calls_arguments_synchronously(const Expression& call) {
   if (get_called_builtin_name(call).empty()) return false;
@@ -145,7 +146,7 @@ const Expression* ReadDependence::find_local_callee(const Expression& call) cons
   const auto binding = bindings_.find(find_called_variable(call));
   if (binding == bindings_.end()) return nullptr;
   const Expression* lambda = binding->second.bound_lambda;
-  return inner_lambdas_.contains(lambda) ? lambda : nullptr;
+  return lambda && is_local_procedure(*lambda) ? lambda : nullptr;
 }
 
 const ReadDependence::Node* ReadDependence::find_node(const void* key) const {
@@ -173,12 +174,21 @@ void ReadDependence::scan_expression(Expression& expression, const Expression* l
     test = add_node({});
   }
   scan_bindings(expression, lambda);
-  const bool is_synchronous = calls_arguments_synchronously(expression);
+  Node* arguments = calls_arguments_synchronously(expression)
+                        ? &(nodes_[&expression] = {.lambda = lambda})
+                        : nullptr;
   for (Expression* operand : callee ? get_call_arguments(expression) : expression.operands) {
-    if (is_synchronous && operand->is_lambda()) inner_lambdas_[operand] = lambda;
+    if (arguments) add_argument(*arguments, *operand);
     scan_expression(*operand, lambda, test);
     if (expression.kind == kIf && operand == expression.operands[0]) test = add_node({operand});
   }
+}
+
+void ReadDependence::add_argument(Node& arguments, Expression& argument) {
+  if (!argument.is_lambda()) return arguments.values.push_back(&argument);
+  inner_lambdas_[&argument] = arguments.lambda;
+  for (const Variable* parameter : argument.variables)
+    nodes_[parameter].inputs.push_back(&arguments);
 }
 
 void ReadDependence::scan_bindings(Expression& binding, const Expression* lambda) {
@@ -190,9 +200,9 @@ void ReadDependence::scan_bindings(Expression& binding, const Expression* lambda
     Expression* value = binding.operands[index];
     nodes_[variable].values.push_back(value);
     if (!variable->is_assigned) binding.variables[index]->call_reads = list_call_reads(*value);
-    if (!value->is_lambda() || value->has_rest || variable->is_assigned) continue;
+    if (!value->is_lambda() || variable->is_assigned) continue;
     bindings_[variable].bound_lambda = value;
-    bound_lambdas_.insert(value);
+    if (!value->has_rest) bound_lambdas_.insert(value);
     inner_lambdas_[value] = lambda;
   }
 }
@@ -218,7 +228,8 @@ void ReadDependence::exclude_escaping_lambdas() {
       if (!inner_lambdas_.contains(binding.bound_lambda)) continue;
       const auto is_call = [&](const Use& use) {
         return find_called_variable(*use.expression) &&
-               get_call_arguments(*use.expression).size() == binding.bound_lambda->variables.size();
+               (binding.bound_lambda->has_rest || get_call_arguments(*use.expression).size() ==
+                                                      binding.bound_lambda->variables.size());
       };
       if (!std::ranges::all_of(binding.uses, is_call) || is_used_elsewhere(variable))
         inner_lambdas_.erase(binding.bound_lambda);

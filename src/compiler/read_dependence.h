@@ -33,8 +33,8 @@ std::vector<CellName> list_call_reads(Expression& value);
 /// `for-each` and `guard`.
 class ReadDependence {
  public:
-  /// A variable, a store, the test of a kIf with its enclosing tests, or the tests around the calls
-  /// of a local procedure.
+  /// A variable, a store, the arguments of a built-in, the test of a kIf with its enclosing tests,
+  /// or the tests around the calls of a local procedure.
   struct Node {
     std::vector<Expression*> values;
     std::vector<Node*> inputs;
@@ -64,7 +64,8 @@ class ReadDependence {
   /// Returns the lambda of the same procedure that `call` calls or jumps to, or nullptr.
   const Expression* find_local_callee(const Expression& call) const;
 
-  /// `key` is a Variable, a store, a kIf or a lambda. Returns nullptr unless the node is tracked.
+  /// `key` is a Variable, a store, a call, a kIf or a lambda. Returns nullptr unless the node is
+  /// tracked.
   const Node* find_node(const void* key) const;
 
  private:
@@ -80,6 +81,8 @@ class ReadDependence {
   };
 
   void scan_expression(Expression& expression, const Expression* lambda, Node* test);
+  /// The parameters of a lambda that is passed to a built-in depend on the other arguments.
+  void add_argument(Node& arguments, Expression& argument);
   void scan_bindings(Expression& binding, const Expression* lambda);
   const Expression* get_procedure(const Expression* lambda) const;
   bool is_used_elsewhere(const Variable* variable) const;

@@ -213,8 +213,13 @@ class Simplifier {
 
   Expression* inline_call_with_values(Expression* call) {
     const Arguments arguments = call->get_arguments();
-    if (arguments.size() != 2 || !arguments[1]->is_lambda() || arguments[1]->has_rest) return {};
+    if (arguments.size() != 2 || !arguments[1]->is_lambda()) return {};
     const ExpressionBuilder builder = get_builder(call);
+    if (arguments[1]->has_rest) {
+      Expression* list =
+          builder.make_builtin_call("%values->list", {builder.make_call(arguments[0])});
+      return simplify(builder.make_builtin_call("apply", {arguments[1], list}));
+    }
     const std::vector<Variable*>& parameters = arguments[1]->variables;
     if (parameters.empty()) return nullptr;  // No %values-ref would check the count.
     Variable* values = builder.make_variable("values");

@@ -99,6 +99,9 @@
   (1 'conflict (let ((old (get)))
                  (pause) (for-each (lambda (index) (call-get)) (iota 9)) (put! old)))
   (1 'conflict (let () (define (store! new) (put! new)) (store! 1) (store! (+ (get) (pause))) #f))
+  (1 'conflict (receive (old . others) (values (get) (pause)) (put! old)))
+  (2 'conflict (apply (lambda (old zero) (set! old (add old 1)) (put! old)) (list (get) (pause))))
+  (1 'conflict (let ((old (get))) (define (store! . rest) (put! old)) (store!) (store! (pause))))
   ;; Through tests.
   (5 'conflict (when (< (get) 5) (pause) (put! 5)))
   (5 'conflict (and (< (call-get) 5) (pause) (put! 5)))

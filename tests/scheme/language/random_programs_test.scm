@@ -10,7 +10,7 @@
     (generate-expression rng (- depth 1 (rng-integer! rng 2)) (append new-variables variables)
                          (append new-procedures procedures)))
   (let ((x (choose '(a b c))) (y (choose '(d e))) (f (gensym)) (g (gensym)) (n (gensym)))
-    (case (if (<= depth 0) (rng-integer! rng 3) (rng-integer! rng 25))
+    (case (if (<= depth 0) (rng-integer! rng 3) (rng-integer! rng 26))
       ((0) (rng-integer! rng 10))
       ((1 2) (choose variables))
       ((3) `(,(choose '(+ - max)) ,(generate) ,(generate) ,(generate)))
@@ -35,6 +35,7 @@
       ((21 22) `(begin (freeze (lambda () (list ,@variables))) ,(generate)))  ; Shares the cells.
       ((23) (let ((target (choose variables)))
               `(begin (set! ,target (,(choose procedures) (+ ,target ,(generate)))) ,(generate))))
+      ((24) `(apply (lambda (,x ,y) ,(generate (list x y))) ,(generate) (list ,(generate))))
       (else `(record-value! ,(generate))))))
 
 (define (interpret-expression form environment)
