@@ -90,8 +90,15 @@ void LocalEtcd::apply_and_observe(const MemberChange& change, ObservationCallbac
                        {{"action", path.substr(path.rfind('/') + 1)},
                         {"store", format_id(change.member.store_id)},
                         {"result", response.error.empty() ? "ok" : response.error}});
-              read_decommissioned_stores();
+              persist_commit_index();
             });
+}
+
+// A member syncs its commit index only with the next log entry. Until then, a restart makes it
+// forget that a change of members has committed, and require a quorum of the former voters.
+void LocalEtcd::persist_commit_index() {
+  send_step("kv/deleterange", {{"key", encode_base64("cluster/unused")}},
+            [this](const EtcdResponse&) { read_decommissioned_stores(); });
 }
 
 // This read is linearizable, so it also proves a quorum and that all committed changes are applied.

@@ -42,6 +42,7 @@ class LocalEtcd {
   };
 
   void send_step(std::string_view path, const nlohmann::json& body, EtcdClient::Callback callback);
+  void persist_commit_index();
   void read_decommissioned_stores();
   void read_members();
   void read_status();

@@ -122,6 +122,7 @@ def test_killed_machines_take_etcd_with_them_and_restart_without_a_quorum(machin
     machines.start_machine("c")
     assert "NO QUORUM, 1 of 3" in machines.run_cluster_command("c", "status").stdout
     machines.start_machine("b", "c")
+    wait_until(lambda: machines.get_catalog("b")["quorum"])  # Both remember the promotion of c.
     machines.start_machine("a", "c")
     machines.wait_for_voters("a", 3)
     assert machines.get_catalog("a")["cluster_id"] == cluster_id
