@@ -48,18 +48,19 @@ enum class Safeguard : uint8_t {
   kBouncedReferences,    ///< The references of a signal are recorded even if it bounces.
 
   // Proxies.
-  kCombining,           ///< Per node and cell, one request is in flight.
-  kReadFreshness,       ///< A read never shares the answer of a request that has already left.
-  kSingleSend,          ///< A request is never resent in a later epoch.
-  kUnknownOutcome,      ///< A request in flight at the end of an epoch may have been applied.
-  kRequestFailure,      ///< Pending requests fail when the epoch ends.
-  kFailedRequestCheck,  ///< The home drops a waiting request whose epoch has ended.
-  kCollectedReply,      ///< A request for a collected object is refused.
-  kReferenceGrant,      ///< A reference that is sent pins its object or proxy.
-  kGrantNumber,         ///< A release does not cancel a later grant.
-  kForwarderGrant,      ///< A forwarder's grant lasts until the home has recorded the new holder.
-  kReconciliation,      ///< Grants are repeated in each new epoch.
-  kHolderExpiry,        ///< An unreachable holder loses its grants after a timeout.
+  kCombining,            ///< Per node and cell, one request is in flight.
+  kReadFreshness,        ///< A read never shares the answer of a request that has already left.
+  kResumedRequestCheck,  ///< A resumable request is sent again only if it never arrived.
+  kSingleSend,           ///< A request is never resent in a later epoch.
+  kUnknownOutcome,       ///< A request in flight at the end of an epoch may have been applied.
+  kRequestFailure,       ///< Pending requests fail when the epoch ends.
+  kFailedRequestCheck,   ///< The home drops a waiting request whose epoch has ended.
+  kCollectedReply,       ///< A request for a collected object is refused.
+  kReferenceGrant,       ///< A reference that is sent pins its object or proxy.
+  kGrantNumber,          ///< A release does not cancel a later grant.
+  kForwarderGrant,       ///< A forwarder's grant lasts until the home has recorded the new holder.
+  kReconciliation,       ///< Grants are repeated in each new epoch.
+  kHolderExpiry,         ///< An unreachable holder loses its grants after a timeout.
 
   // Migration.
   kRouteVersionCheck,    ///< A signal is accepted only at the version that it names.

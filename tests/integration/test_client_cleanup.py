@@ -68,3 +68,11 @@ def test_uncaught_error_is_reported_at_the_client(cluster):
     repl = cluster.start_repl()
     repl.evaluate("""(spawn 'n1 (lambda () (error "unobserved failure")))""")
     repl.wait_for_error("unobserved failure")
+
+
+def test_a_name_for_a_remote_daemon_outlives_the_registering_client(cluster):
+    cluster.evaluate("""(await (async 'n0 (lambda ()
+        (register! 'marker (spawn (lambda () (recv))))
+        (register! 'service (spawn-daemon 'n1 (lambda () (reply (cadr (recv)) 'served)))))))""")
+    wait_until(lambda: cluster.evaluate("(whereis 'marker 'n0)") == "#f")
+    assert cluster.evaluate("(call (whereis 'service 'n0) 'request)") == "served"

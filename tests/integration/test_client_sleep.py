@@ -3,21 +3,25 @@
 import signal
 import time
 
+import pytest
+
 from harness import wait_until
 
 
-def test_messages_and_tasks_outlast_a_sleep(cluster):
+@pytest.mark.parametrize("cell_home", ["'n0", "(current-node)"])
+def test_messages_and_tasks_outlast_a_sleep(cluster, cell_home):
     repl = cluster.start_repl()
-    repl.evaluate("""
+    repl.evaluate(f"""
         (define parent (self))
-        (define total (await (async 'n0 (lambda () (box 0)))))
+        (define total (await (async {cell_home} (lambda () (box 0)))))
         (define (add-between-delays delay) (sleep delay) (box-add! total 1) (sleep 2) delay)
         (define delays '(0 1 5))
         (define tasks
           (cons (async (current-node) (lambda () (parallel-map add-between-delays delays)))
                 (map (lambda (delay) (async 'n1 (lambda () (add-between-delays delay)))) delays)))
-        (spawn 'n2 (lambda () (for-each (lambda (index) (sleep 0.5) (send parent index)) (iota 11))))
-        (spawn 'n2 (lambda () (sleep 5) (send parent 'late)))
+        (spawn 'n2 (lambda ()
+                     (for-each (lambda (index) (sleep 0.5) (send parent index)) (iota 11))))
+        (spawn 'n2 (lambda () (sleep 5) (send parent 'late) (error "raised in the sleep")))
         (sleep 0.2)""")
     repl.process.send_signal(signal.SIGSTOP)
     time.sleep(6)
@@ -26,6 +30,7 @@ def test_messages_and_tasks_outlast_a_sleep(cluster):
     assert repl.evaluate("(recv ('late (map-in-order (lambda (_) (recv)) (iota 11))))") == (
         "(0 1 2 3 4 5 6 7 8 9 10)")
     assert repl.evaluate("(unbox total)") == "6"
+    repl.wait_for_error("raised in the sleep")
 
 
 def test_nodes_raises_while_no_server_is_reachable(alate):

@@ -162,6 +162,8 @@ Value register_name(CallContext& call, Symbol& name, PidRef pid) {
 }
 
 void keep_remote_names(PidRef pid) {
+  // As a daemon, because `pid` may outlive the registering client.
+  set_current_owner(get_scheduler().intern_owner({.user = get_current_owner().get_id().user}));
   get_runtime().names.add_remote_process(pid);
   add_exit_handler([pid] { get_runtime().names.unregister_process(pid); });
 }

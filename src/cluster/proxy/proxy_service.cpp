@@ -17,21 +17,27 @@ ProxyService::ProxyService(Endpoint& endpoint, Transfer& transfer, BoundStore& s
 }
 
 void ProxyService::send_request(GlobalId object, ByteView details, Payload payload,
-                                ReplyCallback callback) {
-  PendingRequest request{object, Bytes(details), std::move(payload), std::move(callback)};
-  if (endpoint_.is_unreachable(object.node)) {
+                                ReplyCallback callback, bool is_resumable) {
+  PendingRequest request{object, Bytes(details), std::move(payload), std::move(callback),
+                         is_resumable};
+  if (is_resumable ? endpoint_.is_abandoned(object.node) : endpoint_.is_unreachable(object.node)) {
     probe_peer(object.node);
     return handle_refusal(std::move(request));
   }
   const uint64_t serial = ++last_serial_;
   endpoint_.watch_peer(object.node);
-  Bytes header = make_request_header(FrameKind::kRequest, serial);
-  ByteWriter writer(header);
-  writer.write_varint(object.serial);
-  writer.write_bytes(details);
-  transfer_.send_payload_frame(object.node, ServiceId::kProxy, std::move(header),
-                               {&request.payload, 1}, serial);
+  transmit_request(serial, request);
   pending_requests_.emplace(std::pair(object.node, serial), std::move(request));
+}
+
+void ProxyService::transmit_request(uint64_t serial, const PendingRequest& request) {
+  Bytes header = make_request_header(
+      request.is_resumable ? FrameKind::kResumableRequest : FrameKind::kRequest, serial);
+  ByteWriter writer(header);
+  writer.write_varint(request.object.serial);
+  writer.write_bytes(request.details);
+  transfer_.send_payload_frame(request.object.node, ServiceId::kProxy, std::move(header),
+                               {&request.payload, 1}, serial);
 }
 
 void ProxyService::handle_refusal(PendingRequest request) {
@@ -55,9 +61,7 @@ void ProxyService::probe_peer(NodeId peer) {
 void ProxyService::send_reply(const ProxyRequest& request, const Payload& payload) {
   ++served_request_count_;
   if (!is_awaited(request)) return;
-  transfer_.send_payload_frame(request.source, ServiceId::kProxy,
-                               make_request_header(FrameKind::kReply, request.serial),
-                               {&payload, 1}, ++last_serial_);
+  answer_request(request, {FrameKind::kReply, payload});
 }
 
 void ProxyService::refuse_request(const ProxyRequest& request) {
@@ -65,9 +69,20 @@ void ProxyService::refuse_request(const ProxyRequest& request) {
   Payload payload;
   // The reference carries the successor, of which the requester may not have been notified.
   if (request.object) payload.dependencies.references = {request.object};
-  transfer_.send_payload_frame(request.source, ServiceId::kProxy,
-                               make_request_header(FrameKind::kRefusal, request.serial),
-                               {&payload, 1}, ++last_serial_);
+  answer_request(request, {FrameKind::kRefusal, std::move(payload)});
+}
+
+void ProxyService::answer_request(const ProxyRequest& request, const AnswerFrame& answer) {
+  if (const auto entry = unconfirmed_answers_.find({request.source, request.serial});
+      entry != unconfirmed_answers_.end())
+    entry->second = answer;
+  transmit_answer(request.source, request.serial, answer);
+}
+
+void ProxyService::transmit_answer(NodeId requester, uint64_t serial, const AnswerFrame& answer) {
+  transfer_.send_payload_frame(requester, ServiceId::kProxy,
+                               make_request_header(answer.kind, serial), {&answer.payload, 1},
+                               ++last_serial_);
 }
 
 void ProxyService::dispatch_request(ProxyRequest&& request) {
@@ -84,18 +99,19 @@ void ProxyService::handle_frame(NodeId source, ByteView frame) {
   const auto kind = reader.read_fixed<FrameKind>();
   const uint64_t serial = reader.read_varint();
   switch (kind) {
-    case FrameKind::kRequest: {
+    case FrameKind::kRequest:
+    case FrameKind::kResumableRequest: {
       ProxyRequest request = {
           .object = store_.find_reference({endpoint_.get_node_id(), reader.read_varint()}),
           .details = Bytes(reader.read_bytes()),
           .payload = transfer_.read_payload(reader, source),
           .source = source,
           .epoch = endpoint_.get_epoch(source),
-          .serial = serial};
-      if (request.payload.dependencies.is_refused) {
-        return endpoint_.send_frame(source, ServiceId::kProxy,
-                                    make_request_header(FrameKind::kTooLarge, serial));
-      }
+          .serial = serial,
+          .is_resumable = kind == FrameKind::kResumableRequest};
+      if (request.is_resumable) unconfirmed_answers_.try_emplace({source, serial});
+      if (request.payload.dependencies.is_refused)
+        return answer_request(request, {FrameKind::kTooLarge});
       return dispatch_request(std::move(request));
     }
     case FrameKind::kReply:
@@ -107,6 +123,10 @@ void ProxyService::handle_frame(NodeId source, ByteView frame) {
           {ProxyReply::Status::kNotApplied, transfer_.read_payload(reader, source)});
     case FrameKind::kTooLarge:
       return complete_request(source, serial, {.status = ProxyReply::Status::kTooLarge});
+    case FrameKind::kInquiry:
+    case FrameKind::kUnseen:
+    case FrameKind::kConfirmation:
+      return handle_resumption_frame(source, kind, serial);
     case FrameKind::kProbe:
       return;
   }
@@ -115,6 +135,7 @@ void ProxyService::handle_frame(NodeId source, ByteView frame) {
 
 void ProxyService::complete_request(NodeId home, uint64_t serial, const ProxyReply& reply) {
   const auto request = pending_requests_.extract({home, serial});
+  if (request.empty() || request.mapped().is_resumable) confirm_answer(home, serial);
   if (request.empty()) return;
   if (reply.status == ProxyReply::Status::kNotApplied) {
     handle_refusal(std::move(request.mapped()));
@@ -126,8 +147,10 @@ void ProxyService::complete_request(NodeId home, uint64_t serial, const ProxyRep
 
 void ProxyService::handle_epoch_end(NodeId peer) {
   using enum ProxyReply::Status;
+  repeat_answers(peer);
   if (!is_enabled(Safeguard::kRequestFailure)) return;
   for (const uint64_t serial : list_pending_serials(pending_requests_, peer)) {
+    if (try_resume_request(peer, serial)) continue;
     complete_request(peer, serial,
                      {is_enabled(Safeguard::kUnknownOutcome) ? kUnknown : kNotApplied});
   }

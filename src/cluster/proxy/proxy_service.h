@@ -26,6 +26,7 @@ struct ProxyRequest {
   NodeId source = kNoNode;
   uint64_t epoch = 0;
   uint64_t serial = 0;
+  bool is_resumable = false;
   std::shared_ptr<void> drain_guard;  ///< A drain waits until every copy of the request is gone.
 };
 
@@ -42,12 +43,14 @@ class ProxyService final : public Service {
   ProxyService(Endpoint& endpoint, Transfer& transfer, BoundStore& store, RequestHandler handler);
 
   /// Calls `callback` exactly once: at once if the home is known to be unreachable, and otherwise
-  /// with the reply or at the end of the epoch.
-  void send_request(GlobalId object, ByteView details, Payload payload, ReplyCallback callback);
+  /// with the reply or at the end of the epoch. If `is_resumable`, the request instead waits for an
+  /// unreachable home, for up to kRedeliveryTimeout.
+  void send_request(GlobalId object, ByteView details, Payload payload, ReplyCallback callback,
+                    bool is_resumable = false);
 
   /// False once the requester has been told of a failure.
   bool is_awaited(const ProxyRequest& request) {
-    return endpoint_.get_epoch(request.source) == request.epoch ||
+    return request.is_resumable || endpoint_.get_epoch(request.source) == request.epoch ||
            !is_enabled(Safeguard::kFailedRequestCheck);
   }
   void send_reply(const ProxyRequest& request, const Payload& payload);
@@ -61,27 +64,56 @@ class ProxyService final : public Service {
 
   void handle_frame(NodeId source, ByteView frame) override;
   void handle_epoch_end(NodeId peer) override;
+  void handle_peer_reachable(NodeId peer) override { repeat_answers(peer); }
   void continue_drain(std::vector<std::string>& remaining) override;
 
  private:
-  enum class FrameKind : uint8_t { kRequest, kReply, kRefusal, kTooLarge, kProbe };
+  enum class FrameKind : uint8_t {
+    kRequest,
+    kResumableRequest,
+    kReply,
+    kRefusal,
+    kTooLarge,
+    kProbe,
+    kInquiry,       ///< The epoch of a resumable request has ended.
+    kUnseen,        ///< Answers kInquiry if the request never arrived.
+    kConfirmation,  ///< The answer to a resumable request has arrived.
+  };
 
   struct PendingRequest {
     GlobalId object;
     Bytes details;
     Payload payload;
     ReplyCallback callback;
+    bool is_resumable = false;
+    std::optional<Instant> expiry;  // Set when the epoch of a resumable request first ends.
+  };
+  struct AnswerFrame {
+    FrameKind kind;
+    Payload payload;
   };
 
+  void transmit_request(uint64_t serial, const PendingRequest& request);
+  void answer_request(const ProxyRequest& request, const AnswerFrame& answer);
+  void transmit_answer(NodeId requester, uint64_t serial, const AnswerFrame& answer);
   void complete_request(NodeId home, uint64_t serial, const ProxyReply& reply);
   void handle_refusal(PendingRequest request);
   void probe_peer(NodeId peer);
+
+  // In proxy_resumption.cpp.
+  bool try_resume_request(NodeId home, uint64_t serial);
+  void handle_resumption_frame(NodeId source, FrameKind kind, uint64_t serial);
+  void confirm_answer(NodeId home, uint64_t serial);
+  void repeat_answers(NodeId requester);
 
   Endpoint& endpoint_;
   Transfer& transfer_;
   BoundStore& store_;
   RequestHandler handler_;
   PendingRequests<PendingRequest> pending_requests_;
+  /// The resumable requests that have arrived, with their answers, until those are confirmed.
+  PendingRequests<std::optional<AnswerFrame>> unconfirmed_answers_;
+  std::vector<std::pair<NodeId, uint64_t>> queued_confirmations_;
   std::map<NodeId, Instant> next_probe_times_;
   const std::shared_ptr<void> drain_guard_ = std::make_shared<char>();
   uint64_t last_serial_ = 0;

@@ -22,6 +22,8 @@ class RequestCombiner {
     Payload payload;
   };
 
+  /// See ProxyService::send_request().
+  explicit RequestCombiner(bool is_resumable = false) : is_resumable_(is_resumable) {}
   ~RequestCombiner() = default;
 
   /// Calls `add_operation` with the queued batch. Returns true if no request is in flight; the
@@ -61,7 +63,8 @@ class RequestCombiner {
         std::move(encoded->payload),
         [this, &service, proxy, batch = std::move(batch)](const ProxyReply& reply) {
           handle_reply(service, proxy, batch, reply);
-        });
+        },
+        is_resumable_);
   }
 
   void handle_reply(ProxyService& service, const BoundReference& proxy, const Batch& batch,
@@ -82,6 +85,7 @@ class RequestCombiner {
   Lock lock_;
   Batch queued_batch_;
   bool is_sending_ = false;
+  const bool is_resumable_;
 };
 
 }  // namespace alate

@@ -112,7 +112,7 @@ void UndeliveredMessages::send_receipts(ReplyAddress address, ByteView request) 
 // The end of an epoch fails the request before it adds a message, so a reply covers every position.
 void UndeliveredMessages::start_delivery(NodeId node) {
   const auto entry = destinations_.find(node);
-  if (entry == destinations_.end() || membership_.is_down(node) ||
+  if (entry == destinations_.end() || entry->second.backlogs.empty() || membership_.is_down(node) ||
       std::exchange(entry->second.is_request_in_flight, true))
     return;
   const auto handle_reply = [this, node](std::optional<ByteView> reply) {

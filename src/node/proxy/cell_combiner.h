@@ -11,6 +11,8 @@ namespace alate {
 /// Combines the operations of this node's processes on one remote cell. Thread-safe.
 class CellCombiner final : private RequestCombiner<OperationBatch, SpinLock> {
  public:
+  explicit CellCombiner(bool is_resumable) : RequestCombiner(is_resumable) {}
+
   /// `proxy` owns this combiner.
   void submit_operation(Proxy& proxy, const Operation& operation, RequestToken token);
 

@@ -17,6 +17,18 @@
 namespace alate {
 namespace {
 
+/// Separate, so that no operation that must fail within 5 s waits behind a resumable one.
+struct CellCombiners {
+  CellCombiner plain{false};
+  CellCombiner resumable{true};
+};
+
+/// A task must finish although its client sleeps, so it waits for the objects of that client.
+bool is_resumable(const BoundObject& proxy) {
+  const OwnerId& owner = get_current_owner().get_id();
+  return owner.is_task() && owner.client == proxy.get_id().node;
+}
+
 uint64_t get_current_creator() {
   const OwnerId& owner = get_current_owner().get_id();
   return owner.is_task() ? hash_value(owner) | 1 : 0;
@@ -50,10 +62,12 @@ void send_single_request(BoundObject& proxy, ByteView details, const Payload& pa
   OperationBatch batch;
   batch.add_waiter(token);
   const NodeLock lock;
-  get_proxy_service().send_request(proxy.get_id(), details, payload,
-                                   [pinned = Pinned(proxy), batch](const ProxyReply& reply) {
-                                     batch.complete(pinned.get_object<BoundObject>(), reply);
-                                   });
+  get_proxy_service().send_request(
+      proxy.get_id(), details, payload,
+      [pinned = Pinned(proxy), batch](const ProxyReply& reply) {
+        batch.complete(pinned.get_object<BoundObject>(), reply);
+      },
+      is_resumable(proxy));
 }
 
 void send_operation(Heap& heap, Proxy& proxy, const Operation& operation, RequestToken token) {
@@ -61,7 +75,8 @@ void send_operation(Heap& heap, Proxy& proxy, const Operation& operation, Reques
     return send_single_request(proxy, OperationBatch().encode_details(),
                                encode_operations(heap, {&operation, 1}), token);
   }
-  auto& combiner = proxy.get_state<CellCombiner>();
+  auto& combiners = proxy.get_state<CellCombiners>();
+  CellCombiner& combiner = is_resumable(proxy) ? combiners.resumable : combiners.plain;
   if (combiner.take_read_loop_notice() && proxy.get_type() == ObjectType::kSharedVariable) {
     report_read_loop(heap, proxy);
   }

@@ -26,7 +26,8 @@ struct Batch {
 // each write, the version for the reads, and the content.
 class ModelCells::Combiner final : private RequestCombiner<Batch, std::mutex> {
  public:
-  explicit Combiner(ModelCells& cells) : cells_(cells) {}
+  explicit Combiner(ModelCells& cells)
+      : RequestCombiner(cells.are_requests_resumable), cells_(cells) {}
 
   void submit_operation(const BoundReference& proxy, size_t index, bool is_write) {
     const auto add_operation = [&](Batch& batch) {

@@ -20,6 +20,8 @@ class ModelCells final : private CellMigrationHost {
   ProxyService& get_service() { return service_; }
   CellMigration& get_migration() { return migration_; }
 
+  bool are_requests_resumable = false;  ///< Set it before the first operation.
+
  private:
   class Combiner;
 

@@ -44,6 +44,31 @@ TEST_F(ProxyScenario, FailedWriteIsNotAppliedAfterALaterOne) {
   EXPECT_EQ(world_.cell_history.get_version(get_handle(cell).get_id()), 1);
 }
 
+TEST_F(ProxyScenario, ResumableWriteIsAppliedOnceAcrossAnOutage) {
+  ModelNode& writer = get_node(get_server(0));
+  ModelNode& home = get_node(first_client_);
+  writer.get_cells().are_requests_resumable = true;
+  home.share_payload(writer, seal_payload({}, {{}, {home.get_memory().create_cell()}}));
+  network_.run_for(1s);
+  const BoundReference cell = writer.get_memory().draw_reference();
+  uint64_t write_count = 0;
+  // The outage drops the request, the answer, or the confirmation.
+  for (const Duration outage_delay : {0ms, 1ms, 10ms}) {
+    // The home applies the request at once, during the outage, or after it.
+    for (const Duration home_delay : {0s, 10s, 70s}) {
+      home.get_cells().delay_next_request(home_delay);
+      writer.get_cells().start_operation(cell, /*is_write=*/true);
+      if (outage_delay > 0ms) network_.run_for(outage_delay);
+      network_.isolate_node(first_client_);
+      network_.run_for(1min);
+      network_.heal_partitions();
+      network_.run_for(2min);
+      EXPECT_EQ(world_.cell_history.get_version(get_handle(cell).get_id()), ++write_count);
+    }
+  }
+  EXPECT_EQ(world_.node_down_count, 0);
+}
+
 TEST_F(ProxyScenario, LargeUnchangedContentIsSentOnce) {
   constexpr size_t kContentSize = 30'000;
   ModelNode& reader = get_node(first_client_);

@@ -63,6 +63,8 @@ constexpr SafeguardCase kCases[] = {
     {"BouncedReferences", kBouncedReferences},
     {"Combining", kCombining},
     {"ReadFreshness", kReadFreshness},
+    {"ResumedRequestCheck", kResumedRequestCheck,
+     "ProxyScenario.ResumableWriteIsAppliedOnceAcrossAnOutage"},
     {"SingleSend", kSingleSend},
     {"UnknownOutcome", kUnknownOutcome},
     {"RequestFailure", kRequestFailure},
