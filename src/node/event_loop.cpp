@@ -11,6 +11,8 @@
 namespace alate {
 namespace {
 
+constexpr std::chrono::microseconds kPacketTimePerPoll{500};
+
 /// For how long the machine has been suspended since it started. Clock omits that time.
 Duration read_suspended_duration() {
   timespec uptime{};
@@ -45,6 +47,7 @@ void EventLoop::publish_and_unlock() {
 
 void EventLoop::poll_events(Duration timeout) {
   flush_output();
+  if (!backlog_.is_empty()) timeout = Duration::zero();
   if (timeout > Duration::zero()) {
     // Either this thread sees an earlier deadline, or the thread that sets it sees `wake_time_`.
     wake_time_ = Instant::max();
@@ -53,8 +56,10 @@ void EventLoop::poll_events(Duration timeout) {
     wake_time_ = now + timeout;
   }
   is_polling_ = true;
+  packet_deadline_.reset();
   transport_->poll(timeout, *this);
   wake_time_.store(Instant(), std::memory_order_relaxed);
+  apply_backlog();
   // Timers run after the poll, so that an echo that is already here prevents a timeout.
   if (Clock::now() >= deadline_.load(std::memory_order_relaxed)) {
     const NodeLock lock;
@@ -82,13 +87,36 @@ void EventLoop::send_packet(NodeId destination, Lane lane, ByteView header, Byte
                          header, body, /*is_deferrable=*/!is_urgent_packet(header));
 }
 
+// Needs a NodeLock, which has read the clock.
+bool EventLoop::has_packet_time() {
+  if (!packet_deadline_) packet_deadline_ = endpoint_.get_now() + kPacketTimePerPoll;
+  return endpoint_.get_now() < *packet_deadline_;
+}
+
+void EventLoop::apply_backlog() {
+  packet_deadline_.reset();
+  while (!backlog_.is_empty()) {
+    const NodeLock lock;
+    if (!has_packet_time()) return;
+    const auto [source, bytes] = backlog_.pop_packet();
+    bytes.empty() ? endpoint_.report_peer_exit(source) : endpoint_.handle_packet(source, bytes);
+  }
+}
+
 void EventLoop::handle_frames(std::span<const ReceivedFrame> frames) {
   const NodeLock lock;
   if (frames.front().source != frames.back().source) {
     for (const ReceivedFrame& frame : frames) endpoint_.preview_packet(frame.source, frame.payload);
     endpoint_.finish_preview();
   }
-  for (const ReceivedFrame& frame : frames) endpoint_.handle_packet(frame.source, frame.payload);
+  for (const ReceivedFrame& frame : frames) {
+    if (!backlog_.has_source(frame.source) && has_packet_time()) {
+      endpoint_.handle_packet(frame.source, frame.payload);
+    } else if (!frame.payload.empty()) {
+      endpoint_.handle_heartbeat(frame.source, frame.payload);
+      backlog_.push_packet(frame.source, frame.payload);
+    }
+  }
 }
 
 void EventLoop::handle_route_reset(RouterId router) {
@@ -98,6 +126,7 @@ void EventLoop::handle_route_reset(RouterId router) {
 }
 
 void EventLoop::handle_node_exit(NodeId node) {
+  if (backlog_.has_source(node)) return backlog_.push_packet(node, {});
   const NodeLock lock;
   endpoint_.report_peer_exit(node);
 }

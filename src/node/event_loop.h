@@ -3,9 +3,11 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "base/adaptive_mutex.h"
 #include "cluster/channel/endpoint.h"
+#include "cluster/channel/packet_backlog.h"
 #include "net/transport.h"
 #include "process/workers/event_poller.h"
 
@@ -15,6 +17,9 @@ class Joiner;
 
 /// Drives the endpoint from the transport and the clock, on the scheduler's threads, and owns the
 /// lock behind NodeLock. Thread-safe.
+///
+/// One poll applies packets for a bounded time. The others wait in a backlog, but their heartbeats
+/// are applied on arrival, so a node that is behind with its work is not reported as down.
 class EventLoop final : public EventPoller, private TransportHandler, private PacketSink {
  public:
   explicit EventLoop(std::unique_ptr<Transport> transport);
@@ -39,6 +44,8 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
 
  private:
   void publish_and_unlock();
+  bool has_packet_time();
+  void apply_backlog();
 
   void handle_frames(std::span<const ReceivedFrame> frames) override;
   void handle_route_reset(RouterId router) override;
@@ -56,6 +63,10 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
   Endpoint endpoint_;
   Duration suspended_duration_;  // As of the last timeout.
   Joiner* joiner_ = nullptr;
+
+  // Only for the thread that polls.
+  PacketBacklog backlog_;  // An empty packet stands for the exit of its source.
+  std::optional<Instant> packet_deadline_;
 
   // The endpoint's state as of the last unlock, so that an idle check takes no lock.
   std::atomic<bool> needs_flush_ = false;

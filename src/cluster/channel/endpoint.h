@@ -183,6 +183,8 @@ class Endpoint {
   /// The machine was suspended, which advance_time() does not show.
   void handle_suspension() { resume_time_ = now_; }
   void handle_packet(NodeId source, ByteView packet);
+  /// Applies and answers only the heartbeat in `packet`, for which handle_packet() follows later.
+  void handle_heartbeat(NodeId source, ByteView packet);
   /// Optional, before handle_packet() for several packets: loads the memory that they need in
   /// parallel. With sparse traffic every channel and target process is a cache and TLB miss.
   void preview_packet(NodeId source, ByteView packet);
@@ -215,6 +217,7 @@ class Endpoint {
   void mark_dirty(Channel& channel);
   void mark_active(Channel& channel);
 
+  void apply_timestamps(Channel& channel, const PacketHeader& header) const;
   void apply_packet(Channel& channel, const PacketHeader& header, ByteView body);
   void apply_stream_bytes(Channel& channel, LaneState& lane, ByteView bytes);
   void apply_acknowledgement(Channel& channel, LaneState& lane, const PacketHeader& header,

@@ -68,15 +68,35 @@ void Endpoint::handle_packet(NodeId source, ByteView packet) {
   }
 }
 
-void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteView body) {
-  const bool is_bulk = (header.flags & PacketHeader::kBulk) != 0;
-  LaneState& lane = channel.get_lane(is_bulk ? Lane::kBulk : Lane::kNormal);
-  channel.has_used_bulk_lane |= is_bulk;
+void Endpoint::handle_heartbeat(NodeId source, ByteView packet) {
+  if (source == get_node_id() || has_exited(source)) return;
+  Channel& channel = get_channel(source);
+  try {
+    ByteReader reader(packet);
+    const PacketHeader header = PacketHeader::read(reader);
+    if (header.epoch != channel.epoch) return;
+    apply_timestamps(channel, header);
+    if ((header.flags & PacketHeader::kRequestsReply) == 0) return;
+    channel.get_lane(Lane::kNormal).needs_packet = true;
+    mark_dirty(channel);
+  } catch (const DecodeError&) {
+    // handle_packet() reports it.
+  }
+}
+
+void Endpoint::apply_timestamps(Channel& channel, const PacketHeader& header) const {
   channel.peer_timestamp_ms = std::max(channel.peer_timestamp_ms, header.timestamp_ms);
   channel.confirmed_timestamp_ms = std::max(
       channel.confirmed_timestamp_ms, is_enabled(Safeguard::kHeartbeatEcho)
                                           ? std::min(header.echo_timestamp_ms, get_timestamp_ms())
                                           : get_timestamp_ms());
+}
+
+void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteView body) {
+  const bool is_bulk = (header.flags & PacketHeader::kBulk) != 0;
+  LaneState& lane = channel.get_lane(is_bulk ? Lane::kBulk : Lane::kNormal);
+  channel.has_used_bulk_lane |= is_bulk;
+  apply_timestamps(channel, header);
 
   if (!is_enabled(Safeguard::kSequenceCheck)) lane.received_offset = header.body_offset;
   const bool is_in_order = header.body_offset <= lane.received_offset;
