@@ -12,14 +12,29 @@ struct MemoryBudget {
   int64_t get_free_bytes() const {
     return max_bytes / 4 * 3 - used_bytes.load(std::memory_order_relaxed);
   }
-  /// The limit of a client or user that is charged for `own_bytes`. It never reaches zero, so that
-  /// a new one can always work.
+  /// The free bytes that are not reserved, plus an eighth of the budget for payers that find it
+  /// full.
+  int64_t get_reserve_bytes() const {
+    const int64_t overcommitted_bytes = max_bytes / 16;
+    return get_free_bytes() + max_bytes / 8 -
+           std::max<int64_t>(reserved_bytes.load(std::memory_order_relaxed) - overcommitted_bytes,
+                             0);
+  }
+  /// The limit of a client or user that is charged for `own_bytes`. On a full node it is a fraction
+  /// of what remains of the reserve, so a new payer can work and the sum over all payers is
+  /// bounded.
   int64_t compute_limit(int64_t own_bytes, int64_t max_limit) const {
-    return std::max(max_bytes / 64, std::min(own_bytes + get_free_bytes(), max_limit));
+    const int64_t available_bytes = own_bytes + get_reserve_bytes();
+    return std::max(std::clamp(available_bytes / 8, max_bytes / 4096, max_bytes / 64),
+                    std::min(available_bytes - max_bytes / 8, max_limit));
   }
 
   int64_t max_bytes = INT64_MAX;
   std::atomic<int64_t> used_bytes = 0;
+  /// What payers may still add whatever others use. See MemoryShare::update_reservation.
+  std::atomic<int64_t> reserved_bytes = 0;
+  std::atomic<int64_t> allocating_bytes = 0;  ///< The sum of every AllocationCounter.
+  std::atomic<int64_t> unverified_bytes = 0;  ///< Likewise for MemoryShare::get_unverified_bytes.
 };
 
 }  // namespace alate

@@ -20,7 +20,11 @@ enum class SignalKind : uint8_t {
   kDown,       ///< Ends the monitor or request `ref`; ignored if that has ended. Payload: reason.
   kInspect,    ///< `process-info`. Answered with kReply for `ref`.
   kThrottle,   ///< `target` sends faster than `sender` receives.
-  kStopFlood,  ///< The messages of `target` are filling the memory share of `sender`.
+  kStopFlood,  ///< The values, spawns or watches of `target` are filling a share where `sender` is.
+  kQueryMailbox,    ///< Answered with one of the next three.
+  kMailboxReady,    ///< `sender` has room for messages.
+  kMailboxFull,     ///< It has none, but is receiving, so `target` should wait.
+  kMailboxFlooded,  ///< It has none and is not receiving, so `target` should be stopped.
 
   // The cluster's protocols consume these. The scheduler never sees them.
   kSpawn,  ///< Starts the leased pid `target`.
@@ -41,10 +45,15 @@ enum class SignalFailure : uint8_t {
   kNodeDownUnknown
 };
 
+/// Such a signal may be lost.
+constexpr bool is_flow_control(SignalKind kind) {
+  return kind >= SignalKind::kThrottle && kind <= SignalKind::kMailboxFlooded;
+}
+
 constexpr bool has_ref(SignalKind kind) {
   using enum SignalKind;
   return kind != kMessage && kind != kLink && kind != kUnlink && kind != kExit && kind != kKill &&
-         kind != kThrottle && kind != kStopFlood && kind != kSpawn && kind != kSpawnLink;
+         !is_flow_control(kind) && kind != kSpawn && kind != kSpawnLink;
 }
 
 }  // namespace alate

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "base/allocation_counter.h"
 #include "value/call_limits.h"
 #include "value/error.h"
 #include "value/utf8.h"
@@ -37,12 +38,12 @@ void Heap::check_allocation_limit(size_t word_count) const {
   if (!charged_counter_ && allocation_counter_ != nullptr) charged_counter_ = *allocation_counter_;
   const size_t added_size = total_size - std::min(total_size, counted_size_);
   if (charged_counter_ && total_size <= allocation_limit_) {
-    if (const size_t sum = *charged_counter_ += added_size; sum > allocation_limit_) {
-      *charged_counter_ -= added_size;
-      throw SchemeError(ErrorKind::kLimit,
-                        fmt::format("allocating {} bytes in several processes at once exceeds the "
-                                    "available memory of {} bytes",
-                                    sum, allocation_limit_));
+    if (!charged_counter_->try_add_bytes(added_size, allocation_limit_)) {
+      throw SchemeError(
+          ErrorKind::kLimit,
+          fmt::format("allocating {} bytes while other processes allocate exceeds the "
+                      "available memory",
+                      total_size));
     }
     counted_size_ += added_size;
   }
@@ -192,7 +193,7 @@ void Heap::reset_nursery() {
             get_nursery_size() - kRetainedNurserySize, MADV_DONTNEED);
   }
   if (charged_counter_) [[unlikely]] {
-    *std::exchange(charged_counter_, nullptr) -= std::exchange(counted_size_, 0);
+    std::exchange(charged_counter_, nullptr)->remove_bytes(std::exchange(counted_size_, 0));
   }
   registers.top = registers.nursery_begin;
   registers.soft_limit = registers.nursery_begin + kNurseryWords;

@@ -12,6 +12,7 @@
 
 namespace alate {
 
+class AllocationCounter;
 /// Supplies the roots of a collection.
 class RootScanner {
  public:
@@ -203,7 +204,7 @@ class Heap {
   }
   /// Makes that limit apply to the sum over all heaps with the same counter, so that it does not
   /// multiply by the number of workers. `counter` must be valid while this heap allocates.
-  void share_allocation_limit(const std::shared_ptr<std::atomic<size_t>>& counter) {
+  void share_allocation_limit(const std::shared_ptr<AllocationCounter>& counter) {
     allocation_counter_ = &counter;
   }
   size_t get_allocation_limit() const { return allocation_limit_; }
@@ -333,9 +334,9 @@ class Heap {
   /// The bytes that survived the last minor collection of a full nursery; decays while none runs.
   size_t promoted_size_ = 0;
   size_t allocation_limit_ = kNurseryReservation / 2;
-  const std::shared_ptr<std::atomic<size_t>>* allocation_counter_ = nullptr;
+  const std::shared_ptr<AllocationCounter>* allocation_counter_ = nullptr;
   /// What this heap has added to a counter since its last collection.
-  mutable std::shared_ptr<std::atomic<size_t>> charged_counter_;
+  mutable std::shared_ptr<AllocationCounter> charged_counter_;
   mutable size_t counted_size_ = 0;
   bool has_forwarded_old_object_ = false;
   int64_t last_epoch_;

@@ -23,7 +23,7 @@ std::vector<PayerId> list_payers(const OwnerTable::ShareList& list) {
 ShareCensus::ShareCensus()
     : list_(list_live_shares()), census_(list_payers(list_), list_.next_payer) {
   for (const MemorySharePtr& share : list_.shares) {
-    results_[share->get_payer()].verified_bytes = share->unverified_bytes;
+    results_[share->get_payer()].verified_bytes = share->get_unverified_bytes();
     if (share->get_retained_bytes() > share->get_limit() / 4) {
       crowded_payers_.insert(share->get_payer());
     }

@@ -8,6 +8,7 @@
 #include "process/accounting/memory_charge.h"
 #include "process/messaging/mailbox.h"
 #include "process/messaging/send_buffer.h"
+#include "process/messaging/shared_backlog.h"
 #include "process/messaging/watch_map.h"
 #include "process/migration.h"
 #include "process/workers/run_queue.h"
@@ -49,6 +50,9 @@ struct FlowState {
   size_t last_unexamined_bytes = 0;
   size_t expansion_bytes = 0;  ///< What decoding would add to `last_unexamined_bytes`.
   Instant last_progress;
+  size_t last_full_bytes = 0;  ///< The backlog at the previous sample, if the mailbox was full.
+  std::unique_ptr<SharedBacklog> shared_backlog;
+  std::unique_ptr<BacklogAllowance> allowance;
   // As a sender.
   Instant throttle_end;
 };
@@ -98,6 +102,7 @@ struct ProcessFlags {
   bool is_claim_requested : 1 =
       false;  ///< The next release passes the claim to the node collector.
   bool is_claim_granted : 1 = false;
+  bool has_shared_backlog : 1 = false;
   MigrationPhase migration_phase = MigrationPhase::kNone;
 
   // These need the claim instead.

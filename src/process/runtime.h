@@ -1,6 +1,7 @@
 #pragma once
 
 #include "process/accounting/owner_table.h"
+#include "process/messaging/full_mailbox_table.h"
 #include "process/messaging/name_registry.h"
 #include "process/process_table.h"
 #include "process/workers/background_pool.h"
@@ -52,6 +53,8 @@ struct Runtime {
   OwnerTable owners;
   NameRegistry names;
   CoreTokenTable core_tokens;
+
+  FullMailboxTable full_mailboxes;
 
   RemoteTransport* transport = nullptr;
   std::function<void(const OwnerPtr&)> request_claim;

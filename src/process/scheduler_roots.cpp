@@ -1,5 +1,6 @@
 // The scheduler's services for the node collector.
 
+#include "process/messaging/flow_control.h"
 #include "process/workers/watchdog.h"
 #include "process/workers/worker.h"
 
@@ -56,7 +57,9 @@ void Scheduler::visit_roots(const RootVisitor& visitor) {
     const bool needs_collection = visitor.visit_fiber(process.fiber) && !process.flags.is_collected;
     process.flags.needs_collection |= needs_collection;
     visitor.end_process(payer, process.get_pid());
+    auto backlog = SharedBacklog::measure_mailbox(process.mailbox, newest, payer);
     guard.lock();
+    update_shared_backlog(process, std::move(backlog));
     process.flags.is_ready |= needs_collection;
     runtime_->release_claim(process);
   }

@@ -31,6 +31,11 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
       wait_for_throttle(worker)) {
     return SendStatus::kBufferFull;
   }
+  if (signal.kind <= SignalKind::kCall &&
+      worker.get_runtime().full_mailboxes.may_contain(signal.target) &&
+      wait_for_mailbox(worker, signal)) {
+    return SendStatus::kBufferFull;
+  }
   const SendStatus status = route_signal(worker.get_runtime(), signal, payload, &call.get_heap());
   if (status == SendStatus::kSent) worker.get_meter().count_message();
   call.get_heap().charge_fuel(kFuelPerSend);
@@ -50,7 +55,9 @@ SendStatus send_payload(CallContext& call, const Signal& signal, Value payload) 
 [[gnu::always_inline]] inline bool try_send_locally(CallContext& call, Value target, Value value) {
   Worker& worker = get_worker(call);
   const Process& sender = worker.get_process();
-  if (sender.is_throttled || !sender.owner->may_cause_effects()) return false;
+  if (sender.is_throttled || !sender.owner->may_cause_effects() ||
+      worker.get_runtime().full_mailboxes.may_contain(target))
+    return false;
   SendBuffer& buffer = worker.get_send_buffer();
   const bool is_buffered = buffer.has_target(target);
   Process* record = is_buffered ? buffer.get_receiver() : worker.find_likely_record(target);
@@ -121,7 +128,12 @@ Value call_process(CallContext& call, PidRef target, Value request, std::optiona
     throw SchemeError("a process cannot call itself", {target});
   }
   constexpr size_t kRequestIndex = 1;
-  if (get_process(call).request) return await_reply(call, target);
+  if (get_process(call).request) {
+    const Value reply = await_reply(call, target);
+    FullMailboxTable& table = get_worker(call).get_runtime().full_mailboxes;
+    if (reply != kSignal && table.may_contain(target)) table.record_reply(target, current_payer);
+    return reply;
+  }
   const bool has_timeout = timeout && !timeout->is_false();
   const Value result =
       exchange_signals(call, SignalKind::kCall, target, request,

@@ -218,8 +218,7 @@ void SignalRouter::report_watch_failure(const RoutedSignal& watch, NodeId node,
 /// Keeps a signal that failed at `node` for another attempt, unless a loss mark or a watch covers
 /// it. An answer may have been applied, so node-down replaces it.
 void SignalRouter::park_signal(const RoutedSignal& signal, NodeId node) {
-  if (is_message(signal.kind) || starts_watch(signal.kind) ||
-      signal.kind == SignalKind::kThrottle || signal.kind == SignalKind::kStopFlood) {
+  if (is_message(signal.kind) || starts_watch(signal.kind) || is_flow_control(signal.kind)) {
     return;
   }
   if (is_answer(signal.kind) && !is_enabled(Safeguard::kNodeDownSubstitute)) return;

@@ -23,7 +23,7 @@ class ChargedAssembler final : public BlobAssembler {
   ChargedAssembler(MemorySharePtr share, const ContentHash& hash, const BlobManifest& manifest,
                    std::shared_ptr<void> token)
       : share_(std::move(share)), token_(std::move(token)) {
-    if (share_) share_->unverified_bytes += std::ssize(manifest.head);  // The blob keeps a copy.
+    if (share_) share_->add_unverified_bytes(std::ssize(manifest.head));  // The blob keeps a copy.
     run_charged([&] { assembler_ = make_blob_assembler(hash, manifest); });
   }
 
@@ -45,7 +45,7 @@ class ChargedAssembler final : public BlobAssembler {
     const PayerScope scope(share_->get_payer());
     uncharged_shared_bytes = 0;
     allocate();
-    share_->unverified_bytes += static_cast<int64_t>(uncharged_shared_bytes);
+    share_->add_unverified_bytes(static_cast<int64_t>(uncharged_shared_bytes));
   }
 
   MemorySharePtr share_;  // Null for a blob from a server.
@@ -116,7 +116,7 @@ BlobStore::Admission BlobAdmission::admit_large_blob(MemoryShare& share, int64_t
 
 BlobStore::Admission BlobAdmission::admit_small_blob(NodeId sender, const MemoryShare& share) {
   if (compute_possible_pressure(share, 0) <= kMaxSpawnPressure ||
-      share.get_retained_bytes() + share.unverified_bytes < share.get_limit() / 4)
+      share.get_retained_bytes() + share.get_unverified_bytes() < share.get_limit() / 4)
     return kAccept;
   request_census();
   const size_t limit = share.get_limit();

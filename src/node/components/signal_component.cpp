@@ -230,9 +230,10 @@ bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
                   ? make_message(intern_node_name(ByteReader(bytes).read_fixed<NodeId>()))
                   : decode_or_defer(bytes, dependencies);
   }
+  Signal local_signal = convert_to_local_signal(signal);
+  local_signal.has_blobs = !dependencies.blobs.empty();
   // The router freezes a process before the scheduler does, so kRetry does not occur.
-  return scheduler_.deliver_signal(convert_to_local_signal(signal), std::move(message)) ==
-         DeliveryStatus::kDelivered;
+  return scheduler_.deliver_signal(local_signal, std::move(message)) == DeliveryStatus::kDelivered;
 }
 
 bool SignalComponent::deliver_burst(const RoutedSignal& signal, ByteView payloads) {

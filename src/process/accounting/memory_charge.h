@@ -21,4 +21,19 @@ class MemoryCharge {
   int64_t byte_count_;
 };
 
+/// Lets a share exceed its limit, until it is destroyed, by the messages in a full mailbox.
+class BacklogAllowance {
+ public:
+  BacklogAllowance(MemoryShare& share, size_t byte_count)
+      : share_(share.shared_from_this()), byte_count_(static_cast<int64_t>(byte_count)) {
+    share.allowance_bytes += byte_count_;
+  }
+  BacklogAllowance(const BacklogAllowance&) = delete;
+  ~BacklogAllowance() { share_->allowance_bytes -= byte_count_; }
+
+ private:
+  MemorySharePtr share_;
+  int64_t byte_count_;
+};
+
 }  // namespace alate

@@ -25,7 +25,7 @@ void stop_largest_processes(Runtime& runtime, MemoryShare& share) {
   const auto retained_bytes = static_cast<int64_t>(share.get_retained_bytes());
   const int64_t released_bytes = std::clamp<int64_t>(
       share.get_used_bytes() - kRecoveredPressure * share.get_limit(), 0, retained_bytes);
-  share.unverified_bytes += released_bytes;
+  share.add_unverified_bytes(released_bytes);
   share.set_retained_bytes(retained_bytes - released_bytes);
 }
 
@@ -45,7 +45,7 @@ void charge_shared_allocation(Runtime& runtime, MemoryShare& share, Value pid, s
     const std::lock_guard guard(share.mutex);
     share.recent_bytes_by_pid[pid.get_bits()] += byte_count;
   }
-  share.unverified_bytes += static_cast<int64_t>(byte_count);
+  share.add_unverified_bytes(static_cast<int64_t>(byte_count));
   if (share.get_unverified_headroom() < 0) start_memory_review(runtime, share);
 }
 
@@ -54,7 +54,8 @@ void start_memory_review(Runtime& runtime, MemoryShare& share) {
   const auto request_census = [&runtime, reviewed = share.shared_from_this()] {
     runtime.request_census([&runtime, reviewed] { finish_review(runtime, *reviewed); });
   };
-  const std::vector<Value> pids = select_largest_processes(runtime, share, share.unverified_bytes);
+  const std::vector<Value> pids =
+      select_largest_processes(runtime, share, share.get_unverified_bytes());
   if (pids.empty()) return request_census();
   const auto pending_count = std::make_shared<std::atomic<size_t>>(pids.size());
   for (const Value pid : pids) {
@@ -73,7 +74,7 @@ bool wait_for_memory_review(MemoryShare& share, Value pid) {
 
 void apply_census_result(Runtime& runtime, MemoryShare& share, const CensusResult& result) {
   share.set_retained_bytes(static_cast<int64_t>(result.retained_bytes));
-  share.unverified_bytes -= result.verified_bytes;
+  share.add_unverified_bytes(-result.verified_bytes);
   {
     const std::lock_guard guard(share.mutex);
     auto& recent_bytes = share.recent_bytes_by_pid;

@@ -25,7 +25,7 @@ bool wait_for_memory_review(MemoryShare& share, Value pid);
 
 /// What one cycle of the node collector has found out about a share.
 struct CensusResult {
-  int64_t verified_bytes = 0;  ///< MemoryShare::unverified_bytes at the start of the cycle.
+  int64_t verified_bytes = 0;  ///< MemoryShare::get_unverified_bytes at the start of the cycle.
   size_t retained_bytes = 0;
   std::vector<std::pair<Value, size_t>> adopted_bytes_by_pid;
 };

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/memory_budget.h"
+#include "base/allocation_counter.h"
 #include "base/time.h"
 #include "value/allocation_count.h"
 #include "value/value.h"
@@ -20,8 +20,14 @@ namespace alate {
 class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
  public:
   MemoryShare(std::shared_ptr<MemoryBudget> budget, PayerId payer, bool is_of_client)
-      : budget_(std::move(budget)), payer_(payer), is_of_client_(is_of_client) {}
-  ~MemoryShare() { set_retained_bytes(0); }
+      : allocation_counter(std::make_shared<AllocationCounter>(budget)),
+        budget_(std::move(budget)),
+        payer_(payer),
+        is_of_client_(is_of_client) {}
+  ~MemoryShare() {
+    set_retained_bytes(0);
+    add_unverified_bytes(-get_unverified_bytes());
+  }
 
   PayerId get_payer() const { return payer_; }
   bool is_of_client() const { return is_of_client_; }
@@ -31,38 +37,55 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
 
   /// At most half of the budget, because a major collection copies a heap. The growth of others
   /// never lowers it to less than half above what is in use.
-  size_t get_limit() const {
+  size_t get_base_limit() const {
     const auto used_bytes = static_cast<int64_t>(get_used_bytes());
     const int64_t max_limit = std::min(budget_->max_bytes / 2, machine_limit.load(kOrder));
     return std::max(budget_->compute_limit(used_bytes, max_limit),
                     std::min(reserved_bytes_.load(kOrder), used_bytes / 2 * 3));
   }
+  /// That plus the BacklogAllowances, as far as the node has memory for them.
+  size_t get_limit() const {
+    const int64_t base_limit = get_base_limit();
+    const int64_t max_limit = static_cast<int64_t>(get_used_bytes()) + budget_->get_reserve_bytes();
+    return std::max(base_limit, std::min(base_limit + allowance_bytes.load(kOrder), max_limit));
+  }
   /// The fraction of get_limit that is in use.
   double get_pressure() const {
     return static_cast<double>(get_used_bytes()) / static_cast<double>(get_limit() + 1);
   }
-  /// How much more may be allocated in the shared space before a census is needed.
+  /// Allocated in the shared space since the last census began.
+  int64_t get_unverified_bytes() const { return unverified_bytes_.load(kOrder); }
+  /// How much more may be allocated there before this share or the whole node needs a census.
   int64_t get_unverified_headroom() const {
-    return static_cast<int64_t>(get_limit() - get_used_bytes()) - unverified_bytes.load(kOrder);
+    const int64_t node_headroom = std::max(budget_->get_reserve_bytes(), budget_->max_bytes / 32) -
+                                  budget_->unverified_bytes.load(kOrder);
+    return std::min(static_cast<int64_t>(get_limit() - get_used_bytes()) - get_unverified_bytes(),
+                    node_headroom);
   }
 
   void charge_memory(int64_t byte_count) {
     used_bytes_.fetch_add(byte_count, kOrder);
     budget_->used_bytes.fetch_add(byte_count, kOrder);
   }
+  void add_unverified_bytes(int64_t byte_count) {
+    unverified_bytes_ += byte_count;
+    budget_->unverified_bytes += byte_count;
+  }
   void set_retained_bytes(int64_t byte_count) {
     charge_memory(byte_count - retained_bytes_.exchange(byte_count));
   }
-  /// Call periodically. Records how much of the present limit is protected from others' growth.
-  void update_reservation() {
-    reserved_bytes_.store(std::min(get_limit(), get_used_bytes() / 2 * 3), kOrder);
+  /// Call periodically. Records how much of the present limit is protected from others' growth,
+  /// and returns the unused part of that.
+  int64_t update_reservation() {
+    const auto used_bytes = static_cast<int64_t>(get_used_bytes());
+    const int64_t reserved_bytes = std::min<int64_t>(get_base_limit(), used_bytes / 2 * 3);
+    reserved_bytes_.store(reserved_bytes, kOrder);
+    return std::max<int64_t>(reserved_bytes - used_bytes, 0);
   }
 
-  /// Allocated in the shared space since the last census began.
-  std::atomic<int64_t> unverified_bytes = 0;
+  std::atomic<int64_t> allowance_bytes = 0;  ///< See BacklogAllowance.
   /// See Heap::share_allocation_limit.
-  const std::shared_ptr<std::atomic<size_t>> allocation_counter =
-      std::make_shared<std::atomic<size_t>>();
+  const std::shared_ptr<AllocationCounter> allocation_counter;
   /// See MachineLimit.
   std::atomic<int64_t> machine_limit = INT64_MAX;
   /// When a worker may next search for the largest processes.
@@ -88,6 +111,7 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   const bool is_of_client_;
   std::atomic<int64_t> used_bytes_ = 0;
   std::atomic<int64_t> retained_bytes_ = 0;
+  std::atomic<int64_t> unverified_bytes_ = 0;
   std::atomic<int64_t> reserved_bytes_ = 0;
 };
 

@@ -71,7 +71,7 @@ OwnerTable::ShareList OwnerTable::prune_shares(const std::function<bool(NodeId)>
     const NodeId client = entry.first.first;
     const MemorySharePtr& share = shares_[entry.second];
     if (share.use_count() == 1 &&
-        (share->get_retained_bytes() + share->unverified_bytes < kNegligibleRetainedBytes ||
+        (share->get_retained_bytes() + share->get_unverified_bytes() < kNegligibleRetainedBytes ||
          (client != kNoNode && has_exited(client)))) {
       shares_.erase(entry.second);
       return true;
@@ -90,10 +90,12 @@ void OwnerTable::update_share_limits(Instant now) {
   const int64_t max_demand = demand < kMinPublishedDemand ? budget_->max_bytes
                                                           : machine_limit_.exchange_demand(
                                                                 demand, read_machine_memory(), now);
+  int64_t reserved_bytes = 0;
   for (const auto& [payer, share] : shares_) {
     share->machine_limit = max_demand + get_discounted_bytes(*share);
-    share->update_reservation();
+    reserved_bytes += share->update_reservation();
   }
+  budget_->reserved_bytes = reserved_bytes;
 }
 
 const std::shared_ptr<Account>& OwnerTable::intern_account(const OwnerId& id) {

@@ -19,6 +19,8 @@ struct Signal {
   Value failed_node = kFalse;
   /// Set by `try-send`: a loss leaves a loss mark, but never makes a `recv` raise.
   bool is_loss_silent = false;
+  /// The message has come from another node with code or segments.
+  bool has_blobs = false;
 };
 
 enum class SendStatus : uint8_t {

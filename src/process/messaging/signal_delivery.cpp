@@ -135,6 +135,10 @@ bool has_payload(const Signal& signal) {
 
 DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr&& payload,
                               bool is_direct) {
+  if (signal.kind >= kMailboxReady && signal.kind <= kMailboxFlooded) {
+    apply_mailbox_state(runtime, signal);
+    return DeliveryStatus::kDelivered;
+  }
   if (!payload && has_payload(signal)) payload = make_message(kFalse);
   LockedProcess process = runtime.processes.find_process(signal.target);
   if (!process) return DeliveryStatus::kNoProcess;
@@ -147,9 +151,14 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
   if (signal.kind == kCall) process->accept_watch(signal);
   std::optional<SignalKind> flow_signal;
   if (is_accepted) {
+    if (signal.has_blobs) track_shared_backlog(*process);
     Worker* worker = Worker::find_current();
     if (worker == nullptr || !worker->try_hand_off_message(*process, payload))
       flow_signal = enqueue_message(runtime, *process, signal.sender, std::move(payload));
+    // The receiver may be answering calls past its backlog.
+    if (signal.kind == kCall && flow_signal == kMailboxFlooded) flow_signal = kMailboxFull;
+  } else if (signal.kind == kQueryMailbox) {
+    flow_signal = query_mailbox(runtime, *process);
   } else if (!is_message) {
     const size_t previous_bytes = process->mailbox.get_incoming_bytes();
     if ((signal.kind == kLink || signal.kind == kMonitor) && check_watch_flood(runtime, *process)) {

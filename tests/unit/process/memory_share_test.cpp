@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <deque>
 
 #include "process/accounting/machine_limit.h"
 
@@ -21,13 +22,40 @@ TEST(MemoryShareTest, OthersCannotPushItOverItsLimit) {
   steady.update_reservation();
   EXPECT_EQ(steady.get_limit(), 3200);
   EXPECT_EQ(runaway.get_limit(), 2700);
+  runaway.set_retained_bytes(2700);
+  EXPECT_EQ(late.get_limit(), 100);
   runaway.set_retained_bytes(5000);
   EXPECT_EQ(steady.get_limit(), 3150);
-  EXPECT_EQ(late.get_limit(), 100);
   // A reservation does not grow while the node is full.
   steady.charge_memory(600);
   steady.update_reservation();
   EXPECT_EQ(steady.get_limit(), 3150);
+}
+
+TEST(MemoryShareTest, ManyClientsStayWithinTheBudget) {
+  const auto budget = std::make_shared<MemoryBudget>();
+  budget->max_bytes = 1 << 30;
+  std::deque<MemoryShare> shares;
+  for (PayerId payer = 2; payer < 402; ++payer) {
+    MemoryShare& share = shares.emplace_back(budget, payer, true);
+    EXPECT_GE(share.get_limit(), 256 << 10);
+    while (share.get_limit() > share.get_used_bytes()) {
+      share.charge_memory(share.get_limit() - share.get_used_bytes());
+    }
+  }
+  EXPECT_LT(budget->used_bytes, budget->max_bytes);
+}
+
+TEST(MemoryShareTest, CountsTheUnchargedAllocationsOfOthers) {
+  const auto budget = std::make_shared<MemoryBudget>();
+  budget->max_bytes = 6400;
+  MemoryShare first(budget, 2, true);
+  const MemoryShare second(budget, 3, true);
+  EXPECT_TRUE(first.allocation_counter->try_add_bytes(3000, first.get_limit()));
+  EXPECT_FALSE(second.allocation_counter->try_add_bytes(3000, second.get_limit()));
+  EXPECT_TRUE(second.allocation_counter->try_add_bytes(1000, second.get_limit()));
+  first.add_unverified_bytes(3000);
+  EXPECT_EQ(second.get_unverified_headroom(), 2600);
 }
 
 TEST(MachineLimitTest, NodesWithLargeSharesDivideHalfOfTheAvailableMemory) {
