@@ -4,12 +4,13 @@
 ;; The job outlives this client, and its output goes to its log.
 (define (job-submit name thunk)
   (%check-procedure 'job-submit thunk)
-  (%submit-job name
-               (lambda ()
-                 (let ((log-port (%open-job-log)))
-                   (parameterize ((current-output-port log-port) (current-error-port log-port))
-                     (thunk))))
-               (%idempotent? thunk)))
+  (let ((seed (let ((base (%get-base-seed))) (and base (list base (format "~s" name))))))
+    (%submit-job name
+                 (lambda ()
+                   (let ((log-port (%open-job-log)))
+                     (parameterize ((current-output-port log-port) (current-error-port log-port))
+                       (%call-seeded seed thunk))))
+                 (%idempotent? thunk))))
 
 ;; Submits the program in the file `path` as the job `name`, with `arguments` as the rest of its
 ;; command line. Its result is the value of its last form. The files that it includes, imports or
@@ -28,17 +29,10 @@
 ;; Waits for the job `name` and returns its result, or raises what it raised. After `timeout`
 ;; seconds it raises a timeout error and leaves the job running.
 (define (job-result name #!optional timeout)
-  (when timeout (%wait-for-job name timeout))
-  (let poll ()
-    (cond ((%poll-job-result name) => car)
-          (else (poll)))))
-
-;; The timeout does not cover the transfer of the result, so a finished job never times out.
-(define (%wait-for-job name timeout)
-  (let ((deadline (+ (current-jiffy) (* timeout (jiffies-per-second)))))
-    (let poll ((interval 0.002))
-      (when (eq? (cdr (assq 'state (job-status name))) 'running)
-        (let ((remaining (/ (- deadline (current-jiffy)) (jiffies-per-second))))
-          (unless (positive? remaining) (%raise-job-timeout name))
-          (sleep (min interval remaining))
-          (poll (min (* 2 interval) 0.1)))))))
+  (let ((deadline (if timeout (+ (current-jiffy) (* timeout (jiffies-per-second))) +inf.0)))
+    ;; The timeout does not cover the transfer of the result, so a finished job never times out.
+    (let poll ()
+      (cond ((%poll-job-result name (/ (inexact (- deadline (current-jiffy))) (jiffies-per-second)))
+             => car)
+            ((< (current-jiffy) deadline) (poll))
+            (else (%raise-job-timeout name))))))

@@ -32,7 +32,6 @@ enum class ServiceId : uint8_t {
   kGroupCache,
   kGroups,
   kPayloadRequests,
-  kDirectory,
   kDatasets,
   kTaskDispatcher,
   kTaskExecutor,

@@ -2,6 +2,7 @@
 #include "node/components/catalog_component.h"
 #include "node/components/drain_component.h"
 #include "node/components/group_component.h"
+#include "node/components/job_component.h"
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
 #include "node/components/signal_component.h"
@@ -39,6 +40,7 @@ void add_node_components(Node& node) {
   node.add_component<CatalogComponent>();
   node.add_component<StorageComponent>();
   node.add_component<TaskComponent>();
+  node.add_component<JobComponent>();
 
   // Operations.
   node.add_component<AdminComponent>();

@@ -1,12 +1,16 @@
 // The primitives under lib/jobs.scm.
-#include <array>
+#include <algorithm>
 
 #include "builtins/tasks/task_support.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
+#include "node/components/job_component.h"
 
 namespace alate {
 namespace {
+
+/// A waiting caller reads the catalog this often, to follow a takeover.
+constexpr double kMaxPollSeconds = 1;
 
 void check_independent_of_clients(const Payload& thunk) {
   if (const std::optional<Value> object = find_client_object(thunk)) {
@@ -17,76 +21,89 @@ void check_independent_of_clients(const Payload& thunk) {
   }
 }
 
-Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent) {
-  JobRecord job{.name = format_datum_name(name), .is_idempotent = is_idempotent};
-  if (!acquire_effect_permission()) return call.suspend();
-  if (!has_started_request()) {
-    job.value = encode_task_procedure(call.get_heap(), thunk, kNull);
-    check_independent_of_clients(job.value);
-    job.binding.user = get_current_owner().get_id().user;
-    job.context = encode_task_context({.user = job.binding.user, .job = job.name});
-  }
+/// Runs an operation that changes a job. `start` gets the JobClient and a CompletionCallback.
+/// Returns false while the builtin must suspend.
+template <typename Start>
+bool await_change(const Start& start) {
   const auto failure = await_result<std::optional<Failure>>(
-      [&](auto on_done) { get_task_component().get_job_client().submit_job(job, on_done); });
-  if (!failure) return call.suspend();
-  if (*failure) throw make_failure_error(**failure, ErrorKind::kGeneral);
-  return name;
+      [&](auto on_done) { start(get_job_protocol().get_client(), on_done); });
+  if (failure && *failure) throw make_failure_error(**failure, ErrorKind::kGeneral);
+  return failure.has_value();
+}
+
+/// Runs a query whose result is a Result or a Failure. Returns nothing while the builtin must
+/// suspend.
+template <typename Result, typename Start>
+std::optional<Result> await_query(const Start& start) {
+  auto result = await_result<std::variant<Result, Failure>>(start, {.is_restartable = true});
+  if (!result) return std::nullopt;
+  if (const auto* failure = std::get_if<Failure>(&*result))
+    throw make_failure_error(*failure, ErrorKind::kGeneral);
+  return std::get<Result>(std::move(*result));
+}
+
+Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent) {
+  const JobRecord job{.name = format_datum_name(name),
+                      .user = get_current_owner().get_id().user,
+                      .is_idempotent = is_idempotent};
+  if (!acquire_effect_permission()) return call.suspend();
+  Payload payload;
+  if (!has_started_request()) {
+    payload = encode_task_procedure(call.get_heap(), thunk, kNull);
+    check_independent_of_clients(payload);
+  }
+  const bool is_done = await_change(
+      [&](JobClient& client, auto on_done) { client.submit_job(job, payload, on_done); });
+  return is_done ? name : call.suspend();
 }
 
 Value open_job_log() {
   const NodeLock lock;
-  return get_task_component().create_job_log_port(get_current_owner().get_id().job);
-}
-
-/// Returns nothing while the builtin must suspend.
-std::optional<JobRecord> query_job(Value name, JobQuery query) {
-  const std::string written_name = format_datum_name(name);
-  auto result = await_result<JobClient::QueryResult>(
-      [&](auto on_done) {
-        get_task_component().get_job_client().query_job(written_name, query, on_done);
-      },
-      {.is_restartable = true});
-  if (!result) return std::nullopt;
-  if (const auto* failure = std::get_if<Failure>(&*result)) {
-    throw make_failure_error(*failure, ErrorKind::kGeneral);
-  }
-  return std::get<JobRecord>(std::move(*result));
+  return get_node().get_component<JobComponent>().create_log_port(get_current_owner().get_id().job);
 }
 
 Value get_job_status(CallContext& call, Value name) {
-  constexpr std::array kStateNames{"running", "failed", "failed", "cancelled", "failed", "done"};
-  const std::optional<JobRecord> job = query_job(name, JobQuery::kStatus);
-  if (!job) return call.suspend();
+  const std::string written_name = format_datum_name(name);
+  const auto report = await_query<JobReport>(
+      [&](auto on_done) { get_job_protocol().get_client().get_status(written_name, on_done); });
+  if (!report) return call.suspend();
+  const JobRecord& job = report->record;
   Heap& heap = call.get_heap();
   return make_association_list(
-      heap, {{"state", intern_symbol(kStateNames[static_cast<size_t>(job->state)])},
-             {"user", heap.make_string(job->binding.user)},
-             {"node", intern_symbol(get_node().get_node_name(job->runner))},
-             {"run-count", Value::from_fixnum(job->run_number)},
-             {"tasks-completed", Value::from_fixnum(job->progress.completed)},
-             {"tasks-total", Value::from_fixnum(job->progress.total)}});
+      heap, {{"state", intern_symbol(get_job_state_name(job.state))},
+             {"user", heap.make_string(job.user)},
+             {"node", intern_symbol(job.runner_name)},
+             {"run-count", Value::from_fixnum(job.run_number)},
+             {"tasks-completed", Value::from_fixnum(job.progress.completed)},
+             {"tasks-total", Value::from_fixnum(job.progress.total)},
+             {"failure", job.failure.empty() ? kFalse : Value(heap.make_string(job.failure))}});
 }
 
-Value poll_job_result(CallContext& call, Value name) {
-  const std::optional<JobRecord> job = query_job(name, JobQuery::kResult);
-  if (!job) return call.suspend();
-  if (job->state == JobState::kRunning) return kFalse;
-  if (job->state == JobState::kCancelled) throw SchemeError("the job was cancelled:", {name});
-  if (job->state == JobState::kOverLimit) {
-    throw SchemeError(ErrorKind::kLimit,
-                      "the result of job " + job->name +
-                          " was not kept: a node had too little memory left for user " +
-                          job->binding.user + "; drop datasets or jobs, or raise --max-memory");
-  }
-  if (job->state == JobState::kLost) {
-    throw make_failure_error({FailureKind::kNodeDownUnknown,
-                              "job " + job->name +
-                                  " lost its node after it had begun an outside "
-                                  "effect; (idempotent thunk) allows a rerun",
-                              job->runner});
-  }
-  const Value value = decode_value(call.get_heap(), job->value);
-  return job->state == JobState::kRaised ? call.raise(value) : call.get_heap().make_list({value});
+/// The error for a job that has no result to return or raise.
+SchemeError make_job_error(const JobRecord& job, Value name) {
+  if (job.state == JobState::kCancelled) return SchemeError("the job was cancelled:", {name});
+  const std::string message = "job " + job.name + ": " + job.failure;
+  if (job.state == JobState::kAborted) return SchemeError(message);
+  if (job.state != JobState::kLost) return {ErrorKind::kLimit, message};
+  SchemeError error = make_failure_error({FailureKind::kNodeDownUnknown, message});
+  error.node_name = job.runner_name;
+  return error;
+}
+
+Value poll_job_result(CallContext& call, Value name, double timeout) {
+  const std::string written_name = format_datum_name(name);
+  const auto max_wait = std::chrono::duration_cast<Duration>(
+      Seconds(timeout > 0 ? std::min(timeout, kMaxPollSeconds) : 0));
+  const auto report = await_query<JobReport>([&](auto on_done) {
+    get_job_protocol().get_client().wait_for_result(written_name, max_wait, on_done);
+  });
+  if (!report) return call.suspend();
+  const JobRecord& job = report->record;
+  if (job.state == JobState::kRunning && job.failure.empty()) return kFalse;
+  if (job.state != JobState::kReturned && job.state != JobState::kRaised)
+    throw make_job_error(job, name);
+  const Value value = decode_value(call.get_heap(), report->result);
+  return job.state == JobState::kRaised ? call.raise(value) : call.get_heap().make_list({value});
 }
 
 void raise_job_timeout(Value name) {
@@ -95,33 +112,43 @@ void raise_job_timeout(Value name) {
 }
 
 Value get_job_log(CallContext& call, Value name) {
-  const std::optional<JobRecord> job = query_job(name, JobQuery::kLog);
-  return job ? Value(call.get_heap().make_string(job->log)) : call.suspend();
+  const std::string written_name = format_datum_name(name);
+  const auto report = await_query<JobReport>(
+      [&](auto on_done) { get_job_protocol().get_client().read_log(written_name, on_done); });
+  return report ? Value(call.get_heap().make_string(*report->log)) : call.suspend();
 }
 
 Value cancel_job(CallContext& call, Value name) {
-  if (!acquire_effect_permission()) return call.suspend();
-  return query_job(name, JobQuery::kCancel) ? kUnspecified : call.suspend();
+  const std::string written_name = format_datum_name(name);
+  const bool is_done =
+      acquire_effect_permission() && await_change([&](JobClient& client, auto on_done) {
+        client.cancel_job(written_name, on_done);
+      });
+  return is_done ? kUnspecified : call.suspend();
 }
 
 Value drop_job(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
-  if (!acquire_effect_permission()) return call.suspend();
-  const auto failure = await_result<std::optional<Failure>>([&](auto on_done) {
-    get_task_component().get_job_client().drop_job(written_name, get_current_owner().get_id().user,
-                                                   on_done);
-  });
-  if (!failure) return call.suspend();
-  if (*failure) throw make_failure_error(**failure, ErrorKind::kGeneral);
-  return kUnspecified;
+  const bool is_done =
+      acquire_effect_permission() && await_change([&](JobClient& client, auto on_done) {
+        client.drop_job(written_name, get_current_owner().get_id().user, on_done);
+      });
+  return is_done ? kUnspecified : call.suspend();
 }
 
-Value list_job_names(CallContext& call) { return list_directory_names(call, kJobKeyPrefix); }
+Value list_job_names(CallContext& call) {
+  const auto names = await_query<JobStore::SharedNames>(
+      [](auto on_done) { get_job_protocol().get_store().list_names(on_done); });
+  if (!names) return call.suspend();
+  ListBuilder list(call.get_heap());
+  for (const std::string& name : **names) list.append_element(call.get_heap().make_string(name));
+  return list.finish_list();
+}
 
 constexpr Builtin kJobBuiltins[] = {
     {"(job-status name)",
      "Returns an alist with the job's `state` (running, done, failed or cancelled), `user`, "
-     "`node`, `run-count`, `tasks-completed` and `tasks-total`.",
+     "`node`, `run-count`, `tasks-completed`, `tasks-total` and `failure` (a string or #f).",
      invoke_builtin<get_job_status>},
     {"(job-log name)", "Returns what the job and its tasks have written so far, as a string.",
      invoke_builtin<get_job_log>},
@@ -131,11 +158,12 @@ constexpr Builtin kJobBuiltins[] = {
      "Frees the result and log of a finished job. Only the user who submitted it may do so, and "
      "the name cannot be used again.",
      invoke_builtin<drop_job>},
-    {"(%submit-job name thunk idempotent?)", "Stores the job on its keepers and returns `name`.",
+    {"(%submit-job name thunk idempotent?)", "Stores the job durably and returns `name`.",
      invoke_builtin<submit_job>},
     {"(%open-job-log)", "Returns a port to the running job's log.", invoke_builtin<open_job_log>},
-    {"(%poll-job-result name)",
-     "Waits briefly for the job. Returns a list of its result, or #f if it is still running.",
+    {"(%poll-job-result name timeout)",
+     "Waits for the job for at most `timeout` seconds. Returns a list of its result, or #f if it "
+     "is still running.",
      invoke_builtin<poll_job_result>},
     {"(%raise-job-timeout name)", "Raises a timeout error.", invoke_builtin<raise_job_timeout>},
     {"(%list-job-names)", "Returns the written form of every job's name.",

@@ -71,17 +71,4 @@ Payload encode_task_procedure(Heap& heap, Value procedure, Value parameters) {
   return encode_value(heap, heap.make_pair(frozen, parameters), {.keeps_read_only = true});
 }
 
-Value list_directory_names(CallContext& call, const std::string& prefix) {
-  const auto records = await_result<Directory::RecordMap>(
-      [&](auto on_done) {
-        get_task_component().get_directory().list_records(prefix, SIZE_MAX, on_done);
-      },
-      {.is_restartable = true});
-  if (!records) return call.suspend();
-  ListBuilder list(call.get_heap());
-  for (const auto& [name, record] : *records)
-    list.append_element(call.get_heap().make_string(name));
-  return list.finish_list();
-}
-
 }  // namespace alate

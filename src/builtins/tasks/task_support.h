@@ -39,7 +39,4 @@ NodeId resolve_node_name(NodeNameRef name);
 /// VM's parameter register. May throw CollectionRequest.
 Payload encode_task_procedure(Heap& heap, Value procedure, Value parameters);
 
-/// A builtin that returns the written names under `prefix` in the directory, as strings.
-Value list_directory_names(CallContext& call, const std::string& prefix);
-
 }  // namespace alate

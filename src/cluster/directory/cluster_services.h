@@ -1,6 +1,5 @@
 #pragma once
 
-#include "cluster/directory/directory.h"
 #include "cluster/directory/payload_requests.h"
 #include "cluster/storage/dataset_locator.h"
 
@@ -13,7 +12,6 @@ struct ClusterServices {
   RequestService& requests;
   Transfer& transfer;
   PayloadRequests& payload_requests;
-  Directory& directory;
   const ServerView& servers;
   Catalog& catalog;
   FileStore& files;

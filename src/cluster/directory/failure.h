@@ -25,11 +25,6 @@ struct Failure {
   NodeId node = kNoNode;
 };
 
-inline Failure make_name_limit_failure(const std::string& subject, const std::string& user) {
-  return {FailureKind::kMemoryLimit, "cannot name " + subject + ": the write-once names of user " +
-                                         user + " fill 1/16 of a node's --max-memory"};
-}
-
 /// Gets nothing on success.
 using CompletionCallback = std::function<void(const std::optional<Failure>&)>;
 

@@ -6,23 +6,24 @@
 #include <string>
 #include <utility>
 
-#include "cluster/tasks/job_keeper.h"
+#include "cluster/jobs/job_record.h"
 #include "process/accounting/memory_charge.h"
 #include "process/accounting/memory_quota.h"
 #include "process/scheduler.h"
 
 namespace alate {
 
-/// The output of a job that its keeper has not taken yet, charged to the account of the process
+/// The output of a job that its run has not taken yet, charged to the account of the process
 /// that constructs it. Thread-safe.
 class JobLogBuffer {
  public:
   ~JobLogBuffer() { account_->get_share().unread_log_bytes -= text_.size(); }
 
-  void append_text(std::string_view text) {
+  /// Returns whether `text` is the first since take_text().
+  bool append_text(std::string_view text) {
     const std::lock_guard guard(mutex_);
     text = text.substr(0, remaining_size_);
-    if (text.empty()) return;
+    if (text.empty()) return false;
     remaining_size_ -= text.size();
     MemoryShare& share = account_->get_share();
     if (text_.size() + text.size() > kUncheckedSize &&
@@ -34,6 +35,7 @@ class JobLogBuffer {
     text_ += text;
     share.unread_log_bytes += text.size();
     if (text_.capacity() != capacity) charge_.emplace(*account_, text_.capacity());
+    return text_.size() == text.size();
   }
 
   std::string take_text() {

@@ -6,10 +6,8 @@
 #include "bytecode/named_procedure.h"
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
-#include "node/components/job_log_buffer.h"
 #include "node/components/transfer_component.h"
 #include "node/storage/storage_component.h"
-#include "objects/console_port.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/result_backlog.h"
 #include "process/workers/worker.h"
@@ -93,26 +91,19 @@ Bytes encode_task_context(const OwnerId& owner, size_t fan_out) {
 TaskComponent::TaskComponent(Node& node)
     : scheduler_(node.get_scheduler()),
       storage_(node.get_component<StorageComponent>()),
-      directory_(node.get_endpoint(), node.get_membership(), node.get_requests()),
 
       services_{node.get_endpoint(),
                 node.get_membership(),
                 node.get_requests(),
                 node.get_component<TransferComponent>().get_transfer(),
                 storage_.get_payload_requests(),
-                directory_,
                 storage_.get_service().get_server_view(),
                 node.get_component<CatalogComponent>().get_catalog(),
                 storage_.get_service().get_files(),
                 storage_.get_quota(),
                 storage_.get_service().get_locator()},
       dispatcher_(services_),
-      executor_(services_, dispatcher_, storage_.get_service().get_datasets(), *this),
-      job_keeper_(services_, dispatcher_),
-      job_client_(services_) {
-  job_keeper_.set_admission_check([](const std::string& user) {
-    return get_runtime().owners.obtain_share(kNoNode, user)->get_pressure() <= kMaxSpawnPressure;
-  });
+      executor_(services_, dispatcher_, storage_.get_service().get_datasets(), *this) {
   scheduler_.set_claim_handler([this](const OwnerPtr& owner) {
     const NodeLock lock;
     join_attempt(owner);
@@ -127,7 +118,7 @@ void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& call
   group->context =
       encode_task_context(owner, std::max<size_t>(node_count, caller->get_account().get_fan_out()));
   group->level = get_task_level(owner);
-  group->shared_counts = job_keeper_.find_progress(owner.job);
+  if (!owner.job.empty()) group->shared_counts = find_job_progress_(owner.job);
   if (owner.is_task()) group->parent = get_attempt_id(owner);
   if (!caller->may_cause_effects()) {
     if (!caller->is_killed()) {
@@ -206,16 +197,6 @@ void TaskComponent::kill_untracked_attempt(const AttemptId& id) {
 uint8_t TaskComponent::get_load() {
   const size_t thread_count = services_.membership.get_self().thread_count;
   return kFullLoad * std::min(scheduler_.get_runnable_count(), thread_count) / thread_count;
-}
-
-// A port's sink may not take the NodeLock, so the keeper reads the text from a buffer.
-Value TaskComponent::create_job_log_port(const std::string& name) {
-  const auto buffer = std::make_shared<JobLogBuffer>();
-  job_keeper_.set_log_source(name, [buffer] { return buffer->take_text(); });
-  const auto append_text = [weak_buffer = std::weak_ptr(buffer)](std::string_view text) {
-    if (const auto open_buffer = weak_buffer.lock()) open_buffer->append_text(text);
-  };
-  return (new ConsolePort(append_text, "job-log"))->get_value();
 }
 
 }  // namespace alate

@@ -4,8 +4,6 @@
 #include <optional>
 #include <string>
 
-#include "cluster/tasks/job_client.h"
-#include "cluster/tasks/job_keeper.h"
 #include "cluster/tasks/task_executor.h"
 #include "node/node.h"
 #include "process/scheduler.h"
@@ -14,23 +12,24 @@ namespace alate {
 
 class StorageComponent;
 
-/// Owns the protocols for tasks and jobs, and runs task attempts as
+/// Owns the protocol for tasks, and runs task attempts as
 /// processes. The processes of one attempt are those of one Owner. Every method needs a NodeLock.
 class TaskComponent final : private TaskHost {
  public:
   explicit TaskComponent(Node& node);
 
-  Directory& get_directory() { return directory_; }
   TaskExecutor& get_executor() { return executor_; }
   TaskDispatcher& get_dispatcher() { return dispatcher_; }
-  JobClient& get_job_client() { return job_client_; }
+  const ClusterServices& get_services() const { return services_; }
+
+  /// Returns the counts that the tasks of the job `name` add to on this node, or null.
+  using JobProgressLookup = std::function<std::shared_ptr<TaskCounts>(const std::string& name)>;
+  void set_job_progress_lookup(JobProgressLookup lookup) { find_job_progress_ = std::move(lookup); }
 
   /// Submits `group` for a process of `caller`, whose client, job and attempt the tasks inherit.
   void submit_group(const TaskGroupPtr& group, const OwnerPtr& caller);
   /// Call on both nodes of a remote spawn inside a task, with the process on the other node.
   void add_remote_process(const OwnerPtr& owner, GlobalId pid);
-  /// Returns a console port that appends to the log of the job `name`, which runs on this node.
-  Value create_job_log_port(const std::string& name);
 
  private:
   std::unique_ptr<BatchAccount> open_account(ByteView context, size_t byte_count) override;
@@ -43,12 +42,10 @@ class TaskComponent final : private TaskHost {
 
   Scheduler& scheduler_;
   StorageComponent& storage_;
-  Directory directory_;
   ClusterServices services_;
   TaskDispatcher dispatcher_;
   TaskExecutor executor_;
-  JobKeeper job_keeper_;
-  JobClient job_client_;
+  JobProgressLookup find_job_progress_;
   // Kept from an earlier attempt, because encoding the error needs a worker's heap.
   std::optional<Payload> memory_limit_result_;
 };

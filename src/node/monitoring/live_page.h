@@ -26,6 +26,7 @@ inline constexpr std::string_view kLivePage = R"html(<!doctype html>
 <p id="summary">Loading</p>
 <h2>Nodes</h2><section><table id="nodes"></table></section>
 <h2>Jobs</h2><section><table id="jobs"></table></section>
+<h2>Running and recent jobs</h2><section><table id="job_states"></table></section>
 <h2>Users</h2><section><table id="users"></table></section>
 <h2>Hot cells</h2><section><table id="cells"></table></section>
 <script>
@@ -51,7 +52,7 @@ function renderTable(table, rows) {
     header.append(Object.assign(document.createElement("th"),
                                 {className, textContent: formatHeading(column)}));
     rows.forEach((row, index) => {
-      lines[index].classList.toggle("failed", row.status === "unreachable");
+      lines[index].classList.toggle("failed", row.status === "unreachable" || row.state === "failed");
       Object.assign(lines[index].insertCell(),
                     {className, textContent: formatField(column, row[column])});
     });

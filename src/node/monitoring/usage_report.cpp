@@ -1,6 +1,7 @@
 #include "node/monitoring/usage_report.h"
 
 #include "cluster/request_service.h"
+#include "node/components/job_component.h"
 #include "node/components/statistics_component.h"
 #include "node/monitoring/server_query.h"
 
@@ -34,6 +35,7 @@ Bytes encode_report(const UsageReport& report) {
     writer.write_bytes(cell.name);
     writer.write_varint(cell.operation_count);
   }
+  for (const JobRecord& job : report.jobs) writer.write_bytes(job.encode());
   return bytes;
 }
 
@@ -57,6 +59,7 @@ UsageReport decode_report(ByteView bytes) {
     report.cells.push_back(
         {reader.read_varint(), std::string(reader.read_bytes()), reader.read_varint()});
   }
+  while (!reader.is_at_end()) report.jobs.push_back(JobRecord::decode(reader.read_bytes()));
   return report;
 }
 
@@ -67,6 +70,7 @@ UsageReport read_local_usage() {
                      .accounts = get_scheduler().get_account_stats(),
                      .cells = list_active_cells()};
   const NodeLock lock;
+  report.jobs = get_job_protocol().get_runner().list_recent_jobs();
   for (const Statistic& statistic :
        get_node().get_component<StatisticsComponent>().read_statistics()) {
     report.statistics[statistic.name] = statistic.value;

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "cluster/jobs/job_record.h"
 #include "cluster/membership/member.h"
 #include "objects/cell_activity.h"
 #include "process/scheduler.h"
@@ -17,6 +18,7 @@ struct UsageReport {
   std::map<std::string, double> statistics;  ///< Those of `node-stats`.
   std::vector<AccountStats> accounts;
   std::vector<CellActivity> cells;
+  std::vector<JobRecord> jobs;  ///< See JobRunner::list_recent_jobs.
 };
 
 struct ServerUsage {

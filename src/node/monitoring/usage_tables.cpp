@@ -134,6 +134,35 @@ Rows list_cell_rows(const ClusterUsage& previous, const ClusterUsage& current) {
   return sort_descending(std::move(rows), "operations_per_second");
 }
 
+/// The running jobs, then the recently ended ones.
+Rows list_job_state_rows(const ClusterUsage& current) {
+  const auto get_rank = [](const JobRecord& job) {
+    return std::pair(job.state != JobState::kRunning, job.run_number);
+  };
+  std::map<std::string, const JobRecord*> latest_records;
+  for (const ServerUsage& usage : current) {
+    if (!usage.report) continue;
+    for (const JobRecord& job : usage.report->jobs) {
+      const JobRecord*& latest = latest_records[job.name];
+      if (latest == nullptr || get_rank(job) > get_rank(*latest)) latest = &job;
+    }
+  }
+  Rows rows;
+  for (const auto& [name, job] : latest_records) {
+    rows.push_back({{"job", name},
+                    {"user", job->user},
+                    {"state", get_job_state_name(job->state)},
+                    {"node", job->runner_name},
+                    {"run_count", job->run_number},
+                    {"tasks_completed", job->progress.completed},
+                    {"tasks_total", job->progress.total},
+                    {"failure", job->failure}});
+  }
+  std::stable_partition(rows.begin(), rows.end(),
+                        [](const Json& row) { return row["state"] == "running"; });
+  return rows;
+}
+
 Rows list_rows(const ClusterUsage& previous, const ClusterUsage& current, const std::string& view) {
   if (view == "node") return list_node_rows(previous, current);
   if (view == "cell") return list_cell_rows(previous, current);
@@ -164,21 +193,7 @@ std::string format_field(const Json& row, const std::string& column) {
   return text;
 }
 
-}  // namespace
-
-std::string format_usage_json(const ClusterUsage& previous, const ClusterUsage& current,
-                              const std::string& view) {
-  Json tables;
-  for (const std::string name : {"node", "user", "job", "cell"}) {
-    if (view.empty() || view == name) tables[name + "s"] = list_rows(previous, current, name);
-  }
-  return tables.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
-}
-
-std::string format_usage_text(const ClusterUsage& previous, const ClusterUsage& current,
-                              const std::string& view) {
-  const Rows rows = list_rows(previous, current, view);
-  if (rows.empty()) return fmt::format("No {} is active.\n", view);
+std::string format_rows(const Rows& rows) {
   const Json& widest_row = *std::max_element(
       rows.begin(), rows.end(),
       [](const Json& left, const Json& right) { return left.size() < right.size(); });
@@ -195,6 +210,27 @@ std::string format_usage_text(const ClusterUsage& previous, const ClusterUsage& 
     }
   }
   return fmt::format("{}\n", fmt::join(lines, "\n"));
+}
+
+}  // namespace
+
+std::string format_usage_json(const ClusterUsage& previous, const ClusterUsage& current,
+                              const std::string& view) {
+  Json tables;
+  for (const std::string name : {"node", "user", "job", "cell"}) {
+    if (view.empty() || view == name) tables[name + "s"] = list_rows(previous, current, name);
+  }
+  if (view.empty() || view == "job") tables["job_states"] = list_job_state_rows(current);
+  return tables.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string format_usage_text(const ClusterUsage& previous, const ClusterUsage& current,
+                              const std::string& view) {
+  const Rows rows = list_rows(previous, current, view);
+  std::string text = rows.empty() ? fmt::format("No {} is active.\n", view) : format_rows(rows);
+  if (const Rows states = view == "job" ? list_job_state_rows(current) : Rows(); !states.empty())
+    text += '\n' + format_rows(states);
+  return text;
 }
 
 }  // namespace alate

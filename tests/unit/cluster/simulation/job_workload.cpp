@@ -1,5 +1,7 @@
 #include <deque>
 #include <optional>
+#include <tuple>
+
 #include "unit/cluster/simulation/workload.h"
 
 namespace alate {
@@ -12,123 +14,176 @@ class JobWorkload final : public Workload {
   using Workload::Workload;
 
   Duration start_operation() override {
-    if (jobs_.empty() || network_.draw_boolean(0.3)) {
-      const std::string name = std::to_string(jobs_.size());
+    if (names_.empty() || network_.draw_boolean(0.3)) {
+      Name& name = names_.emplace_back(Name{std::to_string(names_.size())});
       for (int count = network_.draw_boolean(0.2) ? 2 : 1; count > 0; --count) {
         run_on_random_node([&](ModelNode& node) { submit_job(node, name); });
       }
-    } else {
-      run_on_random_node([this](ModelNode& node) {
-        const JobQuery query = network_.draw_boolean(0.1) ? JobQuery::kCancel : JobQuery::kResult;
-        query_job(node, network_.draw_element(jobs_), query, /*must_have_ended=*/false);
-      });
+      return 500ms;
     }
-    return 800ms;
+    run_on_random_node([this](ModelNode& node) {
+      Name& name = network_.draw_element(names_);
+      const uint64_t choice = network_.draw_integer(12);
+      if (choice == 0) return cancel_job(node, name);
+      if (choice == 1) return drop_job(node, name);
+      if (choice == 2) return submit_job(node, name);
+      query_job(node, name);
+    });
+    return 500ms;
   }
 
   void check_final_state() override {
     ModelNode& client = simulation_.get_late_client();
-    if (faults_.has_overlapping_faults()) {
-      // A run whose arbiters have crashed waits for them.
-      has_running_job_ = false;
-      for (Job& job : jobs_) query_job(client, job, JobQuery::kStatus, /*must_have_ended=*/false);
-      network_.run_for(8s);
-      if (has_running_job_) network_.run_for(JobClaims::kClaimTimeout);
-    }
-    for (Job& job : jobs_) {
-      history_.check(job.is_idempotent || count_effects(job) <= 1, "jobs: an effect was repeated");
-      history_.check(!job.is_refused || count_effects(job) == 0, "jobs: a refused job ran");
-      query_job(client, job, JobQuery::kResult, /*must_have_ended=*/true);
-    }
+    const CatalogState& catalog = world_.storage.quorum.get_state();
+    const auto has_run = [](const auto& node) {
+      return !node->get_node().is_crashed &&
+             node->get_tasks().jobs.get_runner().get_run_count() > 0;
+    };
+    const auto have_ended = [&] {
+      return catalog.list_entries({"job/"}).entries.empty() &&
+             std::ranges::none_of(simulation_.get_nodes(), has_run);
+    };
+    history_.check(simulation_.wait_until(have_ended, 30s), "progress: a job never ended");
+
+    have_faults_ended_ = true;
+    for (Name& name : names_) query_job(client, name);
+    network_.run_for(5s);
+    for (Name& name : names_) drop_job(client, name);
+    network_.run_for(5s);
+    for (const Name& name : names_) check_effects(name);
+    history_.check(catalog.list_entries({"file/job/"}).entries.empty(),
+                   "leak: a file of a dropped job remains");
   }
 
  private:
-  struct Job {
-    std::string name;
+  struct Submission {
     TaskScript script;
     bool is_idempotent;
     Bytes thunk;  ///< It returns itself.
-    bool is_confirmed = false;
     bool is_refused = false;
-    bool has_returned = false;
+  };
+  /// What all callers together have been told about one name.
+  struct Name {
+    std::string text;
+    std::deque<Submission> submissions;  ///< The user of each is its index.
+    std::optional<std::string> accepted_user;
+    std::optional<std::tuple<JobState, uint64_t, GlobalId>> outcome;
+    bool has_ended = false;
+    bool may_be_cancelled = false;
+    bool may_be_dropped = false;
   };
 
-  int count_effects(const Job& job) { return world_.effect_counts[job.thunk]; }
+  static JobClient& get_client(ModelNode& node) { return node.get_tasks().jobs.get_client(); }
 
-  void submit_job(ModelNode& node, const std::string& name) {
-    Job& job =
-        jobs_.emplace_back(Job{name, simulation_.draw_script(3s), network_.draw_boolean(0.2)});
+  void record_acceptance(Name& name, const std::string& user) {
+    history_.check(name.accepted_user.value_or(user) == user, "jobs: two jobs got one name");
+    name.accepted_user = user;
+  }
+
+  void record_failure(const ModelNode& caller, const std::optional<Failure>& failure) {
+    if (!failure || failure->kind == FailureKind::kInvalidName) return;
+    ++world_.node_down_count;
+    history_.check(faults_.is_affected(caller.get_member().id) && !have_faults_ended_,
+                   "jobs: an operation failed although its caller had a quorum");
+  }
+
+  void submit_job(ModelNode& node, Name& name) {
+    const std::string user = std::to_string(name.submissions.size());
+    Submission& job = name.submissions.emplace_back(
+        Submission{simulation_.draw_script(3s), network_.draw_boolean(0.2)});
     job.script.job_number = ++world_.job_count;
     const Payload thunk = world_.draw_payload(node.get_memory(), job.script.encode().bytes);
     job.thunk = thunk.bytes;
-    // A job's record is kept for good, and so is whatever its result refers to.
-    world_.has_permanent_payloads = true;
     const auto finish = world_.begin_operation(node, "progress: a submission never ended");
-    node.get_tasks().job_client.submit_job(
-        {.name = name, .is_idempotent = job.is_idempotent, .value = thunk},
-        [=, this, &job](const std::optional<Failure>& failure) {
+    get_client(node).submit_job(
+        {.name = name.text, .user = user, .is_idempotent = job.is_idempotent}, thunk,
+        [=, this, &node, &name, &job](const std::optional<Failure>& failure) {
           finish();
-          job.is_confirmed = !failure;
+          record_failure(node, failure);
           job.is_refused = failure && failure->kind != FailureKind::kNodeDownUnknown;
-          if (failure && failure->kind != FailureKind::kInvalidName) ++world_.node_down_count;
-          history_.check(
-              failure || confirmed_names_.insert(name).second || faults_.has_overlapping_faults(),
-              "jobs: two jobs got one name");
+          if (!failure) record_acceptance(name, user);
         });
   }
 
-  void query_job(ModelNode& node, Job& job, JobQuery query, bool must_have_ended) {
-    if (query == JobQuery::kCancel) cancelled_names_.insert(job.name);
-    const auto finish = world_.begin_operation(node, "progress: a query of a job never ended");
-    const bool is_guaranteed = job.is_confirmed && !faults_.has_overlapping_faults();
-    const bool had_returned = job.has_returned;
-    const NodeId caller = node.get_node().get_id();
-    node.get_tasks().job_client.query_job(job.name, query, [=, this, &job](const auto& result) {
+  void cancel_job(ModelNode& node, Name& name) {
+    name.may_be_cancelled = true;
+    const auto finish = world_.begin_operation(node, "progress: a cancellation never ended");
+    get_client(node).cancel_job(name.text, [=, this, &node, &name](const auto& failure) {
       finish();
-      if (const auto* failure = std::get_if<Failure>(&result)) {
-        const bool is_explained =
-            failure->kind != FailureKind::kInvalidName && faults_.is_affected(caller);
-        return history_.check(!is_guaranteed || is_explained,
-                              "jobs: a confirmed job was not found");
-      }
-      const auto& record = std::get<JobRecord>(result);
-      history_.check(record.state != JobState::kRunning || !must_have_ended,
-                     "progress: a job never ended");
-      has_running_job_ |= record.state == JobState::kRunning;
-      if (record.state == JobState::kReturned && query == JobQuery::kResult) {
-        check_payload(history_, record.value.bytes, record.value.dependencies);
-      }
-      if (!is_guaranteed) return;
-      history_.check(!had_returned || record.state == JobState::kReturned ||
-                         record.state == JobState::kRunning || faults_.is_affected(caller),
-                     "jobs: a result was withdrawn");
-      // A keeper that is cut off discloses a result that its partner lacks.
-      job.has_returned |= record.state == JobState::kReturned && !faults_.is_affected(caller) &&
-                          faults_.get_profile() != FaultProfile::kPermanentPartition &&
-                          faults_.get_profile() != FaultProfile::kShortPartition;
-      if (query == JobQuery::kResult) check_record(job, record);
+      record_failure(node, failure);
+      name.has_ended |= !failure;
     });
   }
 
-  void check_record(Job& job, const JobRecord& record) {
-    const TaskScript& script = job.script;
+  void drop_job(ModelNode& node, Name& name) {
+    if (!name.outcome) return;
+    name.may_be_dropped = true;
+    const auto finish = world_.begin_operation(node, "progress: a drop of a job never ended");
+    get_client(node).drop_job(name.text, *name.accepted_user,
+                              [=, this, &node](const auto& failure) {
+                                finish();
+                                record_failure(node, failure);
+                              });
+  }
+
+  void query_job(ModelNode& node, Name& name) {
+    const auto finish = world_.begin_operation(node, "progress: a query of a job never ended");
+    const bool must_exist = name.accepted_user || name.has_ended;
+    const bool must_have_ended = name.has_ended || have_faults_ended_;
+    const auto check_result = [=, this, &node, &name](const JobClient::QueryResult& result) {
+      finish();
+      if (const auto* failure = std::get_if<Failure>(&result)) {
+        history_.check(
+            failure->kind != FailureKind::kInvalidName || !must_exist || name.may_be_dropped,
+            "jobs: a confirmed job was not found");
+        return record_failure(node, *failure);
+      }
+      const auto& report = std::get<JobReport>(result);
+      record_acceptance(name, report.record.user);
+      if (report.record.state != JobState::kRunning) return check_outcome(name, report);
+      history_.check(!must_have_ended, "jobs: an outcome was withdrawn");
+    };
+    get_client(node).wait_for_result(name.text, network_.draw_duration({}, 1s), check_result);
+  }
+
+  void check_outcome(Name& name, const JobReport& report) {
+    const JobRecord& record = report.record;
+    const std::tuple outcome(record.state, record.run_number, record.run);
+    history_.check(name.outcome.value_or(outcome) == outcome, "jobs: a job has two outcomes");
+    name.outcome = outcome;
+    name.has_ended = true;
+    const Submission& job = name.submissions.at(std::stoul(record.user));
     if (record.state == JobState::kReturned) {
-      history_.check(record.value.bytes == job.thunk, "jobs: a result is wrong");
-      history_.check(
-          script.has_effect == 0 || script.child_node != kNoNode || count_effects(job) > 0,
-          "jobs: a job returned without its effect");
+      history_.check(report.result.bytes == job.thunk, "jobs: a result is wrong");
     } else if (record.state == JobState::kCancelled) {
-      history_.check(cancelled_names_.contains(job.name), "jobs: a job was cancelled by nobody");
-    } else if (record.state != JobState::kRunning) {
+      history_.check(name.may_be_cancelled, "jobs: a job was cancelled by nobody");
+    } else {
       ++world_.node_down_count;
-      history_.check(script.has_effect != 0, "jobs: a job without effects failed");
+      const bool is_lost = record.state == JobState::kLost && !job.is_idempotent;
+      const bool has_lost_task = record.state == JobState::kRaised && job.script.nesting_depth > 0;
+      history_.check((is_lost || has_lost_task) && job.script.has_effect != 0,
+                     "jobs: a job that could be rerun failed");
     }
   }
 
-  std::deque<Job> jobs_;
-  bool has_running_job_ = false;
-  std::set<std::string> confirmed_names_;
-  std::set<std::string> cancelled_names_;
+  void check_effects(const Name& name) {
+    for (size_t index = 0; index < name.submissions.size(); ++index) {
+      const Submission& job = name.submissions[index];
+      const bool is_accepted = name.accepted_user == std::to_string(index);
+      const int effect_count = world_.effect_counts[job.thunk];
+      history_.check(!job.is_refused || !is_accepted, "jobs: a refused job exists");
+      history_.check(is_accepted || effect_count == 0, "jobs: a job ran without its name");
+      history_.check(job.is_idempotent || effect_count <= 1, "jobs: an effect was repeated");
+      const bool has_returned =
+          is_accepted && name.outcome && std::get<JobState>(*name.outcome) == JobState::kReturned;
+      history_.check(!has_returned || job.script.has_effect == 0 ||
+                         job.script.child_node != kNoNode || effect_count > 0,
+                     "jobs: a job returned without its effect");
+    }
+  }
+
+  std::deque<Name> names_;
+  bool have_faults_ended_ = false;
 };
 
 }  // namespace

@@ -147,7 +147,17 @@ constexpr SafeguardCase kCases[] = {
     {"ClaimedHedgeCheck", kClaimedHedgeCheck},
     {"AttemptOwnership", kAttemptOwnership},
     {"ParentClaim", kParentClaim},
-    {"JobArbiters", kJobArbiters, "Jobs.CauseTheirEffectOnceInAPartitionOfAnyLength"},
+    {"JobClaimFinality", kJobClaimFinality, "Jobs.ReportTheLossOfTheirNodeAfterAnEffect"},
+    {"JobFence", kJobFence},
+    {"JobOutcomeCommit", kJobOutcomeCommit, "Jobs.DiscloseNoOutcomeBeforeItIsCommitted"},
+    {"JobCommitRetry", kJobCommitRetry, "Jobs.AllEndAlthoughTransactionsHaveUnknownOutcomes"},
+    {"JobSubmissionId", kJobSubmissionId, "Jobs.AreSubmittedOnceIfTheFirstServerCannotReply"},
+    {"JobMarkerLookup", kJobMarkerLookup, "Jobs.ThatHaveFinishedAreReadableWithoutAQuorum"},
+    {"JobRunVerification", kJobRunVerification, "Jobs.StopOnARunnerThatMissedTheirCancellation"},
+    {"JobPeriodicScan", kJobPeriodicScan,
+     "Jobs.RunIfTheirRecordCommitsLongAfterTheCrashOfTheirNode"},
+    {"JobRunnerProbe", kJobRunnerProbe, "Jobs.AreNotTakenOverByAServerThatWasCutOff"},
+    {"JobResultRetention", kJobResultRetention, "Jobs.KeepTheirResultUntilTheDisksHaveSpace"},
     {"JobClaim", kJobClaim, "Jobs.CauseTheirEffectOnceWhenBothSidesOfAPartitionRunThem"},
 };
 static_assert(std::size(kCases) + 1 == static_cast<size_t>(kCount), "a safeguard has no case");

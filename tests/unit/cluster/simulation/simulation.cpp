@@ -264,7 +264,6 @@ void Simulation::check_cleanup() {
   get_network().run_for(6s);
   const size_t crash_count =
       std::ranges::count_if(get_network().get_nodes(), &SimulatedNode::is_crashed);
-  const bool may_lack_arbiters = world_.job_count > 0 && crash_count > 0;
   for (const auto& [node, violation] : world_.pending_operations) {
     world_.history.check(node->get_node().is_crashed, violation);
   }
@@ -283,7 +282,7 @@ void Simulation::check_cleanup() {
     world_.history.check(router.get_watches().get_watch_count() == 0, "leak: a watch remains");
     world_.history.check(node->get_migration().get_departure_count() == 0,
                          "leak: a migration remains");
-    world_.history.check(node->get_tasks().executor.get_attempt_count() == 0 || may_lack_arbiters,
+    world_.history.check(node->get_tasks().executor.get_attempt_count() == 0,
                          "leak: a task attempt remains");
   }
   // The snapshot from a source that has crashed is kept, and so is whatever it refers to.

@@ -43,7 +43,7 @@ std::unique_ptr<Workload> make_task_workload(Simulation& simulation, const Fault
 /// Puts that race for a name, reads, tasks on datasets, and drops.
 std::unique_ptr<Workload> make_dataset_workload(Simulation& simulation,
                                                 const FaultInjector& faults);
-/// Submissions that race for a name, queries and cancellations.
+/// Submissions that race for a name, queries, cancellations and drops.
 std::unique_ptr<Workload> make_job_workload(Simulation& simulation, const FaultInjector& faults);
 /// Processes that join and leave a group.
 std::unique_ptr<Workload> make_group_workload(Simulation& simulation, const FaultInjector& faults);

@@ -1,68 +1,113 @@
 #include <algorithm>
 
-#include "cluster/wire_format.h"
 #include "unit/cluster/tasks/task_cluster.h"
 
 namespace alate {
 namespace {
 
 using namespace std::chrono_literals;
+using namespace std::string_literals;
+
+constexpr char kName[] = "nightly";
 
 class Jobs : public testing::Test {
  protected:
-  explicit Jobs(uint64_t seed = 1) : cluster_(7, 0, seed) {}
+  using Completion = std::optional<Failure>;
 
-  std::optional<Failure> submit_job(const TaskScript& script, bool is_idempotent = false) {
-    const JobRecord job{
-        .name = "nightly", .is_idempotent = is_idempotent, .value = script.encode()};
-    auto failure = cluster_.wait_for_result<std::optional<Failure>>(
-        [&](auto on_done) { cluster_.client->job_client.submit_job(job, on_done); });
+  JobClient& get_client() const { return cluster_.client->jobs.get_client(); }
+  /// The thunk is too large to be inline, and returns itself.
+  Completion submit_job(TaskScript script, bool is_idempotent = false) {
+    script.job_number = 1;
+    thunk_ = script.encode().bytes + Bytes(2 * kMaxInlineFileSize, 'x');
+    auto failure = cluster_.wait_for_result<Completion>([&](auto on_done) {
+      get_client().submit_job({.name = kName, .is_idempotent = is_idempotent}, {thunk_}, on_done);
+    });
     network_.run_for(100ms);
     return failure;
   }
-  JobRecord get_job(JobQuery query = JobQuery::kStatus) {
-    return std::get<JobRecord>(cluster_.wait_for_result<JobClient::QueryResult>(
-        [&](auto on_done) { cluster_.client->job_client.query_job("nightly", query, on_done); }));
+  JobClient::QueryResult query_job(Duration max_wait = {}) {
+    return cluster_.wait_for_result<JobClient::QueryResult>(
+        [&](auto on_done) { get_client().wait_for_result(kName, max_wait, on_done); });
   }
-  std::optional<Failure> drop_job(const std::string& user = "") {
-    return cluster_.wait_for_result<std::optional<Failure>>(
-        [&](auto on_done) { cluster_.client->job_client.drop_job("nightly", user, on_done); });
+  JobRecord get_job() { return std::get<JobReport>(query_job()).record; }
+  bool has_result() { return std::get<JobReport>(query_job()).result.bytes == thunk_; }
+  Bytes read_log() {
+    return *std::get<JobReport>(cluster_.wait_for_result<JobClient::QueryResult>([&](auto on_done) {
+              get_client().read_log(kName, on_done);
+            })).log;
   }
-  std::vector<TaskNode*> list_keepers() {
-    std::vector<TaskNode*> keepers = cluster_.servers;
-    std::erase_if(keepers, [](TaskNode* server) {
-      std::vector<std::string> jobs;
-      server->job_keeper.continue_drain(jobs);
-      return jobs.empty();
-    });
-    return keepers;
+  void write_log(Bytes text) {
+    get_runner().jobs.get_runner().find_executing_run(kName)->get_log().set_source(
+        [text = std::move(text)]() mutable { return std::exchange(text, {}); });
   }
-  TaskNode& get_runner() { return cluster_.get_node(get_job().runner); }
+  Completion cancel_job() {
+    return cluster_.wait_for_result<Completion>(
+        [&](auto on_done) { get_client().cancel_job(kName, on_done); });
+  }
+  Completion drop_job(const std::string& user = "") {
+    return cluster_.wait_for_result<Completion>(
+        [&](auto on_done) { get_client().drop_job(kName, user, on_done); });
+  }
+  TaskNode& get_runner() { return cluster_.get_node(get_job().run.node); }
+  int count_effects() { return cluster_.effect_counts[thunk_]; }
+  void set_disk_capacity(uint64_t capacity_bytes) {
+    for (auto& [machine, drive] : cluster_.storage.drives) drive.capacity_bytes = capacity_bytes;
+  }
+  void restart_after_power_loss() {
+    for (TaskNode* server : cluster_.servers) network_.crash_node(server->node);
+    for (auto& [machine, drive] : cluster_.storage.drives) drive.lose_power(network_);
+    for (const TaskNode* server : std::exchange(cluster_.servers, {})) {
+      const Member& member = server->node.membership.get_self();
+      cluster_.add_server({.name = member.name, .machine = member.machine});
+    }
+    network_.crash_node(cluster_.client->node);
+    cluster_.client = &cluster_.add_client();
+    network_.run_for(15s);
+  }
 
-  TaskCluster cluster_;
+  TaskCluster cluster_{7};
   SimulatedNetwork& network_ = cluster_.network;
+  SimulatedQuorum& quorum_ = cluster_.storage.quorum;
+  Bytes thunk_;
 };
 
-TEST_F(Jobs, KeepTheirNameAndResultWhileKeepersFailOneByOne) {
+TEST(JobRecordFormat, HasNotChanged) {
+  const Bytes golden = "\1\3eod\3ann"s + "\1\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0"s + "\1\2\3" +
+                       "\4\0\0\0\0\0\0\0\5"s + "\2n0\1\7\6\3why" + "\1\2ok\0"s;
+  const JobRecord record{"eod", "ann",  {1, 2}, true, JobState::kRaised, 3, {4, 5}, "n0",
+                         true,  {7, 6}, "why",  "ok", std::nullopt};
+  EXPECT_EQ(record.encode(), golden);
+  EXPECT_EQ(JobRecord::decode(golden).encode(), golden);
+  EXPECT_THROW(JobRecord::decode('\2' + golden.substr(1)), DecodeError);
+}
+
+TEST_F(Jobs, KeepTheirNameResultAndLogInAPowerLoss) {
   ASSERT_FALSE(submit_job({500ms}));
-  EXPECT_EQ(get_job().state, JobState::kRunning);
-  EXPECT_EQ(get_job(JobQuery::kResult).state, JobState::kReturned);
-  for (size_t index = 0; index < 7; ++index) {
-    network_.stop_node(cluster_.servers[index]->node);
-    cluster_.add_server();
-    network_.run_for(10s);
-    EXPECT_EQ(get_job().state, JobState::kReturned);
-  }
+  write_log(Bytes(10'000, 'a'));
+  EXPECT_EQ(read_log(), Bytes(10'000, 'a'));
+  EXPECT_EQ(std::get<JobReport>(query_job(1s)).result.bytes, thunk_);
+  restart_after_power_loss();
+  EXPECT_TRUE(has_result());
+  EXPECT_EQ(get_job().run_number, 1);
+  EXPECT_EQ(read_log(), Bytes(10'000, 'a'));
   EXPECT_EQ(submit_job({}).value().kind, FailureKind::kInvalidName);
+}
+
+TEST_F(Jobs, ResumeAfterAPowerLoss) {
+  ASSERT_FALSE(submit_job({.time_before_effect = 2s, .has_effect = 1}));
+  restart_after_power_loss();
+  EXPECT_TRUE(has_result());
+  EXPECT_EQ(get_job().run_number, 2);
+  EXPECT_EQ(count_effects(), 1);
 }
 
 TEST_F(Jobs, AreRerunWhenTheirNodeDies) {
   ASSERT_FALSE(submit_job({.time_before_effect = 2s, .has_effect = 1}));
   network_.crash_node(get_runner().node);
-  network_.run_for(15s);
-  EXPECT_EQ(get_job().state, JobState::kReturned);
+  network_.run_for(10s);
+  EXPECT_TRUE(has_result());
   EXPECT_EQ(get_job().run_number, 2);
-  EXPECT_EQ(cluster_.effect_counts[""], 1);
+  EXPECT_EQ(count_effects(), 1);
 }
 
 TEST_F(Jobs, ReportTheLossOfTheirNodeAfterAnEffect) {
@@ -70,213 +115,186 @@ TEST_F(Jobs, ReportTheLossOfTheirNodeAfterAnEffect) {
   network_.crash_node(get_runner().node);
   network_.run_for(15s);
   EXPECT_EQ(get_job().state, JobState::kLost);
-  EXPECT_EQ(cluster_.effect_counts[""], 1);
+  EXPECT_EQ(count_effects(), 1);
 }
 
 TEST_F(Jobs, ThatAreIdempotentAreRerunAfterAnEffect) {
   ASSERT_FALSE(submit_job({.has_effect = 1, .time_after_effect = 2s}, true));
   network_.crash_node(get_runner().node);
   network_.run_for(15s);
-  EXPECT_EQ(get_job().state, JobState::kReturned);
+  EXPECT_TRUE(has_result());
 }
 
 TEST_F(Jobs, CauseTheirEffectOnceWhenBothSidesOfAPartitionRunThem) {
   ASSERT_FALSE(submit_job({.time_before_effect = 8s, .has_effect = 1}));
-  network_.isolate_node(get_runner().get_id());
-  network_.run_for(20s);
+  const NodeId runner = get_runner().get_id();
+  network_.isolate_node(runner);
+  network_.run_for(6min);
   network_.heal_partitions();
   network_.run_for(30s);
-  EXPECT_EQ(cluster_.effect_counts[""], 1);
-  EXPECT_EQ(get_job().state, JobState::kReturned);
+  EXPECT_EQ(count_effects(), 1);
+  EXPECT_TRUE(has_result());
+  EXPECT_NE(get_job().run.node, runner);
 }
 
-TEST_F(Jobs, KeepTheResultAndLogOfARunThatEndsAfterATakeover) {
-  ASSERT_FALSE(submit_job({1500ms}));
+TEST_F(Jobs, StopOnARunnerThatMissedTheirCancellation) {
+  ASSERT_FALSE(submit_job({1h}));
   TaskNode& runner = get_runner();
-  runner.job_keeper.set_log_source(
-      "nightly", [text = Bytes("first run")]() mutable { return std::exchange(text, {}); });
-  network_.run_for(500ms);
-  runner.node.membership.leave_cluster();
-  network_.run_for(1200ms);
-  network_.stop_node(runner.node);
+  network_.partition_pair(runner.get_id(), cluster_.client->get_id());
+  EXPECT_FALSE(cancel_job());
+  network_.run_for(11s);
+  EXPECT_EQ(runner.jobs.get_runner().get_run_count(), 0);
+  EXPECT_EQ(runner.executor.get_attempt_count(), 0);
+}
+
+TEST_F(Jobs, StopAndKeepTheirLogWhenCancelled) {
+  ASSERT_FALSE(submit_job({.time_before_effect = 2s, .has_effect = 1}));
+  write_log("started");
+  EXPECT_FALSE(cancel_job());
   network_.run_for(5s);
+  EXPECT_EQ(get_job().state, JobState::kCancelled);
+  EXPECT_EQ(read_log(), "started");
+  EXPECT_EQ(count_effects(), 0);
+}
+
+TEST_F(Jobs, DiscloseNoOutcomeBeforeItIsCommitted) {
+  const auto failure = cluster_.wait_for_result<Completion>([&](auto on_done) {
+    get_client().submit_job({.name = kName}, TaskScript{500ms}.encode(), on_done);
+  });
+  ASSERT_FALSE(failure);
+  network_.schedule_event(200ms, [&] { quorum_.start_outage(10s); });
+  EXPECT_EQ(std::get<JobReport>(query_job(1s)).record.state, JobState::kRunning);
+  network_.run_for(15s);
   EXPECT_EQ(get_job().state, JobState::kReturned);
-  EXPECT_EQ(get_job(JobQuery::kLog).log, "first run");
+  EXPECT_EQ(get_job().run_number, 1);
 }
 
-// The parameter varies which of the two keepers the directory lists first.
-class JobsWithSeed : public Jobs, public testing::WithParamInterface<uint64_t> {
- protected:
-  JobsWithSeed() : Jobs(GetParam()) {}
-};
-
-TEST_P(JobsWithSeed, StayFinishedWhileAKeeperThatWasCutOffRerunsThem) {
-  ASSERT_FALSE(submit_job({2s}));
-  const std::vector<TaskNode*> keepers = list_keepers();
-  ASSERT_EQ(keepers.size(), 2);
-  network_.partition_pair(keepers[0]->get_id(), keepers[1]->get_id());
-  for (int index = 0; get_job(JobQuery::kResult).state != JobState::kReturned; ++index)
-    ASSERT_LT(index, 10);
-  for (int index = 0; index < 30; ++index) {
-    ASSERT_EQ(get_job(JobQuery::kLog).state, JobState::kReturned);
-    network_.run_for(100ms);
-  }
-}
-
-TEST_P(JobsWithSeed, LeaveADrainingKeeperThatWasReplacedDuringAPause) {
+TEST_F(Jobs, ThatHaveFinishedAreReadableWithoutAQuorum) {
   ASSERT_FALSE(submit_job({}));
-  TaskNode& keeper = *list_keepers().at(GetParam() % 2);
-  network_.pause_node(keeper.node);
+  ASSERT_TRUE(has_result());
+  quorum_.start_outage(1h);
+  const Instant start_time = network_.get_now();
+  const JobClient::QueryResult result = query_job();
+  ASSERT_TRUE(std::holds_alternative<JobReport>(result));
+  EXPECT_EQ(std::get<JobReport>(result).result.bytes, thunk_);
+  EXPECT_LT(network_.get_now() - start_time, 1s);
+}
+
+TEST_F(Jobs, FailWithinFiveSecondsWithoutAQuorum) {
+  quorum_.start_outage(1h);
+  std::vector<FailureKind> kinds;
+  const auto record_failure = [&](const auto& result) {
+    kinds.push_back(std::get<Failure>(result).kind);
+  };
+  get_client().get_status(kName, record_failure);
+  cluster_.client->jobs.get_store().list_names(record_failure);
+  get_client().submit_job({.name = kName}, TaskScript().encode(), [&](const Completion& failure) {
+    kinds.push_back(failure.value().kind);
+  });
+  network_.run_for(5s);
+  EXPECT_EQ(std::ranges::count(kinds, FailureKind::kNodeDownNotApplied) +
+                std::ranges::count(kinds, FailureKind::kNodeDownUnknown),
+            3);
+}
+
+TEST_F(Jobs, AllEndAlthoughTransactionsHaveUnknownOutcomes) {
+  quorum_.failure_probability = 0.3;
+  for (int index = 0; index < 50; ++index)
+    get_client().submit_job({.name = std::to_string(index)}, TaskScript().encode(), [](auto) {});
+  network_.run_for(2min);
+  EXPECT_EQ(quorum_.get_state().list_entries({"job/"}).entries.size(), 0);
+  EXPECT_GT(quorum_.get_state().list_entries({"file/job/outcome/"}).entries.size(), 25);
+}
+
+TEST_F(Jobs, RunIfTheirRecordCommitsLongAfterTheCrashOfTheirNode) {
+  const NodeId crashed = cluster_.servers[0]->get_id();
+  network_.crash_node(cluster_.servers[0]->node);
+  network_.run_for(1min);
+  cluster_.client->jobs.get_store().commit_record(
+      {.name = kName,
+       .run_number = 1,
+       .run = {crashed, 1},
+       .inline_value = FakeJobHost::encode_bytes(TaskScript().encode().bytes)},
+      kAbsentRevision, {}, [](auto) {});
   network_.run_for(10s);
-  network_.resume_node(keeper.node);
-  network_.run_for(10s);
-  keeper.node.membership.set_draining(true);
-  ASSERT_TRUE(network_.run_until([&] { return keeper.continue_drain(); }, 5s));
-  EXPECT_GE(list_keepers().size(), 2);
-  network_.stop_node(keeper.node);
   EXPECT_EQ(get_job().state, JobState::kReturned);
 }
 
-TEST_P(JobsWithSeed, ExistOnceSubmittedToAKeeperThatReachesNoRegistrar) {
-  for (const TaskNode* server : std::span(cluster_.servers).subspan(1))
-    network_.partition_pair(cluster_.servers[0]->get_id(), server->get_id());
-  JobClient& client = cluster_.client->job_client;
-  int answer_count = 0;
-  const auto check_answer = [&](const JobClient::QueryResult& result) {
-    const auto* failure = std::get_if<Failure>(&result);
-    EXPECT_TRUE(failure == nullptr || failure->kind == FailureKind::kNodeDownUnknown)
-        << failure->message;
-    ++answer_count;
-  };
+TEST_F(Jobs, AreSubmittedOnceIfTheFirstServerCannotReply) {
+  network_.block_link(cluster_.servers[0]->get_id(), cluster_.client->get_id());
+  int success_count = 0;
   for (int index = 0; index < 50; ++index) {
-    const std::string name = std::to_string(index);
-    client.submit_job({.name = name, .value = TaskScript().encode()},
-                      [&, name](const auto& failure) {
-                        if (!failure) client.query_job(name, JobQuery::kStatus, check_answer);
-                      });
+    get_client().submit_job({.name = std::to_string(index)}, TaskScript{.has_effect = 1}.encode(),
+                            [&](const Completion& failure) { success_count += failure ? 0 : 1; });
   }
-  network_.run_for(30s);
-  EXPECT_EQ(answer_count, 50);
+  network_.run_for(10s);
+  EXPECT_EQ(success_count, 50);
+  EXPECT_EQ(cluster_.effect_counts[""], 50);
 }
 
-INSTANTIATE_TEST_SUITE_P(, JobsWithSeed, testing::Range<uint64_t>(1, 9));
+TEST_F(Jobs, AreNotTakenOverByAServerThatWasCutOff) {
+  ASSERT_FALSE(submit_job({.has_effect = 1, .time_after_effect = 1h}));
+  const NodeId runner = get_runner().get_id();
+  for (const TaskNode* server : cluster_.servers) {
+    if (server->get_id() != runner) network_.isolate_node(server->get_id());
+    network_.run_for(20s);
+    network_.heal_partitions();
+    network_.run_for(20s);
+  }
+  EXPECT_EQ(get_job().state, JobState::kRunning);
+}
+
+TEST_F(Jobs, KeepTheirResultUntilTheDisksHaveSpace) {
+  ASSERT_FALSE(submit_job({1s}));
+  set_disk_capacity(0);
+  network_.run_for(1min);
+  EXPECT_EQ(get_job().state, JobState::kRunning);
+  EXPECT_TRUE(get_job().failure.starts_with("its result waits for disk space"));
+  set_disk_capacity(SimulatedDrive().capacity_bytes);
+  network_.run_for(30s);
+  EXPECT_TRUE(has_result());
+}
+
+TEST_F(Jobs, LeaveTheirNameFreeIfTheDisksHaveNoSpaceForTheirThunk) {
+  set_disk_capacity(0);
+  EXPECT_EQ(submit_job({}).value().kind, FailureKind::kMemoryLimit);
+  set_disk_capacity(SimulatedDrive().capacity_bytes);
+  network_.run_for(30s);
+  EXPECT_FALSE(submit_job({}));
+}
 
 TEST_F(Jobs, AreDroppedOnlyByTheirUserAndOnlyOnceFinished) {
   ASSERT_FALSE(submit_job({2s}));
   EXPECT_EQ(drop_job().value().message, "job nightly is running; wait for it, or cancel it first");
   network_.run_for(3s);
   EXPECT_EQ(drop_job("other").value().kind, FailureKind::kInvalidName);
-  EXPECT_EQ(list_keepers().size(), 2);
+  EXPECT_TRUE(has_result());
   EXPECT_FALSE(drop_job());
-  EXPECT_TRUE(list_keepers().empty());
+  EXPECT_TRUE(quorum_.get_state().list_entries({"file/"}).entries.empty());
   EXPECT_EQ(drop_job().value().message, "job nightly was dropped");
   EXPECT_EQ(submit_job({}).value().kind, FailureKind::kInvalidName);
-}
-
-TEST_F(Jobs, AreFreedByAKeeperThatMissedTheDrop) {
-  ASSERT_FALSE(submit_job({}));
-  network_.isolate_node(get_runner().get_id());
-  network_.run_for(10s);
-  EXPECT_FALSE(drop_job());
-  EXPECT_EQ(list_keepers().size(), 1);
-  network_.heal_partitions();
-  network_.run_for(30s);
-  EXPECT_TRUE(list_keepers().empty());
-}
-
-TEST_F(Jobs, CauseTheirEffectOnceInAPartitionOfAnyLength) {
-  ASSERT_FALSE(submit_job({.time_before_effect = 60s, .has_effect = 1}));
-  network_.isolate_node(get_runner().get_id());
-  network_.run_for(10min);
-  EXPECT_EQ(cluster_.effect_counts[""], 1);
-}
-
-TEST_F(Jobs, StopWhenCancelled) {
-  ASSERT_FALSE(submit_job({.time_before_effect = 2s, .has_effect = 1}));
-  EXPECT_EQ(get_job(JobQuery::kCancel).state, JobState::kCancelled);
-  network_.run_for(5s);
-  EXPECT_TRUE(cluster_.effect_counts.empty());
-}
-
-TEST_F(Jobs, AreRemovedFromAKeeperThatTheCallerOfADropCannotReach) {
-  ASSERT_FALSE(submit_job({}));
-  const std::vector<TaskNode*> keepers = list_keepers();
-  TaskNode& caller = cluster_.add_server();
-  ASSERT_TRUE(network_.run_until_converged());
-  network_.partition_pair(caller.get_id(), keepers[0]->get_id());
-  caller.node.endpoint.watch_peer(keepers[0]->get_id());
-  network_.run_for(40s);
-  ASSERT_FALSE(cluster_.wait_for_result<std::optional<Failure>>(
-      [&](auto on_done) { caller.job_client.drop_job("nightly", "", on_done); }));
-  network_.run_for(5s);
-  EXPECT_TRUE(list_keepers().empty());
-}
-
-TEST_F(Jobs, AnswerAQueryThatWaitsDuringManyConsecutiveDrains) {
-  ASSERT_FALSE(submit_job({60s}));
-  const auto result = cluster_.wait_for_result<JobClient::QueryResult>([&](auto on_done) {
-    cluster_.client->job_client.query_job("nightly", JobQuery::kResult, on_done);
-    for (int drain_count = 0; drain_count < 10; ++drain_count) {
-      TaskNode& runner = get_runner();
-      runner.node.membership.set_draining(true);
-      EXPECT_TRUE(network_.run_until([&] { return runner.continue_drain(); }));
-      runner.node.membership.set_draining(false);
-    }
-  });
-  EXPECT_TRUE(std::holds_alternative<JobRecord>(result));
-}
-
-TEST_F(Jobs, AreNotClaimedTwiceAfterSomeVotersOfTheFirstClaimExit) {
-  ASSERT_FALSE(submit_job({.time_before_effect = 20s, .has_effect = 1}));
-  const JobRecord job = get_job();
-  std::vector<NodeId> voters = job.arbiters;
-  for (TaskNode* keeper : list_keepers()) std::erase(voters, keeper->get_id());
-  voters.resize(3);
-  const Bytes vote = encode_fields(job.binding.hash, GlobalId{voters[2], 1});
-  for (const NodeId voter : voters) {
-    cluster_.client->node.requests.send_request(voter, "job.vote", vote, [](auto) {});
-  }
-  network_.run_for(1s);
-  network_.stop_node(cluster_.get_node(voters[0]).node);
-  network_.stop_node(cluster_.get_node(voters[1]).node);
-  network_.run_for(5s);
-  network_.isolate_node(voters[2]);
-  network_.run_for(40s);
-  network_.heal_partitions();
-  network_.run_for(30s);
-  EXPECT_EQ(cluster_.effect_counts[""], 0);
-  EXPECT_EQ(get_job().state, JobState::kLost);
-}
-
-TEST_F(Jobs, StayOnAKeeperThatBecomesThePartnerAgainDuringItsReplacement) {
-  ASSERT_FALSE(submit_job({60s}));
-  TaskNode& runner = get_runner();
-  const std::vector<TaskNode*> keepers = list_keepers();
-  TaskNode& backup = *keepers.at(keepers[0] == &runner ? 1 : 0);
-  std::vector<TaskNode*> candidates = cluster_.servers;
-  for (TaskNode* keeper : keepers) std::erase(candidates, keeper);
-  for (TaskNode* candidate : candidates) network_.pause_node(candidate->node);
-  backup.node.membership.set_draining(true);
-  network_.run_for(700ms);
-  backup.node.membership.set_draining(false);
-  network_.run_for(700ms);
-  // The runner adopts the backup's record while the update of the replacement is in flight.
-  const Bytes query = static_cast<char>(JobQuery::kCancel) + Bytes("nightly");
-  cluster_.client->node.requests.send_request(backup.get_id(), "job.query", query, [](auto) {});
-  network_.run_for(100ms);
-  for (TaskNode* candidate : candidates) network_.resume_node(candidate->node);
-  network_.run_for(5s);
-  EXPECT_EQ(std::ranges::count(list_keepers(), &backup), 1);
 }
 
 TEST_F(Jobs, MoveOffADrainingNode) {
   ASSERT_FALSE(submit_job({5s}));
   TaskNode& runner = get_runner();
   runner.node.membership.set_draining(true);
+  EXPECT_FALSE(runner.jobs.get_runner().has_unrepeatable_work());
   ASSERT_TRUE(network_.run_until([&] { return runner.continue_drain(); }, 2s));
   network_.stop_node(runner.node);
-  network_.run_for(10s);
-  EXPECT_EQ(get_job().state, JobState::kReturned);
+  network_.run_for(6s);
+  EXPECT_TRUE(has_result());
+}
+
+TEST_F(Jobs, ThatHaveBegunAnEffectDelayADrain) {
+  ASSERT_FALSE(submit_job({.has_effect = 1, .time_after_effect = 5s}));
+  TaskNode& runner = get_runner();
+  runner.node.membership.set_draining(true);
+  EXPECT_TRUE(runner.jobs.get_runner().has_unrepeatable_work());
+  ASSERT_TRUE(network_.run_until([&] { return runner.continue_drain(); }));
+  network_.stop_node(runner.node);
+  EXPECT_TRUE(has_result());
+  EXPECT_EQ(get_job().run_number, 1);
 }
 
 }  // namespace

@@ -3,13 +3,13 @@
 #include <map>
 #include <memory>
 
+#include "cluster/jobs/job_protocol.h"
 #include "cluster/storage/storage_service.h"
-#include "cluster/tasks/job_client.h"
-#include "cluster/tasks/job_keeper.h"
 #include "cluster/tasks/task_executor.h"
 #include "cluster/transfer/transfer.h"
 #include "unit/cluster/fake_blob_store.h"
 #include "unit/cluster/simulated_disk.h"
+#include "unit/cluster/tasks/fake_job_host.h"
 #include "unit/cluster/tasks/fake_storage_host.h"
 
 namespace alate {
@@ -48,7 +48,6 @@ class TaskNode final : private TaskHost {
   FakeBlobStore& blobs;
   Transfer transfer{node.endpoint, node.membership, blobs};
   PayloadRequests payload_requests{node.endpoint, node.requests, transfer};
-  Directory directory{node.endpoint, node.membership, node.requests};
   SimulatedCatalog catalog;
   SimulatedDisk disk;
   StorageQuota quota;
@@ -57,21 +56,14 @@ class TaskNode final : private TaskHost {
                          disk,          quota,           storage_host};
   DatasetLocator& locator = storage.get_locator();
   DatasetStore& datasets = storage.get_datasets();
-  ClusterServices services{node.endpoint,
-                           node.membership,
-                           node.requests,
-                           transfer,
-                           payload_requests,
-                           directory,
-                           storage.get_server_view(),
-                           catalog,
-                           storage.get_files(),
-                           quota,
+  ClusterServices services{node.endpoint, node.membership,     node.requests,
+                           transfer,      payload_requests,    storage.get_server_view(),
+                           catalog,       storage.get_files(), quota,
                            locator};
   TaskDispatcher dispatcher{services};
   TaskExecutor executor{services, dispatcher, datasets, *this};
-  JobKeeper job_keeper{services, dispatcher};
-  JobClient job_client{services};
+  FakeJobHost job_host{node.endpoint};
+  JobProtocol jobs{services, storage.get_name_quota(), dispatcher, job_host};
   size_t started_count = 0;
   size_t running_count = 0;
   size_t max_running_count = 0;

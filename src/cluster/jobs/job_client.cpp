@@ -1,0 +1,265 @@
+#include "cluster/jobs/job_client.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxSubmitAttemptCount = 8;
+/// A submission that takes longer checks for a quorum, so that it fails within 5 s without one.
+constexpr Duration kQuorumCheckDelay = 500ms;
+/// A lookup that takes longer also searches the commit markers.
+constexpr Duration kMarkerLookupDelay = 50ms;
+constexpr Duration kRunnerReplyTimeout = 1s;
+/// The runner of a cancelled job has this long to store its log.
+constexpr Duration kCancellationWait = 2s;
+/// The log of a running job is only on its runner. This covers a takeover.
+constexpr Duration kLogTimeout = 10s;
+constexpr Duration kPollInterval = 100ms;
+
+/// Returns a callback that passes only its first call on to `callback`.
+template <typename Argument>
+std::function<void(Argument)> accept_first_call(const std::function<void(Argument)>& callback) {
+  return [pending = std::make_shared<std::function<void(Argument)>>(callback)](Argument argument) {
+    if (*pending) std::exchange(*pending, nullptr)(argument);
+  };
+}
+
+Failure describe_failure(Failure failure, const std::string& verb, const std::string& name) {
+  failure.message = "cannot " + verb + " job " + name + ": " + failure.message;
+  return failure;
+}
+
+Failure make_name_failure(const std::string& name, const std::string& reason) {
+  return {FailureKind::kInvalidName, "job " + name + " " + reason};
+}
+
+}  // namespace
+
+struct JobClient::Submission {
+  void finish_submission(std::optional<Failure> failure) {
+    if (failure && may_be_applied && failure->kind != FailureKind::kInvalidName)
+      failure->kind = FailureKind::kNodeDownUnknown;
+    if (failure) failure = describe_failure(*failure, "submit", job.name);
+    thunk = {};
+    if (on_done) std::exchange(on_done, nullptr)(failure);
+  }
+
+  JobRecord job;
+  Payload thunk;
+  CompletionCallback on_done;  // Null once it has been called.
+  std::vector<NodeId> asked_servers;
+  Failure last_failure{FailureKind::kNodeDownNotApplied, "no server is reachable"};
+  bool may_be_applied = false;
+};
+
+void JobClient::submit_job(JobRecord job, Payload thunk, const CompletionCallback& on_done) {
+  if (job.name.size() + job.user.size() > kMaxJobNameSize)
+    return on_done(Failure{FailureKind::kMemoryLimit, "the name of a job exceeds 16 KiB"});
+  Endpoint& endpoint = services_.endpoint;
+  job.submission_id = {endpoint.generate_random(), endpoint.generate_random()};
+  const auto submission =
+      std::make_shared<Submission>(Submission{std::move(job), std::move(thunk), on_done});
+  send_submission(submission);
+  endpoint.start_timer(kQuorumCheckDelay, [this, submission] {
+    if (!submission->on_done) return;
+    services_.store.look_up_job(submission->job.name, [submission](const JobEntry& entry) {
+      if (!entry.failure) return;
+      submission->may_be_applied = true;
+      submission->finish_submission(entry.failure);
+    });
+  });
+}
+
+void JobClient::send_submission(const std::shared_ptr<Submission>& submission) {
+  std::vector<NodeId>& asked_servers = submission->asked_servers;
+  const NodeId server = services_.select_server(asked_servers);
+  if (server == kNoNode || asked_servers.size() == kMaxSubmitAttemptCount)
+    return submission->finish_submission(submission->last_failure);
+  asked_servers.push_back(server);
+  if (!is_enabled(Safeguard::kJobSubmissionId)) ++submission->job.submission_id[1];
+  const Instant send_time = services_.endpoint.get_now();
+  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+    if (!submission->on_done) return;
+    ByteReader reader(reply.value_or(""));
+    const std::optional<Failure> failure =
+        reply ? read_completion(reader)
+              : Failure{FailureKind::kNodeDownUnknown, "no server answers", server};
+    // A server that has waited for the catalog in vain leaves no time for another attempt.
+    const bool is_too_late = reply && failure && failure->kind != FailureKind::kMemoryLimit &&
+                             services_.endpoint.get_now() - send_time > kQuorumCheckDelay;
+    if (!failure || failure->kind == FailureKind::kInvalidName || is_too_late)
+      return submission->finish_submission(failure);
+    submission->may_be_applied |= failure->kind == FailureKind::kNodeDownUnknown;
+    submission->last_failure = *failure;
+    send_submission(submission);
+  };
+  services_.payload_requests.send_request(server, kSubmitJobMethod, submission->thunk,
+                                          submission->job.encode(), handle_reply);
+}
+
+void JobClient::find_job(const std::string& name, const FailureCallback& on_failure,
+                         const JobStore::Callback& on_found) {
+  const auto report = accept_first_call<const JobEntry&>([=](const JobEntry& job) {
+    if (job.failure) return on_failure(describe_failure(*job.failure, "find", name));
+    if (!job.record) return on_failure(make_name_failure(name, "does not exist"));
+    if (job.record->state == JobState::kDropped)
+      return on_failure(make_name_failure(name, "was dropped"));
+    on_found(job);
+  });
+  // A failure is reported only once both lookups have failed.
+  const auto has_failed = std::make_shared<bool>();
+  const auto handle_entry = [=](const JobEntry& job) {
+    if (!job.failure || std::exchange(*has_failed, true)) report(job);
+  };
+  const TimerId timer = services_.endpoint.start_timer(kMarkerLookupDelay, [=, this] {
+    is_enabled(Safeguard::kJobMarkerLookup) ? services_.store.look_up_ended_job(name, handle_entry)
+                                            : services_.store.look_up_job(name, handle_entry);
+  });
+  services_.store.look_up_job(name, [=, this](const JobEntry& job) {
+    if (!job.failure) services_.endpoint.cancel_timer(timer);
+    handle_entry(job);
+  });
+}
+
+void JobClient::query_run(GlobalId run, RunQuery query, Duration max_wait,
+                          const RunCallback& on_done) {
+  Endpoint& endpoint = services_.endpoint;
+  if (!services_.membership.may_answer(run.node)) {
+    endpoint.start_timer(std::min(max_wait, kPollInterval), [=] { on_done(std::nullopt); });
+    return;
+  }
+  const RunCallback report = accept_first_call(on_done);
+  // A log may take long to arrive.
+  const TimerId timer =
+      query == RunQuery::kLog
+          ? TimerId()
+          : endpoint.start_timer(max_wait + kRunnerReplyTimeout, [=] { report(std::nullopt); });
+  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+    services_.endpoint.cancel_timer(timer);
+    if (!reply || reply->empty()) return report(std::nullopt);
+    const JobRecord record = JobRecord::decode(*reply);
+    report(record.state == JobState::kDropped ? std::nullopt : std::optional(record));
+  };
+  services_.requests.send_request(run.node, kQueryRunMethod,
+                                  encode_fields(run.serial, query, max_wait), handle_reply);
+}
+
+void JobClient::wait_for_end(const std::string& name, Duration max_wait,
+                             const QueryCallback& on_done) {
+  const auto report_entry = [on_done](const JobEntry& job) { on_done(JobReport{*job.record}); };
+  find_job(name, on_done, [=, this](const JobEntry& job) {
+    if (job.record->state != JobState::kRunning) return report_entry(job);
+    query_run(job.record->run, RunQuery::kStatus, max_wait, [=, this](const auto& record) {
+      record ? on_done(JobReport{*record}) : find_job(name, on_done, report_entry);
+    });
+  });
+}
+
+void JobClient::get_status(const std::string& name, const QueryCallback& on_done) {
+  wait_for_end(name, {}, on_done);
+}
+
+void JobClient::wait_for_result(const std::string& name, Duration max_wait,
+                                const QueryCallback& on_done) {
+  wait_for_end(name, max_wait, [=, this](const QueryResult& result) {
+    const auto* job = std::get_if<JobReport>(&result);
+    const bool has_result = job != nullptr && (job->record.state == JobState::kReturned ||
+                                               job->record.state == JobState::kRaised);
+    has_result ? read_content(job->record, JobFile::kResult, on_done) : on_done(result);
+  });
+}
+
+void JobClient::read_log(const std::string& name, const QueryCallback& on_done) {
+  read_log_until(name, services_.endpoint.get_now() + kLogTimeout, on_done);
+}
+
+void JobClient::read_log_until(const std::string& name, Instant deadline,
+                               const QueryCallback& on_done) {
+  find_job(name, on_done, [=, this](const JobEntry& job) {
+    if (job.record->state != JobState::kRunning)
+      return read_content(*job.record, JobFile::kLog, on_done);
+    const GlobalId run = job.record->run;
+    query_run(run, RunQuery::kLog, {}, [=, this](const std::optional<JobRecord>& record) {
+      if (record) return read_content(*record, JobFile::kLog, on_done);
+      if (services_.endpoint.get_now() >= deadline) {
+        return on_done(describe_failure(
+            {FailureKind::kNodeDownNotApplied, "its node does not answer", run.node}, "read",
+            name));
+      }
+      services_.endpoint.start_timer(kPollInterval,
+                                     [=, this] { read_log_until(name, deadline, on_done); });
+    });
+  });
+}
+
+void JobClient::read_content(const JobRecord& record, JobFile file, const QueryCallback& on_done) {
+  const auto report_result = [=](const std::variant<Payload, Failure>& result) {
+    if (const auto* failure = std::get_if<Failure>(&result))
+      return on_done(describe_failure(*failure, "read", record.name));
+    on_done(JobReport{record, std::get<Payload>(result)});
+  };
+  services_.store.read_content(record, file, [=, this](const auto& content) {
+    if (const auto* failure = std::get_if<Failure>(&content)) {
+      return on_done(failure->kind == FailureKind::kInvalidName
+                         ? make_name_failure(record.name, "was dropped")
+                         : describe_failure({FailureKind::kNodeDownNotApplied, failure->message},
+                                            "read", record.name));
+    }
+    const auto& bytes = std::get<SharedBytes>(content);
+    if (file == JobFile::kLog) return on_done(JobReport{.record = record, .log = bytes});
+    services_.host.decode_job_value(bytes, file, report_result);
+  });
+}
+
+// The runner is asked first, because only it can store the log.
+void JobClient::cancel_job(const std::string& name, const CompletionCallback& on_done) {
+  find_job(name, on_done, [=, this](const JobEntry& job) {
+    if (job.record->state != JobState::kRunning) return on_done(std::nullopt);
+    query_run(job.record->run, RunQuery::kCancel, kCancellationWait, [=, this](const auto& record) {
+      if (record && record->state != JobState::kRunning) return on_done(std::nullopt);
+      commit_cancellation(job, on_done);
+    });
+  });
+}
+
+void JobClient::commit_cancellation(const JobEntry& job, const CompletionCallback& on_done) {
+  const JobRecord cancelled = make_ended_record(*job.record, JobState::kCancelled);
+  services_.store.commit_record(cancelled, job.revision, {}, [=, this](const JobEntry& current) {
+    if (current.failure) {
+      return on_done(describe_failure({FailureKind::kNodeDownUnknown, current.failure->message},
+                                      "cancel", cancelled.name));
+    }
+    if (current.record && current.record->state == JobState::kRunning)
+      return commit_cancellation(current, on_done);
+    notify_runner(services_.endpoint, cancelled.run);
+    on_done(std::nullopt);
+  });
+}
+
+void JobClient::drop_job(const std::string& name, const std::string& user,
+                         const CompletionCallback& on_done) {
+  find_job(name, on_done, [=, this](const JobEntry& job) {
+    const JobRecord& record = *job.record;
+    if (record.user != user) {
+      return on_done(Failure{
+          FailureKind::kInvalidName,
+          "only the user " + record.user + ", who submitted job " + name + ", may drop it"});
+    }
+    if (record.state == JobState::kRunning)
+      return on_done(make_name_failure(name, "is running; wait for it, or cancel it first"));
+    const auto handle_entry = [=, this](const JobEntry& current) {
+      if (current.failure) return on_done(describe_failure(*current.failure, "drop", name));
+      const bool is_dropped = current.record && current.record->state == JobState::kDropped;
+      is_dropped ? on_done(std::nullopt) : drop_job(name, user, on_done);
+    };
+    services_.store.commit_record(make_ended_record(record, JobState::kDropped), job.revision, {},
+                                  handle_entry);
+  });
+}
+
+}  // namespace alate

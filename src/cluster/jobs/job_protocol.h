@@ -1,0 +1,29 @@
+#pragma once
+
+#include "cluster/jobs/job_client.h"
+#include "cluster/jobs/job_runner.h"
+
+namespace alate {
+
+/// One node's part of the job protocol.
+class JobProtocol {
+ public:
+  /// The arguments must outlive it.
+  JobProtocol(const ClusterServices& services, const NameQuota& name_quota,
+              TaskDispatcher& dispatcher, JobHost& host)
+      : store_(services.catalog, services.files),
+        services_{services, name_quota, store_, host},
+        runner_(services_, dispatcher) {}
+
+  JobStore& get_store() { return store_; }
+  JobRunner& get_runner() { return runner_; }
+  JobClient& get_client() { return client_; }
+
+ private:
+  JobStore store_;
+  JobServices services_;
+  JobRunner runner_;
+  JobClient client_{services_};
+};
+
+}  // namespace alate

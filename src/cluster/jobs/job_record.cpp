@@ -1,0 +1,70 @@
+#include "cluster/jobs/job_record.h"
+
+#include <utility>
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+
+std::optional<Bytes> read_optional_bytes(ByteReader& reader) {
+  return reader.read_byte() != 0 ? std::optional(Bytes(reader.read_bytes())) : std::nullopt;
+}
+
+}  // namespace
+
+std::string_view get_job_state_name(JobState state) {
+  if (state == JobState::kRunning) return "running";
+  if (state == JobState::kReturned) return "done";
+  return state == JobState::kCancelled ? "cancelled" : "failed";
+}
+
+Bytes JobRecord::encode() const {
+  Bytes bytes = encode_fields(kFormatVersion);
+  ByteWriter writer(bytes);
+  writer.write_bytes(name);
+  writer.write_bytes(user);
+  writer.write_raw(encode_fields(submission_id, is_idempotent, state));
+  writer.write_varint(run_number);
+  writer.write_fixed(run.node);
+  writer.write_varint(run.serial);
+  writer.write_bytes(runner_name);
+  writer.write_byte(is_claimed);
+  writer.write_varint(progress.total);
+  writer.write_varint(progress.completed);
+  writer.write_bytes(failure);
+  for (const std::optional<Bytes>* content : {&inline_value, &inline_log}) {
+    writer.write_byte(content->has_value());
+    if (*content) writer.write_bytes(**content);
+  }
+  return bytes;
+}
+
+JobRecord JobRecord::decode(ByteView bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_byte() != kFormatVersion) throw DecodeError("a job record has a later format");
+  return {.name = std::string(reader.read_bytes()),
+          .user = std::string(reader.read_bytes()),
+          .submission_id = reader.read_fixed<decltype(submission_id)>(),
+          .is_idempotent = reader.read_byte() != 0,
+          .state = read_enum(reader, JobState::kDropped),
+          .run_number = reader.read_varint(),
+          .run = {reader.read_fixed<NodeId>(), reader.read_varint()},
+          .runner_name = std::string(reader.read_bytes()),
+          .is_claimed = reader.read_byte() != 0,
+          .progress = {.total = reader.read_varint(), .completed = reader.read_varint()},
+          .failure = std::string(reader.read_bytes()),
+          .inline_value = read_optional_bytes(reader),
+          .inline_log = read_optional_bytes(reader)};
+}
+
+JobRecord make_ended_record(JobRecord record, JobState state, std::string failure) {
+  record.state = state;
+  record.failure = std::move(failure);
+  record.inline_value = record.inline_log = Bytes();
+  return record;
+}
+
+}  // namespace alate

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cluster/tasks/task_group.h"
+
+namespace alate {
+
+inline constexpr size_t kMaxJobLogSize = 16 << 20;
+/// So that every transaction on a job is within the catalog's limits.
+inline constexpr size_t kMaxJobNameSize = 16 << 10;
+
+/// The values are stored in the catalog.
+enum class JobState : uint8_t {
+  kRunning = 0,
+  kReturned = 1,
+  kRaised = 2,
+  kCancelled = 3,
+  kLost = 4,       ///< Its node failed after it had begun an outside effect.
+  kOverLimit = 5,  ///< Neither the disks nor its node's memory had space for its result.
+  kAborted = 6,    ///< Its thunk could not be decoded, or its result not be encoded.
+  kDropped = 7,
+};
+
+/// As `job-status` reports it.
+std::string_view get_job_state_name(JobState state);
+
+/// What the catalog stores for a job.
+struct JobRecord {
+  std::string name;
+  std::string user;
+  /// Random. Distinguishes a repeated request from another submission of the name.
+  std::array<uint64_t, 2> submission_id{};
+  bool is_idempotent = false;
+  JobState state = JobState::kRunning;
+
+  uint64_t run_number = 0;
+  GlobalId run;  ///< The runner, and the serial of the run there.
+  std::string runner_name;
+  bool is_claimed = false;  ///< The run may cause outside effects.
+
+  TaskCounts progress;  ///< The catalog has it only once the job has ended.
+  std::string failure;  ///< For the user: why the job failed, or why its result is not stored yet.
+  /// The thunk while the job runs, then what it returned or raised. Nothing if that is in a file.
+  std::optional<Bytes> inline_value = Bytes();
+  std::optional<Bytes> inline_log = Bytes();  ///< Nothing if the log is in a file.
+
+  Bytes encode() const;
+  /// Throws DecodeError, also for a later version of the format.
+  static JobRecord decode(ByteView bytes);
+};
+
+/// The `record` of a running job after it has ended with `state`, without a result or a log.
+JobRecord make_ended_record(JobRecord record, JobState state, std::string failure = {});
+
+}  // namespace alate

@@ -1,0 +1,91 @@
+#include "cluster/jobs/job_references.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/format_count.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr char kHoldMethod[] = "job.hold";
+constexpr Duration kMinVerificationDelay = 1s;
+constexpr Duration kMaxVerificationDelay = 1min;
+
+std::vector<BoundReference> list_references(const Payload& value) {
+  std::vector<BoundReference> references;
+  std::set<ContentHash> visited_hashes;
+  for (std::vector<Dependencies> pending{value.dependencies}; !pending.empty();) {
+    const Dependencies next = std::move(pending.back());
+    pending.pop_back();
+    references.insert(references.end(), next.references.begin(), next.references.end());
+    for (const BlobPtr& blob : next.blobs) {
+      if (visited_hashes.insert(blob->get_hash()).second)
+        pending.push_back(blob->get_dependencies());
+    }
+  }
+  return references;
+}
+
+}  // namespace
+
+JobReferences::JobReferences(const JobServices& services) : services_(services) {
+  services.requests.register_method(kHoldMethod, [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    const Payload references = services_.payload_requests.read_payload(reader, address.node);
+    const JobState state = read_enum(reader, JobState::kRaised);
+    const bool is_accepted = !services_.membership.get_self().is_draining;
+    if (is_accepted) add_hold({std::string(reader.get_remaining()), state}, references);
+    services_.requests.send_reply(address, encode_fields(is_accepted));
+  });
+}
+
+void JobReferences::hold_references(const JobRecord& job, const Payload& value) {
+  const Payload references{.dependencies = {.references = list_references(value)}};
+  if (references.dependencies.is_empty()) return;
+  const Key key{job.name, job.state};
+  add_hold(key, references);
+  const NodeId server = services_.select_server({services_.endpoint.get_node_id()});
+  if (server != kNoNode) send_hold(server, key, [](auto) {});
+}
+
+void JobReferences::add_hold(const Key& key, const Payload& references) {
+  if (holds_.try_emplace(key, Hold{references}).second)
+    schedule_verification(key, kMinVerificationDelay);
+}
+
+void JobReferences::send_hold(NodeId server, const Key& key,
+                              const RequestService::ReplyCallback& on_reply) {
+  services_.payload_requests.send_request(server, kHoldMethod, holds_.at(key).references,
+                                          encode_fields(key.second) + key.first, on_reply);
+}
+
+void JobReferences::schedule_verification(const Key& key, Duration delay) {
+  services_.endpoint.start_timer(delay, [=, this] {
+    if (!holds_.contains(key)) return;
+    services_.store.look_up_job(key.first, [=, this](const JobEntry& job) {
+      if (job.failure || (job.record && job.record->state == key.second))
+        return schedule_verification(key, std::min(2 * delay, kMaxVerificationDelay));
+      holds_.erase(key);
+    });
+  });
+}
+
+void JobReferences::continue_drain(std::vector<std::string>& remaining) {
+  if (holds_.empty()) return;
+  const NodeId server = services_.select_server();
+  if (!services_.servers.is_available(server)) return;
+  remaining.push_back("the cells and ports of " + format_count(holds_.size(), "job"));
+  for (auto& entry : holds_) {
+    if (std::exchange(entry.second.is_moving, true)) continue;
+    send_hold(server, entry.first, [this, key = entry.first](std::optional<ByteView> reply) {
+      if (reply == encode_fields(true)) holds_.erase(key);
+      if (holds_.contains(key)) holds_.at(key).is_moving = false;
+    });
+  }
+}
+
+}  // namespace alate

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/jobs/job_services.h"
+
+namespace alate {
+
+/// Keeps alive the cells and ports that thunks and results reach, which a file names only by id.
+/// Two servers hold the references of a thunk until the job ends, and those of a result until the
+/// job is dropped.
+class JobReferences {
+ public:
+  explicit JobReferences(const JobServices& services);
+
+  /// Holds the references of `value` here and on another server, while the job is in `job.state`.
+  void hold_references(const JobRecord& job, const Payload& value);
+  void release_thunk_references(const std::string& name) {
+    holds_.erase({name, JobState::kRunning});
+  }
+  /// See Service::continue_drain.
+  void continue_drain(std::vector<std::string>& remaining);
+
+ private:
+  using Key = std::pair<std::string, JobState>;
+  struct Hold {
+    Payload references;
+    bool is_moving = false;
+  };
+
+  void add_hold(const Key& key, const Payload& references);
+  void send_hold(NodeId server, const Key& key, const RequestService::ReplyCallback& on_reply);
+  void schedule_verification(const Key& key, Duration delay);
+
+  const JobServices& services_;
+  std::map<Key, Hold> holds_;
+};
+
+}  // namespace alate

@@ -1,0 +1,232 @@
+#include "cluster/jobs/job_run.h"
+
+#include "cluster/safeguards.h"
+
+namespace alate {
+namespace {
+
+/// For a run that was cut off when notify_runner() was called.
+constexpr std::chrono::seconds kVerificationInterval{10};
+
+}  // namespace
+
+JobRun::JobRun(const JobServices& services, TaskDispatcher& dispatcher, JobReferences& references,
+               JobRecord record, Revision revision, EndCallback on_end)
+    : services_(services),
+      dispatcher_(dispatcher),
+      references_(references),
+      on_end_(std::move(on_end)),
+      record_(std::move(record)),
+      revision_(revision),
+      log_(services.quota, record_.user) {}
+
+void JobRun::set_phase(Phase phase) {
+  phase_ = phase;
+  ++phase_change_count_;
+  reconcile_record();
+}
+
+void JobRun::submit_job(Payload thunk, CompletionCallback on_started) {
+  on_started_ = std::move(on_started);
+  value_ = std::move(thunk);
+  services_.host.encode_job_value(
+      value_, bind_to_phase([this](const auto& encoded) {
+        if (const auto* failure = std::get_if<Failure>(&encoded)) return refuse_start(*failure);
+        store_content(std::get<SharedBytes>(encoded), record_.inline_value, uploads_.value,
+                      [this](const std::optional<Failure>& failure) {
+                        failure ? refuse_start(*failure) : set_phase(Phase::kAcquiring);
+                      });
+      }));
+}
+
+void JobRun::take_over_job(CompletionCallback on_started) {
+  on_started_ = std::move(on_started);
+  set_phase(Phase::kAcquiring);
+}
+
+void JobRun::report_start(const std::optional<Failure>& failure) {
+  if (on_started_) std::exchange(on_started_, nullptr)(failure);
+}
+
+void JobRun::refuse_start(const Failure& failure) {
+  report_start(failure);
+  end_run(nullptr);
+}
+
+void JobRun::verify_record() {
+  needs_verification_ = true;
+  reconcile_record();
+}
+
+void JobRun::reconcile_record() {
+  if (is_request_in_flight_ || phase_ == Phase::kStoringThunk || phase_ == Phase::kEnded) return;
+  const bool sends_outcome = phase_ == Phase::kCommittingOutcome;
+  const auto handle_result = [weak_run = weak_from_this(), sends_outcome](const JobEntry& entry) {
+    if (const auto run = weak_run.lock()) run->handle_entry(entry, sends_outcome);
+  };
+  is_request_in_flight_ = true;
+  if (phase_ == Phase::kAcquiring || sends_outcome) {
+    services_.store.commit_record(sends_outcome ? outcome_ : record_, revision_, uploads_,
+                                  handle_result);
+  } else if (phase_ == Phase::kRunning && needs_claim_ && !record_.is_claimed) {
+    JobRecord claimed = record_;
+    claimed.is_claimed = true;
+    services_.store.commit_record(claimed, revision_, {}, handle_result);
+  } else if (std::exchange(needs_verification_, false)) {
+    services_.store.look_up_job(record_.name, handle_result);
+  } else {
+    is_request_in_flight_ = false;
+  }
+}
+
+void JobRun::handle_entry(const JobEntry& entry, bool was_outcome_sent) {
+  is_request_in_flight_ = false;
+  Endpoint& endpoint = services_.endpoint;
+  endpoint.cancel_timer(verification_timer_);
+  if (entry.failure || is_enabled(Safeguard::kJobRunVerification)) {
+    const Duration delay = entry.failure ? kRetryDelay : Duration(kVerificationInterval);
+    verification_timer_ = endpoint.start_timer(delay, [this] { verify_record(); });
+  }
+  if (entry.failure) return handle_catalog_failure(*entry.failure);
+  if (!entry.record)
+    return refuse_start({FailureKind::kNodeDownNotApplied, "the upload of its thunk expired"});
+  const JobRecord& current = *entry.record;
+  if (current.submission_id != record_.submission_id)
+    return refuse_start({FailureKind::kInvalidName, "it already exists; use a new name"});
+  report_start(std::nullopt);
+  if (current.state != JobState::kRunning) return end_run(&current);
+  if (current.run != record_.run) return end_run(nullptr);
+
+  const bool is_newly_claimed = current.is_claimed && !record_.is_claimed;
+  const bool is_upload_collected = was_outcome_sent && entry.revision == revision_;
+  record_ = current;
+  revision_ = entry.revision;
+  if (phase_ == Phase::kAcquiring) {
+    uploads_ = {};
+    set_phase(Phase::kRunning);
+    record_.run_number == 1 ? start_thunk(std::exchange(value_, {})) : load_thunk();
+  } else if (is_upload_collected) {
+    set_phase(Phase::kStoringOutcome);
+    store_result();
+  } else if (is_newly_claimed && phase_ == Phase::kRunning) {
+    dispatcher_.apply_parent_decision({record_.run}, true);
+  }
+  reconcile_record();
+}
+
+void JobRun::handle_catalog_failure(Failure failure) {
+  if (phase_ != Phase::kAcquiring) return;
+  may_be_acquired_ |=
+      failure.kind == FailureKind::kNodeDownUnknown && is_enabled(Safeguard::kJobCommitRetry);
+  may_be_acquired_ ? report_start(failure) : refuse_start(failure);
+}
+
+void JobRun::load_thunk() {
+  const auto start = bind_to_phase([this](const std::variant<Payload, Failure>& thunk) {
+    if (const auto* failure = std::get_if<Failure>(&thunk))
+      return finish_job(JobState::kAborted, "its thunk cannot be decoded: " + failure->message);
+    start_thunk(std::get<Payload>(thunk));
+  });
+  const auto decode = bind_to_phase([this, start](const auto& content) {
+    if (const auto* bytes = std::get_if<SharedBytes>(&content))
+      return services_.host.decode_job_value(*bytes, JobFile::kThunk, start);
+    services_.endpoint.start_timer(4 * kRetryDelay, bind_to_phase([this] { load_thunk(); }));
+  });
+  services_.store.read_content(record_, JobFile::kThunk, decode);
+}
+
+void JobRun::start_thunk(Payload thunk) {
+  references_.hold_references(record_, thunk);
+  const auto group = group_ = std::make_shared<TaskGroup>();
+  group->context = services_.host.encode_job_context(record_);
+  group->procedure = std::move(thunk);
+  group->lineage = record_.submission_id[0];
+  group->pinned_node = record_.run.node;
+  group->parent = AttemptId{record_.run};  // No task has an attempt numbered zero.
+  if (!record_.is_idempotent && is_enabled(Safeguard::kJobClaim)) {
+    group->request_parent_claim = bind_to_phase([this] {
+      needs_claim_ = true;
+      reconcile_record();
+    });
+  }
+  group->on_done = bind_to_phase([this] { handle_thunk_exit(); });
+  group->add_task({}, "");
+  dispatcher_.submit_group(group);
+}
+
+void JobRun::stop_thunk() {
+  log_.close_log();
+  if (group_) dispatcher_.cancel_group(std::exchange(group_, nullptr));
+}
+
+bool JobRun::is_repeatable() const {
+  if (phase_ >= Phase::kStoringOutcome) return false;
+  return !needs_claim_ && !(group_ && group_->tasks[0].is_exclusive);
+}
+
+void JobRun::hand_over_job() {
+  if (phase_ != Phase::kRunning) return;
+  set_phase(Phase::kHandingOver);
+  stop_thunk();
+  request_takeover();
+}
+
+// After the end of the drain, this node may be selected too.
+void JobRun::request_takeover() {
+  const auto retry = bind_to_phase([this](const std::optional<ByteView>& /*reply*/) {
+    verify_record();
+    services_.endpoint.start_timer(kRetryDelay, bind_to_phase([this] { request_takeover(); }));
+  });
+  const NodeId server = services_.select_server();
+  if (server == kNoNode) return retry(std::nullopt);
+  services_.requests.send_request(server, kTakeOverJobMethod,
+                                  encode_fields(revision_) + record_.encode(), retry);
+}
+
+JobRecord JobRun::get_status() const {
+  JobRecord status = record_;
+  status.inline_value = Bytes();
+  status.progress = *progress_;
+  status.failure = space_failure_;
+  return status;
+}
+
+void JobRun::answer_query(ReplyAddress address, RunQuery query, Duration max_wait) {
+  if (query == RunQuery::kCancel && (phase_ == Phase::kRunning || !space_failure_.empty()))
+    finish_job(JobState::kCancelled);
+  const auto timer = std::make_shared<TimerId>();
+  *timer = services_.endpoint.start_timer(max_wait, [=, this] {
+    waiters_.erase(*timer);
+    JobRecord status = get_status();
+    if (query == RunQuery::kLog) {
+      log_.collect_text();
+      status.inline_log = log_.get_text();
+    }
+    if (phase_ == Phase::kCommittingOutcome && !is_enabled(Safeguard::kJobOutcomeCommit))
+      status = outcome_;
+    services_.requests.send_reply(address, status.encode());
+  });
+  waiters_.emplace(*timer, address);
+}
+
+void JobRun::end_run(const JobRecord* ended_record) {
+  set_phase(Phase::kEnded);
+  stop_thunk();
+  services_.endpoint.cancel_timer(verification_timer_);
+  // The processes that the thunk has left behind continue only if the outcome is that of this run.
+  const bool is_own_outcome = ended_record != nullptr && ended_record->run == record_.run &&
+                              ended_record->is_claimed && outcome_.is_claimed;
+  dispatcher_.apply_parent_decision({record_.run}, is_own_outcome);
+  for (const auto& [timer, address] : waiters_) {
+    services_.endpoint.cancel_timer(timer);
+    services_.requests.send_reply(address, ended_record != nullptr ? ended_record->encode() : "");
+  }
+  if (ended_record != nullptr) {
+    references_.release_thunk_references(record_.name);
+    if (is_own_outcome && ended_record->state == outcome_.state)
+      references_.hold_references(outcome_, value_);
+  }
+  on_end_(ended_record);
+}
+
+}  // namespace alate

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/jobs/job_log.h"
+#include "cluster/jobs/job_references.h"
+#include "cluster/jobs/job_requests.h"
+#include "cluster/tasks/task_dispatcher.h"
+
+namespace alate {
+
+/// One run of a job on this node. It writes itself into the job's record, runs the thunk as a task,
+/// stores the result and log, and commits the outcome.
+///
+/// Invariants:
+/// 1. Only a run makes the record name that run, and the thunk starts only afterwards.
+/// 2. Unless the job is idempotent, effects are permitted only once the run has committed a claim
+///    or its outcome.
+/// 3. An outcome is disclosed only as the catalog has reported it.
+/// 4. The run ends only when the record can no longer name it. It repeats a transaction whose
+///    outcome is unknown, so a live node has every run that the catalog assigns to it.
+class JobRun : public std::enable_shared_from_this<JobRun> {
+ public:
+  /// Gets the job's last record if the job has ended, and else null.
+  using EndCallback = std::function<void(const JobRecord*)>;
+
+  /// `record` names this run. It is to replace the record of `revision`, or none.
+  JobRun(const JobServices& services, TaskDispatcher& dispatcher, JobReferences& references,
+         JobRecord record, Revision revision, EndCallback on_end);
+
+  /// Stores `thunk` and creates the record. `on_started` gets nothing if the submission exists.
+  void submit_job(Payload thunk, CompletionCallback on_started);
+  /// As submit_job(), for a record that exists.
+  void take_over_job(CompletionCallback on_started);
+
+  /// Reads the record, and ends the run if that no longer names it.
+  void verify_record();
+  /// Replies when the run ends, or after `max_wait`.
+  void answer_query(ReplyAddress address, RunQuery query, Duration max_wait);
+  /// Stops the thunk, and asks servers to take the job over until one has. Needs is_repeatable().
+  void hand_over_job();
+  /// Whether the job could start again elsewhere, as far as its effects and dataset puts go.
+  bool is_repeatable() const;
+
+  const std::string& get_name() const { return record_.name; }
+  /// The record of a running job, with its current progress and without its thunk.
+  JobRecord get_status() const;
+  const std::shared_ptr<TaskCounts>& get_progress() const { return progress_; }
+  JobLog& get_log() { return log_; }
+  bool is_executing() const { return group_ != nullptr; }
+  uint64_t get_run_number() const { return record_.run_number; }
+
+ private:
+  enum class Phase : uint8_t {
+    kStoringThunk,
+    kAcquiring,
+    kRunning,
+    kHandingOver,
+    kStoringOutcome,
+    kCommittingOutcome,
+    kEnded,
+  };
+
+  /// Returns a callback that calls `action`, unless set_phase() has been called since.
+  template <typename Action>
+  auto bind_to_phase(Action action) {
+    return [weak_run = weak_from_this(), count = phase_change_count_,
+            action = std::move(action)](const auto&... arguments) {
+      const auto run = weak_run.lock();
+      if (run && run->phase_change_count_ == count) action(arguments...);
+    };
+  }
+  void set_phase(Phase phase);
+
+  /// Sends the next request to the catalog, if one is needed and none is in flight.
+  void reconcile_record();
+  void handle_entry(const JobEntry& entry, bool was_outcome_sent);
+  void handle_catalog_failure(Failure failure);
+  void report_start(const std::optional<Failure>& failure);
+  void refuse_start(const Failure& failure);
+  void request_takeover();
+  void end_run(const JobRecord* ended_record);
+
+  void load_thunk();
+  void start_thunk(Payload thunk);
+  void stop_thunk();
+
+  // In job_run_outcome.cpp.
+  void handle_thunk_exit();
+  void finish_job(JobState state, std::string failure = {}, Payload result = {});
+  void store_result();
+  void handle_result_failure(const Failure& failure);
+  void store_log();
+  /// Sets `inline_content` if `content` is small, and otherwise `upload`.
+  void store_content(const SharedBytes& content, std::optional<Bytes>& inline_content,
+                     UploadPtr& upload, const CompletionCallback& on_done);
+
+  static constexpr std::chrono::milliseconds kRetryDelay{250};
+
+  const JobServices& services_;
+  TaskDispatcher& dispatcher_;
+  JobReferences& references_;
+  EndCallback on_end_;
+  CompletionCallback on_started_;
+  Phase phase_ = Phase::kStoringThunk;
+  uint64_t phase_change_count_ = 0;
+
+  JobRecord record_;  // After kAcquiring, as the catalog has it at `revision_`.
+  Revision revision_;
+  JobUploads uploads_;
+  bool is_request_in_flight_ = false;
+  bool may_be_acquired_ = false;
+  bool needs_claim_ = false;
+  bool needs_verification_ = false;
+  TimerId verification_timer_;
+
+  Payload value_;  // The submitted thunk until it starts, and later the result.
+  TaskGroupPtr group_;
+  std::shared_ptr<TaskCounts> progress_ = std::make_shared<TaskCounts>();
+  JobLog log_;
+  std::map<TimerId, ReplyAddress> waiters_;
+
+  JobRecord outcome_;
+  SharedBytes stored_result_;
+  std::string space_failure_;           // Set while the disks have no space for the result.
+  StorageQuota::Charge result_charge_;  // Set once the result has had to wait.
+};
+
+}  // namespace alate

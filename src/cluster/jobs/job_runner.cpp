@@ -1,0 +1,149 @@
+#include "cluster/jobs/job_runner.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMaxEndedJobCount = 20;
+
+}  // namespace
+
+JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher)
+    : services_(services), dispatcher_(dispatcher) {
+  services.endpoint.register_service(ServiceId::kJobs, *this);
+  RequestService& requests = services.requests;
+  requests.register_method(kSubmitJobMethod, std::bind_front(&JobRunner::handle_submission, this));
+  requests.register_method(kTakeOverJobMethod, std::bind_front(&JobRunner::handle_takeover, this));
+  requests.register_method(kQueryRunMethod, std::bind_front(&JobRunner::handle_query, this));
+}
+
+JobRun* JobRunner::find_executing_run(const std::string& name) const {
+  JobRun* latest = nullptr;
+  for (auto entry = names_and_serials_.lower_bound({name, 0});
+       entry != names_and_serials_.end() && entry->first == name; ++entry) {
+    JobRun& run = *runs_.at(entry->second);
+    if (run.is_executing() &&
+        (latest == nullptr || run.get_run_number() > latest->get_run_number()))
+      latest = &run;
+  }
+  return latest;
+}
+
+std::vector<JobRecord> JobRunner::list_recent_jobs() const {
+  std::vector<JobRecord> jobs(ended_jobs_.rbegin(), ended_jobs_.rend());
+  for (const auto& [serial, run] : runs_) jobs.push_back(run->get_status());
+  return jobs;
+}
+
+std::optional<Failure> JobRunner::check_availability() const {
+  const Member& self = services_.membership.get_self();
+  if (!self.is_draining ||
+      (self.is_live() && !services_.servers.is_available(services_.select_server()))) {
+    return std::nullopt;
+  }
+  return Failure{FailureKind::kNodeDownNotApplied, "node " + self.name + " is draining"};
+}
+
+void JobRunner::handle_submission(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  Payload thunk = services_.payload_requests.read_payload(reader, address.node);
+  JobRecord record = JobRecord::decode(reader.get_remaining());
+  const auto send_reply = [this, address](const std::optional<Failure>& failure) {
+    services_.requests.send_reply(address, encode_completion(failure));
+  };
+  if (const std::optional<Failure> failure = check_availability()) return send_reply(failure);
+  if (services_.name_quota.is_exceeded(record.user))
+    return send_reply(make_name_quota_failure("it", record.user));
+  if (thunk.dependencies.is_refused || !services_.host.can_start_job(record.user)) {
+    return send_reply(Failure{FailureKind::kMemoryLimit,
+                              "node " + services_.membership.get_self().name +
+                                  " has too little memory left for user " + record.user +
+                                  "; cancel jobs, or raise --max-memory"});
+  }
+  add_run(std::move(record), kAbsentRevision)->submit_job(std::move(thunk), send_reply);
+}
+
+void JobRunner::handle_takeover(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto revision = reader.read_fixed<Revision>();
+  const JobRecord record = JobRecord::decode(reader.get_remaining());
+  const auto send_reply = [this, address, run = record.run](const std::optional<Failure>& failure) {
+    if (!failure) notify_runner(services_.endpoint, run);
+    services_.requests.send_reply(address, encode_completion(failure));
+  };
+  if (const std::optional<Failure> failure = check_availability()) return send_reply(failure);
+  if (!record.is_claimed || !is_enabled(Safeguard::kJobClaimFinality))
+    return add_run(record, revision)->take_over_job(send_reply);
+
+  const JobRecord lost = make_ended_record(
+      record, JobState::kLost,
+      "it lost its node after it had begun an outside effect; (idempotent thunk) allows a rerun");
+  services_.store.commit_record(lost, revision, {}, [=, this](const JobEntry& entry) {
+    if (entry.record) record_ended_job(*entry.record);
+    send_reply(entry.failure);
+  });
+}
+
+std::shared_ptr<JobRun> JobRunner::add_run(JobRecord record, Revision revision) {
+  const uint64_t serial = ++last_serial_;
+  ++record.run_number;
+  record.run = {services_.endpoint.get_node_id(), serial};
+  record.runner_name = services_.membership.get_self().name;
+  record.is_claimed = false;
+  const auto entry = names_and_serials_.emplace(record.name, serial).first;
+  const auto remove_run = [this, serial, entry](const JobRecord* ended_record) {
+    if (ended_record != nullptr) record_ended_job(*ended_record);
+    names_and_serials_.erase(entry);
+    runs_.erase(serial);
+  };
+  return runs_[serial] = std::make_shared<JobRun>(services_, dispatcher_, references_,
+                                                  std::move(record), revision, remove_run);
+}
+
+void JobRunner::record_ended_job(JobRecord record) {
+  if (record.state == JobState::kRunning || record.state == JobState::kDropped) return;
+  if (!record.failure.empty()) {
+    log_info("job_failed",
+             {{"job", record.name}, {"user", record.user}, {"reason", record.failure}});
+  }
+  record.inline_value = record.inline_log = std::nullopt;
+  ended_jobs_.push_back(std::move(record));
+  if (ended_jobs_.size() > kMaxEndedJobCount) ended_jobs_.pop_front();
+}
+
+void JobRunner::handle_query(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto entry = runs_.find(reader.read_fixed<uint64_t>());
+  if (entry == runs_.end()) return services_.requests.send_reply(address, {});
+  const RunQuery query = read_enum(reader, RunQuery::kCancel);
+  entry->second->answer_query(address, query, reader.read_fixed<Duration>());
+}
+
+// The only frame is that of notify_runner().
+void JobRunner::handle_frame(NodeId /*source*/, ByteView payload) {
+  const auto entry = runs_.find(ByteReader(payload).read_fixed<uint64_t>());
+  if (entry != runs_.end()) entry->second->verify_record();
+}
+
+void JobRunner::handle_member_change(const Member& /*member*/) { recovery_.handle_server_change(); }
+
+void JobRunner::continue_drain(std::vector<std::string>& remaining) {
+  const bool has_destination = services_.servers.is_available(services_.select_server());
+  for (const auto& [serial, run] : runs_) {
+    const bool is_repeatable = run->is_repeatable();
+    if (is_repeatable && has_destination) run->hand_over_job();
+    remaining.push_back("job " + run->get_name() +
+                        (is_repeatable ? ", which is running" : ", which cannot be rerun"));
+  }
+  references_.continue_drain(remaining);
+}
+
+bool JobRunner::has_unrepeatable_work() const {
+  return std::ranges::any_of(runs_,
+                             [](const auto& entry) { return !entry.second->is_repeatable(); });
+}
+
+}  // namespace alate

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/jobs/job_recovery.h"
+#include "cluster/jobs/job_run.h"
+
+namespace alate {
+
+/// The server's side of jobs: it starts a JobRun for each submission and takeover, routes queries
+/// to the runs, and hands them over during a drain.
+///
+/// Invariants:
+/// 1. A claimed job gets no other run. Its takeover ends it as JobState::kLost.
+/// 2. A drain stops only a run that is repeatable.
+class JobRunner final : public Service {
+ public:
+  JobRunner(const JobServices& services, TaskDispatcher& dispatcher);
+
+  /// The latest run of the job `name` whose thunk is executing here, or null.
+  JobRun* find_executing_run(const std::string& name) const;
+  /// The jobs that run here, and the last ones that ended here, without their values and logs.
+  std::vector<JobRecord> list_recent_jobs() const;
+  size_t get_run_count() const { return runs_.size(); }
+
+  void handle_frame(NodeId source, ByteView payload) override;
+  void handle_member_change(const Member& member) override;
+  void continue_drain(std::vector<std::string>& remaining) override;
+  bool has_unrepeatable_work() const override;
+
+ private:
+  void handle_submission(ReplyAddress address, ByteView request);
+  void handle_takeover(ReplyAddress address, ByteView request);
+  void handle_query(ReplyAddress address, ByteView request);
+  std::optional<Failure> check_availability() const;
+  std::shared_ptr<JobRun> add_run(JobRecord record, Revision revision);
+  void record_ended_job(JobRecord record);
+
+  const JobServices& services_;
+  TaskDispatcher& dispatcher_;
+  JobReferences references_{services_};
+  JobRecovery recovery_{services_};
+  std::map<uint64_t, std::shared_ptr<JobRun>> runs_;  // By serial.
+  std::set<std::pair<std::string, uint64_t>> names_and_serials_;
+  uint64_t last_serial_ = 0;
+  std::deque<JobRecord> ended_jobs_;
+};
+
+}  // namespace alate

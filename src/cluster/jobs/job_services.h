@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/directory/cluster_services.h"
+#include "cluster/jobs/job_store.h"
+#include "cluster/storage/name_quota.h"
+
+namespace alate {
+
+/// What jobs need from the layers that know values and processes.
+class JobHost {
+ public:
+  virtual ~JobHost() = default;
+
+  // Conversion to and from the stored format. `on_done` runs like a timer callback.
+  virtual void encode_job_value(Payload value, StorageHost::EncodeCallback on_done) = 0;
+  virtual void decode_job_value(SharedBytes bytes, JobFile file, ValueCallback on_done) = 0;
+
+  /// The TaskGroup::context of a run of `job`.
+  virtual Bytes encode_job_context(const JobRecord& job) = 0;
+  /// One short line for what a job has raised.
+  virtual std::string describe_raised_value(const Payload& value) = 0;
+  /// Whether `user` may start the processes of another job on this node.
+  virtual bool can_start_job(const std::string& user) = 0;
+};
+
+/// What the classes in this directory are built on. It must outlive them.
+struct JobServices : ClusterServices {
+  const NameQuota& name_quota;
+  JobStore& store;
+  JobHost& host;
+
+  /// A random server outside `excluded`, on another machine if possible. kNoNode if there is none.
+  NodeId select_server(const std::vector<NodeId>& excluded = {}) const {
+    const std::vector<NodeId> selected = servers.select_on_distinct_machines(
+        1, excluded, [this](NodeId) { return endpoint.generate_random(); });
+    return selected.empty() ? kNoNode : selected.front();
+  }
+};
+
+}  // namespace alate

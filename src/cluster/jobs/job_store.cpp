@@ -1,0 +1,176 @@
+#include "cluster/jobs/job_store.h"
+
+#include <array>
+#include <cstring>
+#include <memory>
+#include <utility>
+
+#include "cluster/safeguards.h"
+#include "cluster/storage/dataset_record.h"
+
+namespace alate {
+namespace {
+
+constexpr std::string_view kRunningKeyPrefix = "job/";
+
+/// The positions of a job's keys among the conditions of a transaction.
+enum KeyIndex : uint8_t { kRunningKey, kEndedKey, kDroppedKey };
+
+std::string get_file_key(JobFile file, const std::string& name) {
+  constexpr std::array kPrefixes{"job/thunk/", "job/result/", "job/log/", "job/outcome/"};
+  return kPrefixes[static_cast<size_t>(file)] + name;
+}
+
+/// Its conditions hold if `name` is unused. If they fail, the result has all keys of the job.
+CatalogTransaction make_transaction(const std::string& name) {
+  return {.conditions = {{std::string(kRunningKeyPrefix) + name},
+                         {kFileKeyPrefix + get_file_key(JobFile::kOutcome, name)},
+                         {kTombstoneKeyPrefix + ("job/" + name)}}};
+}
+
+Failure convert_failure(const CatalogFailure& failure) {
+  using enum CatalogFailure::Kind;
+  if (failure.kind == kNoSpace) return {FailureKind::kMemoryLimit, failure.message};
+  return {
+      failure.kind == kUnknown ? FailureKind::kNodeDownUnknown : FailureKind::kNodeDownNotApplied,
+      failure.message};
+}
+
+JobEntry decode_entry(ByteView bytes, Revision revision) {
+  try {
+    return {.record = JobRecord::decode(bytes), .revision = revision};
+  } catch (const DecodeError& error) {
+    return {.failure = Failure{FailureKind::kNodeDownUnknown, error.what()}};
+  }
+}
+
+Bytes encode_tombstone(const JobRecord& record) {
+  DatasetTombstone tombstone{.user = record.user};
+  std::memcpy(tombstone.digest.data(), record.submission_id.data(), sizeof(record.submission_id));
+  return tombstone.encode();
+}
+
+JobRecord decode_tombstone(ByteView bytes) {
+  JobRecord record{.state = JobState::kDropped};
+  if (const auto tombstone = DatasetTombstone::decode(bytes))
+    std::memcpy(record.submission_id.data(), tombstone->digest.data(),
+                sizeof(record.submission_id));
+  return record;
+}
+
+JobEntry decode_conflict(const CatalogResult& result) {
+  if (result.failure) return {.failure = convert_failure(*result.failure)};
+  if (result.is_committed) return {};
+  for (const KeyIndex index : {kRunningKey, kEndedKey, kDroppedKey}) {
+    const CatalogEntry& entry = result.entries.at(index);
+    if (!entry.exists()) continue;
+    if (index == kRunningKey) return decode_entry(entry.value, entry.revision);
+    if (index == kDroppedKey)
+      return {.record = decode_tombstone(entry.value), .revision = entry.revision};
+    const std::optional<FileRecord> file = FileRecord::decode(entry.value, entry.revision);
+    return decode_entry(file ? file->metadata : Bytes(), entry.revision);
+  }
+  return {};
+}
+
+void add_outcome(CatalogTransaction& transaction, const JobRecord& record,
+                 const JobUploads& uploads) {
+  const std::string& name = record.name;
+  transaction.writes.push_back({transaction.conditions[kRunningKey].key, std::nullopt});
+  const Upload outcome{
+      {.id = record.submission_id, .user = record.user, .metadata = record.encode()}};
+  outcome.add_commit(transaction, get_file_key(JobFile::kOutcome, name));
+  add_file_removal(transaction, get_file_key(JobFile::kThunk, name));
+  if (uploads.value) uploads.value->add_commit(transaction, get_file_key(JobFile::kResult, name));
+  if (uploads.log) uploads.log->add_commit(transaction, get_file_key(JobFile::kLog, name));
+}
+
+}  // namespace
+
+void JobStore::look_up_job(const std::string& name, const Callback& on_done) {
+  catalog_.commit_transaction(make_transaction(name), [on_done](const CatalogResult& result) {
+    JobEntry entry = decode_conflict(result);
+    if (entry.failure && entry.failure->kind == FailureKind::kNodeDownUnknown)
+      entry.failure->kind = FailureKind::kNodeDownNotApplied;
+    on_done(entry);
+  });
+}
+
+void JobStore::look_up_ended_job(const std::string& name, const Callback& on_done) {
+  files_.read_file(get_file_key(JobFile::kOutcome, name), [on_done](const auto& result) {
+    if (const auto* file = std::get_if<FileContent>(&result))
+      return on_done(decode_entry(file->record.metadata, file->record.revision));
+    on_done({.failure = Failure{FailureKind::kNodeDownNotApplied, "the catalog is unavailable"}});
+  });
+}
+
+void JobStore::commit_record(const JobRecord& record, Revision expected_revision,
+                             const JobUploads& uploads, const Callback& on_done) {
+  const std::string& name = record.name;
+  CatalogTransaction transaction = make_transaction(name);
+  auto& conditions = transaction.conditions;
+  conditions[record.state == JobState::kDropped ? kEndedKey : kRunningKey].revision =
+      expected_revision;
+  if (record.state == JobState::kRunning) {
+    transaction.writes.push_back({conditions[kRunningKey].key, record.encode()});
+    if (uploads.value) uploads.value->add_commit(transaction, get_file_key(JobFile::kThunk, name));
+  } else if (record.state == JobState::kDropped) {
+    transaction.writes.push_back({conditions[kDroppedKey].key, encode_tombstone(record)});
+    for (const JobFile file : {JobFile::kResult, JobFile::kLog, JobFile::kOutcome})
+      add_file_removal(transaction, get_file_key(file, name));
+  } else {
+    add_outcome(transaction, record, uploads);
+  }
+  if (expected_revision != kAbsentRevision && !is_enabled(Safeguard::kJobFence)) conditions.clear();
+  catalog_.commit_transaction(std::move(transaction), [=](const CatalogResult& result) {
+    const bool is_committed = !result.failure && result.is_committed;
+    on_done(is_committed ? JobEntry{.record = record, .revision = result.revision}
+                         : decode_conflict(result));
+  });
+}
+
+void JobStore::read_content(const JobRecord& record, JobFile file, const ContentCallback& on_done) {
+  if (const auto& content = file == JobFile::kLog ? record.inline_log : record.inline_value)
+    return on_done(share_bytes(*content));
+  files_.read_file(get_file_key(file, record.name), [on_done](const FileStore::ReadResult& result) {
+    if (const auto* failure = std::get_if<Failure>(&result)) return on_done(*failure);
+    on_done(std::get<FileContent>(result).bytes);
+  });
+}
+
+void JobStore::visit_running_jobs(const Callback& visit, const CompletionCallback& on_done) {
+  const auto visit_entry = [visit](const CatalogEntry& entry) {
+    if (const JobEntry job = decode_entry(entry.value, entry.revision); job.record) visit(job);
+  };
+  visit_entries({std::string(kRunningKeyPrefix)}, visit_entry, on_done);
+}
+
+// Running jobs come first, so that one that ends between the two listings is not missed.
+void JobStore::list_names(const std::function<void(const NameList&)>& on_done) {
+  const auto names = std::make_shared<std::set<std::string>>();
+  const auto add_names = [=, this](const std::string& prefix,
+                                   const std::function<void()>& on_added) {
+    const auto add_name = [names, offset = prefix.size()](const CatalogEntry& entry) {
+      names->insert(entry.key.substr(offset));
+    };
+    visit_entries({prefix}, add_name, [=](const std::optional<Failure>& failure) {
+      failure ? on_done(*failure) : on_added();
+    });
+  };
+  add_names(std::string(kRunningKeyPrefix), [=] {
+    add_names(kFileKeyPrefix + get_file_key(JobFile::kOutcome, ""), [=] { on_done(names); });
+  });
+}
+
+void JobStore::visit_entries(CatalogRange range,
+                             const std::function<void(const CatalogEntry&)>& visit,
+                             const CompletionCallback& on_done) {
+  catalog_.list_entries(range, [=, this](const CatalogResult& page) {
+    if (page.failure) return on_done(convert_failure(*page.failure));
+    for (const CatalogEntry& entry : page.entries) visit(entry);
+    if (!page.has_more) return on_done(std::nullopt);
+    visit_entries({range.prefix, page.entries.back().key}, visit, on_done);
+  });
+}
+
+}  // namespace alate

@@ -1,0 +1,96 @@
+#include "node/components/job_component.h"
+
+#include <utility>
+
+#include "codec/wire/wire.h"
+#include "data/error_report.h"
+#include "node/components/job_log_buffer.h"
+#include "node/components/task_component.h"
+#include "node/storage/storage_component.h"
+#include "objects/console_port.h"
+#include "process/accounting/memory_quota.h"
+#include "process/runtime.h"
+
+namespace alate {
+namespace {
+
+constexpr std::chrono::milliseconds kLogCollectionDelay{100};
+/// Copying the output of hundreds of jobs at once would delay heartbeats.
+constexpr size_t kMaxLogBytesPerCollection = 4 << 20;
+/// A larger raised value is not decoded under the NodeLock.
+constexpr size_t kMaxDescribedValueBytes = 64 << 10;
+constexpr size_t kMaxDescriptionSize = 200;
+
+}  // namespace
+
+JobComponent::JobComponent(Node& node)
+    : protocol_(get_task_component().get_services(),
+                get_storage_component().get_service().get_name_quota(),
+                get_task_component().get_dispatcher(), *this) {
+  node.get_component<TaskComponent>().set_job_progress_lookup([this](const std::string& name) {
+    const JobRun* run = protocol_.get_runner().find_executing_run(name);
+    return run != nullptr ? run->get_progress() : nullptr;
+  });
+}
+
+void JobComponent::encode_job_value(Payload value, StorageHost::EncodeCallback on_done) {
+  encode_in_background(std::move(value), std::move(on_done));
+}
+
+void JobComponent::decode_job_value(SharedBytes bytes, JobFile file, ValueCallback on_done) {
+  const SegmentKind kind =
+      file == JobFile::kThunk ? SegmentKind::kTaskCapture : SegmentKind::kCopyOnWrite;
+  decode_in_background(std::move(bytes), kind, std::move(on_done));
+}
+
+Bytes JobComponent::encode_job_context(const JobRecord& job) {
+  return encode_task_context({.user = job.user, .job = job.name});
+}
+
+std::string JobComponent::describe_raised_value(const Payload& value) {
+  if (compute_payload_size(value) > kMaxDescribedValueBytes) return "it raised a large value";
+  std::string text = format_raised_object(decode_frozen(value));
+  size_t size = std::min({text.find('\n'), text.size(), kMaxDescriptionSize});
+  while (size > 0 && (text[size] & 0xC0) == 0x80) --size;  // A UTF-8 continuation byte.
+  text.resize(size);
+  return text;
+}
+
+bool JobComponent::can_start_job(const std::string& user) {
+  return get_runtime().owners.obtain_share(kNoNode, user)->get_pressure() <= kMaxSpawnPressure;
+}
+
+// A port's sink may not take the NodeLock, so the run reads the text from a buffer.
+Value JobComponent::create_log_port(const std::string& name) {
+  const auto buffer = std::make_shared<JobLogBuffer>();
+  JobRun* run = protocol_.get_runner().find_executing_run(name);
+  if (run != nullptr && !get_current_owner().is_killed())
+    run->get_log().set_source([buffer] { return buffer->take_text(); });
+  const auto append_text = [this, name,
+                            weak_buffer = std::weak_ptr(buffer)](std::string_view text) {
+    const auto open_buffer = weak_buffer.lock();
+    if (open_buffer && open_buffer->append_text(text)) schedule_log_collection(name);
+  };
+  return (new ConsolePort(append_text, "job-log"))->get_value();
+}
+
+void JobComponent::schedule_log_collection(const std::string& name) {
+  get_runtime().background.submit_work(this, [this, name] {
+    const NodeLock lock;
+    jobs_with_output_.push_back(name);
+    if (jobs_with_output_.size() == 1)
+      get_node().get_endpoint().start_timer(kLogCollectionDelay, [this] { collect_logs(); });
+  });
+}
+
+void JobComponent::collect_logs() {
+  for (size_t byte_count = 0; !jobs_with_output_.empty() && byte_count < kMaxLogBytesPerCollection;
+       jobs_with_output_.pop_front()) {
+    if (JobRun* run = protocol_.get_runner().find_executing_run(jobs_with_output_.front()))
+      byte_count += run->get_log().collect_text();
+  }
+  if (!jobs_with_output_.empty())
+    get_node().get_endpoint().start_timer(kLogCollectionDelay, [this] { collect_logs(); });
+}
+
+}  // namespace alate

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "cluster/jobs/job_protocol.h"
+#include "node/node.h"
+#include "value/value.h"
+
+namespace alate {
+
+/// Owns the job protocol, and converts its values and collects its output for it. Every method
+/// needs a NodeLock.
+class JobComponent final : private JobHost {
+ public:
+  explicit JobComponent(Node& node);
+
+  JobProtocol& get_protocol() { return protocol_; }
+  /// Returns a console port that appends to the log of the job `name`, which runs on this node.
+  Value create_log_port(const std::string& name);
+
+ private:
+  void encode_job_value(Payload value, StorageHost::EncodeCallback on_done) override;
+  void decode_job_value(SharedBytes bytes, JobFile file, ValueCallback on_done) override;
+  Bytes encode_job_context(const JobRecord& job) override;
+  std::string describe_raised_value(const Payload& value) override;
+  bool can_start_job(const std::string& user) override;
+
+  /// Thread-safe. Makes the run of `name` collect its output soon.
+  void schedule_log_collection(const std::string& name);
+  void collect_logs();
+
+  JobProtocol protocol_;
+  std::deque<std::string> jobs_with_output_;  // A timer is running unless it is empty.
+};
+
+inline JobProtocol& get_job_protocol() {
+  return get_node().get_component<JobComponent>().get_protocol();
+}
+
+}  // namespace alate

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "cluster/jobs/job_services.h"
+
+namespace alate {
+
+/// Stores only the bytes of a payload. It pads half of them, so that they are not inline.
+class FakeJobHost final : public JobHost {
+ public:
+  explicit FakeJobHost(Endpoint& endpoint) : endpoint_(endpoint) {}
+
+  static Bytes encode_bytes(const Bytes& bytes) {
+    Bytes content;
+    ByteWriter(content).write_bytes(bytes);
+    return content.append(std::hash<Bytes>()(bytes) % 2 * kMaxInlineFileSize, ' ');
+  }
+
+  void encode_job_value(Payload value, StorageHost::EncodeCallback on_done) override {
+    endpoint_.start_timer({}, std::bind_front(on_done, share_bytes(encode_bytes(value.bytes))));
+  }
+  void decode_job_value(SharedBytes bytes, JobFile /*file*/, ValueCallback on_done) override {
+    endpoint_.start_timer(
+        {}, std::bind_front(on_done, Payload{Bytes(ByteReader(*bytes).read_bytes())}));
+  }
+  Bytes encode_job_context(const JobRecord& /*job*/) override { return {}; }
+  std::string describe_raised_value(const Payload& /*value*/) override { return "an error"; }
+  bool can_start_job(const std::string& /*user*/) override { return true; }
+
+ private:
+  Endpoint& endpoint_;
+};
+
+}  // namespace alate
