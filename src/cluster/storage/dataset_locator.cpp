@@ -131,6 +131,7 @@ void DatasetLocator::remove_record(const std::string& name, Revision revision) {
   if (entry == entries_.end() || entry->second.record->file.revision > revision) return;
   set_evictable(entry->first, entry->second, false);
   const auto removed = entries_.extract(entry);
+  on_removal_(*removed.mapped().record);
   on_change_(removed.key());
 }
 

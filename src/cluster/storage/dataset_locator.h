@@ -34,6 +34,9 @@ class DatasetLocator {
   /// name. `on_reset` follows a gap in the watch, which leaves every record unconfirmed.
   void start_watching(std::function<void(const std::string& name)> on_change,
                       std::function<void()> on_reset);
+  void set_removal_listener(std::function<void(const DatasetRecord&)> listener) {
+    on_removal_ = std::move(listener);
+  }
   /// For a client that has met another cluster.
   void clear_records();
 
@@ -84,6 +87,7 @@ class DatasetLocator {
   FileStore& files_;
   std::optional<CatalogFollower> follower_;
   std::function<void(const std::string&)> on_change_ = [](const std::string&) {};
+  std::function<void(const DatasetRecord&)> on_removal_;
   uint64_t listing_number_ = 0;
   std::map<std::string, Entry> entries_;  // Not a hash table, whose growth would stall the node.
   std::list<const std::string*> eviction_order_;

@@ -173,7 +173,6 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
           return on_done(make_catalog_failure("drop dataset " + name, *result.failure));
         if (!result.is_committed) return read_and_drop(name, record->file.user, on_done);
         locator_.remove_record(name, result.revision);
-        cache_.erase_value(record->file.id);
         release_holders(*record, result.revision, on_done);
       });
 }

@@ -32,7 +32,10 @@ class DatasetStore {
         locator_(locator),
         holder_(holder),
         extra_holders_(extra_holders),
-        cache_(context, loader) {}
+        cache_(context, loader) {
+    locator.set_removal_listener(
+        [this](const DatasetRecord& record) { cache_.erase_value(record.file.id); });
+  }
 
   /// Stores `value` durably, and in the memory of `holders`, or of two nodes if that is empty.
   /// `digest` identifies the value. A Failure has the kind kInvalidName only if `name` has another.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/format_count.h"
 #include "cluster/directory/completion_barrier.h"
 #include "cluster/storage/failure_encoding.h"
 
@@ -172,7 +173,8 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
             return upload_ ? commit_upload() : stage_value();
           }
           if (!request_.has_fixed_holders) return finish_put(record);
-          DatasetMetadata metadata{request_.digest, record->metadata.has_content, true};
+          DatasetMetadata metadata{request_.digest, record->metadata.has_content, true,
+                                   record->metadata.has_tombstone};
           for (const NodeId node : holders)
             metadata.holder_names.push_back(context_.membership.get_name(node));
           submit_transaction({conditions_, record->make_update(metadata).writes});
@@ -180,6 +182,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   }
 
   void finish_put(const DatasetLocator::LookupResult& result) {
+    ++writer_.finished_put_count_;
     const auto* record = std::get_if<DatasetRecordPtr>(&result);
     const bool keeps_staged_value =
         record != nullptr && upload_ && (*record)->file.id == upload_->record.id;
@@ -272,6 +275,11 @@ DatasetWriter::StageMap::iterator DatasetWriter::erase_stage(StageMap::iterator 
   context_.endpoint.unwatch_peer(stage->first.node);
   staged_names_.erase(stage->second.name);
   return stages_.erase(stage);
+}
+
+void DatasetWriter::continue_drain(std::vector<std::string>& remaining) const {
+  const size_t count = std::max(put_count_ - finished_put_count_, stages_.size());
+  if (count > 0) remaining.push_back(format_count(count, "unfinished dataset-put! call"));
 }
 
 void DatasetWriter::handle_epoch_end(NodeId peer) {

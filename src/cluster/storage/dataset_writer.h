@@ -36,6 +36,7 @@ class DatasetWriter {
 
   bool is_staged(const std::string& name) const { return staged_names_.contains(name); }
   void handle_epoch_end(NodeId peer);
+  void continue_drain(std::vector<std::string>& remaining) const;
 
  private:
   class Put;
@@ -57,6 +58,7 @@ class DatasetWriter {
   StageMap stages_;
   std::multiset<std::string> staged_names_;
   uint64_t put_count_ = 0;
+  uint64_t finished_put_count_ = 0;
 };
 
 }  // namespace alate

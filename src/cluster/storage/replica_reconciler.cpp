@@ -179,7 +179,7 @@ void ReplicaReconciler::copy_replica(const Repair& repair, size_t source_index) 
       if (source.store != context_.get_store() && repair.upload)
         files_.report_damaged_replica(source.store, repair.key);
     } else if (failure->kind != TransferFailure::Kind::kNodeDown) {
-      log_error("replica_write_failed", {{"key", repair.key}, {"reason", failure->message}});
+      log_warning("replica_write_failed", {{"key", repair.key}, {"reason", failure->message}});
       disk_retry_time_ = context_.endpoint.get_now() + kDiskRetryDelay;
     }
     copy_replica(repair, source_index + 1);

@@ -32,6 +32,8 @@ class StorageHost {
   virtual bool has_idle_worker() = 0;
   /// The bytes that one user's records and tombstones may take in the catalog.
   virtual int64_t get_catalog_share() = 0;
+  /// Gets StorageService::get_store_usage() periodically.
+  virtual void report_store_usage(const std::optional<StoreUsage>& /*usage*/) {}
 };
 
 /// What the parts of StorageService share. Each must outlive them.

@@ -57,6 +57,7 @@ void StorageService::handle_tick() {
     leader_->get_index().release_entries();
     leader_.reset();
   }
+  context_.host.report_store_usage(get_store_usage());
 }
 
 void StorageService::handle_member_change(const Member& member) {
@@ -64,8 +65,8 @@ void StorageService::handle_member_change(const Member& member) {
   if (leader_) leader_->reassign_datasets(member.id);
 }
 
-std::optional<StoreStatus> StorageService::get_store_status() const {
-  return leader_ ? leader_->get_status() : std::nullopt;
+std::optional<StoreUsage> StorageService::get_store_usage() const {
+  return leader_ ? leader_->get_usage() : std::nullopt;
 }
 
 }  // namespace alate

@@ -28,7 +28,7 @@ class StorageService final : public Service {
   const ServerView& get_server_view() const { return placement_.get_servers(); }
 
   /// Nothing unless this node leads its store and has caught up with the catalog.
-  std::optional<StoreStatus> get_store_status() const;
+  std::optional<StoreUsage> get_store_usage() const;
 
   void handle_frame(NodeId /*source*/, ByteView /*payload*/) override {}
   void handle_epoch_end(NodeId peer) override { writer_.handle_epoch_end(peer); }
@@ -36,6 +36,7 @@ class StorageService final : public Service {
   void handle_member_change(const Member& member) override;
   void continue_drain(std::vector<std::string>& remaining) override {
     holder_.continue_drain(remaining);
+    writer_.continue_drain(remaining);
   }
 
  private:

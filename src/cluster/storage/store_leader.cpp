@@ -58,10 +58,10 @@ void StoreLeader::reassign_datasets(NodeId node) {
   assigned_version_.reset();
 }
 
-std::optional<StoreStatus> StoreLeader::get_status() const {
+std::optional<StoreUsage> StoreLeader::get_usage() const {
   if (!reconciler_.has_scanned()) return std::nullopt;
-  return StoreStatus{collector_.get_used_bytes(), free_bytes_, index_.get_entries().size(),
-                     reconciler_.get_under_replicated_count()};
+  return StoreUsage{collector_.get_used_bytes(), free_bytes_, index_.get_entries().size(),
+                    reconciler_.get_under_replicated_count()};
 }
 
 void StoreLeader::measure_free_space() {

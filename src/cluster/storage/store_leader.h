@@ -11,14 +11,6 @@
 
 namespace alate {
 
-/// What the leader of a store knows.
-struct StoreStatus {
-  uint64_t stored_bytes = 0;            ///< In this store's replicas.
-  uint64_t free_bytes = 0;              ///< On this store's disk.
-  uint64_t file_count = 0;              ///< In the cluster.
-  uint64_t under_replicated_count = 0;  ///< In the cluster. Take the maximum over the stores.
-};
-
 /// The work that one node does for its whole store: it alone follows every record, keeps the commit
 /// markers, repairs and collects replicas, and tells the store's other nodes what they should hold.
 class StoreLeader {
@@ -32,7 +24,7 @@ class StoreLeader {
   FileIndex& get_index() { return index_; }
   ReplicaReconciler& get_reconciler() { return reconciler_; }
   /// Nothing until the leader has caught up with the catalog.
-  std::optional<StoreStatus> get_status() const;
+  std::optional<StoreUsage> get_usage() const;
 
  private:
   void assign_dataset(const std::string& key);

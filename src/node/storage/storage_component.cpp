@@ -93,15 +93,15 @@ std::unique_ptr<Disk> StorageComponent::create_disk() {
 }
 
 void StorageComponent::add_statistics() {
-  const auto add_statistic = [this](std::string name, uint64_t StoreStatus::*field) {
+  const auto add_statistic = [this](std::string name, uint64_t StoreUsage::*field) {
     node_.get_component<StatisticsComponent>().add_statistic(std::move(name), [this, field] {
-      return service_.get_store_status().value_or(StoreStatus()).*field;
+      return service_.get_store_usage().value_or(StoreUsage()).*field;
     });
   };
-  add_statistic("stored-bytes", &StoreStatus::stored_bytes);
-  add_statistic("disk-free-bytes", &StoreStatus::free_bytes);
-  add_statistic("file-count", &StoreStatus::file_count);
-  add_statistic("under-replicated-count", &StoreStatus::under_replicated_count);
+  add_statistic("stored-bytes", &StoreUsage::stored_bytes);
+  add_statistic("disk-free-bytes", &StoreUsage::free_bytes);
+  add_statistic("file-count", &StoreUsage::file_count);
+  add_statistic("under-replicated-count", &StoreUsage::under_replicated_count);
 }
 
 void StorageComponent::encode_dataset(Payload value, EncodeCallback on_done) {

@@ -28,6 +28,9 @@ class StorageComponent final : private StorageHost {
   uint64_t get_cluster_id() override { return catalog_.get_cluster_id(); }
   bool has_idle_worker() override;
   int64_t get_catalog_share() override;
+  void report_store_usage(const std::optional<StoreUsage>& usage) override {
+    catalog_.report_store_usage(usage);
+  }
   std::unique_ptr<Disk> create_disk();
   void add_statistics();
 

@@ -245,12 +245,12 @@ TEST(Durability, StatusCountsUnderReplicatedFiles) {
   DurableCluster cluster(3);
   ASSERT_FALSE(cluster.put_value());
   cluster.network.run_for(1s);
-  const auto get_status = [&] { return cluster.servers[0]->storage.get_store_status().value(); };
-  EXPECT_EQ(get_status().stored_bytes, cluster.get_replica_content("m0").size());
-  EXPECT_EQ(get_status().under_replicated_count, 0);
+  const auto get_usage = [&] { return cluster.servers[0]->storage.get_store_usage().value(); };
+  EXPECT_EQ(get_usage().stored_bytes, cluster.get_replica_content("m0").size());
+  EXPECT_EQ(get_usage().under_replicated_count, 0);
   cluster.crash_machine("m1");
   cluster.network.run_for(10s);
-  EXPECT_EQ(get_status().under_replicated_count, 1);
+  EXPECT_EQ(get_usage().under_replicated_count, 1);
 }
 
 TEST(Durability, CommitMarkersAreCompacted) {

@@ -1,0 +1,91 @@
+"""Datasets on real disks and a real catalog: restarts, damaged files and a lost quorum."""
+
+import os
+import shutil
+import signal
+
+from harness import wait_until
+
+PUT_DATASETS = """
+(define-record-type position (make-position quantity) position? (quantity position-quantity))
+(dataset-put! '(book large) (make-f64vector 200000 2.0))
+(dataset-put! '(book small) 101.5)
+(dataset-put! '(book pricer) (let ((held (make-position 3)))
+                               (lambda (price) (* price (position-quantity held)))))
+(dataset-put! '(book dropped) 1)
+(dataset-drop! '(book dropped))"""
+READ_DATASETS = """(list (with-dataset '(book large) mean)
+                         (dataset-ref '(book small))
+                         (with-dataset '(book pricer) (lambda (pricer) (pricer 5))))"""
+EXPECTED_VALUES = "(2.0 101.5 15)"
+
+
+def list_replicas(directory):
+    return sorted(directory.glob("data/*/replicas/*"))
+
+
+def start_machines(alate):
+    cluster = alate.start_cluster(2, machine_count=3, thread_count=1)
+    cluster.evaluate(PUT_DATASETS)
+    wait_until(lambda: all([path.suffix for path in list_replicas(directory)] == [""]
+                           for directory in cluster.directories))
+    return cluster
+
+
+def test_datasets_and_tombstones_survive_a_restart(alate):
+    cluster = alate.start_cluster(2, thread_count=1)
+    cluster.evaluate(PUT_DATASETS)
+    cluster.machines[0].close()
+    cluster.machines[0].start_nodes(2, int(cluster.address.split(":")[1]), "--threads=1")
+    assert cluster.evaluate(READ_DATASETS) == EXPECTED_VALUES
+    assert cluster.evaluate("(map cadr (datasets '(book)))") == "(large small pricer)"
+    assert cluster.evaluate(
+        "(guard (raised ((dataset-error? raised) 'refused)) (dataset-put! '(book dropped) 2))"
+    ) == "refused"
+    cluster.evaluate("(dataset-drop! '(book large))")
+    wait_until(lambda: not list_replicas(cluster.directories[0]))
+
+
+def test_damaged_replicas_are_never_served_and_are_repaired(alate):
+    cluster = start_machines(alate)
+    paths = [list_replicas(directory)[0] for directory in cluster.directories]
+    content = paths[2].read_bytes()
+    for name in ("a0", "b0"):
+        cluster.kill_node(name)
+    paths[0].write_bytes(content[:5000] + bytes(8) + content[5008:])
+    paths[1].unlink()
+    for name in ("a0", "b0"):
+        cluster.restart_node(name)
+    cluster.evaluate("(dataset-put! '(book large) (make-f64vector 200000 2.0) '(a0 b0))")
+    assert cluster.evaluate(READ_DATASETS) == EXPECTED_VALUES
+    wait_until(lambda: all(path.exists() and path.read_bytes() == content for path in paths))
+
+
+def test_without_a_quorum_maps_work_and_no_name_is_denied(alate):
+    cluster = start_machines(alate)
+    wait_until(lambda: "3" in cluster.evaluate(
+        "(map (lambda (node) (cdr (assq 'file-count (node-stats node)))) '(c0 c1))"))
+    survivor = cluster.get_nodes()["c0"]["address"]
+    for pid in [pid for machine in cluster.machines[:2] for pid in machine.get_pids().values()]:
+        os.kill(pid, signal.SIGKILL)
+    assert alate.evaluate(READ_DATASETS, "--connect", survivor) == EXPECTED_VALUES
+    assert alate.evaluate("""
+      (parallel-map (lambda (operation) (guard (raised (#t (node-down-error? raised))) (operation)))
+                    (list datasets
+                          (lambda () (dataset-ref 'unknown))
+                          (lambda () (dataset-put! 'new 1))))""",
+                          "--connect", survivor) == "(#t #t #t)"
+
+
+def test_a_failing_disk_raises_and_leaves_the_name_free(alate):
+    cluster = alate.start_cluster(1, thread_count=1)
+    cluster.evaluate(PUT_DATASETS)
+    replica_directory = list_replicas(cluster.directories[0])[0].parent
+    shutil.rmtree(replica_directory)
+    replica_directory.write_text("not a directory")
+    message = cluster.evaluate("""(guard (raised (#t (error-object-message raised)))
+                                    (dataset-put! 'new (make-f64vector 1000 1.0)))""")
+    assert "cannot store dataset new" in message and "Not a directory" in message
+    replica_directory.unlink()
+    assert cluster.evaluate(
+        "(dataset-put! 'new (make-f64vector 1000 4.0)) (with-dataset 'new mean)") == "4.0"
