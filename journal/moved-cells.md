@@ -35,3 +35,12 @@ fails during a rolling restart. In 1,500 seeds (22,000 moved cells):
   that had left earlier, or were never local, are registered by a request.
 - Supervisors log in Scheme. A daemon that died through a link was silent for the same reason, since a link counted as an
   observer. Logging at the origin would repeat each supervised failure, so the last process of the chain logs.
+
+## Two more losses in a drain
+
+Found by trying the documented limits on real nodes.
+
+- With 45 daemons of 2 MB on each of two nodes of 256 MB, the drain reported success and 7 daemons died of
+  `memory-limit`, unlogged. The destination now reserves the memory before it votes, up to 90% of the owner's share.
+- A daemon that had saved `(current-output-port)` lost all of its output once its former node was gone. Such a port now
+  falls back to the present node's log.

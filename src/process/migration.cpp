@@ -1,5 +1,6 @@
 #include "process/migration.h"
 
+#include "process/accounting/memory_quota.h"
 #include "process/workers/worker.h"
 
 namespace alate {
@@ -47,6 +48,14 @@ void remove_migrated_process(Value pid) {
 }
 
 void unregister_names(Value pid) { get_runtime().names.unregister_process(pid); }
+
+bool has_room_for_arrival(const MemoryShare& share, size_t byte_count) {
+  const size_t used_bytes = share.get_used_bytes();
+  const size_t limit = share.get_limit();
+  // What nearly fills a share by itself has no more headroom on any other node.
+  const double max_pressure = used_bytes < limit / 16 ? 1 : kTargetPressure;
+  return static_cast<double>(used_bytes + byte_count) <= max_pressure * static_cast<double>(limit);
+}
 
 std::vector<Signal> list_watches(Value pid) {
   std::vector<Signal> signals;

@@ -11,6 +11,8 @@
 /// (abort). Destination: restore_process on commit, then resume_process.
 namespace alate {
 
+class MemoryShare;
+
 enum class PauseStatus : uint8_t {
   kPaused,
   kNoProcess,
@@ -47,6 +49,9 @@ void resume_process(Value pid);
 void remove_migrated_process(Value pid);
 /// Removes the names of a process that migrated away and has since exited.
 void unregister_names(Value pid);
+
+/// Whether `byte_count` can move into `share` without getting one of its processes killed.
+bool has_room_for_arrival(const MemoryShare& share, size_t byte_count);
 
 /// Creates a paused process from a copy of ProcessSnapshot::state. It accepts signals at once.
 /// `summary` is a decoded copy of ProcessSnapshot::summary or of the state. Throws DecodeError if

@@ -1,6 +1,8 @@
 // Feeds arbitrary packets, and arbitrary frames for each service, to the nodes of a simulated
 // cluster that has tasks in flight.
 
+#include "cluster/groups/process_groups.h"
+#include "cluster/migration/cell_migration.h"
 #include "cluster/migration/migration.h"
 #include "cluster/proxy/proxy_service.h"
 #include "cluster/proxy/references.h"
@@ -14,13 +16,19 @@ namespace {
 using namespace std::chrono_literals;
 
 /// The services that a TaskNode lacks, on a node where every pid with an even serial is running.
-class ProcessServices final : private SignalHost, private MigrationHost, private BoundStore {
+class ProcessServices final : private SignalHost,
+                              private MigrationHost,
+                              private CellMigrationHost,
+                              private BoundStore {
  public:
   explicit ProcessServices(TaskNode& host)
       : router_(host.node.endpoint, host.node.membership, host.node.requests, *this),
         migration_(host.node.endpoint, host.node.membership, router_, *this, *this),
         references_(host.node.endpoint, *this),
-        proxies_(host.node.endpoint, host.transfer, *this, [](ProxyRequest&&) {}) {}
+        proxies_(host.node.endpoint, host.transfer, *this, [](ProxyRequest&&) {}),
+        groups_(host.node.endpoint, host.node.membership, host.node.requests, router_),
+        cell_migration_(host.node.endpoint, host.node.membership, host.transfer, references_,
+                        *this) {}
 
  private:
   bool has_process(GlobalId pid) override { return pid.serial % 2 == 0; }
@@ -32,20 +40,27 @@ class ProcessServices final : private SignalHost, private MigrationHost, private
   bool is_watch_held(const RoutedSignal& watch) override {
     return !broken_links_.contains({watch.sender, watch.target});
   }
+  NodeId find_client(GlobalId) override { return kNoNode; }
   void wake_sender(GlobalId) override {}
   void report_loss(GlobalId, GlobalId, NodeId) override {}
   void set_direct_delivery(GlobalId, bool) override {}
   uint64_t lease_serials(uint32_t) override { return 1; }
   bool prepare_dependencies(NodeId, const Dependencies&) override { return true; }
+  bool are_dependencies_refused(NodeId, const Dependencies&) override { return false; }
   Bytes encode_dependencies(NodeId, const Dependencies&) override { return {}; }
   Dependencies decode_dependencies(NodeId, ByteView) override { return {}; }
 
   void pause_process(GlobalId) override {}
   void snapshot_process(GlobalId) override {}
   void resume_process(GlobalId) override {}
-  void remove_process(GlobalId, Route /*route*/) override {}
+  void remove_process(GlobalId, Route) override {}
+  std::shared_ptr<void> reserve_memory(const Payload&) override { return std::make_shared<char>(); }
   void restore_process(GlobalId, const Payload&) override {}
   void handle_departed_exit(GlobalId) override {}
+
+  void snapshot_cells(std::vector<BoundReference>, std::function<void(CellSnapshot)>) override {}
+  void unlock_cell(const BoundReference&) override {}
+  std::vector<BoundReference> restore_cells(const Payload&) override { return {}; }
 
   BoundReference intern_reference(GlobalId id, ByteView) override { return find_reference(id); }
   BoundReference find_reference(GlobalId id) override {
@@ -58,6 +73,8 @@ class ProcessServices final : private SignalHost, private MigrationHost, private
   Migration migration_;
   ReferenceService references_;
   ProxyService proxies_;
+  ProcessGroups groups_;
+  CellMigration cell_migration_;
 };
 
 /// Replaces each of the bytes 0xF0 to 0xF2 with a node's id, which mutation would seldom find.

@@ -90,6 +90,33 @@ def test_client_that_sleeps_through_a_drain_follows_a_moved_cell(cluster):
     wait_until(lambda: repl.evaluate("(unbox total)") == "42")
 
 
+def test_drain_keeps_the_daemons_that_do_not_fit_elsewhere(alate):
+    cluster = alate.start_cluster(2, "--max-memory", "128M")
+    repl = start_repl(cluster, """
+        (define (serve-length prices)
+          (recv (('call from _) (reply from (vector-length prices)) (serve-length prices))))
+        (define (start-holder node)
+          (let ((pid (spawn-daemon node (lambda () (serve-length (make-vector 125000 1.5))))))
+            (call pid 'length)
+            pid))
+        (define pids (map start-holder (concatenate (make-list 45 (nodes)))))""")
+    result = cluster.run_client("drain", "--timeout", 3, "n1", check=False)
+    assert result.returncode == 1 and "processes" in result.stderr
+    assert repl.evaluate("(count (lambda (pid) (call pid 'length)) pids)") == "90"
+
+
+def test_daemon_that_kept_its_output_port_logs_on_its_new_node(cluster):
+    repl = start_repl(cluster, """
+        (define (serve-log port)
+          (recv (('call from line) (write-string line port) (reply from #t) (serve-log port))))
+        (define logger (spawn-daemon 'n1 (lambda () (serve-log (current-output-port)))))
+        (call logger "before the drain\\n")""")
+    cluster.run_client("drain", "n1")
+    cluster.restart_node("n1")
+    repl.evaluate('(call logger "after the drain\\n")')
+    wait_until(lambda: "after the drain" in cluster.read_log(repl.evaluate("(node-of logger)")))
+
+
 def test_stateful_service_survives_the_rolling_upgrade(alate):
     cluster = alate.start_cluster(2, machine_count=3)
     repl = start_repl(cluster, """

@@ -3,7 +3,9 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/payload.h"
@@ -29,6 +31,8 @@ class MigrationHost {
   virtual void resume_process(GlobalId pid) = 0;
   /// Discards, without signals, a snapshotted process that is now at `route`.
   virtual void remove_process(GlobalId pid, Route route) = 0;
+  /// Reserves memory for restore_process() until the result is destroyed. Null if it does not fit.
+  virtual std::shared_ptr<void> reserve_memory(const Payload& snapshot) = 0;
   /// Creates a paused process from a snapshot, with direct delivery off.
   virtual void restore_process(GlobalId pid, const Payload& snapshot) = 0;
   /// A process that lived here has exited on another node.
@@ -44,7 +48,8 @@ class Migration final : public Service, private RouteListener {
   Migration(Endpoint& endpoint, Membership& membership, SignalRouter& router,
             SignalHost& signal_host, MigrationHost& host);
 
-  /// Moves the local process `pid` with nobody to answer, unless it is migrating already.
+  /// Moves the local process `pid` with nobody to answer, unless it is migrating already or
+  /// has just been refused for its size.
   void evict_process(GlobalId pid, NodeId destination);
 
   // Answers from the host, during its call or later.
@@ -87,6 +92,7 @@ class Migration final : public Service, private RouteListener {
     NodeId source;
     MigrationState state;
     Payload snapshot;
+    std::shared_ptr<void> memory_reservation;
   };
 
   void handle_route_change(GlobalId pid, Route route) override;
@@ -122,6 +128,7 @@ class Migration final : public Service, private RouteListener {
   std::map<GlobalId, PreparedState> prepared_states_;
   /// For each local process with a nonzero version, the other nodes that keep its route.
   boost::unordered_flat_map<GlobalId, std::vector<NodeId>> former_nodes_;
+  std::set<GlobalId> recently_refused_pids_;
   uint64_t arrival_count_ = 0;
   bool has_committed_departure_ = false;
 };

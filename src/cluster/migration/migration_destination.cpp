@@ -47,7 +47,9 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
   if (location.route.version <= known_version && is_enabled(Safeguard::kStateVersionCheck)) {
     return;
   }
-  if (prepared.snapshot.dependencies.is_refused) {
+  if (!prepared.snapshot.dependencies.is_refused)
+    prepared.memory_reservation = host_.reserve_memory(prepared.snapshot);
+  if (!prepared.memory_reservation) {
     return endpoint_.send_frame(source, ServiceId::kMigration,
                                 encode_fields(FrameType::kTooLarge, location));
   }
@@ -71,6 +73,7 @@ void Migration::handle_route_change(GlobalId pid, Route route) {
   const auto entry = prepared_states_.find(pid);
   if (entry == prepared_states_.end() || entry->second.state.version > route.version) return;
   const auto prepared = prepared_states_.extract(entry);
+  prepared.mapped().memory_reservation.reset();
   if (prepared.mapped().state.version == route.version) start_arrival(prepared.mapped());
 }
 

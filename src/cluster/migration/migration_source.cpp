@@ -4,6 +4,12 @@
 #include "cluster/wire_format.h"
 
 namespace alate {
+namespace {
+
+/// Each attempt pauses the process and sends its whole heap.
+constexpr std::chrono::seconds kEvictionRetryDelay{1};
+
+}  // namespace
 
 Migration::Migration(Endpoint& endpoint, Membership& membership, SignalRouter& router,
                      SignalHost& signal_host, MigrationHost& host)
@@ -20,7 +26,8 @@ Migration::Migration(Endpoint& endpoint, Membership& membership, SignalRouter& r
 }
 
 void Migration::evict_process(GlobalId pid, NodeId destination) {
-  if (!departures_.contains(pid)) add_requests(pid, {{destination}});
+  if (!departures_.contains(pid) && !recently_refused_pids_.contains(pid))
+    add_requests(pid, {{destination}});
 }
 
 void Migration::handle_migration_request(const RoutedSignal& request, NodeId destination) {
@@ -141,8 +148,12 @@ void Migration::handle_vote(NodeId destination, const Location& location, FrameT
     return;
   }
   if (vote == FrameType::kRefused) return abort_departure(location.pid, SignalFailure::kNone);
-  if (vote == FrameType::kTooLarge)
+  if (vote == FrameType::kTooLarge) {
+    recently_refused_pids_.insert(location.pid);
+    endpoint_.start_timer(kEvictionRetryDelay,
+                          [this, location] { recently_refused_pids_.erase(location.pid); });
     return abort_departure(location.pid, SignalFailure::kMemoryLimit);
+  }
   commit_departure(location.pid, {destination, location.route.version});
 }
 

@@ -11,6 +11,7 @@
 #include "node/components/statistics_component.h"
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
+#include "process/accounting/memory_charge.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -23,6 +24,7 @@ std::optional<Payload> encode_snapshot(const ProcessSnapshot& snapshot, ByteView
   ByteWriter writer(payload.bytes);
   writer.write_bytes(registrations);
   write_owner_id(writer, snapshot.owner);
+  writer.write_varint(Worker::get_current().get_process().get_memory_size());
   writer.write_byte(get_current_owner().may_cause_effects());
   try {
     Heap& heap = Worker::get_current().get_heap();
@@ -92,10 +94,22 @@ void MigrationComponent::remove_process(GlobalId pid, Route route) {
   remove_migrated_process(make_pid(pid));
 }
 
+std::shared_ptr<void> MigrationComponent::reserve_memory(const Payload& snapshot) {
+  constexpr size_t kMaxDecodedBytesPerByte = 16;  // The size at the source includes garbage.
+  ByteReader reader(snapshot.bytes);
+  reader.read_bytes();
+  const OwnerPtr owner = get_scheduler().intern_owner(read_owner_id(reader));
+  const size_t byte_count =
+      std::min<size_t>(reader.read_varint(), kMaxDecodedBytesPerByte * snapshot.bytes.size());
+  if (!has_room_for_arrival(owner->get_account().get_share(), byte_count)) return nullptr;
+  return std::make_shared<MemoryCharge>(owner->get_account(), byte_count);
+}
+
 void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) {
   ByteReader reader(snapshot.bytes);
   ByteReader registrations(reader.read_bytes());
   const OwnerPtr owner = get_scheduler().intern_owner(read_owner_id(reader));
+  reader.read_varint();  // For reserve_memory().
   // A task's claim moves with its processes, because the node that granted it may be gone.
   if (reader.read_byte() == 0) {
     get_task_component().add_remote_process(owner, pid);

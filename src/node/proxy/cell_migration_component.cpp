@@ -6,6 +6,7 @@
 #include "node/proxy/messages.h"
 #include "node/proxy/reference_component.h"
 #include "objects/shared_cell.h"
+#include "process/migration.h"
 #include "process/runtime.h"
 #include "value/error.h"
 
@@ -107,6 +108,7 @@ std::vector<BoundReference> CellMigrationComponent::restore_cells(const Payload&
   std::span<const BlobPtr> blobs = payload.dependencies.blobs;
   std::span<const BoundReference> references = payload.dependencies.references;
   std::vector<BoundReference> cells;
+  std::map<PayerId, size_t> added_bytes;  // Without the blobs, which Transfer has admitted.
   for (ByteReader reader(payload.bytes); !reader.is_at_end();) {
     ByteReader descriptor(reader.read_bytes());
     const bool is_box = descriptor.read_fixed<ObjectType>() == ObjectType::kSharedBox;
@@ -119,6 +121,7 @@ std::vector<BoundReference> CellMigrationComponent::restore_cells(const Payload&
         {take_dependencies(reader, blobs), take_dependencies(reader, references)}};
 
     const PayerScope payer(share->get_payer());
+    const size_t initial_bytes = uncharged_shared_bytes;
     const ScratchHeap scratch;
     auto& cell = *new SharedCell(is_box ? ObjectType::kSharedBox : ObjectType::kSharedVariable,
                                  descriptor.get_remaining(), /*is_movable=*/true);
@@ -129,6 +132,9 @@ std::vector<BoundReference> CellMigrationComponent::restore_cells(const Payload&
     } catch (const SchemeError&) {
       return {};
     }
+    const size_t byte_count = added_bytes[share->get_payer()] +=
+        uncharged_shared_bytes - initial_bytes;
+    if (!has_room_for_arrival(*share, byte_count)) return {};
   }
   return cells;
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/membership.h"
 #include "codec/wire/wire.h"
 #include "node/components/task_component.h"
 #include "node/proxy/cell_combiner.h"
@@ -87,6 +88,24 @@ void wake_when_ready(BoundObject& object, RequestToken token) {
   object.call_when_ready([token] { token.complete(); });
 }
 
+/// A daemon may keep the standard port of a server that it has left. Once that server is down, its
+/// output goes to the log of its present node instead of being dropped.
+BoundObject& redirect_log_port(BoundObject& port) {
+  const GlobalId id = port.get_id();
+  if (!port.is_proxy() || id.serial < kFirstPermanentSerial ||
+      get_current_owner().get_id().client != kNoNode || has_started_request()) {
+    return port;
+  }
+  const NodeLock lock;
+  const Membership& membership = get_node().get_membership();
+  const Member* home = membership.find_member(id.node);
+  if (!membership.is_down(id.node) || (home != nullptr && home->is_client)) return port;
+  return get_console_port(id.serial - kFirstPermanentSerial ==
+                                  static_cast<uint64_t>(StandardStream::kError)
+                              ? StandardStream::kError
+                              : StandardStream::kOutput);
+}
+
 }  // namespace
 
 Value wait_until_ready(CallContext& call, BoundObject& object) {
@@ -135,7 +154,8 @@ CellState read_shared_cell(CallContext& call, BoundObject& original) {
   return {unpack_message(call.get_heap(), *answer->message), state->version};
 }
 
-Value write_to_port(CallContext& call, BoundObject& port, ByteView bytes) {
+Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
+  BoundObject& port = redirect_log_port(original);
   Heap& heap = call.get_heap();
   heap.charge_fuel(16 + bytes.size());
   if (!may_change(port)) return call.suspend();

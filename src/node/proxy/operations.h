@@ -14,14 +14,14 @@ namespace alate {
 Value perform_operation(CallContext& call, BoundObject& object, Operation operation);
 
 /// The content of the result may be kSignal.
-CellState read_shared_cell(CallContext& call, BoundObject& cell);
+CellState read_shared_cell(CallContext& call, BoundObject& original);
 
 /// Executes the built-in procedure again when `object`, at its home, may be ready. Call it also
 /// while has_started_request().
 Value wait_until_ready(CallContext& call, BoundObject& object);
 
 /// Writes to an output port, as one operation.
-Value write_to_port(CallContext& call, BoundObject& port, ByteView bytes);
+Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes);
 
 /// Runs `(update box procedure)` in a process at the home of `box`.
 Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value update);

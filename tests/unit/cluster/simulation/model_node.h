@@ -138,6 +138,9 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void snapshot_process(GlobalId pid) override;
   void resume_process(GlobalId pid) override;
   void remove_process(GlobalId pid, Route route) override;
+  std::shared_ptr<void> reserve_memory(const Payload& /*snapshot*/) override {
+    return std::make_shared<char>();
+  }
   void restore_process(GlobalId pid, const Payload& snapshot) override;
   void handle_departed_exit(GlobalId /*pid*/) override {}
 
