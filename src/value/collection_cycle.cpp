@@ -93,7 +93,8 @@ void CollectionCycle::defer_pins(std::span<const NodeObject* const> objects) {
 }
 
 size_t CollectionCycle::count_deferred_pins(const NodeObject* object) const {
-  return std::ranges::equal_range(deferred_pins_, object).size();
+  const auto [begin, end] = std::equal_range(deferred_pins_.begin(), deferred_pins_.end(), object);
+  return end - begin;
 }
 
 bool CollectionCycle::mark_root_objects(size_t page_count) {

@@ -67,19 +67,23 @@ def test_cycle_through_a_live_client_is_freed(cluster):
     wait_until(is_cycle_freed, timeout=120)
 
 
-@pytest.mark.parametrize("source", [
-    pytest.param("""(let ((ring (make-ring)))
-                      (for-each (lambda (node) (await (async node (lambda () (read-ring ring 3)))))
-                                (nodes)))""", id="read-by-every-server"),
-    pytest.param("""(let ((link (make-link 'n0 #f)))
-                      (await (async 'n0 (lambda () (set-box! link (cons 'n0 link)))))
-                      (await (async 'n1 (lambda () (read-ring link 2)))))""", id="one-cell"),
-    pytest.param("""(let ((link (make-link 'n0 #f)))
-                      (await (async 'n1 (lambda ()
-                                          (let ((task (async 'n2 (lambda () (list link)))))
-                                            (set-box! link task)
-                                            (eq? (car (await task)) link))))))""", id="task-result"),
-])
+CYCLE_SOURCES = {
+    "read-by-every-server": """
+        (define ring (make-ring))
+        (for-each (lambda (node) (await (async node (lambda () (read-ring ring 3))))) (nodes))""",
+    "one-cell": """
+        (define link (make-link 'n0 #f))
+        (await (async 'n0 (lambda () (set-box! link (cons 'n0 link)))))
+        (await (async 'n1 (lambda () (read-ring link 2))))""",
+    "task-result": """
+        (define link (make-link 'n0 #f))
+        (await (async 'n1 (lambda ()
+                            (set-box! link (async 'n2 (lambda () (list link))))
+                            (await (unbox link)))))""",
+}
+
+
+@pytest.mark.parametrize("source", CYCLE_SOURCES.values(), ids=CYCLE_SOURCES)
 def test_cycle_is_freed_after_its_client_exits(cluster, source):
     cluster.evaluate(RING_DEFINITIONS + source)
     wait_until(lambda: count_exported_objects(cluster) == 0, timeout=90)

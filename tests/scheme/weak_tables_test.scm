@@ -84,4 +84,5 @@
   (for-each (lambda (index) (add-chain! (box index))) (iota 100))
   (collect-garbage)
   (check-equal (weak-table-count table) 2)
-  (check-equal (last (weak-table-ref table (second (weak-table-ref table first-key #f)) #f)) "last"))
+  (check-equal (last (weak-table-ref table (second (weak-table-ref table first-key #f)) #f))
+               "last"))

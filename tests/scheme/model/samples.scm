@@ -34,7 +34,8 @@
     ((vector) (make-vector (select-length id) (list (make-name id) '("literal") child)))
     ((long-list) (append (make-list (select-length id) id) (list (lambda () child))))
     ((floats) (cons (make-f64vector (select-length id) (inexact id)) child))
-    ((hash-table) (alist->hash-table (map (lambda (key) (cons (make-name key) child)) (iota 50 id))))
+    ((hash-table) (alist->hash-table
+                   (map (lambda (key) (cons (make-name key) child)) (iota 50 id))))
     ((box) (box (cons id child)))
     ((remote-box) (make-remote-box id (cons id child)))
     ((variable) (let ((content #f)) (set! content (cons id child)) (lambda () content)))
@@ -82,5 +83,7 @@
     variable task ring weak-table))
 
 (define (check-sample model value)
-  (check-equal (fold (lambda (layer value) (unwrap-layer (car layer) (cdr layer) value)) value model)
+  (check-equal (fold (lambda (layer value) (unwrap-layer (car layer) (cdr layer) value))
+                     value
+                     model)
                'end))
