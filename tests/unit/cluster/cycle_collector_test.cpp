@@ -46,6 +46,17 @@ class CellNode final : public BoundStore {
   }
   bool has_object(GlobalId id) const { return objects_.contains(id); }
 
+  GlobalId create_cell(uint64_t serial) {
+    return get_handle(intern_reference({node.get_id(), serial}, {})).get_id();
+  }
+
+  /// Makes `receiver` hold the object with `id`, as a message with no delay would.
+  void pass_reference(GlobalId id, CellNode& receiver) {
+    const Bytes bytes = encode_reference(receiver.node.get_id(), id);
+    ByteReader reader(bytes);
+    receiver.held.push_back(receiver.references.read_reference(reader, node.get_id()));
+  }
+
   /// Stores `content` in `cell`, and holds the previous content once the reply arrives.
   void swap_content(const BoundReference& cell, const BoundReference& content) {
     const GlobalId id = get_handle(cell).get_id();
@@ -138,12 +149,7 @@ class CycleCollectorTest : public testing::TestWithParam<int> {
     std::vector<BoundReference>& held = node.held;
     if (held.empty() || network.draw_boolean(0.2)) {
       CellNode& home = draw_node();
-      Bytes bytes;
-      ByteWriter writer(bytes);
-      home.references.write_reference(writer, node.node.get_id(),
-                                      home.intern_reference({home.node.get_id(), serial}, {}));
-      ByteReader reader(bytes);
-      held.push_back(node.references.read_reference(reader, home.node.get_id()));
+      home.pass_reference(home.create_cell(serial), node);
     }
     std::swap(held.back(), held[network.draw_integer(held.size())]);
     node.swap_content(held.back(), held[network.draw_integer(held.size())]);
@@ -182,6 +188,27 @@ TEST_P(CycleCollectorTest, FreesExactlyTheUnreachableCells) {
     }
   }
   EXPECT_EQ(live_count, 0);
+}
+
+TEST_P(CycleCollectorTest, KeepsACycleWhoseRootMovesBetweenTwoReports) {
+  CellNode& left = nodes.begin()->second;
+  CellNode& right = nodes.rbegin()->second;
+  const GlobalId left_cell = left.create_cell(1);
+  const GlobalId right_cell = right.create_cell(1);
+  left.pass_reference(left_cell, right);
+  right.pass_reference(right_cell, right);
+  right.swap_content(right.held[0], right.held[1]);
+  right.swap_content(right.held[1], right.held[0]);
+  network.run_for(1s);
+  left.collect_garbage();
+
+  right.pass_reference(left_cell, left);
+  right.held.clear();
+  for (int second = 0; second < 3; ++second) {
+    network.run_for(1s);
+    right.collect_garbage();
+  }
+  EXPECT_TRUE(right.has_object(right_cell));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CycleCollectorTest, testing::Range(0, 20));
