@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "cluster/safeguards.h"
-#include "cluster/storage/dataset_record.h"
 
 namespace alate {
 namespace {
@@ -45,14 +44,14 @@ JobEntry decode_entry(ByteView bytes, Revision revision) {
 }
 
 Bytes encode_tombstone(const JobRecord& record) {
-  DatasetTombstone tombstone{.user = record.user};
+  Tombstone tombstone{.user = record.user};
   std::memcpy(tombstone.digest.data(), record.submission_id.data(), sizeof(record.submission_id));
   return tombstone.encode();
 }
 
 JobRecord decode_tombstone(ByteView bytes) {
   JobRecord record{.state = JobState::kDropped};
-  if (const auto tombstone = DatasetTombstone::decode(bytes))
+  if (const auto tombstone = Tombstone::decode(bytes))
     std::memcpy(record.submission_id.data(), tombstone->digest.data(),
                 sizeof(record.submission_id));
   return record;
@@ -122,7 +121,7 @@ void JobStore::commit_record(const JobRecord& record, Revision expected_revision
     add_outcome(transaction, record, uploads);
   }
   if (expected_revision != kAbsentRevision && !is_enabled(Safeguard::kJobFence)) conditions.clear();
-  catalog_.commit_transaction(std::move(transaction), [=](const CatalogResult& result) {
+  files_.commit_transaction(std::move(transaction), [=](const CatalogResult& result) {
     const bool is_committed = !result.failure && result.is_committed;
     on_done(is_committed ? JobEntry{.record = record, .revision = result.revision}
                          : decode_conflict(result));

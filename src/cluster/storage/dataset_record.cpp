@@ -64,24 +64,6 @@ size_t DatasetRecord::estimate_memory_size() const {
   return kOverheadBytes + 3 * name.size() + file.inline_content.size();
 }
 
-Bytes DatasetTombstone::encode() const {
-  Bytes bytes = encode_fields(digest);
-  ByteWriter writer(bytes);
-  writer.write_varint(first_revision);
-  writer.write_bytes(user);
-  return bytes;
-}
-
-std::optional<DatasetTombstone> DatasetTombstone::decode(ByteView bytes) {
-  try {
-    ByteReader reader(bytes);
-    return DatasetTombstone{reader.read_fixed<ContentHash>(), reader.read_varint(),
-                            std::string(reader.read_bytes())};
-  } catch (const DecodeError&) {
-    return std::nullopt;
-  }
-}
-
 Failure make_dropped_failure(const std::string& name) {
   return {FailureKind::kInvalidName, "dataset " + name + " was dropped"};
 }

@@ -48,16 +48,6 @@ struct DatasetRecord {
   size_t estimate_memory_size() const;
 };
 
-/// Keeps a name bound after a drop. It stays if an equal value is put again.
-struct DatasetTombstone {
-  ContentHash digest{};
-  Revision first_revision = kAbsentRevision;
-  std::string user;
-
-  Bytes encode() const;
-  static std::optional<DatasetTombstone> decode(ByteView bytes);
-};
-
 inline std::string get_dataset_key(const std::string& name) {
   return kFileKeyPrefix + (kDatasetFilePrefix + name);
 }

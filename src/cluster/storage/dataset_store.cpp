@@ -165,7 +165,7 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
   if (!record->metadata.has_tombstone) {
     transaction.writes.push_back(
         {get_tombstone_key(name),
-         DatasetTombstone{record->metadata.digest, file.first_revision, file.user}.encode()});
+         Tombstone{record->metadata.digest, file.first_revision, file.user}.encode()});
   }
   context_.catalog.commit_transaction(
       std::move(transaction), [=, this](const CatalogResult& result) {

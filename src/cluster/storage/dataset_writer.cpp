@@ -124,7 +124,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   void submit_transaction(const CatalogTransaction& transaction) {
     const std::optional<Bytes> record =
         transaction.writes.empty() ? std::nullopt : transaction.writes.front().value;
-    context_.catalog.commit_transaction(
+    writer_.files_.commit_transaction(
         transaction, [record, this, self = shared_from_this()](const CatalogResult& result) {
           if (result.failure)
             return finish_put(make_catalog_failure("put dataset " + name_, *result.failure));
@@ -149,8 +149,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
       return handle_existing_record(
           DatasetRecord::decode(name_, record_entry.value, record_entry.revision));
     }
-    const std::optional<DatasetTombstone> tombstone =
-        DatasetTombstone::decode(tombstone_entry.value);
+    const std::optional<Tombstone> tombstone = Tombstone::decode(tombstone_entry.value);
     if (!tombstone) return finish_put(make_unreadable_record_failure(name_));
     if (tombstone->digest != request_.digest) return finish_put(make_conflict_failure(name_));
     first_revision_ = tombstone->first_revision;

@@ -5,6 +5,7 @@
 namespace alate {
 namespace {
 
+constexpr size_t kMaxAnnouncedRecordCount = 10'000;
 constexpr char kBarrierKey[] = ".barrier";
 constexpr std::chrono::seconds kMinCompactionInterval{30};
 constexpr std::chrono::seconds kAdoptionRetryDelay{1};
@@ -50,7 +51,22 @@ std::optional<FileRecord> FileIndex::find_record(const std::string& key) const {
   return FileRecord::decode(entry->second.encoded_record, entry->second.revision);
 }
 
+std::optional<FileRecord> FileIndex::find_marker(const std::string& key) const {
+  const auto announced = announced_records_.find(key);
+  if (announced != announced_records_.end() && announced->second.revision > get_revision())
+    return announced->second;
+  return is_synchronized() || follower_.is_stalled() ? find_record(key) : std::nullopt;
+}
+
+void FileIndex::add_announced_record(const std::string& key, FileRecord record) {
+  if (record.revision > get_revision() && announced_records_.size() < kMaxAnnouncedRecordCount) {
+    announced_records_[key] = std::move(record);
+  }
+}
+
 void FileIndex::handle_tick() {
+  std::erase_if(announced_records_,
+                [this](const auto& entry) { return entry.second.revision <= get_revision(); });
   if (!context_.host.is_durable()) return;
   markers_.flush_markers();
   const Instant now = context_.endpoint.get_now();

@@ -49,14 +49,18 @@ class FileIndex {
     return !is_listing_ && !removal_scan_.is_running() && adoption_count_ == 0;
   }
   Revision get_revision() const { return follower_.get_revision(); }
-  /// Markers may be arbitrarily old, so they are served only if the catalog is unavailable.
-  bool may_serve_records() const { return is_synchronized() || follower_.is_stalled(); }
   /// A later release has written a record, so a replica that seems unreferenced may not be.
   bool has_unreadable_record() const { return has_unreadable_record_; }
 
   const EntryMap& get_entries() const { return entries_; }
   const std::map<std::string, int64_t>& get_catalog_bytes_by_user() const { return catalog_bytes_; }
   std::optional<FileRecord> find_record(const std::string& key) const;
+
+  /// For lookups by other nodes. Markers on disk may be arbitrarily old, so before the index is
+  /// synchronized they are used only if the catalog is unavailable.
+  std::optional<FileRecord> find_marker(const std::string& key) const;
+  /// find_marker() returns `record` until the watch has reported it.
+  void add_announced_record(const std::string& key, FileRecord record);
 
   /// A transaction with no effect, except that get_revision() reaches its revision.
   static CatalogTransaction make_barrier();
@@ -70,6 +74,7 @@ class FileIndex {
 
   StorageContext context_;
   EntryMap entries_;
+  std::map<std::string, FileRecord> announced_records_;
   uint64_t byte_count_ = 0;
   std::map<std::string, int64_t> catalog_bytes_;
   std::vector<Listener> listeners_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/wire_format.h"
+
 namespace alate {
 namespace {
 
@@ -72,6 +74,24 @@ void FileRecord::write(ByteWriter& writer) const {
 FileRecord FileRecord::read(ByteReader& reader) {
   const Revision revision = reader.read_varint();
   return read_fields(reader.read_bytes(), revision);
+}
+
+Bytes Tombstone::encode() const {
+  Bytes bytes = encode_fields(digest);
+  ByteWriter writer(bytes);
+  writer.write_varint(first_revision);
+  writer.write_bytes(user);
+  return bytes;
+}
+
+std::optional<Tombstone> Tombstone::decode(ByteView bytes) {
+  try {
+    ByteReader reader(bytes);
+    return Tombstone{reader.read_fixed<ContentHash>(), reader.read_varint(),
+                     std::string(reader.read_bytes())};
+  } catch (const DecodeError&) {
+    return std::nullopt;
+  }
 }
 
 std::string format_upload_id(const UploadId& id) {

@@ -62,6 +62,16 @@ struct FileRecord {
   static FileRecord read(ByteReader& reader);
 };
 
+/// Keeps a name bound after a drop. It stays if an equal value is put again.
+struct Tombstone {
+  ContentHash digest{};
+  Revision first_revision = kAbsentRevision;
+  std::string user;
+
+  Bytes encode() const;
+  static std::optional<Tombstone> decode(ByteView bytes);
+};
+
 std::string format_upload_id(const UploadId& id);
 std::string get_upload_key(const UploadId& id);
 /// The path of a replica on its store's Disk.

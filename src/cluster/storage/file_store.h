@@ -70,6 +70,13 @@ class FileStore {
   /// that has been removed. Never reuse a key for different content.
   void read_file(const std::string& key, ReadCallback on_done);
 
+  /// As Catalog::commit_transaction(). It also tells store leaders of the committed files before
+  /// `callback` runs, so that they are found even if the quorum is lost before any watch reports
+  /// them.
+  void commit_transaction(CatalogTransaction transaction, Catalog::Callback callback);
+  /// Sends those announcements: frames of any number of keys, each with a FileRecord::write().
+  void flush_announcements();
+
   /// The two steps of read_file().
   void find_record(const std::string& key, RecordCallback on_done);
   void read_content(const std::string& key, const FileRecord& record, const ReadCallback& on_done);
@@ -93,6 +100,7 @@ class FileStore {
   ReplicaTransfer transfer_;
   StoreTable stores_;
   uint64_t upload_count_ = 0;
+  Bytes announcements_;
 };
 
 }  // namespace alate

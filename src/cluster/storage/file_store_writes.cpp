@@ -206,6 +206,32 @@ void FileStore::begin_upload(SharedBytes content, const WriteCallback& on_done) 
   });
 }
 
+void FileStore::commit_transaction(CatalogTransaction transaction, Catalog::Callback callback) {
+  auto announce_files = [this, writes = transaction.writes,
+                         callback = std::move(callback)](const CatalogResult& result) {
+    ByteWriter writer(announcements_);
+    for (const auto& [key, value] : writes) {
+      if (result.failure || !result.is_committed || !value || !key.starts_with(kFileKeyPrefix))
+        continue;
+      writer.write_bytes(key.substr(std::strlen(kFileKeyPrefix)));
+      FileRecord::decode(*value, result.revision).value().write(writer);
+      context_.endpoint.request_flush(ServiceId::kDatasets);
+    }
+    callback(result);
+  };
+  context_.catalog.commit_transaction(std::move(transaction), std::move(announce_files));
+}
+
+void FileStore::flush_announcements() {
+  constexpr size_t kMaxLeaderCount = 8;
+  const Bytes frame = std::exchange(announcements_, {});
+  size_t leader_count = 0;
+  for (const auto& entry : context_.placement.get_stores()) {
+    if (++leader_count > kMaxLeaderCount) return;
+    context_.endpoint.send_frame(entry.second.leader, ServiceId::kDatasets, frame);
+  }
+}
+
 void FileStore::write_file(const std::string& user, const SharedBytes& content,
                            WriteCallback on_done, std::vector<StoreId> preferred_stores) {
   FileRecord record{.user = user, .size = content->size()};

@@ -29,7 +29,7 @@ NameAccounting::NameAccounting(const StorageContext& context, const FileIndex& i
           {.prefix = kTombstoneKeyPrefix,
            .on_change =
                [this](const CatalogChange& change) {
-                 if (const auto tombstone = DatasetTombstone::decode(change.value.value_or(""))) {
+                 if (const auto tombstone = Tombstone::decode(change.value.value_or(""))) {
                    tombstone_bytes_[tombstone->user] +=
                        estimate_catalog_bytes(change.key, *change.value);
                  }

@@ -30,7 +30,6 @@ void StorageQuota::Usage::add_bytes(int64_t byte_count) {
 StorageQuota::Charge::~Charge() {
   if (usage_ == nullptr) return;
   usage_->add_bytes(-byte_count_);
-  if (is_name_) usage_->name_bytes -= byte_count_;
   for (const BlobPtr& blob : blobs_) {
     if (--usage_->charge_counts[blob.get()] != 0) continue;
     usage_->charge_counts.erase(blob.get());
@@ -42,7 +41,6 @@ StorageQuota::Charge::~Charge() {
 void StorageQuota::Charge::swap(Charge& other) noexcept {
   std::swap(usage_, other.usage_);
   std::swap(byte_count_, other.byte_count_);
-  std::swap(is_name_, other.is_name_);
   std::swap(blobs_, other.blobs_);
 }
 
@@ -68,10 +66,6 @@ bool StorageQuota::has_room(const std::string& user, size_t byte_count, const Pa
          budget_->compute_limit(usage.total_bytes, usage.total_bytes + room);
 }
 
-bool StorageQuota::has_room_for_name(const std::string& user) {
-  return get_usage(user).name_bytes < budget_->max_bytes / 16;
-}
-
 uint64_t StorageQuota::get_free_bytes() const {
   return std::max<int64_t>(0, std::min(budget_->get_free_bytes(), get_machine_room_()));
 }
@@ -89,15 +83,6 @@ StorageQuota::Charge StorageQuota::charge_value(const std::string& user, size_t 
     usage.add_bytes(blob->get_memory_size());
     blob->set_stored(true);
   }
-  return charge;
-}
-
-StorageQuota::Charge StorageQuota::charge_name(const std::string& user, const std::string& name) {
-  // The directory and the dataset locator each keep an entry.
-  constexpr size_t kOverheadBytes = 512;
-  Charge charge = charge_value(user, kOverheadBytes + 2 * name.size());
-  charge.is_name_ = true;
-  charge.usage_->name_bytes += charge.byte_count_;
   return charge;
 }
 

@@ -11,8 +11,8 @@
 
 namespace alate {
 
-/// Limits what each user stores on this node: datasets, the records of jobs, and their write-once
-/// names. It only refuses additions; nothing that is stored is ever evicted.
+/// Limits what each user stores on this node: datasets, and the logs and
+/// unwritten results of jobs. It only refuses additions; nothing that is stored is ever evicted.
 class StorageQuota {
   struct Usage;
 
@@ -36,7 +36,6 @@ class StorageQuota {
 
     Usage* usage_ = nullptr;
     int64_t byte_count_ = 0;
-    bool is_name_ = false;
     std::vector<BlobPtr> blobs_;
   };
 
@@ -46,13 +45,11 @@ class StorageQuota {
 
   /// Whether `user` may store `byte_count` bytes and `value`. A blob counts once per user.
   bool has_room(const std::string& user, size_t byte_count, const Payload& value = {});
-  bool has_room_for_name(const std::string& user);
   /// How much all users together may still store.
   uint64_t get_free_bytes() const;
 
-  // These do not check the limits.
+  /// Does not check the limits.
   Charge charge_value(const std::string& user, size_t byte_count, const Payload& value = {});
-  Charge charge_name(const std::string& user, const std::string& name);
 
  private:
   struct Usage {
@@ -60,7 +57,6 @@ class StorageQuota {
 
     MemoryBudget& budget;
     int64_t total_bytes = 0;
-    int64_t name_bytes = 0;
     boost::unordered_flat_map<const Blob*, size_t> charge_counts;
   };
 

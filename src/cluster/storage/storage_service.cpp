@@ -17,8 +17,8 @@ StorageService::StorageService(Endpoint& endpoint, Membership& membership, Reque
   requests.register_method("file.find_marker", [this](ReplyAddress address, ByteView key) {
     Bytes reply;
     ByteWriter writer(reply);
-    if (leader_ && leader_->get_index().may_serve_records()) {
-      if (const auto record = leader_->get_index().find_record(std::string(key)))
+    if (leader_) {
+      if (const auto record = leader_->get_index().find_marker(std::string(key)))
         record->write(writer);
     }
     context_.requests.send_reply(address, reply);
@@ -58,6 +58,13 @@ void StorageService::handle_tick() {
     leader_.reset();
   }
   context_.host.report_store_usage(get_store_usage());
+}
+
+void StorageService::handle_frame(NodeId /*source*/, ByteView payload) {
+  for (ByteReader reader(payload); leader_ && !reader.is_at_end();) {
+    const std::string key(reader.read_bytes());
+    leader_->get_index().add_announced_record(key, FileRecord::read(reader));
+  }
 }
 
 void StorageService::handle_member_change(const Member& member) {

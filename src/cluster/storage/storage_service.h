@@ -30,7 +30,8 @@ class StorageService final : public Service {
   /// Nothing unless this node leads its store and has caught up with the catalog.
   std::optional<StoreUsage> get_store_usage() const;
 
-  void handle_frame(NodeId /*source*/, ByteView /*payload*/) override {}
+  void handle_frame(NodeId source, ByteView payload) override;
+  void handle_flush() override { files_.flush_announcements(); }
   void handle_epoch_end(NodeId peer) override { writer_.handle_epoch_end(peer); }
   void handle_peer_exit(NodeId peer) override { datasets_.forget_node(peer); }
   void handle_member_change(const Member& member) override;

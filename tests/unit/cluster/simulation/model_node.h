@@ -66,7 +66,6 @@ struct ModelWorld {
   std::set<GlobalId> reported_exits;
   std::map<NodeId, ModelNode*> nodes;
   double dependency_probability = 0.15;  ///< That a payload refers to blobs or cells.
-  bool has_permanent_payloads = false;   ///< Datasets or jobs keep some blobs and cells alive.
   NodeId owning_client = kNoNode;        ///< If set, every process runs on its behalf.
   uint64_t ref_count = 0;
   uint64_t node_down_count = 0;

@@ -291,7 +291,7 @@ void Simulation::check_cleanup() {
   };
   if (std::ranges::any_of(nodes_, has_snapshot)) {
     world_.history.check(crash_count > 0, "leak: a snapshot remains");
-  } else if (!world_.has_permanent_payloads) {
+  } else {
     check_release();
   }
 }
