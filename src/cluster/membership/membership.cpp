@@ -178,23 +178,25 @@ void Membership::admit_member(const Member& member) {
   send_records(member.id, FrameType::kAdmission, servers_.select_newer_records({}));
 }
 
-/// After a restart of every server, none is left to report the earlier ones as down.
-void Membership::expire_unlisted_servers(ByteReader records) {
-  std::set<NodeId> unlisted_servers;
-  for (const Member* server : get_servers()) unlisted_servers.insert(server->id);
+/// After a restart of every server, only clients know the earlier ones, and can report them as
+/// down.
+void Membership::report_unlisted_servers(NodeId source, ByteReader records) {
+  std::set<NodeId> unlisted_servers = servers_.select_newer_records({});
   for (; !records.is_at_end(); records.read_varint())
     unlisted_servers.erase(read_member(records).id);
   for (const NodeId server : unlisted_servers) {
-    const auto expire_server = [this, server](bool /*is_acknowledged*/) {
-      if (endpoint_.is_unreachable(server)) set_member_state(server, MemberState::kDown);
+    const auto report_if_down = [this, source, server](bool is_live) {
+      if (is_live || !is_down(server)) return;
+      set_member_state(server, MemberState::kDown);
+      send_records(source, FrameType::kRecords, {server});
     };
-    expire_server(false);
-    endpoint_.call_when_acknowledged(server, expire_server);
+    is_down(server) ? report_if_down(false)
+                    : endpoint_.call_when_acknowledged(server, report_if_down);
   }
 }
 
 void Membership::handle_admission(NodeId source, ByteReader& reader) {
-  if (self_.is_client) expire_unlisted_servers(reader);
+  if (self_.is_client) report_unlisted_servers(source, reader);
   handle_records(source, reader);
   if (join_state_ != JoinState::kJoining) return;
   found_cluster();

@@ -90,7 +90,7 @@ class Membership final : public Service {
   void send_records(NodeId destination, FrameType type, const std::set<NodeId>& nodes);
   void handle_join(const Member& member);
   void admit_member(const Member& member);
-  void expire_unlisted_servers(ByteReader records);
+  void report_unlisted_servers(NodeId source, ByteReader records);
   void handle_admission(NodeId source, ByteReader& reader);
   void handle_records(NodeId source, ByteReader& reader);
 

@@ -39,5 +39,20 @@ TEST_F(StrandedClient, AnswersAProcessThatHasLeftItsLastServer) {
   EXPECT_TRUE(get_process(watcher).watches.empty());
 }
 
+TEST_F(StrandedClient, TellsARestartedClusterThatItsEarlierServersAreDown) {
+  const GlobalId target = create_process(get_server(0));
+  migrate_process(target, first_client_);
+  for (size_t index = 0; index < 4; ++index)
+    network_.crash_node(get_node(get_server(index)).get_node());
+  simulation_.add_server();
+  network_.run_for(20s);
+  simulation_.reconnect_clients();
+  ASSERT_TRUE(network_.run_until_converged(10s));
+  network_.run_for(1s);
+  send_message(simulation_.get_nodes().back()->create_process().pid, target);
+  network_.run_for(1s);
+  EXPECT_EQ(world_.delivery_count, 1);
+}
+
 }  // namespace
 }  // namespace alate
