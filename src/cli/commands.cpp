@@ -7,6 +7,7 @@ void add_all_commands(Command root) {
   add_node_command(root);
   add_cluster_commands(root);
   add_drain_commands(root);
+  add_decommission_command(root);
   add_monitoring_commands(root);
 }
 

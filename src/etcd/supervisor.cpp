@@ -179,7 +179,12 @@ class Supervisor final : public CatalogSupervisor {
 
   void maintain_links() {
     std::set<std::string> addresses(join_addresses_.begin(), join_addresses_.end());
-    for (const auto& [store_id, record] : status_.records) addresses.insert(record.address);
+    // A former member may return with an old disk, or know the way to the current members.
+    const bool dials_former_members = status_.health.is_leader || !gateway_.has_quorum();
+    for (const auto& [store_id, record] : status_.records) {
+      if (dials_former_members || status_.member_list.has_store(store_id))
+        addresses.insert(record.address);
+    }
     peers_.maintain_links(addresses);
   }
 

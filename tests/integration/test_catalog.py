@@ -13,6 +13,11 @@ import pytest
 from harness import EXECUTABLE, is_process_running, wait_until
 from testbed import NodeGroup
 
+# The first value is stored in its catalog record, and the second in files.
+PUT_VALUES = "(dataset-put! 'small 42) (dataset-put! 'large (iota 10000)) #t"
+READ_VALUES = "(list (dataset-ref 'small) (apply + (dataset-ref 'large)))"
+EXPECTED_VALUES = "(42 49995000)"
+
 
 class Machines:
     """One-node machines that are named by letters and keep their ports and directories."""
@@ -176,6 +181,8 @@ def test_store_without_its_identity_is_refused(machines):
 
 def test_forced_recovery_admits_only_machines_that_follow_it(machines):
     machines.start_in_turn("abcd")
+    machines.evaluate("a", PUT_VALUES)
+    wait_until(lambda: len(list(machines.alate.directory.glob("?/data/files/replicas/*"))) >= 3)
     old_id = machines.get_catalog("c")["cluster_id"]
     machines.kill_machines("abcd")
     assert "no replica" in machines.run_cluster_command("d", "recover", check=False).stderr
@@ -186,6 +193,60 @@ def test_forced_recovery_admits_only_machines_that_follow_it(machines):
     machines.start_machine("d", "c")
     wait_until(lambda: machines.get_roles("d") == {"c": "leader", "d": "learner"})
     assert machines.get_catalog("d")["cluster_id"] != old_id
+    assert machines.evaluate("d", READ_VALUES) == EXPECTED_VALUES
+
+
+def test_decommissioned_machine_can_be_destroyed(machines):
+    def decommission(label):
+        return machines.alate.run_command("decommission", label, "--connect",
+                                          machines.get_addresses("ab"), check=False)
+
+    machines.start_machine("a")
+    machines.evaluate("a", PUT_VALUES)
+    assert "no other live machine" in decommission("a").stderr
+    machines.start_machine("b", "a")
+    assert "the machines are a, b" in decommission("z").stderr
+    assert decommission("a").stdout == "a is decommissioned\n"
+    machines.kill_machines("ab")
+    machines.start_machine("b")
+    assert machines.get_roles("b") == {"b": "leader"}
+    assert machines.evaluate("b", READ_VALUES) == EXPECTED_VALUES
+
+
+def test_status_shows_disk_use_and_under_replicated_files(machines):
+    def get_file_counts():
+        storage = machines.groups["a"].get_status()["storage"]
+        return storage and storage["stored_bytes"] > 0 and (
+            storage["files"], storage["under_replicated_files"])
+
+    machines.start_in_turn("abc")
+    machines.evaluate("a", PUT_VALUES)
+    wait_until(lambda: get_file_counts() == (2, 0))
+    machines.groups["c"].close()
+    wait_until(lambda: get_file_counts() == (2, 1))
+
+
+@pytest.mark.parametrize("labels", ["ab", "abc"])
+def test_rolling_restart_fails_no_put(machines, labels):
+    machines.start_in_turn(labels)
+    repl = machines.alate.start_repl("--connect", machines.get_addresses(labels))
+    repl.evaluate("""
+      (define is-stopping (box #f))
+      (define (put-until-stopped writer)
+        (do ((index 0 (+ index 1))) ((unbox is-stopping))
+          (dataset-put! (list writer index) index)
+          (sleep 0.002)))
+      (for-each (lambda (writer) (spawn-monitor (lambda () (put-until-stopped writer))))
+                (iota 4))""")
+    for label in labels:
+        others = labels.replace(label, "")
+        machines.alate.run_command("drain", f"{label}0", "--connect", machines.get_addresses(others))
+        machines.groups[label].close()
+        machines.start_machine(label, others)
+    assert repl.evaluate("""
+      (set-box! is-stopping #t)
+      (map (lambda (_) (recv (('down _ _ reason) reason))) (iota 4))""") == (
+        "(normal normal normal normal)"), repl.get_errors()
 
 
 def test_single_nodes_of_one_host_have_their_own_stores(alate):

@@ -1,5 +1,6 @@
 #include "cluster/catalog/catalog_service.h"
 
+#include "cluster/catalog/catalog_messages.h"
 #include "cluster/catalog/memory_catalog.h"
 
 namespace alate {
@@ -27,7 +28,10 @@ void CatalogService::use_host(NodeId host) {
 
 void CatalogService::use_any_server() {
   use_link(*this, 0);
-  select_host_ = [this] { return membership_.select_random_server(); };
+  select_host_ = [this] {
+    const NodeId server = select_active_server();
+    return server != kNoNode ? server : membership_.select_random_server();
+  };
 }
 
 RemoteCatalog& CatalogService::use_link(RemoteCatalog::Link& link, ClusterId cluster_id) {
@@ -47,6 +51,24 @@ void CatalogService::request_connection() {
   remote_catalog_->handle_connected();
 }
 
+NodeId CatalogService::select_active_server() {
+  std::vector<NodeId> servers;
+  for (const Member* server : membership_.get_servers()) {
+    if (!server->is_draining && !membership_.is_down(server->id)) servers.push_back(server->id);
+  }
+  return servers.empty() ? kNoNode : servers[endpoint_.generate_random() % servers.size()];
+}
+
+/// The host is about to stop, which would leave the outcomes of transactions unknown.
+void CatalogService::leave_draining_host() {
+  if (host_ == kNoNode || !membership_.is_draining(host_) || select_active_server() == kNoNode)
+    return;
+  remote_catalog_->close_connection([this] {
+    endpoint_.unwatch_peer(std::exchange(host_, kNoNode));
+    request_connection();
+  });
+}
+
 void CatalogService::send_message(ByteView message) {
   endpoint_.send_frame(host_, ServiceId::kCatalog, message);
 }
@@ -60,6 +82,9 @@ void CatalogService::set_status(const CatalogStatus& status) {
 
 void CatalogService::handle_frame(NodeId source, ByteView payload) {
   if (source == host_) return remote_catalog_->handle_message(payload);
+  const bool is_from_former_host =
+      ByteReader(payload).read_fixed<CatalogMessage>() >= CatalogMessage::kResult;
+  if (is_from_former_host) return;
   const auto send_reply = [this, source](ByteView message) {
     endpoint_.send_frame(source, ServiceId::kCatalog, message);
   };
@@ -83,6 +108,7 @@ void CatalogService::handle_peer_reachable(NodeId /*peer*/) {
 void CatalogService::handle_member_change(const Member& /*member*/) {
   const Member& self = membership_.get_self();
   if (self.is_client) request_connection();  // A client must notice another cluster id.
+  leave_draining_host();
   if (remote_catalog_ != nullptr) remote_catalog_->set_draining(self.is_draining);
 }
 

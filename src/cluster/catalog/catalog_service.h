@@ -41,6 +41,9 @@ class CatalogService final : public Service, private RemoteCatalog::Link {
  private:
   void request_connection() override;
   void send_message(ByteView message) override;
+  /// A random server that is neither down nor draining, or kNoNode.
+  NodeId select_active_server();
+  void leave_draining_host();
   void set_status(const CatalogStatus& status);
 
   Endpoint& endpoint_;

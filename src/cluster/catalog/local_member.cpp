@@ -82,10 +82,8 @@ void LocalMember::merge_records(const SupervisorStatus& status) {
   if (!status.runs.empty())
     records[status.identity.store_id] = {status.machine, status.address, status.runs.back()};
 
-  const std::vector<CatalogMember>& members = state_.member.member_list.members;
   std::erase_if(records, [&](const auto& entry) {
-    return records.size() > kMaxRecordCount &&
-           std::ranges::count(members, entry.first, &CatalogMember::store_id) == 0;
+    return records.size() > kMaxRecordCount && !state_.member.member_list.has_store(entry.first);
   });
 }
 

@@ -35,11 +35,17 @@ void RemoteCatalog::commit_transaction(CatalogTransaction transaction, Callback 
 void RemoteCatalog::submit_request(Bytes message, bool is_transaction, Callback callback) {
   const uint64_t serial = serial_count_;
   const TimerId timer = endpoint_.start_timer(kCatalogTimeout, [this, serial, is_transaction] {
-    complete_request(serial, make_unreachable_result(is_transaction && is_connected_));
+    complete_request(serial,
+                     make_unreachable_result(is_transaction && requests_.at(serial).is_sent));
   });
-  const Request& request =
+  Request& request =
       requests_[serial] = {std::move(message), is_transaction, std::move(callback), timer};
   if (!is_connected_) return link_.request_connection();
+  if (!on_closed_) send_request(request);
+}
+
+void RemoteCatalog::send_request(Request& request) {
+  request.is_sent = true;
   link_.send_message(request.message);
 }
 
@@ -48,6 +54,24 @@ void RemoteCatalog::complete_request(uint64_t serial, const CatalogResult& resul
   if (entry.empty()) return;
   endpoint_.cancel_timer(entry.mapped().timer);
   entry.mapped().callback(result);
+  finish_closing();
+}
+
+void RemoteCatalog::close_connection(std::function<void()> on_closed) {
+  on_closed_ = std::move(on_closed);
+  finish_closing();
+}
+
+void RemoteCatalog::finish_closing() {
+  // Sent requests have the lowest serials.
+  if (!on_closed_ || (!requests_.empty() && requests_.begin()->second.is_sent)) return;
+  for (const auto& [id, watch] : watches_) send_cancellation(id);
+  is_connected_ = false;
+  std::exchange(on_closed_, nullptr)();
+}
+
+void RemoteCatalog::send_cancellation(WatchId id) {
+  link_.send_message(make_request_header(CatalogMessage::kCancelWatch, id));
 }
 
 WatchId RemoteCatalog::start_watch(std::string prefix, Revision after_revision,
@@ -63,8 +87,7 @@ WatchId RemoteCatalog::start_watch(std::string prefix, Revision after_revision,
 }
 
 void RemoteCatalog::cancel_watch(WatchId watch) {
-  if (watches_.erase(watch) != 0 && is_connected_)
-    link_.send_message(make_request_header(CatalogMessage::kCancelWatch, watch));
+  if (watches_.erase(watch) != 0 && is_connected_) send_cancellation(watch);
 }
 
 void RemoteCatalog::send_watch(WatchId id, const Watch& watch) {
@@ -102,20 +125,22 @@ void RemoteCatalog::handle_connected() {
   is_connected_ = true;
   send_node_state();
   for (const auto& [id, watch] : watches_) send_watch(id, watch);
-  for (const auto& [serial, request] : requests_) link_.send_message(request.message);
+  for (auto& [serial, request] : requests_) send_request(request);
 }
 
 void RemoteCatalog::handle_disconnected() {
   if (!std::exchange(is_connected_, false)) return;
+  on_closed_ = nullptr;
   std::erase_if(requests_, [this](const auto& entry) {
     const Request& request = entry.second;
-    if (!request.is_transaction) return false;
+    if (!request.is_transaction || !request.is_sent) return false;
     endpoint_.cancel_timer(request.timer);
     endpoint_.start_timer({}, [callback = request.callback] {
       callback(make_unreachable_result(/*may_have_applied=*/true));
     });
     return true;
   });
+  for (auto& [serial, request] : requests_) request.is_sent = false;
 }
 
 void RemoteCatalog::handle_status(const CatalogStatus& status) {
@@ -126,7 +151,7 @@ void RemoteCatalog::handle_status(const CatalogStatus& status) {
   cluster_id_ = status.cluster_id;
   on_status_(status);
   for (const WatchId id : foreign_watches) {
-    link_.send_message(make_request_header(CatalogMessage::kCancelWatch, id));
+    send_cancellation(id);
     deliver_update(id, {.is_compacted = true});
   }
 }

@@ -39,6 +39,11 @@ class RemoteCatalog final : public Catalog {
 
   bool is_connected() const { return is_connected_; }
 
+  /// Holds later requests for the next connection. Once no sent one is unanswered, it cancels the
+  /// session's watches, disconnects and calls `on_closed`, unless handle_disconnected() comes
+  /// first.
+  void close_connection(std::function<void()> on_closed);
+
   void handle_connected();
   void handle_disconnected();
   /// Throws DecodeError.
@@ -50,6 +55,7 @@ class RemoteCatalog final : public Catalog {
     bool is_transaction;
     Callback callback;
     TimerId timer;
+    bool is_sent = false;
   };
   struct Watch {
     std::string prefix;
@@ -60,7 +66,10 @@ class RemoteCatalog final : public Catalog {
   /// `message` carries `serial_count_`.
   void submit_request(Bytes message, bool is_transaction, Callback callback);
   void complete_request(uint64_t serial, const CatalogResult& result);
+  void send_request(Request& request);
+  void finish_closing();
   void send_watch(WatchId id, const Watch& watch);
+  void send_cancellation(WatchId id);
   void send_node_state();
   void handle_status(const CatalogStatus& status);
   void deliver_update(WatchId id, const WatchUpdate& update);
@@ -68,7 +77,8 @@ class RemoteCatalog final : public Catalog {
   Endpoint& endpoint_;
   Link& link_;
   StatusCallback on_status_;
-  bool is_connected_ = false;  // Whether all of `requests_` and `watches_` were sent, or none.
+  bool is_connected_ = false;
+  std::function<void()> on_closed_;  // Set while the connection is closing.
   bool is_draining_ = false;
   std::optional<StoreUsage> store_usage_;
   ClusterId cluster_id_ = 0;

@@ -12,7 +12,7 @@ namespace alate {
 
 // The catalog's records about data directories. Each value is the store's machine label.
 
-/// Every store that has joined the cluster and has not been decommissioned completely.
+/// Every store that has ever joined the cluster.
 inline constexpr std::string_view kStorePrefix = "cluster/stores/";
 /// The stores whose files and vote must move away, and that get none again.
 inline constexpr std::string_view kDecommissionedPrefix = "cluster/decommissioned/";

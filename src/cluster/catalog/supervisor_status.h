@@ -38,6 +38,9 @@ struct MemberList {
     const auto member = std::ranges::find(members, key, &CatalogMember::key);
     return member != members.end() ? &*member : nullptr;
   }
+  bool has_store(StoreId store_id) const {
+    return std::ranges::count(members, store_id, &CatalogMember::store_id) != 0;
+  }
   size_t count_voters() const {
     return std::ranges::count(members, false, &CatalogMember::is_learner);
   }

@@ -1,0 +1,130 @@
+#include <fmt/format.h>
+
+#include <future>
+#include <set>
+#include <thread>
+
+#include "base/format_count.h"
+#include "cli/client_session.h"
+#include "cli/commands.h"
+#include "cluster/catalog/store_registry.h"
+#include "cluster/storage/catalog_follower.h"
+#include "cluster/storage/file_record.h"
+#include "node/components/catalog_component.h"
+
+namespace alate {
+namespace {
+
+/// Every node has read the decommissioned stores before the first check.
+constexpr std::chrono::milliseconds kCheckInterval{2500};
+
+struct DecommissionOptions {
+  ClientOptions client;
+  std::string machine;
+  double timeout_seconds = 3600;
+};
+
+using FailureCallback = std::function<void(const std::optional<CatalogFailure>&)>;
+
+/// Blocks until the operation that `start_operation` begins has ended, and throws its failure.
+void await_catalog(const std::function<void(Catalog&, const FailureCallback&)>& start_operation) {
+  const auto completion = std::make_shared<std::promise<std::optional<CatalogFailure>>>();
+  auto outcome = completion->get_future();
+  {
+    const NodeLock lock;
+    start_operation(get_node().get_component<CatalogComponent>().get_catalog(),
+                    [completion](const auto& failure) { completion->set_value(failure); });
+  }
+  if (const auto failure = outcome.get()) throw std::runtime_error(failure->message);
+}
+
+void visit_prefix(std::string_view prefix, const std::function<void(const CatalogEntry&)>& visit) {
+  await_catalog([&](Catalog& catalog, const FailureCallback& on_done) {
+    visit_catalog_entries(catalog, {std::string(prefix)}, visit, on_done);
+  });
+}
+
+std::set<StoreId> find_machine_stores(const std::string& machine) {
+  std::set<StoreId> stores;
+  std::set<std::string> machines;
+  visit_prefix(kStorePrefix, [&](const CatalogEntry& entry) {
+    machines.insert(entry.value);
+    if (entry.value == machine) stores.insert(parse_store_key(entry.key));
+  });
+  if (!stores.empty()) return stores;
+  throw std::runtime_error(fmt::format("no machine is named {}; the machines are {}", machine,
+                                       fmt::join(machines, ", ")));
+}
+
+void check_remaining_store(std::set<StoreId> leaving_stores) {
+  visit_prefix(kDecommissionedPrefix, [&](const CatalogEntry& entry) {
+    leaving_stores.insert(parse_store_key(entry.key));
+  });
+  const NodeLock lock;
+  for (const Member* server : get_node().get_membership().get_servers()) {
+    if (!leaving_stores.contains(server->store_id)) return;
+  }
+  throw std::runtime_error("no other live machine can take the data");
+}
+
+void mark_decommissioned(StoreId store, const std::string& machine) {
+  await_catalog([&](Catalog& catalog, const FailureCallback& on_done) {
+    catalog.commit_transaction(
+        {.writes = {{make_store_key(kDecommissionedPrefix, store), machine}}},
+        [on_done](const CatalogResult& result) { on_done(result.failure); });
+  });
+}
+
+/// Describes what still depends on `stores`, or returns an empty string.
+std::string describe_remaining_state(const std::set<StoreId>& stores) {
+  size_t replica_count = 0;
+  try {
+    visit_prefix(kFileKeyPrefix, [&](const CatalogEntry& entry) {
+      const std::optional<FileRecord> record = FileRecord::decode(entry.value, entry.revision);
+      for (const StoreId store : stores)
+        replica_count += !record || record->find_replica(store) != nullptr;
+    });
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+  if (replica_count > 0) return "it holds " + format_count(replica_count, "file");
+  const NodeLock lock;
+  for (const auto& member : get_node().get_component<CatalogComponent>().get_status().members) {
+    if (stores.contains(member.store_id)) return "it is a member of the catalog";
+  }
+  return "";
+}
+
+int run_decommission(const DecommissionOptions& options) {
+  if (options.client.connect_addresses.empty()) throw std::runtime_error("--connect is required");
+  const ClientSession session(options.client);
+  const std::set<StoreId> stores = find_machine_stores(options.machine);
+  check_remaining_store(stores);
+  for (const StoreId store : stores) mark_decommissioned(store, options.machine);
+  for (const Instant start_time = Clock::now();;) {
+    std::this_thread::sleep_for(kCheckInterval);
+    const std::string remaining = describe_remaining_state(stores);
+    if (remaining.empty()) break;
+    if (Clock::now() - start_time >= Seconds(options.timeout_seconds)) {
+      throw std::runtime_error(fmt::format(
+          "{} is not decommissioned yet: {}. The move continues; run this command again",
+          options.machine, remaining));
+    }
+  }
+  fmt::print("{} is decommissioned\n", options.machine);
+  return 0;
+}
+
+}  // namespace
+
+void add_decommission_command(Command root) {
+  const auto options = std::make_shared<DecommissionOptions>();
+  Command command = root.add_subcommand("decommission",
+                                        "Move a machine's stored files and its vote away for good");
+  command.add_option("MACHINE", options->machine, "The machine's --machine label").set_required();
+  add_client_options(command, options->client);
+  command.add_option("--timeout", options->timeout_seconds, "Seconds to wait (3600)");
+  command.set_action([options] { return run_decommission(*options); });
+}
+
+}  // namespace alate
