@@ -15,8 +15,9 @@ using namespace std::chrono_literals;
 using ChangeKind = MemberChange::Kind;
 
 constexpr Duration kTickInterval = 50ms;
-/// Of statuses, and of observations of a healthy etcd.
-constexpr Duration kHeartbeatInterval = 250ms;
+constexpr Duration kHeartbeatInterval = 500ms;
+/// For a healthy member of a stable cluster.
+constexpr Duration kObservationInterval = 1s;
 constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kLeaderMoveTimeout = 500ms;
 
@@ -163,9 +164,13 @@ class Supervisor final : public CatalogSupervisor {
   }
 
   void observe_etcd(const MemberChange& change, Instant now) {
-    const bool is_urgent = change.kind > ChangeKind::kWait || !status_.is_healthy();
+    const auto has_later_term = [this](const auto& entry) {
+      return entry.second.health.term > status_.health.term;
+    };
+    const bool is_urgent = change.kind > ChangeKind::kWait || !status_.is_healthy() ||
+                           std::ranges::any_of(member_.get_live_peers(), has_later_term);
     if (!etcd_.is_started() || etcd_.is_busy() ||
-        now < observation_time_ + (is_urgent ? kTickInterval / 2 : kHeartbeatInterval)) {
+        now < observation_time_ + (is_urgent ? kTickInterval / 2 : kObservationInterval)) {
       return;
     }
     observation_time_ = now;

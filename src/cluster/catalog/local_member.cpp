@@ -13,7 +13,7 @@ constexpr Duration kRecognitionDelay = 500ms;
 /// How long the start of an empty store waits for a cluster id.
 constexpr Duration kDiscoveryTimeout = 2s;
 constexpr Duration kRestartDelay = 1s;
-constexpr Duration kProgressInterval = 1s;
+constexpr Duration kProgressInterval = 500ms;
 constexpr size_t kMaxRunCount = 16;
 constexpr size_t kMaxRecordCount = 32;
 

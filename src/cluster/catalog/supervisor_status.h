@@ -51,7 +51,7 @@ struct MemberList {
 struct MemberRun {
   uint64_t start_count = 0;
   uint64_t run_id = 0;    ///< Random. Distinguishes the runs of two copies of one disk.
-  uint64_t progress = 0;  ///< Counts the seconds in which the Raft log or term advanced.
+  uint64_t progress = 0;  ///< Increases about once a second while the Raft log or term advances.
 
   bool operator==(const MemberRun&) const = default;
 };
