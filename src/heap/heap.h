@@ -230,7 +230,9 @@ class Heap {
   }
   /// Moves the survivors of the nursery to the attached PrivateHeap, and detaches it.
   void detach(RootScanner& roots) {
-    if (registers.top != registers.nursery_begin || direct_size_ != 0 || needs_collection()) {
+    // With a ReferrerIndex, stores are remembered even if the nursery is empty.
+    if (registers.top != registers.nursery_begin || direct_size_ != 0 || needs_collection() ||
+        !remembered_slots_.empty()) {
       collect(CollectionKind::kMinor, roots);
     }
     if (overlay_ != nullptr) [[unlikely]] {

@@ -67,6 +67,25 @@ TEST_F(HeapTest, RandomMutationsPreserveTheGraph) {
   }
 }
 
+TEST_F(HeapTest, RedirectionFindsAStoreOfAnActivationThatAllocatedNothing) {
+  // The first object makes the heap large enough for a ReferrerIndex.
+  roots_ = {heap_.make_vector(100'000, kFalse), heap_.make_pair(kTrue, kNull),
+            heap_.make_pair(kFalse, kNull)};
+  collect(CollectionKind::kMajor);
+  const Value replacement = intern_symbol("replacement");
+  heap_.redirect_object(roots_[1], replacement);
+  collect(CollectionKind::kMinor);
+  heap_.store_slot(roots_[0], 50'000, roots_[2]);
+  heap_.detach(*this);
+
+  Heap other_heap;
+  other_heap.attach(private_heap_);
+  other_heap.resume_segment_use(*this);
+  other_heap.redirect_object(roots_[2], replacement);
+  other_heap.collect(CollectionKind::kMinor, *this);
+  EXPECT_EQ(load_slot(roots_[0], 50'000), replacement);
+}
+
 TEST_F(HeapTest, MajorCollectionFreesGarbage) {
   roots_ = {heap_.make_vector(1'000'000, kFalse), heap_.make_pair(kTrue, kNull)};
   collect(CollectionKind::kMinor);
