@@ -61,7 +61,9 @@ constexpr Builtin kGroupBuiltins[] = {
      invoke_builtin<set_membership<true>>},
     {"(group-leave! name)", "Removes the calling process from the group.",
      invoke_builtin<set_membership<false>>},
-    {"(group-members name)", "Returns the pids in the group that are on reachable nodes.",
+    {"(group-members name)",
+     "Returns the pids in the group that are on reachable nodes. Raises a node-down error if too "
+     "few servers are reachable.",
      invoke_builtin<list_members>},
 };
 const BuiltinTopic kTopic("Process groups", kGroupBuiltins);

@@ -41,24 +41,29 @@ class GroupWorkload final : public Workload {
     });
   }
 
-  bool has_failure() const {
-    return std::ranges::any_of(
-               world_.nodes,
-               [this](const auto& entry) { return faults_.is_affected(entry.first); }) &&
-           faults_.get_profile() != FaultProfile::kRollingRestart;
+  bool may_be_unreachable(NodeId node) const {
+    return faults_.is_affected(node) && faults_.get_profile() != FaultProfile::kRollingRestart;
+  }
+
+  /// Whether `pid` has been only on nodes that every unaffected node reaches.
+  bool is_always_reachable(GlobalId pid) const {
+    return std::ranges::none_of(world_.visited_nodes[pid],
+                                [this](NodeId node) { return may_be_unreachable(node); });
   }
 
   void check_lookup(ModelNode& node, bool is_final) {
     const auto finish = world_.begin_operation(node, "progress: a group was never listed");
+    const NodeId caller = node.get_node().get_id();
     const auto handle_members = [=, this, initial_phases = phases_](const auto& members) {
       finish();
-      if (!is_final && has_failure()) return;
-      history_.check(members.has_value(), "groups: a lookup failed without a failure");
+      const bool is_connected = is_final || !may_be_unreachable(caller);
+      history_.check(members || !is_connected, "groups: a lookup on a connected node failed");
       for (const auto& [pid, phase] : initial_phases) {
         if (!members || phase % 2 != 0 || phases_[pid] != phase) continue;
         if (phase % 4 == 0) {
           history_.check(!members->contains(pid), "groups: a former member is still listed");
-        } else if (world_.is_running(pid)) {
+        } else if (is_connected && world_.is_running(pid) &&
+                   (is_final || is_always_reachable(pid))) {
           history_.check(members->contains(pid), "groups: a member is not listed");
         }
       }

@@ -73,6 +73,7 @@ ModelProcess& ModelNode::add_process(GlobalId pid) {
   world_.history.check(!world_.reported_exits.contains(pid),
                        "P5: a process started after it was reported as exited");
   world_.last_nodes[pid] = node_.get_id();
+  world_.visited_nodes[pid].insert(node_.get_id());
   return processes_[pid] = {pid};
 }
 

@@ -62,6 +62,7 @@ struct ModelWorld {
   std::vector<GlobalId> pids;           ///< Every pid, including those whose spawn is in flight.
   std::map<GlobalId, NodeId>
       last_nodes;  ///< Where each started process that has not exited last ran.
+  std::map<GlobalId, std::set<NodeId>> visited_nodes;
   std::map<GlobalId, Instant> pause_times;  ///< Of the processes that are migrating.
   std::set<GlobalId> reported_exits;
   std::map<NodeId, ModelNode*> nodes;
