@@ -44,3 +44,10 @@ Found by trying the documented limits on real nodes.
   `memory-limit`, unlogged. The destination now reserves the memory before it votes, up to 90% of the owner's share.
 - A daemon that had saved `(current-output-port)` lost all of its output once its former node was gone. Such a port now
   falls back to the present node's log.
+
+## Many cells
+
+Eight drains in a row of a daemon with 50,000 exported boxes, with eight writers, on an overloaded machine. The drains took
+2.3, 5.6 and 8.9 s, and in the fourth the node was reported down. A drain step visits every export, and the next was due 10 ms
+after its start, so steps ran back to back under the node's lock. With the interval at four times the step's duration, all
+eight took 1.8 to 5.7 s, and three counters each had exactly the 13,756,468 updates that were made.

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "cluster/membership/membership.h"
@@ -90,7 +90,7 @@ class CellMigration final : public Service {
   NodeId destination_ = kNoNode;
   bool is_moving_ = false;
   Departure departure_{kNoNode};
-  std::map<NodeId, std::set<GlobalId>> notified_cells_;  // By holder.
+  std::map<NodeId, boost::unordered_flat_set<GlobalId>> notified_cells_;  // By holder.
   size_t pending_notice_count_ = 0;
   uint64_t arrival_count_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "cluster/proxy/references.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 namespace alate {
 namespace {
@@ -237,7 +238,7 @@ void ReferenceService::for_each_grant(
 }
 
 std::vector<BoundReference> ReferenceService::list_exports() const {
-  std::set<GlobalId> ids;
+  boost::unordered_flat_set<GlobalId> ids;
   std::vector<BoundReference> exports;
   for (const auto& [peer, holder] : holders_) {
     for (const auto& [id, grant] : holder.grants) {

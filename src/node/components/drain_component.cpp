@@ -22,6 +22,8 @@ constexpr std::string_view kDrainMethod = "drain";
 constexpr std::string_view kCollectMethod = "drain.collect";
 constexpr Duration kActiveInterval = 10ms;
 constexpr Duration kFinalInterval = 250ms;
+/// A step visits every export, so with many of them it must leave time for other work.
+constexpr int kIntervalPerStepTime = 4;
 /// Bounds the memory of snapshots, and how long each process stays paused.
 constexpr size_t kMaxDepartureCount = 4096;
 /// More daemons than this are spread over all servers, because they might not fit on one.
@@ -109,6 +111,7 @@ void DrainComponent::set_draining(bool is_draining) {
 
 void DrainComponent::continue_drain() {
   Endpoint& endpoint = node_.get_endpoint();
+  const Instant start_time = Clock::now();
   const std::vector<NodeId> destinations = list_destinations();
   if (std::ranges::count(destinations, daemon_destination_) == 0 ||
       endpoint.get_now() > daemon_destination_expiry_) {
@@ -139,8 +142,9 @@ void DrainComponent::continue_drain() {
       destinations.empty() || endpoint.get_now() - last_progress_time_ > kExportReleaseTimeout;
   if (!immovable.empty() && immovable.size() == status_.remaining.size() && !status_.is_blocked)
     collect_remote_proxies();
-  timer_ = endpoint.start_timer(status_.is_final() ? kFinalInterval : kActiveInterval,
-                                [this] { continue_drain(); });
+  const Duration interval = std::max(status_.is_final() ? kFinalInterval : kActiveInterval,
+                                     kIntervalPerStepTime * (Clock::now() - start_time));
+  timer_ = endpoint.start_timer(interval, [this] { continue_drain(); });
 }
 
 /// The holders' periodic collections can take longer than kExportReleaseTimeout.
