@@ -27,10 +27,7 @@ def start_repl(cluster):
 
 
 def kill_machines(cluster, machine_indexes):
-    directories = [cluster.directories[index] for index in machine_indexes]
-    pids = [cluster.get_router_pid(index) for index in machine_indexes]
-    pids += [node["os_pid"] for node in cluster.get_nodes().values()
-             if node["directory"] in directories]
+    pids = [pid for index in machine_indexes for pid in cluster.machines[index].get_pids().values()]
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in pids:
             os.kill(pid, signal_number)
@@ -81,7 +78,7 @@ def test_jobs_survive_a_crash_of_every_node(alate, tmp_path):
 
 
 def test_only_ended_jobs_are_readable_without_a_quorum(cluster):
-    cluster.wait_for_voters(3)
+    wait_until(lambda: (cluster.machines[0].get_status()["catalog"] or {}).get("voters") == 3)
     repl = start_repl(cluster)
     repl.evaluate("(job-result (job-submit 'eod (lambda () (display 'priced) 42))) (sleep 1)")
     kill_machines(cluster, [1, 2])

@@ -47,8 +47,6 @@ RUNAWAYS = {
     "tasks": "(let loop () (async (lambda () (recv))) (loop))",
     "string port": """(let ((port (open-output-string)) (text (make-string 10000)))
                         (let loop () (write-string text port) (loop)))""",
-    "job results": """(do ((index 0 (+ index 1))) (#f)
-                        (job-result (job-submit index (lambda () (make-bytevector 500000 1)))))""",
     "running jobs": """(do ((index 0 (+ index 1)) (parent (self))) (#f)
                          (job-submit index (lambda ()
                                              (let ((items (make-vector 100000 0)))
@@ -398,47 +396,53 @@ def test_jobs_that_grow_after_admission_have_one_share(server, other_client):
     assert other_client.evaluate("(call counter 'count)") == "10000"
 
 
-def test_results_and_logs_are_kept_until_dropped_and_later_ones_refused(server):
-    repl = server.start_repl()
-    kept_count = int(repl.evaluate(f"""
-        (define parent (self))
-        (define (make-result name) (make-bytevector 4000000 name))
-        (define (submit name)
-          (job-submit name (lambda () (send parent (self)) (recv) (make-result name)))
-          (recv))
-        (define (kept? name) (equal? {catch_limit("(job-result name)")} (make-result name)))
-        (define writer
-          (begin (job-submit 'writer (lambda ()
-                                       (send parent (self))
-                                       (recv)
-                                       (for-each write-string (make-list 60 (make-string 99999)))))
-                 (recv)))
-        (count (lambda (name pid) (send pid 'start) (kept? name))
-               (iota 20) (map submit (iota 20)))"""))
-    assert 6 <= kept_count <= 10
-    assert "further output is dropped" in repl.evaluate("""
-        (send writer 'start) (job-result 'writer)
-        (let ((log (job-log 'writer))) (string-copy log (- (string-length log) 72)))""")
-    assert repl.evaluate("(count kept? (iota 20))") == str(kept_count)
-    assert server.evaluate("(job-result (job-submit 'other list))", "--user", "other") == "()"
-
-    submit_large = "(let ((value (make-result 99))) (job-submit 'retried (lambda () value)))"
-    assert repl.evaluate(catch_limit(submit_large)) == "limited"
-    repl.evaluate("(for-each job-drop! (iota 20)) (job-result 0)")
-    repl.wait_for_error("job 0 was dropped")
-    assert repl.evaluate(f"(bytevector-length (job-result {submit_large}))") == "4000000"
-    assert repl.evaluate("(length (jobs))") == "3"
+def test_job_results_and_logs_on_disk_need_no_memory(server, other_client):
+    # Together they have 240 MB.
+    assert server.evaluate("""
+        (define (make-result name) (make-bytevector 2000000 name))
+        (define (run-job name)
+          (job-result (job-submit name (lambda ()
+                                         (write-string (make-string 1000000))
+                                         (make-result name)))))
+        (for-each run-job (iota 80))
+        (count (lambda (name)
+                 (and (equal? (job-result name) (make-result name))
+                      (= (string-length (job-log name)) 1000000)))
+               (iota 80))""") == "80"
+    assert other_client.evaluate("(call counter 'count)") == "10000"
 
 
-def test_result_that_either_keeper_cannot_hold_is_never_returned(alate, server):
+def test_a_job_result_that_exceeds_the_memory_of_another_node_is_kept(alate, server):
     alate.start_node("large", "--max-memory", "2G", "--join", server.address)
     wait_until(lambda: server.evaluate("(nodes)") == "(large server)")
-    assert server.evaluate(f"""
-        (define (fill) (if (eq? (current-node) 'large) (make-bytevector 50000000 1) 'retry))
+    assert server.evaluate("""
+        (define (fill) (and (eq? (current-node) 'large) (make-bytevector 50000000 1)))
         (let loop ((name 0))
-          (let ((result {catch_limit("(job-result (job-submit name fill))")}))
-            (if (eq? result 'retry) (loop (+ name 1)) (list result (cdar (job-status name))))))
-        """) == "(limited failed)"
+          (cond ((job-result (job-submit name fill)) => bytevector-length)
+                (else (loop (+ name 1)))))""") == "50000000"
+
+
+def test_job_output_is_dropped_once_the_storage_of_its_user_is_full(server):
+    assert "further output is dropped" in server.evaluate(f"""
+        {catch_limit(retain_forever("(dataset-put! index (make-vector 100000 index))"))}
+        (job-result (job-submit 'writer (lambda ()
+                                          (for-each write-string (make-list 60 (make-string 99999))))))
+        (let ((log (job-log 'writer))) (string-copy log (- (string-length log) 72)))""")
+
+
+def test_job_results_in_memory_are_kept_until_dropped_and_later_ones_refused(alate):
+    repl = alate.start_repl("--max-memory", "64M")
+    kept_count = int(repl.evaluate(f"""
+        (define (make-result name) (make-bytevector 1000000 name))
+        (define (submit name) (job-submit name (lambda () (make-result name))))
+        (define (kept? name) (equal? {catch_limit("(job-result name)")} (make-result name)))
+        (define kept-count (do ((name 0 (+ name 1))) ((not (kept? (submit name))) name)))
+        kept-count"""))
+    assert 24 <= kept_count <= 40
+    assert repl.evaluate("(count kept? (iota kept-count))") == str(kept_count)
+    repl.evaluate("(for-each job-drop! (iota kept-count)) (job-result 0)")
+    repl.wait_for_error("job 0 was dropped")
+    wait_until(lambda: repl.evaluate("(kept? kept-count)") == "#t")
 
 
 def test_refused_puts_bind_no_names(server):
