@@ -59,7 +59,8 @@ drains after each exit of a holder. The home instead probes every node that it k
 | 8003407, 8003889 | 9a24cdd | After such a restart, the new servers did not know that a pid's home was down, so a first send timed out. |
 | 6037091 | 109281e | A job keeper that had left the cluster never handed over a job that it was not running. No other service listed anything. Not traced further, because keepers were being replaced. |
 
-Any change alters what a seed does, so the fixes of the first two rows and the fourth were confirmed on a copy of the failing commit.
+Any change alters what a seed does, so the fixes of the first two rows were confirmed on a copy of 3b9b738.
+`stranded_client_test.cpp` scripts all but the last.
 
 ## Tick processes without a final report
 

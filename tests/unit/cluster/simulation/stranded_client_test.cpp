@@ -49,7 +49,10 @@ TEST_F(StrandedClient, TellsARestartedClusterThatItsEarlierServersAreDown) {
   simulation_.reconnect_clients();
   ASSERT_TRUE(network_.run_until_converged(10s));
   network_.run_for(1s);
-  send_message(simulation_.get_nodes().back()->create_process().pid, target);
+  const GlobalId sender = simulation_.get_nodes().back()->create_process().pid;
+  ASSERT_EQ(send_message(sender, target), SendResult::kBlocked) << "no lookup was started";
+  network_.run_for(1s);
+  send_message(sender, target);
   network_.run_for(1s);
   EXPECT_EQ(world_.delivery_count, 1);
 }
