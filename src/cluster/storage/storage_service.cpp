@@ -49,18 +49,23 @@ void StorageService::handle_tick() {
   if (context_.membership.get_join_state() != JoinState::kJoined) return;
   holder_.handle_tick();
   extra_holders_.handle_tick(kTickInterval);
+  update_leadership();
+  if (leader_) leader_->handle_tick();
+  context_.host.report_store_usage(get_store_usage());
+}
+
+void StorageService::update_leadership() {
   if (context_.host.get_cluster_id() == 0) return;
   if (placement_.find_leader(context_.get_store()) == context_.endpoint.get_node_id()) {
     if (!leader_) leader_ = std::make_unique<StoreLeader>(context_, files_, name_quota_);
-    leader_->handle_tick();
   } else if (leader_) {
     leader_->get_index().release_entries();
     leader_.reset();
   }
-  context_.host.report_store_usage(get_store_usage());
 }
 
 void StorageService::handle_frame(NodeId /*source*/, ByteView payload) {
+  update_leadership();
   for (ByteReader reader(payload); leader_ && !reader.is_at_end();) {
     const std::string key(reader.read_bytes());
     leader_->get_index().add_announced_record(key, FileRecord::read(reader));

@@ -42,6 +42,7 @@ class StorageService final : public Service {
 
  private:
   void handle_tick();
+  void update_leadership();
 
   Placement placement_;
   StorageContext context_;
