@@ -1,6 +1,11 @@
 #include "process/workers/watchdog.h"
 
+#include <malloc.h>
 #include <poll.h>
+
+#include <utility>
+
+#include <utility>
 
 #include "base/log.h"
 #include "base/resource_usage.h"
@@ -21,6 +26,7 @@ constexpr Duration kBlockedTimeout = 20ms;
 /// A longer stall is batch work, whatever its account has used before.
 constexpr Duration kMaxInteractiveStall = 30ms;
 constexpr Duration kSpareRetryInterval = 5s;
+constexpr Duration kTrimInterval = 20ms;
 
 }  // namespace
 
@@ -43,6 +49,7 @@ void Watchdog::run_until_stopped() {
     timeout = kIdleInterval;
     for (size_t index = 0; index < workers.size(); ++index)
       timeout = std::min(timeout, check_worker(*workers[index], samples[index], now));
+    trim_if_over_budget(now);
     if (poll_if_overdue(now)) timeout = std::min(timeout, kBusyInterval);
   }
 }
@@ -109,7 +116,10 @@ void Watchdog::relieve_worker(Worker& worker) {
   WorkerStatus* server = slot.find_server();
   if (server != nullptr && server->state != WorkerStatus::State::kStopped) {
     pool.wake_worker(*server);
-  } else {
+  } else if (!worker.get_status().is_spare ||
+             std::cmp_less(read_resident_bytes(),
+                           runtime_.owners.get_budget()->max_bytes / 8 * 7)) {
+    // Each thread has a nursery, a malloc arena and possibly the copy of a heap.
     add_spare_worker(slot);
   }
 }
@@ -122,6 +132,19 @@ void Watchdog::add_spare_worker(WorkerSlot& slot) {
     next_spare_attempt_ = Clock::now() + kSpareRetryInterval;
     log_warning("spare_worker_unavailable", {{"reason", error.what()}});
   }
+}
+
+// The malloc arena of each thread keeps the largest heap that the thread has collected. Such a
+// collection is a stall, so the watchdog is awake when that adds up.
+void Watchdog::trim_if_over_budget(Instant now) {
+  if (now < next_trim_time_->load()) return;
+  *next_trim_time_ = now + kTrimInterval;
+  if (std::cmp_less(read_resident_bytes(), runtime_.owners.get_budget()->max_bytes)) return;
+  *next_trim_time_ = Instant::max();
+  runtime_.background.submit_work(this, [now, next_time = next_trim_time_] {
+    malloc_trim(0);
+    *next_time = now + kTrimInterval + 2 * (Clock::now() - now);
+  });
 }
 
 // Heartbeats continue even when every worker is stalled.

@@ -41,12 +41,15 @@ class Watchdog {
   void relieve_worker(Worker& worker);
   void add_spare_worker(WorkerSlot& slot);
   /// Returns whether it has polled.
+  void trim_if_over_budget(Instant now);
   bool poll_if_overdue(Instant now);
 
   Runtime& runtime_;
   DeadlineTimer wake_timer_;
   std::mutex poll_mutex_;
   Instant next_spare_attempt_;
+  const std::shared_ptr<std::atomic<Instant>> next_trim_time_ =
+      std::make_shared<std::atomic<Instant>>();
   std::thread thread_;
 };
 
