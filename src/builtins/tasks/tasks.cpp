@@ -262,10 +262,15 @@ Value take_last_result(Heap& heap, TaskHandle& handle) {
   set_migration_deferred(false);  // In case decoding raises.
   const Value result = decode_value(heap, tasks.back().result);
   if (tasks.size() > 1) set_migration_deferred(true);
+  std::vector<Task>
+      storage;  // Unmapping that of a large map takes milliseconds, so not under the lock.
   const NodeLock lock;
   *handle.group->held_bytes -= tasks.back().result.bytes.size();
   tasks.pop_back();
-  if (tasks.empty()) handle.release_group();
+  if (tasks.empty()) {
+    storage.swap(tasks);
+    handle.release_group();
+  }
   return result;
 }
 

@@ -111,6 +111,7 @@ class TaskDispatcher final : public Service {
   void handle_blocked_target(const TaskGroupPtr& group, TaskTarget& target, Failure failure);
   void schedule_tick(Instant latest_time = Instant::max());
   void handle_tick();
+  void continue_tick(uint64_t first_serial, bool has_suspect);
   void start_tied_attempts(const TaskGroupPtr& group);
   void cancel_tied_attempts(const TaskGroupPtr& group);
   void hedge_tasks(TaskGroup& group, bool checks_stragglers);

@@ -10,6 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 10ms;
+constexpr Duration kTickTimePerGroup = 2us;
+constexpr size_t kGroupsPerTickStep = 512;
 // After a pause of the caller, every node seems down for a moment. With the failure timeout, this
 // stays under the 5 s within which a failure must be reported.
 constexpr Duration kPlacementTimeout = 600ms;
@@ -148,19 +150,32 @@ void TaskDispatcher::schedule_tick(Instant latest_time) {
   const Duration delay =
       std::min<Duration>(std::clamp<Duration>(newest_age / 16, kTickInterval, 100ms),
                          latest_time - now) +
-      groups_.size() * 2us;
+      groups_.size() * kTickTimePerGroup;
   if (tick_timer_ && tick_timer_->first <= now + delay) return;
   if (tick_timer_) services_.endpoint.cancel_timer(*tick_timer_);
   tick_timer_ = services_.endpoint.start_timer(delay, [this] { handle_tick(); });
 }
 
 void TaskDispatcher::handle_tick() {
-  tick_timer_.reset();
-  const Instant now = services_.endpoint.get_now();
-  const bool has_suspect = executors_.probe_silent_nodes();
   pacer_.retry_groups();
-  for (const TaskGroupPtr& group : list_groups()) {
-    if (group->is_deferred) continue;  // A hedge would only take the place of a first attempt.
+  continue_tick(0, executors_.probe_silent_nodes());
+}
+
+void TaskDispatcher::continue_tick(uint64_t first_serial, bool has_suspect) {
+  const Instant now = services_.endpoint.get_now();
+  std::vector<TaskGroupPtr> groups;
+  auto next = groups_.lower_bound(first_serial);
+  for (; next != groups_.end() && groups.size() < kGroupsPerTickStep; ++next) {
+    groups.push_back(next->second);
+  }
+  tick_timer_.reset();
+  if (next != groups_.end()) {
+    tick_timer_ = services_.endpoint.start_timer(
+        kGroupsPerTickStep * kTickTimePerGroup,
+        std::bind_front(&TaskDispatcher::continue_tick, this, next->first, has_suspect));
+  }
+  for (const TaskGroupPtr& group : groups) {
+    if (group->is_deferred) continue;  // A hedge would only displace a first attempt.
     place_tasks(group);
     if (group->is_done || group->pinned_node != kNoNode) continue;
     const bool checks_stragglers = now >= group->next_straggler_check;

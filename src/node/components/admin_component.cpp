@@ -6,6 +6,7 @@
 #include "cluster/request_service.h"
 #include "node/proxy/proxy_component.h"
 #include "objects/standard_ports.h"
+#include "process/runtime.h"
 #include "process/scheduler.h"
 
 namespace alate {
@@ -53,11 +54,7 @@ void AdminComponent::kill_scope(std::optional<uint64_t> scope) {
 }
 
 std::set<NodeId> AdminComponent::list_hosted_clients() {
-  std::set<NodeId> clients;
-  for (const AccountStats& account : get_scheduler().get_account_stats()) {
-    if (account.client != kNoNode && account.process_count > 0) clients.insert(account.client);
-  }
-  return clients;
+  return get_runtime().owners.list_hosted_clients();
 }
 
 void AdminComponent::kill_scope(NodeId client, std::optional<uint64_t> scope) {

@@ -78,6 +78,8 @@ class Account : public std::enable_shared_from_this<Account> {
 
   /// The record of the process that was last killed or inspected; possibly reused since.
   std::atomic<const Process*> interrupted_process = nullptr;
+  /// How many of its owners have a process.
+  std::atomic<size_t> live_owner_count = 0;
   /// The last result of record_machine_usage, and the CPU time that it covers.
   std::atomic<Duration> machine_usage{};
   Duration published_cpu_time{};  ///< Guarded by the OwnerTable.

@@ -50,6 +50,7 @@ void Owner::add_process(Process& process) {
   const std::lock_guard guard(lock_);
   if (first_process_ == nullptr) self_reference_ = shared_from_this();
   link_process(process, first_process_);
+  if (get_process_count() == 0) ++account_->live_owner_count;
   process_count_.store(get_process_count() + 1, std::memory_order_relaxed);
 }
 
@@ -57,6 +58,7 @@ void Owner::remove_process(Process& process) {
   OwnerPtr last_reference;  // Released after the lock.
   const std::lock_guard guard(lock_);
   last_reference = unlink_process(process);
+  if (get_process_count() == 1) --account_->live_owner_count;
   process_count_.store(get_process_count() - 1, std::memory_order_relaxed);
 }
 

@@ -162,6 +162,16 @@ std::vector<AccountStats> OwnerTable::get_account_stats() {
   return stats;
 }
 
+std::set<NodeId> OwnerTable::list_hosted_clients() {
+  std::set<NodeId> clients;
+  const std::lock_guard guard(mutex_);
+  for (const auto& [key, account] : accounts_) {
+    if (account->live_owner_count > 0) clients.insert(std::get<NodeId>(key));
+  }
+  clients.erase(kNoNode);
+  return clients;
+}
+
 void OwnerTable::decay_accounts(Instant now) {
   const std::lock_guard guard(mutex_);
   if (now <= last_decay_.load()) return;

@@ -28,6 +28,8 @@ class OwnerTable {
   void record_killed_scope(NodeId client, std::optional<uint64_t> scope);
   std::vector<OwnerPtr> list_owners();
   std::vector<AccountStats> get_account_stats();
+  /// The clients that have a process here. Linear in the accounts, not in the owners.
+  std::set<NodeId> list_hosted_clients();
   size_t get_memory_bytes() const { return std::max<int64_t>(budget_->used_bytes, 0); }
   const std::shared_ptr<MemoryBudget>& get_budget() const { return budget_; }
 
