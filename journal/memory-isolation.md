@@ -82,3 +82,34 @@ A second kill was counted while two experiments overlapped.
 | Instead spare threads limited per user, 32 downloads at once, 32 MiB of unread logs | No error in 3 runs; waits of 0.5-0.6 s, 1.5-1.6 GB | No error in 3 runs; waits of 2.7-3.1 s, 0.4-0.6 GB |
 
 Each job is an account, so the jobs had started 16 spare threads per node, and whoever held the node's lock got 1/34 of the core.
+
+## Floods that ended the receiver
+
+A flooder could still end another client's process: by catching its error or starting new senders, with frozen values, or from many nodes.
+
+| Option | Assessment |
+| --- | --- |
+| Discard at a full mailbox, and tell the sender | Not built. A sender that has exited cannot be told, so a slow collector would silently lose results. |
+| Charge each message to its sender | Not built. An examined message is part of the receiver's heap, and a signal does not name its client. |
+| The sender's node remembers the full mailbox, and asks before the payer sends again | Built. It costs one load per send. |
+| A full mailbox raises its share's limit, within the node's free memory | Built, for what is in transit. With full windows from 12 clients the receiver survives at `128M`, but not at `64M`. |
+
+- The census alone was to measure frozen values in a mailbox. An idle collector polls once a second, by which time 240 MB had reached a
+  64M node. Arrivals from other nodes now add to the last measurement.
+- The owner's own calls to its flooded process were stopped, and then blocked. A call now only uses up a credit, which its reply refunds.
+
+## 200 clients
+
+Each client that found the node full got 1/64, and each could make uncharged allocations up to the same free memory. The table has the peak
+resident MB of a 256M node with 2 workers and 200 clients, in one run unless a range is given. Another client's 5 MB process survived each.
+
+| Each client | 1/64 each | A shrinking reserve | Also node-wide counts of uncharged allocations |
+| --- | --- | --- | --- |
+| Spawns 160 KB processes, in turn; at once | 991; 812 | 247; 254 | |
+| Allocates vectors from 80 MB down | | 940 | 256 |
+| Retains frozen values | | 1,114 | 318-339 |
+| Grows one heap | | 734 | 714-752 |
+
+For the last row the guess was the 15-20 spare threads, but refusing further ones above 7/8 of the budget changed nothing (711-741): they
+exist by then. One malloc arena gave 515, so the watchdog now trims the arenas of a node that is over its budget (494-521). The rest
+is probably the copies of simultaneous collections, which only running large collections in turn would remove.
