@@ -8,6 +8,12 @@ import pytest
 from harness import wait_until
 
 
+def suspend_client(repl):
+    repl.process.send_signal(signal.SIGSTOP)
+    time.sleep(6)
+    repl.process.send_signal(signal.SIGCONT)
+
+
 @pytest.mark.parametrize("cell_home", ["'n0", "(current-node)"])
 def test_messages_and_tasks_outlast_a_sleep(cluster, cell_home):
     repl = cluster.start_repl()
@@ -23,14 +29,21 @@ def test_messages_and_tasks_outlast_a_sleep(cluster, cell_home):
                      (for-each (lambda (index) (sleep 0.5) (send parent index)) (iota 11))))
         (spawn 'n2 (lambda () (sleep 5) (send parent 'late) (error "raised in the sleep")))
         (sleep 0.2)""")
-    repl.process.send_signal(signal.SIGSTOP)
-    time.sleep(6)
-    repl.process.send_signal(signal.SIGCONT)
+    suspend_client(repl)
     assert repl.evaluate("(map await tasks)") == "((0 1 5) 0 1 5)", repl.get_errors()
     assert repl.evaluate("(recv ('late (map-in-order (lambda (_) (recv)) (iota 11))))") == (
         "(0 1 2 3 4 5 6 7 8 9 10)")
     assert repl.evaluate("(unbox total)") == "6"
     repl.wait_for_error("raised in the sleep")
+
+
+def test_output_from_a_sleep_precedes_the_result_of_its_task(cluster):
+    repl = cluster.start_repl()
+    repl.send_input("""(await (async 'n1 (lambda ()
+        (newline) (sleep 5) (for-each display (iota 5)) 'done)))""")
+    repl.read_line()
+    suspend_client(repl)
+    assert repl.read_line() == "01234done"
 
 
 def test_nodes_raises_while_no_server_is_reachable(alate):

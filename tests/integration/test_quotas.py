@@ -333,7 +333,8 @@ def test_client_with_more_memory_than_the_server_gets_a_limit_error(server, othe
 OVERSIZE_OPERATIONS = {
     "send, then recv": "(send counter (make-large-value)) (recv)",
     "send, then call": "(send counter (make-large-value)) (call counter 'count)",
-    "send, then send": "(send counter (make-large-value)) (do () (#f) (sleep 0.01) (send counter 0))",
+    "send, then send":
+        "(send counter (make-large-value)) (do () (#f) (sleep 0.01) (send counter 0))",
     "migrate!": """(let ((pid (spawn (lambda () (let ((kept (make-large-value)))
                                                   (reply (cadr (recv)) #t)
                                                   (send (recv) kept))))))

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <ranges>
 
 #include "base/log.h"
 #include "cluster/routing/signal_router.h"
@@ -25,7 +24,8 @@ void SignalRouter::handle_epoch_end(NodeId peer) {
   undelivered_.record_receipt(peer);
   const std::vector<LostSignal> lost = read_lost_signals(peer);
   const EpochFence fence{self_, peer, endpoint_.get_epoch(peer) - 1};
-  for (const RoutedSignal& signal : lost | std::views::transform(&LostSignal::signal)) {
+  for (const LostSignal& entry : lost) {
+    const RoutedSignal& signal = entry.signal;
     if (is_message(signal.kind) && host_.has_process(signal.sender)) {
       losses_.add_fence(signal.sender, fence);
     }

@@ -7,6 +7,7 @@
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/components/transfer_component.h"
+#include "node/proxy/proxy_component.h"
 #include "node/storage/storage_component.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/result_backlog.h"
@@ -186,8 +187,15 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
   }
   const NodeLock lock;
   if (kind == ExitKind::kMemoryLimit) memory_limit_result_ = result;
-  executor_.complete_attempt(get_attempt_id(owner.get_id()), result_kind, std::move(result),
-                             owner.get_process_count() > 1, std::move(charge));
+  // A client that has the result may exit, so the output that was buffered for it goes first.
+  get_node().get_component<ProxyComponent>().get_console_relay().call_when_flushed(
+      owner.get_id().task.node,
+      [this, id = get_attempt_id(owner.get_id()), result_kind = result_kind,
+       result = std::move(result), has_survivors = owner.get_process_count() > 1,
+       charge = std::move(charge)]() mutable {
+        executor_.complete_attempt(id, result_kind, std::move(result), has_survivors,
+                                   std::move(charge));
+      });
 }
 
 void TaskComponent::kill_untracked_attempt(const AttemptId& id) {

@@ -31,6 +31,17 @@ void ConsoleRelay::write_text(ConsoleWrite write, std::function<void()> on_done)
   });
 }
 
+void ConsoleRelay::call_when_flushed(NodeId node, std::function<void()> on_done) {
+  const auto backlog = backlogs_.find(node);
+  if (backlog == backlogs_.end()) return on_done();
+  backlog->second.flush_callbacks.push_back(std::move(on_done));
+}
+
+void ConsoleRelay::remove_backlog(NodeId node) {
+  const auto backlog = backlogs_.extract(node);
+  for (const auto& callback : backlog.mapped().flush_callbacks) callback();
+}
+
 void ConsoleRelay::send_write(const ConsoleWrite& write, std::function<void(bool)> callback) {
   const ScratchHeap scratch;
   Heap& heap = scratch.get_heap();
@@ -60,7 +71,7 @@ void ConsoleRelay::buffer_write(ConsoleWrite write) {
 
 void ConsoleRelay::schedule_retry(NodeId node) {
   if (endpoint_.has_exited(node) || backlogs_[node].expiry <= endpoint_.get_now()) {
-    endpoint_.start_timer(kRetryInterval, [this, node] { backlogs_.erase(node); });
+    endpoint_.start_timer(kRetryInterval, [this, node] { remove_backlog(node); });
   } else {
     endpoint_.start_timer(kRetryInterval, [this, node] { send_backlog(node); });
   }
@@ -75,7 +86,7 @@ void ConsoleRelay::send_backlog(NodeId node) {
                      get_node().get_name(), std::exchange(backlog.dropped_size, 0)),
          static_cast<int64_t>(endpoint_.generate_random())});
   }
-  if (backlog.writes.empty()) return static_cast<void>(backlogs_.erase(node));
+  if (backlog.writes.empty()) return remove_backlog(node);
   send_write(backlog.writes.front(), [this, node, &backlog](bool is_written) {
     if (!is_written) return schedule_retry(node);
     backlog.size -= get_buffered_size(backlog.writes.front());

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <vector>
 
 #include "cluster/proxy/proxy_service.h"
 
@@ -25,6 +26,8 @@ class ConsoleRelay {
 
   /// Calls `on_done` once the text is written, buffered or dropped.
   void write_text(ConsoleWrite write, std::function<void()> on_done);
+  /// Calls `on_done`, possibly at once, when no output is buffered for `node`.
+  void call_when_flushed(NodeId node, std::function<void()> on_done);
 
  private:
   struct Backlog {
@@ -32,12 +35,14 @@ class ConsoleRelay {
     size_t size = 0;
     size_t dropped_size = 0;
     Instant expiry;
+    std::vector<std::function<void()>> flush_callbacks;
   };
 
   void send_write(const ConsoleWrite& write, std::function<void(bool)> callback);
   void buffer_write(ConsoleWrite write);
   void schedule_retry(NodeId node);
   void send_backlog(NodeId node);
+  void remove_backlog(NodeId node);
 
   Endpoint& endpoint_;
   ProxyService& service_;
