@@ -43,17 +43,41 @@
     (when (and other (eq? (not (less? nan other)) (not (less? other nan))))
       (error "sort: the comparison procedure does not order NaN; remove it or test for it"))))
 
-;; Returns the index of an element that is ordered with one near it, or #f. The search takes linear
-;; time, because all elements may be tied.
+(define (%are-ordered? less? vector left-index right-index)
+  (let ((left (vector-ref vector left-index)) (right (vector-ref vector right-index)))
+    (or (less? left right) (less? right left))))
+
+;; Returns the index of an element that is ordered with another, or #f. The search takes linear time,
+;; because all elements may be tied. It compares each element with the next, and then with all
+;; others; in a long vector, only with the one that contains the fewest NaNs and with a sample.
 (define (%find-ordered-element less? vector)
-  (let* ((size (vector-length vector)) (max-distance (min size (max 8 (quotient 2048 (+ size 1))))))
-    (let search ((distance 1) (index 0))
-      (cond ((> distance max-distance) #f)
-            ((>= (+ index distance) size) (search (+ distance 1) 0))
-            ((let ((left (vector-ref vector index)) (right (vector-ref vector (+ index distance))))
-               (or (less? left right) (less? right left)))
-             index)
-            (else (search distance (+ index 1)))))))
+  (define size (vector-length vector))
+  (define (search-pairs get-partner)
+    (let loop ((index 0))
+      (and (< index size)
+           (if (%are-ordered? less? vector index (modulo (get-partner index) size))
+               index
+               (loop (+ index 1))))))
+  (define (search-distances)
+    (any (lambda (distance) (search-pairs (lambda (index) (+ index distance))))
+         (iota (- (quotient size 2) 1) 2)))
+  (define (search-sample)
+    (let ((pivot (%find-fewest-nans vector)) (generator (make-rng size)))
+      (or (search-pairs (lambda (index) pivot))
+          (any (lambda (round) (search-pairs (lambda (index) (rng-integer! generator size))))
+               (iota (max 6 (quotient 8192 size)))))))
+  (and (> size 1)
+       (or (search-pairs (lambda (index) (+ index 1)))
+           (if (<= size 128) (search-distances) (search-sample)))))
+
+(define (%find-fewest-nans vector)
+  (let loop ((index 0) (best-index 0) (best-count +inf.0))
+    (if (or (= index (vector-length vector)) (= best-count 0))
+        best-index
+        (let ((nan-count (%count-nans (vector-ref vector index))))
+          (if (< nan-count best-count)
+              (loop (+ index 1) index nan-count)
+              (loop (+ index 1) best-index best-count))))))
 
 ;; An element whose key is NaN is tied with every other, so comparing neighbors misses a pair that
 ;; is out of order around it. This compares each element with the extreme of those before it.

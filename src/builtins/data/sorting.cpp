@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "builtins/data/array_operations.h"
+#include "codec/flat_graph.h"
 
 namespace alate {
 namespace {
@@ -43,12 +44,28 @@ Value sort_numbers(Heap& heap, VectorRef vector, size_t start, size_t end) {
   return convert_result(heap, start + sort_or_split(range, is_less));
 }
 
+size_t count_nans(Value root) {
+  constexpr size_t kMaxValueCount = 256;
+  std::vector<Value> values{root};
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (!values[index].is_pointer()) continue;
+    const std::span<const Value> slots = get_sent_slots(values[index]);
+    std::copy_n(slots.begin(), std::min(slots.size(), kMaxValueCount - values.size()),
+                std::back_inserter(values));
+  }
+  return std::ranges::count_if(
+      values, [](Value value) { return is_float(value) && std::isnan(get_float(value)); });
+}
+
 constexpr Builtin kSortingBuiltins[] = {
     {.signature = "(%sort-or-split-numbers! vector start end)",
      .summary =
          "Sorts the range in ascending order and returns `end`, or partitions it and returns the "
          "boundary. Returns #f unless the range is all fixnums or all ordinary floats.",
      .entry = invoke_builtin<sort_numbers>},
+    {.signature = "(%count-nans value)",
+     .summary = "Counts the NaNs in the first slots that `value` reaches.",
+     .entry = invoke_builtin<count_nans>},
 };
 
 const BuiltinTopic kTopic("Vectors and bytevectors", kSortingBuiltins);

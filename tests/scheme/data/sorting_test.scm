@@ -58,3 +58,16 @@
       (check-true (if sorted
                       (apply <= -1 -1 (remove nan? (map car sorted)))
                       (any nan? (map car rows)))))))
+
+;; Distinct keys that are far apart, in a field of each element or computed from it.
+(for-each (lambda (size)
+            (let ((rows (make-vector size '(row +nan.0))))
+              (vector-set! rows 3 '(row 2.0))
+              (vector-set! rows (- size 41) '(row 1.0))
+              (check-error-message (sort rows (lambda (left right) (< (cadr left) (cadr right))))
+                                   "NaN")))
+          '(100 129 20000))
+(let ((get-key (lambda (index) (if (= (modulo index 50) 7) (- index) +nan.0))))
+  (check-error-message (sort (iota 5000) (lambda (left right) (< (get-key left) (get-key right))))
+                       "NaN"))
+(check-equal (sort (iota 300) (lambda (left right) #f)) (iota 300))
