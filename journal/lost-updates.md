@@ -24,8 +24,13 @@ inlining, so `do`, `match`, `let-values` and `for-each` are ordinary bindings by
 is why a "procedure" includes the lambdas that it passes to synchronous built-ins. No opcode was added.
 
 Reads of an unshared cell are not logged, since that would cost every variable a store. A cell can be first sent between the
-read and the store, so the compiler also marks a store whose read is unconditional; such a read saw version 0. Assuming a read
-whenever a callee might have made one was rejected, because `(set! status (run-workers))` would raise.
+read and the store. Assuming a read whenever a callee might have made one was rejected, because `(set! status (run-workers))`
+would raise. At first the compiler marked only unconditional reads, which missed `(and ready? (< total 5))` and loop variables.
+Now it marks every read that it can find by name, and sharing a cell advances the read clock. A marked read that the log lacks
+saw version 0 only if the process shared a cell since; otherwise its branch was not taken.
+
+A test that exits early becomes an enclosing test by moving the statements after it into its other branch. That precedes inlining,
+since the argument check of an inlined library procedure would otherwise guard every later store.
 
 ## Versions, not values
 

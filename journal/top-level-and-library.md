@@ -24,8 +24,13 @@ a better `normal-cdf`, expects `price` to use it. Keeping the built-in would be 
 - Routing every built-in through a binding at the REPL is exact. It was rejected without measurement:
   the same source would have another `procedure-hash` than in a file, and the code that matters most
   would lose its instructions.
-- Chosen: keep the source of each top-level procedure, and compile it again when a definition takes a
-  name that it uses. Closures stored in data keep the built-in, which docs/language.md states.
+- First choice: keep the source of each top-level procedure, and define it again when a definition takes
+  a name that it uses. A memoized procedure or a closure in a table silently kept the built-in.
+- Changing a closure's code in place would keep its identity, but a frame finds its code through its
+  closure, so a running call or a continuation would resume in the wrong instructions.
+- Chosen: compile each form that has live closures again without running it, pair the old and new lambdas
+  by name, arity and free variables, and store new closures over the same captured values wherever the
+  top-level variables reach the old ones. Sources other than current definitions are kept up to 16 MB.
 
 ## Knowing that a constant was sent
 

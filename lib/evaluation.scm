@@ -6,8 +6,11 @@
   %environment?
   (import-sets %environment-import-sets))
 
-;; Returns an environment for `eval` that has only the names of `import-sets`.
-(define (environment . import-sets) (%make-environment import-sets))
+;; Returns an environment for `eval` that has only the names of `import-sets`. Like `import`, it
+;; loads a library again if its file has changed.
+(define (environment . import-sets)
+  (%run-program (%compile-imports import-sets))
+  (%make-environment import-sets))
 
 ;; Returns the top level of the process that calls `eval`: the built-ins and its own definitions.
 (define (interaction-environment) (%make-environment #f))
@@ -30,11 +33,12 @@
   (%run-program (%compile-file path (%get-import-sets environment) '()))
   (if #f #f))
 
-(define (%warn-of-stale-closure closure-name name)
-  (write-string
-   (format "warning: the closure ~a keeps the previous meaning of ~a; define ~a again~%"
-           closure-name name closure-name)
-   (current-error-port)))
+(define (%warn-of-stale-closures names)
+  (for-each (lambda (name)
+              (format (current-error-port)
+                      "warning: ~a keeps the previous meaning of this name; define it again~%"
+                      (or name "an anonymous procedure")))
+            names))
 
 (define (%get-import-sets environment)
   (cond ((%environment? environment) (%environment-import-sets environment))

@@ -97,7 +97,9 @@
 ;; (assert test irritant ...) raises an error that shows `test` if it is false.
 (define-syntax assert
   (syntax-rules ()
-    ((_ test . irritants) (unless test (error "assertion failed:" 'test . irritants)))))
+    ((_ test . irritants) (unless test (%raise-assertion-error 'test . irritants)))))
+
+(define (%raise-assertion-error . irritants) (apply error "assertion failed:" irritants))
 
 ;; (match-lambda clause ...) returns a procedure that applies `match` to its argument.
 (define-syntax match-lambda

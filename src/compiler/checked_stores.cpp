@@ -25,7 +25,8 @@ Variable* append_binding(Expression& binding, Variable* variable, Expression* va
 
 class StoreChecker {
  public:
-  StoreChecker(Arena& arena, const ReadDependence& graph) : arena_(arena), graph_(graph) {}
+  StoreChecker(Arena& arena, const ReadDependence& graph, Expression& root)
+      : arena_(arena), graph_(graph), named_reads_(root) {}
 
   /// `tests` are the reads of the enclosing tests.
   Expression* rewrite_expression(Expression* expression, const ReadSet& tests) {
@@ -35,7 +36,7 @@ class StoreChecker {
     if (expression->is_lambda()) return rewrite_lambda(*expression, tests);
     if (expression->kind == kFix || expression->kind == kLabels)
       return rewrite_procedures(*expression, tests);
-    if (expression->kind == kLocalAssignment && shadows_.contains(expression->variable))
+    if (shadows_.contains(find_updated_variable(*expression)))
       return rewrite_shadowed_assignment(*expression, tests);
     if (const Expression* callee = graph_.find_local_callee(*expression))
       return rewrite_local_call(*expression, *callee, tests);
@@ -54,10 +55,24 @@ class StoreChecker {
     return append_binding(binding, builder.make_variable("clock"), make_read_clock_load(builder));
   }
 
+  Expression* bind_clock_if_used(Variable* clock, Expression* body) const {
+    if (clock->reference_count == 0) return body;
+    const ExpressionBuilder builder = get_builder(*body);
+    return builder.make_let({clock}, {make_read_clock_load(builder)}, body);
+  }
+
   /// Returns `body` if `binding` has no variables.
   static Expression* finish_let(Expression* binding, Expression* body) {
     binding->operands.push_back(body);
     return binding->variables.empty() ? body : binding;
+  }
+
+  /// Adds the stored cells that `expression`, which runs after the clock value `start`, may read.
+  void add_named_reads(const Expression& expression, Variable* start, ReadSet& reads) const {
+    const std::set<CellName> read_cells = named_reads_.list_read_cells(expression);
+    for (const CellName& cell : graph_.get_stored_cells()) {
+      if (read_cells.contains(cell)) reads.add_reads({.named_reads = {{start, cell}}});
+    }
   }
 
   ReadSet get_reads(const void* key) const {
@@ -87,6 +102,7 @@ class StoreChecker {
         reads.add_reads(scope_.at(node));
       } else {
         is_complete &= !node->has_read;
+        for (const Expression* value : node->values) add_named_reads(*value, entry_clock_, reads);
         std::ranges::copy(node->inputs, std::back_inserter(pending));
       }
     }
@@ -102,8 +118,8 @@ class StoreChecker {
     bool is_complete = false;
     ReadSet reads = collect_outer_reads(*node, is_complete);
     if (is_complete) return reads;
-    return {.shadows = {shadows_[key] =
-                            arena_.create(Variable{.name = "reads", .is_assigned = is_assigned})}};
+    shadows_[key] = arena_.create(Variable{.name = "reads", .is_assigned = is_assigned});
+    return {.shadows = {shadows_[key]}, .named_reads = std::move(reads.named_reads)};
   }
 
   void enter_scope(const void* key, ReadSet reads) {
@@ -119,7 +135,7 @@ class StoreChecker {
                                  const ReadSet& tests) {
     ReadSet reads = collect_variable_reads(*value);
     Variable* start = graph_.may_read_cell(*value) ? append_clock_load(binding) : nullptr;
-    if (start) add_unconditional_reads(*value, reads.read_cells);
+    if (start) add_named_reads(*value, start, reads);
     append_binding(binding, variable, rewrite_expression(value, tests));
     if (start) reads.intervals.emplace_back(start, append_clock_load(binding));
     return reads;
@@ -138,9 +154,10 @@ class StoreChecker {
         continue;
       }
       const ReadSet reads = append_tracked_binding(*binding, variable, value, tests);
-      const bool is_kept = !variable->is_assigned && !reads.is_mutable() &&
-                           reads.intervals.size() <= kMaxIntervalCount;
-      read_sets[index] = is_kept ? reads : declare_reads(variable, variable->is_assigned);
+      const bool is_updated = variable->is_assigned || variable->is_holder;
+      const bool is_kept =
+          !is_updated && !reads.is_mutable() && reads.intervals.size() <= kMaxIntervalCount;
+      read_sets[index] = is_kept ? reads : declare_reads(variable, is_updated);
       if (!shadows_.contains(variable)) continue;
       append_binding(*shadow_binding, shadows_[variable], reads.make_shadow_value(builder));
     }
@@ -162,7 +179,7 @@ class StoreChecker {
       reads.intervals.emplace_back(append_clock_load(*binding), nullptr);
     Expression* update =
         builder.make_expression(kLocalAssignment, {reads.make_shadow_value(builder)});
-    update->variable = shadows_.at(assignment.variable);
+    update->variable = shadows_.at(find_updated_variable(assignment));
     return finish_let(binding,
                       builder.make_sequence({rewrite_operation(assignment, tests), update}));
   }
@@ -175,14 +192,15 @@ class StoreChecker {
     Expression*& test = branch.operands[0];
     ReadSet tests = collect_variable_reads(*test);
     if (tests.is_mutable()) {
-      tests = {.shadows = {append_binding(*binding, builder.make_variable("reads"),
-                                          tests.make_shadow_value(builder))}};
+      tests.shadows = {append_binding(*binding, builder.make_variable("reads"),
+                                      tests.make_shadow_value(builder))};
+      tests.intervals.clear();
     }
     ReadSet preceding_tests = outer_tests;
     if (start) preceding_tests.intervals.emplace_back(start, nullptr);
     if (graph_.may_read_cell(*test)) {
       if (!start) start = append_clock_load(*binding);
-      add_unconditional_reads(*test, tests.read_cells);
+      add_named_reads(*test, start, tests);
     }
     tests.add_reads(outer_tests);
     test = rewrite_expression(test, preceding_tests);
@@ -200,8 +218,7 @@ class StoreChecker {
     enter_scope(&branch, tests);
     Expression* body = rewrite_expression(&arm, tests);
     scope_.erase(graph_.find_node(&branch));
-    if (end->reference_count == 0) return body;
-    return builder.make_let({end}, {make_read_clock_load(builder)}, body);
+    return bind_clock_if_used(end, body);
   }
 
   /// The shadows of a local procedure's parameters, and of the tests around its calls, are further
@@ -221,7 +238,10 @@ class StoreChecker {
   Expression* rewrite_lambda(Expression& lambda, const ReadSet& tests) {
     if (!graph_.starts_procedure(lambda)) return rewrite_lambda_body(lambda, tests);
     auto outer_scope = std::exchange(scope_, {});
+    Variable* outer_clock = std::exchange(entry_clock_, get_builder(lambda).make_variable("clock"));
     rewrite_lambda_body(lambda, {});
+    lambda.get_body() =
+        bind_clock_if_used(std::exchange(entry_clock_, outer_clock), lambda.get_body());
     scope_ = std::move(outer_scope);
     return &lambda;
   }
@@ -314,7 +334,7 @@ class StoreChecker {
 
   Expression* rewrite_store(Expression& store, const ReadSet& tests) {
     const ExpressionBuilder builder = get_builder(store);
-    const std::optional<CellName> name = find_stored_cell(store);
+    const CellName name = find_stored_cell(store).value_or(kUnnamedBox);
     std::vector<Expression*> bindings;
     const auto add_binding = [&]() -> Expression& {
       return *bindings.emplace_back(builder.make_expression(kLet));
@@ -330,11 +350,11 @@ class StoreChecker {
     ReadSet operand_reads = collect_variable_reads(*value);
     ReadSet value_reads = operand_reads;
     if (graph_.may_read_cell(*value)) {
-      value_reads.intervals.emplace_back(append_clock_load(add_binding()), nullptr);
-      add_unconditional_reads(*value, value_reads.read_cells);
+      Variable* start = append_clock_load(add_binding());
+      value_reads.intervals.emplace_back(start, nullptr);
+      add_named_reads(*value, start, value_reads);
     }
-    const Recomputation recomputation =
-        name ? extract_recomputation(arena_, *value, *name) : Recomputation();
+    const Recomputation recomputation = extract_recomputation(arena_, *value, name);
     for (const auto& [variable, step_value, is_operand] : recomputation.steps) {
       if (is_operand) {
         operand_reads.add_reads(append_tracked_binding(add_binding(), variable, step_value, tests));
@@ -394,6 +414,8 @@ class StoreChecker {
 
   Arena& arena_;
   const ReadDependence& graph_;
+  NamedReadAnalysis named_reads_;
+  Variable* entry_clock_ = nullptr;  ///< The clock value when the current procedure was called.
   std::unordered_map<const Node*, ReadSet> scope_;
   std::unordered_map<const void*, Variable*> shadows_;  ///< By the key of a node.
   std::unordered_map<const Expression*, std::vector<std::pair<const void*, ReadSet>>>
@@ -405,7 +427,7 @@ class StoreChecker {
 bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells) {
   const ReadDependence graph(*root, cells);
   if (!graph.has_stores()) return false;
-  root = StoreChecker(arena, graph).rewrite_expression(root, {});
+  root = StoreChecker(arena, graph, *root).rewrite_expression(root, {});
   return true;
 }
 

@@ -22,12 +22,11 @@ struct Variable {
   /// A letrec* variable that is captured before it is initialized is read from the pair in this
   /// variable, whose car becomes (value). Unlike a cell, the pair is copied when it is sent.
   Variable* holder = nullptr;
+  bool is_holder = false;
 
   /// During simplification: the constant or variable that replaces each reference, or the lambda
   /// that replaces the only call.
   Expression* known_value = nullptr;
-
-  std::vector<CellName> call_reads;  ///< The list_call_reads of its initializer.
 };
 
 enum class ExpressionKind : uint8_t {

@@ -88,6 +88,7 @@ class LetrecLowering {
       store->variable = variable;
     } else {
       variable->holder = builder_.make_variable(variable->name);
+      variable->holder->is_holder = true;
       store = builder_.make_builtin_call("set-car!", {builder_.make_reference(variable->holder),
                                                       builder_.make_builtin_call("list", {value})});
     }

@@ -3,9 +3,10 @@
 
 #include "compiler/code_generator.h"
 #include "compiler/datum.h"
+#include "compiler/named_reads.h"
 #include "compiler/namespace.h"
 #include "compiler/optimizer.h"
-#include "compiler/read_dependence.h"
+#include "compiler/top_level_context.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -30,18 +31,49 @@ class Namespace::Linker {
   Linker(Namespace& names, Heap& heap, BindingTable bindings, Arena& arena)
       : names_(names), heap_(heap), bindings_(bindings), arena_(arena) {}
 
-  VectorRef link_forms(std::vector<Expression*> forms) {
+  VectorRef link_forms(TopLevelContext& context) {
+    const std::vector<Expression*> forms = context.expand_deferred_forms();
     // In a file, `eval` or `load` may redefine a variable before a later form assigns it.
-    for (const Expression* form : forms) analyze_expression(*form, forms.size() > 1);
-    forms.insert(forms.begin(), initial_definitions_.begin(), initial_definitions_.end());
-    const VectorRef thunks = heap_.make_vector(forms.size(), kFalse);
-    for (size_t index = 0; index < forms.size(); ++index) {
-      initialize_slot(thunks, index, link_form(forms[index]));
+    for (const Expression* form : forms) {
+      analyze_expression(*form, forms.size() > 1);
+      if (form->kind != kGlobalDefinition) continue;
+      Expression& value = *form->operands[0];
+      form->global->call_reads = NamedReadAnalysis(value).summarize_call(value);
     }
-    return thunks;
+    recompile_dependents(context.get_replaced_variables());
+    std::vector<Value> thunks;
+    thunks.reserve(initial_forms_.size() + forms.size());
+    for (Expression* form : initial_forms_) thunks.push_back(link_form(form));
+    for (Expression* form : forms) {
+      auto source = RedefinitionTracker::describe_form(context, *form);
+      source.code = Pinned(ClosureRef(thunks.emplace_back(link_form(form))).get_code());
+      names_.redefinitions_.add_source(std::move(source));
+    }
+    return VectorRef(heap_.make_object(ObjectType::kVector, thunks));
   }
 
  private:
+  void recompile_dependents(const std::vector<Denotation>& replaced) {
+    Value replacements = kNull;
+    for (auto* source : names_.redefinitions_.list_dependents(bindings_, replaced)) {
+      const Value old_code = source->code.get_value();
+      Value thunk = kFalse;
+      if (source->expand_form) {
+        Expression* form = (*source->expand_form)();
+        RedefinitionTracker::add_lambda_references(*form, source->references);
+        for (const Expression* operand : form->operands) analyze_expression(*operand, false);
+        thunk = link_form(form);
+        source->code = Pinned(ClosureRef(thunk).get_code());
+      }
+      replacements = heap_.make_pair(heap_.make_pair(old_code, thunk), replacements);
+    }
+    if (replacements.is_null()) return;
+    const ExpressionBuilder builder(arena_, {});
+    Expression* stale_names =
+        builder.make_builtin_call("%replace-closures!", {builder.make_constant(replacements)});
+    initial_forms_.push_back(builder.make_builtin_call("%warn-of-stale-closures", {stale_names}));
+  }
+
   size_t get_binding_index(GlobalVariable& variable) {
     if (!variable.binding_index) {
       const bool is_named =
@@ -59,8 +91,6 @@ class Namespace::Linker {
   void analyze_expression(const Expression& expression, bool may_run_later) {
     check_stack_depth(expression.position);
     if (expression.kind == kGlobalAssignment) add_assignment(*expression.global, may_run_later);
-    if (expression.kind == kGlobalDefinition)
-      expression.global->call_reads = list_call_reads(*expression.operands[0]);
     if (expression.kind == kGlobalReference && expression.global->shadowed_builtin) {
       add_initial_definition(*expression.global);
     }
@@ -72,7 +102,6 @@ class Namespace::Linker {
   /// Converts an existing binding to a cell, unless it has been sent as a constant.
   void add_assignment(GlobalVariable& variable, bool may_run_later) {
     assigned_variables_.insert(&variable);
-    variable.call_reads.clear();
     const BindingRef binding = get_binding(variable);
     if (may_run_later) binding.set_always_cell(heap_);
     if (is_constant(binding) && !binding.is_sent()) {
@@ -88,9 +117,9 @@ class Namespace::Linker {
     BuiltinDefinition& builtin = *std::exchange(variable.shadowed_builtin, nullptr);
     if (get_binding(variable).get_content() != kUnbound) return;
     const ExpressionBuilder builder(arena_, {});
-    initial_definitions_.push_back(
+    initial_forms_.push_back(
         builder.make_expression(kGlobalDefinition, {builder.make_builtin(builtin)}));
-    initial_definitions_.back()->global = &variable;
+    initial_forms_.back()->global = &variable;
   }
 
   /// Rewrites the expressions whose code depends on the state of the process.
@@ -121,7 +150,6 @@ class Namespace::Linker {
 
   Value link_form(Expression* form) {
     const ExpressionBuilder builder(arena_, form->position);
-    Pinned* const code_slot = names_.redefinitions_.find_code_slot(*form);
     lower_expression(*form);
     if (form->position.file) {
       // With no tail call, every backtrace ends at the top-level form.
@@ -130,7 +158,6 @@ class Namespace::Linker {
     }
     const Expression* lambda = optimize_expression(arena_, builder.make_lambda({}, form));
     const CompiledLambda compiled = generate_code(*lambda, CodeOrigin::kProgram);
-    if (code_slot) *code_slot = Pinned(*compiled.children.back().code);
     std::vector<Value> slots{compiled.code->get_value(), make_environment(compiled)};
     for (const Variable* variable : compiled.free_variables) {
       slots.push_back(embedded_objects_.at(variable));
@@ -165,14 +192,13 @@ class Namespace::Linker {
   BindingTable bindings_;
   Arena& arena_;
   std::unordered_set<const GlobalVariable*> assigned_variables_;
-  std::vector<Expression*> initial_definitions_;
+  std::vector<Expression*> initial_forms_;
   /// Literals from `eval` that become free variables of the thunk, to keep their identity.
   std::unordered_map<const Variable*, Value> embedded_objects_;
 };
 
-VectorRef Namespace::link_forms(Heap& heap, BindingTable bindings, Arena& arena,
-                                std::vector<Expression*> forms) {
-  return Linker(*this, heap, bindings, arena).link_forms(std::move(forms));
+VectorRef Namespace::link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context) {
+  return Linker(*this, heap, bindings, context.get_expander().get_arena()).link_forms(context);
 }
 
 }  // namespace alate

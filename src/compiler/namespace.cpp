@@ -46,21 +46,6 @@ size_t Namespace::allocate_binding_index(const GlobalVariable& variable, bool is
   return index;
 }
 
-std::vector<Expression*> Namespace::expand_with_dependents(TopLevelContext& context,
-                                                           BindingTable bindings) {
-  const Expander& expander = context.get_expander();
-  const std::vector<Expression*> new_forms = context.expand_deferred_forms();
-  const std::vector<Denotation>& replaced = context.get_replaced_variables();
-  for (const Expression* form : new_forms) redefinitions_.forget_previous_definition(*form);
-  std::vector<Expression*> forms = redefinitions_.expand_dependent_procedures(bindings, replaced);
-  redefinitions_.add_stale_closure_warnings(expander.get_arena(), bindings, replaced, forms);
-  for (Expression* form : new_forms) {
-    redefinitions_.record_definition(context, *form, &expander.get_scope() == &main_scope_);
-    forms.push_back(form);
-  }
-  return forms;
-}
-
 CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& arena,
                                        SyntaxSpan forms, const Syntax* import_sets,
                                        std::optional<size_t> replay_index) {
@@ -76,6 +61,8 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   const std::string key = import_sets ? format_syntax(*import_sets, SIZE_MAX) : "";
   if (environment_scopes_.contains(key)) {
     scope = environment_scopes_[key];
+    if (import_sets && forms.empty() && !libraries_.sources.empty())
+      new_imports = import_sets->items;
   } else if (import_sets) {
     scope = &libraries_.scopes.emplace_back(libraries_, "", false);
     new_imports = import_sets->items;
@@ -88,8 +75,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   for (const Syntax* import_set : new_imports) import_library(context, *import_set);
   context.scan_forms(forms);
 
-  const VectorRef thunks =
-      link_forms(heap, bindings, arena, expand_with_dependents(context, bindings));
+  const VectorRef thunks = link_forms(heap, bindings, context);
   libraries_.loading_names.clear();
   environment_scopes_[key] = scope;
   if (count_names() > old_name_count) retained_bytes_ += arena.get_allocated_bytes();

@@ -27,7 +27,7 @@ class Namespace {
   TopLevelScope& get_main_scope() { return main_scope_; }
 
   /// Expands all of `forms`, which are in `arena`, and then compiles each. `import_sets` is the
-  /// list of an `environment`, or null for the main scope.
+  /// list of an `environment`, or null for the main scope. With no `forms`, it is imported again.
   CompiledForms compile_forms(Heap& heap, BindingTable bindings, Arena& arena, SyntaxSpan forms,
                               const Syntax* import_sets = nullptr,
                               std::optional<size_t> replay_index = std::nullopt);
@@ -48,12 +48,9 @@ class Namespace {
 
   size_t allocate_binding_index(const GlobalVariable& variable, bool is_named);
 
-  /// Runs the second pass of `context`. Its forms follow those that they make out of date.
-  std::vector<Expression*> expand_with_dependents(TopLevelContext& context, BindingTable bindings);
-
-  /// Returns a thunk for each of the expanded `forms`.
-  VectorRef link_forms(Heap& heap, BindingTable bindings, Arena& arena,
-                       std::vector<Expression*> forms);
+  /// Runs the second pass of `context`, and returns a thunk for each form. Earlier thunks replace
+  /// the closures that the forms make out of date.
+  VectorRef link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context);
 
   Value id_;
   LibraryRegistry libraries_;

@@ -14,6 +14,11 @@ void count_references(Expression& expression);
 /// of %cell-combine!. It runs first, so that no optimization changes which forms are atomic.
 void find_atomic_updates(Arena& arena, Expression& expression);
 
+/// Moves the statements after a conditional escape or raise under its test, if they store to a
+/// cell, so that add_store_checks finds the test around them. It runs before inlining, so that the
+/// argument checks of lib/ do not count, and needs the reference counts.
+void nest_stores_after_exits(Arena& arena, Expression& expression);
+
 /// Propagates constants and copies, removes unused bindings, inlines local procedures that are
 /// called once, and specializes the higher-order procedures of lib/ for each call site.
 Expression* simplify_expression(Arena& arena, Expression* expression);
@@ -36,6 +41,7 @@ inline void prepare_expression(Arena& arena, Expression& expression) {
 
 inline Expression* optimize_expression(Arena& arena, Expression* expression) {
   prepare_expression(arena, *expression);
+  nest_stores_after_exits(arena, *expression);
   expression = simplify_expression(arena, expression);
   convert_tail_calls_to_jumps(arena, *expression);
   return introduce_cells(arena, expression);

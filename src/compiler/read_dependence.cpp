@@ -8,22 +8,11 @@ namespace {
 
 using enum ExpressionKind;
 
-/// Keeps the analysis of a long chain of procedures linear.
-constexpr size_t kMaxCertainReadCount = 64;
-
 /// The procedures in these files call their arguments before they return, in the same process.
 constexpr std::string_view kSynchronousFiles[] = {"lib/control.scm",    "lib/data/mapping.scm",
                                                   "lib/evaluation.scm", "lib/exceptions.scm",
                                                   "lib/ports.scm",      "lib/srfi/",
                                                   "lib/tables/"};
-
-bool calls_arguments_synchronously(const Expression& call) {
-  if (get_called_builtin_name(call).empty()) return false;
-  const LibraryForm* form = call.operands[0]->builtin->form;
-  return form && std::ranges::any_of(kSynchronousFiles, [&](std::string_view prefix) {
-           return form->position.file->starts_with(prefix);
-         });
-}
 
 bool is_assignment(const Expression& expression) {
   return expression.kind == kLocalAssignment || expression.kind == kGlobalAssignment;
@@ -79,37 +68,24 @@ std::vector<const Variable*> list_free_variables(Expression& expression) {
   return variables;
 }
 
-size_t count_leading_operands(const Expression& expression) {
-  if (expression.kind == kCall) return expression.operands.size();
-  if (expression.kind == kLet || expression.kind == kSequence)
-    return expression.operands.size() - 1;
-  return expression.kind == kIf ? 1 : 0;
+bool calls_arguments_synchronously(const Expression& call) {
+  if (get_called_builtin_name(call).empty()) return false;
+  const LibraryForm* form = call.operands[0]->builtin->form;
+  return form && std::ranges::any_of(kSynchronousFiles, [&](std::string_view prefix) {
+           return form->position.file->starts_with(prefix);
+         });
 }
 
-void add_unconditional_reads(const Expression& expression, std::vector<CellName>& cells) {
-  check_stack_depth(expression.position);
-  const auto add_cell = [&](const CellName& cell) {
-    if (cells.size() < kMaxCertainReadCount && std::ranges::count(cells, cell) == 0)
-      cells.push_back(cell);
-  };
-  if (const auto cell = find_read_cell(expression)) add_cell(*cell);
-  const bool has_body = expression.kind == kLet || expression.kind == kSequence;
-  for (size_t index = 0; index < count_leading_operands(expression) + has_body; ++index)
-    add_unconditional_reads(*expression.operands[index], cells);
-  if (expression.kind != kCall || !is_reference(*expression.operands[0])) return;
-  const Expression& callee = *expression.operands[0];
-  std::ranges::for_each(callee.global ? callee.global->call_reads : callee.variable->call_reads,
-                        add_cell);
+bool is_non_atomic_store(const Expression& expression) {
+  return is_assignment(expression) ? !expression.builtin
+                                   : is_builtin_call(expression, "set-box!", 2);
 }
 
-std::vector<CellName> list_call_reads(Expression& value) {
-  std::vector<CellName> cells;
-  if (!value.is_lambda()) return cells;
-  add_unconditional_reads(*value.get_body(), cells);
-  std::erase_if(cells, [variables = list_free_variables(value)](const CellName& cell) {
-    return cell.variable && std::ranges::count(variables, cell.variable) == 0;
-  });
-  return cells;
+Variable* find_updated_variable(const Expression& expression) {
+  if (expression.kind == kLocalAssignment) return expression.variable;
+  if (!is_builtin_call(expression, "set-car!", 2)) return nullptr;
+  Variable* pair = expression.operands[1]->variable;
+  return pair && pair->is_holder ? pair : nullptr;
 }
 
 ReadDependence::ReadDependence(Expression& root, const VariableSet& cells) : cells_(cells) {
@@ -128,8 +104,8 @@ ReadDependence::ReadDependence(Expression& root, const VariableSet& cells) : cel
 }
 
 bool ReadDependence::is_store(const Expression& expression) const {
-  if (!is_assignment(expression)) return is_builtin_call(expression, "set-box!", 2);
-  return !expression.builtin && (expression.global || cells_.contains(expression.variable));
+  return is_non_atomic_store(expression) &&
+         (!expression.variable || cells_.contains(expression.variable));
 }
 
 bool ReadDependence::may_read_cell(const Expression& expression) const {
@@ -162,12 +138,15 @@ void ReadDependence::scan_expression(Expression& expression, const Expression* l
     return &node;
   };
   const Variable* callee = find_called_variable(expression);
-  if (const Variable* variable = callee ? callee : expression.variable)
+  const Variable* operand_variable = callee ? callee : find_updated_variable(expression);
+  if (const Variable* variable = operand_variable ? operand_variable : expression.variable)
     bindings_[variable].uses.push_back({&expression, lambda, test});
   if (is_store(expression)) {
     stores_.push_back(add_node({expression.operands.back()}));
     stores_.back()->stored_variable = expression.variable;
     stored_variables_.insert(get_variable_key(expression));
+    const CellName cell = find_stored_cell(expression).value_or(kUnnamedBox);
+    if (std::ranges::count(stored_cells_, cell) == 0) stored_cells_.push_back(cell);
     has_box_store_ |= !is_assignment(expression);
   } else if (expression.is_lambda()) {
     lambda = &expression;
@@ -199,7 +178,6 @@ void ReadDependence::scan_bindings(Expression& binding, const Expression* lambda
     if (binding.is_lambda()) continue;
     Expression* value = binding.operands[index];
     nodes_[variable].values.push_back(value);
-    if (!variable->is_assigned) binding.variables[index]->call_reads = list_call_reads(*value);
     if (!value->is_lambda() || variable->is_assigned) continue;
     bindings_[variable].bound_lambda = value;
     if (!value->has_rest) bound_lambdas_.insert(value);
@@ -238,7 +216,7 @@ void ReadDependence::exclude_escaping_lambdas() {
 }
 
 void ReadDependence::add_flows(const Variable* variable, const Use& use) {
-  if (use.expression->kind == kLocalAssignment) {
+  if (find_updated_variable(*use.expression)) {
     std::ranges::copy(use.expression->operands, std::back_inserter(nodes_[variable].values));
     if (use.test) nodes_[variable].inputs.push_back(use.test);
   } else if (const Expression* lambda = find_local_callee(*use.expression)) {

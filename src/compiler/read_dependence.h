@@ -4,7 +4,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "compiler/expression.h"
+#include "compiler/named_reads.h"
 
 // Finds the local variables and tests through which a read of a cell may reach a store to a cell.
 
@@ -20,13 +20,13 @@ std::optional<CellName> find_stored_cell(const Expression& store);
 /// Returns the local variables that `expression` uses but does not bind.
 std::vector<const Variable*> list_free_variables(Expression& expression);
 
-/// Returns how many operands `expression` always evaluates, in order, before it does anything else.
-size_t count_leading_operands(const Expression& expression);
-
-/// Adds the cells that every evaluation of `expression` reads, also in procedures called by name.
-void add_unconditional_reads(const Expression& expression, std::vector<CellName>& cells);
-/// If `value` is a lambda, returns the outer cells that every call of it reads.
-std::vector<CellName> list_call_reads(Expression& value);
+/// Whether `call` is of a built-in that calls its arguments before it returns, in the same process.
+bool calls_arguments_synchronously(const Expression& call);
+/// Whether `expression` is an assignment or a `set-box!`, other than an atomic form.
+bool is_non_atomic_store(const Expression& expression);
+/// Returns the variable of a local assignment, the Variable::holder that `expression` initializes,
+/// or nullptr.
+Variable* find_updated_variable(const Expression& expression);
 
 /// The dependence graph of one top-level form. Dependence stays within one *procedure*: a lambda,
 /// with the local procedures that only it calls and the lambdas that it passes to built-ins such as
@@ -50,6 +50,8 @@ class ReadDependence {
   ReadDependence(Expression& root, const VariableSet& cells);
 
   bool has_stores() const { return !stores_.empty(); }
+  /// In source order, and with kUnnamedBox for any other target.
+  const std::vector<CellName>& get_stored_cells() const { return stored_cells_; }
   /// Whether `expression` is a store to a cell, other than an atomic form.
   bool is_store(const Expression& expression) const;
   /// Whether evaluating `expression` may read a shared cell that the form stores to.
@@ -98,6 +100,7 @@ class ReadDependence {
   std::unordered_map<const Expression*, const Expression*> inner_lambdas_;
   std::unordered_set<const Expression*> bound_lambdas_;
   std::vector<Node*> stores_;
+  std::vector<CellName> stored_cells_;
   std::unordered_set<const void*> stored_variables_;
   bool has_box_store_ = false;
 };

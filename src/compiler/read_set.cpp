@@ -20,12 +20,16 @@ ExpressionBuilder::Operands make_bounds(const ExpressionBuilder& builder,
           end ? builder.make_reference(end) : make_read_clock_load(builder)};
 }
 
+Expression* prepend_interval(const ExpressionBuilder& builder, ReadSet::Interval interval,
+                             Expression* reads) {
+  return builder.make_builtin_call(
+      "cons", {builder.make_builtin_call("cons", make_bounds(builder, interval)), reads});
+}
+
 Expression* make_union(const ExpressionBuilder& builder, const ReadSet& reads) {
   Expression* result = builder.make_constant(kNull);
-  for (const ReadSet::Interval& interval : reads.intervals) {
-    result = builder.make_builtin_call(
-        "cons", {builder.make_builtin_call("cons", make_bounds(builder, interval)), result});
-  }
+  for (const ReadSet::Interval& interval : reads.intervals)
+    result = prepend_interval(builder, interval, result);
   for (Variable* shadow : reads.shadows) {
     Expression* value = builder.make_reference(shadow);
     result =
@@ -39,7 +43,7 @@ Expression* make_union(const ExpressionBuilder& builder, const ReadSet& reads) {
 void ReadSet::add_reads(const ReadSet& other) {
   append_distinct(intervals, other.intervals);
   append_distinct(shadows, other.shadows);
-  append_distinct(read_cells, other.read_cells);
+  append_distinct(named_reads, other.named_reads);
 }
 
 Expression* ReadSet::make_shadow_value(const ExpressionBuilder& builder) const {
@@ -54,11 +58,30 @@ Expression* ReadSet::make_shadow_value(const ExpressionBuilder& builder) const {
   return builder.make_if(has_no_read, builder.make_constant(kNull), make_union(builder, *this));
 }
 
-Expression* ReadSet::make_store_argument(const ExpressionBuilder& builder,
-                                         std::optional<CellName> cell) const {
-  Expression* reads = make_union(builder, *this);
-  if (!cell || std::ranges::count(read_cells, *cell) == 0) return reads;
-  return builder.make_builtin_call("cons", {builder.make_constant(kTrue), reads});
+Expression* ReadSet::make_store_argument(const ExpressionBuilder& builder, CellName cell) const {
+  ReadSet others = *this;
+  const auto is_named = [&](const Interval& interval) {
+    return std::ranges::count(named_reads, std::pair(interval.first, cell)) > 0;
+  };
+  std::erase_if(others.intervals, is_named);
+  Expression* reads = make_union(builder, others);
+  const auto prepend_time = [&](Variable* time) {
+    ++time->reference_count;
+    reads = builder.make_builtin_call("cons", {builder.make_reference(time), reads});
+  };
+  for (const auto& [start, read_cell] : named_reads) {
+    if (read_cell == cell && std::ranges::count(intervals, start, &Interval::first) == 0)
+      prepend_time(start);
+  }
+  // The current time ends the last of the named intervals.
+  if (!others.is_empty() && others.intervals.size() < intervals.size())
+    reads = builder.make_builtin_call("cons", {make_read_clock_load(builder), reads});
+  for (const Interval& interval : intervals) {
+    if (!is_named(interval)) continue;
+    reads = prepend_interval(builder, interval, reads);
+    prepend_time(interval.first);
+  }
+  return reads;
 }
 
 Expression* make_read_clock_load(const ExpressionBuilder& builder) {

@@ -18,14 +18,14 @@ struct ReadSet {
   /// Returns code that allocates nothing if no shared cell was read.
   Expression* make_shadow_value(const ExpressionBuilder& builder) const;
   /// Returns shorter code, for a store to the shared cell `cell`.
-  Expression* make_store_argument(const ExpressionBuilder& builder,
-                                  std::optional<CellName> cell) const;
+  Expression* make_store_argument(const ExpressionBuilder& builder, CellName cell) const;
 
   std::vector<Interval> intervals;
   /// Each holds the read set of an assigned variable, or of a parameter of a loop.
   std::vector<Variable*> shadows;
-  /// The cells that were certainly read in `intervals`, shared or not.
-  std::vector<CellName> read_cells;
+  /// Each cell may have been read, perhaps before it was shared, after the clock value beside it:
+  /// in the interval that starts there, or else for one of the `shadows`.
+  std::vector<std::pair<Variable*, CellName>> named_reads;
 };
 
 Expression* make_read_clock_load(const ExpressionBuilder& builder);

@@ -13,6 +13,14 @@ bool reads_cell(const Expression& expression, CellName cell) {
                              [&](const Expression& part) { return find_read_cell(part) == cell; });
 }
 
+/// Returns how many operands `expression` always evaluates, in order, before it does anything else.
+size_t count_leading_operands(const Expression& expression) {
+  if (expression.kind == kCall) return expression.operands.size();
+  if (expression.kind == kLet || expression.kind == kSequence)
+    return expression.operands.size() - 1;
+  return expression.kind == kIf ? 1 : 0;
+}
+
 bool is_constant(const Expression& expression) {
   return expression.kind == kLiteral || expression.kind == kBuiltin ||
          (expression.kind == kLocalReference && !expression.variable->is_assigned);

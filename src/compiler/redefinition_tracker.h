@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -9,40 +10,37 @@
 namespace alate {
 
 /// Compiled code refers directly to a built-in or a library's variable. When its name is defined or
-/// imported again, each top-level procedure that uses it must be compiled again. This keeps the
-/// sources of those procedures for one Namespace. Not thread-safe.
+/// imported again, each top-level form whose closures use it must be compiled again. This keeps the
+/// sources of the forms with lambdas for one Namespace. Not thread-safe.
 class RedefinitionTracker {
  public:
-  /// Both ignore a `form` that is not a definition.
-  void forget_previous_definition(const Expression& form);
-  void record_definition(const TopLevelContext& context, Expression& form, bool is_in_main_scope);
-
-  /// If `form` defines a recorded procedure, returns where the linker must store its Code.
-  /// Otherwise returns nullptr.
-  Pinned* find_code_slot(const Expression& form);
-
-  /// Returns fresh definitions of the procedures that use any of `replaced`.
-  std::vector<Expression*> expand_dependent_procedures(BindingTable bindings,
-                                                       const std::vector<Denotation>& replaced);
-
-  /// Adds to `forms` a warning for each closure that keeps using one of `replaced`.
-  void add_stale_closure_warnings(Arena& arena, BindingTable bindings,
-                                  const std::vector<Denotation>& replaced,
-                                  std::vector<Expression*>& forms) const;
-
- private:
-  struct ProcedureSource {
+  struct FormSource {
+    const GlobalVariable* defined_variable = nullptr;
+    std::set<Denotation> references;  ///< What its lambdas use.
     std::shared_ptr<Arena> arena;
-    const DefinitionContext::DeferredExpression* expand_definition;
-    Expression* definition;  ///< Its latest result.
-    std::set<Denotation> references;
-    Pinned code;  ///< The source is obsolete once the variable holds other code.
+    /// Null for a form from `eval`, which may point into the heap.
+    const DefinitionContext::DeferredExpression* expand_form = nullptr;
+    Pinned code;  ///< Of its thunk.
+    size_t arena_bytes = 0;
   };
 
-  std::map<const GlobalVariable*, ProcedureSource> procedure_sources_;
+  /// Describes the expanded `form`. The caller sets FormSource::code.
+  static FormSource describe_form(const TopLevelContext& context, Expression& form);
+  static void add_lambda_references(Expression& expression, std::set<Denotation>& references);
 
-  /// What the lambdas inside any other definition use. Evaluating it again could repeat an effect.
-  std::map<const GlobalVariable*, std::set<Denotation>> closure_references_;
+  void add_source(FormSource source);
+
+  /// Returns the forms that use any of `replaced` and have closures, until the next add_source.
+  std::vector<FormSource*> list_dependents(BindingTable bindings,
+                                           const std::vector<Denotation>& replaced);
+
+ private:
+  void add_recent_source(FormSource source);
+
+  std::map<const GlobalVariable*, FormSource> definitions_;
+  /// The latest expressions and superseded definitions.
+  std::deque<FormSource> recent_sources_;
+  size_t recent_bytes_ = 0;
 };
 
 }  // namespace alate

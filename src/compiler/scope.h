@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -25,7 +26,13 @@ struct CellName {
   const GlobalVariable* global;
   bool is_box;
 
-  bool operator==(const CellName&) const = default;
+  auto operator<=>(const CellName&) const = default;
+};
+
+/// What calling a procedure may read by name; see named_reads.h.
+struct ReadSummary {
+  std::set<CellName> cells;
+  std::set<const GlobalVariable*> callees;
 };
 
 /// The compile-time view of a top-level variable. Its value is in the heap of the process.
@@ -35,7 +42,7 @@ struct GlobalVariable {
   std::optional<size_t> binding_index;
   /// The built-in that the name meant before it was defined. It is the variable's initial value.
   BuiltinDefinition* shadowed_builtin = nullptr;
-  std::vector<CellName> call_reads;  ///< The list_call_reads of its latest definition.
+  ReadSummary call_reads;  ///< Of its latest definition.
 };
 
 /// What an identifier means; std::monostate if it is unbound.

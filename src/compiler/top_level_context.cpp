@@ -21,15 +21,20 @@ void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpressio
   }
   add_keyword(identifier, variable);
   const ExpressionBuilder builder = get_expander().get_builder(identifier);
-  const auto* source = get_expander().get_arena().create<DeferredExpression>([=] {
+  add_form([=] {
     Expression* definition = builder.make_expression(ExpressionKind::kGlobalDefinition, {value()});
     definition->global = variable;
     return definition;
   });
+}
+
+void TopLevelContext::add_form(DeferredExpression expand_form) {
+  const auto* source =
+      get_expander().get_arena().create<DeferredExpression>(std::move(expand_form));
   steps_.emplace_back([this, source] {
-    Expression* definition = (*source)();
-    definition_sources_[definition] = source;
-    return definition;
+    Expression* form = (*source)();
+    form_sources_[form] = source;
+    return form;
   });
 }
 
@@ -59,7 +64,7 @@ void TopLevelContext::add_expression(const Syntax& form) {
     open_files_.pop_back();
     return add_expanded_forms({get_expander().get_builder(form).make_constant(kUnspecified)});
   }
-  steps_.emplace_back([this, &form] { return get_expander().expand_expression(form); });
+  add_form([expander = get_expander(), &form] { return expander.expand_expression(form); });
 }
 
 std::optional<std::string> TopLevelContext::find_loaded_file(const Syntax& form) const {

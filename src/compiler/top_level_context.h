@@ -22,11 +22,11 @@ class TopLevelContext final : public DefinitionContext {
   /// Runs the second pass, and returns the forms in the order of evaluation.
   std::vector<Expression*> expand_deferred_forms();
 
-  /// Returns a function that expands the `definition` again, for as long as the arena lives, or
+  /// Returns a function that expands the `form` again, for as long as the arena lives, or
   /// nullptr if it belongs to a library.
-  const DeferredExpression* find_definition_source(const Expression* definition) const {
-    const auto found = definition_sources_.find(definition);
-    return found == definition_sources_.end() ? nullptr : found->second;
+  const DeferredExpression* find_form_source(const Expression* form) const {
+    const auto found = form_sources_.find(form);
+    return found == form_sources_.end() ? nullptr : found->second;
   }
   /// The built-ins and variables whose names now mean another variable.
   const std::vector<Denotation>& get_replaced_variables() const { return replaced_variables_; }
@@ -45,12 +45,13 @@ class TopLevelContext final : public DefinitionContext {
     bool is_sequential;
   };
 
+  void add_form(DeferredExpression expand_form);
   /// Returns the file of `(load "path")`, if `form` is that and the file can be included.
   std::optional<std::string> find_loaded_file(const Syntax& form) const;
 
   TopLevelScope& scope_;
   std::vector<DeferredExpression> steps_;  // One that only rebinds an identifier returns null.
-  std::map<const Expression*, const DeferredExpression*> definition_sources_;
+  std::map<const Expression*, const DeferredExpression*> form_sources_;
   std::vector<Denotation> replaced_variables_;
   std::vector<Rebinding> rebindings_;
   std::vector<std::string> open_files_;

@@ -24,7 +24,9 @@ class RootScanner {
 };
 
 /// Thrown after Heap::forward_object. The VM collects and executes the built-in procedure again.
-struct CollectionRequest {};
+struct CollectionRequest {
+  bool has_shared_cells = false;
+};
 
 /// The heap of the process that a worker is running: the worker's nursery, plus the PrivateHeap
 /// that is attached to it. Not thread-safe. With nothing attached it is a scratch arena, and

@@ -31,7 +31,8 @@ class CellAccessLog::Table {
   explicit Table(CallContext& call) : heap_(call.get_heap()) {
     static const Value key = intern_permanent_symbol("%cell-access-log");
     state_ = call.ensure_process_local(key, [&] {
-      return heap_.make_object(ObjectType::kVector, {allocate_entries(2), Value{}, Value{}});
+      return heap_.make_object(ObjectType::kVector,
+                               {allocate_entries(2), Value{}, Value{}, Value{}});
     });
   }
 
@@ -43,9 +44,15 @@ class CellAccessLog::Table {
 
   int64_t get_eviction_time() const { return get_integer(kEvictionTime); }
 
+  /// Returns the last odd value of the clock, which is now `time`.
+  int64_t update_sharing_time(int64_t time) {
+    if (time % 2 != 0) set_integer(kSharingTime, time);
+    return get_integer(kSharingTime);
+  }
+
  private:
   using EntriesRef = ArrayRef<ObjectType::kBytevector, Entry>;
-  enum Field : uint8_t { kEntries, kSize, kEvictionTime };
+  enum Field : uint8_t { kEntries, kSize, kEvictionTime, kSharingTime };
   static constexpr size_t kMaxCapacity = 8192;
   static constexpr size_t kRetainedCount = 4096;
 
@@ -107,10 +114,11 @@ CellAccessLog::CellAccessLog(CallContext& call, const BoundObject& cell) : call_
   Table table(call);
   entry_ = &table.ensure_entry(fold_multiply(hash_value(cell.get_id())) | 1, get_read_clock(call));
   eviction_time_ = table.get_eviction_time();
+  sharing_time_ = table.update_sharing_time(get_read_clock(call));
 }
 
 void CellAccessLog::record_read(int64_t version) {
-  const int64_t time = get_read_clock(call_) + 1;
+  const int64_t time = (get_read_clock(call_) | 1) + 1;
   call_.set_dynamic(DynamicRegister::kReadClock, Value::from_fixnum(time));
   const int64_t foreign_write_count = version - entry_->own_write_count;
   if (std::exchange(entry_->foreign_write_count, foreign_write_count) != foreign_write_count)
@@ -120,11 +128,14 @@ void CellAccessLog::record_read(int64_t version) {
 }
 
 std::optional<int64_t> CellAccessLog::find_expected_version(Value reads) const {
-  bool is_read_certain = false;
+  bool has_unshared_read = false;
   bool is_read_logged = false;
   for (const Value element : ListElements(reads)) {
-    is_read_certain |= element == kTrue;
-    if (element == kTrue) continue;
+    if (!element.is_pair()) {
+      if (has_unshared_read) break;
+      has_unshared_read = convert_time(element) < std::min(sharing_time_, entry_->creation_time);
+      continue;
+    }
     const auto [start, end] = convert_interval(element);
     // An unknown read is current only if no other process has ever written.
     if (start < std::min({end, eviction_time_, entry_->creation_time}))
@@ -133,9 +144,11 @@ std::optional<int64_t> CellAccessLog::find_expected_version(Value reads) const {
     if (read_time > end) continue;
     if (read_time <= entry_->stale_read_time) return -1;
     is_read_logged = true;
+    has_unshared_read = false;
   }
+  if (has_unshared_read) return entry_->own_write_count;
   if (is_read_logged) return entry_->own_write_count + entry_->foreign_write_count;
-  return is_read_certain ? std::optional(entry_->own_write_count) : std::nullopt;
+  return std::nullopt;
 }
 
 Value join_read_sets(Heap& heap, Value first, Value second) {

@@ -10,8 +10,9 @@
 //
 // 1. A cell's version counts its writes, and a read returns the version of its content.
 // 2. A process counts its own writes of each cell, so it knows how many were by other processes.
-// 3. A process's read clock (DynamicRegister::kReadClock) counts its reads of shared cells. An
-//    expression made exactly the reads between the clock values before and after it.
+// 3. A process's read clock (DynamicRegister::kReadClock) advances to an even value at each read
+//    of a shared cell, and to an odd value when it shares cells. An expression made exactly the
+//    reads between the clock values before and after it.
 // 4. A store that depends on a read of its cell is applied only if the number of writes by other
 //    processes is still the one that the read saw. The home checks that atomically.
 // 5. The log is bounded. A read that it cannot exclude counts as made, so forgetting can cause an
@@ -20,8 +21,9 @@
 // The clock and the log are process state, and migrate with it.
 //
 // A *read set* is a list of clock intervals (start . end), each for the reads after `start` up to
-// `end`, where the empty list stands for 0. An element #t asserts that the cell was read: if the
-// intervals have no read of it, that was before it was shared.
+// `end`, where the empty list stands for 0. A clock value as an element says that the intervals up
+// to the next such element are of code that names the cell. If they have no read of it, and the
+// process may have shared it since that value, it counts as read before it was shared.
 
 namespace alate {
 
@@ -57,9 +59,11 @@ class CellAccessLog {
   CallContext& call_;
   Entry* entry_;
   int64_t eviction_time_;  ///< No read after this time has been forgotten.
+  int64_t sharing_time_;   ///< When the process last shared a cell.
 };
 
-/// Returns the union of two read sets with no #t. To bound its length, it may include other reads.
+/// Returns the union of two read sets that have only intervals. To bound its length, it may include
+/// other reads.
 Value join_read_sets(Heap& heap, Value first, Value second);
 
 }  // namespace alate

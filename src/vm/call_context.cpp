@@ -23,7 +23,12 @@ Value CallContext::handle_current_exception() noexcept {
   } catch (const CopyOnWriteRequest& request) {
     written_segment_ = request.segment;
     return make_request(Request::kCopySegment);
-  } catch (const CollectionRequest&) {
+  } catch (const CollectionRequest& request) {
+    if (request.has_shared_cells) {  // Invariant 3 of node/cell_access_log.h.
+      const Value time = get_dynamic(DynamicRegister::kReadClock);
+      set_dynamic(DynamicRegister::kReadClock,
+                  Value::from_fixnum(time.is_fixnum() ? (time.get_fixnum() + 1) | 1 : 1));
+    }
     return collect_and_retry();
   } catch (SchemeError& error) {
     error_ = std::move(error);

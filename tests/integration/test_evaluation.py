@@ -1,10 +1,11 @@
 """`alate run`, `alate eval` and the piped REPL."""
 
 import signal
+import subprocess
 
 import pytest
 
-from harness import wait_until
+from harness import EXECUTABLE, wait_until
 
 
 @pytest.mark.parametrize("source, expected_status", [
@@ -176,13 +177,45 @@ def test_existing_procedure_follows_imports_and_definitions(alate):
     assert alate.run_command("repl", input=source).stdout == "1\n2\n3\n"
 
 
-def test_closure_that_keeps_a_redefined_builtin_is_reported(alate):
+def test_existing_closures_follow_a_redefined_builtin(alate):
     source = """(define cached (memoize (lambda (xs) (mean xs))))
-                (define means (map (lambda (xs) (mean xs)) '((1))))
-                (define (mean xs) 0)"""
+                (define (make-counter step)
+                  (let ((sum 0)) (lambda (xs) (set! sum (+ sum (* step (mean xs)))) sum)))
+                (define counter (make-counter 10))
+                (define (make-counter step) #f)
+                (define table (make-hash-table))
+                (hash-table-set! table 'all (list counter (case-lambda ((xs) (mean xs)) (() 0))))
+                (define later (delay (mean '(1 3))))
+                (define select (let ((low 1) (xs (list 1 2)) (high (list 5)))
+                                 (lambda () (filter (lambda (x) (< low x (car high))) xs))))
+                (counter '(1 3))
+                (define (mean xs) 7)
+                (cached '(1 3))
+                (map (lambda (procedure) (procedure '(1 3))) (hash-table-ref table 'all))
+                (eq? counter (car (hash-table-ref table 'all)))
+                (force later)
+                (define (filter keep? xs) (map keep? xs))
+                (define (mean xs) 8)
+                (await (async (lambda () (list (select) (counter '())))))"""
+    result = alate.run_command("repl", input=source)
+    assert (result.stdout, result.stderr) == ("20.0\n7\n(90.0 7)\n#t\n7\n((#f #t) 170.0)\n", "")
+
+
+def test_procedure_from_eval_that_keeps_a_redefined_builtin_is_reported(alate):
+    source = "(eval '(define (average xs) (mean xs))) (define (mean xs) 0)"
     assert alate.run_command("repl", input=source).stderr == (
-        "warning: the closure cached keeps the previous meaning of mean; define cached again\n")
-    assert alate.run_program(source).stderr == ""
+        "warning: average keeps the previous meaning of this name; define it again\n")
+
+
+def test_environment_loads_an_edited_library_again(alate, tmp_path):
+    source = """(define (get-rate rate)
+                  (with-output-to-file "rates.sld"
+                    (lambda () (write `(define-library (rates) (export rate) (import (scheme base))
+                                         (begin (define rate ,rate))))))
+                  (eval 'rate (environment '(rates))))
+                (map get-rate '(1 2 2 3))"""
+    assert subprocess.check_output([EXECUTABLE, "eval", source], cwd=tmp_path, text=True,
+                                   env=alate.environment) == "(1 2 2 3)\n"
 
 
 def test_piped_list_is_evaluated_without_a_newline(alate):

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "compiler/builtin_library.h"
+#include "compiler/closure_replacement.h"
 #include "compiler/datum.h"
 #include "compiler/reader.h"
 #include "compiler/source_files.h"
@@ -60,6 +61,10 @@ Value compile_datum(CallContext& call, Value datum, Value import_sets) {
   return ProcessTopLevel(call).compile_source({.datum = datum, .import_sets = import_sets});
 }
 
+Value compile_imports(CallContext& call, Value import_sets) {
+  return compile_datum(call, kUnspecified, import_sets);
+}
+
 Value compile_file(CallContext& call, StringRef path, Value import_sets, Value files) {
   const ProcessTopLevel top_level(call);
   const Value program =
@@ -95,11 +100,17 @@ void define_variable(CallContext& call, Value id, size_t index, Value value, boo
                                             is_assigned);
 }
 
+Value replace_top_level_closures(CallContext& call, Value replacements) {
+  return replace_closures(call.get_heap(), ProcessTopLevel(call).get_bindings(), replacements);
+}
+
 constexpr Builtin kTopLevelBuiltins[] = {
     {"(%compile-datum datum import-sets)", "", invoke_builtin<compile_datum>},
+    {"(%compile-imports import-sets)", "", invoke_builtin<compile_imports>},
     {"(%bundle-source-files path)", "", invoke_builtin<bundle_source_files>},
     {"(%compile-file path import-sets files)", "", invoke_builtin<compile_file>},
     {"(%get-program-form program index)", "", invoke_builtin<get_program_form>},
+    {"(%replace-closures! replacements)", "", invoke_builtin<replace_top_level_closures>},
     {"(%define! top-level-id index value assigned?)", "", invoke_builtin<define_variable>},
 };
 
@@ -143,9 +154,12 @@ CompiledForms ProcessTopLevel::run_compiler(ProgramSource& source,
         convert_argument<std::string>(entry.get_cdr());
   }
   const auto arena = make_limited_arena(heap_);
-  const std::vector<const Syntax*> forms =
-      source.path.is_false() ? std::vector{&convert_datum_to_syntax(*arena, source.datum)}
-                             : read_source_file(*arena, convert_argument<std::string>(source.path));
+  std::vector<const Syntax*> forms;
+  if (!source.path.is_false()) {
+    forms = read_source_file(*arena, convert_argument<std::string>(source.path));
+  } else if (source.datum != kUnspecified) {
+    forms = {&convert_datum_to_syntax(*arena, source.datum)};
+  }
   const Syntax* import_sets = source.import_sets.is_false()
                                   ? nullptr
                                   : &convert_datum_to_syntax(*arena, source.import_sets);

@@ -129,7 +129,7 @@ void share_cells(Heap& heap, std::span<const Value> cells, Value root) {
   for (size_t index = 0; index < moved_objects.size(); ++index) {
     heap.redirect_object(moved_objects[index], Value::from_address(base, offsets[index]));
   }
-  throw CollectionRequest{};
+  throw CollectionRequest{.has_shared_cells = true};
 }
 
 }  // namespace alate

@@ -102,7 +102,17 @@
   (1 'conflict (receive (old . others) (values (get) (pause)) (put! old)))
   (2 'conflict (apply (lambda (old zero) (set! old (add old 1)) (put! old)) (list (get) (pause))))
   (1 'conflict (let ((old (get))) (define (store! . rest) (put! old)) (store!) (store! (pause))))
+  (2 'conflict (letrec* ((peek (identity (lambda () old))) (old (get))) (pause) (put! (+ old 1))))
+  (1 'conflict (letrec* ((store! (lambda () (put! old))) (old (or (get) (store!))))
+                 (pause) (store!)))
   ;; Through tests.
+  (5 'conflict (call/cc (lambda (return) (when (> (get) 5) (return #f)) (pause) (put! 5))))
+  (5 'conflict (call/cc (lambda (return)
+                          (let ((old (call-get)))
+                            (when (identity #t) (unless (< old 5) (identity 0) (return)) (pause)))
+                          (define new 5)
+                          (put! new))))
+  (5 'conflict (begin (cond ((identity #f)) ((> (get) 5) (error "too high"))) (pause) (put! 5)))
   (5 'conflict (when (< (get) 5) (pause) (put! 5)))
   (5 'conflict (and (< (call-get) 5) (pause) (put! 5)))
   (5 'conflict (or (> (get) 5) (put! (+ 5 (pause)))))
@@ -112,6 +122,9 @@
   (5 'conflict (let ((low? #f)) (when (< (get) 5) (set! low? #t)) (pause) (when low? (put! 5))))
   (101 'conflict (let ((old (get))) (when (< old 5) (pause) (put! (+ old 100)))))
   ;; Plain writes.
+  (5 5 (begin (assert (positive? (get))) (pause) (put! 5)))
+  (5 5 (begin (call/cc (lambda (return) (when (> (get) 5) (return #f)) (pause))) (put! 5)))
+  (5 5 (let ((new (if (identity #t) 5 (call-get)))) (pause) (put! new)))
   (101 101 (when (< (get) 5) (pause) (put! 101)))
   (5 5 (begin (call-get) (put! (+ (pause) 5))))
   (5 5 (let ((new (identity 5)) (old (get))) (pause) (put! new) old))
@@ -137,6 +150,31 @@
 (check-raises lost-update-error?
               (set! grand-total
                     (list (get-grand-total) (await (async (lambda () (set! grand-total 5)))))))
+(define-syntax check-first-send
+  (syntax-rules ()
+    ((_ (total initial pause write) (expected form) ...)
+     (begin
+       (let ((total initial))
+         (define (pause) (await (async (lambda () write))) 0)
+         (check-equal (list 'form (guard (raised ((lost-update-error? raised) 'conflict)) form 'plain))
+                      '(form expected)))
+       ...))))
+(check-first-send (total 1 pause (set! total (add total 100)))
+  (conflict (let ((old (if (identity #t) total 0))) (pause) (set! total (+ old 1))))
+  (conflict (when (and (identity #t) (< total 5)) (pause) (set! total 5)))
+  (conflict (let ((old total)) (pause) (set! total (add total old))))
+  (conflict (let ((old 0)) (set! old total) (pause) (set! total old)))
+  (conflict (do ((sum total (+ sum (pause))) (done? #f #t)) (done? (set! total sum))))
+  (conflict (let ((old (map (lambda (factor) (* factor total)) '(1 2)))) (pause) (set! total old)))
+  (plain (set! total (pause)))
+  (plain (let ((new (begin (pause) total))) (set! total (+ new 1))))
+  (plain (begin (pause) (let ((new (if (identity #f) total 0))) (set! total new)))))
+(define (get-content cell default) (if cell (read-box cell) default))
+(define (read-box cell) (unbox cell))
+(check-first-send (total (box 1) pause (box-add! total 100))
+  (conflict (let ((old (get-content total 0))) (pause) (set-box! total old)))
+  (conflict (let ((old (unbox (identity total)))) (pause) (set-box! (identity total) old)))
+  (plain (let ((new (get-content (box 5) 0))) (pause) (set-box! total new))))
 
 ;; Every kind of write counts, and a failed compare-and-swap does not.
 (for-each

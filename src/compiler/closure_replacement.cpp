@@ -1,0 +1,162 @@
+#include "compiler/closure_replacement.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "codec/flat_graph.h"
+#include "codec/variable_names.h"
+#include "data/lists.h"
+
+namespace alate {
+namespace {
+
+struct ClosureSlot {
+  Value object;
+  size_t index;
+  ClosureRef closure;
+};
+
+std::vector<ClosureSlot> list_closure_slots(BindingTable bindings) {
+  std::vector<ClosureSlot> closure_slots;
+  visit_with_variable_names(bindings, [&](Value object, Value) {
+    if (is_in_shared_space(object) || EnvironmentRef::matches(object) ||
+        has_type(object, ObjectType::kFrames)) {
+      return false;
+    }
+    const std::span<const Value> slots = get_sent_slots(object);
+    for (size_t index = 0; index < slots.size(); ++index) {
+      if (slots[index].is_closure())
+        closure_slots.push_back({object, index, ClosureRef(slots[index])});
+    }
+    return true;
+  });
+  return closure_slots;
+}
+
+bool have_same_signature(const Code& left_code, const Code& right_code) {
+  const CodeDefinition& left = left_code.get_definition();
+  const CodeDefinition& right = right_code.get_definition();
+  return left.name == right.name && left.required_count == right.required_count &&
+         left.has_rest == right.has_rest && left.is_dispatcher == right.is_dispatcher &&
+         left.free_count == right.free_count &&
+         std::ranges::is_permutation(left.free_names, right.free_names);
+}
+
+/// Returns the index in `new_items` of the counterpart of `old_items[index]`: the item with the
+/// same rank among the similar ones, if both have equally many.
+template <typename T>
+std::optional<size_t> find_counterpart(const std::vector<T>& old_items, size_t index,
+                                       const std::vector<T>& new_items, auto is_similar) {
+  std::vector<size_t> candidates;
+  for (size_t candidate = 0; candidate < new_items.size(); ++candidate) {
+    if (is_similar(new_items[candidate])) candidates.push_back(candidate);
+  }
+  if (std::ssize(candidates) != std::ranges::count_if(old_items, is_similar)) return std::nullopt;
+  return candidates[std::ranges::count_if(std::span(old_items).first(index), is_similar)];
+}
+
+class ClosureReplacer {
+ public:
+  explicit ClosureReplacer(Heap& heap) : heap_(heap) {}
+
+  struct Lambda {
+    const Code* code = nullptr;
+    Value environment = kFalse;
+  };
+
+  void match_lambdas(const Code& old_code, Lambda new_lambda) {
+    new_lambdas_[&old_code] = new_lambda;
+    const std::vector<const Code*>& children = old_code.get_definition().children;
+    for (size_t index = 0; index < children.size(); ++index)
+      match_lambdas(*children[index], find_new_child(children, index, new_lambda));
+  }
+
+  Value replace_closures(BindingTable bindings) {
+    const std::vector<ClosureSlot> slots = list_closure_slots(bindings);
+    for (const ClosureSlot& slot : slots) add_replacement(slot.closure);
+    // This may throw a request to retry, so it precedes the other stores.
+    for (const Value binding : bindings.get_elements()) {
+      if (binding.is_false() || !new_closures_.contains(BindingRef(binding).get_content()))
+        continue;
+      BindingRef(binding).set_content(heap_, new_closures_.at(BindingRef(binding).get_content()));
+    }
+    for (const ClosureSlot& slot : slots) {
+      if (new_closures_.contains(slot.closure)) store_closure(slot, new_closures_.at(slot.closure));
+    }
+    for (const auto& [old_closure, new_closure] : new_closures_)
+      copy_free_variables(ClosureRef(old_closure), ClosureRef(new_closure));
+    return heap_.make_list(stale_names_);
+  }
+
+ private:
+  static Lambda find_new_child(const std::vector<const Code*>& children, size_t index,
+                               Lambda parent) {
+    if (!parent.code) return {};
+    const std::vector<const Code*>& new_children = parent.code->get_definition().children;
+    const auto new_index = find_counterpart(children, index, new_children, [&](const Code* code) {
+      return have_same_signature(*code, *children[index]);
+    });
+    if (!new_index) return {};
+    const Code* code = new_children[*new_index];
+    if (!code->needs_environment()) return {code};
+    return {code, load_slot(parent.environment,
+                            EnvironmentRef::get_child_slot(*parent.code, *new_index))};
+  }
+
+  void add_replacement(ClosureRef closure) {
+    const auto found = new_lambdas_.find(&closure.get_code());
+    if (found == new_lambdas_.end() || new_closures_.contains(closure)) return;
+    const auto [code, environment] = found->second;
+    if (!code) {
+      const Value name = closure.get_code().get_definition().name;
+      if (std::ranges::count(stale_names_, name) == 0) stale_names_.push_back(name);
+      return;
+    }
+    std::vector<Value> slots{code->get_value(), environment};
+    slots.resize(ClosureRef::kFirstFreeSlot + closure.get_free_count(), kFalse);
+    new_closures_[closure] = heap_.make_object(ObjectType::kClosure, slots);
+  }
+
+  void store_closure(const ClosureSlot& slot, Value closure) {
+    if (!slot.object.is_pair()) return heap_.store_slot(slot.object, slot.index, closure);
+    slot.index == 0 ? heap_.store_car(slot.object, closure) : heap_.store_cdr(slot.object, closure);
+  }
+
+  void copy_free_variables(ClosureRef source, ClosureRef target) {
+    const std::vector<Value>& names = source.get_code().get_definition().free_names;
+    const std::vector<Value>& new_names = target.get_code().get_definition().free_names;
+    for (size_t index = 0; index < source.get_free_count(); ++index) {
+      const auto has_name = [&](Value name) { return name == names[index]; };
+      const size_t new_index =
+          names == new_names ? index : find_counterpart(names, index, new_names, has_name).value();
+      heap_.store_slot(target, ClosureRef::kFirstFreeSlot + new_index,
+                       source.get_free_variable(index));
+    }
+  }
+
+  Heap& heap_;
+  boost::unordered_flat_map<const Code*, Lambda> new_lambdas_;
+  boost::unordered_flat_map<Value, Value> new_closures_;
+  std::vector<Value> stale_names_;
+};
+
+}  // namespace
+
+std::set<const Code*> list_closure_codes(BindingTable bindings) {
+  std::set<const Code*> codes;
+  for (const ClosureSlot& slot : list_closure_slots(bindings))
+    codes.insert(&slot.closure.get_code());
+  return codes;
+}
+
+Value replace_closures(Heap& heap, BindingTable bindings, Value replacements) {
+  ClosureReplacer replacer(heap);
+  for (const Value replacement : ListElements(replacements)) {
+    ClosureReplacer::Lambda lambda;
+    if (const Value thunk = get_cdr(replacement); thunk.is_closure())
+      lambda = {&ClosureRef(thunk).get_code(), ClosureRef(thunk).get_environment()};
+    replacer.match_lambdas(Code::from_value(get_car(replacement)), lambda);
+  }
+  return replacer.replace_closures(bindings);
+}
+
+}  // namespace alate

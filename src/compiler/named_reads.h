@@ -1,0 +1,31 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "compiler/expression.h"
+
+// A read of a cell that is not shared yet leaves no record at run time, so the compiler lists the
+// cells that an expression may read.
+
+namespace alate {
+
+/// Stands for any box that no variable in scope names.
+inline constexpr CellName kUnnamedBox{nullptr, nullptr, true};
+
+/// Follows calls of local and top-level procedures by name, within one process.
+class NamedReadAnalysis {
+ public:
+  /// Every other argument must be part of `root`.
+  explicit NamedReadAnalysis(Expression& root);
+
+  std::set<CellName> list_read_cells(const Expression& expression) const;
+  /// Returns what a call of `procedure` may read, without local variables.
+  ReadSummary summarize_call(const Expression& procedure) const;
+
+ private:
+  class Search;
+
+  std::unordered_map<const Variable*, const Expression*> local_procedures_;
+};
+
+}  // namespace alate
