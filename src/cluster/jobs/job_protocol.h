@@ -9,10 +9,10 @@ namespace alate {
 class JobProtocol {
  public:
   /// The arguments must outlive it.
-  JobProtocol(const ClusterServices& services, const NameQuota& name_quota,
+  JobProtocol(const ClusterServices& services, const ClusterQuota& cluster_quota,
               TaskDispatcher& dispatcher, JobHost& host)
       : store_(services.catalog, services.files),
-        services_{services, name_quota, store_, host},
+        services_{services, cluster_quota, store_, host},
         runner_(services_, dispatcher) {}
 
   JobStore& get_store() { return store_; }

@@ -55,8 +55,8 @@ void JobRunner::handle_submission(ReplyAddress address, ByteView request) {
     services_.requests.send_reply(address, encode_completion(failure));
   };
   if (const std::optional<Failure> failure = check_availability()) return send_reply(failure);
-  if (services_.name_quota.is_exceeded(record.user))
-    return send_reply(make_name_quota_failure("it", record.user));
+  if (auto failure = services_.cluster_quota.check_addition("it", record.user))
+    return send_reply(*failure);
   if (thunk.dependencies.is_refused || !services_.host.can_start_job(record.user)) {
     return send_reply(Failure{FailureKind::kMemoryLimit,
                               "node " + services_.membership.get_self().name +

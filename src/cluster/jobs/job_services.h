@@ -5,7 +5,7 @@
 
 #include "cluster/directory/cluster_services.h"
 #include "cluster/jobs/job_store.h"
-#include "cluster/storage/name_quota.h"
+#include "cluster/storage/cluster_quota.h"
 
 namespace alate {
 
@@ -28,7 +28,7 @@ class JobHost {
 
 /// What the classes in this directory are built on. It must outlive them.
 struct JobServices : ClusterServices {
-  const NameQuota& name_quota;
+  const ClusterQuota& cluster_quota;
   JobStore& store;
   JobHost& host;
 

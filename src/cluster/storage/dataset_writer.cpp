@@ -59,9 +59,8 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   }
 
   void stage_value() {
-    if (writer_.name_quota_.is_exceeded(request_.user)) {
-      return finish_put(make_name_quota_failure("dataset " + name_, request_.user));
-    }
+    if (auto failure = writer_.cluster_quota_.check_addition("dataset " + name_, request_.user))
+      return finish_put(*failure);
     if (value_.dependencies.is_refused)
       return finish_put(writer_.holder_.make_memory_failure(name_, request_.user));
     is_staged_ = true;
@@ -221,12 +220,13 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
 };
 
 DatasetWriter::DatasetWriter(const StorageContext& context, FileStore& files,
-                             DatasetLocator& locator, DatasetHolder& holder, NameQuota& name_quota)
+                             DatasetLocator& locator, DatasetHolder& holder,
+                             ClusterQuota& cluster_quota)
     : context_(context),
       files_(files),
       locator_(locator),
       holder_(holder),
-      name_quota_(name_quota) {
+      cluster_quota_(cluster_quota) {
   RequestService& requests = context.requests;
   requests.register_method(kPutDatasetMethod, [this](ReplyAddress address, ByteView request) {
     ByteReader reader(request);

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "cluster/storage/cluster_quota.h"
 #include "cluster/storage/dataset_holder.h"
-#include "cluster/storage/name_quota.h"
 
 namespace alate {
 
@@ -32,7 +32,7 @@ inline constexpr char kPutDatasetMethod[] = "dataset.put";
 class DatasetWriter {
  public:
   DatasetWriter(const StorageContext& context, FileStore& files, DatasetLocator& locator,
-                DatasetHolder& holder, NameQuota& name_quota);
+                DatasetHolder& holder, ClusterQuota& cluster_quota);
 
   bool is_staged(const std::string& name) const { return staged_names_.contains(name); }
   void handle_epoch_end(NodeId peer);
@@ -54,7 +54,7 @@ class DatasetWriter {
   FileStore& files_;
   DatasetLocator& locator_;
   DatasetHolder& holder_;
-  NameQuota& name_quota_;
+  ClusterQuota& cluster_quota_;
   StageMap stages_;
   std::multiset<std::string> staged_names_;
   uint64_t put_count_ = 0;

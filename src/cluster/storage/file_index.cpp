@@ -108,20 +108,25 @@ void FileIndex::store_entry(const CatalogChange& change) {
   }
   const std::optional<FileRecord> old_record = find_record(change.key);
   if (old_record) {
-    const int64_t size =
-        estimate_catalog_bytes(change.key, entries_.extract(change.key).mapped().encoded_record);
-    byte_count_ -= size;
-    if ((catalog_bytes_[old_record->user] -= size) == 0) catalog_bytes_.erase(old_record->user);
+    add_usage(change.key, *old_record, -1);
+    entries_.erase(change.key);
   }
   if (new_record) {
     entries_[change.key] = {*change.value, change.revision, listing_number_};
-    const int64_t size = estimate_catalog_bytes(change.key, *change.value);
-    byte_count_ += size;
-    catalog_bytes_[new_record->user] += size;
+    add_usage(change.key, *new_record, 1);
   }
   for (const Listener& listener : listeners_) {
     listener(change.key, old_record ? &*old_record : nullptr, new_record ? &*new_record : nullptr);
   }
+}
+
+void FileIndex::add_usage(const std::string& key, const FileRecord& record, int64_t sign) {
+  const int64_t catalog_bytes = sign * estimate_catalog_bytes(key, entries_.at(key).encoded_record);
+  byte_count_ += catalog_bytes;
+  UserUsage& usage = usages_[record.user];
+  usage.catalog_bytes += catalog_bytes;
+  usage.replica_bytes += sign * static_cast<int64_t>(record.size * record.replicas.size());
+  if (usage.catalog_bytes == 0) usages_.erase(record.user);
 }
 
 void FileIndex::remove_if_unlisted(const std::string& key) {

@@ -32,6 +32,10 @@ class FileIndex {
     bool needs_adoption = false;
   };
   using EntryMap = std::map<std::string, Entry>;
+  struct UserUsage {
+    int64_t catalog_bytes = 0;
+    int64_t replica_bytes = 0;
+  };
   /// A null record is absent.
   using Listener = std::function<void(const std::string& key, const FileRecord* old_record,
                                       const FileRecord* new_record)>;
@@ -53,7 +57,7 @@ class FileIndex {
   bool has_unreadable_record() const { return has_unreadable_record_; }
 
   const EntryMap& get_entries() const { return entries_; }
-  const std::map<std::string, int64_t>& get_catalog_bytes_by_user() const { return catalog_bytes_; }
+  const std::map<std::string, UserUsage>& get_usage_by_user() const { return usages_; }
   std::optional<FileRecord> find_record(const std::string& key) const;
 
   /// For lookups by other nodes. Markers on disk may be arbitrarily old, so before the index is
@@ -69,6 +73,7 @@ class FileIndex {
   void apply_marker(const CatalogChange& marker, uint64_t cluster_id);
   void apply_change(const CatalogChange& change);
   void store_entry(const CatalogChange& change);
+  void add_usage(const std::string& key, const FileRecord& record, int64_t sign);
   void remove_if_unlisted(const std::string& key);
   void adopt_record(const std::string& key, Revision catalog_revision);
 
@@ -76,7 +81,7 @@ class FileIndex {
   EntryMap entries_;
   std::map<std::string, FileRecord> announced_records_;
   uint64_t byte_count_ = 0;
-  std::map<std::string, int64_t> catalog_bytes_;
+  std::map<std::string, UserUsage> usages_;
   std::vector<Listener> listeners_;
   MarkerLog markers_;
   CatalogFollower follower_;

@@ -35,7 +35,7 @@ StorageService::StorageService(Endpoint& endpoint, Membership& membership, Reque
 
 void StorageService::start_serving() {
   holder_.start_holding(std::bind_front(&DatasetWriter::is_staged, &writer_));
-  name_quota_.start_following();
+  cluster_quota_.start_following();
   context_.endpoint.start_timer(kTickInterval, [this] { handle_tick(); });
 }
 
@@ -57,7 +57,7 @@ void StorageService::handle_tick() {
 void StorageService::update_leadership() {
   if (context_.host.get_cluster_id() == 0) return;
   if (placement_.find_leader(context_.get_store()) == context_.endpoint.get_node_id()) {
-    if (!leader_) leader_ = std::make_unique<StoreLeader>(context_, files_, name_quota_);
+    if (!leader_) leader_ = std::make_unique<StoreLeader>(context_, files_, cluster_quota_);
   } else if (leader_) {
     leader_->get_index().release_entries();
     leader_.reset();

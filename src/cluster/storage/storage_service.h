@@ -24,7 +24,7 @@ class StorageService final : public Service {
   FileStore& get_files() { return files_; }
   DatasetLocator& get_locator() { return locator_; }
   DatasetStore& get_datasets() { return datasets_; }
-  const NameQuota& get_name_quota() const { return name_quota_; }
+  const ClusterQuota& get_cluster_quota() const { return cluster_quota_; }
   const ServerView& get_server_view() const { return placement_.get_servers(); }
 
   /// Nothing unless this node leads its store and has caught up with the catalog.
@@ -50,8 +50,8 @@ class StorageService final : public Service {
   DatasetLocator locator_{context_, files_};
   DatasetLoader loader_{context_, files_};
   DatasetHolder holder_{context_, locator_, loader_};
-  NameQuota name_quota_{context_};
-  DatasetWriter writer_{context_, files_, locator_, holder_, name_quota_};
+  ClusterQuota cluster_quota_{context_};
+  DatasetWriter writer_{context_, files_, locator_, holder_, cluster_quota_};
   ExtraHolders extra_holders_{context_, locator_, holder_};
   DatasetStore datasets_{context_, locator_, loader_, holder_, extra_holders_};
   std::unique_ptr<StoreLeader> leader_;

@@ -14,10 +14,10 @@ constexpr std::chrono::seconds kMeasurementInterval{5};
 }  // namespace
 
 StoreLeader::StoreLeader(const StorageContext& context, FileStore& files,
-                         const NameQuota& name_quota)
+                         const ClusterQuota& cluster_quota)
     : context_(context),
       stores_(files.get_store_table()),
-      name_quota_(name_quota),
+      cluster_quota_(cluster_quota),
       index_(context),
       reconciler_(context, files, index_),
       collector_(context, index_,
@@ -39,7 +39,7 @@ void StoreLeader::handle_tick() {
   if (stores.begin()->first != context_.get_store()) {
     accounting_.reset();
   } else {
-    if (!accounting_) accounting_.emplace(context_, index_, name_quota_);
+    if (!accounting_) accounting_.emplace(context_, index_, stores_, cluster_quota_);
     accounting_->handle_tick();
   }
 

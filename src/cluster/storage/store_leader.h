@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "cluster/storage/name_quota.h"
+#include "cluster/storage/cluster_quota.h"
 #include "cluster/storage/replica_collector.h"
 #include "cluster/storage/replica_reconciler.h"
 #include "cluster/storage/replica_scrubber.h"
@@ -15,7 +15,7 @@ namespace alate {
 /// markers, repairs and collects replicas, and tells the store's other nodes what they should hold.
 class StoreLeader {
  public:
-  StoreLeader(const StorageContext& context, FileStore& files, const NameQuota& name_quota);
+  StoreLeader(const StorageContext& context, FileStore& files, const ClusterQuota& cluster_quota);
 
   void handle_tick();
   /// `node` may have missed or released datasets that it should hold.
@@ -34,12 +34,12 @@ class StoreLeader {
 
   StorageContext context_;
   StoreTable& stores_;
-  const NameQuota& name_quota_;
+  const ClusterQuota& cluster_quota_;
   FileIndex index_;
   ReplicaReconciler reconciler_;
   ReplicaCollector collector_;
   ReplicaScrubber scrubber_;
-  std::optional<NameAccounting> accounting_;
+  std::optional<QuotaAccounting> accounting_;
   IncrementalScan<FileIndex::EntryMap> assignment_scan_;
   std::optional<uint64_t> assigned_version_;
   std::map<NodeId, Bytes> unsent_assignments_;

@@ -265,7 +265,19 @@ TEST(Durability, CommitMarkersAreCompacted) {
   EXPECT_EQ(cluster.fetch_dataset(*cluster.client, "0"), "value");
 }
 
-TEST(NameQuota, RefusesOnlyTheUserWhoseDroppedNamesFillTheShare) {
+TEST(ClusterQuota, RefusesAUserWhoFillsMostOfTheDisksUntilADrop) {
+  DurableCluster cluster(1);
+  cluster.storage.drives.at("m0").capacity_bytes = 800'000;
+  ASSERT_FALSE(cluster.put_value());
+  cluster.network.run_for(10s);
+  EXPECT_THAT(cluster.put_dataset(*cluster.client, "b", "value").value().message,
+              HasSubstr("5/8 of the usable disk space"));
+  ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
+  cluster.network.run_for(1s);
+  EXPECT_FALSE(cluster.put_dataset(*cluster.client, "b", "value"));
+}
+
+TEST(ClusterQuota, RefusesOnlyTheUserWhoseDroppedNamesFillTheShare) {
   DurableCluster cluster(1);
   for (int index = 0; index < 20; ++index) {
     ASSERT_FALSE(cluster.put_dataset(*cluster.client, std::to_string(index), "value"));
@@ -273,7 +285,7 @@ TEST(NameQuota, RefusesOnlyTheUserWhoseDroppedNamesFillTheShare) {
   }
   cluster.servers[0]->storage_host.catalog_share = 2000;
   cluster.network.run_for(2s);
-  EXPECT_THAT(cluster.put_value().value().message, HasSubstr("the names of user owner"));
+  EXPECT_THAT(cluster.put_value().value().message, HasSubstr("share of the catalog"));
   EXPECT_FALSE(cluster.wait_for_result<std::optional<Failure>>([&](auto on_done) {
     cluster.client->datasets.put_dataset("a", {}, {"value"}, "other", {}, on_done);
   }));

@@ -63,7 +63,7 @@ class TaskNode final : private TaskHost {
   TaskDispatcher dispatcher{services};
   TaskExecutor executor{services, dispatcher, datasets, *this};
   FakeJobHost job_host{node.endpoint};
-  JobProtocol jobs{services, storage.get_name_quota(), dispatcher, job_host};
+  JobProtocol jobs{services, storage.get_cluster_quota(), dispatcher, job_host};
   size_t started_count = 0;
   size_t running_count = 0;
   size_t max_running_count = 0;
