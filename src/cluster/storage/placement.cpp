@@ -28,7 +28,7 @@ const Placement::StoreMap& Placement::get_stores() const {
   const uint64_t input_version =
       membership_.get_table_version() + endpoint_.get_reachability_version() + change_count_;
   if (std::exchange(input_version_, input_version) == input_version) return stores_;
-  version_ = 0;
+  uint64_t server_hash = 0;
   stores_.clear();
   available_servers_.clear();
   std::set<std::string_view> available_machines;
@@ -38,7 +38,7 @@ const Placement::StoreMap& Placement::get_stores() const {
   });
   const bool are_all_draining = std::ranges::all_of(servers, &Member::is_draining);
   for (const Member* server : servers) {
-    version_ = mix_bits(mix_bits(version_ ^ server->id) + server->is_draining);
+    server_hash = mix_bits(mix_bits(server_hash ^ server->id) + server->is_draining);
     Store& store =
         stores_.try_emplace(get_member_store(*server), Store{server->machine, server->id})
             .first->second;
@@ -48,6 +48,7 @@ const Placement::StoreMap& Placement::get_stores() const {
     available_servers_[server->name] = {server->id, &store};
   }
   available_machine_count_ = available_machines.size();
+  if (std::exchange(server_hash_, server_hash) != server_hash) ++version_;
   return stores_;
 }
 

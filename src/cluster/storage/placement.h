@@ -37,7 +37,7 @@ class Placement {
 
   void record_member_change(const Member& member);
   const ServerView& get_servers() const { return servers_; }
-  /// A hash of the reachable servers and their roles.
+  /// Increases when the reachable servers or their roles change, also if they change back.
   uint64_t get_version() const;
 
   /// The stores that have a reachable server. Valid until the endpoint is next driven.
@@ -63,6 +63,7 @@ class Placement {
   ServerView servers_;
   uint64_t change_count_ = 0;
   mutable std::optional<uint64_t> input_version_;
+  mutable uint64_t server_hash_ = 0;
   mutable uint64_t version_ = 0;
   mutable StoreMap stores_;
   mutable boost::unordered_flat_map<std::string, NamedServer> available_servers_;
