@@ -43,7 +43,7 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
   Payload payload;
   ContentHash digest{};
   if (!has_started_request()) {
-    if (!acquire_exclusive_run()) return call.suspend();
+    if (!acquire_exclusive_run(Exclusivity::kDatasetPut)) return call.suspend();
     if (node_names) holders = resolve_holders(*node_names);
     const Value frozen = freeze_value(call.get_heap(), value, SegmentKind::kDataset);
     payload = encode_frozen(frozen);

@@ -161,7 +161,7 @@ void JobRun::stop_thunk() {
 
 bool JobRun::is_repeatable() const {
   if (phase_ >= Phase::kStoringOutcome) return false;
-  return !needs_claim_ && !(group_ && group_->tasks[0].is_exclusive);
+  return !needs_claim_ && !(group_ && group_->tasks[0].exclusivity == Exclusivity::kDatasetPut);
 }
 
 void JobRun::hand_over_job() {

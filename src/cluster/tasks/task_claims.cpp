@@ -48,7 +48,7 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
   }
 }
 
-std::optional<AttemptId> TaskDispatcher::make_exclusive(const AttemptId& id) {
+std::optional<AttemptId> TaskDispatcher::make_exclusive(const AttemptId& id, Exclusivity reason) {
   const AttemptLocation location = find_attempt(id);
   if (location.attempt == nullptr) {
     const auto undecided = undecided_attempts_.find(id);
@@ -56,7 +56,8 @@ std::optional<AttemptId> TaskDispatcher::make_exclusive(const AttemptId& id) {
     return undecided->second.parent;
   }
   const TaskGroupPtr& group = location.group;
-  if (!std::exchange(group->tasks[location.index].is_exclusive, true)) {
+  Exclusivity& exclusivity = group->tasks[location.index].exclusivity;
+  if (std::exchange(exclusivity, std::max(exclusivity, reason)) == Exclusivity::kNone) {
     const NodeId executor = cancel_other_attempts(location).node;
     send_attempt_frame(services_.endpoint, executor, ExecutorFrame::kExclusive, id);
   }

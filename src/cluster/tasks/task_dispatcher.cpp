@@ -260,7 +260,7 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   Task& task = group->tasks[location.index];
   const TaskAttempt lost = remove_attempt(location);
   task.target->second.lost_node = lost.node;
-  task.is_exclusive = false;
+  task.exclusivity = Exclusivity::kNone;
   // The executor never got the permit, and no other node was sent one.
   if (cause == ResultKind::kNotFound && lost.joined_nodes.empty()) task.is_claimed = false;
 

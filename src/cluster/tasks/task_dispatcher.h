@@ -44,7 +44,7 @@ class TaskDispatcher final : public Service {
 
   /// Cancels the other attempts of the task of `id`, and stops hedging it. Returns the attempt that
   /// the task belongs to, unless that is known to be exclusive too.
-  std::optional<AttemptId> make_exclusive(const AttemptId& id);
+  std::optional<AttemptId> make_exclusive(const AttemptId& id, Exclusivity reason);
   bool is_cancelled(const AttemptId& id) const { return cancelled_attempts_.contains(id); }
 
   /// The progress of the groups with several tasks that have run for at least `min_age`.

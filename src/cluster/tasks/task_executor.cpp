@@ -132,11 +132,13 @@ void TaskExecutor::request_claim(const AttemptId& id) {
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kClaim, id);
 }
 
-void TaskExecutor::request_exclusive_run(const AttemptId& id, std::function<void(bool)> on_done) {
+void TaskExecutor::request_exclusive_run(const AttemptId& id, Exclusivity reason,
+                                         std::function<void(bool)> on_done) {
   mark_exclusive(id);
   Bytes request;
   ByteWriter writer(request);
   write_attempt_id(writer, id);
+  writer.write_fixed(reason);
   // Without a reply there has been a failure, after which a rerun is allowed.
   services_.requests.send_request(id.task.node, kExclusiveRunMethod, request,
                                   [on_done = std::move(on_done)](std::optional<ByteView> reply) {
@@ -147,11 +149,12 @@ void TaskExecutor::request_exclusive_run(const AttemptId& id, std::function<void
 void TaskExecutor::handle_exclusive_run_request(ReplyAddress address, ByteView request) {
   ByteReader reader(request);
   const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
+  const Exclusivity reason = read_enum(reader, Exclusivity::kDatasetPut);
   const auto send_reply = [this, address](bool is_granted) {
     services_.requests.send_reply(address, encode_fields(is_granted));
   };
-  if (const auto parent = dispatcher_.make_exclusive(id)) {
-    return request_exclusive_run(*parent, send_reply);
+  if (const auto parent = dispatcher_.make_exclusive(id, reason)) {
+    return request_exclusive_run(*parent, reason, send_reply);
   }
   send_reply(!dispatcher_.is_cancelled(id));
 }

@@ -91,7 +91,8 @@ class TaskExecutor final : public Service {
   void request_claim(const AttemptId& id);
   /// Asks the callers of `id` and of its ancestors to cancel all other attempts, and to start none
   /// except after a failure. `on_done` gets false if `id` itself has been cancelled.
-  void request_exclusive_run(const AttemptId& id, std::function<void(bool)> on_done);
+  void request_exclusive_run(const AttemptId& id, Exclusivity reason,
+                             std::function<void(bool)> on_done);
   /// Asks to be told of the cancellation of a permitted attempt whose process has migrated here.
   void report_permitted_arrival(const AttemptId& id);
 

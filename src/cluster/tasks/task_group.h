@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/exclusivity.h"
 #include "base/payload.h"
 #include "cluster/directory/failure.h"
 #include "cluster/tasks/task_frames.h"
@@ -50,8 +51,8 @@ struct Task {
   boost::container::small_vector<TaskAttempt, 1> live_attempts;
   uint32_t attempt_count = 0;
   uint8_t loss_count = 0;
-  bool is_claimed = false;    ///< Its one live attempt may have caused an outside effect.
-  bool is_exclusive = false;  ///< Its one live attempt is not hedged.
+  bool is_claimed = false;  ///< Its one live attempt may have caused an outside effect.
+  Exclusivity exclusivity = Exclusivity::kNone;  ///< Unless none, it is not hedged.
 };
 
 /// The tasks of one `async` or map, which apply one procedure. The first error ends the group.

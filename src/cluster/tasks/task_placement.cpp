@@ -238,7 +238,8 @@ void TaskDispatcher::hedge_tasks(TaskGroup& group, bool checks_stragglers) {
     const Task& task = group.tasks[index];
     const auto& attempts = task.live_attempts;
     if (attempts.empty() || attempts.size() >= kMaxLiveAttemptCount) continue;
-    if (task.is_exclusive || (task.is_claimed && is_enabled(Safeguard::kClaimedHedgeCheck)))
+    if (task.exclusivity != Exclusivity::kNone ||
+        (task.is_claimed && is_enabled(Safeguard::kClaimedHedgeCheck)))
       continue;
     const bool is_stalled = std::ranges::all_of(attempts, is_silent);
     if (!is_stalled && !(straggler_budget > 0 && attempts.size() == 1)) continue;

@@ -68,14 +68,15 @@ TaskLevel get_task_level(const OwnerId& caller) {
   return {boost::hash_value(std::tie(caller.client, caller.user, caller.job)), caller.task_depth};
 }
 
-bool acquire_exclusive_run() {
-  if (get_current_owner().is_exclusive()) return true;
+bool acquire_exclusive_run(Exclusivity reason) {
+  if (get_current_owner().is_exclusive(reason)) return true;
   const OwnerPtr owner = get_current_owner().shared_from_this();
   const NodeLock lock;
   get_task_component().get_executor().request_exclusive_run(
-      get_attempt_id(owner->get_id()), [owner, pid = get_current_pid()](bool is_granted) {
+      get_attempt_id(owner->get_id()), reason,
+      [owner, reason, pid = get_current_pid()](bool is_granted) {
         if (!is_granted) return;  // The cancellation is on the way.
-        owner->mark_exclusive();
+        owner->mark_exclusive(reason);
         get_scheduler().wake_process(pid);
       });
   return false;

@@ -55,7 +55,7 @@ inline TaskComponent& get_task_component() { return get_node().get_component<Tas
 /// Returns whether the running process is outside a task, or Owner::is_exclusive(). Otherwise asks
 /// for that, and the process must suspend: it is then woken, or killed if another attempt was
 /// first.
-bool acquire_exclusive_run();
+bool acquire_exclusive_run(Exclusivity reason);
 
 /// The level of the tasks that a process of `caller` starts.
 TaskLevel get_task_level(const OwnerId& caller);

@@ -160,7 +160,7 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
   heap.charge_fuel(16 + bytes.size());
   if (!may_change(port)) return call.suspend();
   const bool is_console = port.has_flag(BoundObject::kConsole);
-  if (is_console && !acquire_exclusive_run()) return call.suspend();
+  if (is_console && !acquire_exclusive_run(Exclusivity::kOutput)) return call.suspend();
   if (!port.is_proxy() && !(is_console && get_current_owner().get_id().is_task())) {
     static_cast<OutputPort&>(port).write_bytes(heap, bytes);
     return kUnspecified;

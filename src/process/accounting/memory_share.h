@@ -91,7 +91,7 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   /// When a worker may next search for the largest processes.
   std::atomic<Instant> next_memory_scan = Instant();
   std::atomic<int64_t> open_file_count = 0;  ///< See reserve_file_descriptor.
-  std::atomic<size_t> unread_log_bytes = 0;  ///< Output of jobs that their keeper has not taken.
+  std::atomic<size_t> unread_log_bytes = 0;  ///< Output of jobs that their run has not taken.
   Instant last_admission_time;  ///< Of a large blob from its client. Guarded by the NodeLock.
 
   // The state of memory_review.cpp and result_backlog.cpp.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/exclusivity.h"
 #include "base/ids.h"
 #include "process/spin_lock.h"
 #include "value/value.h"
@@ -57,8 +58,12 @@ class Owner : public std::enable_shared_from_this<Owner> {
   /// False for a task attempt until Scheduler::permit_effects.
   bool may_cause_effects() const { return may_cause_effects_.load(std::memory_order_acquire); }
   /// Whether no other attempt of the task runs, or will run except after a failure.
-  bool is_exclusive() const { return is_exclusive_ || may_cause_effects(); }
-  void mark_exclusive() { is_exclusive_ = true; }
+  bool is_exclusive(Exclusivity reason) const {
+    return exclusivity_ >= reason || may_cause_effects();
+  }
+  void mark_exclusive(Exclusivity reason) {
+    if (reason > exclusivity_) exclusivity_ = reason;
+  }
 
   /// Calls `visit`, which must not throw, with no lock held, on at least the processes that exist
   /// throughout. The caller needs an OwnerPtr.
@@ -93,7 +98,7 @@ class Owner : public std::enable_shared_from_this<Owner> {
   const std::shared_ptr<Account> account_;
   std::atomic<bool> is_killed_ = false;
   std::atomic<bool> may_cause_effects_;
-  std::atomic<bool> is_exclusive_ = false;
+  std::atomic<Exclusivity> exclusivity_ = Exclusivity::kNone;
   std::atomic<bool> has_requested_claim_ = false;
 
   // Written at each spawn and exit, so kept off the cache line that each activation reads.

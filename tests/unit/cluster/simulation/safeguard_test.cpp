@@ -156,7 +156,8 @@ constexpr SafeguardCase kCases[] = {
     {"JobRunVerification", kJobRunVerification, "Jobs.StopOnARunnerThatMissedTheirCancellation"},
     {"JobPeriodicScan", kJobPeriodicScan,
      "Jobs.RunIfTheirRecordCommitsLongAfterTheCrashOfTheirNode"},
-    {"JobRunnerProbe", kJobRunnerProbe, "Jobs.AreNotTakenOverByAServerThatWasCutOff"},
+    {"JobRunnerProbe", kJobRunnerProbe,
+     "Jobs.AreNotTakenOverWhenAQuorumReturnsTogetherWithTheirRunner"},
     {"JobResultRetention", kJobResultRetention, "Jobs.KeepTheirResultUntilTheDisksHaveSpace"},
     {"JobClaim", kJobClaim, "Jobs.CauseTheirEffectOnceWhenBothSidesOfAPartitionRunThem"},
 };

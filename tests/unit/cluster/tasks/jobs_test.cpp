@@ -232,11 +232,10 @@ TEST_F(Jobs, AreSubmittedOnceIfTheFirstServerCannotReply) {
   EXPECT_EQ(cluster_.effect_counts[""], 50);
 }
 
-TEST_F(Jobs, AreNotTakenOverByAServerThatWasCutOff) {
+TEST_F(Jobs, AreNotTakenOverWhenAQuorumReturnsTogetherWithTheirRunner) {
   ASSERT_FALSE(submit_job({.has_effect = 1, .time_after_effect = 1h}));
-  const NodeId runner = get_runner().get_id();
-  for (const TaskNode* server : cluster_.servers) {
-    if (server->get_id() != runner) network_.isolate_node(server->get_id());
+  for (int round = 0; round < 5; ++round) {
+    for (const TaskNode* server : cluster_.servers) network_.isolate_node(server->get_id());
     network_.run_for(20s);
     network_.heal_partitions();
     network_.run_for(20s);
@@ -284,6 +283,25 @@ TEST_F(Jobs, MoveOffADrainingNode) {
   network_.stop_node(runner.node);
   network_.run_for(6s);
   EXPECT_TRUE(has_result());
+}
+
+TEST_F(Jobs, MoveOffALeavingNodeOnWhichTheyStartLate) {
+  quorum_.start_outage(1s);
+  int success_count = 0;
+  for (int index = 0; index < 50; ++index) {
+    get_client().submit_job({.name = std::to_string(index)}, TaskScript{10s}.encode(),
+                            [&](const Completion& failure) { success_count += failure ? 0 : 1; });
+  }
+  network_.run_for(100ms);
+  TaskNode& server = *cluster_.servers[0];
+  ASSERT_GT(server.jobs.get_runner().get_run_count(), 0);
+  server.node.membership.set_draining(true);
+  server.node.membership.leave_cluster();
+  ASSERT_TRUE(network_.run_until([&] { return server.continue_drain(); }, 3s));
+  network_.stop_node(server.node);
+  network_.run_for(12s);
+  EXPECT_EQ(success_count, 50);
+  EXPECT_EQ(quorum_.get_state().list_entries({"file/job/outcome/"}).entries.size(), 50);
 }
 
 TEST_F(Jobs, ThatHaveBegunAnEffectDelayADrain) {
