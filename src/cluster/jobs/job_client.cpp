@@ -205,10 +205,14 @@ void JobClient::read_content(const JobRecord& record, JobFile file, const QueryC
   };
   services_.store.read_content(record, file, [=, this](const auto& content) {
     if (const auto* failure = std::get_if<Failure>(&content)) {
-      return on_done(failure->kind == FailureKind::kInvalidName
-                         ? make_name_failure(record.name, "was dropped")
-                         : describe_failure({FailureKind::kNodeDownNotApplied, failure->message},
-                                            "read", record.name));
+      const Failure unreadable = describe_failure(
+          {FailureKind::kNodeDownNotApplied, failure->message}, "read", record.name);
+      if (failure->kind == FailureKind::kNodeDownNotApplied) return on_done(unreadable);
+      // A concurrent drop may have removed the file or its replicas.
+      return services_.store.look_up_job(record.name, [=](const JobEntry& job) {
+        const bool is_dropped = job.record && job.record->state == JobState::kDropped;
+        on_done(is_dropped ? make_name_failure(record.name, "was dropped") : unreadable);
+      });
     }
     const auto& bytes = std::get<SharedBytes>(content);
     if (file == JobFile::kLog) return on_done(JobReport{.record = record, .log = bytes});

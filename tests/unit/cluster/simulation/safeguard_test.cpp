@@ -157,7 +157,7 @@ constexpr SafeguardCase kCases[] = {
     {"JobPeriodicScan", kJobPeriodicScan,
      "Jobs.RunIfTheirRecordCommitsLongAfterTheCrashOfTheirNode"},
     {"JobRunnerProbe", kJobRunnerProbe,
-     "Jobs.AreNotTakenOverWhenAQuorumReturnsTogetherWithTheirRunner"},
+     "Jobs.AreNotTakenOverWhenAQuorumReturnsJustBeforeTheirRunner"},
     {"JobResultRetention", kJobResultRetention, "Jobs.KeepTheirResultUntilTheDisksHaveSpace"},
     {"JobClaim", kJobClaim, "Jobs.CauseTheirEffectOnceWhenBothSidesOfAPartitionRunThem"},
 };

@@ -232,11 +232,15 @@ TEST_F(Jobs, AreSubmittedOnceIfTheFirstServerCannotReply) {
   EXPECT_EQ(cluster_.effect_counts[""], 50);
 }
 
-TEST_F(Jobs, AreNotTakenOverWhenAQuorumReturnsTogetherWithTheirRunner) {
+TEST_F(Jobs, AreNotTakenOverWhenAQuorumReturnsJustBeforeTheirRunner) {
   ASSERT_FALSE(submit_job({.has_effect = 1, .time_after_effect = 1h}));
+  const NodeId runner = get_runner().get_id();
   for (int round = 0; round < 5; ++round) {
     for (const TaskNode* server : cluster_.servers) network_.isolate_node(server->get_id());
     network_.run_for(20s);
+    network_.heal_partitions();
+    network_.isolate_node(runner);
+    network_.run_for(1s);
     network_.heal_partitions();
     network_.run_for(20s);
   }
