@@ -39,6 +39,8 @@ was 2-3 ms with no load. `--max-memory` was 2G, and 6G for the first "before".
 
 - Any attempt that ended was taken as progress, which restarted the wait for memory. At the limit each refusal did so, and 500 queued
   attempts were refused at one per 9 s. Only an attempt that has run counts now.
+- The executor served its frames in rotation, so that a small map would pass a large one. Each result brought a new frame of one task, which
+  starved the first window: an error in element 200 of 3,000 was raised after 9.5 s. A level is now first in, first out, and only the pacer rotates.
 - Bounding the queue was to remove every long hold of the lock. An endless loop of `async` whose tasks block still delayed others by
   up to 312 ms, because the dispatcher's tick visited every group and the client tracker every owner. The tick now takes steps, and
   accounts count their owners. That took the p99 on one CPU from 30 to 12 ms. The slowest request is still 284 ms, for a reason that was not found.
@@ -46,7 +48,8 @@ was 2-3 ms with no load. `--max-memory` was 2G, and 6G for the first "before".
 ## Not solved
 
 A busy worker still starts a task in one of four time slices, so that tasks that spin for each other make progress. Long tasks
-therefore share the core by the hundred, and those that grow after their start can together exceed the share.
+therefore share the core by the hundred, and those that grow after their start can together exceed the share. So a 20 x 100,000 map,
+whose parents each build 25 MB of tasks before the first child arrives, still ends in a limit error at 256M.
 
 ## Heartbeats behind work
 

@@ -56,15 +56,15 @@ class TaskAdmission::AttemptHandle final : public AttemptProcesses {
 std::unique_ptr<AttemptProcesses> TaskAdmission::add_attempt(AttemptRequest request,
                                                              bool is_permitted, uint8_t weight) {
   const TaskLevel level = request.batch->account->get_level();
-  auto& batches = accounts_[level.account].queues[level.depth].batches.entries;
-  if (batches.empty() || batches.rbegin()->second.batch != request.batch) {
-    batches.emplace(++batch_count_, QueuedBatch{request.batch, endpoint_.get_now()});
+  auto& batches = accounts_[level.account].queues[level.depth].batches;
+  if (batches.empty() || batches.back().batch != request.batch) {
+    batches.push_back({request.batch, endpoint_.get_now()});
     pending_accounts_.insert(level.account);
     endpoint_.request_flush(ServiceId::kTaskExecutor);
   }
   auto attempt = std::make_shared<Attempt>(
       Attempt{request.id, level, std::move(request), weight, is_permitted});
-  batches.rbegin()->second.attempts.push_back(attempt);
+  batches.back().attempts.push_back(attempt);
   return std::make_unique<AttemptHandle>(*this, std::move(attempt));
 }
 
@@ -95,7 +95,7 @@ std::optional<uint32_t> TaskAdmission::select_depth(Account& account) {
   std::optional<uint32_t> selected_depth;
   Instant oldest_arrival = Instant::max();
   for (auto& [depth, queue] : account.queues) {
-    const QueuedBatch& oldest = queue.batches.entries.begin()->second;
+    const QueuedBatch& oldest = queue.batches.front();
     const TaskLevel deeper_level{oldest.batch->account->get_level().account, depth + 1};
     const Instant deeper_time = std::min(oldest_arrival, pacer_.get_oldest_wait_time(deeper_level));
     if (deeper_time != Instant::max() && !queue.blocked_since) {
@@ -130,13 +130,12 @@ bool TaskAdmission::is_short_of_memory(const AttemptBatch& batch) {
 void TaskAdmission::start_next_attempt(Account& account, uint32_t depth) {
   Queue& queue = account.queues.at(depth);
   queue.blocked_since.reset();
-  const auto entry = queue.batches.select_next();
-  QueuedBatch& batch = entry->second;
+  QueuedBatch& batch = queue.batches.front();
   const std::shared_ptr<Attempt> attempt = std::move(batch.attempts[batch.next_index]);
   if (++batch.next_index == batch.attempts.size()) {
     batch.batch->account->release_queue_memory();
-    queue.batches.entries.erase(entry);
-    if (queue.batches.entries.empty()) account.queues.erase(depth);
+    queue.batches.pop_front();
+    if (queue.batches.empty()) account.queues.erase(depth);
   }
   if (attempt->is_killed) return;
   attempt->processes = host_.start_attempt(std::move(attempt->request), attempt->is_permitted);

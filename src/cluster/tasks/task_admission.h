@@ -1,13 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
-#include "base/round_robin_queue.h"
 #include "cluster/tasks/task_pacer.h"
 
 namespace alate {
@@ -52,7 +52,7 @@ class TaskAdmission {
     size_t next_index = 0;
   };
   struct Queue {
-    RoundRobinQueue<QueuedBatch> batches;
+    std::list<QueuedBatch> batches;
     std::optional<Instant> blocked_since;  // By deeper tasks.
   };
   struct Account {
@@ -86,7 +86,6 @@ class TaskAdmission {
   std::set<uint64_t> pending_accounts_;
   boost::unordered_flat_map<TaskLevel, RunningAttempts> running_attempts_;
   std::map<NodeId, StartReport> start_reports_;
-  uint64_t batch_count_ = 0;
   bool is_retry_scheduled_ = false;
 };
 

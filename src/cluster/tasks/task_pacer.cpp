@@ -17,6 +17,16 @@ constexpr size_t kMaxBlockedGroupCount = 16;
 
 }  // namespace
 
+TaskGroupPtr TaskPacer::Backlog::select_next_group() {
+  auto next = groups.upper_bound(selected_serial);
+  if (next == groups.end() || next->first > round_end_serial) {
+    next = groups.begin();
+    round_end_serial = groups.rbegin()->first;
+  }
+  selected_serial = next->first;
+  return next->second;
+}
+
 bool TaskPacer::has_room(const TaskLevel& level, NodeId node) const {
   const auto window = window_weights_.find({level, node});
   return window == window_weights_.end() || window->second < kWindowWeight;
@@ -40,7 +50,7 @@ void TaskPacer::remove_attempt(const TaskLevel& level, TaskAttempt& attempt) {
 
 void TaskPacer::defer_group(const TaskGroupPtr& group) {
   group->is_deferred = true;
-  backlogs_[group->level].groups.entries.emplace(group->first_serial, group);
+  backlogs_[group->level].groups.emplace(group->first_serial, group);
   if (is_step_full()) schedule_resumption(group->level);
 }
 
@@ -48,9 +58,9 @@ void TaskPacer::remove_group(const TaskGroup& group) {
   const auto entry = backlogs_.find(group.level);
   if (entry == backlogs_.end()) return;
   Backlog& backlog = entry->second;
-  if (backlog.groups.entries.erase(group.first_serial) == 0) return;
+  if (backlog.groups.erase(group.first_serial) == 0) return;
   endpoint_.request_flush(ServiceId::kTaskExecutor);  // TaskAdmission may start a shallower task.
-  const size_t group_count = backlog.groups.entries.size();
+  const size_t group_count = backlog.groups.size();
   if (group_count > kMaxWaitingGroupCount / 2) return;
   const auto callers = std::exchange(backlog.blocked_callers, {});
   if (group_count == 0) backlogs_.erase(entry);
@@ -65,14 +75,14 @@ Instant TaskPacer::get_oldest_wait_time(const TaskLevel& level) const {
   Instant time = Instant::max();
   for (auto entry = backlogs_.lower_bound(level);
        entry != backlogs_.end() && entry->first.account == level.account; ++entry) {
-    time = std::min(time, entry->second.groups.entries.begin()->second->start_time);
+    time = std::min(time, entry->second.groups.begin()->second->start_time);
   }
   return time;
 }
 
 bool TaskPacer::is_congested(const TaskLevel& level) const {
   const auto entry = backlogs_.find(level);
-  return entry != backlogs_.end() && entry->second.groups.entries.size() >= kMaxWaitingGroupCount;
+  return entry != backlogs_.end() && entry->second.groups.size() >= kMaxWaitingGroupCount;
 }
 
 void TaskPacer::call_when_uncongested(const TaskLevel& level, std::function<void()> callback) {
@@ -109,9 +119,9 @@ void TaskPacer::resume_groups(const TaskLevel& level) {
     if (entry == backlogs_.end()) return;
     Backlog& backlog = entry->second;
     backlog.is_resumption_due = false;
-    if (blocked_count >= std::min(backlog.groups.entries.size(), kMaxBlockedGroupCount)) return;
+    if (blocked_count >= std::min(backlog.groups.size(), kMaxBlockedGroupCount)) return;
     const size_t previous_count = step_task_count_;
-    place_tasks_(TaskGroupPtr(backlog.groups.select_next()->second));
+    place_tasks_(backlog.select_next_group());
     blocked_count = step_task_count_ == previous_count ? blocked_count + 1 : 0;
   }
   schedule_resumption(level);

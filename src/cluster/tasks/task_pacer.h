@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 
-#include "base/round_robin_queue.h"
 #include "cluster/tasks/task_group.h"
 
 namespace alate {
@@ -47,7 +46,12 @@ class TaskPacer {
   static constexpr size_t kMaxStepTaskCount = 1024;
 
   struct Backlog {
-    RoundRobinQueue<TaskGroupPtr> groups;
+    /// Rotates through the groups. One that arrives during a round waits for the next.
+    TaskGroupPtr select_next_group();
+
+    std::map<uint64_t, TaskGroupPtr> groups;  // By first serial, so the first is the oldest.
+    uint64_t selected_serial = 0;
+    uint64_t round_end_serial = 0;
     std::vector<std::function<void()>> blocked_callers;
     bool is_resumption_due = false;
   };

@@ -43,6 +43,16 @@ TEST(TaskPacer, BlocksCallersWhileManyGroupsWait) {
   EXPECT_TRUE(has_resumed);
 }
 
+TEST(TaskAdmission, StartsTheTasksOfAMapInOrder) {
+  TaskCluster cluster(1);
+  cluster.servers[0]->pressure_per_task = 0.1;
+  std::vector<int> indexes;
+  const auto group = std::make_shared<TaskGroup>();
+  group->on_result = [&](const Task& task) { indexes.push_back(std::stoi(task.result.bytes)); };
+  ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({10ms}, 2000, "", group)));
+  EXPECT_TRUE(std::ranges::is_sorted(indexes));
+}
+
 TEST(TaskAdmission, FinishesNestedTasksBeforeItStartsMoreParents) {
   TaskCluster cluster(2);
   run_tasks(cluster, {.nesting_depth = 1, .nested_count = 200}, 600, 60s);
