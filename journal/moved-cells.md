@@ -51,3 +51,9 @@ Eight drains in a row of a daemon with 50,000 exported boxes, with eight writers
 2.3, 5.6 and 8.9 s, and in the fourth the node was reported down. A drain step visits every export, and the next was due 10 ms
 after its start, so steps ran back to back under the node's lock. With the interval at four times the step's duration, all
 eight took 1.8 to 5.7 s, and three counters each had exactly the 13,756,468 updates that were made.
+
+## A name that seemed lost
+
+After a drain and restart of the first machine's only node, a new client found no name in 3 of 12 runs. I looked for a race in
+the handover, but the name had moved. The node had no `--join` address, so it came back as a cluster of its own, reported ready,
+and was merged by a peer up to 3 s later. It now first tries the members that its store remembers, for 1 s.

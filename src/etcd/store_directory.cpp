@@ -61,6 +61,18 @@ SupervisorState StoreDirectory::load_state() const {
   return state;
 }
 
+std::vector<std::string> StoreDirectory::list_peer_addresses() const {
+  try {
+    const auto member = decode_checked_json<LocalMemberState>(read_private_file(get_member_path()));
+    std::vector<std::string> addresses;
+    addresses.reserve(member.records.size());
+    for (const auto& [store_id, record] : member.records) addresses.push_back(record.address);
+    return addresses;
+  } catch (const std::exception&) {
+    return {};  // The store is new, or load_state() reports the damage.
+  }
+}
+
 bool StoreDirectory::are_etcd_files_intact(const LocalMemberState& member) const {
   if (!member.has_log) return true;
   if (member.stop_digest != 0) return member.stop_digest == seal_etcd_files();

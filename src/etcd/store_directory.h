@@ -33,6 +33,8 @@ class StoreDirectory {
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean
   /// stop.
   SupervisorState load_state() const;
+  /// The saved addresses of the cluster's other members. Empty if there is no readable record.
+  std::vector<std::string> list_peer_addresses() const;
   /// Durably writes the parts of `state` that differ from `saved_state`.
   void save_state(const SupervisorState& state, const SupervisorState& saved_state) const;
 

@@ -10,24 +10,37 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstRetryDelay = 100ms;
 constexpr Duration kMaxJoinRetryDelay = 1s;
 constexpr Duration kMergeRetryDelay = 3s;
-/// A node that is one of its own seeds founds the cluster if no other admits it within this time.
+/// A node with no seeds, or that is one of them, founds the cluster unless admitted in this time.
 constexpr Duration kFoundingDelay = 1s;
 
 }  // namespace
 
 Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
-               const std::vector<std::string>& addresses)
+               const std::vector<std::string>& addresses,
+               std::vector<std::string> former_peer_addresses)
     : endpoint_(endpoint),
       membership_(membership),
       transport_(transport),
+      former_peer_addresses_(std::move(former_peer_addresses)),
       retry_delay_(kFirstRetryDelay) {
   for (const std::string& address : addresses) seeds_.try_emplace(address);
   endpoint.register_service(ServiceId::kAddresses, *this);
 }
 
 void Joiner::start_join() {
-  if (seeds_.empty()) return membership_.found_cluster();
+  if (seeds_.empty() && former_peer_addresses_.empty()) return membership_.found_cluster();
   resolve_seeds();
+  if (seeds_.empty()) schedule_founding();
+}
+
+void Joiner::schedule_founding() {
+  if (std::exchange(may_found_, true)) return;
+  const bool has_other_seed = seeds_.size() > 1 || !former_peer_addresses_.empty();
+  for (const std::string& address : former_peer_addresses_) {
+    if (seeds_.try_emplace(address).second) transport_.resolve_address(address);
+  }
+  endpoint_.start_timer(has_other_seed ? kFoundingDelay : Duration::zero(),
+                        [this] { membership_.found_cluster(); });
 }
 
 void Joiner::resolve_seeds() {
@@ -50,8 +63,7 @@ void Joiner::handle_address_resolved(const std::string& address, NodeId node) {
   if (seed == seeds_.end()) return;
   seed->second = {node, "the node there has not admitted this one"};
   if (node != endpoint_.get_node_id()) return membership_.join_cluster(node);
-  endpoint_.start_timer(seeds_.size() == 1 ? Duration::zero() : kFoundingDelay,
-                        [this] { membership_.found_cluster(); });
+  schedule_founding();
 }
 
 void Joiner::handle_address_error(const std::string& address, const std::string& reason,
@@ -70,7 +82,7 @@ std::optional<std::string> Joiner::find_permanent_error() const {
     return "the name " + membership_.get_self().name + " is already used by a live node";
   }
   const auto has_failed = [](const auto& entry) { return entry.second.is_error_permanent; };
-  if (state == JoinState::kJoining && std::ranges::all_of(seeds_, has_failed)) {
+  if (state == JoinState::kJoining && !may_found_ && std::ranges::all_of(seeds_, has_failed)) {
     return describe_attempts();
   }
   return std::nullopt;

@@ -15,8 +15,9 @@ namespace alate {
 /// that restarts alone merges with the cluster again. Needs the NodeLock.
 class Joiner final : public Service {
  public:
+  /// A node that may found the cluster first tries `former_peer_addresses`.
   Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
-         const std::vector<std::string>& addresses);
+         const std::vector<std::string>& addresses, std::vector<std::string> former_peer_addresses);
 
   void start_join();
   /// Why the join cannot succeed, if it cannot.
@@ -39,12 +40,15 @@ class Joiner final : public Service {
   };
 
   void resolve_seeds();
+  void schedule_founding();
 
   Endpoint& endpoint_;
   Membership& membership_;
   Transport& transport_;
   std::map<std::string, Seed> seeds_;
+  std::vector<std::string> former_peer_addresses_;
   Duration retry_delay_;
+  bool may_found_ = false;
 };
 
 }  // namespace alate

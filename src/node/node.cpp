@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "cluster/membership/membership.h"
 #include "cluster/request_service.h"
+#include "etcd/store_directory.h"
 #include "node/components/catalog_component.h"
 #include "node/components/drain_component.h"
 #include "node/event_loop.h"
@@ -63,8 +64,11 @@ Node::Node(NodeOptions options, std::unique_ptr<Transport> transport)
   const NodeLock lock;
   membership_ = std::make_unique<Membership>(get_endpoint(), std::move(self));
   requests_ = std::make_unique<RequestService>(get_endpoint());
-  joiner_ = std::make_unique<Joiner>(get_endpoint(), *membership_, event_loop_->get_transport(),
-                                     options_.join_addresses);
+  joiner_ = std::make_unique<Joiner>(
+      get_endpoint(), *membership_, event_loop_->get_transport(), options_.join_addresses,
+      options_.state_directory.empty()
+          ? std::vector<std::string>()
+          : StoreDirectory(options_.state_directory).list_peer_addresses());
   event_loop_->set_joiner(*joiner_);
   scheduler_ = std::make_unique<Scheduler>(
       SchedulerOptions{.node_name = options_.name,

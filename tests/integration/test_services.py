@@ -117,6 +117,14 @@ def test_daemon_that_kept_its_output_port_logs_on_its_new_node(cluster):
     wait_until(lambda: "after the drain" in cluster.read_log(repl.evaluate("(node-of logger)")))
 
 
+def test_first_node_has_rejoined_when_its_restart_returns(alate):
+    cluster = alate.start_cluster(1, machine_count=3)
+    address = cluster.get_nodes()["a0"]["address"]
+    for _ in range(3):
+        cluster.restart_node("a0")  # It was started without --join.
+        assert alate.evaluate("(nodes)", "--connect", address) == "(a0 b0 c0)"
+
+
 def test_stateful_service_survives_the_rolling_upgrade(alate):
     cluster = alate.start_cluster(2, machine_count=3)
     repl = start_repl(cluster, """
