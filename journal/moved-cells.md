@@ -57,3 +57,9 @@ eight took 1.8 to 5.7 s, and three counters each had exactly the 13,756,468 upda
 After a drain and restart of the first machine's only node, a new client found no name in 3 of 12 runs. I looked for a race in
 the handover, but the name had moved. The node had no `--join` address, so it came back as a cluster of its own, reported ready,
 and was merged by a peer up to 3 s later. It now first tries the members that its store remembers, for 1 s.
+
+## A false report of a late failure
+
+One simulator seed reported a proxy operation that was still pending 5 s after its home crashed. The guess was a request queued
+behind one at a former home. A trace showed that the caller was the crashed home itself. Operations at the home used to be
+instantaneous, so the check had never needed to exclude callers that no longer run.

@@ -69,6 +69,7 @@ void CellHistory::check_lifetime(GlobalId cell, bool may_have_successor) {
 
 void CellHistory::check_failure_reports(NodeId home, Instant time) {
   for (const Operation& operation : operations_) {
+    if (operation.caller->is_crashed) continue;
     history_.check(operation.status || operation.target.node != home || operation.start_time > time,
                    "P5: a proxy operation did not fail within 5 s");
   }
