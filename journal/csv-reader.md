@@ -61,3 +61,13 @@ labelled exactly `Total` was checked.
   and those since the last total), and matches in mid-file count only if at least half of the labelled rows match. Labels are read only
   for rows whose numbers match, so the pass touches almost no strings.
 - **Suggested options.** The footer count is computed from the failing row, and includes a count that was already given.
+
+## Vendor exports
+
+A second check used 54 small files, written from memory of the formats of data vendors, brokers, pandas and Excel. Over 20 were misread or refused.
+
+- **One matching column was too little and too much.** "Vanguard Total Stock Market" with 100 shares, after another holding of 100, was a total, and
+  `(total-rows . drop)` then dropped it and kept `Account Total`. Margins of means, nested subtotals and totals of hidden rows matched no sum.
+  Labels now have three strengths, and a weaker label needs more agreement of the numbers. That means reading every text cell.
+- **The usual width** was that of the titles in a short holdings file. It is now weighted by cells.
+- **`footer-rows` dropped data** when it was suggested for a dividend row in mid-table. It is no longer suggested between two data rows.

@@ -66,4 +66,8 @@ row's bytecode is unchanged, so it shows the noise.
 
 Five other native pairs for the shared atomic form gave 71/62, 55/60, 84/78, 69/67 and 70/72. Reads became faster because they
 no longer take the general operation path. One run of `bench/hot_cell.scm` on 3 nodes gave 2.58 and 2.35 million reads per
-second, and 2.46 and 2.30 million additions. The native tier does not yet merge consecutive loads of the clock.
+second, and 2.46 and 2.30 million additions.
+
+The native differences in that table were mostly noise. As the minimum of 2,400 runs of 50,000 iterations, short enough to escape
+preemption, the five unshared rows are 2.30/2.44, 3.12/2.96, 4.76/4.78, 1.98/1.96 and 2.42/2.58 ns, and the shared atomic form is 47/51.
+So merging consecutive loads of the clock was not built.

@@ -35,22 +35,41 @@
   (let ((indexes (try-order 'month-first)))
     (if (and indexes (equal? indexes (try-order 'day-first))) indexes (sort-dates))))
 
-;; Returns the row indexes of `prices`, oldest first. The dates are in the column `date` or `day`, or
-;; else in the first column of text.
+(define (date-column-name? name)
+  (let ((text (string-downcase (symbol->string name))))
+    (or (member text '("day" "time" "timestamp" "datum")) (string-contains text "date"))))
+
+;; Returns the row indexes of `prices`, oldest first. The dates are in a column with a name such as
+;; `date`, or else in the first column of text.
 (define (list-rows-by-date prices)
   (let* ((has-text? (lambda (name) (vector-any string? (table-column prices name))))
          (name (or (find-column-name prices 'date)
-                   (find-column-name prices 'day)
-                   (find has-text? (table-column-names prices)))))
+                   (find date-column-name? (table-column-names prices))
+                   (find has-text? (table-column-names prices))
+                   (find-column-name prices 'column-1))))
     (cond ((not name) (iota (table-row-count prices)))
           ((has-text? name) (sort-row-indexes-by-text (table-column prices name)))
           (else (sort-row-indexes (table-column prices name) <)))))
+
+;; A column of prices has the name of its symbol, or that name joined with one of these. For a
+;; portfolio of one symbol, it may have just one of these.
+(define price-field-names '("Adj Close" "Close" "Close/Last" "PX_LAST" "<CLOSE>"))
+
+(define (get-price-column prices symbol only-symbol?)
+  (define (find-name text) (find-column-name prices (string->symbol text)))
+  (define (find-joined-name field)
+    (or (find-name (format "~a-~a" field symbol)) (find-name (format "~a-~a" symbol field))))
+  (table-column prices (or (find-column-name prices symbol)
+                           (any find-joined-name price-field-names)
+                           (and only-symbol? (any find-name price-field-names))
+                           symbol)))
 
 ;; Returns a list of prices for each of `symbols`, oldest first. The histories start on the first day
 ;; by which all have a price. A day with no price at all is skipped, and in any other gap a price
 ;; stays as it was.
 (define (read-price-histories prices symbols)
-  (define columns (map (lambda (symbol) (get-column prices symbol)) symbols))
+  (define columns
+    (map (lambda (symbol) (get-price-column prices symbol (null? (cdr symbols)))) symbols))
   (define (read-day row-index)
     (map (lambda (column symbol)
            (let ((cell (vector-ref column row-index)))

@@ -25,12 +25,15 @@ constexpr std::string_view kMissingMarkers[] = {
     "n.m.",   "nat",     "nil",    "null",    "none",    "\\n",   ".",     "..",
     "...",    "\u2026",  ":",      "?",       "-",       "--",    "---",   "\u2013",
     "\u2014", "\u2212",  "#na",    "#div/0!", "#value!", "#ref!", "#num!", "#name?",
-    "#null!", "#spill!", "#calc!", "(blank)", "(empty)"};
+    "#null!", "#spill!", "#calc!", "(blank)", "(empty)", "nd",    "nc",    "nm"};
 constexpr std::string_view kNonFiniteNames[] = {"inf", "infinity", "nan"};
 constexpr std::string_view kUnitNames[] = {"%", "bp", "bps"};
 constexpr std::string_view kTotalWords[] = {
     "total", "totals",        "subtotal", "subtotals",      "sum",   "totale", "totaal", "totalt",
     "summe", "zwischensumme", "gesamt",   "gesamtergebnis", "somme", "suma"};
+/// Each is also a company or a ticker.
+constexpr std::string_view kAmbiguousTotalWords[] = {"total", "sum", "somme", "suma"};
+constexpr std::string_view kTotalQualifiers[] = {"grand", "sub", "account", "portfolio", "overall"};
 
 bool matches_ignoring_case(std::string_view text, Alternatives lowercase_words) {
   return std::ranges::any_of(
@@ -233,14 +236,31 @@ bool is_unit_label(std::string_view text) {
          });
 }
 
-bool is_total_label(std::string_view text) {
-  if (text == "All") return true;  // The margin of a pivot table.
+bool may_be_text(std::string_view marker) {
+  constexpr std::string_view kNumberMarkers[] = {"", "n/a", "null", "."};
+  return !marker.starts_with('#') && !matches_ignoring_case(marker, kNumberMarkers);
+}
+
+TotalLabel classify_total_label(std::string_view text) {
+  if (text == "All") return TotalLabel::kWord;  // The margin of a pivot table.
+  if (matches_ignoring_case(text, kAmbiguousTotalWords)) return TotalLabel::kWord;
+  bool has_total_word = false;
+  bool has_other_word = false;
+  const auto remark = std::ranges::find(text, '(');
   for (auto start = text.begin(); start != text.end();) {
-    const auto end = std::find_if_not(start, text.end(), is_ascii_letter);
-    if (matches_ignoring_case({start, end}, kTotalWords)) return true;
-    start = std::find_if(end, text.end(), is_ascii_letter);
+    const auto is_word_byte = [](char byte) {
+      return is_ascii_letter(byte) || is_ascii_digit(byte) || static_cast<uint8_t>(byte) >= 0x80;
+    };
+    const std::string_view word(start, std::find_if_not(start, text.end(), is_word_byte));
+    if (matches_ignoring_case(word, kTotalWords)) {
+      has_total_word = true;
+    } else if (!word.empty() && start < remark) {
+      has_other_word |= !matches_ignoring_case(word, kTotalQualifiers);
+    }
+    start = std::find_if(word.end(), text.end(), is_word_byte);
   }
-  return false;
+  if (!has_total_word) return TotalLabel::kNone;
+  return has_other_word ? TotalLabel::kPhrase : TotalLabel::kCertain;
 }
 
 std::optional<bool> parse_boolean_cell(std::string_view text) {

@@ -34,8 +34,17 @@ uint32_t classify_cell(std::string_view text);
 /// True for the text of a row of units, such as `$`, `%`, `USD` or `(millions)`.
 bool is_unit_label(std::string_view text);
 
-/// True for labels such as `Sum:`, `Account Total` and `Subtotal credit`.
-bool is_total_label(std::string_view text);
+/// Whether a column of only the missing-value `marker` may be text, as NA, None and - may.
+bool may_be_text(std::string_view marker);
+
+/// How strongly a cell marks its row as a total, in ascending order.
+enum class TotalLabel : uint8_t {
+  kNone,
+  kPhrase,   ///< "FX Total", or "Total Return Swap".
+  kWord,     ///< "Total" or "All", which may be a name.
+  kCertain,  ///< "Grand Total", "Subtotal" or "Total (USD)".
+};
+TotalLabel classify_total_label(std::string_view text);
 
 /// Accepts `true`, `yes`, `1`, their opposites and the like, in any case. Empty text is false.
 std::optional<bool> parse_boolean_cell(std::string_view text);

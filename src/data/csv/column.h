@@ -36,6 +36,7 @@ struct CsvColumn {
   bool has_unquoted_value = false;
   bool has_unquoted_number = false;
   bool has_lowercase_text = false;
+  bool has_ambiguous_marker = false;  ///< A missing-value marker that may be text, such as NA or -.
   uint32_t traits = 0;
   size_t text_count = 0;
   size_t number_count = 0;
@@ -68,6 +69,8 @@ struct CsvColumn {
     } else if ((cell_traits & kCellNumber) != 0) {
       ++number_count;
       has_unquoted_number |= !field.is_quoted;
+    } else if (traits == 0) {
+      has_ambiguous_marker |= may_be_text(field.text);
     }
     if ((cell_traits & ~traits) != 0) record_traits(cell_traits & ~traits, row);
   }

@@ -36,10 +36,17 @@ std::vector<Row> read_rows(std::string_view text, const CsvLayout& layout, size_
 bool is_number(const CsvField& field) { return (classify_cell(field.text) & kCellNumber) != 0; }
 bool is_text(const CsvField& field) { return (classify_cell(field.text) & kCellText) != 0; }
 bool is_empty(const CsvField& field) { return field.text.empty(); }
+bool has_date(const Row& row) { return is_date(row.fields[0].text); }
+bool has_number(const Row& row) { return std::ranges::any_of(row.fields, is_number); }
 
-/// Whether only the first cell is filled, as in the row where a data frame names its index.
-bool has_only_first_cell(const Row& row) {
-  return is_text(row.fields[0]) && std::ranges::all_of(std::span(row.fields).subspan(1), is_empty);
+/// Whether `row` may be where a data frame names its index: only its first cell is filled, and
+/// those after it that are empty in `top`.
+bool may_name_index(const Row& top, const Row& row) {
+  size_t count = 1;
+  while (count < row.fields.size() && is_empty(top.fields[count]) && is_text(row.fields[count]))
+    ++count;
+  return is_text(row.fields[0]) && !has_date(row) &&
+         std::ranges::all_of(std::span(row.fields).subspan(count), is_empty);
 }
 
 enum class ColumnKind : uint8_t { kOther, kNumbers, kDates };
@@ -93,22 +100,46 @@ bool continues_header(const Row& top, const Row& row, std::span<const ColumnKind
                                      (has_empty_key && !has_key && label_count > 1));
 }
 
+/// Counts the rows through the last that labels every series, if they lie above a column of dates.
+/// A statistical office puts units, multipliers and identifiers there.
+size_t count_series_descriptions(std::span<const Row> rows) {
+  const std::span data(std::ranges::find_if(rows, has_date), rows.end());
+  if (data.size() < 2 || !has_date(data[1])) return 1;
+  const std::vector<ColumnKind> kinds = classify_columns(data);
+  if (kinds[0] != ColumnKind::kDates) return 1;
+  size_t count = std::max<size_t>(rows.size() - data.size(), 1);
+  while (count > 1 &&
+         (has_number(rows[count - 1]) || !continues_header(rows[0], rows[count - 1], kinds)))
+    --count;
+  return count;
+}
+
+/// Whether the second row tells repeated names apart with numbers, such as years or tickers.
+bool has_numeric_level(std::span<const Row> rows) {
+  return rows.size() > 3 && has_number(rows[1]) && !has_date(rows[1]) &&
+         std::ranges::adjacent_find(rows[0].fields,
+                                    [](const CsvField& left, const CsvField& right) {
+                                      return !is_empty(left) && left.text == right.text;
+                                    }) != rows[0].fields.end() &&
+         may_name_index(rows[0], rows[2]);
+}
+
 }  // namespace
 
 void detect_header_rows(std::string_view text, const CsvOptions& options, CsvLayout& layout) {
   const std::vector<Row> rows = read_rows(
       text, layout, std::max<size_t>(options.header_row_count.value_or(kExaminedRowCount), 1));
-  const auto first_numbers = std::ranges::find_if(rows.begin() + 1, rows.end(), [](const Row& row) {
-    return std::ranges::any_of(row.fields, is_number);
-  });
-  size_t count = options.header_row_count ? rows.size() : 1;
-  if (!options.header_row_count && first_numbers != rows.end()) {
+  size_t count = options.header_row_count  ? rows.size()
+                 : has_numeric_level(rows) ? 2
+                                           : count_series_descriptions(rows);
+  const auto first_numbers =
+      std::find_if(rows.begin() + static_cast<ptrdiff_t>(count), rows.end(), has_number);
+  if (first_numbers != rows.end()) {
     const std::vector<ColumnKind> kinds = classify_columns({first_numbers, rows.end()});
     const size_t max_count = first_numbers - rows.begin();
     while (count < max_count && continues_header(rows[0], rows[count], kinds)) ++count;
-    if (count > 1 && count + 1 == max_count && has_only_first_cell(rows[count]) &&
-        std::ranges::none_of(rows[count - 1].fields, is_unit_label, &CsvField::text) &&
-        !is_date(rows[count].fields[0].text)) {
+    if (count > 1 && may_name_index(rows[0], rows[count]) &&
+        std::ranges::none_of(rows[count - 1].fields, is_unit_label, &CsvField::text)) {
       if (kinds[0] == ColumnKind::kOther) {
         throw_error(
             "row {}, column 1: \"{:.60}\" may name the first column or start a row of missing "
@@ -127,7 +158,7 @@ void detect_header_rows(std::string_view text, const CsvOptions& options, CsvLay
 std::vector<std::string> read_column_names(std::string_view text, const CsvLayout& layout) {
   const std::vector<Row> rows = read_rows(text, layout, layout.header_row_count);
   const bool joins_rows = rows.size() > 1 && needs_lower_row(rows[0], rows[1]);
-  const bool names_index = rows.size() > 2 && has_only_first_cell(rows.back());
+  const bool names_index = rows.size() > 2 && may_name_index(rows[0], rows.back());
   std::vector<std::string> names(layout.column_count);
   std::string buffer;
   for (size_t level = 0; level < rows.size(); ++level) {

@@ -1,6 +1,9 @@
 #include "data/csv/layout.h"
 
 #include <algorithm>
+#include <bitset>
+#include <boost/algorithm/string/find.hpp>
+#include <charconv>
 #include <map>
 #include <set>
 #include <span>
@@ -29,10 +32,18 @@ struct SampleRow {
   size_t filled_count = 0;
   size_t number_count = 0;
   size_t text_count = 0;
+  size_t year_count = 0;
+  std::bitset<64> text_mask;  // By column index, modulo the size.
+  std::bitset<64> number_mask;
   bool follows_blank_row = false;
   bool is_comment = false;
   bool has_duplicates = false;
 };
+
+bool is_year(std::string_view text) {
+  return text.size() == 4 && text >= "1950" && text < "2100" &&
+         std::ranges::all_of(text, is_ascii_digit);
+}
 
 SampleRow summarize_row(const std::vector<CsvField>& fields) {
   SampleRow row{.field_count = fields.size()};
@@ -46,6 +57,9 @@ SampleRow summarize_row(const std::vector<CsvField>& fields) {
     row.has_duplicates |= !texts.insert(fields[index].text).second;
     row.number_count += (traits & kCellNumber) != 0;
     row.text_count += (traits & kCellText) != 0;
+    row.year_count += is_year(fields[index].text);
+    if ((traits & kCellText) != 0) row.text_mask.set(index % row.text_mask.size());
+    if ((traits & kCellNumber) != 0) row.number_mask.set(index % row.number_mask.size());
   }
   return row;
 }
@@ -81,15 +95,23 @@ struct Mode {
   size_t frequency = 0;
 };
 
-/// Returns the most frequent value of `member`; the greatest on a tie.
-Mode find_mode(std::span<const SampleRow> rows, size_t SampleRow::*member) {
+/// Returns the most frequent field count; the greatest on a tie.
+Mode find_usual_field_count(std::span<const SampleRow> rows) {
   std::map<size_t, size_t> frequencies;
-  for (const SampleRow& row : rows) ++frequencies[row.*member];
+  for (const SampleRow& row : rows) ++frequencies[row.field_count];
   Mode mode;
   for (const auto& [value, frequency] : frequencies) {
     if (frequency >= mode.frequency) mode = {value, frequency};
   }
   return mode;
+}
+
+/// Returns the width of the rows that have most of the cells, since titles can outnumber the rows
+/// of a short table.
+size_t find_data_width(std::span<const SampleRow> rows) {
+  std::map<size_t, size_t, std::greater<>> cell_counts;
+  for (const SampleRow& row : rows) cell_counts[row.width] += row.width;
+  return std::ranges::max_element(cell_counts, {}, [](auto entry) { return entry.second; })->first;
 }
 
 /// Drops the leading rows that have one cell, which can outnumber the rows of a short table.
@@ -102,7 +124,7 @@ std::span<const SampleRow> skip_single_cell_rows(std::span<const SampleRow> rows
 size_t score_delimiter(std::string_view text, char delimiter, CsvCursor cursor) {
   const Sample sample = sample_rows(text, delimiter, cursor);
   const auto rows = skip_single_cell_rows(sample.rows);
-  const Mode mode = find_mode(rows.empty() ? sample.rows : rows, &SampleRow::field_count);
+  const Mode mode = find_usual_field_count(rows.empty() ? sample.rows : rows);
   if (mode.value < 2) {
     // A split header directly above unsplit rows is a damaged table, which the reader reports.
     return sample.rows.size() > 1 && sample.rows[0].text_count > 1 &&
@@ -156,13 +178,15 @@ size_t find_header(std::span<const SampleRow> rows) {
   const bool has_several_columns = !body.empty() && body[0].width > 1;
   const size_t first = has_several_columns ? rows.size() - body.size() : 0;
   if (starts_with_table(rows.subspan(first))) return first;
-  const size_t data_width = find_mode(rows.subspan(first), &SampleRow::width).value;
+  const size_t data_width = find_data_width(rows.subspan(first));
   for (size_t index = first + 1; index + 1 < std::min(rows.size(), kMaxTitleRowCount); ++index) {
     const SampleRow& previous = rows[index - 1];
     const SampleRow& row = rows[index];
     if (previous.number_count > 0 && previous.width >= data_width && !previous.is_comment) break;
-    const bool has_only_names = row.text_count == row.filled_count && row.width >= data_width &&
-                                row.width >= std::min(rows[first].width, row.field_count);
+    const bool has_year_names = row.year_count > 1 && row.text_count > 0;
+    const bool has_only_names =
+        row.text_count + (has_year_names ? row.year_count : 0) == row.filled_count &&
+        row.width >= data_width && row.width >= std::min(rows[first].width, row.field_count);
     const bool starts_table =
         leads_to_numbers(rows, index + 1) || (previous.is_comment && previous.width != row.width);
     if (row.is_comment || !has_only_names || !starts_table) continue;
@@ -175,8 +199,9 @@ size_t find_header(std::span<const SampleRow> rows) {
     const bool has_merged_cells =
         row.has_duplicates && !row.follows_blank_row && previous.filled_count > 1;
     // A data row whose numbers are missing has the header's width, but fewer cells.
-    const bool may_be_data =
-        row.width == rows[first].width && row.filled_count < rows[first].filled_count;
+    const bool may_be_data = row.width == rows[first].width &&
+                             row.filled_count < rows[first].filled_count &&
+                             (row.text_mask & rows[index + 1].number_mask).none();
     if (are_titles_narrower || (row.follows_blank_row && !may_be_data))
       return index - has_merged_cells;
   }
@@ -239,6 +264,16 @@ CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options) {
   layout.first_data_row = cursor;
   if (layout.has_header) detect_header_rows(text, options, layout);
   return layout;
+}
+
+std::vector<double> list_missing_numbers(std::string_view text, const CsvLayout& layout) {
+  const std::string_view titles = text.substr(0, layout.header.offset);
+  std::string_view line(boost::algorithm::ifind_first(titles, "missing").begin(), titles.end());
+  line = line.substr(0, line.find_first_of("\r\n"));
+  std::vector<double> numbers;
+  for (size_t start = line.find("-99"); start < line.size(); start = line.find("-99", start + 1))
+    std::from_chars(line.data() + start, line.data() + line.size(), numbers.emplace_back());
+  return numbers;
 }
 
 size_t count_footer_rows(std::string_view text) {

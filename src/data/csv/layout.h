@@ -37,6 +37,9 @@ struct CsvLayout {
 /// order mark, a `sep=` line and title rows. Throws SchemeError if there is no header.
 CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options);
 
+/// Returns the numbers in a title such as "Missing data are indicated by -99.99 or -999".
+std::vector<double> list_missing_numbers(std::string_view text, const CsvLayout& layout);
+
 /// The value of the option `footer-rows` that removes all of `text`.
 size_t count_footer_rows(std::string_view text);
 

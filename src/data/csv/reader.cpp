@@ -212,9 +212,9 @@ class CsvReader {
       }
       table_.throw_cell_error(
           row, index,
-          fmt::format("expected {} fields as in row {}, but got {}; {}{}", table_.columns.size(),
+          fmt::format("expected {} fields as in row {}, but got {}{}{}", table_.columns.size(),
                       table_.layout.header.row_number, fields_.size(),
-                      is_extra ? "a value that contains the delimiter must be quoted; " : "",
+                      is_extra ? "; a value that contains the delimiter must be quoted" : "",
                       table_.suggest_footer_option(row)));
     }
     fields_.resize(table_.columns.size());
@@ -285,7 +285,8 @@ class CsvReader {
       (column.is_numeric() ? number_columns : text_columns).push_back(get_filled_cells(index));
       if (column.is_numeric()) number_indexes.push_back(index);
     }
-    std::vector<TotalRow> totals = find_total_rows(number_columns, text_columns);
+    std::vector<TotalRow> totals = find_total_rows(
+        number_columns, text_columns, get_symbol_name(table_.get_name(table_.columns.size() - 1)));
     heap_.charge_fuel(progress_.filled_row_count * number_columns.size());
     if (totals.empty() || options.keeps_total_rows == false) return totals;
     const TotalRow& total = totals.front();
@@ -295,12 +296,26 @@ class CsvReader {
     table_.throw_cell_error(
         row, number_indexes[total.column_index],
         fmt::format(
-            "the \"{:.60}\" row is the sum of other rows; pass the option (total-rows . drop) "
+            "the \"{:.60}\" row is a total of other rows; pass the option (total-rows . drop) "
             "or (total-rows . keep){}",
-            total.label, is_last ? "; " + table_.suggest_footer_option(row) : ""));
+            total.label, is_last ? table_.suggest_footer_option(row) : ""));
+  }
+
+  void clear_missing_numbers() {
+    for (const double marker : list_missing_numbers(table_.text, table_.layout)) {
+      for (size_t index = 0; index < table_.columns.size(); ++index) {
+        if (!table_.columns[index].is_numeric()) continue;
+        const std::span<const Value> cells = get_filled_cells(index);
+        for (size_t row = 0; row < cells.size(); ++row) {
+          if (!cells[row].is_false() && convert_to_double(cells[row]) == marker)
+            heap_.store_slot(vectors_.load_slot(index), row, kFalse);
+        }
+      }
+    }
   }
 
   Value list_columns() {
+    clear_missing_numbers();
     const std::vector<TotalRow> dropped_rows = select_dropped_rows();
     const size_t row_count = progress_.filled_row_count - dropped_rows.size();
     ListBuilder builder(heap_);

@@ -1,5 +1,6 @@
 #include "data/csv/table_view.h"
 
+#include "data/dates.h"
 #include "data/errors.h"
 #include "value/symbol.h"
 
@@ -17,7 +18,18 @@ Value CsvTableView::get_name(size_t index) const {
 }
 
 std::string CsvTableView::suggest_footer_option(CsvCursor row) const {
-  return fmt::format("if the table ends above this row, pass the option (footer-rows . {})",
+  const auto is_number = [](const CsvField& field) {
+    return classify_cell(field.text) & kCellNumber;
+  };
+  CsvTokenizer tokenizer(text, layout.delimiter, row);
+  std::vector<CsvField> fields;
+  tokenizer.read_row(fields);
+  const bool has_key = is_date(fields[0].text) || std::ranges::any_of(fields, is_number);
+  if (has_key && tokenizer.read_row(fields) && fields.size() == columns.size() &&
+      std::ranges::any_of(fields, is_number)) {
+    return "";
+  }
+  return fmt::format("; if the table ends above this row, pass the option (footer-rows . {})",
                      layout.footer_row_count + count_footer_rows(text.substr(row.offset)));
 }
 

@@ -17,7 +17,8 @@ struct CsvTableView {
     return layout.has_header && names.load_slot(index).is_false();
   }
 
-  /// The advice for an error at `row`, in case the table ends above it.
+  /// The end of the message of an error at `row`, in case the table ends above it. Empty if both
+  /// `row` and the next look like data, which the option would drop.
   std::string suggest_footer_option(CsvCursor row) const;
 
   [[noreturn]] void throw_cell_error(CsvCursor row, size_t index, std::string_view cause) const;

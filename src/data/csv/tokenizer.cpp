@@ -127,7 +127,7 @@ bool CsvTokenizer::read_row(std::vector<CsvField>& fields) {
 bool is_blank_row(const std::vector<CsvField>& fields) {
   size_t quoted_count = 0;
   for (const CsvField& field : fields) {
-    if (!field.text.empty()) return false;
+    if (!field.text.empty() && field.text != "\u00a0") return false;
     quoted_count += field.is_quoted;
   }
   return quoted_count == 0 || (quoted_count > 1 && quoted_count == fields.size());

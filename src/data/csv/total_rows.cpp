@@ -1,5 +1,6 @@
 #include "data/csv/total_rows.h"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 #include <optional>
 
@@ -16,21 +17,24 @@ using Columns = std::span<const std::span<const Value>>;
 
 // Relative tolerances. A spreadsheet sums the values before it rounds them.
 constexpr double kLabelledTolerance = 1e-3;
-constexpr double kLabelledEndTolerance = 2e-2;
+constexpr double kLabelledEndTolerance = 4e-2;
 constexpr double kUnlabelledTolerance = 1e-9;
+/// A subtotal of subtotals may span this many.
+constexpr size_t kMaxSectionCount = 64;
 
 struct Sum {
   double value = 0;
   double magnitude = 0;
+  size_t count = 0;
 
-  void add_number(double number) {
-    value += number;
-    magnitude += std::abs(number);
+  Sum operator-(const Sum& prefix) const {
+    return {value - prefix.value, magnitude, count - prefix.count};
   }
   bool is_close_to(double number, double tolerance) const {
     return std::abs(value - number) < tolerance * std::abs(number) + 1e-12 * magnitude;
   }
 };
+using Sums = std::vector<Sum>;  ///< By number column.
 
 /// NaN for a missing value.
 double get_number(Value cell) {
@@ -44,118 +48,232 @@ bool is_distinctive(double number) {
   return std::abs(scaled - std::round(scaled)) > 1e-6;
 }
 
+std::string get_cell_text(Value cell) {
+  if (StringRef::matches(cell)) return encode_utf8(StringRef(cell));
+  return std::string(is_symbol(cell) ? get_symbol_name(cell) : "");
+}
+
+bool is_empty_text(Value cell) {
+  return StringRef::matches(cell) ? StringRef(cell).get_length() == 0 : cell.is_false();
+}
+
+TotalLabel classify_label(Value cell) {
+  // Most cells are dates or tickers, which this rejects without encoding them.
+  const auto may_be_in_label = [](char32_t left, char32_t right) {
+    return (right | 0x20) == 'm' || ((left | 0x20) == 'a' && (right | 0x20) == 'l');
+  };
+  if (StringRef::matches(cell)) {
+    const auto characters = StringRef(cell).get_elements();
+    if (std::ranges::adjacent_find(characters, may_be_in_label) == characters.end())
+      return TotalLabel::kNone;
+  }
+  return classify_total_label(get_cell_text(cell));
+}
+
 class TotalRowFinder {
  public:
-  TotalRowFinder(Columns numbers, Columns texts)
-      : numbers_(numbers), texts_(texts), row_count_(numbers[0].size()) {}
+  TotalRowFinder(Columns numbers, Columns texts, std::string_view last_column_name)
+      : numbers_(numbers),
+        texts_(texts),
+        last_column_name_(last_column_name),
+        labels_(numbers[0].size()) {
+    for (const auto column : texts) {
+      for (size_t row = 0; row < column.size(); ++row)
+        labels_[row] = std::max(labels_[row], classify_label(column[row]));
+    }
+    for (const auto column : texts.empty() ? numbers.first(1) : texts) {
+      size_t row = 0;
+      while (!is_last(row) && (is_labelled(row) || !is_empty_text(column[row]))) ++row;
+      if (is_last(row)) keys_.push_back(column);
+    }
+  }
 
-  /// Totals that follow their rows: all rows so far, or those since the previous total.
+  /// Totals that follow their rows: all rows so far, or those since an earlier total.
   std::vector<TotalRow> find_trailing_totals() const {
     std::vector<TotalRow> totals;
-    std::vector<Sum> sums(numbers_.size());
-    std::vector<Sum> section_sums;
-    for (size_t row = 0; row < row_count_; ++row) {
-      const bool is_last = row + 1 == row_count_;
-      const size_t summed_count = row - totals.size();
-      std::optional<TotalRow> total = match_row(row, sums, is_last, summed_count);
-      if (!total) total = match_row(row, section_sums, is_last, 0);
-      if (total) {
-        totals.push_back(std::move(*total));
-        section_sums.assign(numbers_.size(), {});
-      } else {
+    Sums sums(numbers_.size());
+    std::vector<Sums> section_starts{sums};
+    for (size_t row = 0; row < labels_.size(); ++row) {
+      std::optional<TotalRow> total;
+      size_t section = is_labelled(row) || is_last(row) ? section_starts.size() : 0;
+      for (; section > 0 && !total; --section)
+        total = match_row(row, sums, section_starts[section - 1], is_last(row));
+      if (!total && needs_no_sum(row)) total = TotalRow{row, 0, get_label(row)};
+      if (!total) {
         add_row(row, sums);
-        add_row(row, section_sums);
+        continue;
       }
+      totals.push_back(std::move(*total));
+      if (section_starts.size() == kMaxSectionCount)
+        section_starts.erase(section_starts.begin() + 1);
+      section_starts.push_back(sums);
     }
     // Where most such labels are names, such as "Total Return Swap", a few match by chance.
-    const bool ends_with_total = !totals.empty() && totals.back().row_index + 1 == row_count_;
-    if (totals.size() > ends_with_total && count_labelled_rows() > 2 * totals.size()) {
-      totals.erase(totals.begin(), totals.end() - ends_with_total);
-    }
+    const auto is_doubtful = [&](const TotalRow& total) {
+      return labels_[total.row_index] == TotalLabel::kPhrase && !is_last(total.row_index);
+    };
+    if (std::ranges::count(labels_, TotalLabel::kPhrase) > 2 * std::ssize(totals))
+      std::erase_if(totals, is_doubtful);
     return totals;
   }
 
   /// Totals that precede their rows, starting with the first row.
   std::vector<TotalRow> find_leading_totals() const {
     std::vector<TotalRow> totals;
-    std::vector<Sum> sums(numbers_.size());
-    if (!find_total_label(0) && !join_texts(0).empty()) return {};
-    for (size_t head = 0, row = 1; row < row_count_; ++row) {
+    if (!is_labelled(0) && (texts_.empty() || !get_label(0).empty())) return {};
+    Sums sums(numbers_.size());
+    Sums section_start = sums;
+    for (size_t head = 0, row = 1; row < labels_.size(); ++row) {
       add_row(row, sums);
-      const bool is_last = row + 1 == row_count_;
-      if (!is_last && !find_total_label(row + 1)) continue;
-      std::optional<TotalRow> total = match_row(head, sums, is_last, row - head);
+      if (!is_last(row) && !is_labelled(row + 1)) continue;
+      std::optional<TotalRow> total = match_row(head, sums, section_start, is_last(row));
       if (!total) continue;
       totals.push_back(std::move(*total));
-      sums.assign(numbers_.size(), {});
+      section_start = sums;
       head = ++row;
     }
     return totals;
   }
 
+  /// A compact pivot table puts each group's total, under the group's name, above its rows. Returns
+  /// those, if such groups make up the rows before `end`.
+  std::vector<TotalRow> find_group_headings(size_t end) const {
+    std::vector<TotalRow> headings;
+    Sums sums(numbers_.size());
+    size_t head = 0;
+    for (size_t row = 1; row < end; ++row) {
+      add_row(row, sums);
+      const Agreement agreement = compare_row(head, sums, Sums(sums.size()), kUnlabelledTolerance);
+      if (agreement.match_count == 0 || agreement.mismatch_count > 0) continue;
+      headings.push_back({head, agreement.first_column, get_label(head)});
+      sums.assign(sums.size(), {});
+      head = ++row;
+    }
+    return head == end && headings.size() > 1 && end > 2 * headings.size()
+               ? headings
+               : std::vector<TotalRow>();
+  }
+
+  /// Whether `row` is the sum of exactly the rows of `parts`.
+  bool is_sum_of(size_t row, std::span<const TotalRow> parts) const {
+    Sums sums(numbers_.size());
+    for (const TotalRow& part : parts) add_row(part.row_index, sums);
+    return compare_row(row, sums, Sums(sums.size()), kLabelledTolerance).mismatch_count == 0;
+  }
+
  private:
-  void add_row(size_t row, std::span<Sum> sums) const {
+  /// How the numbers of a row compare with sums.
+  struct Agreement {
+    size_t match_count = 0;
+    size_t mismatch_count = 0;
+    size_t first_column = 0;
+    size_t term_count = 0;  ///< Of the longest sum that matches.
+    bool is_distinctive = false;
+  };
+
+  bool is_last(size_t row) const { return row + 1 == labels_.size(); }
+  bool is_labelled(size_t row) const { return labels_[row] != TotalLabel::kNone; }
+  bool lacks_key(size_t row) const {
+    return std::ranges::any_of(keys_, [&](auto column) {
+      return is_empty_text(column[row]) || get_cell_text(column[row]).starts_with("--");
+    });
+  }
+
+  void add_row(size_t row, Sums& sums) const {
     for (size_t index = 0; index < sums.size(); ++index) {
       const double number = get_number(numbers_[index][row]);
-      if (std::isfinite(number)) sums[index].add_number(number);
+      Sum& sum = sums[index];
+      if (std::isfinite(number))
+        sum = {sum.value + number, sum.magnitude + std::abs(number), sum.count + 1};
     }
   }
 
-  std::optional<TotalRow> match_row(size_t row, std::span<const Sum> sums, bool is_at_end,
-                                    size_t summed_count) const {
-    for (size_t index = 0; index < sums.size(); ++index) {
+  Agreement compare_row(size_t row, const Sums& end, const Sums& start, double tolerance) const {
+    Agreement agreement;
+    for (size_t index = 0; index < end.size(); ++index) {
       const double number = get_number(numbers_[index][row]);
-      if (!sums[index].is_close_to(number,
-                                   is_at_end ? kLabelledEndTolerance : kLabelledTolerance)) {
+      const Sum sum = end[index] - start[index];
+      if (std::isnan(number) || sum.count == 0) continue;
+      if (!sum.is_close_to(number, tolerance)) {
+        ++agreement.mismatch_count;
         continue;
       }
-      if (auto label = find_total_label(row)) return TotalRow{row, index, std::move(*label)};
-      if (!is_at_end || !sums[index].is_close_to(number, kUnlabelledTolerance)) continue;
-      std::string text = join_texts(row);
-      if (text.empty() ? summed_count >= 2
-                       : summed_count >= 3 && is_distinctive(number) && !is_date(text)) {
-        return TotalRow{row, index, std::move(text)};
-      }
+      if (agreement.match_count++ == 0) agreement.first_column = index;
+      agreement.term_count = std::max(agreement.term_count, sum.count);
+      agreement.is_distinctive |= is_distinctive(number);
     }
-    return std::nullopt;
+    return agreement;
   }
 
-  static std::string get_cell_text(Value cell) {
-    if (StringRef::matches(cell)) return encode_utf8(StringRef(cell));
-    return std::string(is_symbol(cell) ? get_symbol_name(cell) : "");
+  /// Whether `row` is a total whatever its numbers, which may be means or include hidden rows.
+  bool needs_no_sum(size_t row) const {
+    if (labels_[row] != TotalLabel::kWord) return labels_[row] == TotalLabel::kCertain;
+    return lacks_key(row) || (is_last(row) && get_label(row) == last_column_name_);
   }
 
-  std::string join_texts(size_t row) const {
+  std::optional<TotalRow> match_row(size_t row, const Sums& end, const Sums& start,
+                                    bool is_at_end) const {
+    const bool is_weak = labels_[row] < TotalLabel::kWord;
+    const double tolerance = !is_labelled(row)       ? kUnlabelledTolerance
+                             : is_at_end && !is_weak ? kLabelledEndTolerance
+                                                     : kLabelledTolerance;
+    const Agreement agreement = compare_row(row, end, start, tolerance);
+    if (agreement.match_count == 0 || (is_weak && !is_convincing(row, agreement)))
+      return std::nullopt;
+    return TotalRow{row, agreement.first_column, get_label(row)};
+  }
+
+  /// Whether `agreement` is no chance, as it is for a fund named "Total Bond" with a round
+  /// quantity.
+  bool is_convincing(size_t row, const Agreement& agreement) const {
+    const std::string label = get_label(row);
+    if (is_labelled(row)) {
+      const bool may_be_security =
+          texts_.size() > 1 && !boost::algorithm::iends_with(label, "total");
+      return lacks_key(row) || agreement.match_count > agreement.mismatch_count ||
+             (agreement.term_count >= 2 && (agreement.is_distinctive || !may_be_security));
+    }
+    if (texts_.empty())
+      return lacks_key(row) && agreement.term_count >= 3 && agreement.mismatch_count == 0 &&
+             agreement.is_distinctive;
+    return label.empty() ? agreement.term_count >= 2
+                         : agreement.term_count >= 3 && agreement.is_distinctive && !is_date(label);
+  }
+
+  /// Returns the cell that labels `row`, or else all of its text.
+  std::string get_label(size_t row) const {
     std::string text;
-    for (const auto column : texts_) text += get_cell_text(column[row]);
-    return text;
-  }
-
-  std::optional<std::string> find_total_label(size_t row) const {
     for (const auto column : texts_) {
-      if (std::string text = get_cell_text(column[row]); is_total_label(text)) return text;
+      if (is_labelled(row) && classify_label(column[row]) == labels_[row])
+        return get_cell_text(column[row]);
+      text += get_cell_text(column[row]);
     }
-    return std::nullopt;
-  }
-
-  size_t count_labelled_rows() const {
-    size_t count = 0;
-    for (size_t row = 0; row < row_count_; ++row) count += find_total_label(row).has_value();
-    return count;
+    return text;
   }
 
   Columns numbers_;
   Columns texts_;
-  size_t row_count_;
+  std::string_view last_column_name_;
+  std::vector<TotalLabel> labels_;            ///< The strongest of each row.
+  std::vector<std::span<const Value>> keys_;  ///< The columns that every ordinary row fills.
 };
 
 }  // namespace
 
-std::vector<TotalRow> find_total_rows(Columns number_columns, Columns text_columns) {
-  if (number_columns.empty() || text_columns.empty() || number_columns[0].empty()) return {};
-  const TotalRowFinder finder(number_columns, text_columns);
-  std::vector<TotalRow> totals = finder.find_leading_totals();
-  return totals.empty() ? finder.find_trailing_totals() : totals;
+std::vector<TotalRow> find_total_rows(Columns number_columns, Columns text_columns,
+                                      std::string_view last_column_name) {
+  if (number_columns.empty() || number_columns[0].size() < 2) return {};
+  const TotalRowFinder finder(number_columns, text_columns, last_column_name);
+  std::vector<TotalRow> trailing = finder.find_trailing_totals();
+  std::vector<TotalRow> leading = finder.find_leading_totals();
+  if (leading.empty() && trailing.size() == 1) {
+    leading = finder.find_group_headings(trailing[0].row_index);
+    if (!finder.is_sum_of(trailing[0].row_index, leading)) return trailing;
+  }
+  std::vector<TotalRow> totals;
+  std::ranges::set_union(leading, trailing, std::back_inserter(totals), {}, &TotalRow::row_index,
+                         &TotalRow::row_index);
+  return totals;
 }
 
 }  // namespace alate

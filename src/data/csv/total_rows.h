@@ -8,16 +8,18 @@
 
 namespace alate {
 
-/// A row that is the sum of other rows. Read as data, it would double a sum of its column.
+/// A row that aggregates other rows. Read as data, it would double a sum of its column.
 struct TotalRow {
   size_t row_index;
-  size_t column_index;  ///< Among the number columns, of a cell that is such a sum.
+  size_t column_index;  ///< Among the number columns, of a cell that is such a sum, or else 0.
   std::string label;
 };
 
-/// Finds the totals and subtotals in columns of equal lengths, in row order. A row
-/// qualifies by a label with a word such as "total", or as the first or last row by its sums alone.
+/// Finds the totals and subtotals in columns of equal lengths, in row order. The weaker a row's
+/// TotalLabel, the more its numbers must agree with the sums of other rows. A pivot table labels
+/// its last row with `last_column_name`.
 std::vector<TotalRow> find_total_rows(std::span<const std::span<const Value>> number_columns,
-                                      std::span<const std::span<const Value>> text_columns);
+                                      std::span<const std::span<const Value>> text_columns,
+                                      std::string_view last_column_name);
 
 }  // namespace alate

@@ -20,8 +20,8 @@ std::string_view load_first_cell(const CsvTableView& table, size_t index, CellTr
     alternative =
         fmt::format("; if this row is part of the header, pass the option (header-rows . {})",
                     table.layout.row_count_above_numbers);
-  } else if (!has_number || is_total_label(fields[index].text)) {
-    alternative = "; " + table.suggest_footer_option(row);
+  } else if (!has_number || classify_total_label(fields[index].text) != TotalLabel::kNone) {
+    alternative = table.suggest_footer_option(row);
   }
   table.throw_cell_error(
       row, index,
@@ -59,6 +59,8 @@ void infer_types(const CsvTableView& table) {
     if (!column.has_values) {
       const bool is_padding = table.has_empty_header_cell(index);
       column.type = is_padding ? CsvColumnType::kSkip : CsvColumnType::kNumber;
+    } else if (column.traits == 0 && !column.has_ambiguous_marker && !is_quoted_text) {
+      column.type = CsvColumnType::kNumber;
     } else {
       const bool are_numbers_quoted = quote_rule != QuoteRule::kNeverText &&
                                       !column.has_unquoted_number &&
