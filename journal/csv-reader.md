@@ -64,7 +64,7 @@ labelled exactly `Total` was checked.
 
 ## Vendor exports
 
-A second check used 54 small files, written from memory of the formats of data vendors, brokers, pandas and Excel. Over 20 were misread or refused.
+A second check used 57 small files, written from memory of the formats of data vendors, brokers, pandas and Excel. Over 20 were misread or refused.
 
 - **One matching column was too little and too much.** "Vanguard Total Stock Market" with 100 shares, after another holding of 100, was a total, and
   `(total-rows . drop)` then dropped it and kept `Account Total`. Margins of means, nested subtotals and totals of hidden rows matched no sum.

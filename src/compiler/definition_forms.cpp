@@ -97,7 +97,9 @@ void scan_define_values(DefinitionContext& context, const Syntax& form) {
   if (rest) identifiers.push_back(rest);
 
   // All uses at top level share one temporary variable, so that old values are not retained.
-  const Syntax* values = expander.get_arena().create(make_identifier("%defined-values"));
+  Syntax temporary = make_identifier("%defined-values");
+  temporary.position = form.position;
+  const Syntax* values = expander.get_arena().create(temporary);
   if (!context.get_top_level()) {
     values = make_alias(expander.get_arena(), *values, expander.get_scope(), form.position);
   }

@@ -26,7 +26,7 @@ struct CellName {
   const GlobalVariable* global;
   bool is_box;
 
-  auto operator<=>(const CellName&) const = default;
+  auto operator<=>(const CellName&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 /// What calling a procedure may read by name; see named_reads.h.

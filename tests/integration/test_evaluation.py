@@ -185,7 +185,7 @@ def test_existing_closures_follow_a_redefined_builtin(alate):
                 (define (make-counter step) #f)
                 (define table (make-hash-table))
                 (hash-table-set! table 'all (list counter (case-lambda ((xs) (mean xs)) (() 0))))
-                (define later (delay (mean '(1 3))))
+                (define-values (later) (delay (mean '(1 3))))
                 (define select (let ((low 1) (xs (list 1 2)) (high (list 5)))
                                  (lambda () (filter (lambda (x) (< low x (car high))) xs))))
                 (counter '(1 3))

@@ -98,6 +98,10 @@ PRICE_ROWS = [(10, 100), (11, 90), (12, 120), (13, 150), (16, 200)]
     ["Date,ACME,CASH", *(f"2026-03-{day},{price},1" for day, price in reversed(PRICE_ROWS))],
     ["DATE,acme,Cash", *(f"03/{day}/2026,${price},1" for day, price in reversed(PRICE_ROWS))],
     ["ACME;CASH;Datum", *(f"{price};1;{day}.03.26" for day, price in reversed(PRICE_ROWS))],
+    ["Price,Close,Close", "Ticker,ACME,CASH", "Date,,", "2026-03-17,,",
+     *(f"2026-03-{day} 00:00:00-04:00,{price},1" for day, price in reversed(PRICE_ROWS))],
+    ["timestamp,ACME,CASH", *(f"{86400 * day},{price},1" for day, price in reversed(PRICE_ROWS))],
+    ["<DATE>,ACME,CASH", *(f"202603{day},{price},1" for day, price in reversed(PRICE_ROWS))],
     ["day,ACME,CASH", "20260314,null,", "20260309,,1",
      *(f"202603{day},{price},{'' if day == 12 else 1}" for day, price in reversed(PRICE_ROWS))],
 ])
