@@ -87,3 +87,18 @@ CYCLE_SOURCES = {
 def test_cycle_is_freed_after_its_client_exits(cluster, source):
     cluster.evaluate(RING_DEFINITIONS + source)
     wait_until(lambda: count_exported_objects(cluster) == 0, timeout=90)
+
+
+def test_cycle_that_a_drain_has_moved_is_freed(cluster):
+    cluster.evaluate(RING_DEFINITIONS + """
+        (call (spawn-daemon 'n1 (lambda ()
+                                  (register! 'holder (self))
+                                  (let loop ((ring (make-ring)))
+                                    (recv (('call from _) (reply from (read-ring ring 4))))
+                                    (loop ring))))
+              'read)""")
+    cluster.run_client("drain", "n0")
+    assert cluster.evaluate("(call (whereis 'holder 'n1) 'read)") == "(n0 n1 n2 n0)"
+    cluster.run_client("undrain", "n0")
+    cluster.evaluate("(kill (whereis 'holder 'n1))")
+    wait_until(lambda: count_exported_objects(cluster) == 0, timeout=90)
