@@ -24,3 +24,4 @@ makes only that object and what it reaches live; aborting the round would let on
   Flagging the blobs that only other nodes keep alive did not work: the pins themselves made every cell of the ring look rooted. The rule is now static. A blob that reaches a
   node-bound object, and is small or a cell's content, is released after 3 idle seconds. That ring is freed in about 6 s.
 - A cycle through the result of a finished task was pinned by the task's payload. The handle now traces it.
+- With the validation phase disabled, only 1 of 20 seeds of the random simulation failed. A scripted case, in which the root moves between two reports, fails every time.

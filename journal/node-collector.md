@@ -48,6 +48,22 @@ batches, payloads and blobs, the tables of instances, blobs, symbols, record typ
 tables and task handles. Two were safe but leaked: a shared weak table marked a value that referred to its own key, and a finished task pinned its result, which may refer
 to the task.
 
+## What the model test found
+
+With the root mark removed again, 6 seeds of 6 abort within the 400 steps that CI runs.
+
+| Build | Seeds | CPU time of the servers | Failures |
+| --- | --- | --- | --- |
+| Release, before the fix below | 77 of 2,000 steps | 0.6 h | 0 |
+| TSan, before | 98 of 200 steps | 1.1 h | 0 |
+| ASan and UBSan, before | 91 of 500 steps | 0.6 h | 1 |
+| ASan and UBSan, after | 250 of 500 steps | 1.6 h | 0 |
+| TSan, after | 142 of 200 steps | 1.6 h | 0 |
+
+Each seed ran on three nodes of 2 or 3 threads, four seeds in five in stress mode. The failure was a use after free in a process heap. While a process has a referrer index,
+every store to an old object is remembered, but `Heap::detach` skipped the collection if nothing had been allocated. The worker then visited those slots for its next process,
+and the index missed the store, so a cell that was shared later could keep a private alias. No optimized or TSan run showed it.
+
 ## Datasets in a spawned thunk
 
 They stay read-only. A mutable copy needs a second instance of the shard, which raised the p99 of a desk VaR from 0.1 s to 0.9 s. Letting the spawned process treat the
