@@ -93,9 +93,12 @@ class TotalRowFinder {
     std::vector<TotalRow> totals;
     Sums sums(numbers_.size());
     std::vector<Sums> section_starts{sums};
+    size_t blank_count = 0;
     for (size_t row = 0; row < labels_.size(); ++row) {
       std::optional<TotalRow> total;
-      size_t section = is_labelled(row) || is_last(row) ? section_starts.size() : 0;
+      const bool is_blank = has_blank_texts(row);
+      blank_count += is_blank;
+      size_t section = is_labelled(row) || is_blank || is_last(row) ? section_starts.size() : 0;
       for (; section > 0 && !total; --section)
         total = match_row(row, sums, section_starts[section - 1], is_last(row));
       if (!total && needs_no_sum(row)) total = TotalRow{row, 0, get_label(row)};
@@ -114,6 +117,11 @@ class TotalRowFinder {
     };
     if (std::ranges::count(labels_, TotalLabel::kPhrase) > 2 * std::ssize(totals))
       std::erase_if(totals, is_doubtful);
+    if (blank_count > 2 * totals.size()) {
+      std::erase_if(totals, [&](const TotalRow& total) {
+        return has_blank_texts(total.row_index) && !is_last(total.row_index);
+      });
+    }
     return totals;
   }
 
@@ -173,6 +181,10 @@ class TotalRowFinder {
 
   bool is_last(size_t row) const { return row + 1 == labels_.size(); }
   bool is_labelled(size_t row) const { return labels_[row] != TotalLabel::kNone; }
+  bool has_blank_texts(size_t row) const {
+    return !texts_.empty() &&
+           std::ranges::all_of(texts_, [&](auto column) { return is_empty_text(column[row]); });
+  }
   bool lacks_key(size_t row) const {
     return std::ranges::any_of(keys_, [&](auto column) {
       return is_empty_text(column[row]) || get_cell_text(column[row]).starts_with("--");

@@ -160,6 +160,7 @@
                   (count (lambda (character) (char=? character #\newline)) (string->list text)))))
  '("A,100.5\nB,200.25\nC,10\nD,5\nAccount Total,315.75\n"
    "A,100.5\nB,200.25\nC,10\nD,5\n,315.75\n"
+   "A,100.5\nB,200.25\n,300.75\nC,10\nD,5\n,15\n"
    "A,100.5\nB,200.25\nC,10\nD,5\nPortfolio,315.75\n"
    "TOTAL (USD),315.75\nA,100.5\nB,200.25\nC,10\nD,5\n"
    "Total x,300.75\nA,100.5\nB,200.25\nTotal y,15\nC,10\nD,5\n"
