@@ -25,7 +25,7 @@ class CatalogBenchmark : public TestMachines {
     const Instant start_time = Clock::now();
     for (; writer_count_ < writer_count; ++writer_count_)
       create_key(kLabels[kLabels.size() - 1 - writer_count_ % kLabels.size()]);
-    wait_until(is_finished);
+    wait_until(is_finished, 1h);
     is_stopping_ = true;
     wait_until([&] { return writer_count_ == 0; });
     const double seconds = Seconds(Clock::now() - start_time).count();
@@ -37,6 +37,7 @@ class CatalogBenchmark : public TestMachines {
         "{:<24} {:6.1f} s {:7.0f}/s  p50 {:6.1f} ms  p99 {:6.1f} ms  max {:6.1f} ms  {} failed\n",
         title, seconds, latencies_.size() / seconds, get_percentile(50), get_percentile(99),
         get_percentile(100), failure_count_);
+    std::fflush(stdout);
   }
   void measure_writes(std::string_view title, size_t writer_count, Duration duration) {
     measure_writes(title, writer_count,

@@ -71,7 +71,9 @@ ClusterConfiguration ClusterDirectory::read_configuration() const {
 }
 
 void ClusterDirectory::write_configuration(const ClusterConfiguration& configuration) const {
-  write_private_file(path_ / kConfigurationFileName, nlohmann::json(configuration).dump(2) + "\n");
+  // The start after a power loss reads it, unless the cluster is temporary.
+  const auto write_file = configuration.client_pid == 0 ? replace_file_durably : write_private_file;
+  write_file(path_ / kConfigurationFileName, nlohmann::json(configuration).dump(2) + "\n");
 }
 
 std::optional<FileDescriptor> ClusterDirectory::try_lock(const std::string& name) const {

@@ -61,11 +61,13 @@ void replace_file_durably(const fs::path& path, ByteView content) {
 void publish_private_file(const fs::path& path, ByteView content) {
   const fs::path temporary_path = path.string() + "." + std::to_string(::getpid());
   write_private_file(temporary_path, content);
+  sync_path(temporary_path);
   // Unlike rename(), link() does not replace a file.
   if (::link(temporary_path.c_str(), path.c_str()) != 0 && errno != EEXIST) {
     throw_file_error("create", path);
   }
   fs::remove(temporary_path);
+  sync_path(path.parent_path());
 }
 
 void write_private_file(const fs::path& path, ByteView content) {

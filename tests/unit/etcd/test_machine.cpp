@@ -100,9 +100,10 @@ void TestMachines::stop_machines(std::string_view labels) {
   for (const char label : labels) get_machine(label).stop_supervisor();
 }
 
-void TestMachines::wait_until(const std::function<bool()>& condition) {
-  for (const Instant deadline = Clock::now() + std::chrono::minutes(1); !condition();) {
-    if (Clock::now() > deadline) throw std::runtime_error("the condition was false for a minute");
+void TestMachines::wait_until(const std::function<bool()>& condition, Duration timeout) {
+  for (const Instant deadline = Clock::now() + timeout; !condition();) {
+    if (Clock::now() > deadline)
+      throw std::runtime_error("the condition was false until the timeout");
     reactor_.wait_for_events(reactor_.prepare_wait(std::chrono::milliseconds(10)));
     endpoint_.advance_time(Clock::now());
     reactor_.dispatch_events();

@@ -56,8 +56,9 @@ class TestMachines : private PacketSink {
   void start_machines(std::string_view labels);
   void stop_machines(std::string_view labels);
 
-  /// Throws after a minute.
-  void wait_until(const std::function<bool()>& condition);
+  /// Throws after `timeout`.
+  void wait_until(const std::function<bool()>& condition,
+                  Duration timeout = std::chrono::minutes(1));
   CatalogResult get_entry(char label, const std::string& key);
   CatalogResult list_entries(char label, const CatalogRange& range);
   CatalogResult commit_transaction(char label, const CatalogTransaction& transaction);
