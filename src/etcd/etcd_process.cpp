@@ -76,8 +76,8 @@ std::vector<std::string> make_server_arguments(const StoreDirectory& directory) 
       fmt::format("--listen-client-urls={}{}", kUrlScheme, kClientSocketName),
       fmt::format("--advertise-client-urls={}{}", kUrlScheme, kClientSocketName),
       "--pre-vote",
-      "--strict-reconfig-check=false",  // VoterPlanner checks; etcd's check adds 5 s per change.
-      "--auto-compaction-retention=2m",
+      "--strict-reconfig-check=false",   // VoterPlanner checks; etcd's check adds 5 s per change.
+      "--auto-compaction-retention=5m",  // A watch starts at the first page of a long listing.
       "--quota-backend-bytes=8589934592",
       "--max-txn-ops=65536",
       "--max-request-bytes=4194304",

@@ -39,8 +39,10 @@ void PageReader::read_subrange(const std::shared_ptr<Scan>& scan) {
   json body = encode_key_range(scan->start, end);
   body["limit"] = range.limit + 1 - scan->page.entries.size();  // One more reveals `has_more`.
   body["revision"] = scan->page.revision;
+  body["serializable"] = scan->page.revision != 0;  // Only the first subrange needs a quorum.
+  // A wide range can be slow, and an earlier retry would only repeat the work.
   route_.client.send_request(
-      "kv/range", body, kAttemptTimeout, [this, scan, end](const EtcdResponse& response) {
+      "kv/range", body, kCatalogTimeout, [this, scan, end](const EtcdResponse& response) {
         bool is_complete = false;
         PendingRequest& request = *scan->request;
         request.last_error = route_.decode_response(

@@ -69,6 +69,9 @@ class Machines:
         expected = {"quorum": True, "voters": count, "live_voters": count}
         wait_until(lambda: expected.items() <= self.get_catalog(label).items(), timeout)
 
+    def drain_machine(self, label):
+        self.alate.run_command("drain", f"{label}0", "--connect", self.get_addresses(label))
+
     def kill_machines(self, labels):
         pids = [pid for label in labels for pid in self.groups[label].get_pids().values()]
         for signal_number in (signal.SIGSTOP, signal.SIGKILL):
@@ -149,7 +152,7 @@ def test_drain_moves_leadership(machines, labels):
     machines.start_in_turn(labels)
     leader = machines.find_leader("a")
     other = labels.replace(leader, "")[0]
-    machines.alate.run_command("drain", f"{leader}0", "--connect", machines.get_addresses(other))
+    machines.drain_machine(leader)
     assert machines.get_roles(leader)[leader] == ("voter" if len(labels) == 3 else "learner")
     machines.groups[leader].close()
     assert machines.find_leader(other) != leader and machines.get_catalog(other)["quorum"]
@@ -168,7 +171,8 @@ def test_directory_of_another_cluster_is_refused_until_it_is_reset(machines):
 
 def test_reset_leaves_an_unrelated_directory_alone(alate):
     (alate.directory / "data").mkdir()
-    assert "no stored data" in alate.run_command("cluster", "reset", "--dir", alate.directory).stdout
+    result = alate.run_command("cluster", "reset", "--dir", alate.directory)
+    assert "no stored data" in result.stdout
     assert (alate.directory / "data").exists()
 
 
@@ -240,7 +244,7 @@ def test_rolling_restart_fails_no_put(machines, labels):
                 (iota 4))""")
     for label in labels:
         others = labels.replace(label, "")
-        machines.alate.run_command("drain", f"{label}0", "--connect", machines.get_addresses(others))
+        machines.drain_machine(label)
         machines.groups[label].close()
         machines.start_machine(label, others)
     assert repl.evaluate("""
@@ -262,7 +266,8 @@ def test_single_nodes_of_one_host_have_their_own_stores(alate):
     def has_failed_over():
         output = alate.run_command("cluster", "status", "--json", "--dir", directory).stdout
         catalog = json.loads(output)["catalog"]
-        return catalog and sorted((member["role"], member["up"]) for member in catalog["members"]) == [
+        members = catalog["members"] if catalog else []
+        return sorted((member["role"], member["up"]) for member in members) == [
             ("leader", True), ("voter", False), ("voter", True)]
 
     wait_until(has_failed_over)

@@ -1,0 +1,54 @@
+# The catalog and its gateway
+
+## Problem
+
+Registrars, keepers and arbiters were a consensus with no disk. A restart lost everything, a partition gave one job two
+results, and a write-once name was bound twice. The replacement needs 15 ms per put, 5,000 puts a second and a million names.
+
+## Why etcd
+
+Debian 12's libraft 0.15 lacks a commit-safety fix, and 0.22.1 showed five defects, one of which committed without a quorum.
+NuRaft, braft and FoundationDB are not packaged. etcd 3.4 is, and has a published Jepsen analysis. The price is a second
+executable, and consensus that the simulator models instead of running. Its HTTP/JSON gateway avoids linking gRPC.
+
+## Who talks to etcd
+
+| Option | Result |
+| --- | --- |
+| Each node | Not built. etcd created 290 keys/s serially, 1,300 on 32 connections and 9,000-19,000 in batches of 125. With 150 nodes, batches would hold one request. |
+| One node per machine, over its channels | Not built, although it needs the least code. Pausing that node would stop a one-machine cluster's catalog. |
+| **A thread beside the router** | Chosen. Nodes already replace a stalled router, and killing or pausing it takes its etcd out too. |
+
+With `--nodes N` the catalog is in the client. The servers die with it anyway, and any of them may then fail.
+
+## Retries
+
+A put that timed out committed later, so a retry can conflict with itself. The first plan was a request id in every record.
+That fails on paper: the retry creates an upload record, the commit deletes it, and the first attempt then creates it again,
+after which the collector would delete committed files. Each batch now compares and sets one key per lane, which holds the
+request id. If only the response was lost, the outcomes are recomputed at the preceding revision. Without that comparison,
+the paused-leader test failed 4 of 4 runs.
+
+## Listing
+
+With a million keys, a range with limit 1,000 took 261-561 ms, and one over 1,111 keys 11-13 ms: etcd counts every key up
+to the end. A thousand such pages would take five minutes. Pages are now assembled from subranges of about the previous page's
+width: 65 s, and 34 s once only the first subrange was linearizable (one run each, and the load differed, so the gain is not
+established). The first page still visits the whole prefix. No way was found to learn the first key without that, so the target
+of at most 100 ms of delay to other requests is missed during a listing: the worst write took 339 and 655 ms.
+
+A 2 s timeout per attempt made one listing fail on a starved host, because each retry repeated the walk. Ranges now get 4 s.
+
+## Figures
+
+`catalog_benchmark`: eight supervisors and five voters on one 32-core host **with a load average of 50-110**. They are lower
+bounds; the rows are separate runs.
+
+| Storage | 1 writer, p50 | 64 writers | 256 writers | 1,024 writers |
+| --- | --- | --- | --- | --- |
+| One shared disk | 4.5 ms | 2,054/s, p50 29 ms | 5,986/s, 40 ms | 16,217/s, 58 ms |
+| tmpfs | 3.4 ms | 10,698/s, 5.5 ms | 19,628/s, 12 ms | 27,728/s, 33 ms |
+| tmpfs, at lower priority, 4 runs | 4.5-7.8 ms | 1,318-3,751/s | 2,346-7,895/s | 3,661-13,020/s |
+
+With the leader paused, the slowest write took 2.2-2.3 s and none failed, with 0.15-0.2 or 1 million keys. A `dataset-put!`
+of a small value on five machines took 8.6 and 9.7 ms on average.
