@@ -54,5 +54,11 @@ def test_a_task_error_is_not_applied_only_if_no_task_had_an_effect(cluster):
     wait_for_effect = "(do () ((positive? (unbox total))) (sleep 0.01))"
     for thunks in (f"add-one (lambda () {wait_for_effect} (fail-late))",
                    "(lambda () (add-one) (fail-late))",
-                   "(lambda () (await (async add-one)) (fail-late))"):
+                   "(lambda () (await (async add-one)) (fail-late))",
+                   "(lambda () (dataset-put! 'first 1) (fail-late))",
+                   "(lambda () (await (async (lambda () (dataset-put! 'second 1)))) (fail-late))"):
         assert repl.evaluate(f"(get-outcome {thunks})") == "unknown"
+    assert repl.evaluate("""
+        (guard (raised ((node-down-error? raised) (error-outcome raised)))
+          (job-result (job-submit 'job (lambda () (dataset-put! 'third 1) (fail-late)))))
+        """) == "unknown"

@@ -4,6 +4,7 @@
 #include "builtins/tasks/task_support.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
+#include "heap/condition.h"
 #include "node/components/job_component.h"
 
 namespace alate {
@@ -103,7 +104,9 @@ Value poll_job_result(CallContext& call, Value name, double timeout) {
   if (job.state != JobState::kReturned && job.state != JobState::kRaised)
     throw make_job_error(job, name);
   const Value value = decode_value(call.get_heap(), report->result);
-  return job.state == JobState::kRaised ? call.raise(value) : call.get_heap().make_list({value});
+  if (job.state == JobState::kReturned) return call.get_heap().make_list({value});
+  // The record does not say whether any run put a dataset.
+  return call.raise(make_outcome_unknown(call.get_heap(), value));
 }
 
 void raise_job_timeout(Value name) {

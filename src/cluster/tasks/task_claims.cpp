@@ -56,6 +56,7 @@ std::optional<AttemptId> TaskDispatcher::make_exclusive(const AttemptId& id, Exc
     return undecided->second.parent;
   }
   const TaskGroupPtr& group = location.group;
+  group->may_have_caused_effects |= reason == Exclusivity::kDatasetPut;
   Exclusivity& exclusivity = group->tasks[location.index].exclusivity;
   if (std::exchange(exclusivity, std::max(exclusivity, reason)) == Exclusivity::kNone) {
     const NodeId executor = cancel_other_attempts(location).node;
