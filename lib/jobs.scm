@@ -29,6 +29,8 @@
 ;; Waits for the job `name` and returns its result, or raises what it raised. After `timeout`
 ;; seconds it raises a timeout error and leaves the job running.
 (define (job-result name #!optional timeout)
+  (when (and timeout (not (real? timeout)))
+    (error "job-result: expected a number of seconds as the timeout, but got" timeout))
   (let ((deadline (if timeout (+ (current-jiffy) (* timeout (jiffies-per-second))) +inf.0)))
     ;; The timeout does not cover the transfer of the result, so a finished job never times out.
     (let poll ()

@@ -119,14 +119,23 @@ def test_sigterm_waits_for_a_job_that_has_begun_an_effect(alate, tmp_path):
     assert repl.evaluate("(job-result 'effect)") == "effect", repl.get_errors()
 
 
-def test_a_cell_in_a_result_stays_alive(alate):
-    cluster = alate.start_cluster(2, thread_count=1)
-    cluster.evaluate("(set-box! (job-result (job-submit 'counter (lambda () (box 0)))) 7)")
-    assert cluster.evaluate("""
-        (do ((count 0 (+ count 1))) ((= count 3))
+def test_a_cell_in_a_result_outlives_a_drain_of_its_home_and_the_drop_of_the_job(alate):
+    cluster = alate.start_cluster(3, thread_count=1)
+    collect_everywhere = """
+        (do ((count 0 (+ count 1))) ((= count 8))
           (for-each (lambda (node) (await (async node collect-garbage))) (nodes))
-          (sleep 0.5))
-        (unbox (job-result 'counter))""") == "7"
+          (sleep 0.5))"""
+    repl = start_repl(cluster)
+    cluster.evaluate("(set-box! (job-result (job-submit 'counter (lambda () (box 0)))) 7)")
+    repl.evaluate(collect_everywhere)
+    home = repl.evaluate("(get-field 'counter 'node)")
+    cluster.signal_node(home, signal.SIGTERM)
+    wait_until(lambda: not cluster.get_nodes()[home]["up"])
+    assert repl.evaluate(f"""
+        (define counter (job-result 'counter))
+        (job-drop! 'counter)
+        {collect_everywhere}
+        (unbox counter)""") == "7", repl.get_errors()
 
 
 def test_top_shows_the_state_progress_and_failure_of_jobs(alate, tmp_path):

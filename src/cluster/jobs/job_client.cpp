@@ -216,7 +216,7 @@ void JobClient::read_content(const JobRecord& record, JobFile file, const QueryC
     }
     const auto& bytes = std::get<SharedBytes>(content);
     if (file == JobFile::kLog) return on_done(JobReport{.record = record, .log = bytes});
-    services_.host.decode_job_value(bytes, file, report_result);
+    references_.decode_value(record, bytes, report_result);
   });
 }
 
@@ -233,7 +233,7 @@ void JobClient::cancel_job(const std::string& name, const CompletionCallback& on
 
 void JobClient::commit_cancellation(const JobEntry& job, const CompletionCallback& on_done) {
   const JobRecord cancelled = make_ended_record(*job.record, JobState::kCancelled);
-  services_.store.commit_record(cancelled, job.revision, {}, [=, this](const JobEntry& current) {
+  services_.store.commit_record(cancelled, job, {}, [=, this](const JobEntry& current) {
     if (current.failure) {
       return on_done(describe_failure({FailureKind::kNodeDownUnknown, current.failure->message},
                                       "cancel", cancelled.name));
@@ -261,7 +261,7 @@ void JobClient::drop_job(const std::string& name, const std::string& user,
       const bool is_dropped = current.record && current.record->state == JobState::kDropped;
       is_dropped ? on_done(std::nullopt) : drop_job(name, user, on_done);
     };
-    services_.store.commit_record(make_ended_record(record, JobState::kDropped), job.revision, {},
+    services_.store.commit_record(make_ended_record(record, JobState::kDropped), job, {},
                                   handle_entry);
   });
 }

@@ -5,8 +5,8 @@
 #include <string>
 #include <variant>
 
+#include "cluster/jobs/job_references.h"
 #include "cluster/jobs/job_requests.h"
-#include "cluster/jobs/job_services.h"
 
 namespace alate {
 
@@ -28,7 +28,8 @@ class JobClient {
   using QueryResult = std::variant<JobReport, Failure>;
   using QueryCallback = std::function<void(const QueryResult&)>;
 
-  explicit JobClient(const JobServices& services) : services_(services) {}
+  JobClient(const JobServices& services, JobReferences& references)
+      : services_(services), references_(references) {}
 
   /// `job` needs its name, user and is_idempotent. A name is used once.
   void submit_job(JobRecord job, Payload thunk, const CompletionCallback& on_done);
@@ -60,6 +61,7 @@ class JobClient {
   void commit_cancellation(const JobEntry& job, const CompletionCallback& on_done);
 
   const JobServices& services_;
+  JobReferences& references_;
 };
 
 }  // namespace alate

@@ -13,7 +13,7 @@ class JobProtocol {
               TaskDispatcher& dispatcher, JobHost& host)
       : store_(services.catalog, services.files),
         services_{services, cluster_quota, store_, host},
-        runner_(services_, dispatcher) {}
+        runner_(services_, dispatcher, references_) {}
 
   JobStore& get_store() { return store_; }
   JobRunner& get_runner() { return runner_; }
@@ -22,8 +22,9 @@ class JobProtocol {
  private:
   JobStore store_;
   JobServices services_;
+  JobReferences references_{services_};
   JobRunner runner_;
-  JobClient client_{services_};
+  JobClient client_{services_, references_};
 };
 
 }  // namespace alate

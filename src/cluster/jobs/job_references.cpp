@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/format_count.h"
+#include "cluster/directory/completion_barrier.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -12,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr char kHoldMethod[] = "job.hold";
+constexpr char kFetchMethod[] = "job.fetch_references";
 constexpr Duration kMinVerificationDelay = 1s;
 constexpr Duration kMaxVerificationDelay = 1min;
 
@@ -41,6 +43,44 @@ JobReferences::JobReferences(const JobServices& services) : services_(services) 
     if (is_accepted) add_hold({std::string(reader.get_remaining()), state}, references);
     services_.requests.send_reply(address, encode_fields(is_accepted));
   });
+  services.requests.register_method(kFetchMethod, [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    const JobState state = read_enum(reader, JobState::kRaised);
+    const auto hold = holds_.find({std::string(reader.get_remaining()), state});
+    if (hold == holds_.end()) return services_.requests.send_reply(address, {});
+    services_.payload_requests.send_reply(address, hold->second.references, {});
+  });
+}
+
+void JobReferences::decode_value(const JobRecord& job, SharedBytes bytes,
+                                 const ValueCallback& on_done) {
+  const auto complete_value = [this, on_done,
+                               key = Key{job.name, job.state}](const ValueResult& result) {
+    const auto* value = std::get_if<Payload>(&result);
+    if (value == nullptr || list_references(*value).empty()) return on_done(result);
+    fetch_references(key, [on_done, result] { on_done(result); });
+  };
+  const JobFile file = job.state == JobState::kRunning ? JobFile::kThunk : JobFile::kResult;
+  services_.host.decode_job_value(std::move(bytes), file, complete_value);
+}
+
+// Few values have references, so their holders are not recorded anywhere.
+void JobReferences::fetch_references(const Key& key, const std::function<void()>& on_done) {
+  const auto finish = [pending = std::make_shared<std::function<void()>>(on_done)] {
+    if (*pending) std::exchange(*pending, nullptr)();
+  };
+  const std::vector<const Member*>& servers = services_.servers.list_reachable_servers();
+  const auto arrive = make_completion_barrier(servers.size(), finish);
+  for (const Member* server : servers) {
+    const auto handle_reply = [=, this, source = server->id](std::optional<ByteView> reply) {
+      if (!reply || reply->empty()) return arrive();
+      ByteReader reader(*reply);
+      services_.payload_requests.read_payload(reader, source);
+      finish();
+    };
+    services_.requests.send_request(server->id, kFetchMethod, encode_fields(key.second) + key.first,
+                                    handle_reply);
+  }
 }
 
 void JobReferences::hold_references(const JobRecord& job, const Payload& value) {

@@ -18,6 +18,9 @@ class JobReferences {
 
   /// Holds the references of `value` here and on another server, while the job is in `job.state`.
   void hold_references(const JobRecord& job, const Payload& value);
+  /// Decodes the stored thunk or result of `job`. If that has references, it also obtains them from
+  /// their holder, so that they keep their objects alive and follow those that have moved.
+  void decode_value(const JobRecord& job, SharedBytes bytes, const ValueCallback& on_done);
   void release_thunk_references(const std::string& name) {
     holds_.erase({name, JobState::kRunning});
   }
@@ -33,6 +36,7 @@ class JobReferences {
 
   void add_hold(const Key& key, const Payload& references);
   void send_hold(NodeId server, const Key& key, const RequestService::ReplyCallback& on_reply);
+  void fetch_references(const Key& key, const std::function<void()>& on_done);
   void schedule_verification(const Key& key, Duration delay);
 
   const JobServices& services_;

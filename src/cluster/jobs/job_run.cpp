@@ -66,12 +66,14 @@ void JobRun::reconcile_record() {
   };
   is_request_in_flight_ = true;
   if (phase_ == Phase::kAcquiring || sends_outcome) {
-    services_.store.commit_record(sends_outcome ? outcome_ : record_, revision_, uploads_,
+    services_.store.commit_record(sends_outcome ? outcome_ : record_,
+                                  {.record = record_, .revision = revision_}, uploads_,
                                   handle_result);
   } else if (phase_ == Phase::kRunning && needs_claim_ && !record_.is_claimed) {
     JobRecord claimed = record_;
     claimed.is_claimed = true;
-    services_.store.commit_record(claimed, revision_, {}, handle_result);
+    services_.store.commit_record(claimed, {.record = record_, .revision = revision_}, {},
+                                  handle_result);
   } else if (std::exchange(needs_verification_, false)) {
     services_.store.look_up_job(record_.name, handle_result);
   } else {
@@ -129,7 +131,7 @@ void JobRun::load_thunk() {
   });
   const auto decode = bind_to_phase([this, start](const auto& content) {
     if (const auto* bytes = std::get_if<SharedBytes>(&content))
-      return services_.host.decode_job_value(*bytes, JobFile::kThunk, start);
+      return references_.decode_value(record_, *bytes, start);
     services_.endpoint.start_timer(4 * kRetryDelay, bind_to_phase([this] { load_thunk(); }));
   });
   services_.store.read_content(record_, JobFile::kThunk, decode);

@@ -11,8 +11,9 @@ constexpr size_t kMaxEndedJobCount = 20;
 
 }  // namespace
 
-JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher)
-    : services_(services), dispatcher_(dispatcher) {
+JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher,
+                     JobReferences& references)
+    : services_(services), dispatcher_(dispatcher), references_(references) {
   services.endpoint.register_service(ServiceId::kJobs, *this);
   RequestService& requests = services.requests;
   requests.register_method(kSubmitJobMethod, std::bind_front(&JobRunner::handle_submission, this));
@@ -81,10 +82,11 @@ void JobRunner::handle_takeover(ReplyAddress address, ByteView request) {
   const JobRecord lost = make_ended_record(
       record, JobState::kLost,
       "it lost its node after it had begun an outside effect; (idempotent thunk) allows a rerun");
-  services_.store.commit_record(lost, revision, {}, [=, this](const JobEntry& entry) {
-    if (entry.record) record_ended_job(*entry.record);
-    send_reply(entry.failure);
-  });
+  services_.store.commit_record(lost, {.record = record, .revision = revision}, {},
+                                [=, this](const JobEntry& entry) {
+                                  if (entry.record) record_ended_job(*entry.record);
+                                  send_reply(entry.failure);
+                                });
 }
 
 std::shared_ptr<JobRun> JobRunner::add_run(JobRecord record, Revision revision) {

@@ -21,7 +21,7 @@ namespace alate {
 /// 2. A drain stops only a run that is repeatable.
 class JobRunner final : public Service {
  public:
-  JobRunner(const JobServices& services, TaskDispatcher& dispatcher);
+  JobRunner(const JobServices& services, TaskDispatcher& dispatcher, JobReferences& references);
 
   /// The latest run of the job `name` whose thunk is executing here, or null.
   JobRun* find_executing_run(const std::string& name) const;
@@ -44,7 +44,7 @@ class JobRunner final : public Service {
 
   const JobServices& services_;
   TaskDispatcher& dispatcher_;
-  JobReferences references_{services_};
+  JobReferences& references_;
   JobRecovery recovery_{services_};
   std::map<uint64_t, std::shared_ptr<JobRun>> runs_;  // By serial.
   std::set<std::pair<std::string, uint64_t>> names_and_serials_;

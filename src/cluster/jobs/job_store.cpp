@@ -12,7 +12,6 @@ namespace {
 
 constexpr std::string_view kRunningKeyPrefix = "job/";
 
-/// The positions of a job's keys among the conditions of a transaction.
 enum KeyIndex : uint8_t { kRunningKey, kEndedKey, kDroppedKey };
 
 std::string get_file_key(JobFile file, const std::string& name) {
@@ -20,11 +19,16 @@ std::string get_file_key(JobFile file, const std::string& name) {
   return kPrefixes[static_cast<size_t>(file)] + name;
 }
 
-/// Its conditions hold if `name` is unused. If they fail, the result has all keys of the job.
+std::string get_record_key(KeyIndex index, const std::string& name) {
+  if (index == kEndedKey) return kFileKeyPrefix + get_file_key(JobFile::kOutcome, name);
+  return (index == kDroppedKey ? kTombstoneKeyPrefix : "") + std::string(kRunningKeyPrefix) + name;
+}
+
+/// Its conditions hold if `name` is unused. If they fail, the result has an entry per KeyIndex.
 CatalogTransaction make_transaction(const std::string& name) {
-  return {.conditions = {{std::string(kRunningKeyPrefix) + name},
-                         {kFileKeyPrefix + get_file_key(JobFile::kOutcome, name)},
-                         {kTombstoneKeyPrefix + ("job/" + name)}}};
+  return {.conditions = {{get_record_key(kRunningKey, name)},
+                         {get_record_key(kEndedKey, name)},
+                         {get_record_key(kDroppedKey, name)}}};
 }
 
 Failure convert_failure(const CatalogFailure& failure) {
@@ -75,11 +79,10 @@ JobEntry decode_conflict(const CatalogResult& result) {
 void add_outcome(CatalogTransaction& transaction, const JobRecord& record,
                  const JobUploads& uploads) {
   const std::string& name = record.name;
-  transaction.writes.push_back({transaction.conditions[kRunningKey].key, std::nullopt});
+  transaction.writes.push_back({get_record_key(kRunningKey, name), std::nullopt});
   const Upload outcome{
       {.id = record.submission_id, .user = record.user, .metadata = record.encode()}};
   outcome.add_commit(transaction, get_file_key(JobFile::kOutcome, name));
-  add_file_removal(transaction, get_file_key(JobFile::kThunk, name));
   if (uploads.value) uploads.value->add_commit(transaction, get_file_key(JobFile::kResult, name));
   if (uploads.log) uploads.log->add_commit(transaction, get_file_key(JobFile::kLog, name));
 }
@@ -103,28 +106,32 @@ void JobStore::look_up_ended_job(const std::string& name, const Callback& on_don
   });
 }
 
-void JobStore::commit_record(const JobRecord& record, Revision expected_revision,
+void JobStore::commit_record(const JobRecord& record, const JobEntry& expected,
                              const JobUploads& uploads, const Callback& on_done) {
   const std::string& name = record.name;
-  CatalogTransaction transaction = make_transaction(name);
-  auto& conditions = transaction.conditions;
-  conditions[record.state == JobState::kDropped ? kEndedKey : kRunningKey].revision =
-      expected_revision;
+  const bool is_new = expected.revision == kAbsentRevision;
+  CatalogTransaction transaction = is_new ? make_transaction(name) : CatalogTransaction();
+  if (!is_new && is_enabled(Safeguard::kJobFence)) {
+    const KeyIndex index = record.state == JobState::kDropped ? kEndedKey : kRunningKey;
+    transaction.conditions.push_back({get_record_key(index, name), expected.revision});
+  }
   if (record.state == JobState::kRunning) {
-    transaction.writes.push_back({conditions[kRunningKey].key, record.encode()});
+    transaction.writes.push_back({get_record_key(kRunningKey, name), record.encode()});
     if (uploads.value) uploads.value->add_commit(transaction, get_file_key(JobFile::kThunk, name));
   } else if (record.state == JobState::kDropped) {
-    transaction.writes.push_back({conditions[kDroppedKey].key, encode_tombstone(record)});
+    transaction.writes.push_back({get_record_key(kDroppedKey, name), encode_tombstone(record)});
     for (const JobFile file : {JobFile::kResult, JobFile::kLog, JobFile::kOutcome})
       add_file_removal(transaction, get_file_key(file, name));
   } else {
     add_outcome(transaction, record, uploads);
+    if (!expected.record.value().inline_value)
+      add_file_removal(transaction, get_file_key(JobFile::kThunk, name));
   }
-  if (expected_revision != kAbsentRevision && !is_enabled(Safeguard::kJobFence)) conditions.clear();
-  files_.commit_transaction(std::move(transaction), [=](const CatalogResult& result) {
-    const bool is_committed = !result.failure && result.is_committed;
-    on_done(is_committed ? JobEntry{.record = record, .revision = result.revision}
-                         : decode_conflict(result));
+  files_.commit_transaction(std::move(transaction), [=, this](const CatalogResult& result) {
+    if (!result.failure && result.is_committed)
+      return on_done({.record = record, .revision = result.revision});
+    if (result.failure || is_new) return on_done(decode_conflict(result));
+    look_up_job(record.name, on_done);
   });
 }
 

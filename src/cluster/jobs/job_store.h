@@ -49,9 +49,9 @@ class JobStore {
   void look_up_job(const std::string& name, const Callback& on_done);
   /// Needs no quorum. Fails unless it finds an ended job, which may have been dropped.
   void look_up_ended_job(const std::string& name, const Callback& on_done);
-  /// Replaces the record of `expected_revision` with `record`. The result is the job afterwards,
+  /// Replaces `expected` with `record`. The result is the job afterwards,
   /// whoever wrote it. It is unchanged if one of `uploads` has been collected.
-  void commit_record(const JobRecord& record, Revision expected_revision, const JobUploads& uploads,
+  void commit_record(const JobRecord& record, const JobEntry& expected, const JobUploads& uploads,
                      const Callback& on_done);
 
   /// Reads the thunk, result or log of `record`, from the record itself if it is inline.

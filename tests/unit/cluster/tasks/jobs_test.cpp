@@ -215,7 +215,7 @@ TEST_F(Jobs, RunIfTheirRecordCommitsLongAfterTheCrashOfTheirNode) {
        .run_number = 1,
        .run = {crashed, 1},
        .inline_value = FakeJobHost::encode_bytes(TaskScript().encode().bytes)},
-      kAbsentRevision, {}, [](auto) {});
+      {}, {}, [](auto) {});
   network_.run_for(10s);
   EXPECT_EQ(get_job().state, JobState::kReturned);
 }
