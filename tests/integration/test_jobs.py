@@ -138,6 +138,18 @@ def test_a_cell_in_a_result_outlives_a_drain_of_its_home_and_the_drop_of_the_job
         (unbox counter)""") == "7", repl.get_errors()
 
 
+def test_a_job_that_fails_after_an_effect_has_an_unknown_outcome(alate):
+    cluster = alate.start_cluster(2, thread_count=1)
+    repl = start_repl(cluster)
+    repl.evaluate("(define parent (self)) (define lost (await (async 'n1 (lambda () (box 0)))))")
+    cluster.kill_node("n1")
+    wait_until(lambda: repl.evaluate("(nodes)") == "(n0)")
+    assert repl.evaluate("""
+        (guard (error ((node-down-error? error) (list (recv) (error-outcome error))))
+          (job-result (job-submit 'sender (lambda () (send parent 'sent) (unbox lost)))))
+        """) == "(sent unknown)", repl.get_errors()
+
+
 def test_top_shows_the_state_progress_and_failure_of_jobs(alate, tmp_path):
     server = alate.start_node("server")
     repl = start_repl(server)

@@ -427,7 +427,8 @@ def test_job_output_is_dropped_once_the_storage_of_its_user_is_full(server):
     assert "further output is dropped" in server.evaluate(f"""
         {catch_limit(retain_forever("(dataset-put! index (make-vector 100000 index))"))}
         (job-result (job-submit 'writer (lambda ()
-                                          (for-each write-string (make-list 60 (make-string 99999))))))
+                                          (for-each write-string
+                                                    (make-list 60 (make-string 99999))))))
         (let ((log (job-log 'writer))) (string-copy log (- (string-length log) 72)))""")
 
 
