@@ -31,6 +31,10 @@ bool ServerView::is_draining(NodeId node) const {
   return member != nullptr && member->is_draining;
 }
 
+bool ServerView::is_executor(NodeId node) const {
+  return std::ranges::binary_search(list_executors(), node, {}, &Member::id);
+}
+
 const ServerView::Snapshot& ServerView::get_snapshot() const {
   const uint64_t version = membership_.get_table_version() + endpoint_.get_reachability_version();
   if (snapshot_version_ == version) return snapshot_;
@@ -45,12 +49,21 @@ const ServerView::Snapshot& ServerView::get_snapshot() const {
 
   const bool are_all_draining = std::ranges::all_of(servers, &Member::is_draining);
   boost::unordered_flat_map<std::string_view, size_t> machine_indexes;
+  boost::unordered_flat_map<std::string_view, uint32_t> max_thread_counts;
   snapshot_.candidates.clear();
+  snapshot_.executors.clear();
   for (const Member* server : servers) {
     if (server->is_draining && !are_all_draining) continue;
     const auto machine = machine_indexes.try_emplace(server->machine, machine_indexes.size()).first;
     snapshot_.candidates.push_back({server->id, machine->second});
+    snapshot_.executors.push_back(server);
+    uint32_t& max_thread_count = max_thread_counts[server->machine];
+    max_thread_count = std::max(max_thread_count, server->thread_count);
   }
+  std::erase_if(snapshot_.executors, [&](const Member* server) {
+    return server->thread_count < max_thread_counts[server->machine];
+  });
+  std::ranges::sort(snapshot_.executors, {}, &Member::id);
   snapshot_.machine_count = machine_indexes.size();
   return snapshot_;
 }

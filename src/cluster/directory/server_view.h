@@ -29,6 +29,12 @@ class ServerView {
     return get_snapshot().reachable_servers;
   }
 
+  /// The servers that hold datasets and run tasks by default: on each machine, the available ones
+  /// with the most threads. If all servers are draining, it selects among those. Valid until a
+  /// server's state changes.
+  const std::vector<const Member*>& list_executors() const { return get_snapshot().executors; }
+  bool is_executor(NodeId node) const;
+
   /// Returns up to `count` available servers outside `existing`, by ascending `get_rank`, except
   /// that a machine is used again only if no other is left. If all are draining, it selects those.
   std::vector<NodeId> select_on_distinct_machines(
@@ -48,6 +54,7 @@ class ServerView {
   /// change.
   struct Snapshot {
     std::vector<const Member*> reachable_servers;
+    std::vector<const Member*> executors;  // By id.
     std::vector<Candidate> candidates;
     size_t machine_count = 0;
     size_t live_count = 0;
