@@ -28,6 +28,9 @@ The rejected options below were ruled out by estimate. Only the chosen ones were
   name store ids, and the label is only the failure domain.
 - Markers were fed only by the watch. A file that committed just before the quorum was lost had none, although its caller had seen it.
   Writers now announce commits to the leaders.
+- A leader that could not reach the catalog served its old markers even while others knew of a drop. Any leader that has caught up
+  now vetoes such a marker.
+- A report of a damaged replica was discarded if it reached a new leader before its index had the record, so the repair waited for the scrubber.
 - A client decoded inline content from its cached record, and so read a dropped dataset that it had never fetched. It now asks the holders first.
 - `Placement::get_version` was a hash of the servers. One simulator seed in 14,000 showed a node that resumed from a stall, briefly took
   itself for a substitute, loaded a dataset, and never released it: its next tick saw the same hash. The version is now a counter.
@@ -45,6 +48,7 @@ load average near 55 on 32 cores, so these are lower bounds. Real machines and t
 
 With 18 clients that put and drop on four machines, six runs gave 2,500 to 4,000 pairs/s at a load average of 63 to 88. Per pair,
 the three etcd members used about 0.95 ms of CPU, the routers 0.45 ms and the nodes 0.3 ms. etcd is the bottleneck, not the dataset protocol.
+`GOGC=400` saved about 7% of its CPU in two runs, and was not adopted. 900,000 pairs and the loss of a machine after them took 270 s.
 
 ## Not done
 

@@ -51,11 +51,20 @@ std::optional<FileRecord> FileIndex::find_record(const std::string& key) const {
   return FileRecord::decode(entry->second.encoded_record, entry->second.revision);
 }
 
-std::optional<FileRecord> FileIndex::find_marker(const std::string& key) const {
+Bytes FileIndex::encode_marker(const std::string& key) const {
+  const Revision revision = is_synchronized() ? get_revision() : 0;
+  std::optional<FileRecord> record;
   const auto announced = announced_records_.find(key);
-  if (announced != announced_records_.end() && announced->second.revision > get_revision())
-    return announced->second;
-  return is_synchronized() || follower_.is_stalled() ? find_record(key) : std::nullopt;
+  if (announced != announced_records_.end() && announced->second.revision > get_revision()) {
+    record = announced->second;
+  } else if (is_synchronized() || follower_.is_stalled()) {
+    record = find_record(key);
+  }
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_varint(revision);
+  if (record) record->write(writer);
+  return bytes;
 }
 
 void FileIndex::add_announced_record(const std::string& key, FileRecord record) {

@@ -60,10 +60,11 @@ class FileIndex {
   const std::map<std::string, UserUsage>& get_usage_by_user() const { return usages_; }
   std::optional<FileRecord> find_record(const std::string& key) const;
 
-  /// For lookups by other nodes. Markers on disk may be arbitrarily old, so before the index is
-  /// synchronized they are used only if the catalog is unavailable.
-  std::optional<FileRecord> find_marker(const std::string& key) const;
-  /// find_marker() returns `record` until the watch has reported it.
+  /// The reply to a lookup by another node: the revision up to which it is accurate, or zero before
+  /// the index is synchronized, and then the record if there is one. Markers on disk may be
+  /// arbitrarily old, so until then they are used only if the catalog is unavailable.
+  Bytes encode_marker(const std::string& key) const;
+  /// encode_marker() uses `record` until the watch has reported it.
   void add_announced_record(const std::string& key, FileRecord record);
 
   /// A transaction with no effect, except that get_revision() reaches its revision.

@@ -70,10 +70,26 @@ class FileStore::Lookup : public std::enable_shared_from_this<Lookup> {
     --pending_count_;
     if (reply && !reply->empty()) {
       ByteReader reader(*reply);
-      finish_lookup(FileRecord::read(reader));
-    } else if (catalog_failure_ && pending_count_ == 0) {
-      fail_lookup();
+      const Revision revision = reader.read_varint();
+      if (reader.is_at_end()) {
+        absence_revision_ = std::max(absence_revision_, revision);
+      } else if (revision != 0) {
+        return finish_lookup(FileRecord::read(reader));
+      } else if (!old_marker_ && on_done_) {
+        old_marker_ = FileRecord::read(reader);
+        ask_all_leaders();
+        timers_.push_back(context_.endpoint.start_timer(
+            kAllLeadersDelay, [self = shared_from_this()] { self->accept_old_marker(); }));
+      }
     }
+    if (pending_count_ > 0) return;
+    accept_old_marker();
+    if (catalog_failure_) fail_lookup();
+  }
+
+  /// A marker from a leader that has not caught up counts unless another knows of its removal.
+  void accept_old_marker() {
+    if (old_marker_ && old_marker_->revision > absence_revision_) finish_lookup(*old_marker_);
   }
 
   void fail_lookup() {
@@ -93,6 +109,8 @@ class FileStore::Lookup : public std::enable_shared_from_this<Lookup> {
   RecordCallback on_done_;
   std::vector<TimerId> timers_;
   std::optional<CatalogFailure> catalog_failure_;
+  std::optional<FileRecord> old_marker_;
+  Revision absence_revision_ = 0;
   size_t pending_count_ = 0;
 };
 
@@ -115,8 +133,9 @@ void FileStore::read_content(const std::string& key, const FileRecord& record,
   if (record.is_inline()) return on_done(FileContent{record, share_bytes(record.inline_content)});
   std::vector<Replica> replicas = record.replicas;
   // The last is tried first.
-  std::ranges::stable_partition(
-      replicas, [this](const Replica& replica) { return replica.store != context_.get_store(); });
+  std::stable_partition(replicas.begin(), replicas.end(), [this](const Replica& replica) {
+    return replica.store != context_.get_store();
+  });
   read_replica(key, record, std::move(replicas), {}, on_done);
 }
 
@@ -127,7 +146,7 @@ void FileStore::read_replica(const std::string& key, const FileRecord& record,
     return on_done(
         Failure{FailureKind::kHoldersLost, "no replica of " + key + " is readable" + reasons});
   }
-  const Replica replica = std::move(replicas.back());
+  const Replica replica = replicas.back();
   replicas.pop_back();
   const NodeId node = context_.placement.select_random_node(replica.store);
   const std::string source_name =

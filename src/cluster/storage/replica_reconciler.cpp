@@ -112,9 +112,11 @@ void ReplicaReconciler::review_key(const std::string& key) {
 
 void ReplicaReconciler::review_file(const std::string& key, const FileRecord* record) {
   under_replicated_keys_.erase(key);
+  // Damage may be reported before the index has the record. The first scan sees it.
+  if (!is_ready_) return;
   if (record == nullptr || record->find_replica(context_.get_store()) == nullptr)
     damaged_keys_.erase(key);
-  if (!is_ready_ || record == nullptr || record->is_inline()) return;
+  if (record == nullptr || record->is_inline()) return;
   const bool needs_action = select_action(key, *record) != Action::kNone;
   if (needs_action) queued_keys_.insert(key);
   if (needs_action || count_reachable_replicas(*record) < stores_.get_target_replica_count())

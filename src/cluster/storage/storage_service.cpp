@@ -15,15 +15,11 @@ StorageService::StorageService(Endpoint& endpoint, Membership& membership, Reque
                                                  quota} {
   endpoint.register_service(ServiceId::kDatasets, *this);
   requests.register_method("file.find_marker", [this](ReplyAddress address, ByteView key) {
-    Bytes reply;
-    ByteWriter writer(reply);
-    if (leader_) {
-      if (const auto record = leader_->get_index().find_marker(std::string(key)))
-        record->write(writer);
-    }
-    context_.requests.send_reply(address, reply);
+    context_.requests.send_reply(
+        address, leader_ ? leader_->get_index().encode_marker(std::string(key)) : "");
   });
   requests.register_method("file.damaged", [this](ReplyAddress address, ByteView key) {
+    update_leadership();
     if (leader_) leader_->get_reconciler().record_damaged_replica(std::string(key));
     context_.requests.send_reply(address, {});
   });

@@ -164,6 +164,19 @@ TEST(Durability, AnOldDiskGetsWhatItMissedAndServesNoDroppedDataset) {
   EXPECT_TRUE(is_storage_collected(cluster.storage));
 }
 
+TEST(Durability, AnOldDiskThatCannotCatchUpServesNoDroppedDataset) {
+  DurableCluster cluster(3);
+  ASSERT_FALSE(cluster.put_value());
+  cluster.network.run_for(2s);
+  cluster.crash_machine("m0");
+  ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
+  cluster.network.run_for(10s);
+  cluster.storage.quorum.start_outage(1h);
+  TaskNode& returned = cluster.add_server({.name = "n0", .machine = "m0"});
+  cluster.network.run_for(10s);
+  EXPECT_THAT(cluster.fetch_dataset(returned, "a").substr(0, 100), HasSubstr("cannot look up"));
+}
+
 TEST(Durability, APutNeedsTheDisksOfAMajority) {
   DurableCluster cluster(3);
   cluster.storage.drives.at("m0").capacity_bytes = 100'000;
