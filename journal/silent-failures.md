@@ -24,7 +24,10 @@ the node-down error. Its claimed and pinned tasks failed as `unknown`, although 
   effects. The executor's answer *not found* proves that no permit arrived. Attempts without a permit are still killed, so that a
   crashed client's map does not run for 5 minutes; the price is that they start again after a sleep.
 - **Cells.** Retrying reads and `not-applied` writes is not enough: a write that was in flight is applied on waking, and its answer
-  is lost. Only a task's requests to its own client wait, since for any other the 5 s bound matters more.
+  is lost. Only a process's requests to its own client wait, since for any other the 5 s bound matters more. At first only a task's
+  did, and a spawned process that wrote a box before its `send` died of the error.
+- **Sends that must raise**, such as a daemon's, still left the client's `recv` waiting. The client is now told on its return. The objection
+  above does not apply, since no server's process is told. A sender that retries within 2 s cancels the notice, and so does a receipt.
 - A stopped process sees a jump of its clock, but a suspended machine does not. The event loop compares `CLOCK_BOOTTIME` with it.
   That path has not been tried on a real laptop.
 

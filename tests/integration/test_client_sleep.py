@@ -37,6 +37,31 @@ def test_messages_and_tasks_outlast_a_sleep(cluster, cell_home):
     repl.wait_for_error("raised in the sleep")
 
 
+def test_spawned_process_waits_for_a_cell_of_its_sleeping_client(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define parent (self))
+        (define total (box 0))
+        (define (start-adder delay)
+          (spawn 'n1 (lambda () (sleep delay) (box-add! total 1) (send parent delay))))
+        (length (map start-adder '(1 5)))""")
+    suspend_client(repl)
+    assert repl.evaluate("(let ((sum (+ (recv) (recv)))) (list sum (unbox total)))") == "(6 2)"
+
+
+@pytest.mark.parametrize("spawn, send", [("spawn-daemon", "send"), ("spawn", "send/ack")])
+def test_recv_raises_once_for_a_send_that_failed_in_a_sleep(cluster, spawn, send):
+    repl = cluster.start_repl()
+    repl.evaluate(f"""
+        (define parent (self))
+        ({spawn} 'n1 (lambda () (monitor parent) (send parent 'ready) (recv) ({send} parent 'late)))
+        (recv)""")
+    suspend_client(repl)
+    assert repl.evaluate(
+        "(guard (raised ((node-down-error? raised) (error-node raised))) (recv))") == "n1"
+    assert repl.evaluate("(begin (spawn 'n1 (lambda () (send parent 'next))) (recv))") == "next"
+
+
 def test_output_from_a_sleep_precedes_the_result_of_its_task(cluster):
     repl = cluster.start_repl()
     repl.send_input("""(await (async 'n1 (lambda ()

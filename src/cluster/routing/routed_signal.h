@@ -58,6 +58,9 @@ constexpr bool is_answer(SignalKind kind) {
   return kind == kReply || kind == kDown || kind == kExit || kind == kResult;
 }
 
+/// Whether the signal must not arrive after an earlier message of its pair has been dropped.
+constexpr bool would_reveal_gap(SignalKind kind) { return is_message(kind) || is_answer(kind); }
+
 /// The signal that ends the watch `request` with `failure`.
 RoutedSignal make_failure_answer(const RoutedSignal& request, SignalFailure failure,
                                  NodeId failed_node = kNoNode);

@@ -38,7 +38,11 @@ SignalRouter::SignalRouter(Endpoint& endpoint, Membership& membership, RequestSe
                      schedule_hold(pid);
                  }),
       undelivered_(endpoint, membership, requests,
-                   std::bind_front(&SignalRouter::handle_removed_backlog, this)) {
+                   std::bind_front(&SignalRouter::handle_removed_backlog, this)),
+      missed_(endpoint, membership, requests, undelivered_,
+              [this](GlobalId target, GlobalId sender, NodeId node) {
+                if (host_.has_process(target)) host_.report_loss(target, sender, node);
+              }) {
   endpoint.register_service(ServiceId::kSignals, *this);
   endpoint.register_service(ServiceId::kRoutes, control_service_);
   sweep_routes();
@@ -65,6 +69,7 @@ SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
   const RouteStatus status = resolve_route(signal.target, route);
   if (status == RouteStatus::kDown)
     return send_after_failure(signal, route.node, bytes, dependencies);
+  missed_.record_send(route.node, signal);
   if (status == RouteStatus::kLookingUp) {
     // The sender waits only if the result can make this send fail. A drain needs a lookup per pid.
     if (!membership_.may_answer(route.node) || holds_.size() >= kMaxLookupHoldCount)
@@ -277,11 +282,21 @@ void SignalRouter::handle_frame(NodeId source, ByteView payload) {
   if (header.target_version != 0 && is_enabled(Safeguard::kCommitBySignal))
     update_route(signal.target, {self_, header.target_version});
 
+  if (!refused_pairs_.empty() && would_reveal_gap(signal.kind) &&
+      refused_pairs_.contains({source, {signal.sender, signal.target}}))
+    return endpoint_.order_acknowledgements_after_frame(source);
   const Route route = get_route(signal.target);
   const bool is_current = route.node == self_ && (route.version == header.target_version ||
                                                   !is_enabled(Safeguard::kRouteVersionCheck));
   const bool must_retry = is_frozen(signal.target) && is_enabled(Safeguard::kFrozenBounce);
   if (is_current && !must_retry) {
+    // The sender waits for the admission of a large blob, but not for that of a small one.
+    if (dependencies.is_refused && signal.kind == SignalKind::kMessage) {
+      refused_pairs_.insert({source, {signal.sender, signal.target}});
+      endpoint_.send_frame(source, ServiceId::kRoutes,
+                           encode_fields(ControlType::kRefusal, frame_offset));
+      return endpoint_.order_acknowledgements_after_frame(source);
+    }
     if (header.is_burst) return accept_burst(signal, source, reader.get_remaining());
     return accept_signal(signal, source, reader.get_remaining(), dependencies);
   }
@@ -302,6 +317,12 @@ void SignalRouter::handle_control_frame(NodeId source, ByteView payload) {
       const auto location = reader.read_fixed<Location>();
       return update_route(location.pid, location.route);
     }
+    case ControlType::kRefusal:
+      return handle_refusal(source, reader.read_fixed<uint64_t>());
+    case ControlType::kRefusalEnd:
+      refused_pairs_.erase(
+          {source, {reader.read_fixed<GlobalId>(), reader.read_fixed<GlobalId>()}});
+      return;
     case ControlType::kFence: {
       const auto fence = reader.read_fixed<EpochFence>();
       return endpoint_.fence_epoch(fence.source, fence.epoch);

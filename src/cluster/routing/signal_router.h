@@ -15,6 +15,7 @@
 #include "cluster/membership/membership.h"
 #include "cluster/routing/location_directory.h"
 #include "cluster/routing/loss_table.h"
+#include "cluster/routing/missed_messages.h"
 #include "cluster/routing/route_table.h"
 #include "cluster/routing/routed_signal.h"
 #include "cluster/routing/serial_leases.h"
@@ -131,7 +132,7 @@ class SignalRouter final : public Service {
    private:
     SignalRouter& router_;
   };
-  enum class ControlType : uint8_t { kBounce, kRoute, kFence };
+  enum class ControlType : uint8_t { kBounce, kRoute, kFence, kRefusal, kRefusalEnd };
 
   /// The signals that wait at this node for one target.
   struct Hold {
@@ -222,7 +223,8 @@ class SignalRouter final : public Service {
   void handle_removed_backlog(NodeId node, const UndeliveredMessages::ProcessPair& pair,
                               const UndeliveredMessages::Backlog& backlog, bool is_deliverable);
   void fail_held_signals(GlobalId pid, NodeId node);
-  void refuse_held_messages(GlobalId sender, GlobalId target, NodeId node);
+  void refuse_messages(RoutedSignal first, NodeId node, std::vector<LostSignal> sent = {});
+  void handle_refusal(NodeId source, uint64_t frame_offset);
   void abandon_unsent_signals(const std::vector<LostSignal>& signals, NodeId node);
   void report_watch_failure(const RoutedSignal& watch, NodeId node, SignalFailure failure);
   void fail_watch(const RoutedSignal& watch, NodeId node, SignalFailure failure);
@@ -247,6 +249,9 @@ class SignalRouter final : public Service {
   SerialLeases leases_;
   LocationDirectory directory_;
   UndeliveredMessages undelivered_;
+  MissedMessages missed_;
+  /// By source: the pairs whose messages are dropped until it has handled the refusal of one.
+  std::set<std::pair<NodeId, UndeliveredMessages::ProcessPair>> refused_pairs_;
 
   boost::unordered_flat_map<GlobalId, std::unique_ptr<Hold>> holds_;
   std::vector<GlobalId> scheduled_holds_;

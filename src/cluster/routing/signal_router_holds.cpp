@@ -90,7 +90,7 @@ NodeId SignalRouter::transmit_held_signals(GlobalId pid, Hold& hold) {
       const HeldSignal& first = hold.queued.emplace_front(std::move(held));
       if (route.node == self_) return kNoNode;
       if (!is_refused(first.signal, route.node, first.payload.dependencies)) return route.node;
-      refuse_held_messages(first.signal.sender, pid, route.node);
+      refuse_messages(first.signal, route.node);
     }
   }
   return kNoNode;

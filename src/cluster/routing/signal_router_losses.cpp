@@ -15,6 +15,11 @@ constexpr auto kParkedRetention = std::chrono::minutes(10);
 /// A process may have left just before the exit, and the directory may not know that yet.
 constexpr auto kRetentionAfterExit = std::chrono::seconds(10);
 
+bool follows_gap_at(const RoutedSignal& dropped, const RoutedSignal& later) {
+  return later.sender == dropped.sender && later.target == dropped.target &&
+         would_reveal_gap(later.kind);
+}
+
 }  // namespace
 
 void SignalRouter::handle_epoch_end(NodeId peer) {
@@ -22,6 +27,7 @@ void SignalRouter::handle_epoch_end(NodeId peer) {
     pending->second.are_sent = false;
   }
   undelivered_.record_receipt(peer);
+  std::erase_if(refused_pairs_, [peer](const auto& entry) { return entry.first == peer; });
   const std::vector<LostSignal> lost = read_lost_signals(peer);
   const EpochFence fence{self_, peer, endpoint_.get_epoch(peer) - 1};
   for (const LostSignal& entry : lost) {
@@ -83,6 +89,7 @@ SendResult SignalRouter::send_after_failure(const RoutedSignal& signal, NodeId n
     return SendResult::kSent;
   }
   if (!undelivered_.is_loss_deferred(node, pair)) clear_loss_mark(signal.sender, signal.target);
+  missed_.record_failure(node, {{signal}});
   return node == kNoNode ? SendResult::kRefused : SendResult::kNodeDown;
 }
 
@@ -120,6 +127,7 @@ std::vector<LostSignal> SignalRouter::mark_losses(const std::vector<LostSignal>&
 
 void SignalRouter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeliverable) {
   const RoutedSignal& signal = lost.signal;
+  if (signal.kind == SignalKind::kAcknowledgedMessage) missed_.record_failure(node, lost);
   // A request needs no mark, because its sender is told by its failure or its timeout.
   if (!is_message(signal.kind) || starts_watch(signal.kind) || !is_enabled(Safeguard::kLossMark))
     return;
@@ -131,7 +139,7 @@ void SignalRouter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeli
   // The target may have left `node`. The retries of a parked signal keep looking it up.
   if (is_deferred && !undelivered_.is_loss_deferred(node, {signal.sender, signal.target}))
     park_signal({SignalKind::kDemonitor, signal.sender, signal.target, {self_, 0}}, node);
-  if (is_kept) undelivered_.add_message(node, lost, is_deferred);
+  is_kept ? undelivered_.add_message(node, lost, is_deferred) : missed_.record_failure(node, lost);
   add_loss_mark(signal.sender, signal.target, {node, signal.is_loss_silent || is_deferred});
 }
 
@@ -139,9 +147,12 @@ void SignalRouter::handle_removed_backlog(NodeId node, const UndeliveredMessages
                                           const UndeliveredMessages::Backlog& backlog,
                                           bool is_deliverable) {
   const auto [sender, target] = pair;
-  if (is_deliverable) {
-    for (const LostSignal& message : backlog.messages)
+  for (const LostSignal& message : backlog.messages) {
+    if (is_deliverable) {
       route_signal(message.signal, message.payload.bytes, message.payload.dependencies);
+    } else {
+      missed_.record_failure(node, message);
+    }
   }
   if (const LossMark* mark = losses_.find_mark(sender, target);
       mark != nullptr && mark->is_silent && backlog.is_loss_deferred)
@@ -172,13 +183,29 @@ void SignalRouter::fail_held_signals(GlobalId pid, NodeId node) {
   abandon_unsent_signals(signals, node);
 }
 
-/// The first held message of `sender` does not fit at `node`, and later ones must not pass the gap.
-void SignalRouter::refuse_held_messages(GlobalId sender, GlobalId target, NodeId node) {
+void SignalRouter::handle_refusal(NodeId source, uint64_t frame_offset) {
+  std::vector<HeldSignal> signals;
+  const RoutedSignal first = read_retained_signals(source, frame_offset, signals).signal;
+  endpoint_.for_each_retained_frame(source, ServiceId::kSignals, [&](ByteView, uint64_t offset) {
+    if (offset > frame_offset) read_retained_signals(source, offset, signals);
+  });
+  std::vector<LostSignal> dropped;
+  for (HeldSignal& held : signals) {
+    if (follows_gap_at(first, held.signal)) dropped.push_back({std::move(held)});
+  }
+  endpoint_.send_frame(source, ServiceId::kRoutes,
+                       encode_fields(ControlType::kRefusalEnd, first.sender, first.target));
+  refuse_messages(first, source, std::move(dropped));
+}
+
+/// The message `first` does not fit at `node`. Fails `sent` and the held signals that follow it.
+void SignalRouter::refuse_messages(RoutedSignal first, NodeId node, std::vector<LostSignal> sent) {
   log_warning("message_refused", {{"peer", membership_.get_name(node)}});
-  const auto follows_gap = [&](const RoutedSignal& held) {
-    return held.sender == sender && (is_message(held.kind) || is_answer(held.kind));
-  };
-  for (const LostSignal& lost : take_held_signals(target, follows_gap)) {
+  if (find_hold(first.target) != nullptr) {
+    std::ranges::move(take_held_signals(first.target, std::bind_front(follows_gap_at, first)),
+                      std::back_inserter(sent));
+  }
+  for (const LostSignal& lost : sent) {
     mark_loss(lost, kNoNode, /*is_redeliverable=*/false);
     if (starts_watch(lost.signal.kind)) fail_watch(lost.signal, node, SignalFailure::kMemoryLimit);
     park_signal(lost.signal, node);

@@ -94,6 +94,13 @@ void UndeliveredMessages::record_receipt(NodeId peer) {
   if (receipt.applied_offset > 0 || receipt.rejected_offset > 0) receipts_[peer].push_back(receipt);
 }
 
+bool UndeliveredMessages::was_applied_here(NodeId peer, LostSignal::Position position) const {
+  const auto receipts = receipts_.find(peer);
+  std::vector<LostSignal> messages = {{{}, position}};
+  return receipts != receipts_.end() && remove_applied_messages(messages, receipts->second) &&
+         messages.empty();
+}
+
 void UndeliveredMessages::handle_peer_exit(NodeId peer) {
   receipts_.erase(peer);
   remove_destination(peer, std::nullopt);

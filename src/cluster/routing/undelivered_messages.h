@@ -57,6 +57,8 @@ class UndeliveredMessages {
 
   /// Call from Service::handle_epoch_end().
   void record_receipt(NodeId peer);
+  /// Whether this node certainly applied the frame that `peer` sent at `position`.
+  bool was_applied_here(NodeId peer, LostSignal::Position position) const;
   void handle_peer_exit(NodeId peer);
   /// Starts to deliver the backlogs for `node`, unless it is down.
   void start_delivery(NodeId node);

@@ -120,10 +120,11 @@ BlobStore::Admission BlobAdmission::admit_small_blob(NodeId sender, const Memory
     return kAccept;
   request_census();
   const size_t limit = share.get_limit();
+  if (share.get_retained_bytes() > 2 * limit) return kRefuse;
   flow_signal_ =
       share.get_retained_bytes() > limit ? SignalKind::kStopFlood : SignalKind::kThrottle;
   flow_signal_node_ = sender;
-  return share.get_retained_bytes() > 2 * limit ? kRefuse : kAccept;
+  return kAccept;
 }
 
 uint64_t BlobAdmission::get_pin_limit(NodeId sender) {

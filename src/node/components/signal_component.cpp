@@ -200,9 +200,9 @@ void SignalComponent::handle_process_exit(Value pid) {
 }
 
 bool SignalComponent::limit_sender(const RoutedSignal& message, const Dependencies& dependencies) {
-  // A sender that waits is stopped before it can leave a gap. A plain message gets here only if its
-  // refused blob is small. It then fails to decode, which ends the epoch and so reports the loss.
-  const bool is_dropped = dependencies.is_refused && message.kind != SignalKind::kMessage;
+  // The router refuses a plain message. Any other sender waits, and is stopped before it leaves a
+  // gap.
+  const bool is_dropped = dependencies.is_refused;
   const std::optional<SignalKind> kind =
       is_dropped ? SignalKind::kStopFlood
                  : node_.get_component<TransferComponent>().get_admission().take_flow_signal(

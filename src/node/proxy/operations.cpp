@@ -24,10 +24,9 @@ struct CellCombiners {
   CellCombiner resumable{true};
 };
 
-/// A task must finish although its client sleeps, so it waits for the objects of that client.
+/// A client's work must finish although the client sleeps, so it waits for the client's objects.
 bool is_resumable(const BoundObject& proxy) {
-  const OwnerId& owner = get_current_owner().get_id();
-  return owner.is_task() && owner.client == proxy.get_id().node;
+  return get_current_owner().get_id().client == proxy.get_id().node;
 }
 
 uint64_t get_current_creator() {

@@ -38,9 +38,10 @@ class FakeBlobStore : public BlobStore {
   bool contains_blob(const ContentHash& hash) override { return blobs_.contains(hash); }
   Admission admit_blob(NodeId /*sender*/, const BlobManifest& manifest,
                        Duration /*wait_time*/) override {
-    return manifest.body_size == 0 ? Admission::kAccept : body_admission;
+    return manifest.body_size == 0 ? small_blob_admission : body_admission;
   }
   uint64_t get_pin_limit(NodeId /*sender*/) override { return pin_limit; }
+  Admission small_blob_admission = Admission::kAccept;
   Admission body_admission = Admission::kAccept;
   uint64_t pin_limit = UINT64_MAX;
 

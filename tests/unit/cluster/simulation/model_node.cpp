@@ -121,7 +121,7 @@ SendResult ModelNode::send_message(ModelProcess& process, SignalKind kind, Globa
   process.watches.erase(signal.ref);
   process.awaited_ref.reset();
   process.is_blocked = result == SendResult::kBlocked;
-  if (result == SendResult::kNodeDown) {
+  if (result >= SendResult::kNodeDown) {
     ++world_.node_down_count;
     process.unraised_losses.erase(target);
     world_.history.record_reported_loss({process.pid, target});

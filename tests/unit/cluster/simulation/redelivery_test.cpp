@@ -78,5 +78,43 @@ TEST_F(Redelivery, SenderThatMigratesIsToldOfItsBacklog) {
   EXPECT_EQ(get_process(sender_).unraised_losses, std::set{receiver_});
 }
 
+class MissedMessage : public Redelivery {
+ protected:
+  /// The sender is told of a message that was sent while the client was unreachable.
+  void fail_send() {
+    network_.isolate_node(first_client_);
+    send_message(sender_, receiver_);
+    network_.run_for(5s);
+    EXPECT_EQ(send_message(sender_, receiver_), SendResult::kNodeDown);
+  }
+};
+
+TEST_F(MissedMessage, IsReportedToTheClientsProcess) {
+  fail_send();
+  heal_after(280s);
+  network_.run_for(5s);
+  EXPECT_EQ(get_process(receiver_).unraised_losses, std::set{sender_});
+}
+
+TEST_F(MissedMessage, IsNotReportedIfTheSenderSendsAgain) {
+  fail_send();
+  network_.heal_partitions();
+  network_.run_for(1s);
+  EXPECT_EQ(send_message(sender_, receiver_), SendResult::kSent);
+  network_.run_for(10s);
+  EXPECT_TRUE(get_process(receiver_).unraised_losses.empty());
+}
+
+TEST_F(MissedMessage, IsNotReportedIfOnlyItsAcknowledgementWasLost) {
+  network_.block_link(first_client_, get_server(0));
+  send_message(sender_, receiver_);
+  network_.run_for(5s);
+  get_node(get_server(0)).receive_messages(get_process(sender_));
+  heal_after(1s);
+  network_.run_for(5s);
+  EXPECT_EQ(count_deliveries(), 1);
+  EXPECT_TRUE(get_process(receiver_).unraised_losses.empty());
+}
+
 }  // namespace
 }  // namespace alate

@@ -57,6 +57,24 @@ TEST_F(SignalScenario, HeldMessageFailsWithAnEarlierLostOne) {
   EXPECT_EQ(world_.delivery_count, 0);
 }
 
+TEST_F(SignalScenario, RefusedSmallBlobFailsOnlyTheMessagesOfItsPair) {
+  ModelNode& client = get_node(first_client_);
+  const GlobalId sender = create_process(first_client_);
+  const GlobalId receiver = create_process(get_server(0));
+  get_node(get_server(0)).get_memory().small_blob_admission = BlobStore::Admission::kRefuse;
+  send_message(sender, receiver);
+  send_message(sender, receiver, {{}, {{client.get_memory().draw_blob(0)}}});
+  send_message(sender, receiver);
+  send_message(create_process(first_client_), receiver);
+  network_.run_for(1s);
+  EXPECT_EQ(world_.delivery_count, 2);
+  EXPECT_EQ(send_message(sender, receiver), SendResult::kRefused);
+  EXPECT_EQ(send_message(sender, receiver), SendResult::kSent);
+  network_.run_for(1s);
+  EXPECT_EQ(world_.delivery_count, 3);
+  EXPECT_EQ(client.get_node().endpoint.get_epoch(get_server(0)), 0);
+}
+
 TEST_F(SignalScenario, TransferDelaysNoOtherTarget) {
   const GlobalId sender = create_process(get_server(0));
   const BlobPtr segment = get_node(get_server(0)).get_memory().draw_blob(1 << 20);

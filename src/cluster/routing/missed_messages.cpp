@@ -1,0 +1,81 @@
+#include "cluster/routing/missed_messages.h"
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr std::string_view kNoticeMethod = "missed_messages";
+/// A sender has between one and two of these to send again, once the client has returned.
+constexpr std::chrono::seconds kCheckInterval{2};
+constexpr LostSignal::Position kUnsentPosition{UINT64_MAX, 0};
+
+}  // namespace
+
+MissedMessages::MissedMessages(Endpoint& endpoint, const Membership& membership,
+                               RequestService& requests, const UndeliveredMessages& undelivered,
+                               Callback on_missed)
+    : endpoint_(endpoint), membership_(membership), requests_(requests) {
+  requests.register_method(Bytes(kNoticeMethod),
+                           [this, &undelivered, on_missed = std::move(on_missed)](
+                               ReplyAddress address, ByteView request) {
+                             for (ByteReader reader(request); !reader.is_at_end();) {
+                               const auto notice = reader.read_fixed<Notice>();
+                               if (!undelivered.was_applied_here(address.node, notice.position))
+                                 on_missed(notice.target, notice.sender, address.node);
+                             }
+                             requests_.send_reply(address, {});
+                           });
+}
+
+void MissedMessages::record_failure(NodeId node, const LostSignal& message) {
+  const RoutedSignal& signal = message.signal;
+  if (signal.kind > SignalKind::kAcknowledgedMessage || signal.is_loss_silent || node == kNoNode)
+    return;
+  const Member* member = membership_.find_member(node);
+  if (member == nullptr || member->is_client)
+    add_notice(node, {signal.target, signal.sender, message.position.value_or(kUnsentPosition)});
+}
+
+void MissedMessages::add_notice(NodeId node, const Notice& notice) {
+  if (endpoint_.is_abandoned(node)) return;
+  const auto [notices, is_new] = notices_.try_emplace(node);
+  if (is_new) schedule_check(node, /*was_reachable=*/false);
+  Notice& merged = notices->second.try_emplace(notice.target, notice).first->second;
+  if (merged.sender != notice.sender) merged.sender.serial = 0;
+  // The frames that were applied in an epoch are a prefix, so the last one decides.
+  if (merged.position.epoch != notice.position.epoch) merged.position = kUnsentPosition;
+  merged.position.offset = std::max(merged.position.offset, notice.position.offset);
+}
+
+void MissedMessages::remove_notice(NodeId node, const RoutedSignal& message) {
+  auto& notices = notices_.at(node);
+  const auto notice = notices.find(message.target);
+  if (notice != notices.end() && notice->second.sender == message.sender) notices.erase(notice);
+}
+
+void MissedMessages::schedule_check(NodeId node, bool was_reachable) {
+  endpoint_.start_timer(kCheckInterval, [this, node, was_reachable] {
+    const bool is_reachable = !membership_.is_down(node);
+    if (endpoint_.is_abandoned(node) || notices_.at(node).empty()) {
+      notices_.erase(node);
+    } else if (is_reachable && was_reachable) {
+      send_notices(node);
+    } else {
+      schedule_check(node, is_reachable);
+    }
+  });
+}
+
+void MissedMessages::send_notices(NodeId node) {
+  auto notices = std::move(notices_.extract(node).mapped());
+  Bytes request;
+  for (const auto& [target, notice] : notices) ByteWriter(request).write_fixed(notice);
+  requests_.send_request(node, kNoticeMethod, request,
+                         [this, node, sent = std::move(notices)](std::optional<ByteView> reply) {
+                           if (reply) return;
+                           for (const auto& [target, notice] : sent) add_notice(node, notice);
+                         });
+}
+
+}  // namespace alate

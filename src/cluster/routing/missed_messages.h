@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cluster/routing/undelivered_messages.h"
+
+namespace alate {
+
+/// Tells the processes of a client that has been unreachable about the sends to them that failed.
+/// The senders have been told, but a `recv` that expects one of those messages would never end.
+///
+/// Invariants:
+/// 1. Only a client's processes are told, so no sender can end the receive loop of a daemon.
+/// 2. A process is not told if the message arrived after all, or if its sender has sent again.
+class MissedMessages {
+ public:
+  /// Called on the client, with the node of `sender`.
+  using Callback = std::function<void(GlobalId target, GlobalId sender, NodeId node)>;
+
+  MissedMessages(Endpoint& endpoint, const Membership& membership, RequestService& requests,
+                 const UndeliveredMessages& undelivered, Callback on_missed);
+
+  /// `message`, for a process on `node`, has been given up.
+  void record_failure(NodeId node, const LostSignal& message);
+  void record_send(NodeId node, const RoutedSignal& message) {
+    if (has_notices(node)) remove_notice(node, message);
+  }
+  bool has_notices(NodeId node) const { return !notices_.empty() && notices_.contains(node); }
+
+ private:
+  struct Notice {
+    GlobalId target;
+    GlobalId sender;  ///< Its serial is zero if there are several.
+    LostSignal::Position position;
+  };
+
+  void remove_notice(NodeId node, const RoutedSignal& message);
+  void schedule_check(NodeId node, bool was_reachable);
+  void send_notices(NodeId node);
+  void add_notice(NodeId node, const Notice& notice);
+
+  Endpoint& endpoint_;
+  const Membership& membership_;
+  RequestService& requests_;
+  std::map<NodeId, std::map<GlobalId, Notice>> notices_;  // By target. Each node has one timer.
+};
+
+}  // namespace alate
