@@ -36,7 +36,6 @@ std::string describe_memory_use(const MemoryShare& share);
 
 /// Charges `uncharged_shared_bytes` to the worker's process; see memory_review.h.
 void charge_shared_allocations(Worker& worker);
-inline constexpr size_t kMaxUnchargedSharedBytes = 256 << 10;
 
 /// Raises a limit error in the locked `process` if it is a root, and otherwise ends it.
 void stop_process(Runtime& runtime, Process& process, const std::string& message);

@@ -43,6 +43,7 @@ Duration UsageMeter::exclude_preempted_time(Duration elapsed) {
 void UsageMeter::flush_memory() {
   if (pending_bytes_ != 0) account_->charge_memory(std::exchange(pending_bytes_, 0));
   memory_pressure_ = account_->get_memory_pressure();
+  max_uncharged_bytes_ = std::min(account_->get_memory_limit() / 16 + 1, kMaxUnchargedSharedBytes);
   is_under_review_ = account_->get_share().is_under_review.load(std::memory_order_relaxed);
 }
 

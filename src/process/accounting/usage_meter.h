@@ -4,6 +4,8 @@
 
 namespace alate {
 
+inline constexpr size_t kMaxUnchargedSharedBytes = 256 << 10;
+
 /// Accumulates what one worker uses for its current account, so that an activation reads no clock
 /// and writes no shared counter. Only the getters of the counts are thread-safe.
 class UsageMeter {
@@ -25,6 +27,9 @@ class UsageMeter {
   double get_memory_pressure() const { return memory_pressure_; }
   /// MemoryShare::is_under_review as of the last flush.
   bool is_under_review() const { return is_under_review_; }
+  /// How much the worker may allocate in the shared space before it charges the account. It is
+  /// less for a small share, because every payer on a full node may exceed its share by this.
+  size_t get_max_uncharged_bytes() const { return max_uncharged_bytes_; }
   void flush_memory();
 
   void count_message() { increment_count(message_count_); }
@@ -47,6 +52,7 @@ class UsageMeter {
   Duration estimated_thread_time_{};
   Instant last_flush_;
   int64_t pending_bytes_ = 0;
+  size_t max_uncharged_bytes_ = kMaxUnchargedSharedBytes;
   double memory_pressure_ = 0;
   bool is_under_review_ = false;
   uint64_t flushed_message_count_ = 0;

@@ -5,8 +5,6 @@
 
 #include <utility>
 
-#include <utility>
-
 #include "base/log.h"
 #include "base/resource_usage.h"
 #include "process/workers/worker.h"
@@ -116,10 +114,7 @@ void Watchdog::relieve_worker(Worker& worker) {
   WorkerStatus* server = slot.find_server();
   if (server != nullptr && server->state != WorkerStatus::State::kStopped) {
     pool.wake_worker(*server);
-  } else if (!worker.get_status().is_spare ||
-             std::cmp_less(read_resident_bytes(),
-                           runtime_.owners.get_budget()->max_bytes / 8 * 7)) {
-    // Each thread has a nursery, a malloc arena and possibly the copy of a heap.
+  } else {
     add_spare_worker(slot);
   }
 }
@@ -139,7 +134,7 @@ void Watchdog::add_spare_worker(WorkerSlot& slot) {
 void Watchdog::trim_if_over_budget(Instant now) {
   if (now < next_trim_time_->load()) return;
   *next_trim_time_ = now + kTrimInterval;
-  if (std::cmp_less(read_resident_bytes(), runtime_.owners.get_budget()->max_bytes)) return;
+  if (std::cmp_less(read_resident_bytes(), runtime_.owners.get_budget()->max_bytes / 4 * 3)) return;
   *next_trim_time_ = Instant::max();
   runtime_.background.submit_work(this, [now, next_time = next_trim_time_] {
     malloc_trim(0);

@@ -145,7 +145,7 @@ void Worker::cancel_handoff() {
 }
 
 [[gnu::flatten, gnu::always_inline]] inline bool Worker::check_quotas() {
-  if (uncharged_shared_bytes > kMaxUnchargedSharedBytes) charge_shared_allocations(*this);
+  if (uncharged_shared_bytes > meter_.get_max_uncharged_bytes()) charge_shared_allocations(*this);
   return update_memory_charge() && meter_.get_memory_pressure() > 1 && enforce_memory_quota(*this);
 }
 
@@ -209,11 +209,11 @@ bool Worker::update_memory_charge() {
 }
 
 [[gnu::noinline]] void Worker::switch_account() {
-  // The remainder carries over, so an account whose time slices each allocate less than the
-  // threshold still crosses it in proportion to what it allocates.
-  uncharged_shared_bytes %= kMaxUnchargedSharedBytes;
   const Instant now = Clock::now();
   change_metered_account(&process_->get_account(), now);
+  // The remainder carries over, so an account whose time slices each allocate less than the
+  // threshold still crosses it in proportion to what it allocates.
+  uncharged_shared_bytes %= meter_.get_max_uncharged_bytes();
   update_stall_timer(now);
   update_allocation_limit();
 }

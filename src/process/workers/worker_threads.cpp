@@ -20,7 +20,9 @@ void WorkerThreads::start_spare_worker(Runtime& runtime, WorkerSlot& slot) {
   WorkerStatus* last = &slot.primary;
   size_t spare_count = 0;
   for (; last->next_spare != nullptr; last = last->next_spare) ++spare_count;
-  if (slot.find_server() == nullptr && spare_count < kMaxSpareCount) {
+  const bool has_memory = (spare_statuses_.size() + 1) * kBytesPerSpare <=
+                          static_cast<size_t>(runtime.owners.get_budget()->max_bytes) / 8;
+  if (slot.find_server() == nullptr && spare_count < (has_memory ? kMaxSpareCount : 1)) {
     auto status = std::make_unique<WorkerStatus>(true);
     add_worker(runtime, slot, *status);
     last->next_spare = spare_statuses_.emplace_back(std::move(status)).get();

@@ -15,6 +15,10 @@ class WorkerThreads {
  public:
   /// A client stalls at most two workers of a run queue, so this covers eight clients at once.
   static constexpr size_t kMaxSpareCount = 16;
+  /// What a busy thread keeps that no payer is charged for: its nursery, the survivors that it is
+  /// copying, and its malloc arena. Spares may take an eighth of --max-memory, but each run queue
+  /// may have one.
+  static constexpr size_t kBytesPerSpare = size_t{16} << 20;
 
   explicit WorkerThreads(size_t slot_count);
   ~WorkerThreads();
@@ -26,7 +30,7 @@ class WorkerThreads {
 
   // These throw if the OS refuses a thread, a timer or address space.
   void start_primary_worker(Runtime& runtime, WorkerSlot& slot);
-  /// Gives `slot` a server with a thread, unless all of its kMaxSpareCount spares are stalled.
+  /// Gives `slot` a server with a thread, unless all the spares that it may have are stalled.
   void start_spare_worker(Runtime& runtime, WorkerSlot& slot);
 
   /// Call once the pool is stopping, and nothing starts a worker any more.
