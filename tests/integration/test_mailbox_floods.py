@@ -40,13 +40,8 @@ FLOODS = {
 
 
 @pytest.fixture
-def max_memory():
-    return "64M"
-
-
-@pytest.fixture
-def cluster(alate, max_memory):
-    return alate.start_cluster(1, "--max-memory", max_memory, machine_count=2)
+def cluster(alate):
+    return alate.start_cluster(1, "--max-memory", "64M", machine_count=2)
 
 
 @pytest.fixture
@@ -73,7 +68,6 @@ def test_persistent_flood_stops_only_its_senders(cluster, owner, name, node):
     check_receiver_answers(owner)
 
 
-@pytest.mark.parametrize("max_memory", ["128M"])
 def test_messages_in_transit_from_many_nodes_do_not_end_the_receiver(cluster, owner):
     senders = [cluster.start_repl() for _ in range(12)]
     for sender in senders:

@@ -76,10 +76,10 @@ void Endpoint::request_urgency(NodeId peer, UrgencyLimiter& limiter) {
   }
 }
 
-bool Endpoint::is_congested(NodeId peer, Lane lane) {
+bool Endpoint::is_congested(NodeId peer, Lane lane, size_t expansion_factor) {
   LaneState& state = get_channel(peer).get_lane(lane);
   state.output.prefetch_end();  // A send follows.
-  if (state.output.get_retained_size() <= SendStream::kWindowSize) return false;
+  if (state.output.get_retained_size() * expansion_factor <= SendStream::kWindowSize) return false;
   state.has_blocked_writer = true;
   return true;
 }

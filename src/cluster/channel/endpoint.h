@@ -105,8 +105,9 @@ class Endpoint {
   void request_urgency(NodeId peer, UrgencyLimiter& limiter);
 
   /// Whether over 1 MiB is unacknowledged. If so, a sender of unbounded data should wait for
-  /// Service::handle_writable() or Service::handle_epoch_end().
-  bool is_congested(NodeId peer, Lane lane = Lane::kNormal);
+  /// Service::handle_writable() or Service::handle_epoch_end(). Each byte counts
+  /// `expansion_factor` times, for data that is that much larger at the receiver.
+  bool is_congested(NodeId peer, Lane lane = Lane::kNormal, size_t expansion_factor = 1);
 
   /// Keeps `attachment` alive until the frame just sent is acknowledged or the epoch ends.
   void retain_until_acknowledged(NodeId peer, std::shared_ptr<void> attachment,

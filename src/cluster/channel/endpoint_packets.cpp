@@ -224,8 +224,9 @@ void Endpoint::flush_lane(Channel& channel, Lane lane_id) {
     if (end_offset >= lane.release_barrier) header.flags |= PacketHeader::kReleasesFrames;
     const bool is_awaited = lane.waiters != nullptr && !lane.waiters->callbacks.empty() &&
                             lane.waiters->callbacks.back().end_offset > header.body_offset;
-    const bool ends_large_burst = end_offset == lane.output.get_end_offset() &&
-                                  lane.output.get_retained_size() > SendStream::kWindowSize / 2;
+    const bool ends_large_burst =
+        end_offset == lane.output.get_end_offset() &&
+        (lane.has_blocked_writer || lane.output.get_retained_size() > SendStream::kWindowSize / 2);
     if (!body.empty() && (is_awaited || ends_large_burst)) {
       header.flags |= PacketHeader::kRequestsReply;
     }

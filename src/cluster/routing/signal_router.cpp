@@ -49,7 +49,7 @@ SignalRouter::SignalRouter(Endpoint& endpoint, Membership& membership, RequestSe
 }
 
 SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
-                                     const Dependencies& dependencies) {
+                                     const Dependencies& dependencies, size_t expansion_factor) {
   if (!is_message(signal.kind)) {
     watches_.remove_ended_watch(signal, /*is_outgoing=*/true);
     LossMark* mark = losses_.find_mark(signal.sender, signal.target);
@@ -84,7 +84,8 @@ SendResult SignalRouter::send_signal(const RoutedSignal& signal, ByteView bytes,
       hold->release_callbacks.emplace_back([this, pid = signal.sender] { host_.wake_sender(pid); });
       return SendResult::kBlocked;
     }
-  } else if (route.node != self_ && endpoint_.is_congested(route.node) &&
+  } else if (route.node != self_ &&
+             endpoint_.is_congested(route.node, Lane::kNormal, expansion_factor) &&
              is_enabled(Safeguard::kBackpressure)) {
     return block_sender(signal.sender, route.node);
   } else if (transmit_signal(signal, route, bytes, dependencies)) {

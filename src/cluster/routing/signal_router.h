@@ -55,8 +55,9 @@ class SignalRouter final : public Service {
                SignalHost& host);
 
   /// Sends a signal from a local process. Only is_message() kinds get another result than kSent.
+  /// `expansion_factor` is as in Endpoint::is_congested.
   SendResult send_signal(const RoutedSignal& signal, ByteView bytes = {},
-                         const Dependencies& dependencies = {});
+                         const Dependencies& dependencies = {}, size_t expansion_factor = 1);
 
   /// After a kMessage has been sent, lets its sender buffer further ones to `target` without
   /// consulting the router. The sender must call end_burst() before any other signal to `target`.

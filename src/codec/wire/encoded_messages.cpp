@@ -27,23 +27,28 @@ size_t count_encoded_values(const Message& message) {
   return count;
 }
 
+size_t get_decoded_size(ByteView encoding) {
+  constexpr size_t kPairWordCount = 2;
+  // An encoding starts with its word count.
+  const size_t word_count = encoding.empty() ? 0 : ByteReader(encoding).read_count();
+  return (kPairWordCount + word_count) * sizeof(Value);
+}
+
 double estimate_expansion_factor(const Message& message) {
   constexpr size_t kSampleCount = 16;
-  constexpr size_t kPairWordCount = 2;
   const ByteView encodings = message.get_raw_bytes();
   ByteReader reader(encodings);
-  size_t word_count = 0;
+  size_t decoded_size = 0;
   try {
     for (size_t count = 0; count < kSampleCount && !reader.is_at_end(); ++count) {
-      const ByteView encoding = reader.read_bytes();  // It starts with its word count.
-      word_count += kPairWordCount + (encoding.empty() ? 0 : ByteReader(encoding).read_count());
+      decoded_size += get_decoded_size(reader.read_bytes());
     }
   } catch (const DecodeError&) {
     return 1;  // The receiver reports the error.
   }
   const double sampled_fraction =
       1 - static_cast<double>(reader.get_remaining().size()) / encodings.size();
-  return word_count * sizeof(Value) / (sampled_fraction * message.get_size());
+  return decoded_size / (sampled_fraction * message.get_size());
 }
 
 Value decode_received_value(Heap& heap, ByteView encoding) {

@@ -106,8 +106,9 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
   const bool is_plain_message = signal.kind == SignalKind::kMessage;
   const std::lock_guard lock(event_loop_);
   send_bursts(is_plain_message ? MessageBursts::get_mask(signal.target) : MessageBursts::kAll);
-  const SendStatus status =
-      convert_to_send_status(router_.send_signal(routed, bytes, dependencies));
+  const SendStatus status = convert_to_send_status(
+      router_.send_signal(routed, bytes, dependencies,
+                          std::max<size_t>(get_decoded_size(bytes) / (bytes.size() + 1), 1)));
   if (status != SendStatus::kSent || !is_plain_message || !dependencies.is_empty()) return status;
   if (Worker& worker = Worker::get_current();
       bursts.record_message(signal, worker.get_activation_count())) {

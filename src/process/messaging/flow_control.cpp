@@ -18,7 +18,7 @@ constexpr Duration kProgressTimeout = 100ms;
 constexpr Duration kSharedProgressTimeout = 5s;
 constexpr Duration kQueryInterval = 50ms;
 constexpr double kFloodPressure = 0.5;
-/// About what a sender on another node has in transit when it is stopped: one channel window.
+/// About what a sender on another node has in transit when it is stopped, once decoded.
 constexpr size_t kMaxInTransitBytes = 1 << 20;
 
 /// The charge of a process includes its taken messages, so it falls while the process receives.
@@ -125,7 +125,7 @@ std::optional<SignalKind> sample_backlog(Process& receiver, Value sender, size_t
                    growth_per_byte);
   double expected_growth = is_draining ? 0 : flow.expansion_bytes;
   // If the receiver leaves messages in its mailbox, those in transit will stay there too.
-  expected_growth += std::min<double>(examined_bytes, kMaxInTransitBytes * growth_per_byte);
+  expected_growth += std::min<double>(examined_bytes, kMaxInTransitBytes);
   const SignalKind state =
       get_mailbox_state(receiver, incoming_bytes + examined_bytes, expected_growth, flood_pressure);
   update_allowance(receiver, state != SignalKind::kMailboxReady);
