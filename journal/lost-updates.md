@@ -71,3 +71,10 @@ second, and 2.46 and 2.30 million additions.
 The native differences in that table were mostly noise. As the minimum of 2,400 runs of 50,000 iterations, short enough to escape
 preemption, the five unshared rows are 2.30/2.44, 3.12/2.96, 4.76/4.78, 1.98/1.96 and 2.42/2.58 ns, and the shared atomic form is 47/51.
 So merging consecutive loads of the clock was not built.
+
+## Reads through procedure values
+
+`(let ((old (getter))) (run-workers) (set! x (+ old 1)))` still lost an update if `x` was first sent by `run-workers`. A read counter in each
+private cell would be exact, but costs a store per read in every tier and stops hoisting. A search of the callee's bytecode after a conflict
+needs the callee, which may be out of scope. So a call of an unknown procedure counts as a read of every cell that the form stores to. That can only
+raise if the cell is first sent between that call and the store, and another process writes it in that time.

@@ -69,3 +69,9 @@ and the index missed the store, so a cell that was shared later could keep a pri
 They stay read-only. A mutable copy needs a second instance of the shard, which raised the p99 of a desk VaR from 0.1 s to 0.9 s. Letting the spawned process treat the
 dataset's own instance as copy-on-write costs nothing, but its pointers could not be told from those that `dataset-ref` or a cell gives the same process, so a write would
 silently change those too. An error that names `thaw` is better than either.
+
+## Values of private weak tables
+
+The values of a table that was never sent are in a process's heap, which is scanned linearly, so a value that named its gensym or shared
+key kept it alive. Leaving those pointers unmarked was rejected: they would dangle in the heap until the table's next use. WeakKeyAnalysis
+only reports such keys as unreachable, and marks them anyway. Just the heaps that contain a marker symbol pay for the traversal.

@@ -69,9 +69,10 @@ class StoreChecker {
 
   /// Adds the stored cells that `expression`, which runs after the clock value `start`, may read.
   void add_named_reads(const Expression& expression, Variable* start, ReadSet& reads) const {
-    const std::set<CellName> read_cells = named_reads_.list_read_cells(expression);
+    const ReadSummary summary = named_reads_.summarize_evaluation(expression);
     for (const CellName& cell : graph_.get_stored_cells()) {
-      if (read_cells.contains(cell)) reads.add_reads({.named_reads = {{start, cell}}});
+      if (summary.has_unknown_callee || summary.cells.contains(cell))
+        reads.add_reads({.named_reads = {{start, cell}}});
     }
   }
 

@@ -40,6 +40,11 @@ class Namespace::Linker {
       Expression& value = *form->operands[0];
       form->global->call_reads = NamedReadAnalysis(value).summarize_call(value);
     }
+    for (Expression* form : forms) {
+      visit_expressions(*form, [](const Expression& part) {
+        if (part.kind == kGlobalAssignment) part.global->call_reads.has_unknown_callee = true;
+      });
+    }
     recompile_dependents(context.get_replaced_variables());
     std::vector<Value> thunks;
     thunks.reserve(initial_forms_.size() + forms.size());

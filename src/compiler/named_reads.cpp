@@ -1,10 +1,35 @@
 #include "compiler/named_reads.h"
 
+#include "compiler/builtin_library.h"
+#include "compiler/library_index.h"
 #include "compiler/read_dependence.h"
 
 namespace alate {
+namespace {
 
 using enum ExpressionKind;
+
+/// The names that lib/ gives to parameters that are procedures.
+constexpr std::string_view kProcedureParameters[] = {
+    "=",        "after",    "before",    "combine", "compare",   "consumer",
+    "handler",  "less?",    "make-tail", "mapper",  "predicate", "procedure",
+    "producer", "receiver", "same?",     "stop?",   "successor", "thunk"};
+
+/// Whether the library procedure that `call` calls takes a procedure as operand `index`.
+bool is_procedure_operand(const Expression& call, size_t index) {
+  Arena arena;
+  const auto is_procedure = [](const Syntax& formals, size_t position) {
+    return position < formals.items.size() &&
+           std::ranges::count(kProcedureParameters, formals.items[position]->text) > 0;
+  };
+  const SyntaxSpan definition = call.operands[0]->builtin->form->read_syntax(arena).items;
+  if (!definition.back()->has_head("case-lambda")) return is_procedure(*definition[1], index);
+  return std::ranges::any_of(definition.back()->items.subspan(1), [&](const Syntax* clause) {
+    return is_procedure(*clause->items[0], index - 1);
+  });
+}
+
+}  // namespace
 
 class NamedReadAnalysis::Search {
  public:
@@ -22,19 +47,24 @@ class NamedReadAnalysis::Search {
     if (expression.kind == kJump) add_call(expression);
     if (expression.kind == kCall) add_call(*expression.operands[0]);
     const bool calls_operands = calls_arguments_synchronously(expression);
-    for (const Expression* operand : expression.operands) {
-      if (calls_operands) add_call(*operand);
-      add_evaluation(*operand);
+    for (size_t index = 0; index < expression.operands.size(); ++index) {
+      const Expression& operand = *expression.operands[index];
+      if (calls_operands && (find_procedure(operand) || is_procedure_operand(expression, index)))
+        add_call(operand);
+      add_evaluation(operand);
     }
   }
 
   void add_call(const Expression& callee) {
-    if (callee.kind == kGlobalReference) summary_.callees.insert(callee.global);
-    const auto local = analysis_.local_procedures_.find(callee.variable);
-    const Expression* procedure =
-        local == analysis_.local_procedures_.end() ? &callee : local->second;
-    if (is_procedure_kind(procedure->kind) && visited_.insert(procedure).second)
-      pending_.push_back(procedure);
+    if (callee.kind == kGlobalReference) {
+      summary_.callees.insert(callee.global);
+    } else if (const Expression* procedure = find_procedure(callee)) {
+      if (visited_.insert(procedure).second) pending_.push_back(procedure);
+    } else if (callee.kind == kLet || callee.kind == kFix) {
+      add_call(callee.get_body());
+    } else if (callee.kind != kBuiltin && get_called_builtin_name(callee) != "make-parameter") {
+      summary_.has_unknown_callee = true;
+    }
   }
 
   /// Searches the called local procedures, and removes the variables that the searched code binds.
@@ -46,7 +76,8 @@ class NamedReadAnalysis::Search {
       for (const Expression* part : procedure.operands)
         procedure.is_lambda() ? add_evaluation(*part) : add_call(*part);
     }
-    ReadSummary result{.callees = std::move(summary_.callees)};
+    ReadSummary result{.callees = std::move(summary_.callees),
+                       .has_unknown_callee = summary_.has_unknown_callee};
     for (const CellName& cell : summary_.cells) {
       const bool is_inner = bound_variables_.contains(cell.variable);
       if (!is_inner || cell.is_box) result.cells.insert(is_inner ? kUnnamedBox : cell);
@@ -55,6 +86,14 @@ class NamedReadAnalysis::Search {
   }
 
  private:
+  /// Returns the lambda that `callee` is or always names, or nullptr.
+  const Expression* find_procedure(const Expression& callee) const {
+    if (is_procedure_kind(callee.kind)) return &callee;
+    const auto local = analysis_.local_procedures_.find(callee.variable);
+    const bool is_known = local != analysis_.local_procedures_.end() && !local->first->is_assigned;
+    return is_known ? local->second : nullptr;
+  }
+
   const NamedReadAnalysis& analysis_;
   ReadSummary summary_;
   VariableSet bound_variables_;
@@ -71,13 +110,15 @@ NamedReadAnalysis::NamedReadAnalysis(Expression& root) {
   });
 }
 
-std::set<CellName> NamedReadAnalysis::list_read_cells(const Expression& expression) const {
+ReadSummary NamedReadAnalysis::summarize_evaluation(const Expression& expression) const {
   Search search(*this);
   search.add_evaluation(expression);
-  auto [cells, callees] = search.finish_summary();
+  ReadSummary result = search.finish_summary();
+  auto& [cells, callees, has_unknown_callee] = result;
   for (std::vector pending(callees.begin(), callees.end()); !pending.empty();) {
     const ReadSummary& summary = pending.back()->call_reads;
     pending.pop_back();
+    has_unknown_callee |= summary.has_unknown_callee;
     cells.insert(summary.cells.begin(), summary.cells.end());
     for (const GlobalVariable* callee : summary.callees) {
       if (callees.insert(callee).second) pending.push_back(callee);
@@ -87,7 +128,7 @@ std::set<CellName> NamedReadAnalysis::list_read_cells(const Expression& expressi
   if (cells.contains(kUnnamedBox)) {
     for (const CellName& cell : cells) cells.insert({cell.variable, cell.global, true});
   }
-  return cells;
+  return result;
 }
 
 ReadSummary NamedReadAnalysis::summarize_call(const Expression& procedure) const {

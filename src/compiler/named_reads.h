@@ -18,7 +18,8 @@ class NamedReadAnalysis {
   /// Every other argument must be part of `root`.
   explicit NamedReadAnalysis(Expression& root);
 
-  std::set<CellName> list_read_cells(const Expression& expression) const;
+  /// Returns what evaluating `expression` may read, through any number of calls.
+  ReadSummary summarize_evaluation(const Expression& expression) const;
   /// Returns what a call of `procedure` may read, without local variables.
   ReadSummary summarize_call(const Expression& procedure) const;
 

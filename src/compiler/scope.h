@@ -33,6 +33,7 @@ struct CellName {
 struct ReadSummary {
   std::set<CellName> cells;
   std::set<const GlobalVariable*> callees;
+  bool has_unknown_callee = false;  ///< A procedure that is passed as a value may read any cell.
 };
 
 /// The compile-time view of a top-level variable. Its value is in the heap of the process.
@@ -42,7 +43,7 @@ struct GlobalVariable {
   std::optional<size_t> binding_index;
   /// The built-in that the name meant before it was defined. It is the variable's initial value.
   BuiltinDefinition* shadowed_builtin = nullptr;
-  ReadSummary call_reads;  ///< Of its latest definition.
+  ReadSummary call_reads{.has_unknown_callee = true};  ///< Of its latest definition.
 };
 
 /// What an identifier means; std::monostate if it is unbound.

@@ -32,11 +32,17 @@ class PrivateHeap {
   template <typename Visitor>
   void visit_shared_pointers(Visitor&& visit) const {
     visit_chunks(visit);
-    if (!segment_use_ || !segment_use_->overlay) return;
-    visit(segment_use_->overlay->get_instance().get_value());
-    segment_use_->overlay->visit_saved_values([&](Value value) {
+    visit_overlay([&](Value value) {
       if (is_shared_pointer(value)) visit(value);
     });
+  }
+
+  /// Calls `visit(Value)` on the overlay's segment and on each value that was written to it.
+  template <typename Visitor>
+  void visit_overlay(Visitor&& visit) const {
+    if (!segment_use_ || !segment_use_->overlay) return;
+    visit(segment_use_->overlay->get_instance().get_value());
+    segment_use_->overlay->visit_saved_values(visit);
   }
 
  private:

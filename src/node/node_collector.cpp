@@ -13,6 +13,7 @@
 #include "node/node.h"
 #include "node/proxy/reference_component.h"
 #include "node/share_census.h"
+#include "objects/private_weak_table.h"
 #include "objects/proxy.h"
 #include "process/runtime.h"
 #include "value/collection_cycle.h"
@@ -110,11 +111,18 @@ bool is_costly_to_retain(const NodeObject& owner, size_t costly_size) {
 }
 
 /// Returns whether `fiber` refers to anything that is costly to retain.
-bool mark_fiber(const Fiber& fiber, size_t costly_size) {
-  bool has_costly_reference = false;
+bool mark_fiber(const Fiber& fiber, size_t costly_size, WeakKeyAnalysis& weak_keys) {
+  bool has_weak_values = false;
+  if (PrivateWeakTable::is_any_used) {
+    fiber.visit_shared_pointers([&, marker = PrivateWeakTable::get_marker()](Value pointer) {
+      has_weak_values |= pointer == marker;
+    });
+  }
+  if (has_weak_values) weak_keys.mark_fiber(fiber);
+  bool has_costly_reference = has_weak_values;
   fiber.visit_shared_pointers([&](Value pointer) {
     const NodeObject& owner = find_owner(pointer);
-    owner.mark();
+    if (!has_weak_values) owner.mark();
     has_costly_reference |= is_costly_to_retain(owner, costly_size);
   });
   return has_costly_reference;
@@ -203,7 +211,7 @@ bool NodeCollector::visit_fiber(const Fiber& fiber, bool is_share_crowded) {
   const size_t size = fiber.get_memory_size();
   heap_bytes_ += size;
   const bool has_costly_reference =
-      mark_fiber(fiber, is_share_crowded ? kCrowdedGarbageSize : kCostlyGarbageSize);
+      mark_fiber(fiber, is_share_crowded ? kCrowdedGarbageSize : kCostlyGarbageSize, weak_keys_);
   if (size < kLargeHeapSize) return has_costly_reference;
 
   // A large heap is collected when it has stopped growing, and otherwise at a rate that is
@@ -272,6 +280,7 @@ void NodeCollector::run_cycle() {
   while (!cycle.trace_objects(kStepSize)) continue;
   await_safepoints();
   if (is_report_due) report_idle_graph(cycle, exports);
+  std::exchange(weak_keys_, {}).finish_analysis(cycle);
   while (!cycle.trace_objects(kStepSize) || !cycle.try_finish_marking()) continue;
   if (is_stress_mode_) verify_marks();
   while (!cycle.sweep_pages(kStepSize)) continue;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "node/weak_key_analysis.h"
 
 namespace alate {
 
@@ -61,6 +62,7 @@ class NodeCollector {
   // Of the cycles so far; only the thread uses them.
   uint64_t cycle_count_ = 0;
   std::unordered_map<const Fiber*, LargeHeap> large_heaps_;
+  WeakKeyAnalysis weak_keys_;
   size_t heap_bytes_ = 0;
   Instant next_report_time_;
 

@@ -29,7 +29,7 @@ bool is_tracked_here(Value holder) {
 PrivateWeakTable PrivateWeakTable::create(Heap& heap, Value creator_pid) {
   return PrivateWeakTable(heap.make_object(
       kType, {creator_pid, EphemeronTable::create(heap),
-              HashTableRef::create(heap, KeyEquivalence::kEqual), Value{}, Value{}}));
+              HashTableRef::create(heap, KeyEquivalence::kEqual), Value{}, Value{}, kFalse}));
 }
 
 EphemeronTable PrivateWeakTable::get_private_entries() const {
@@ -46,6 +46,7 @@ Value PrivateWeakTable::get_creator_pid() const {
 }
 
 Value PrivateWeakTable::apply(Heap& heap, const Operation& operation) const {
+  if (!is_any_used) is_any_used = true;
   const Value key = operation.first;
   switch (operation.kind) {
     case OperationKind::kLookUp: {
@@ -89,6 +90,7 @@ void PrivateWeakTable::insert_entry(Heap& heap, Value key, Value value) const {
   const NodeId node = get_local_node_id();
   const Value holder = try_track_weak_key(key) ? heap.make_bytevector(view_as_bytes(&node)) : key;
   get_other_entries().store_value(heap, make_table_key(heap, key), heap.make_pair(holder, value));
+  if (holder != key && value.is_pointer()) heap.store_slot(value_, kMarker, get_marker());
   if (BoundObject::matches(key)) get_private_entries().remove_key(heap, key);
 }
 
@@ -102,10 +104,8 @@ void PrivateWeakTable::remove_dead_entries(Heap& heap) const {
     if (BoundObject::matches(key)) insert_entry(heap, key, alate::load_slot(entry, 1));
   }
   std::vector<Value> dead_keys;
-  get_other_entries().visit_entries([&](Value key, Value entry) {
-    if (is_tracked_here(check_layout<PairRef>(entry).get_car()) &&
-        !is_weak_key_alive(get_bytes(check_layout<BytevectorRef>(key))))
-      dead_keys.push_back(key);
+  visit_tracked_entries([&](BytevectorRef key, PairRef) {
+    if (!is_weak_key_alive(get_bytes(key))) dead_keys.push_back(key);
   });
   for (const Value key : dead_keys) get_other_entries().delete_key(heap, key);
   heap.store_slot(value_, kPrunedEpoch, epoch);
@@ -119,6 +119,19 @@ std::vector<Value> PrivateWeakTable::list_values() const {
   get_other_entries().visit_entries(
       [&](Value, Value entry) { values.push_back(check_layout<PairRef>(entry).get_cdr()); });
   return values;
+}
+
+Value PrivateWeakTable::get_marker() {
+  static const Value marker = intern_permanent_symbol("%weak-table-values");
+  return marker;
+}
+
+void PrivateWeakTable::visit_tracked_entries(
+    const std::function<void(BytevectorRef, PairRef)>& visit) const {
+  get_other_entries().visit_entries([&](Value key, Value entry) {
+    if (is_tracked_here(check_layout<PairRef>(entry).get_car()))
+      visit(check_layout<BytevectorRef>(key), PairRef(entry));
+  });
 }
 
 void PrivateWeakTable::copy_entries(WeakTable& table,

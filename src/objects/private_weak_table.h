@@ -23,6 +23,7 @@ class PrivateWeakTable : public SlotsRef<ObjectType::kPrivateWeakTable> {
     kOtherEntries,
     kPrunedEpoch,
     kPrunedSize,
+    kMarker,  ///< get_marker(), once a tracked key has had a value that could refer to it.
     kSlotCount,
   };
 
@@ -34,6 +35,11 @@ class PrivateWeakTable : public SlotsRef<ObjectType::kPrivateWeakTable> {
 
   Value get_creator_pid() const;
   std::vector<Value> list_values() const;
+  /// A symbol by which the node collector finds the heaps that WeakKeyAnalysis must traverse.
+  static Value get_marker();
+  static inline std::atomic<bool> is_any_used = false;  ///< On this node; saves that search.
+  /// Calls `visit(encoded_key, entry)` for each key that this node tracks.
+  void visit_tracked_entries(const std::function<void(BytevectorRef, PairRef)>& visit) const;
   /// Inserts every entry into `table`. `share` returns the replacement for a private key or a
   /// value.
   void copy_entries(WeakTable& table, const std::function<Value(Value)>& share) const;

@@ -32,10 +32,15 @@ void write_key(ByteWriter& writer, Value key) {
   }
 }
 
-const NodeObject* peek_tracked_key(ByteView encoded_key) {
-  ByteReader reader(encoded_key);
-  if (reader.read_fixed<Value>() == kGensymKeyTag) return peek_symbol(reader.get_remaining());
-  return peek_bound_object(reader.read_fixed<GlobalId>());
+struct UnreachableKeys {
+  std::mutex mutex;
+  std::set<Bytes, std::less<>> encoded_keys;
+  std::atomic<uint64_t> change_count = 0;
+};
+
+UnreachableKeys& get_unreachable_keys() {
+  static auto* keys = new UnreachableKeys;
+  return *keys;
 }
 
 /// An expired holder can bring back the id of a collected key, as a proxy. The value is gone too.
@@ -73,10 +78,28 @@ bool try_track_weak_key(Value key) {
   return true;
 }
 
-bool is_weak_key_alive(ByteView encoded_key) { return peek_tracked_key(encoded_key) != nullptr; }
+const NodeObject* peek_tracked_key(ByteView encoded_key) {
+  ByteReader reader(encoded_key);
+  if (reader.read_fixed<Value>() == kGensymKeyTag) return peek_symbol(reader.get_remaining());
+  return peek_bound_object(reader.read_fixed<GlobalId>());
+}
+
+bool is_weak_key_alive(ByteView encoded_key) {
+  const std::lock_guard lock(get_unreachable_keys().mutex);
+  return peek_tracked_key(encoded_key) != nullptr &&
+         !get_unreachable_keys().encoded_keys.contains(encoded_key);
+}
+
+void set_unreachable_weak_keys(std::set<Bytes, std::less<>> encoded_keys) {
+  UnreachableKeys& keys = get_unreachable_keys();
+  const std::lock_guard lock(keys.mutex);
+  if (encoded_keys != keys.encoded_keys) ++keys.change_count;
+  keys.encoded_keys = std::move(encoded_keys);
+}
 
 uint64_t get_weak_key_epoch() {
-  return count_collected_bound_objects() + count_collected_weak_keys();
+  return count_collected_bound_objects() + count_collected_weak_keys() +
+         get_unreachable_keys().change_count;
 }
 
 WeakTable::WeakTable(Value creator_pid)

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
+#include <set>
 
 #include "objects/bound_object.h"
 
@@ -20,6 +21,10 @@ Bytes encode_weak_key(Value key);
 /// is_weak_key_alive accepts its encoding.
 bool try_track_weak_key(Value key);
 bool is_weak_key_alive(ByteView encoded_key);
+/// Returns nullptr if the key has been collected. It does not keep the key alive.
+const NodeObject* peek_tracked_key(ByteView encoded_key);
+/// Replaces the set of tracked keys that count as collected although they are still in memory.
+void set_unreachable_weak_keys(std::set<Bytes, std::less<>> encoded_keys);
 /// Changes whenever a tracked key is collected.
 uint64_t get_weak_key_epoch();
 

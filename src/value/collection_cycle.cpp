@@ -124,8 +124,12 @@ bool CollectionCycle::trace_objects(size_t object_count) {
   return false;
 }
 
-bool CollectionCycle::try_finish_marking() {
+void CollectionCycle::mark_deferred_pins() {
   for (const NodeObject* object : std::exchange(deferred_pins_, {})) object->mark_for_tracing();
+}
+
+bool CollectionCycle::try_finish_marking() {
+  mark_deferred_pins();
   MarkQueue& queue = get_mark_queue();
   const std::lock_guard lock(queue.mutex);
   if (!queue.objects.empty()) return false;

@@ -31,6 +31,7 @@ class CollectionCycle {
   /// Makes one pin per element of `objects` count only from try_finish_marking on, so that the
   /// marks until then show what the other roots reach. Call it before mark_root_objects.
   void defer_pins(std::span<const NodeObject* const> objects);
+  void mark_deferred_pins();
 
   /// Each of these does a bounded amount of work, and returns true when none is left.
   bool mark_root_objects(size_t page_count);

@@ -47,6 +47,13 @@ class Fiber {
     }
   }
 
+  /// Calls `visit(Value)` on each root of the heap.
+  template <typename Visitor>
+  void visit_roots(Visitor&& visit) const {
+    heap_.visit_overlay(visit);
+    std::for_each_n(words_, word_count_, visit);
+  }
+
  private:
   friend class Machine;
 

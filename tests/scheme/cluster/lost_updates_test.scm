@@ -150,6 +150,29 @@
 (check-raises lost-update-error?
               (set! grand-total
                     (list (get-grand-total) (await (async (lambda () (set! grand-total 5)))))))
+;; The read is in a procedure that is passed as a value.
+(define current-getter (lambda () 0))
+(define (call-getter getter) (getter))
+(define-syntax check-indirect-read
+  (syntax-rules ()
+    ((_ getter (expected read) ...)
+     (begin
+       (let* ((total 1) (getters (list (lambda ignored total))))
+         (define (update! getter)
+           (let ((old read))
+             (await (async (lambda () (set! total 5))))
+             (set! total (+ old 1))))
+         (guard (raised ((lost-update-error? raised) #f)) (update! (car getters)))
+         (check-equal (list 'read total) '(read expected)))
+       ...))))
+(check-indirect-read getter
+  (5 (getter))
+  (5 (call-getter getter))
+  (5 (apply getter '()))
+  (5 ((car (list getter))))
+  (5 (car (list-tabulate 1 getter)))
+  (5 (begin (set! current-getter getter) (current-getter)))
+  (2 (length (take (list getter) 1))))
 (define-syntax check-first-send
   (syntax-rules ()
     ((_ (total initial pause write) (expected form) ...)
