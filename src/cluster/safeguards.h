@@ -84,7 +84,7 @@ enum class Safeguard : uint8_t {
   kWatchRestoration,     ///< The destination registers the process's own links and monitors.
   kDeadlineInheritance,  ///< Their failure timeout does not restart there.
   kLocationRetention,    ///< A node keeps the route of a departed pid until that exits.
-  kLocationDirectory,    ///< Registrars are asked for a pid whose last known node is gone.
+  kLocationRegistry,     ///< Registrars are asked for a pid whose last known node is gone.
   kClientRouteProbe,     ///< A client that a stored route names is probed, to detect its crash.
   kLookupNodeDown,       ///< A failed lookup is reported as node-down, not as no-process.
   kPin,                  ///< A sender whose signals keep bouncing delays the next migration.

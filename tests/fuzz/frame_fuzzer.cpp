@@ -22,11 +22,11 @@ class ProcessServices final : private SignalHost,
                               private BoundStore {
  public:
   explicit ProcessServices(TaskNode& host)
-      : router_(host.node.endpoint, host.node.membership, host.node.requests, *this),
-        migration_(host.node.endpoint, host.node.membership, router_, *this, *this),
+      : signal_service_(host.node.endpoint, host.node.membership, host.node.requests, *this),
+        migration_(host.node.endpoint, host.node.membership, signal_service_, *this, *this),
         references_(host.node.endpoint, *this),
         proxies_(host.node.endpoint, host.transfer, *this, [](ProxyRequest&&) {}),
-        groups_(host.node.endpoint, host.node.membership, host.node.requests, router_),
+        groups_(host.node.endpoint, host.node.membership, host.node.requests, signal_service_),
         cell_migration_(host.node.endpoint, host.node.membership, host.transfer, references_,
                         *this) {}
 
@@ -69,7 +69,7 @@ class ProcessServices final : private SignalHost,
 
   std::map<GlobalId, CountedHandle> handles_;
   std::set<std::pair<GlobalId, GlobalId>> broken_links_;
-  SignalRouter router_;
+  SignalService signal_service_;
   Migration migration_;
   ReferenceService references_;
   ProxyService proxies_;

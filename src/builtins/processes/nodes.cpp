@@ -62,7 +62,7 @@ Value request_location(CallContext& call, SignalKind kind, Value pid, ByteView p
   if (!has_started_request()) {
     const RequestToken token = begin_signal_request(pid, std::nullopt);
     const NodeLock lock;
-    get_node().get_component<SignalComponent>().get_router().send_signal(
+    get_node().get_component<SignalComponent>().get_signal_service().get_sender().send_signal(
         convert_to_routed_signal({kind, token.pid, pid, token.ref}), payload);
   }
   return await_reply(call, pid);

@@ -71,11 +71,11 @@ struct ProcessGroups::Lookup {
 };
 
 ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, RequestService& requests,
-                             SignalRouter& router)
+                             SignalService& signal_service)
     : endpoint_(endpoint),
       membership_(membership),
       requests_(requests),
-      router_(router),
+      signal_service_(signal_service),
       cache_(endpoint) {
   endpoint.register_service(ServiceId::kGroups, *this);
   requests.register_method(std::string(kLookupMethod),
@@ -87,8 +87,8 @@ void ProcessGroups::add_member(const std::string& name, GlobalId pid,
   if (on_done && membership_.get_self().is_client) {
     on_done = make_completion_barrier(2, std::move(on_done));
   }
-  cache_.publish_record(name, {pid, {endpoint_.get_node_id(), router_.get_route(pid).version}},
-                        on_done);
+  cache_.publish_record(
+      name, {pid, {endpoint_.get_node_id(), signal_service_.get_route(pid).version}}, on_done);
   is_client_with_members_ = membership_.get_self().is_client;
   if (is_client_with_members_) announce_client(on_done ? std::move(on_done) : [] {});
 }
@@ -96,7 +96,8 @@ void ProcessGroups::add_member(const std::string& name, GlobalId pid,
 void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
                                   std::function<void()> on_done) {
   const bool keeps_version = is_enabled(Safeguard::kGroupLeaveVersion);
-  publish_tombstone(name, {pid, {kNoNode, keeps_version ? router_.get_route(pid).version : 0}},
+  publish_tombstone(name,
+                    {pid, {kNoNode, keeps_version ? signal_service_.get_route(pid).version : 0}},
                     std::move(on_done));
 }
 
@@ -159,7 +160,7 @@ void ProcessGroups::answer_lookup(ReplyAddress address, ByteView request) {
   ByteReader reader(request);
   const bool is_registrar = reader.read_byte() != 0;
   for (const auto& [pid, route] : read_fixed_list<Location>(reader))
-    router_.update_route(pid, route);
+    signal_service_.get_resolver().update_route(pid, route);
   const ByteView name = reader.get_remaining();
   const NodeId self = endpoint_.get_node_id();
   std::vector<NodeId> sources = list_sources();

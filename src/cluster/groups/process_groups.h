@@ -9,7 +9,7 @@
 
 #include "cluster/groups/group_cache.h"
 #include "cluster/request_service.h"
-#include "cluster/routing/signal_router.h"
+#include "cluster/routing/signal_service.h"
 
 namespace alate {
 
@@ -30,7 +30,7 @@ class ProcessGroups final : public Service {
   using MembersCallback = std::function<void(const std::optional<std::set<GlobalId>>&)>;
 
   ProcessGroups(Endpoint& endpoint, Membership& membership, RequestService& requests,
-                SignalRouter& router);
+                SignalService& signal_service);
 
   // For processes of this node. `on_done` may be null, and runs once lookups reflect the change.
   void add_member(const std::string& name, GlobalId pid, std::function<void()> on_done = nullptr);
@@ -74,7 +74,7 @@ class ProcessGroups final : public Service {
   Endpoint& endpoint_;
   Membership& membership_;
   RequestService& requests_;
-  SignalRouter& router_;
+  SignalService& signal_service_;
   GroupCache cache_;
   std::set<NodeId> clients_;           // On a server: those with members. They are watched.
   std::set<NodeId> informed_servers_;  // On a client: those that have it in `clients_`.

@@ -21,8 +21,9 @@ struct Envelope {
 
 }  // namespace
 
-DecisionSender::DecisionSender(Endpoint& endpoint, Membership& membership, SignalRouter& router)
-    : endpoint_(endpoint), membership_(membership), router_(router) {
+DecisionSender::DecisionSender(Endpoint& endpoint, Membership& membership,
+                               SignalService& signal_service)
+    : endpoint_(endpoint), membership_(membership), signal_service_(signal_service) {
   endpoint.register_service(ServiceId::kDecisions, *this);
 }
 
@@ -73,7 +74,7 @@ void DecisionSender::handle_frame(NodeId source, ByteView payload) {
     return endpoint_.send_frame(receiver, ServiceId::kDecisions, payload);
   }
   if (type == FrameType::kDecision) {
-    router_.update_route(decision.pid, decision.route);
+    signal_service_.get_resolver().update_route(decision.pid, decision.route);
     return endpoint_.send_frame(
         source, ServiceId::kDecisions,
         encode_fields(FrameType::kAcknowledgement, Envelope{receiver, origin, decision}));

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "cluster/routing/signal_router.h"
+#include "cluster/routing/signal_service.h"
 
 namespace alate {
 
@@ -13,7 +13,7 @@ namespace alate {
 /// partition of the two nodes alone cannot strand a process.
 class DecisionSender final : public Service {
  public:
-  DecisionSender(Endpoint& endpoint, Membership& membership, SignalRouter& router);
+  DecisionSender(Endpoint& endpoint, Membership& membership, SignalService& signal_service);
 
   /// `decision` is the route of the process after the attempt.
   void send_decision(NodeId destination, const Location& decision);
@@ -33,7 +33,7 @@ class DecisionSender final : public Service {
 
   Endpoint& endpoint_;
   Membership& membership_;
-  SignalRouter& router_;
+  SignalService& signal_service_;
   std::map<NodeId, std::map<GlobalId, PendingDecision>> pending_decisions_;
   bool is_resend_scheduled_ = false;
   uint64_t resend_count_ = 0;

@@ -12,7 +12,7 @@
 #include "cluster/migration/decision_sender.h"
 #include "cluster/migration/migration_pins.h"
 #include "cluster/migration/migration_state.h"
-#include "cluster/routing/signal_router.h"
+#include "cluster/routing/signal_service.h"
 
 namespace alate {
 
@@ -45,7 +45,7 @@ class MigrationHost {
 /// is. That differs from the requested one if the process cannot migrate.
 class Migration final : public Service, private RouteListener {
  public:
-  Migration(Endpoint& endpoint, Membership& membership, SignalRouter& router,
+  Migration(Endpoint& endpoint, Membership& membership, SignalService& signal_service,
             SignalHost& signal_host, MigrationHost& host);
 
   /// Moves the local process `pid` with nobody to answer, unless it is migrating already or
@@ -118,7 +118,7 @@ class Migration final : public Service, private RouteListener {
 
   Endpoint& endpoint_;
   Membership& membership_;
-  SignalRouter& router_;
+  SignalService& signal_service_;
   SignalHost& signal_host_;
   MigrationHost& host_;
   const NodeId self_;

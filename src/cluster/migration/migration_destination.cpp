@@ -22,8 +22,8 @@ void Migration::handle_frame(NodeId source, ByteView payload) {
       return handle_vote(source, reader.read_fixed<Location>(), type);
     case FrameType::kExit: {
       const auto location = reader.read_fixed<Location>();
-      router_.update_route(location.pid, location.route);
-      router_.set_route_retained(location.pid, false);
+      signal_service_.get_resolver().update_route(location.pid, location.route);
+      signal_service_.get_resolver().set_route_retained(location.pid, false);
       return host_.handle_departed_exit(location.pid);
     }
   }
@@ -43,7 +43,7 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
   const auto existing = prepared_states_.find(location.pid);
   const uint64_t known_version = existing != prepared_states_.end()
                                      ? existing->second.state.version
-                                     : router_.get_route(location.pid).version;
+                                     : signal_service_.get_route(location.pid).version;
   if (location.route.version <= known_version && is_enabled(Safeguard::kStateVersionCheck)) {
     return;
   }
@@ -62,7 +62,7 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
   endpoint_.send_frame(source, ServiceId::kMigration,
                        encode_fields(FrameType::kPrepared, location));
   if (!is_enabled(Safeguard::kCommitWait)) {
-    router_.update_route(location.pid, location.route);
+    signal_service_.get_resolver().update_route(location.pid, location.route);
   }
 }
 
@@ -82,9 +82,9 @@ void Migration::start_arrival(const PreparedState& prepared) {
   host_.restore_process(state.pid, prepared.snapshot);
   ++arrival_count_;
   former_nodes_[state.pid] = state.former_nodes;
-  router_.set_route_retained(state.pid, true);
-  router_.get_directory().add_resident(state.pid, state.version);
-  router_.restore_losses(state.pid, state.losses);
+  signal_service_.get_resolver().set_route_retained(state.pid, true);
+  signal_service_.get_registry().add_resident(state.pid, state.version);
+  signal_service_.get_loss_reporter().restore_losses(state.pid, state.losses);
   for (const MigrationState::Watch& watch : state.watches) restore_watch(watch);
   host_.resume_process(state.pid);
   add_requests(state.pid, state.requests);
@@ -94,12 +94,12 @@ void Migration::restore_watch(const MigrationState::Watch& watch) {
   if (!is_enabled(Safeguard::kWatchRestoration)) return;
   const GlobalId target = watch.signal.target;
   const Route route =
-      std::ranges::max(watch.current_route, router_.get_route(target), {}, &Route::version);
+      std::ranges::max(watch.current_route, signal_service_.get_route(target), {}, &Route::version);
   // Learning a route to this node starts another arrival. A frame defers that, so that a long
   // chain of linked processes does not recurse.
-  if (route.node != self_) router_.update_route(target, route);
-  if (route.version != 0) router_.send_route(route.node, {target, route});
-  router_.get_watches().add_watch(watch.signal, watch.confirmed_route, route);
+  if (route.node != self_) signal_service_.get_resolver().update_route(target, route);
+  if (route.version != 0) signal_service_.get_resolver().send_route(route.node, {target, route});
+  signal_service_.get_watches().add_watch(watch.signal, watch.confirmed_route, route);
   if (watch.unconfirmed_duration > Duration::zero() &&
       is_enabled(Safeguard::kDeadlineInheritance)) {
     endpoint_.inherit_unconfirmed_duration(watch.current_route.node, watch.unconfirmed_duration);
@@ -113,13 +113,14 @@ void Migration::restore_watch(const MigrationState::Watch& watch) {
 void Migration::handle_process_exit(GlobalId pid) {
   const auto entry = former_nodes_.find(pid);
   if (entry == former_nodes_.end()) return;
-  const Bytes frame = encode_fields(FrameType::kExit, Location{pid, router_.get_route(pid)});
+  const Bytes frame =
+      encode_fields(FrameType::kExit, Location{pid, signal_service_.get_route(pid)});
   for (const NodeId node : entry->second) {
     if (!endpoint_.has_exited(node)) endpoint_.send_frame(node, ServiceId::kMigration, frame);
   }
   former_nodes_.erase(entry);
-  router_.set_route_retained(pid, false);
-  router_.get_directory().remove_resident(pid, /*has_exited=*/true);
+  signal_service_.get_resolver().set_route_retained(pid, false);
+  signal_service_.get_registry().remove_resident(pid, /*has_exited=*/true);
 }
 
 void Migration::handle_peer_exit(NodeId peer) {

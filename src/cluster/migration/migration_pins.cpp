@@ -9,20 +9,21 @@ constexpr auto kPinTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
-MigrationPins::MigrationPins(Endpoint& endpoint, SignalRouter& router)
-    : endpoint_(endpoint), router_(router) {
+MigrationPins::MigrationPins(Endpoint& endpoint, SignalService& signal_service)
+    : endpoint_(endpoint), signal_service_(signal_service) {
   endpoint.register_service(ServiceId::kPins, *this);
 }
 
 void MigrationPins::route_request(GlobalId pid, NodeId requester) {
   if (!is_enabled(Safeguard::kPin)) return;
-  const Location location{pid, router_.get_route(pid)};
+  const Location location{pid, signal_service_.get_route(pid)};
   if (location.route.node != endpoint_.get_node_id()) {
     return endpoint_.send_frame(location.route.node, ServiceId::kPins,
                                 encode_fields(FrameType::kRequest, location, requester));
   }
   const auto pins = pins_.find(pid);
-  if (router_.is_frozen(pid) || (pins != pins_.end() && pins->second.callback)) {
+  if (signal_service_.get_resolver().is_frozen(pid) ||
+      (pins != pins_.end() && pins->second.callback)) {
     deferred_requests_[pid].insert(requester);
     return;
   }
@@ -50,10 +51,10 @@ void MigrationPins::handle_frame(NodeId source, ByteView payload) {
   const auto type = reader.read_fixed<FrameType>();
   const auto location = reader.read_fixed<Location>();
   const auto requester = reader.read_fixed<NodeId>();
-  router_.update_route(location.pid, location.route);
+  signal_service_.get_resolver().update_route(location.pid, location.route);
   if (type == FrameType::kRequest) return route_request(location.pid, requester);
   if (type == FrameType::kRelease) return remove_pin(location.pid, requester);
-  router_.call_when_released(location.pid, [=, this] {
+  signal_service_.get_hold_table().call_when_released(location.pid, [=, this] {
     endpoint_.send_frame(source, ServiceId::kPins,
                          encode_fields(FrameType::kRelease, location, requester));
   });

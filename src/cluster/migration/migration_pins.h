@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/routing/signal_router.h"
+#include "cluster/routing/signal_service.h"
 
 namespace alate {
 
@@ -16,7 +16,7 @@ class MigrationPins final : public Service {
   /// Each is followed by a Location and the NodeId of the requester.
   enum class FrameType : uint8_t { kRequest, kGrant, kRelease };
 
-  MigrationPins(Endpoint& endpoint, SignalRouter& router);
+  MigrationPins(Endpoint& endpoint, SignalService& signal_service);
 
   void request_pin(GlobalId pid) { route_request(pid, endpoint_.get_node_id()); }
   /// Calls `callback`, possibly at once, when the current pins of the local process `pid` have
@@ -38,7 +38,7 @@ class MigrationPins final : public Service {
   void remove_pin(GlobalId pid, NodeId holder);
 
   Endpoint& endpoint_;
-  SignalRouter& router_;
+  SignalService& signal_service_;
   std::map<GlobalId, Pins> pins_;
   std::map<GlobalId, std::set<NodeId>> deferred_requests_;
 };

@@ -11,18 +11,18 @@ constexpr std::chrono::seconds kEvictionRetryDelay{1};
 
 }  // namespace
 
-Migration::Migration(Endpoint& endpoint, Membership& membership, SignalRouter& router,
+Migration::Migration(Endpoint& endpoint, Membership& membership, SignalService& signal_service,
                      SignalHost& signal_host, MigrationHost& host)
     : endpoint_(endpoint),
       membership_(membership),
-      router_(router),
+      signal_service_(signal_service),
       signal_host_(signal_host),
       host_(host),
       self_(endpoint.get_node_id()),
-      decisions_(endpoint, membership, router),
-      pins_(endpoint, router) {
+      decisions_(endpoint, membership, signal_service),
+      pins_(endpoint, signal_service) {
   endpoint.register_service(ServiceId::kMigration, *this);
-  router.set_listener(*this);
+  signal_service.get_resolver().set_listener(*this);
 }
 
 void Migration::evict_process(GlobalId pid, NodeId destination) {
@@ -55,7 +55,7 @@ void Migration::add_requests(GlobalId pid, const std::vector<MigrationRequest>& 
 void Migration::answer_request(GlobalId pid, const MigrationRequest& request,
                                SignalFailure failure) {
   if (request.requester.node == kNoNode) return;
-  router_.send_signal(
+  signal_service_.get_sender().send_signal(
       {SignalKind::kResult, pid, request.requester, request.ref, failure, request.destination},
       encode_fields(self_));
 }
@@ -63,7 +63,7 @@ void Migration::answer_request(GlobalId pid, const MigrationRequest& request,
 void Migration::handle_pause(GlobalId pid, PauseOutcome outcome) {
   if (outcome == PauseOutcome::kPaused) {
     departures_.at(pid).phase = Phase::kSettling;
-    return router_.call_when_settled(
+    return signal_service_.get_retained_signals().call_when_settled(
         pid, [this, pid] { pins_.call_when_unpinned(pid, [this, pid] { take_snapshot(pid); }); });
   }
   const auto departure = departures_.extract(pid);
@@ -76,7 +76,7 @@ void Migration::handle_pause(GlobalId pid, PauseOutcome outcome) {
 void Migration::take_snapshot(GlobalId pid) {
   departures_.at(pid).phase = Phase::kSnapshotting;
   signal_host_.set_direct_delivery(pid, false);
-  router_.freeze_process(pid);
+  signal_service_.get_resolver().freeze_process(pid);
   host_.snapshot_process(pid);
 }
 
@@ -101,8 +101,8 @@ void Migration::handle_dependencies_ready() {
 }
 
 MigrationState::Watch Migration::export_watch(const RoutedSignal& watch) {
-  const Route route = router_.get_route(watch.target);
-  if (const auto confirmed = router_.get_watches().find_confirmed_route(watch)) {
+  const Route route = signal_service_.get_route(watch.target);
+  if (const auto confirmed = signal_service_.get_watches().find_confirmed_route(watch)) {
     // The timeout may have expired since the freeze, which defers the report to the destination.
     const bool has_expired = endpoint_.is_unreachable(route.node);
     return {watch, *confirmed, route,
@@ -118,10 +118,11 @@ void Migration::send_state(GlobalId pid, Departure& departure) {
   if (!signal_host_.prepare_dependencies(destination, departure.snapshot.dependencies)) return;
   departure.phase = Phase::kPreparing;
 
-  MigrationState state{pid, router_.get_route(pid).version + 1, former_nodes_[pid],
-                       departure.requests, router_.get_losses(pid)};
+  MigrationState state{pid, signal_service_.get_route(pid).version + 1, former_nodes_[pid],
+                       departure.requests, signal_service_.get_loss_table().get_losses(pid)};
   if (!is_enabled(Safeguard::kVersionSecrecy))
-    router_.send_route(membership_.select_random_server(), {pid, {destination, state.version}});
+    signal_service_.get_resolver().send_route(membership_.select_random_server(),
+                                              {pid, {destination, state.version}});
   std::erase_if(state.former_nodes,
                 [&](NodeId node) { return node == destination || endpoint_.has_exited(node); });
   state.former_nodes.push_back(self_);
@@ -144,7 +145,7 @@ void Migration::handle_vote(NodeId destination, const Location& location, FrameT
   const auto departure = departures_.find(location.pid);
   if (departure == departures_.end() || departure->second.phase != Phase::kPreparing ||
       departure->second.get_destination() != destination ||
-      location.route.version != router_.get_route(location.pid).version + 1) {
+      location.route.version != signal_service_.get_route(location.pid).version + 1) {
     return;
   }
   if (vote == FrameType::kRefused) return abort_departure(location.pid, SignalFailure::kNone);
@@ -169,21 +170,22 @@ void Migration::commit_departure(GlobalId pid, Route route) {
   }
   has_committed_departure_ = true;
   former_nodes_.erase(pid);
-  router_.get_directory().remove_resident(pid, /*has_exited=*/false);
-  router_.remove_sender(pid);
+  signal_service_.get_registry().remove_resident(pid, /*has_exited=*/false);
+  signal_service_.get_loss_reporter().remove_sender(pid);
   decisions_.send_decision(route.node, {pid, route});
-  router_.set_route_retained(pid, is_enabled(Safeguard::kLocationRetention));
-  router_.update_route(pid, route);
+  signal_service_.get_resolver().set_route_retained(pid, is_enabled(Safeguard::kLocationRetention));
+  signal_service_.get_resolver().update_route(pid, route);
   notify_watchers(pid, route, departure.mapped());
 }
 
 void Migration::notify_watchers(GlobalId pid, Route route, const Departure& departure) {
-  WatchTable& watches = router_.get_watches();
+  WatchTable& watches = signal_service_.get_watches();
   const auto notify_watcher = [&](const RoutedSignal& watch) {
     if (watch.sender == pid || !is_enabled(Safeguard::kMovedNotice)) return;
     // A local watcher needed no heartbeats until now. The notice follows it if it is leaving too.
     if (signal_host_.is_watch_held(watch)) watches.add_watch(watch, route);
-    router_.send_signal({SignalKind::kMoved, pid, watch.sender, watch.ref}, encode_fields(route));
+    signal_service_.get_sender().send_signal({SignalKind::kMoved, pid, watch.sender, watch.ref},
+                                             encode_fields(route));
   };
   for (const RoutedSignal& watch : departure.watches) {
     if (watch.sender != pid) {
@@ -202,16 +204,16 @@ void Migration::notify_watchers(GlobalId pid, Route route, const Departure& depa
 void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
   Departure departure = std::move(departures_.extract(pid).mapped());
   const uint64_t increment = is_enabled(Safeguard::kAbortIncrement) ? 2 : 1;
-  const Route route{self_, router_.get_route(pid).version + increment};
+  const Route route{self_, signal_service_.get_route(pid).version + increment};
   if (departure.phase >= Phase::kTransferring) endpoint_.unwatch_peer(departure.get_destination());
   if (departure.phase == Phase::kPreparing) {
     decisions_.send_decision(departure.get_destination(), {pid, route});
   }
   former_nodes_.try_emplace(pid);
-  router_.set_route_retained(pid, true);
-  router_.get_directory().add_resident(pid, route.version);
+  signal_service_.get_resolver().set_route_retained(pid, true);
+  signal_service_.get_registry().add_resident(pid, route.version);
   host_.resume_process(pid);
-  router_.update_route(pid, route);
+  signal_service_.get_resolver().update_route(pid, route);
 
   answer_request(pid, departure.requests.front(), failure);
   add_requests(pid, {departure.requests.begin() + 1, departure.requests.end()});

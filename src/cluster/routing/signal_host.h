@@ -11,7 +11,7 @@
 namespace alate {
 
 /// What signal routing needs from the scheduler and the transfer protocol. The simulator
-/// substitutes model processes. Only a delivery may call the router.
+/// substitutes model processes. Only a delivery may call the signal_service.
 class SignalHost {
  public:
   virtual ~SignalHost() = default;
@@ -21,7 +21,7 @@ class SignalHost {
   virtual bool deliver_signal(const RoutedSignal& signal, ByteView bytes,
                               const Dependencies& dependencies) = 0;
   /// As deliver_signal() for each length-prefixed kMessage in `payloads`. If it returns false, it
-  /// has delivered none, and the router passes them singly.
+  /// has delivered none, and the signal_service passes them singly.
   virtual bool deliver_burst(const RoutedSignal& /*signal*/, ByteView /*payloads*/) {
     return false;
   }
@@ -40,14 +40,14 @@ class SignalHost {
   /// A message from `sender` to `target` on `node` may have been lost. If `node` is kNoNode, the
   /// message was refused for its size.
   virtual void report_loss(GlobalId sender, GlobalId target, NodeId node) = 0;
-  /// Whether local senders may bypass the router for the local process `pid`.
+  /// Whether local senders may bypass the signal_service for the local process `pid`.
   virtual void set_direct_delivery(GlobalId pid, bool is_enabled) = 0;
 
   /// Returns the first of `count` consecutive unused pid serials.
   virtual uint64_t lease_serials(uint32_t count) = 0;
 
   /// Starts putting `dependencies` at `node`. Returns whether a frame sent now will find them;
-  /// otherwise SignalRouter::handle_dependencies_ready() or the end of the epoch follows.
+  /// otherwise HoldTable::handle_dependencies_ready() or the end of the epoch follows.
   virtual bool prepare_dependencies(NodeId node, const Dependencies& dependencies) = 0;
   virtual bool are_dependencies_refused(NodeId node, const Dependencies& dependencies) = 0;
   virtual Bytes encode_dependencies(NodeId node, const Dependencies& dependencies) = 0;

@@ -19,7 +19,7 @@ size_t estimate_membership_bytes(const std::string& name) {
 
 GroupComponent::GroupComponent(Node& node)
     : groups_(node.get_endpoint(), node.get_membership(), node.get_requests(),
-              node.get_component<SignalComponent>().get_router()) {}
+              node.get_component<SignalComponent>().get_signal_service()) {}
 
 void GroupComponent::join_group(const std::string& name, GlobalId pid,
                                 std::function<void()> on_done) {

@@ -79,8 +79,8 @@ class MessageBursts {
     return burst.is_continued_by(signal) ? &burst : nullptr;
   }
 
-  /// Records a message that the router has accepted, and returns whether it opens a burst. The
-  /// entry of its target must be closed.
+  /// Records a message that the signal service has accepted, and returns whether it opens a burst.
+  /// The entry of its target must be closed.
   bool record_message(const Signal& signal, uint64_t activation) {
     const size_t index = get_index(signal.target);
     const uint32_t tag = (signal.target.get_bits() * kGoldenRatio >> 32) + activation;

@@ -51,7 +51,7 @@ MigrationComponent::MigrationComponent(Node& node)
     : groups_(node.get_component<GroupComponent>()),
       names_(node.get_component<NameComponent>()),
       migration_(node.get_endpoint(), node.get_membership(),
-                 node.get_component<SignalComponent>().get_router(),
+                 node.get_component<SignalComponent>().get_signal_service(),
                  node.get_component<SignalComponent>(), *this) {
   node.get_component<SignalComponent>().set_exit_listener(
       [this](GlobalId pid) { migration_.handle_process_exit(pid); });

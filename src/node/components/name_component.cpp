@@ -63,7 +63,7 @@ void NameComponent::send_name(const Registration& registration, NodeId fallback)
   const Membership& membership = node_.get_membership();
   const auto& [name, pid] = registration;
   const Member* host = membership.find_member(
-      node_.get_component<SignalComponent>().get_router().get_route(pid).node);
+      node_.get_component<SignalComponent>().get_signal_service().get_route(pid).node);
   const bool is_carried = carried_names_.contains(registration);
   const bool can_host = host != nullptr && !host->is_client && host->id != node_.get_id() &&
                         !membership.is_down(host->id) && (is_carried || !host->is_draining);

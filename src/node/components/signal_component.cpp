@@ -63,9 +63,10 @@ SignalComponent::SignalComponent(Node& node)
       event_loop_(node.get_event_loop()),
       scheduler_(node.get_scheduler()),
       transfer_(node.get_component<TransferComponent>().get_transfer()),
-      router_(node.get_endpoint(), node.get_membership(), node.get_requests(), *this) {
+      signal_service_(node.get_endpoint(), node.get_membership(), node.get_requests(), *this) {
   scheduler_.set_transport(this);
-  transfer_.add_ready_listener([this](NodeId) { router_.handle_dependencies_ready(); });
+  transfer_.add_ready_listener(
+      [this](NodeId) { signal_service_.get_hold_table().handle_dependencies_ready(); });
   node.get_requests().register_method(
       Bytes(kWhereisMethod), [this](ReplyAddress address, ByteView name) {
         const Value pid = scheduler_.find_name(intern_symbol(name));
@@ -106,13 +107,13 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
   const bool is_plain_message = signal.kind == SignalKind::kMessage;
   const std::lock_guard lock(event_loop_);
   send_bursts(is_plain_message ? MessageBursts::get_mask(signal.target) : MessageBursts::kAll);
-  const SendStatus status = convert_to_send_status(
-      router_.send_signal(routed, bytes, dependencies,
-                          std::max<size_t>(get_decoded_size(bytes) / (bytes.size() + 1), 1)));
+  const SendStatus status = convert_to_send_status(signal_service_.get_sender().send_signal(
+      routed, bytes, dependencies,
+      std::max<size_t>(get_decoded_size(bytes) / (bytes.size() + 1), 1)));
   if (status != SendStatus::kSent || !is_plain_message || !dependencies.is_empty()) return status;
   if (Worker& worker = Worker::get_current();
       bursts.record_message(signal, worker.get_activation_count())) {
-    router_.begin_burst(routed.target);
+    signal_service_.get_sender().begin_burst(routed.target);
     worker.has_buffered_signals = true;
   }
   return status;
@@ -120,7 +121,8 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
 
 void SignalComponent::send_bursts(uint64_t mask) {
   while (const MessageBurst* burst = bursts.close_burst(mask)) {
-    router_.end_burst(convert_to_routed_signal(burst->get_signal()), burst->get_payloads());
+    signal_service_.get_sender().end_burst(convert_to_routed_signal(burst->get_signal()),
+                                           burst->get_payloads());
   }
 }
 
@@ -149,8 +151,8 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
     signal.ref = get_global_id(watch->ref);
   }
   const std::lock_guard lock(event_loop_);
-  const SendResult result =
-      router_.send_spawn(node_.find_node(get_symbol_name(node_name)), signal, buffer, dependencies);
+  const SendResult result = signal_service_.get_sender().send_spawn(
+      node_.find_node(get_symbol_name(node_name)), signal, buffer, dependencies);
   if (result != SendResult::kSent) return {convert_to_send_status(result), kFalse};
   if (owner.is_task()) {
     take_child_lineage();
@@ -161,13 +163,13 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
 
 void SignalComponent::monitor_node(Value watcher, Value ref, Value node_name) {
   const NodeLock lock;
-  router_.monitor_node(get_global_id(watcher), get_global_id(ref),
-                       node_.find_node(get_symbol_name(node_name)));
+  signal_service_.get_sender().monitor_node(get_global_id(watcher), get_global_id(ref),
+                                            node_.find_node(get_symbol_name(node_name)));
 }
 
 void SignalComponent::demonitor_node(Value ref) {
   const NodeLock lock;
-  router_.demonitor_node(get_global_id(get_current_pid()), get_global_id(ref));
+  signal_service_.get_sender().demonitor_node(get_global_id(get_current_pid()), get_global_id(ref));
 }
 
 void SignalComponent::find_remote_name(Value requester, Value ref, Value node_name, Value name) {
@@ -184,25 +186,25 @@ void SignalComponent::find_remote_name(Value requester, Value ref, Value node_na
 
 std::string SignalComponent::find_node_name(Value pid) {
   const std::lock_guard lock(event_loop_);
-  return node_.get_node_name(router_.get_route(get_global_id(pid)).node);
+  return node_.get_node_name(signal_service_.get_route(get_global_id(pid)).node);
 }
 
 void SignalComponent::clear_loss_mark(Value sender, Value target) {
   const NodeLock lock;
   flush_signals();
-  router_.clear_loss_mark(get_global_id(sender), get_global_id(target));
+  signal_service_.get_loss_reporter().clear_loss_mark(get_global_id(sender), get_global_id(target));
 }
 
 void SignalComponent::handle_process_exit(Value pid) {
   const GlobalId id = get_global_id(pid);
   const std::lock_guard lock(event_loop_);
-  router_.remove_sender(id);
+  signal_service_.get_loss_reporter().remove_sender(id);
   exit_listener_(id);
 }
 
 bool SignalComponent::limit_sender(const RoutedSignal& message, const Dependencies& dependencies) {
-  // The router refuses a plain message. Any other sender waits, and is stopped before it leaves a
-  // gap.
+  // The signal service refuses a plain message. Any other sender waits, and is stopped before it
+  // leaves a gap.
   const bool is_dropped = dependencies.is_refused;
   const std::optional<SignalKind> kind =
       is_dropped ? SignalKind::kStopFlood
@@ -233,7 +235,7 @@ bool SignalComponent::deliver_signal(const RoutedSignal& signal, ByteView bytes,
   }
   Signal local_signal = convert_to_local_signal(signal);
   local_signal.has_blobs = !dependencies.blobs.empty();
-  // The router freezes a process before the scheduler does, so kRetry does not occur.
+  // The signal service freezes a process before the scheduler does, so kRetry does not occur.
   return scheduler_.deliver_signal(local_signal, std::move(message)) == DeliveryStatus::kDelivered;
 }
 

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/routing/signal_router.h"
+#include "cluster/routing/signal_service.h"
 #include "node/node.h"
 #include "process/scheduler.h"
 
@@ -12,14 +12,14 @@ namespace alate {
 
 class Transfer;
 
-/// Carries the scheduler's signals through the SignalRouter: encodes them on the sending worker,
+/// Carries the scheduler's signals through the SignalService: encodes them on the sending worker,
 /// and decodes them into mailboxes on the polling thread.
 class SignalComponent final : public RemoteTransport, public SignalHost {
  public:
   explicit SignalComponent(Node& node);
 
   /// The result needs the NodeLock.
-  SignalRouter& get_router() { return router_; }
+  SignalService& get_signal_service() { return signal_service_; }
   /// `listener` is called under the NodeLock for each exit that the transport is told of.
   void set_exit_listener(std::function<void(GlobalId)> listener) {
     exit_listener_ = std::move(listener);
@@ -68,7 +68,7 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   EventLoop& event_loop_;
   Scheduler& scheduler_;
   Transfer& transfer_;
-  SignalRouter router_;
+  SignalService signal_service_;
   std::function<void(GlobalId)> exit_listener_;
   // Consecutive spawns usually have one owner.
   Bytes last_encoded_owner_;

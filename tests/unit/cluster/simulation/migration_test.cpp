@@ -58,7 +58,7 @@ class BurstTest : public MigrationPauseTest {
  protected:
   void begin_burst() {
     get_node(1).send_message(sender_, SignalKind::kMessage, target_);
-    get_node(1).get_router().begin_burst(target_);
+    get_node(1).get_signal_service().get_sender().begin_burst(target_);
     buffer_message();
   }
   void buffer_message() {
@@ -66,7 +66,8 @@ class BurstTest : public MigrationPauseTest {
         seal_payload(encode_fields(history_.record_send({sender_.pid, target_}))).bytes);
   }
   void end_burst() {
-    get_node(1).get_router().end_burst({SignalKind::kMessage, sender_.pid, target_}, payloads_);
+    get_node(1).get_signal_service().get_sender().end_burst(
+        {SignalKind::kMessage, sender_.pid, target_}, payloads_);
     network_.run_for(1s);
   }
 
@@ -91,9 +92,10 @@ TEST_F(BurstTest, IsResentInOrderAfterABounce) {
   for (int index = 0; index < 3; ++index) buffer_message();
   network_.run_for(1s);
   get_node(0).get_migration().evict_process(target_, get_node(2).get_node().get_id());
-  ASSERT_EQ(get_node(1).get_router().get_route(target_).node, target_.node);
+  ASSERT_EQ(get_node(1).get_signal_service().get_route(target_).node, target_.node);
   end_burst();
-  EXPECT_EQ(get_node(1).get_router().get_route(target_).node, get_node(2).get_node().get_id());
+  EXPECT_EQ(get_node(1).get_signal_service().get_route(target_).node,
+            get_node(2).get_node().get_id());
   EXPECT_EQ(simulation_.get_world().delivery_count, 5);
   EXPECT_EQ(history_.get_violation(), "");
 }
@@ -107,6 +109,7 @@ TEST_F(BurstTest, IsDroppedAfterAnUnreportedLoss) {
   end_burst();
   EXPECT_EQ(simulation_.get_world().delivery_count,
             1);  // The message before the burst, redelivered.
+  EXPECT_TRUE(history_.get_streams().at({sender_.pid, target_}).messages[0].is_delivered);
   EXPECT_TRUE(sender_.unraised_losses.contains(target_));
 }
 

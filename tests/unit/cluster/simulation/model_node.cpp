@@ -39,10 +39,10 @@ ModelNode::ModelNode(ModelWorld& world, SimulatedNode& node)
       memory_(world.network, node, world.cell_history),
       tasks_(node, world.storage, memory_, world.effect_counts),
       cells_(world, node, memory_, tasks_.transfer),
-      router_(node.endpoint, node.membership, node.requests, *this),
-      migration_(node.endpoint, node.membership, router_, *this, *this) {
+      signal_service_(node.endpoint, node.membership, node.requests, *this),
+      migration_(node.endpoint, node.membership, signal_service_, *this, *this) {
   tasks_.transfer.add_ready_listener([this](NodeId) {
-    router_.handle_dependencies_ready();
+    signal_service_.get_hold_table().handle_dependencies_ready();
     migration_.handle_dependencies_ready();
   });
   node.requests.register_method("share", [this](ReplyAddress address, ByteView request) {
@@ -103,7 +103,7 @@ SendResult ModelNode::send_signal(const RoutedSignal& signal, const Payload& pay
     deliver_signal(signal, payload.bytes, payload.dependencies);
     return {};
   }
-  return router_.send_signal(signal, payload.bytes, payload.dependencies);
+  return signal_service_.get_sender().send_signal(signal, payload.bytes, payload.dependencies);
 }
 
 SendResult ModelNode::send_message(ModelProcess& process, SignalKind kind, GlobalId target,
@@ -133,7 +133,7 @@ void ModelNode::begin_burst(ModelProcess& process, GlobalId target, size_t count
   if (send_message(process, kMessage, target) != SendResult::kSent || has_process(target)) {
     return;
   }
-  router_.begin_burst(target);
+  signal_service_.get_sender().begin_burst(target);
   ByteWriter writer(burst_.emplace(HeldSignal{{kMessage, process.pid, target}}).payload.bytes);
   for (; count > 0; --count) {
     writer.write_bytes(
@@ -144,7 +144,7 @@ void ModelNode::begin_burst(ModelProcess& process, GlobalId target, size_t count
 
 void ModelNode::end_burst() {
   if (const auto burst = std::exchange(burst_, std::nullopt)) {
-    router_.end_burst(burst->signal, burst->payload.bytes);
+    signal_service_.get_sender().end_burst(burst->signal, burst->payload.bytes);
   }
 }
 
@@ -168,7 +168,8 @@ void ModelNode::withdraw_monitor(ModelProcess& process) {
 void ModelNode::spawn_child(ModelProcess& process, SignalKind kind, NodeId node) {
   RoutedSignal signal = make_signal(process, kind, {});
   const auto [bytes, dependencies] = world_.draw_payload(memory_, {});
-  const SendResult result = router_.send_spawn(node, signal, bytes, dependencies);
+  const SendResult result =
+      signal_service_.get_sender().send_spawn(node, signal, bytes, dependencies);
   process.is_blocked = result == SendResult::kBlocked;
   if (result != SendResult::kSent) return;
   world_.pids.push_back(signal.target);
@@ -179,7 +180,7 @@ void ModelNode::receive_messages(ModelProcess& process) {
   end_burst();
   for (const GlobalId target : std::exchange(process.unraised_losses, {})) {
     world_.history.record_reported_loss({process.pid, target});
-    router_.clear_loss_mark(process.pid, target);
+    signal_service_.get_loss_reporter().clear_loss_mark(process.pid, target);
   }
   for (const auto& [ref, watcher] : std::map(process.watchers)) {
     if (watcher.kind != kCall) continue;
@@ -208,7 +209,7 @@ void ModelNode::exit_process(ModelProcess& process) {
     send_signal({kDown, exited.pid, watcher.sender, ref}, world_.draw_payload(memory_, {}));
   }
   for (const auto& name : exited.group_names) groups_.remove_member(name, exited.pid);
-  router_.remove_sender(exited.pid);
+  signal_service_.get_loss_reporter().remove_sender(exited.pid);
   migration_.handle_process_exit(exited.pid);
 }
 

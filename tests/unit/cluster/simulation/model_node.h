@@ -86,7 +86,7 @@ class ModelNode final : private SignalHost, private MigrationHost {
   ModelMemory& get_memory() { return memory_; }
   TaskNode& get_tasks() { return tasks_; }
   ModelCells& get_cells() { return cells_; }
-  SignalRouter& get_router() { return router_; }
+  SignalService& get_signal_service() { return signal_service_; }
   ProcessGroups& get_groups() { return groups_; }
   Migration& get_migration() { return migration_; }
   std::map<GlobalId, ModelProcess>& get_processes() { return processes_; }
@@ -159,9 +159,9 @@ class ModelNode final : private SignalHost, private MigrationHost {
   ModelMemory memory_;
   TaskNode tasks_;
   ModelCells cells_;
-  SignalRouter router_;
+  SignalService signal_service_;
   Migration migration_;
-  ProcessGroups groups_{node_.endpoint, node_.membership, node_.requests, router_};
+  ProcessGroups groups_{node_.endpoint, node_.membership, node_.requests, signal_service_};
   std::map<GlobalId, ModelProcess> processes_;
   std::optional<HeldSignal> burst_;
   uint64_t next_serial_ = 1;

@@ -30,7 +30,8 @@ TEST(ParkedSignalsTest, AreRetriedInSlicesAndAllArriveAfterAPartition) {
   size_t max_hold_count = 0;
   for (const Instant end = network.get_now() + 15s; network.get_now() < end;) {
     network.run_for(200us);
-    max_hold_count = std::max(max_hold_count, watching_node.get_router().get_hold_count());
+    max_hold_count = std::max(
+        max_hold_count, watching_node.get_signal_service().get_hold_table().get_holds().size());
   }
   EXPECT_GT(max_hold_count, 0);
   EXPECT_LT(max_hold_count, kMonitorCount / 2);

@@ -102,7 +102,7 @@ constexpr SafeguardCase kCases[] = {
     {"DeadlineInheritance", kDeadlineInheritance,
      "MigrationScenario.FailureTimeoutDoesNotRestartWithTheWatcher"},
     {"LocationRetention", kLocationRetention, "MigrationScenario.HomeKeepsAnUnusedRoute"},
-    {"LocationDirectory", kLocationDirectory, "MigrationScenario.PidOutlivesItsHome"},
+    {"LocationRegistry", kLocationRegistry, "MigrationScenario.PidOutlivesItsHome"},
     {"ClientRouteProbe", kClientRouteProbe, "MigrationScenario.RouteToACrashedClientIsReplaced"},
     {"LookupNodeDown", kLookupNodeDown},
     {"Pin", kPin, "MigrationScenario.SlowSenderReachesAMovingProcess"},

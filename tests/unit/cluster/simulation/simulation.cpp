@@ -200,7 +200,7 @@ void Simulation::check_quiescent_state() {
   }
   for (const auto& [pid, node_id] : world_.last_nodes) {
     ModelNode& node = *world_.nodes.at(node_id);
-    ModelNode& next_node = *world_.nodes.at(node.get_router().get_route(pid).node);
+    ModelNode& next_node = *world_.nodes.at(node.get_signal_service().get_route(pid).node);
     history.check(
         world_.is_running(pid) || node.get_node().is_crashed || next_node.get_node().is_crashed,
         "P4: a process was lost although both of its nodes live");
@@ -275,11 +275,14 @@ void Simulation::check_cleanup() {
     get_network().run_for(kAbandonmentTimeout);
   for (const auto& node : nodes_) {
     if (node->get_node().is_crashed) continue;
-    SignalRouter& router = node->get_router();
+    SignalService& signal_service = node->get_signal_service();
     // Signals for a node that is down are retried for minutes, and held during each lookup.
-    world_.history.check(get_network().run_until([&] { return router.get_hold_count() == 0; }, 1s),
-                         "leak: signals are still held");
-    world_.history.check(router.get_watches().get_watch_count() == 0, "leak: a watch remains");
+    world_.history.check(
+        get_network().run_until([&] { return signal_service.get_hold_table().get_holds().empty(); },
+                                1s),
+        "leak: signals are still held");
+    world_.history.check(signal_service.get_watches().get_watch_count() == 0,
+                         "leak: a watch remains");
     world_.history.check(node->get_migration().get_departure_count() == 0,
                          "leak: a migration remains");
     world_.history.check(node->get_tasks().executor.get_attempt_count() == 0,

@@ -1,4 +1,4 @@
-#include "cluster/routing/location_directory.h"
+#include "cluster/routing/location_registry.h"
 
 #include <algorithm>
 
@@ -42,9 +42,9 @@ void merge_routes(ByteView bytes, RoutesBySerial& routes) {
 
 }  // namespace
 
-LocationDirectory::LocationDirectory(Endpoint& endpoint, Membership& membership,
-                                     RequestService& requests,
-                                     std::function<void()> handle_lookup_end)
+LocationRegistry::LocationRegistry(Endpoint& endpoint, Membership& membership,
+                                   RequestService& requests,
+                                   std::function<void()> handle_lookup_end)
     : endpoint_(endpoint),
       membership_(membership),
       requests_(requests),
@@ -57,7 +57,7 @@ LocationDirectory::LocationDirectory(Endpoint& endpoint, Membership& membership,
 }
 
 /// Rendezvous hashing, preferring servers on different machines.
-std::vector<NodeId> LocationDirectory::select_registrars(NodeId home) const {
+std::vector<NodeId> LocationRegistry::select_registrars(NodeId home) const {
   std::vector<const Member*> candidates = membership_.get_servers();
   std::erase_if(candidates, [&](const Member* member) { return member->id == home; });
   std::vector<NodeId> registrars;
@@ -74,12 +74,12 @@ std::vector<NodeId> LocationDirectory::select_registrars(NodeId home) const {
   return registrars;
 }
 
-void LocationDirectory::announce_routes(NodeId registrar, NodeId home, ByteView routes) {
+void LocationRegistry::announce_routes(NodeId registrar, NodeId home, ByteView routes) {
   endpoint_.send_frame(registrar, ServiceId::kLocations, encode_fields(FrameType::kAnnounce, home),
                        Lane::kNormal, routes);
 }
 
-void LocationDirectory::add_resident(GlobalId pid, uint64_t version) {
+void LocationRegistry::add_resident(GlobalId pid, uint64_t version) {
   Residents& residents = residents_[pid.node];
   if (residents.routes.empty()) residents.registrars = select_registrars(pid.node);
   const Route route{endpoint_.get_node_id(), version};
@@ -89,7 +89,7 @@ void LocationDirectory::add_resident(GlobalId pid, uint64_t version) {
   }
 }
 
-void LocationDirectory::remove_resident(GlobalId pid, bool has_exited) {
+void LocationRegistry::remove_resident(GlobalId pid, bool has_exited) {
   const auto residents = residents_.find(pid.node);
   if (residents == residents_.end() || residents->second.routes.erase(pid.serial) == 0) return;
   if (has_exited) {
@@ -101,7 +101,7 @@ void LocationDirectory::remove_resident(GlobalId pid, bool has_exited) {
   if (residents->second.routes.empty()) residents_.erase(residents);
 }
 
-std::optional<Route> LocationDirectory::find_route(GlobalId pid, NodeId last_node) {
+std::optional<Route> LocationRegistry::find_route(GlobalId pid, NodeId last_node) {
   const Member* member = membership_.find_member(last_node);
   const auto find_lookup = [&](GlobalId subject) {
     return &find_or_start_lookup({subject, last_node, member == nullptr ? 0 : member->version,
@@ -114,7 +114,7 @@ std::optional<Route> LocationDirectory::find_route(GlobalId pid, NodeId last_nod
   return route == lookup->routes.end() ? Route() : route->second;
 }
 
-const LocationDirectory::Lookup& LocationDirectory::find_or_start_lookup(const LookupKey& key) {
+const LocationRegistry::Lookup& LocationRegistry::find_or_start_lookup(const LookupKey& key) {
   std::shared_ptr<Lookup>& lookup = lookups_[key];
   if (lookup != nullptr) return *lookup;
   const auto pid = std::get<GlobalId>(key);
@@ -147,7 +147,7 @@ const LocationDirectory::Lookup& LocationDirectory::find_or_start_lookup(const L
 }
 
 /// Returns whether the answer is complete, then the routes.
-Bytes LocationDirectory::answer_lookup(GlobalId pid) const {
+Bytes LocationRegistry::answer_lookup(GlobalId pid) const {
   const auto entry = registrations_.find(pid.node);
   if (entry == registrations_.end()) return encode_fields(true);
   const RoutesBySerial& routes = entry->second;
@@ -160,7 +160,7 @@ Bytes LocationDirectory::answer_lookup(GlobalId pid) const {
                                : encode_fields(true, pid.serial, route->second);
 }
 
-void LocationDirectory::handle_frame(NodeId /*source*/, ByteView payload) {
+void LocationRegistry::handle_frame(NodeId /*source*/, ByteView payload) {
   ByteReader reader(payload);
   const auto type = reader.read_fixed<FrameType>();
   RoutesBySerial& routes = registrations_[reader.read_fixed<NodeId>()];
@@ -171,11 +171,11 @@ void LocationDirectory::handle_frame(NodeId /*source*/, ByteView payload) {
   }
 }
 
-void LocationDirectory::handle_epoch_end(NodeId peer) {
+void LocationRegistry::handle_epoch_end(NodeId peer) {
   if (!endpoint_.is_unreachable(peer)) handle_peer_reachable(peer);
 }
 
-void LocationDirectory::handle_peer_reachable(NodeId peer) {
+void LocationRegistry::handle_peer_reachable(NodeId peer) {
   for (const auto& [home, residents] : residents_) {
     if (std::ranges::count(residents.registrars, peer) > 0) {
       announce_routes(peer, home, encode_routes(residents.routes));
@@ -183,11 +183,11 @@ void LocationDirectory::handle_peer_reachable(NodeId peer) {
   }
 }
 
-void LocationDirectory::handle_member_change(const Member& /*member*/) {
+void LocationRegistry::handle_member_change(const Member& /*member*/) {
   if (!residents_.empty()) endpoint_.request_flush(ServiceId::kLocations);
 }
 
-void LocationDirectory::handle_flush() {
+void LocationRegistry::handle_flush() {
   for (auto& [home, residents] : residents_) {
     const auto previous = std::exchange(residents.registrars, select_registrars(home));
     for (const NodeId registrar : residents.registrars) {
@@ -199,7 +199,7 @@ void LocationDirectory::handle_flush() {
 }
 
 /// Forgets the processes that died with their node, which cannot withdraw them.
-void LocationDirectory::remove_orphaned_registrations() {
+void LocationRegistry::remove_orphaned_registrations() {
   for (auto& [home, routes] : registrations_) {
     erase_if(routes, [this](const auto& entry) {
       return endpoint_.has_exited(entry.second.node) ||

@@ -21,11 +21,11 @@ namespace alate {
 ///
 /// If a home has few migrated pids, one lookup fetches them all. After a crash, sends to thousands
 /// of that node's pids therefore share one round trip before they raise.
-class LocationDirectory final : public Service {
+class LocationRegistry final : public Service {
  public:
   /// `handle_lookup_end` is called whenever a pending lookup has a result.
-  LocationDirectory(Endpoint& endpoint, Membership& membership, RequestService& requests,
-                    std::function<void()> handle_lookup_end);
+  LocationRegistry(Endpoint& endpoint, Membership& membership, RequestService& requests,
+                   std::function<void()> handle_lookup_end);
 
   /// `pid` has arrived here at `version`, or resumed here after an abort.
   void add_resident(GlobalId pid, uint64_t version);

@@ -1,0 +1,165 @@
+#include "cluster/routing/hold_table.h"
+
+#include <algorithm>
+
+#include "cluster/routing/loss_reporter.h"
+#include "cluster/routing/retained_signals.h"
+#include "cluster/routing/route_resolver.h"
+#include "cluster/routing/signal_sender.h"
+
+namespace alate {
+
+Hold& HoldTable::get_hold(GlobalId pid) {
+  std::unique_ptr<Hold>& hold = holds_[pid];
+  if (hold == nullptr) {
+    hold = std::make_unique<Hold>();
+    schedule_hold(pid);
+  }
+  return *hold;
+}
+
+void HoldTable::hold_signal(const RoutedSignal& signal, ByteView bytes,
+                            const Dependencies& dependencies) {
+  Hold& hold = get_hold(signal.target);
+  hold.queued_byte_count += sizeof(HeldSignal) + bytes.size();
+  const bool keeps_order = is_enabled(Safeguard::kHoldOrder) || !dependencies.is_empty();
+  if (!keeps_order &&
+      context_.sender.transmit_signal(signal, context_.routes.get_route(signal.target), bytes, {}))
+    return;
+  hold.queued.push_back({signal, {Bytes(bytes), dependencies}});
+}
+
+std::vector<LostSignal> HoldTable::take_held_signals(
+    GlobalId pid, const std::function<bool(const RoutedSignal&)>& matches) {
+  std::vector<LostSignal> signals;
+  const auto take_signal = [&](const HeldSignal& held) {
+    if (!matches(held.signal)) return false;
+    signals.push_back({held});
+    return true;
+  };
+  Hold& hold = *find_hold(pid);
+  std::erase_if(hold.bounced, take_signal);
+  hold.queued.erase(std::remove_if(hold.queued.begin(), hold.queued.end(), take_signal),
+                    hold.queued.end());
+  schedule_hold(pid);
+  return signals;
+}
+
+void HoldTable::call_when_released(GlobalId target, std::function<void()> callback) {
+  Hold* hold = find_hold(target);
+  if (hold == nullptr) return callback();
+  hold->release_callbacks.push_back(std::move(callback));
+}
+
+void HoldTable::schedule_hold(GlobalId pid) {
+  scheduled_holds_.push_back(pid);
+  context_.endpoint.request_flush(ServiceId::kSignals);
+}
+
+void HoldTable::advance_scheduled_holds() {
+  std::vector<GlobalId> pids = std::exchange(scheduled_holds_, {});
+  std::ranges::sort(pids);  // Held spawns then start in the order in which they were made.
+  pids.erase(std::unique(pids.begin(), pids.end()), pids.end());
+  for (const GlobalId pid : pids) advance_hold(pid);
+}
+
+std::vector<GlobalId> HoldTable::restart_holds(NodeId peer) {
+  std::vector<GlobalId> unspawned_pids;
+  for (const auto& [pid, hold] : holds_) {
+    if (context_.routes.get_route(pid).node != peer) continue;
+    hold->frozen_version.reset();  // The report of the decision may be among the lost frames.
+    schedule_hold(pid);
+    if (std::ranges::any_of(hold->queued,
+                            [](const auto& held) { return is_spawn(held.signal.kind); }))
+      unspawned_pids.push_back(pid);
+  }
+  return unspawned_pids;
+}
+
+void HoldTable::settle_route(GlobalId pid, NodeId old_node) {
+  Hold& hold = get_hold(pid);
+  if (!is_enabled(Safeguard::kRouteSettling)) return schedule_hold(pid);
+  if (std::exchange(hold.is_settling, true)) return;
+  context_.endpoint.call_when_acknowledged(old_node, [this, pid, &hold](bool /*is_acknowledged*/) {
+    hold.is_settling = false;
+    schedule_hold(pid);
+  });
+}
+
+void HoldTable::handle_bounce(NodeId source, uint64_t frame_offset, Route route) {
+  std::vector<HeldSignal> signals;
+  const SignalHeader header =
+      context_.retained.read_retained_signals(source, frame_offset, signals);
+  const GlobalId pid = header.signal.target;
+  if (starts_watch(header.signal.kind)) context_.watches.remove_watch(header.signal);
+  Hold& hold = get_hold(pid);
+  const bool starts_round = hold.bounced.empty();
+  std::ranges::move(signals, std::back_inserter(hold.bounced));
+  if (route.version == header.target_version) hold.frozen_version = route.version;
+  settle_route(pid, source);
+  context_.resolver.update_route(pid, route);
+
+  constexpr int kBounceCountBeforePin = 3;
+  if (starts_round && ++context_.routes.get_entry(pid).bounce_count == kBounceCountBeforePin) {
+    context_.routes.get_entry(pid).bounce_count = 0;
+    context_.resolver.get_listener().request_pin(pid);
+  }
+}
+
+void HoldTable::handle_dependencies_ready() {
+  for (const auto& [pid, hold] : holds_) schedule_hold(pid);
+}
+
+void HoldTable::handle_lookup_end() {
+  for (const GlobalId pid : std::exchange(holds_awaiting_lookup_, {})) schedule_hold(pid);
+}
+
+void HoldTable::advance_hold(GlobalId pid) {
+  Hold* hold = find_hold(pid);
+  if (hold == nullptr || hold->is_settling) return;
+  for (; !hold->bounced.empty(); hold->bounced.pop_back()) {
+    hold->queued.push_front(std::move(hold->bounced.back()));
+  }
+
+  const NodeId awaited_node = transmit_held_signals(pid, *hold);
+  if (awaited_node != kNoNode) context_.endpoint.watch_peer(awaited_node);
+  if (hold->watched_node != kNoNode) context_.endpoint.unwatch_peer(hold->watched_node);
+  hold->watched_node = awaited_node;
+  if (!hold->queued.empty() || hold->is_settling) return;
+
+  const auto callbacks = std::move(hold->release_callbacks);
+  holds_.erase(pid);
+  context_.resolver.update_direct_delivery(pid);
+  for (const auto& callback : callbacks) callback();
+}
+
+NodeId HoldTable::transmit_held_signals(GlobalId pid, Hold& hold) {
+  while (!hold.queued.empty()) {
+    Route route = context_.routes.get_route(pid);
+    // A spawn fails only with its lease's epoch, which also releases the pid at the target.
+    const RouteStatus status = is_spawn(hold.queued.front().signal.kind)
+                                   ? RouteStatus::kUsable
+                                   : context_.resolver.resolve_route(pid, route);
+    if (status == RouteStatus::kLookingUp) holds_awaiting_lookup_.push_back(pid);
+    if (status == RouteStatus::kLookingUp || hold.is_settling) return kNoNode;
+    if (status == RouteStatus::kDown) {
+      context_.reporter.fail_held_signals(pid, route.node);
+      continue;
+    }
+    if (hold.frozen_version == route.version) return route.node;
+
+    HeldSignal held = std::move(hold.queued.front());
+    hold.queued.pop_front();
+    if (!context_.sender.transmit_signal(held.signal, route, held.payload.bytes,
+                                         held.payload.dependencies)) {
+      const HeldSignal& first = hold.queued.emplace_front(std::move(held));
+      if (route.node == context_.self) return kNoNode;
+      if (!context_.sender.is_refused(first.signal, route.node, first.payload.dependencies))
+        return route.node;
+      context_.reporter.refuse_messages(first.signal, route.node);
+    }
+  }
+  return kNoNode;
+}
+
+}  // namespace alate

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/container/deque.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/routing/routing_context.h"
+
+namespace alate {
+
+/// The signals that wait at this node for one target.
+struct Hold {
+  std::vector<HeldSignal> bounced;  ///< These precede `queued`.
+  boost::container::deque<HeldSignal> queued;
+  size_t queued_byte_count = 0;  ///< Since the hold was created.
+  bool is_settling = false;      ///< Signals on the old route may still bounce.
+  /// The target was frozen at this version. Its node reports the decision.
+  std::optional<uint64_t> frozen_version;
+  NodeId watched_node = kNoNode;
+  std::vector<std::function<void()>> release_callbacks;
+};
+
+/// Keeps, in order, the signals that wait for a route, a lookup or their dependencies.
+class HoldTable {
+ public:
+  explicit HoldTable(RoutingContext& context) : context_(context) {}
+
+  Hold* find_hold(GlobalId pid) const {
+    if (holds_.empty()) return nullptr;
+    const auto hold = holds_.find(pid);
+    return hold == holds_.end() ? nullptr : hold->second.get();
+  }
+  const auto& get_holds() const { return holds_; }
+  Hold& get_hold(GlobalId pid);
+  void hold_signal(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies);
+  std::vector<LostSignal> take_held_signals(
+      GlobalId pid, const std::function<bool(const RoutedSignal&)>& matches);
+  /// Calls `callback`, possibly at once, when no signal for `target` is held.
+  void call_when_released(GlobalId target, std::function<void()> callback);
+  /// Holds advance only in a flush, so no caller sees one disappear.
+  void schedule_hold(GlobalId pid);
+  void advance_scheduled_holds();
+  /// The epoch with `peer` has ended. Returns the pids there whose spawn is still held.
+  std::vector<GlobalId> restart_holds(NodeId peer);
+  /// Holds the signals for `pid` until `old_node` has accepted or bounced every one sent to it.
+  void settle_route(GlobalId pid, NodeId old_node);
+  void handle_bounce(NodeId source, uint64_t frame_offset, Route route);
+  /// A SignalHost::prepare_dependencies() that returned false may now return true.
+  void handle_dependencies_ready();
+  void handle_lookup_end();
+
+ private:
+  void advance_hold(GlobalId pid);
+  /// Returns the node that the remaining signals wait for, if any.
+  NodeId transmit_held_signals(GlobalId pid, Hold& hold);
+
+  RoutingContext& context_;
+  boost::unordered_flat_map<GlobalId, std::unique_ptr<Hold>> holds_;
+  std::vector<GlobalId> scheduled_holds_;
+  std::vector<GlobalId> holds_awaiting_lookup_;
+};
+
+}  // namespace alate

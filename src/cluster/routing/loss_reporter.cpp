@@ -1,0 +1,243 @@
+#include "cluster/routing/loss_reporter.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "cluster/routing/hold_table.h"
+#include "cluster/routing/retained_signals.h"
+#include "cluster/routing/route_resolver.h"
+#include "cluster/routing/signal_receiver.h"
+#include "cluster/routing/signal_retries.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+bool follows_gap_at(const RoutedSignal& dropped, const RoutedSignal& later) {
+  return later.sender == dropped.sender && later.target == dropped.target &&
+         would_reveal_gap(later.kind);
+}
+
+}  // namespace
+
+void LossReporter::fail_epoch(NodeId peer) {
+  context_.sender.mark_fences_unsent(peer);
+  context_.undelivered.record_receipt(peer);
+  context_.receiver.clear_refusals(peer);
+  const std::vector<LostSignal> lost = context_.retained.read_lost_signals(peer);
+  const EpochFence fence{context_.self, peer, context_.endpoint.get_epoch(peer) - 1};
+  for (const LostSignal& entry : lost) {
+    const RoutedSignal& signal = entry.signal;
+    if (is_message(signal.kind) && context_.host.has_process(signal.sender)) {
+      context_.losses.add_fence(signal.sender, fence);
+    }
+  }
+
+  // Losses are marked before any watcher is told, so that it cannot send past the gap.
+  const std::vector<RoutedSignal> watches =
+      context_.watches.list_watches(is_enabled(Safeguard::kWatchFailure) ? peer : kNoNode);
+  std::vector<LostSignal> unsent = mark_losses(lost, peer);
+  for (const GlobalId pid : context_.holds.restart_holds(peer)) {
+    const auto signals =
+        context_.holds.take_held_signals(pid, [](const RoutedSignal&) { return true; });
+    mark_losses(signals, peer);
+    unsent.insert(unsent.end(), signals.begin(), signals.end());
+  }
+
+  for (const LostSignal& entry : lost) context_.retries.park_signal(entry.signal, peer);
+  for (const RoutedSignal& watch : watches)
+    fail_watch(watch, peer, SignalFailure::kNodeDownUnknown);
+  abandon_unsent_signals(unsent, peer);
+  context_.retries.retry_lost_signals(peer);
+  context_.sender.wake_blocked_senders(peer);
+}
+
+SendResult LossReporter::send_after_failure(const RoutedSignal& signal, NodeId node, ByteView bytes,
+                                            const Dependencies& dependencies) {
+  const LossMark* mark = context_.losses.find_mark(signal.sender, signal.target);
+  const std::pair pair(signal.sender, signal.target);
+  if (may_defer_loss(signal, node) &&
+      (mark == nullptr || (mark->is_silent && context_.undelivered.has_backlog(node, pair)))) {
+    if (context_.undelivered.is_full(node))
+      return context_.sender.block_sender(signal.sender, node);
+    mark_loss({{signal, {Bytes(bytes), dependencies}}}, node);
+    return SendResult::kSent;
+  }
+  if (!context_.undelivered.is_loss_deferred(node, pair))
+    clear_loss_mark(signal.sender, signal.target);
+  context_.missed.record_failure(node, {{signal}});
+  return node == kNoNode ? SendResult::kRefused : SendResult::kNodeDown;
+}
+
+void LossReporter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeliverable) {
+  const RoutedSignal& signal = lost.signal;
+  if (signal.kind == SignalKind::kAcknowledgedMessage) context_.missed.record_failure(node, lost);
+  // A request needs no mark, because its sender is told by its failure or its timeout.
+  if (!is_message(signal.kind) || starts_watch(signal.kind) || !is_enabled(Safeguard::kLossMark))
+    return;
+  const bool follows_gap = context_.losses.find_mark(signal.sender, signal.target) != nullptr &&
+                           !context_.undelivered.has_backlog(node, {signal.sender, signal.target});
+  const bool is_kept = is_redeliverable && !follows_gap && signal.kind == SignalKind::kMessage &&
+                       !context_.endpoint.has_exited(node);
+  const bool is_deferred = is_kept && may_defer_loss(signal, node);
+  // The target may have left `node`. The retries of a parked signal keep looking it up.
+  if (is_deferred && !context_.undelivered.is_loss_deferred(node, {signal.sender, signal.target}))
+    context_.retries.park_signal(
+        {SignalKind::kDemonitor, signal.sender, signal.target, {context_.self, 0}}, node);
+  is_kept ? context_.undelivered.add_message(node, lost, is_deferred)
+          : context_.missed.record_failure(node, lost);
+  add_loss_mark(signal.sender, signal.target, {node, signal.is_loss_silent || is_deferred});
+}
+
+void LossReporter::handle_removed_backlog(NodeId node, const UndeliveredMessages::ProcessPair& pair,
+                                          const UndeliveredMessages::Backlog& backlog,
+                                          bool is_deliverable) {
+  const auto [sender, target] = pair;
+  for (const LostSignal& message : backlog.messages) {
+    if (is_deliverable) {
+      context_.sender.route_signal(message.signal, message.payload.bytes,
+                                   message.payload.dependencies);
+    } else {
+      context_.missed.record_failure(node, message);
+    }
+  }
+  if (const LossMark* mark = context_.losses.find_mark(sender, target);
+      mark != nullptr && mark->is_silent && backlog.is_loss_deferred)
+    is_deliverable ? clear_loss_mark(sender, target) : add_loss_mark(sender, target, {node});
+  context_.sender.wake_blocked_senders(node);
+}
+
+void LossReporter::fail_held_signals(GlobalId pid, NodeId node) {
+  const auto signals =
+      context_.holds.take_held_signals(pid, [](const RoutedSignal&) { return true; });
+  mark_losses(signals, node);
+  abandon_unsent_signals(signals, node);
+}
+
+void LossReporter::handle_refusal(NodeId source, uint64_t frame_offset) {
+  std::vector<HeldSignal> signals;
+  const RoutedSignal first =
+      context_.retained.read_retained_signals(source, frame_offset, signals).signal;
+  context_.endpoint.for_each_retained_frame(
+      source, ServiceId::kSignals, [&](ByteView, uint64_t offset) {
+        if (offset > frame_offset) context_.retained.read_retained_signals(source, offset, signals);
+      });
+  std::vector<LostSignal> dropped;
+  for (HeldSignal& held : signals) {
+    if (follows_gap_at(first, held.signal)) dropped.push_back({std::move(held)});
+  }
+  context_.endpoint.send_frame(
+      source, ServiceId::kRoutes,
+      encode_fields(RoutingFrameType::kRefusalEnd, first.sender, first.target));
+  refuse_messages(first, source, std::move(dropped));
+}
+
+void LossReporter::refuse_messages(RoutedSignal first, NodeId node, std::vector<LostSignal> sent) {
+  log_warning("message_refused", {{"peer", context_.membership.get_name(node)}});
+  if (context_.holds.find_hold(first.target) != nullptr) {
+    std::ranges::move(
+        context_.holds.take_held_signals(first.target, std::bind_front(follows_gap_at, first)),
+        std::back_inserter(sent));
+  }
+  for (const LostSignal& lost : sent) {
+    mark_loss(lost, kNoNode, /*is_redeliverable=*/false);
+    if (starts_watch(lost.signal.kind)) fail_watch(lost.signal, node, SignalFailure::kMemoryLimit);
+    context_.retries.park_signal(lost.signal, node);
+  }
+}
+
+void LossReporter::fail_watch(const RoutedSignal& watch, NodeId node, SignalFailure failure) {
+  if (context_.resolver.is_frozen(watch.sender)) {
+    context_.resolver.get_frozen_process(watch.sender).broken_watches.emplace_back(watch, node);
+    return;
+  }
+  context_.watches.remove_watch(watch);
+  if (context_.host.has_process(watch.sender)) report_watch_failure(watch, node, failure);
+}
+
+void LossReporter::report_watch_failure(const RoutedSignal& watch, NodeId node,
+                                        SignalFailure failure) {
+  using enum SignalKind;
+  if (!starts_link(watch.kind) && watch.target.serial != 0) {
+    const RoutedSignal withdrawal{kDemonitor, watch.sender, watch.target, watch.ref};
+    context_.membership.is_down(node) ? context_.retries.park_signal(withdrawal, node)
+                                      : context_.sender.route_signal(withdrawal);
+  }
+  context_.sender.route_signal(make_failure_answer(watch, failure, node));
+}
+
+void LossReporter::clear_loss_mark(GlobalId sender, GlobalId target) {
+  const LossMark* mark = context_.losses.find_mark(sender, target);
+  if (mark == nullptr) return;
+  const NodeId node = mark->node;
+  context_.losses.remove_mark(sender, target);
+  context_.undelivered.abandon_backlog(node,
+                                       {sender, target});  // The next message could overtake it.
+  context_.resolver.update_direct_delivery(target);
+}
+
+void LossReporter::remove_sender(GlobalId pid) {
+  const SenderLosses losses = context_.losses.take_losses(pid);
+  for (const auto& [target, mark] : losses.marks) context_.resolver.update_direct_delivery(target);
+}
+
+void LossReporter::restore_losses(GlobalId pid, const SenderLosses& losses) {
+  for (const auto& [target, mark] : losses.marks) {
+    context_.losses.add_mark(pid, target, mark);  // The process's own state has the pending report.
+    context_.resolver.update_direct_delivery(target);
+  }
+  for (const EpochFence& fence : losses.fences) {
+    if (fence.peer == context_.self || context_.endpoint.has_exited(fence.peer)) continue;
+    context_.losses.add_fence(pid, fence);
+    context_.sender.add_fence(fence);
+  }
+}
+
+bool LossReporter::may_defer_loss(const RoutedSignal& signal, NodeId node) {
+  return signal.kind == SignalKind::kMessage && !signal.is_loss_silent &&
+         context_.routes.get_route(signal.target).node == node &&
+         context_.host.find_client(signal.sender) == node && !context_.endpoint.is_abandoned(node);
+}
+
+std::vector<LostSignal> LossReporter::mark_losses(const std::vector<LostSignal>& lost,
+                                                  NodeId node) {
+  std::map<GlobalId, std::set<GlobalId>> senders_by_held_target;
+  for (const LostSignal& entry : lost) {
+    const Hold* hold = context_.holds.find_hold(entry.signal.target);
+    // A bounced signal may precede `entry`, or be `entry` itself.
+    mark_loss(entry, node, /*is_redeliverable=*/hold == nullptr || hold->bounced.empty());
+    if (is_message(entry.signal.kind) && hold != nullptr) {
+      senders_by_held_target[entry.signal.target].insert(entry.signal.sender);
+    }
+  }
+  std::vector<LostSignal> unsent;
+  if (!is_enabled(Safeguard::kHeldSignalFailure)) return unsent;
+  for (const auto& entry : senders_by_held_target) {
+    const bool is_redeliverable = context_.holds.find_hold(entry.first)->bounced.empty();
+    const auto has_loss = [&](const RoutedSignal& held) {
+      return entry.second.contains(held.sender);
+    };
+    for (LostSignal& held : context_.holds.take_held_signals(entry.first, has_loss))
+      mark_loss(unsent.emplace_back(std::move(held)), node, is_redeliverable);
+  }
+  return unsent;
+}
+
+void LossReporter::abandon_unsent_signals(const std::vector<LostSignal>& signals, NodeId node) {
+  const SignalFailure failure = is_enabled(Safeguard::kLookupNodeDown)
+                                    ? SignalFailure::kNodeDownNotApplied
+                                    : SignalFailure::kNoProcess;
+  for (const LostSignal& lost : signals) {
+    if (starts_watch(lost.signal.kind)) fail_watch(lost.signal, node, failure);
+    context_.retries.park_signal(lost.signal, node);
+  }
+}
+
+void LossReporter::add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark) {
+  if (!context_.host.has_process(sender)) return;
+  if (context_.losses.add_mark(sender, target, mark))
+    context_.host.report_loss(sender, target, mark.node);
+  context_.resolver.update_direct_delivery(target);
+}
+
+}  // namespace alate

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/routing/routing_context.h"
+#include "cluster/routing/signal_sender.h"
+
+namespace alate {
+
+/// Turns lost and refused signals into loss marks, backlogs and failed watches.
+class LossReporter {
+ public:
+  explicit LossReporter(RoutingContext& context) : context_(context) {}
+
+  /// Reports or keeps every signal and watch that the ended epoch with `peer` affects.
+  void fail_epoch(NodeId peer);
+  /// `node` is down, or is that of the pair's loss mark.
+  SendResult send_after_failure(const RoutedSignal& signal, NodeId node, ByteView bytes,
+                                const Dependencies& dependencies);
+  void mark_loss(const LostSignal& lost, NodeId node, bool is_redeliverable = true);
+  void handle_removed_backlog(NodeId node, const UndeliveredMessages::ProcessPair& pair,
+                              const UndeliveredMessages::Backlog& backlog, bool is_deliverable);
+  /// `pid` is at `node`, which is down, and the registry knows no other route.
+  void fail_held_signals(GlobalId pid, NodeId node);
+  void handle_refusal(NodeId source, uint64_t frame_offset);
+  /// The message `first` does not fit at `node`. Fails `sent` and the held signals that follow it.
+  void refuse_messages(RoutedSignal first, NodeId node, std::vector<LostSignal> sent = {});
+  void fail_watch(const RoutedSignal& watch, NodeId node, SignalFailure failure);
+  /// Reports node-down to the watcher, and withdraws the watch at its target once that is
+  /// reachable.
+  void report_watch_failure(const RoutedSignal& watch, NodeId node, SignalFailure failure);
+  /// `sender` has been told of the loss from SignalHost::report_loss().
+  void clear_loss_mark(GlobalId sender, GlobalId target);
+  /// Forgets the losses of a process that has exited or left.
+  void remove_sender(GlobalId pid);
+  /// Installs the losses of a process that has arrived.
+  void restore_losses(GlobalId pid, const SenderLosses& losses);
+
+ private:
+  /// A client's processes outlast its sleep, so their messages to it wait instead of failing.
+  bool may_defer_loss(const RoutedSignal& signal, NodeId node);
+  /// Marks the pair of each message in `lost`. Removes and returns the held signals of those pairs.
+  std::vector<LostSignal> mark_losses(const std::vector<LostSignal>& lost, NodeId node);
+  void abandon_unsent_signals(const std::vector<LostSignal>& signals, NodeId node);
+  void add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark);
+
+  RoutingContext& context_;
+};
+
+}  // namespace alate

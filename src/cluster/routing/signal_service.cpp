@@ -1,0 +1,67 @@
+#include "cluster/routing/signal_service.h"
+
+#include "base/format_count.h"
+
+namespace alate {
+
+SignalService::SignalService(Endpoint& endpoint, Membership& membership, RequestService& requests,
+                             SignalHost& host)
+    : context_{.endpoint = endpoint,
+               .membership = membership,
+               .host = host,
+               .self = endpoint.get_node_id(),
+               .resolver = resolver_,
+               .sender = sender_,
+               .receiver = receiver_,
+               .holds = holds_,
+               .retained = retained_,
+               .reporter = reporter_,
+               .retries = retries_,
+               .watches{endpoint, std::bind_front(&SignalService::fail_unconfirmed_watch, this)},
+               .leases{endpoint, host, std::bind_front(&SignalService::abandon_early_signal, this)},
+               .registry{endpoint, membership, requests,
+                         std::bind_front(&SignalService::handle_lookup_end, this)},
+               .undelivered{endpoint, membership, requests,
+                            std::bind_front(&LossReporter::handle_removed_backlog, &reporter_)},
+               .missed{endpoint, membership, requests, context_.undelivered,
+                       std::bind_front(&SignalService::report_missed_message, this)}} {
+  endpoint.register_service(ServiceId::kSignals, *this);
+  endpoint.register_service(ServiceId::kRoutes, receiver_);
+  resolver_.sweep_routes();
+}
+
+void SignalService::fail_unconfirmed_watch(const RoutedSignal& watch, NodeId node) {
+  reporter_.fail_watch(watch, node, SignalFailure::kNodeDownUnknown);
+}
+
+void SignalService::abandon_early_signal(const RoutedSignal& signal) {
+  if (!starts_watch(signal.kind)) return;
+  sender_.route_signal(
+      make_failure_answer(signal, SignalFailure::kNodeDownNotApplied, context_.self));
+}
+
+void SignalService::handle_lookup_end() {
+  sender_.wake_blocked_senders(kNoNode);
+  holds_.handle_lookup_end();
+}
+
+void SignalService::report_missed_message(GlobalId pid, GlobalId peer, NodeId node) {
+  if (context_.host.has_process(pid)) context_.host.report_loss(pid, peer, node);
+}
+
+void SignalService::handle_peer_exit(NodeId peer) {
+  sender_.remove_fences(peer);
+  context_.undelivered.handle_peer_exit(peer);
+}
+
+void SignalService::handle_flush() {
+  holds_.advance_scheduled_holds();
+  retained_.check_settling_senders();
+}
+
+void SignalService::continue_drain(std::vector<std::string>& remaining) {
+  const size_t signal_count = retained_.count_unsettled_signals();
+  if (signal_count > 0) remaining.push_back(format_count(signal_count, "undelivered signal"));
+}
+
+}  // namespace alate

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "cluster/routing/hold_table.h"
+#include "cluster/routing/loss_reporter.h"
+#include "cluster/routing/retained_signals.h"
+#include "cluster/routing/route_resolver.h"
+#include "cluster/routing/signal_receiver.h"
+#include "cluster/routing/signal_retries.h"
+#include "cluster/routing/signal_sender.h"
+
+namespace alate {
+
+/// Carries signals to processes wherever they are. It owns the parts that do so, and passes the
+/// endpoint's events to them. docs/protocols.md explains the rules.
+///
+/// Invariants:
+/// 1. The signals of a (sender, target) pair are applied in send order, each at most once.
+/// 2. No message is applied after a gap that its sender has not been told of.
+/// 3. Every link, monitor and request ends with an answer, a withdrawal or a failure.
+class SignalService final : public Service {
+ public:
+  SignalService(Endpoint& endpoint, Membership& membership, RequestService& requests,
+                SignalHost& host);
+
+  SignalSender& get_sender() { return sender_; }
+  RouteResolver& get_resolver() { return resolver_; }
+  HoldTable& get_hold_table() { return holds_; }
+  RetainedSignals& get_retained_signals() { return retained_; }
+  LossReporter& get_loss_reporter() { return reporter_; }
+  const LossTable& get_loss_table() const { return context_.losses; }
+  WatchTable& get_watches() { return context_.watches; }
+  LocationRegistry& get_registry() { return context_.registry; }
+  Route get_route(GlobalId pid) { return context_.routes.get_route(pid); }
+
+  void handle_frame(NodeId source, ByteView payload) override {
+    receiver_.handle_signal_frame(source, payload);
+  }
+  void preview_frames(std::span<const PreviewedFrame> frames) override {
+    receiver_.preview_signal_frames(frames);
+  }
+  void handle_epoch_end(NodeId peer) override { reporter_.fail_epoch(peer); }
+  void handle_peer_exit(NodeId peer) override;
+  void handle_peer_reachable(NodeId peer) override { retries_.retry_lost_signals(peer); }
+  void handle_member_change(const Member& member) override {
+    retries_.retry_lost_signals(member.id);
+  }
+  void handle_writable(NodeId peer) override { sender_.wake_blocked_senders(peer); }
+  void handle_flush() override;
+  void continue_drain(std::vector<std::string>& remaining) override;
+
+ private:
+  void fail_unconfirmed_watch(const RoutedSignal& watch, NodeId node);
+  void abandon_early_signal(const RoutedSignal& signal);
+  void handle_lookup_end();
+  void report_missed_message(GlobalId pid, GlobalId peer, NodeId node);
+
+  RoutingContext context_;
+  RouteResolver resolver_{context_};
+  SignalSender sender_{context_};
+  SignalReceiver receiver_{context_};
+  HoldTable holds_{context_};
+  RetainedSignals retained_{context_};
+  LossReporter reporter_{context_};
+  SignalRetries retries_{context_};
+};
+
+}  // namespace alate
