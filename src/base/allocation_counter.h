@@ -25,6 +25,12 @@ class AllocationCounter {
     byte_count_ -= byte_count;
     budget_->allocating_bytes -= byte_count;
   }
+  /// Call before a major collection of a heap of `heap_bytes`, and keep the result until it ends.
+  /// Collections whose copies might not fit in the node's memory together run one at a time.
+  std::unique_lock<std::mutex> reserve_copy_space(int64_t heap_bytes) {
+    if (heap_bytes <= (budget_->max_bytes - budget_->used_bytes) / 8) return {};
+    return std::unique_lock(budget_->copy_mutex);
+  }
 
  private:
   const std::shared_ptr<MemoryBudget> budget_;

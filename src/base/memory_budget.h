@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <mutex>
 
 namespace alate {
 
@@ -20,13 +21,15 @@ struct MemoryBudget {
            std::max<int64_t>(reserved_bytes.load(std::memory_order_relaxed) - overcommitted_bytes,
                              0);
   }
-  /// The limit of a client or user that is charged for `own_bytes`. On a full node it is a fraction
-  /// of what remains of the reserve, so a new payer can work and the sum over all payers is
-  /// bounded.
-  int64_t compute_limit(int64_t own_bytes, int64_t max_limit) const {
+  /// The limit of a client or user that is charged for `own_bytes`: `usable_fraction` of what the
+  /// others leave. On a full node it is a fraction of what remains of the reserve, so a new payer
+  /// can work and the sum over all payers is bounded.
+  int64_t compute_limit(int64_t own_bytes, int64_t max_limit, double usable_fraction = 1) const {
     const int64_t available_bytes = own_bytes + get_reserve_bytes();
-    return std::max(std::clamp(available_bytes / 8, max_bytes / 4096, max_bytes / 64),
-                    std::min(available_bytes - max_bytes / 8, max_limit));
+    return std::max(
+        std::clamp(available_bytes / 8, max_bytes / 4096, max_bytes / 64),
+        std::min(static_cast<int64_t>((available_bytes - max_bytes / 8) * usable_fraction),
+                 max_limit));
   }
 
   int64_t max_bytes = INT64_MAX;
@@ -35,6 +38,7 @@ struct MemoryBudget {
   std::atomic<int64_t> reserved_bytes = 0;
   std::atomic<int64_t> allocating_bytes = 0;  ///< The sum of every AllocationCounter.
   std::atomic<int64_t> unverified_bytes = 0;  ///< Likewise for MemoryShare::get_unverified_bytes.
+  std::mutex copy_mutex;                      ///< See AllocationCounter::reserve_copy_space.
 };
 
 }  // namespace alate

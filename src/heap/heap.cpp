@@ -165,6 +165,11 @@ void Heap::collect_generations(CollectionKind kind, RootScanner& roots) {
   if (is_nursery_full && 4 * old_->live_size_ < promoted_size_) kind = CollectionKind::kMajor;
   const size_t initial_size = old_->size_;
   if (has_referrer_index() && kind == CollectionKind::kMajor) remove_referrer_index();
+  std::unique_lock<std::mutex> copy_space;
+  if (kind == CollectionKind::kMajor && initial_size > kRetainedNurserySize &&
+      allocation_counter_ != nullptr) {
+    copy_space = (*allocation_counter_)->reserve_copy_space(static_cast<int64_t>(initial_size));
+  }
   collector_.collect(kind, roots);
   if (has_referrer_index()) update_referrer_index(roots);
   if (is_nursery_full) {

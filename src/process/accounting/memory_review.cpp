@@ -66,6 +66,15 @@ void start_memory_review(Runtime& runtime, MemoryShare& share) {
   }
 }
 
+void review_if_node_is_full(Runtime& runtime, MemoryShare& share) {
+  const MemoryBudget& budget = *runtime.owners.get_budget();
+  if (budget.unverified_bytes <= std::max(budget.get_free_bytes(), budget.max_bytes / 32)) return;
+  std::unique_lock guard(share.mutex);
+  if (share.recent_bytes_by_pid.empty()) return;
+  guard.unlock();
+  start_memory_review(runtime, share);
+}
+
 bool wait_for_memory_review(MemoryShare& share, Value pid) {
   const std::lock_guard guard(share.mutex);
   if (share.is_under_review) share.suspended_pids.push_back(pid);

@@ -20,6 +20,11 @@ void charge_shared_allocation(Runtime& runtime, MemoryShare& share, Value pid, s
 /// Does nothing if `share` is already under review.
 void start_memory_review(Runtime& runtime, MemoryShare& share);
 
+/// Call before a process of `share` runs. If the node may be full and the share has lately
+/// allocated in the shared space, it is reviewed now. Otherwise each of many payers would first add
+/// more.
+void review_if_node_is_full(Runtime& runtime, MemoryShare& share);
+
 /// If `share` is under review, arranges for `pid` to be woken at the end and returns true.
 bool wait_for_memory_review(MemoryShare& share, Value pid);
 

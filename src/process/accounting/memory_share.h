@@ -35,12 +35,12 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   /// The part of get_used_bytes that is in the shared space.
   size_t get_retained_bytes() const { return retained_bytes_.load(kOrder); }
 
-  /// At most half of the budget, because a major collection copies a heap. The growth of others
-  /// never lowers it to less than half above what is in use.
+  /// Two thirds of what others leave, and so at most half of the budget, because a major collection
+  /// copies a heap. The growth of others never lowers it to less than half above what is in use.
   size_t get_base_limit() const {
     const auto used_bytes = static_cast<int64_t>(get_used_bytes());
     const int64_t max_limit = std::min(budget_->max_bytes / 2, machine_limit.load(kOrder));
-    return std::max(budget_->compute_limit(used_bytes, max_limit),
+    return std::max(budget_->compute_limit(used_bytes, max_limit, 2.0 / 3),
                     std::min(reserved_bytes_.load(kOrder), used_bytes / 2 * 3));
   }
   /// That plus the BacklogAllowances, as far as the node has memory for them.

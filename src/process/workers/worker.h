@@ -128,8 +128,7 @@ class Worker final : public MachineHost, public CallLimits {
   /// Returns whether it has detached the process until a memory review ends.
   bool suspend_for_review(Process& process);
   void update_allocation_limit();
-  /// Returns the result of enforce_memory_quota, or false.
-  bool check_quotas();
+  void check_quotas();
   void reclaim_detached_process(Process& process);
 
   /// Whether a process of the running account waits in a long queue to be killed or inspected.
@@ -171,6 +170,7 @@ class Worker final : public MachineHost, public CallLimits {
   Process* process_ = nullptr;
   bool wakes_on_message_ = false;
   bool may_hand_off_ = false;
+  bool is_reclaim_due_ = false;  // enforce_memory_quota has interrupted the attached process.
   // The lock of the source, which its activation takes at the end anyway, guards the removal of
   // `handoff_`. So the watchdog can take it back, and the worker needs no atomic exchange.
   std::atomic<Process*> handoff_source_ = nullptr;

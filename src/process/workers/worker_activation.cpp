@@ -74,6 +74,7 @@ void Worker::cancel_handoff() {
     // Until the next service, its siblings run first, so that a parent takes their results in a
     // batch.
     if (process.find_extension() == nullptr) policy_.preferred_class = RunClass::kPreempted;
+    is_reclaim_due_ = false;
     cancel_handoff();
     exit_process(*this, status == RunStatus::kFinished ? ExitKind::kReturned : ExitKind::kRaised,
                  machine_.get_result());
@@ -144,16 +145,25 @@ void Worker::cancel_handoff() {
   return true;
 }
 
-[[gnu::flatten, gnu::always_inline]] inline bool Worker::check_quotas() {
+[[gnu::flatten, gnu::always_inline]] inline void Worker::check_quotas() {
   if (uncharged_shared_bytes > meter_.get_max_uncharged_bytes()) charge_shared_allocations(*this);
-  return update_memory_charge() && meter_.get_memory_pressure() > 1 && enforce_memory_quota(*this);
+  if (update_memory_charge() && meter_.get_memory_pressure() > 1 && !is_reclaim_due_) {
+    is_reclaim_due_ = enforce_memory_quota(*this);
+  }
 }
 
 // Not after a pass through the queue, in which every other process could grow as much.
 [[gnu::noinline]] void Worker::reclaim_detached_process(Process& process) {
+  is_reclaim_due_ = false;
   cancel_handoff();
   machine_.attach(process.fiber);
-  if (handle_interrupts(process)) detach_process(process, true);
+  const bool had_warning = process.flags.has_memory_warning;
+  if (!handle_interrupts(process)) return;
+  if (had_warning || !process.flags.has_memory_warning) return detach_process(process, true);
+  // The handler of its limit error runs at once too.
+  machine_.detach(process.mailbox.has_young_root(get_heap()));
+  next_process_ = &process;
+  unclocked_fuel_ = -machine_.get_used_fuel();
 }
 
 void Worker::detach_process(Process& process, bool is_preempted) {
@@ -166,7 +176,8 @@ void Worker::detach_process(Process& process, bool is_preempted) {
     machine_.collect(CollectionKind::kMajor);
   }
   machine_.detach(process.mailbox.has_young_root(get_heap()));
-  if (check_quotas()) return reclaim_detached_process(process);
+  check_quotas();
+  if (is_reclaim_due_) return reclaim_detached_process(process);
   const std::lock_guard guard(process.lock);
   next_process_ = take_handoff();
   process.flags.wakes_on_message = wakes_on_message_;
@@ -210,6 +221,7 @@ bool Worker::update_memory_charge() {
 
 [[gnu::noinline]] void Worker::switch_account() {
   const Instant now = Clock::now();
+  review_if_node_is_full(runtime_, process_->get_account().get_share());
   change_metered_account(&process_->get_account(), now);
   // The remainder carries over, so an account whose time slices each allocate less than the
   // threshold still crosses it in proportion to what it allocates.
