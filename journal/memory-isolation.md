@@ -113,3 +113,19 @@ resident MB of a 256M node with 2 workers and 200 clients, in one run unless a r
 For the last row the guess was the 15-20 spare threads, but refusing further ones above 7/8 of the budget changed nothing (711-741): they
 exist by then. One malloc arena gave 515, so the watchdog now trims the arenas of a node that is over its budget (494-521). The rest
 is probably the copies of simultaneous collections, which only running large collections in turn would remove.
+
+That guess was also wrong. A trace of each enforcement showed 706 MB *charged*: a process that was found over its share at a safepoint was
+queued before it was stopped, behind 199 others that each promoted a nursery of 4 MB first. Peak MB again, 200 clients at once:
+
+| Change, cumulative | Heaps of processes | Heaps of tasks | Frozen values |
+| --- | --- | --- | --- |
+| None | 455 | 498 | 330 |
+| Spare threads limited by the budget; small shares charged in smaller steps | 579-768 | 507 | 327 |
+| Stop in the same activation; review an allocating share before it runs on a full node | 377-470 | 613 | 232-251 |
+| A root's handler also runs at once | | 349 | |
+| Large collections in turn; a share is two thirds of what others leave | 297-312 | 308 | |
+
+One client alone reaches 274, because its heap of half the limit is copied. Only a compacting collector would remove the rest.
+
+The flood from 12 senders ended the receiver at `64M` because a channel's window counted encoded bytes. A sender now counts it at the
+decoded size of its message, so 12 MB are in transit instead of about 130.
