@@ -91,6 +91,16 @@
 (define (dataset-map proc names . other-lists)
   (%map-tasks 'dataset-map proc (cons names other-lists) %add-dataset-task!))
 
+;; As `parallel-map`, but returns the sum of the results: numbers; lists, vectors or f64vectors of
+;; one length, by position; hash tables, by key; and nestings of those. Exact 0 is the identity of
+;; every shape. A sum of floats is rounded once, so it does not depend on placement or timing.
+(define (parallel-sum proc elements . other-lists)
+  (%sum-values (%map-tasks 'parallel-sum proc (cons elements other-lists) %add-task!)))
+
+;; As `dataset-map`, but adds the results as `parallel-sum` does.
+(define (dataset-sum proc names . other-lists)
+  (%sum-values (%map-tasks 'dataset-sum proc (cons names other-lists) %add-dataset-task!)))
+
 (define (%add-dataset-task! group elements)
   (%add-task! group (cdr elements) (car elements)))
 
