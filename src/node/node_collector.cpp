@@ -111,14 +111,15 @@ bool is_costly_to_retain(const NodeObject& owner, size_t costly_size) {
 }
 
 /// Returns whether `fiber` refers to anything that is costly to retain.
-bool mark_fiber(const Fiber& fiber, size_t costly_size, WeakKeyAnalysis& weak_keys) {
+bool mark_fiber(const Fiber& fiber, Value mailbox_root, size_t costly_size,
+                WeakKeyAnalysis& weak_keys) {
   bool has_weak_values = false;
   if (PrivateWeakTable::is_any_used) {
     fiber.visit_shared_pointers([&, marker = PrivateWeakTable::get_marker()](Value pointer) {
       has_weak_values |= pointer == marker;
     });
   }
-  if (has_weak_values) weak_keys.mark_fiber(fiber);
+  if (has_weak_values) weak_keys.mark_fiber(fiber, mailbox_root);
   bool has_costly_reference = has_weak_values;
   fiber.visit_shared_pointers([&](Value pointer) {
     const NodeObject& owner = find_owner(pointer);
@@ -207,11 +208,11 @@ void NodeCollector::await_safepoints() {
 }
 
 /// Marks what `fiber` refers to, garbage included, and returns whether to collect its heap.
-bool NodeCollector::visit_fiber(const Fiber& fiber, bool is_share_crowded) {
+bool NodeCollector::visit_fiber(const Fiber& fiber, Value mailbox_root, bool is_share_crowded) {
   const size_t size = fiber.get_memory_size();
   heap_bytes_ += size;
-  const bool has_costly_reference =
-      mark_fiber(fiber, is_share_crowded ? kCrowdedGarbageSize : kCostlyGarbageSize, weak_keys_);
+  const bool has_costly_reference = mark_fiber(
+      fiber, mailbox_root, is_share_crowded ? kCrowdedGarbageSize : kCostlyGarbageSize, weak_keys_);
   if (size < kLargeHeapSize) return has_costly_reference;
 
   // A large heap is collected when it has stopped growing, and otherwise at a rate that is
@@ -243,7 +244,7 @@ void NodeCollector::report_idle_graph(CollectionCycle& cycle,
 void NodeCollector::verify_marks() {
   CollectionCycle::verify_marks([this] {
     scheduler_.visit_roots({.visit_fiber =
-                                [](const Fiber& fiber) {
+                                [](const Fiber& fiber, Value) {
                                   fiber.visit_shared_pointers(mark_if_collecting);
                                   return false;
                                 },
@@ -267,13 +268,14 @@ void NodeCollector::run_cycle() {
   while (!cycle.mark_root_objects(kStepSize)) continue;
   ++cycle_count_;
   heap_bytes_ = 0;
-  scheduler_.visit_roots(
-      {.visit_fiber =
-           [&](const Fiber& fiber) { return visit_fiber(fiber, census.is_share_crowded()); },
-       .visit_message = &Message::trace,
-       .visit_value = mark_if_collecting,
-       .begin_process = std::bind_front(&ShareCensus::begin_process, &census),
-       .end_process = std::bind_front(&ShareCensus::end_process, &census)});
+  scheduler_.visit_roots({.visit_fiber =
+                              [&](const Fiber& fiber, Value mailbox_root) {
+                                return visit_fiber(fiber, mailbox_root, census.is_share_crowded());
+                              },
+                          .visit_message = &Message::trace,
+                          .visit_value = mark_if_collecting,
+                          .begin_process = std::bind_front(&ShareCensus::begin_process, &census),
+                          .end_process = std::bind_front(&ShareCensus::end_process, &census)});
   std::erase_if(large_heaps_, [this](const auto& entry) {
     return entry.second.last_visit_cycle != cycle_count_;
   });

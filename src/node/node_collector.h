@@ -54,7 +54,7 @@ class NodeCollector {
   void await_safepoints();
   void report_idle_graph(CollectionCycle& cycle, std::span<const NodeObject* const> exports);
   void verify_marks();
-  bool visit_fiber(const Fiber& fiber, bool is_share_crowded);
+  bool visit_fiber(const Fiber& fiber, Value mailbox_root, bool is_share_crowded);
 
   Scheduler& scheduler_;
   const bool is_stress_mode_;

@@ -8,7 +8,7 @@
 
 namespace alate {
 
-void WeakKeyAnalysis::mark_fiber(const Fiber& fiber) {
+void WeakKeyAnalysis::mark_fiber(const Fiber& fiber, Value mailbox_root) {
   const size_t root_index = vertices_.size();
   vertices_.push_back({kFalse});
   boost::unordered_flat_map<uint64_t, size_t> vertex_indexes;
@@ -25,6 +25,7 @@ void WeakKeyAnalysis::mark_fiber(const Fiber& fiber) {
     vertices_[index].successors.push_back(successor);
   };
   fiber.visit_roots(add_edge);
+  add_edge(mailbox_root);
   while (++index < vertices_.size()) {
     const Value object = vertices_[index].value;
     if (!object.is_pointer() || is_in_shared_space(object)) continue;

@@ -17,7 +17,7 @@ class Fiber;
 class WeakKeyAnalysis {
  public:
   /// Marks what `fiber` reaches other than through such values.
-  void mark_fiber(const Fiber& fiber);
+  void mark_fiber(const Fiber& fiber, Value mailbox_root);
   /// After all other roots are marked: publishes the unreachable keys, and marks the rest of each
   /// fiber.
   void finish_analysis(CollectionCycle& cycle);

@@ -163,7 +163,7 @@ class Scheduler {
   /// scheduler holds, stopping one process at a time. Blocks until done; not for a worker thread.
   struct RootVisitor {
     /// Returning true asks for a major collection of the process, if it has run since the last.
-    std::function<bool(Fiber&)> visit_fiber;
+    std::function<bool(Fiber&, Value mailbox_root)> visit_fiber;
     std::function<void(const Message&)> visit_message;
     std::function<void(Value)> visit_value;
     /// Called before and after the others for each process, with the payer of its MemoryShare.

@@ -54,7 +54,9 @@ void Scheduler::visit_roots(const RootVisitor& visitor) {
     guard.unlock();
     Mailbox::visit_messages(newest, visitor.visit_message);
     process.mailbox.visit_taken(visitor.visit_message);
-    const bool needs_collection = visitor.visit_fiber(process.fiber) && !process.flags.is_collected;
+    const bool needs_collection =
+        visitor.visit_fiber(process.fiber, process.mailbox.get_heap_root()) &&
+        !process.flags.is_collected;
     process.flags.needs_collection |= needs_collection;
     visitor.end_process(payer, process.get_pid());
     auto backlog = SharedBacklog::measure_mailbox(process.mailbox, newest, payer);

@@ -103,3 +103,12 @@
   (check-true (eq? (weak-table-ref table (car kept-value) #f) kept-value))
   (send holder (self))
   (recv (key (check-equal (weak-table-ref table key #f) (list key)))))
+
+;; So does a message that a `recv` has skipped.
+(let ((table (make-weak-table)))
+  (let ((key (gensym)))
+    (weak-table-set! table key (list key))
+    (send (self) (vector key)))
+  (recv ('absent #f) (after 0 #f))
+  (collect-garbage)
+  (recv (#(key) (check-equal (weak-table-ref table key #f) (list key)))))

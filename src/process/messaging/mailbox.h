@@ -96,6 +96,8 @@ class Mailbox {
   using Visitor = std::function<void(const Message&)>;
   static void visit_messages(const Message* first, const Visitor& visit);
   void visit_taken(const Visitor& visit) const { visit_messages(taken_, visit); }
+  /// The list of the messages that are already in the heap.
+  Value get_heap_root() const { return first_entry_; }
   void scan_roots(Collector& collector) {
     if (first_entry_.is_null()) return;
     collector.visit(first_entry_);
