@@ -52,7 +52,8 @@ TEST_F(PartialSumTest, RoundsTheExactSumOnceInAnyGrouping) {
       }
       parts.push_back(encode_summand(heap, terms, parts.size()));
     }
-    EXPECT_LT(parts[0].bytes.size(), kLength * sizeof(double) + 16);
+    // Only terms above 2^900 take more than their 8 bytes.
+    EXPECT_EQ(parts[0].bytes.size() < kLength * sizeof(double) + 16, exponent_range < 900);
     for (int round = 0; round < 5; ++round) {
       const F64VectorRef sums(add_in_random_order(parts));
       for (size_t index = 0; index < kLength; ++index)
