@@ -40,6 +40,9 @@ struct ClusterConfiguration {
   pid_t client_pid = 0;
   std::string working_directory;
   ServerOptions server;
+  /// The first `executor_count` nodes have these options instead. See ServerView::list_executors.
+  int executor_count = 0;
+  ServerOptions executor;
 
   std::string get_node_name(int index) const { return name_prefix + std::to_string(index); }
   std::string get_node_address(int index) const;

@@ -15,7 +15,6 @@
 #include "net/node_id.h"
 #include "net/private_files.h"
 #include "net/socket.h"
-#include "process/workers/core_tokens.h"
 
 namespace alate {
 namespace {
@@ -28,6 +27,9 @@ constexpr Duration kStopTimeout = 3s;
 /// Nodes are rarely all at their limit, so each may use this multiple of an equal share.
 constexpr uint64_t kMemoryOvercommitFactor = 2;
 constexpr uint64_t kMinDefaultMemoryBytes = uint64_t{2} << 30;
+/// A smaller cluster has no separate executors, however few cores it has.
+constexpr int kMaxUniformNodeCount = 8;
+constexpr int kMaxExecutorThreadCount = 4;
 
 void kill_children(const std::vector<pid_t>& pids) {
   for (const pid_t pid : pids) ::kill(pid, SIGKILL);
@@ -99,6 +101,20 @@ uint64_t get_default_node_memory(int node_count) {
   return std::min(std::max(share_bytes, kMinDefaultMemoryBytes), total_bytes / 2);
 }
 
+/// Where nodes far outnumber cores, a few of them get a thread per core and the machine's memory,
+/// so that they hold the datasets and a short job does not wake every node.
+void designate_executors(ClusterConfiguration& configuration) {
+  const int core_count = count_available_cores();
+  if (configuration.node_count <= std::max(2 * core_count, kMaxUniformNodeCount)) return;
+  const int executor_count = (core_count + kMaxExecutorThreadCount - 1) / kMaxExecutorThreadCount;
+  const uint64_t total_bytes = read_machine_memory().total_bytes;
+  configuration.executor_count = executor_count;
+  configuration.executor = configuration.server;
+  configuration.executor.thread_count = (core_count + executor_count - 1) / executor_count;
+  configuration.executor.max_memory_bytes =
+      std::min(total_bytes, kMemoryOvercommitFactor * total_bytes / executor_count);
+}
+
 void apply_defaults(ClusterConfiguration& configuration) {
   ServerOptions& server = configuration.server;
   const int node_count = configuration.node_count;
@@ -112,6 +128,7 @@ void apply_defaults(ClusterConfiguration& configuration) {
   if (configuration.advertised_host.empty()) {
     configuration.advertised_host = get_default_advertised_host(configuration.listen_host);
   }
+  if (server.thread_count == 0 && server.max_memory_bytes == 0) designate_executors(configuration);
   if (server.thread_count == 0) {
     server.thread_count = (count_available_cores() + node_count - 1) / node_count;
   }

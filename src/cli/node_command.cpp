@@ -184,7 +184,9 @@ int run_cluster_node(const NodeCommandOptions& options) {
   const size_t start_count = directory.read_start_record(options.name).start_count + 1;
   directory.write_start_record(options.name, {::getpid(), start_count});
 
-  NodeOptions node_options = make_node_options(options.name, configuration.server);
+  NodeOptions node_options =
+      make_node_options(options.name, index < configuration.executor_count ? configuration.executor
+                                                                           : configuration.server);
   node_options.join_addresses = options.server.join_addresses;
   node_options.machine_load_path = directory.get_machine_load_path();
   if (is_temporary) {

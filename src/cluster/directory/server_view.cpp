@@ -95,6 +95,13 @@ std::vector<NodeId> ServerView::select_on_distinct_machines(
   return selected;
 }
 
+NodeId ServerView::select_random_server(const std::vector<NodeId>& existing) const {
+  const std::vector<NodeId> selected = select_on_distinct_machines(1, existing, [&](NodeId node) {
+    return uint64_t{!is_executor(node)} << 63 | endpoint_.generate_random() >> 1;
+  });
+  return selected.empty() ? kNoNode : selected.front();
+}
+
 bool ServerView::reaches_majority() const {
   if (!is_enabled(Safeguard::kMajority)) return true;
   const size_t down_count = std::ranges::count_if(

@@ -41,6 +41,10 @@ class ServerView {
       size_t count, const std::vector<NodeId>& existing,
       const std::function<uint64_t(NodeId)>& get_rank) const;
 
+  /// As select_on_distinct_machines, for one random server: an executor if any is left. Returns
+  /// kNoNode if there is none.
+  NodeId select_random_server(const std::vector<NodeId>& existing = {}) const;
+
   /// Whether this node reaches more than half of the servers seen in the last 5 minutes. Servers
   /// that are known to have exited cannot be across a partition, so they do not count.
   bool reaches_majority() const;

@@ -77,7 +77,7 @@ void JobClient::submit_job(JobRecord job, Payload thunk, const CompletionCallbac
 
 void JobClient::send_submission(const std::shared_ptr<Submission>& submission) {
   std::vector<NodeId>& asked_servers = submission->asked_servers;
-  const NodeId server = services_.select_server(asked_servers);
+  const NodeId server = services_.servers.select_random_server(asked_servers);
   if (server == kNoNode || asked_servers.size() == kMaxSubmitAttemptCount)
     return submission->finish_submission(submission->last_failure);
   asked_servers.push_back(server);

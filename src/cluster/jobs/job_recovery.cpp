@@ -85,7 +85,7 @@ bool JobRecovery::has_runner_failed(NodeId runner) {
 
 void JobRecovery::request_takeover(const JobEntry& job) {
   const std::string& name = job.record->name;
-  const NodeId server = services_.select_server();
+  const NodeId server = services_.servers.select_random_server();
   if (server == kNoNode || !takeovers_in_flight_.insert(name).second) return;
   services_.requests.send_request(server, kTakeOverJobMethod,
                                   encode_fields(job.revision) + job.record->encode(),

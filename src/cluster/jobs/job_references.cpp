@@ -88,7 +88,7 @@ void JobReferences::hold_references(const JobRecord& job, const Payload& value) 
   if (references.dependencies.is_empty()) return;
   const Key key{job.name, job.state};
   add_hold(key, references);
-  const NodeId server = services_.select_server({services_.endpoint.get_node_id()});
+  const NodeId server = services_.servers.select_random_server({services_.endpoint.get_node_id()});
   if (server != kNoNode) send_hold(server, key, [](auto) {});
 }
 
@@ -116,7 +116,7 @@ void JobReferences::schedule_verification(const Key& key, Duration delay) {
 
 void JobReferences::continue_drain(std::vector<std::string>& remaining) {
   if (holds_.empty()) return;
-  const NodeId server = services_.select_server();
+  const NodeId server = services_.servers.select_random_server();
   if (!services_.servers.is_available(server)) return;
   remaining.push_back("the cells and ports of " + format_count(holds_.size(), "job"));
   for (auto& entry : holds_) {

@@ -179,7 +179,7 @@ void JobRun::request_takeover() {
     verify_record();
     services_.endpoint.start_timer(kRetryDelay, bind_to_phase([this] { request_takeover(); }));
   });
-  const NodeId server = services_.select_server();
+  const NodeId server = services_.servers.select_random_server();
   if (server == kNoNode) return retry(std::nullopt);
   services_.requests.send_request(server, kTakeOverJobMethod,
                                   encode_fields(revision_) + record_.encode(), retry);

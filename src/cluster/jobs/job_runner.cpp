@@ -41,8 +41,8 @@ std::vector<JobRecord> JobRunner::list_recent_jobs() const {
 
 std::optional<Failure> JobRunner::check_availability() const {
   const Member& self = services_.membership.get_self();
-  if (!self.is_draining ||
-      (self.is_live() && !services_.servers.is_available(services_.select_server()))) {
+  if (!self.is_draining || (self.is_live() && !services_.servers.is_available(
+                                                  services_.servers.select_random_server()))) {
     return std::nullopt;
   }
   return Failure{FailureKind::kNodeDownNotApplied, "node " + self.name + " is draining"};
@@ -133,7 +133,8 @@ void JobRunner::handle_frame(NodeId /*source*/, ByteView payload) {
 void JobRunner::handle_member_change(const Member& /*member*/) { recovery_.handle_server_change(); }
 
 void JobRunner::continue_drain(std::vector<std::string>& remaining) {
-  const bool has_destination = services_.servers.is_available(services_.select_server());
+  const bool has_destination =
+      services_.servers.is_available(services_.servers.select_random_server());
   for (const auto& [serial, run] : runs_) {
     const bool is_repeatable = run->is_repeatable();
     if (is_repeatable && has_destination) run->hand_over_job();

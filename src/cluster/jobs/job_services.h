@@ -31,13 +31,6 @@ struct JobServices : ClusterServices {
   const ClusterQuota& cluster_quota;
   JobStore& store;
   JobHost& host;
-
-  /// A random server outside `excluded`, on another machine if possible. kNoNode if there is none.
-  NodeId select_server(const std::vector<NodeId>& excluded = {}) const {
-    const std::vector<NodeId> selected = servers.select_on_distinct_machines(
-        1, excluded, [this](NodeId) { return endpoint.generate_random(); });
-    return selected.empty() ? kNoNode : selected.front();
-  }
 };
 
 }  // namespace alate

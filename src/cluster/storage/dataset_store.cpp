@@ -58,6 +58,7 @@ std::vector<NodeId> DatasetStore::select_holders(const std::set<NodeId>& failed_
         const PlacementHistory& history = placement_history_[node];
         return uint64_t{failed_nodes.contains(node)} << 63 |
                uint64_t{endpoint.get_now() < history.avoidance_end_time} << 62 |
+               uint64_t{!context_.placement.get_servers().is_executor(node)} << 61 |
                uint64_t{history.copy_count} << 30 |
                (node == endpoint.get_node_id() ? 0 : endpoint.generate_random() >> 34);
       });

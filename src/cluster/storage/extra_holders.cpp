@@ -59,9 +59,8 @@ void ExtraHolders::offer_dataset(const std::string& name) {
   Bytes request = encode_fields(compute_payload_size(*value));
   ByteWriter writer(request);
   record->write(writer);
-  const auto draw_rank = [this](NodeId) { return context_.endpoint.generate_random(); };
-  for (const NodeId node :
-       context_.placement.get_servers().select_on_distinct_machines(1, holders, draw_rank)) {
+  if (const NodeId node = context_.placement.get_servers().select_random_server(holders);
+      node != kNoNode) {
     is_offering_ = true;
     context_.requests.send_request(node, "dataset.offer", request,
                                    [=, this](std::optional<ByteView> reply) {

@@ -98,7 +98,8 @@ std::vector<NodeId> Placement::compute_holders(const DatasetRecord& record) cons
                       rank_for_file(record.file.id, entry.first));
   };
   const auto rank_server = [&](const Server& server) {
-    return std::pair(is_holder(server), rank_for_file(record.file.id, server.name_hash));
+    return std::tuple(is_holder(server), !servers_.is_executor(server.id),
+                      rank_for_file(record.file.id, server.name_hash));
   };
   while (holders.size() < holder_count && is_enabled(Safeguard::kHolderReplacement)) {
     const Store& store = std::ranges::min_element(stores, {}, rank_store)->second;
