@@ -21,6 +21,8 @@ namespace {
 constexpr size_t kAttemptBytes = 3072;
 /// About what the task was charged while it ran.
 constexpr size_t kMaxUnchargedResultBytes = 6 << 10;
+/// Of the attained service in a task context.
+constexpr Duration kServiceUnit = std::chrono::milliseconds(1);
 
 AttemptId get_attempt_id(const OwnerId& owner) { return {owner.task, owner.attempt}; }
 
@@ -82,11 +84,11 @@ bool acquire_exclusive_run(Exclusivity reason) {
   return false;
 }
 
-Bytes encode_task_context(const OwnerId& owner, size_t fan_out) {
+Bytes encode_task_context(const OwnerId& owner, Duration service) {
   Bytes context;
   ByteWriter writer(context);
   write_owner_id(writer, owner);
-  writer.write_fixed<uint16_t>(std::min<size_t>(fan_out, UINT16_MAX));
+  writer.write_fixed<uint16_t>(std::clamp<int64_t>(service / kServiceUnit, 0, UINT16_MAX));
   return context;
 }
 
@@ -115,10 +117,10 @@ TaskComponent::TaskComponent(Node& node)
 
 void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& caller) {
   const OwnerId& owner = caller->get_id();
-  const size_t node_count =
-      std::min(group->tasks.size(), services_.membership.get_servers().size());
-  group->context =
-      encode_task_context(owner, std::max<size_t>(node_count, caller->get_account().get_fan_out()));
+  // What a client computes on its own machine is no service of the cluster.
+  group->context = encode_task_context(owner, services_.servers.is_on_client()
+                                                  ? Duration::zero()
+                                                  : caller->get_account().get_service().get_time());
   group->level = get_task_level(owner);
   if (!owner.job.empty()) group->shared_counts = find_job_progress_(owner.job);
   if (owner.is_task()) group->parent = get_attempt_id(owner);
@@ -145,8 +147,9 @@ void TaskComponent::join_attempt(const OwnerPtr& owner) {
 std::unique_ptr<BatchAccount> TaskComponent::open_account(ByteView context, size_t byte_count) {
   ByteReader reader(context);
   const OwnerId caller = read_owner_id(reader);
-  return std::make_unique<ChargedAccount>(get_task_level(caller),
-                                          get_runtime().owners.obtain_account(caller), byte_count);
+  std::shared_ptr<Account> account = get_runtime().owners.obtain_account(caller);
+  account->get_service().inherit_time(reader.read_fixed<uint16_t>() * kServiceUnit);
+  return std::make_unique<ChargedAccount>(get_task_level(caller), std::move(account), byte_count);
 }
 
 std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest request,
@@ -158,7 +161,6 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   id.attempt = request.id.number;
   ++id.task_depth;
   OwnerPtr owner = scheduler_.intern_owner(id);
-  owner->get_account().record_fan_out(reader.read_fixed<uint16_t>());
   if (memory_limit_result_ &&
       owner->get_account().get_memory_pressure() > kMaxRemoteSpawnPressure) {
     // Without a process, because attempts can arrive faster than refused processes exit.

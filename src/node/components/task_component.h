@@ -59,7 +59,7 @@ bool acquire_exclusive_run(Exclusivity reason);
 
 /// The level of the tasks that a process of `caller` starts.
 TaskLevel get_task_level(const OwnerId& caller);
-/// The TaskGroup::context of tasks that run on behalf of `owner`, on `fan_out` nodes.
-Bytes encode_task_context(const OwnerId& owner, size_t fan_out = 1);
+/// The TaskGroup::context of tasks that run on behalf of `owner` and inherit `service`.
+Bytes encode_task_context(const OwnerId& owner, Duration service = {});
 
 }  // namespace alate

@@ -4,17 +4,12 @@
 
 #include <cmath>
 
-#include "base/mix_bits.h"
-#include "process/accounting/machine_usage.h"
-
 namespace alate {
 namespace {
 
-constexpr Seconds kUsageHalfLife{4};
-/// An account without processes is kept until its usage has decayed to this, so that a client
-/// cannot reset its usage between two tasks.
-constexpr std::chrono::microseconds kNegligibleUsage{100};
-
+/// An account without processes is kept for this long after it last ran, for its service and its
+/// statistics.
+constexpr std::chrono::seconds kAccountRetention{30};
 constexpr std::chrono::minutes kKilledScopeRetention{2};
 
 /// A smaller share is not worth reading the machine's memory for.
@@ -37,7 +32,6 @@ OwnerTable::~OwnerTable() {
 }
 
 void OwnerTable::attach_machine(const CoreTokenTable& table) {
-  machine_buckets_ = table.get_usage_buckets();
   machine_limit_ = MachineLimit(table.get_memory_slots(), getpid());
 }
 
@@ -101,7 +95,10 @@ void OwnerTable::update_share_limits(Instant now) {
 const std::shared_ptr<Account>& OwnerTable::intern_account(const OwnerId& id) {
   std::shared_ptr<Account>& account = accounts_[{id.client, id.user, id.job}];
   if (!account) {
-    account = std::make_shared<Account>(intern_share(id.client, id.user), id.client != kNoNode);
+    auto& user_service = user_services_[id.user];
+    if (!user_service) user_service = std::make_shared<AttainedService::UserTotal>();
+    account = std::make_shared<Account>(intern_share(id.client, id.user), id.client != kNoNode,
+                                        user_service);
   }
   return account;
 }
@@ -175,19 +172,18 @@ std::set<NodeId> OwnerTable::list_hosted_clients() {
 void OwnerTable::decay_accounts(Instant now) {
   const std::lock_guard guard(mutex_);
   if (now <= last_decay_.load()) return;
-  const double retained_fraction = std::exp2(-((now - last_decay_.exchange(now)) / kUsageHalfLife));
+  const double retained_fraction =
+      std::exp2(-((now - last_decay_.exchange(now)) / kServiceHalfLife));
   for (const auto& [key, account] : accounts_) {
-    account->decay_usage(retained_fraction);
-    const Duration cpu_time = account->get_cpu_time();
-    account->machine_usage =
-        record_machine_usage(machine_buckets_, mix_bits(boost::hash_value(key)),
-                             cpu_time - std::exchange(account->published_cpu_time, cpu_time), now);
+    account->get_service().decay_time(retained_fraction);
   }
   update_share_limits(now);
   std::erase_if(killed_scope_expiries_, [&](const auto& entry) { return entry.second < now; });
-  std::erase_if(accounts_, [](const auto& entry) {
-    return entry.second.use_count() == 1 && entry.second->get_recent_usage() < kNegligibleUsage;
+  std::erase_if(accounts_, [&](const auto& entry) {
+    return entry.second.use_count() == 1 &&
+           now - entry.second->get_last_run_time() > kAccountRetention;
   });
+  std::erase_if(user_services_, [](const auto& entry) { return entry.second.use_count() == 1; });
 }
 
 }  // namespace alate

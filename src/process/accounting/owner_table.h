@@ -3,7 +3,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <mutex>
-#include <span>
 
 #include "process/accounting/account.h"
 #include "process/accounting/machine_limit.h"
@@ -19,7 +18,7 @@ class OwnerTable {
   explicit OwnerTable(size_t max_memory_bytes);
   ~OwnerTable();
 
-  /// Before the workers start. See record_machine_usage and MachineLimit.
+  /// Before the workers start. See MachineLimit.
   void attach_machine(const CoreTokenTable& table);
 
   OwnerPtr intern_owner(const OwnerId& id);
@@ -45,7 +44,7 @@ class OwnerTable {
   /// its client. Returns the others.
   ShareList prune_shares(const std::function<bool(NodeId)>& has_exited);
 
-  /// Decays recent usage and drops unused accounts, if that is due. Cheap otherwise.
+  /// Decays attained service and drops unused accounts, if that is due. Cheap otherwise.
   void decay_usage(Instant now) {
     if (now - last_decay_.load(std::memory_order_relaxed) >= kDecayInterval) decay_accounts(now);
   }
@@ -63,7 +62,7 @@ class OwnerTable {
   std::atomic<Instant> last_decay_ = Clock::now();
   std::mutex mutex_;
   std::map<std::tuple<NodeId, std::string, std::string>, std::shared_ptr<Account>> accounts_;
-  std::span<std::atomic<uint64_t>> machine_buckets_;
+  std::map<std::string, std::shared_ptr<AttainedService::UserTotal>> user_services_;
   /// The user is empty for a client.
   std::map<std::pair<NodeId, std::string>, PayerId> payers_;
   std::map<PayerId, MemorySharePtr> shares_;

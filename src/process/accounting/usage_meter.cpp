@@ -7,8 +7,13 @@
 
 namespace alate {
 
-void UsageMeter::switch_account(Account* account, Instant now) {
+void UsageMeter::switch_account(Account* account, bool has_run_out, Instant now) {
   flush_usage(now);
+  if (has_run_out && !has_started_task_) {
+    refund_budget_.refund_run(account_->get_service(), run_cpu_time_, now);
+  }
+  run_cpu_time_ = {};
+  has_started_task_ = false;
   account_ = account != nullptr ? account->shared_from_this() : nullptr;
   current_payer = account_ ? account_->get_share().get_payer() : kNoPayer;
   SharedCell::is_daemon_running = account_ && !account_->get_share().is_of_client();
@@ -19,7 +24,8 @@ Duration UsageMeter::flush_usage(Instant now) {
   const Duration elapsed = now - std::exchange(last_flush_, now);
   if (!account_) return Duration::zero();
   const Duration cpu_time = exclude_preempted_time(elapsed);
-  account_->charge_cpu(cpu_time);
+  account_->charge_cpu(cpu_time, now);
+  run_cpu_time_ += cpu_time;
   account_->count_messages(get_message_count() - flushed_message_count_);
   flushed_message_count_ = get_message_count();
   flush_memory();

@@ -12,7 +12,10 @@ class UsageMeter {
  public:
   /// Null while the worker is idle.
   Account* get_account() const { return account_.get(); }
-  void switch_account(Account* account, Instant now);
+  /// `has_run_out` says that the previous account has no runnable process left on this worker.
+  void switch_account(Account* account, bool has_run_out, Instant now);
+  /// Nothing that the worker has run since switch_account is then refunded.
+  void record_task_start() { has_started_task_ = true; }
   /// Adds what has accumulated to the account, and returns the CPU time among it.
   Duration flush_usage(Instant now);
   /// Forgets the CPU time that the thread has used for no account. Call just after a flush.
@@ -51,6 +54,9 @@ class UsageMeter {
   std::shared_ptr<Account> account_;
   Duration estimated_thread_time_{};
   Instant last_flush_;
+  Duration run_cpu_time_{};  // Since switch_account.
+  bool has_started_task_ = false;
+  RefundBudget refund_budget_;
   int64_t pending_bytes_ = 0;
   size_t max_uncharged_bytes_ = kMaxUnchargedSharedBytes;
   double memory_pressure_ = 0;

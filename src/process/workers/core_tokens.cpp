@@ -24,7 +24,7 @@ constexpr size_t kFileBytes = 32768;
 struct Token {
   uint16_t renewed_at_ms;  // The monotonic clock, which all nodes of a machine share; wraps.
   uint16_t cpu_index;
-  uint16_t usage_ms;
+  uint16_t service_ms;
   uint16_t holder_id;
 };
 
@@ -51,36 +51,25 @@ CoreTokenTable::CoreTokenTable(const std::string& path, size_t core_count) {
     return;
   }
   const std::span words(static_cast<std::atomic<uint64_t>*>(memory), kFileBytes / sizeof(uint64_t));
-  constexpr size_t kHeaderWordCount = 8;
-  batch_pause_ = static_cast<BatchPause*>(memory);
-  tokens_ =
-      words.subspan(kHeaderWordCount, std::min(core_count, words.size() / 8 - kHeaderWordCount));
-  usage_buckets_ = words.subspan(words.size() / 8, words.size() / 8);
+  tokens_ = words.first(std::min(core_count, words.size() / 4));
   memory_slots_ = words.subspan(words.size() / 4);
 }
 
 CoreTokenTable::~CoreTokenTable() {
-  if (batch_pause_ != nullptr) munmap(batch_pause_, kFileBytes);  // It starts the mapping.
+  if (!tokens_.empty()) munmap(tokens_.data(), kFileBytes);
 }
 
 CoreLease::CoreLease(const CoreTokenTable& table)
-    : tokens_(table.get_tokens()),
-      batch_pause_(table.get_batch_pause()),
-      holder_id_(tokens_.empty() ? 0 : std::random_device()() | 1) {}
+    : tokens_(table.get_tokens()), holder_id_(tokens_.empty() ? 0 : std::random_device()() | 1) {}
 
-bool CoreLease::acquire_token(Duration recent_usage, Instant now, bool may_take_over) {
+bool CoreLease::acquire_token(Duration service, Instant now, bool may_take_over) {
   if (tokens_.empty()) return true;
   const Token own{.renewed_at_ms = static_cast<uint16_t>(now.time_since_epoch() / milliseconds(1)),
                   .cpu_index = static_cast<uint16_t>(sched_getcpu()),
-                  .usage_ms = static_cast<uint16_t>(
-                      std::clamp<int64_t>(recent_usage / milliseconds(1), 0, UINT16_MAX)),
+                  .service_ms = static_cast<uint16_t>(
+                      std::clamp<int64_t>(service / milliseconds(1), 0, UINT16_MAX)),
                   .holder_id = holder_id_};
   const auto own_word = std::bit_cast<uint64_t>(own);
-  std::span candidates = tokens_;
-  if (recent_usage > kMinPausedUsage && batch_pause_->is_active(now)) {
-    candidates = tokens_.subspan(std::min(kPausedTokenCount, tokens_.size()));
-    if (held_token_ != nullptr && held_token_ < candidates.data()) release_token();
-  }
   if (held_token_ != nullptr) {
     if (own_word == held_word_ && held_token_->load(std::memory_order_relaxed) == own_word)
       return true;
@@ -93,15 +82,15 @@ bool CoreLease::acquire_token(Duration recent_usage, Instant now, bool may_take_
   // A holder on this CPU is first, because this worker has already displaced it.
   const auto get_rank = [&](uint64_t word) {
     const auto token = std::bit_cast<Token>(word);
-    return std::pair(token.cpu_index == own.cpu_index, token.usage_ms);
+    return std::pair(token.cpu_index == own.cpu_index, token.service_ms);
   };
-  for (std::atomic<uint64_t>& candidate : candidates) {
+  for (std::atomic<uint64_t>& candidate : tokens_) {
     const uint64_t word = candidate.load(std::memory_order_relaxed);
     const auto token = std::bit_cast<Token>(word);
     if (has_expired(token, own.renewed_at_ms)) {
       if (replace_token(candidate, word, own_word)) return true;
-    } else if (token.usage_ms >
-                   own.usage_ms + std::max<int64_t>(kTakeoverMargin.count(), own.usage_ms / 16) &&
+    } else if (token.service_ms > own.service_ms + std::max<int64_t>(kTakeoverMargin.count(),
+                                                                     own.service_ms / 16) &&
                (victim == nullptr || get_rank(word) > get_rank(victim_word))) {
       victim = &candidate;
       victim_word = word;

@@ -5,7 +5,6 @@
 #include <string>
 
 #include "base/time.h"
-#include "process/workers/batch_pause.h"
 
 namespace alate {
 
@@ -24,16 +23,11 @@ class CoreTokenTable {
   CoreTokenTable& operator=(const CoreTokenTable&) = delete;
 
   std::span<std::atomic<uint64_t>> get_tokens() const { return tokens_; }
-  /// Null if the table has no tokens.
-  BatchPause* get_batch_pause() const { return batch_pause_; }
-  /// Other parts of the file, for record_machine_usage and MachineLimit.
-  std::span<std::atomic<uint64_t>> get_usage_buckets() const { return usage_buckets_; }
+  /// The rest of the file, for MachineLimit.
   std::span<std::atomic<uint64_t>> get_memory_slots() const { return memory_slots_; }
 
  private:
   std::span<std::atomic<uint64_t>> tokens_;
-  BatchPause* batch_pause_ = nullptr;
-  std::span<std::atomic<uint64_t>> usage_buckets_;
   std::span<std::atomic<uint64_t>> memory_slots_;
 };
 
@@ -41,22 +35,16 @@ class CoreTokenTable {
 class CoreLease {
  public:
   static constexpr std::chrono::milliseconds kDuration{20};
-  /// A holder loses its token to an account whose recent usage is lower by more than this and a
+  /// A holder loses its token to an account whose service is lower by more than this and a
   /// sixteenth.
   static constexpr std::chrono::milliseconds kTakeoverMargin{10};
-  /// During a BatchPause, an account with more recent usage may not hold the first few tokens.
-  static constexpr std::chrono::milliseconds kMinPausedUsage{500};
-  static constexpr size_t kPausedTokenCount = 4;
 
   explicit CoreLease(const CoreTokenTable& table);
 
-  /// Renews the lease, or takes a free token, or that of the holder with the most recent usage.
+  /// Renews the lease, or takes a free token, or that of the holder with the most service.
   /// Returns whether the worker holds a token. Always true if the table has no tokens.
-  bool acquire_token(Duration recent_usage, Instant now, bool may_take_over = true);
+  bool acquire_token(Duration service, Instant now, bool may_take_over = true);
   void release_token();
-  void pause_batch_work(Instant now) {
-    if (batch_pause_ != nullptr) batch_pause_->extend_pause(now);
-  }
   /// Moves the calling thread if it shares its CPU with another holder while some CPU has none.
   void move_to_unshared_cpu(Instant now);
   /// Whether over half of the tokens were held, as of the last move_to_unshared_cpu.
@@ -66,7 +54,6 @@ class CoreLease {
   bool replace_token(std::atomic<uint64_t>& token, uint64_t expected, uint64_t desired);
 
   std::span<std::atomic<uint64_t>> tokens_;
-  BatchPause* batch_pause_;
   uint16_t holder_id_;
   std::atomic<uint64_t>* held_token_ = nullptr;
   uint64_t held_word_ = 0;

@@ -59,18 +59,18 @@ inline RunQueue::List RunQueue::remove_prefix(AccountQueue& queue, size_t class_
 }
 
 inline RunQueue::AccountQueue* RunQueue::find_least_served(
-    Duration usage_limit, std::span<const MemoryShare* const> excluded) {
-  if (active_count_ == 1 && usage_limit == Duration::max() && excluded.empty())
+    Duration service_limit, std::span<const MemoryShare* const> excluded) {
+  if (active_count_ == 1 && service_limit == Duration::max() && excluded.empty())
     return queues_.data();
   AccountQueue* best = nullptr;
-  Duration best_usage = Duration::max();
+  ServiceRank best_rank;
   for (size_t index = 0; index < active_count_; ++index) {
     AccountQueue& queue = queues_[index];
-    const Duration usage = queue.account->get_queue_usage();
-    if (usage < best_usage && !is_excluded(*queue.account, excluded) &&
-        (queue.account->get_token_usage() <= usage_limit || queue.lists[kWokenIndex].length != 0)) {
+    const ServiceRank rank = queue.account->get_rank();
+    if (rank.precedes(best_rank) && !is_excluded(*queue.account, excluded) &&
+        (rank.account_service <= service_limit || queue.lists[kWokenIndex].length != 0)) {
       best = &queue;
-      best_usage = usage;
+      best_rank = rank;
     }
   }
   return best;
@@ -85,10 +85,10 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
 [[gnu::flatten]] RunQueueNode* RunQueue::pop_node(const Policy& policy) {
   if (get_size() == 0) return nullptr;
   const std::lock_guard guard(lock_);
-  AccountQueue* queue = find_least_served(policy.usage_limit, policy.excluded_shares);
+  AccountQueue* queue = find_least_served(policy.service_limit, policy.excluded_shares);
   if (queue == nullptr) return nullptr;
-  const bool is_limited = policy.usage_limit != Duration::max() &&
-                          queue->account->get_token_usage() > policy.usage_limit;
+  const bool is_limited = policy.service_limit != Duration::max() &&
+                          queue->account->get_service().get_time() > policy.service_limit;
   auto class_index = static_cast<size_t>(policy.preferred_class);
   if (is_limited || queue->lists[class_index].length == 0) {
     class_index = 0;
@@ -101,15 +101,15 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
 
 bool RunQueue::has_eligible_node(const Policy& policy) {
   const std::lock_guard guard(lock_);
-  return find_least_served(policy.usage_limit, policy.excluded_shares) != nullptr;
+  return find_least_served(policy.service_limit, policy.excluded_shares) != nullptr;
 }
 
-bool RunQueue::steal_from(RunQueue& victim, Duration usage_limit) {
+bool RunQueue::steal_from(RunQueue& victim, const ServiceRank& rank, Duration margin) {
   AccountQueue stolen;
   {
     const std::lock_guard guard(victim.lock_);
     AccountQueue* queue = victim.find_least_served(Duration::max(), {});
-    if (queue == nullptr || queue->account->get_queue_usage() >= usage_limit) return false;
+    if (queue == nullptr || !queue->account->get_rank().precedes(rank, margin)) return false;
     stolen = *queue;
     for (size_t index = 0; index < kRunClassCount; ++index) {
       const size_t count = std::min((stolen.lists[index].length + 1) / 2, kMaxStolenCount);
@@ -135,20 +135,10 @@ bool RunQueue::has_account(const Account& account) {
                             &AccountQueue::account) > 0;
 }
 
-Duration RunQueue::get_least_token_usage(const Policy& policy) {
-  const std::lock_guard guard(lock_);
-  Duration usage = Duration::max();
-  for (const AccountQueue& queue : std::span(queues_).first(active_count_)) {
-    if (!is_excluded(*queue.account, policy.excluded_shares))
-      usage = std::min(usage, queue.account->get_token_usage());
-  }
-  return usage;
-}
-
-Duration RunQueue::get_least_usage(const Policy& policy) {
+ServiceRank RunQueue::get_first_rank(const Policy& policy) {
   const std::lock_guard guard(lock_);
   const AccountQueue* queue = find_least_served(Duration::max(), policy.excluded_shares);
-  return queue != nullptr ? queue->account->get_queue_usage() : Duration::max();
+  return queue != nullptr ? queue->account->get_rank() : ServiceRank();
 }
 
 }  // namespace alate

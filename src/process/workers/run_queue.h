@@ -27,20 +27,20 @@ class RunQueue {
   struct Policy {
     /// Served first. The worker rotates it, so that no class starves.
     RunClass preferred_class = RunClass::kWoken;
-    /// Of an account with more token usage than this, only woken processes are served.
-    Duration usage_limit = Duration::max();
+    /// Of an account with more service than this, only woken processes are served.
+    Duration service_limit = Duration::max();
     /// The accounts of these are not served.
     std::vector<const MemoryShare*> excluded_shares;
   };
 
   /// Returns the new size. `account` must outlive the entry.
   size_t push_node(RunQueueNode& node, Account& account, RunClass run_class);
-  /// Removes a process of the eligible account with the least queue usage, or returns null.
+  /// Removes a process of the eligible account with the first ServiceRank, or returns null.
   RunQueueNode* pop_node(const Policy& policy);
   bool has_eligible_node(const Policy& policy);
   /// Moves up to half of the processes of `victim`'s least served account to this queue, if that
-  /// account's queue usage is below `usage_limit`. Returns whether it moved any.
-  bool steal_from(RunQueue& victim, Duration usage_limit);
+  /// account precedes `rank` by `margin`. Returns whether it moved any.
+  bool steal_from(RunQueue& victim, const ServiceRank& rank = {}, Duration margin = {});
 
   /// The number of pop_node calls that have returned a process, modulo 2^32. Each of the callers'
   /// lock waits counts as several, or else contention would make short activations seem worth
@@ -49,10 +49,8 @@ class RunQueue {
   size_t get_size() const { return size_.load(std::memory_order_relaxed); }
   /// As get_size, but ordered with every push.
   size_t get_size_synchronized();
-  /// The least queue usage of a queued account that `policy` does not exclude, or Duration::max().
-  Duration get_least_usage(const Policy& policy);
-  /// Likewise for Account::get_token_usage.
-  Duration get_least_token_usage(const Policy& policy);
+  /// The first rank among the queued accounts that `policy` does not exclude.
+  ServiceRank get_first_rank(const Policy& policy);
   bool has_account(const Account& account);
 
  private:
@@ -72,7 +70,7 @@ class RunQueue {
 
   size_t append_list(const List& list, Account& account, size_t class_index);
   List remove_prefix(AccountQueue& queue, size_t class_index, size_t prefix_length);
-  AccountQueue* find_least_served(Duration usage_limit,
+  AccountQueue* find_least_served(Duration service_limit,
                                   std::span<const MemoryShare* const> excluded);
 
   SpinLock lock_;

@@ -17,16 +17,17 @@ constexpr size_t kLongQueueSize = 256;
 constexpr RunClass kClassRotation[] = {RunClass::kWoken, RunClass::kPreempted, RunClass::kWoken,
                                        RunClass::kUnstarted};
 
-/// An account with less token usage runs even without a core token.
-constexpr Duration kInteractiveUsage = 20ms;
-constexpr Duration kBatchUsage = 40ms;
+/// An account with less service runs even without a core token.
+constexpr Duration kInteractiveService = 20ms;
+constexpr Duration kBatchService = 40ms;
 constexpr Duration kBriefWorkDuration = 700us;
-/// An interactive account pauses batch work once it has run for this long.
-constexpr Duration kPauseDelay = 300us;
 constexpr Duration kTokenRetryInterval = 4ms;
 
 constexpr Duration kSpinDuration = 100us;
 constexpr int kMaxSpinBackoff = 6;
+
+/// Accounts with similar service take turns, which is no reason to move processes between workers.
+Duration get_steal_margin(const ServiceRank& rank) { return rank.account_service / 2 + kTimeSlice; }
 
 }  // namespace
 
@@ -89,10 +90,18 @@ bool Worker::is_preemption_due(Instant now) {
   serve_node(now);
   may_hand_off_ = true;
   if (runtime_.pool.is_stopping() || status_.is_safepoint_requested) return true;
-  const Duration usage = meter_.get_account()->get_queue_usage();
-  if (meter_.get_account()->get_token_usage() > policy_.usage_limit) return true;
-  return slot_.queue.get_size() > 0 &&
-         (has_slice_ended || slot_.queue.get_least_usage(policy_) < usage - kTimeSlice);
+  const ServiceRank rank = meter_.get_account()->get_rank();
+  if (rank.account_service > policy_.service_limit) return true;
+  if (slot_.queue.get_size() == 0) return false;
+  const ServiceRank queued_rank = slot_.queue.get_first_rank(policy_);
+  return has_slice_ended ? !rank.precedes(queued_rank) : queued_rank.precedes(rank, kTimeSlice);
+}
+
+ServiceRank Worker::get_first_rank() {
+  const ServiceRank queued_rank = slot_.queue.get_first_rank(policy_);
+  if (process_ == nullptr) return queued_rank;
+  const ServiceRank running_rank = meter_.get_account()->get_rank();
+  return queued_rank.precedes(running_rank) ? queued_rank : running_rank;
 }
 
 void Worker::serve_node(Instant now) {
@@ -115,12 +124,13 @@ void Worker::serve_node(Instant now) {
   pool.get_poller().flush_output();
   if (pool.is_poll_overdue(now, kServiceInterval)) pool.poll_once(now);
 
-  Duration usage = slot_.queue.get_least_usage(policy_);
-  if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_queue_usage());
-  if (usage == Duration::max()) return;
+  ServiceRank rank = get_first_rank();
+  if (!rank.has_account()) return;
   if (meter_.get_account() != nullptr) update_allocation_limit();
-  if (!status_.is_spare) pool.steal_work(slot_, usage / 2 - kTimeSlice);
-  renew_core_lease(now);
+  if (!status_.is_spare && pool.steal_work(slot_, rank, get_steal_margin(rank))) {
+    rank = get_first_rank();
+  }
+  renew_core_lease(rank.account_service, now);
   const bool is_long_activation =
       std::exchange(served_activation_, activation_count_) == activation_count_;
   if (slot_.queue.get_size() > (is_long_activation ? 0 : 1)) {
@@ -133,28 +143,22 @@ void Worker::serve_node(Instant now) {
 void Worker::change_metered_account(Account* account, Instant now) {
   report_progress(account != nullptr ? now : Instant::max(), now);
   flush_usage(now);
-  if (Account* previous = meter_.get_account(); previous && !slot_.queue.has_account(*previous))
-    previous->record_idle();
-  meter_.switch_account(account, now);
-  account_since_ = now;
+  const Account* previous = meter_.get_account();
+  meter_.switch_account(account, previous != nullptr && !slot_.queue.has_account(*previous), now);
   status_.share.store(account != nullptr ? &account->get_share() : nullptr,
                       std::memory_order_relaxed);
 }
 
-void Worker::renew_core_lease(Instant now) {
-  Duration usage = slot_.queue.get_least_token_usage(policy_);
-  if (process_ != nullptr) usage = std::min(usage, meter_.get_account()->get_token_usage());
+void Worker::renew_core_lease(Duration service, Instant now) {
   // Brief work ends before a displaced holder would notice, and would leave the token unused.
-  const bool is_long_work = usage > kInteractiveUsage || now - busy_since_ >= kBriefWorkDuration;
-  if (const Account* account = meter_.get_account();
-      account != nullptr && account->is_interactive() && now - account_since_ >= kPauseDelay) {
-    core_lease_.pause_batch_work(now);
-  }
-  const bool has_token = core_lease_.acquire_token(usage, now, is_long_work);
+  const bool is_long_work =
+      service > kInteractiveService || now - busy_since_ >= kBriefWorkDuration;
+  const bool has_token = core_lease_.acquire_token(service, now, is_long_work);
   if (is_long_work) core_lease_.move_to_unshared_cpu(now);
   // Linux wakes threads on a CPU in the idle class even if another is free, which delays them.
-  priority_.set_idle_class(core_lease_.is_machine_busy() && has_token && usage > kBatchUsage, now);
-  policy_.usage_limit = has_token ? Duration::max() : kInteractiveUsage;
+  priority_.set_idle_class(core_lease_.is_machine_busy() && has_token && service > kBatchService,
+                           now);
+  policy_.service_limit = has_token ? Duration::max() : kInteractiveService;
 }
 
 Instant Worker::begin_idle_period() {
@@ -209,18 +213,19 @@ bool Worker::find_work(Instant now) {
   } else if (slot_.queue.get_size() == 0) {
     runtime_.pool.steal_idle_work(slot_, now, steal_deferral_);
   } else if (waiting_count_ > 0) {
-    runtime_.pool.steal_work(slot_, slot_.queue.get_least_usage(policy_) / 2);
+    const ServiceRank rank = get_first_rank();
+    runtime_.pool.steal_work(slot_, rank, get_steal_margin(rank));
   }
   waiting_count_ = slot_.queue.get_size();
   if (waiting_count_ == 0) return false;
   steal_deferral_.cancel_retry();
-  if (status_.is_spare && slot_.queue.get_least_usage(policy_) == Duration::max()) {
+  if (status_.is_spare && !get_first_rank().has_account()) {
     runtime_.pool.offer_surplus(slot_);
     return false;
   }
-  if (policy_.usage_limit != Duration::max() && !slot_.queue.has_eligible_node(policy_)) {
-    renew_core_lease(now);
-    if (policy_.usage_limit != Duration::max()) return false;
+  if (policy_.service_limit != Duration::max() && !slot_.queue.has_eligible_node(policy_)) {
+    renew_core_lease(get_first_rank().account_service, now);
+    if (policy_.service_limit != Duration::max()) return false;
   }
   waiting_count_ = 0;
   return true;

@@ -137,7 +137,9 @@ class Worker final : public MachineHost, public CallLimits {
   /// The periodic work of a busy worker: accounting, timers, the network and load balancing.
   void serve_node(Instant now);
   void change_metered_account(Account* account, Instant now);
-  void renew_core_lease(Instant now);
+  /// The first rank among the running and the queued accounts.
+  ServiceRank get_first_rank();
+  void renew_core_lease(Duration service, Instant now);
   /// Returns the current time.
   Instant begin_idle_period();
   void end_idle_period(Instant now);
@@ -193,7 +195,6 @@ class Worker final : public MachineHost, public CallLimits {
   Instant next_service_;
   Instant slice_end_;
   Instant busy_since_;
-  Instant account_since_;
   Duration last_sleep_duration_{};
   uint64_t slice_count_ = 0;
   size_t waiting_count_ = 0;  // Queued processes that wait for a core token.

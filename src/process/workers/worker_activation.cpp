@@ -85,6 +85,7 @@ void Worker::cancel_handoff() {
 
 [[gnu::noinline, gnu::flatten]] void Worker::start_process(Process& process) {
   process.flags.is_started = true;
+  if (process.owner->get_id().is_task()) meter_.record_task_start();
   Value start = kFalse;
   try {
     start = process.mailbox.unpack_taken(get_heap());

@@ -51,9 +51,10 @@ bool WorkerPool::visit_victims(WorkerSlot& thief, const Function& try_steal) {
   return false;
 }
 
-bool WorkerPool::steal_work(WorkerSlot& thief, Duration usage_limit) {
-  return visit_victims(
-      thief, [&](WorkerSlot& victim) { return thief.queue.steal_from(victim.queue, usage_limit); });
+bool WorkerPool::steal_work(WorkerSlot& thief, const ServiceRank& rank, Duration margin) {
+  return visit_victims(thief, [&](WorkerSlot& victim) {
+    return thief.queue.steal_from(victim.queue, rank, margin);
+  });
 }
 
 void WorkerPool::steal_idle_work(WorkerSlot& thief, Instant now, StealDeferral& deferral) {
@@ -68,7 +69,7 @@ void WorkerPool::steal_idle_work(WorkerSlot& thief, Instant now, StealDeferral& 
         deferral = {&victim, last_steal + std::min(kRetryFactor * interval, kMaxStealInterval)};
       return false;
     }
-    if (!thief.queue.steal_from(victim.queue, Duration::max())) return false;
+    if (!thief.queue.steal_from(victim.queue)) return false;
     victim.pop_count_at_steal = pop_count;
     victim.last_steal = now;
     return true;

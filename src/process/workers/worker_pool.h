@@ -65,8 +65,8 @@ class WorkerPool {
   }
   /// Queues a process from a thread that is not a worker.
   void push_external(RunQueueNode& node, Account& account, RunClass run_class);
-  /// Moves processes of an account with recent usage below `usage_limit` to the queue of `thief`.
-  bool steal_work(WorkerSlot& thief, Duration usage_limit);
+  /// Moves processes of an account that precedes `rank` by `margin` to the queue of `thief`.
+  bool steal_work(WorkerSlot& thief, const ServiceRank& rank, Duration margin);
   /// As steal_work with no limit, for an idle worker. Activations that are shorter than the cache
   /// misses of moving them are seldom stolen: the thief must try again by `deferral.retry_time`.
   void steal_idle_work(WorkerSlot& thief, Instant now, StealDeferral& deferral);

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 class RunQueueTest : public testing::Test {
  protected:
-  RunQueueTest() { batch_.charge_cpu(1s); }
+  RunQueueTest() { batch_.get_service().add_time(1s); }
 
   Account batch_{nullptr};
   Account interactive_{nullptr};
@@ -17,7 +17,7 @@ class RunQueueTest : public testing::Test {
   std::array<RunQueueNode, 4> nodes_;
 };
 
-TEST_F(RunQueueTest, ServesTheLeastRecentUsageFirst) {
+TEST_F(RunQueueTest, ServesTheLeastServiceFirst) {
   queue_.push_node(nodes_[0], batch_, RunClass::kWoken);
   queue_.push_node(nodes_[1], interactive_, RunClass::kUnstarted);
   EXPECT_EQ(queue_.pop_node({}), &nodes_[1]);
@@ -25,19 +25,15 @@ TEST_F(RunQueueTest, ServesTheLeastRecentUsageFirst) {
   EXPECT_EQ(queue_.pop_node({}), nullptr);
 }
 
-TEST_F(RunQueueTest, ServesAWideMapAfterAnAccountWithMoreLocalUsage) {
-  Account wide(nullptr);
-  wide.record_fan_out(400);
-  wide.charge_cpu(2ms);
-  interactive_.record_fan_out(16);
-  interactive_.charge_cpu(50ms);
-  queue_.push_node(nodes_[0], wide, RunClass::kWoken);
-  queue_.push_node(nodes_[1], interactive_, RunClass::kWoken);
-  EXPECT_EQ(queue_.pop_node({}), &nodes_[1]);
-  EXPECT_FALSE(wide.is_interactive());
-  for (int count = 0; count < 5; ++count) wide.record_idle();
-  wide.charge_cpu(50ms);
-  EXPECT_TRUE(wide.is_interactive());
+TEST_F(RunQueueTest, ServesTheLeastServedUserAndThenItsLeastServedAccount) {
+  const auto user_total = std::make_shared<AttainedService::UserTotal>();
+  Account old_job(nullptr, false, user_total);
+  Account new_job(nullptr, false, user_total);
+  old_job.get_service().add_time(2s);
+  queue_.push_node(nodes_[0], old_job, RunClass::kWoken);
+  queue_.push_node(nodes_[1], new_job, RunClass::kWoken);
+  queue_.push_node(nodes_[2], batch_, RunClass::kWoken);
+  for (const int index : {2, 1, 0}) EXPECT_EQ(queue_.pop_node({}), &nodes_[index]);
 }
 
 TEST_F(RunQueueTest, ServesThePreferredClassAndThenTheDefaultOrder) {
@@ -49,10 +45,10 @@ TEST_F(RunQueueTest, ServesThePreferredClassAndThenTheDefaultOrder) {
   for (const int index : {3, 2, 1}) EXPECT_EQ(queue_.pop_node({}), &nodes_[index]);
 }
 
-TEST_F(RunQueueTest, ServesOnlyWokenProcessesAboveTheUsageLimit) {
+TEST_F(RunQueueTest, ServesOnlyWokenProcessesAboveTheServiceLimit) {
   queue_.push_node(nodes_[0], batch_, RunClass::kPreempted);
   queue_.push_node(nodes_[1], batch_, RunClass::kWoken);
-  const RunQueue::Policy policy{.preferred_class = RunClass::kPreempted, .usage_limit = 10ms};
+  const RunQueue::Policy policy{.preferred_class = RunClass::kPreempted, .service_limit = 10ms};
   EXPECT_EQ(queue_.pop_node(policy), &nodes_[1]);
   EXPECT_EQ(queue_.pop_node(policy), nullptr);
   EXPECT_EQ(queue_.get_size(), 1);
@@ -64,10 +60,10 @@ TEST_F(RunQueueTest, StealsHalfOfTheLeastServedAccount) {
   queue_.push_node(nodes_[2], interactive_, RunClass::kUnstarted);
   RunQueue thief;
   for (const int index : {1, 2}) {
-    ASSERT_TRUE(thief.steal_from(queue_, 10ms));
+    ASSERT_TRUE(thief.steal_from(queue_, batch_.get_rank(), 10ms));
     EXPECT_EQ(thief.pop_node({}), &nodes_[index]);
   }
-  EXPECT_FALSE(thief.steal_from(queue_, 10ms));
+  EXPECT_FALSE(thief.steal_from(queue_, batch_.get_rank(), 10ms));
   EXPECT_EQ(queue_.pop_node({}), &nodes_[0]);
 }
 
