@@ -6,6 +6,12 @@
 #include "objects/shared_cell.h"
 
 namespace alate {
+namespace {
+
+/// This much CPU time between two flushes makes an account watched.
+constexpr std::chrono::microseconds kLongCallDuration{1500};
+
+}  // namespace
 
 void UsageMeter::switch_account(Account* account, bool has_run_out, Instant now) {
   flush_usage(now);
@@ -20,16 +26,16 @@ void UsageMeter::switch_account(Account* account, bool has_run_out, Instant now)
   if (account_) flush_memory();
 }
 
-Duration UsageMeter::flush_usage(Instant now) {
+void UsageMeter::flush_usage(Instant now) {
   const Duration elapsed = now - std::exchange(last_flush_, now);
-  if (!account_) return Duration::zero();
+  if (!account_) return;
   const Duration cpu_time = exclude_preempted_time(elapsed);
   account_->charge_cpu(cpu_time, now);
   run_cpu_time_ += cpu_time;
+  if (cpu_time >= kLongCallDuration) account_->record_long_call(now);
   account_->count_messages(get_message_count() - flushed_message_count_);
   flushed_message_count_ = get_message_count();
   flush_memory();
-  return cpu_time;
 }
 
 void UsageMeter::synchronize_clock() { estimated_thread_time_ = get_thread_cpu_time(); }

@@ -16,8 +16,8 @@ class UsageMeter {
   void switch_account(Account* account, bool has_run_out, Instant now);
   /// Nothing that the worker has run since switch_account is then refunded.
   void record_task_start() { has_started_task_ = true; }
-  /// Adds what has accumulated to the account, and returns the CPU time among it.
-  Duration flush_usage(Instant now);
+  /// Adds what has accumulated to the account.
+  void flush_usage(Instant now);
   /// Forgets the CPU time that the thread has used for no account. Call just after a flush.
   void synchronize_clock();
 

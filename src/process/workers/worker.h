@@ -4,14 +4,14 @@
 #include "process/accounting/usage_meter.h"
 #include "process/messaging/flow_control.h"
 #include "process/runtime.h"
-#include "process/workers/deadline_timer.h"
-#include "process/workers/thread_priority.h"
+#include "process/workers/idle_waiter.h"
 #include "value/call_limits.h"
 #include "vm/machine.h"
 
 namespace alate {
 
-/// One thread that runs processes. Only that thread uses it, except where noted.
+/// One thread that runs the processes that its ProcessSelector chooses. Only that thread uses it,
+/// except where noted.
 class Worker final : public MachineHost, public CallLimits {
  public:
   Worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status);
@@ -25,11 +25,11 @@ class Worker final : public MachineHost, public CallLimits {
   void run_until_stopped();
 
   Runtime& get_runtime() { return runtime_; }
-  ThreadPriority& get_priority() { return priority_; }
+  ThreadPriority& get_priority() { return selector_.get_priority(); }
   WorkerSlot& get_slot() { return slot_; }
   WorkerStatus& get_status() { return status_; }
   /// Expires when the worker is late for a safepoint. Thread-safe.
-  const DeadlineTimer& get_stall_timer() const { return stall_timer_; }
+  const DeadlineTimer& get_stall_timer() const { return stall_reporter_.get_timer(); }
   Machine& get_machine() { return machine_; }
   Heap& get_heap() { return machine_.get_heap(); }
   uint64_t get_activation_count() const { return activation_count_; }
@@ -111,6 +111,8 @@ class Worker final : public MachineHost, public CallLimits {
  private:
   bool should_yield() override;
   void scan_roots(Collector& collector) override;
+  void check_overdue_call() override;
+  size_t get_temporary_limit() override;
 
   /// Returns the next process to run, claimed, or null.
   Process* claim_next_process();
@@ -131,37 +133,18 @@ class Worker final : public MachineHost, public CallLimits {
   void check_quotas();
   void reclaim_detached_process(Process& process);
 
-  /// Whether a process of the running account waits in a long queue to be killed or inspected.
-  bool is_interrupt_delayed();
   bool is_preemption_due(Instant now);
   /// The periodic work of a busy worker: accounting, timers, the network and load balancing.
   void serve_node(Instant now);
   void change_metered_account(Account* account, Instant now);
-  /// The first rank among the running and the queued accounts.
-  ServiceRank get_first_rank();
-  void renew_core_lease(Duration service, Instant now);
   /// Returns the current time.
   Instant begin_idle_period();
   void end_idle_period(Instant now);
   void wait_for_work();
-  bool find_work(Instant now);
-  /// Advances `now`.
-  bool spin_for_work(Instant& now);
-
-  // worker_stalls.cpp
   /// `service_time` is as in WorkerStatus::get_last_service.
   void report_progress(Instant service_time, Instant now);
-  /// As UsageMeter::flush_usage. Makes the account watched if a long call has just ended.
-  void flush_usage(Instant now);
-  /// Needs an account.
-  void update_stall_timer(Instant now);
-  void disarm_stall_timer();
-  void update_excluded_shares(Instant now);
-  // These two return false if the thread must end.
+  /// Returns false if the thread must end.
   bool pass_safepoint();
-  bool wait_in_retirement();
-  void check_overdue_call() override;
-  size_t get_temporary_limit() override;
 
   static inline thread_local constinit Worker* current_worker_ = nullptr;
 
@@ -181,25 +164,15 @@ class Worker final : public MachineHost, public CallLimits {
   UsageMeter meter_;
   BlockAllocator block_allocator_;
   ProcessTable::Cache table_cache_;
-  CoreLease core_lease_;
-  ThreadPriority priority_;
-  RunQueue::Policy policy_;
-  StealDeferral steal_deferral_;
-  DeadlineTimer stall_timer_;
-  Instant stall_deadline_ = Instant::max();
+  ProcessSelector selector_;
+  StallReporter stall_reporter_;
+  IdleWaiter idle_waiter_;
 
   int64_t unclocked_fuel_ = 0;
   uint64_t activation_count_ = 0;
   uint64_t served_activation_ = 0;    // `activation_count_` at the last serve_node.
   uint64_t extended_activation_ = 0;  // Likewise, when a critical section last deferred a yield.
   Instant next_service_;
-  Instant slice_end_;
-  Instant busy_since_;
-  Duration last_sleep_duration_{};
-  uint64_t slice_count_ = 0;
-  size_t waiting_count_ = 0;  // Queued processes that wait for a core token.
-  int spin_failure_count_ = 0;
-  int skipped_spin_count_ = 0;
   SendBuffer send_buffer_;
 };
 

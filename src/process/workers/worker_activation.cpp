@@ -24,7 +24,7 @@ bool can_pause(const Process& process) {
 }  // namespace
 
 Process* Worker::claim_next_process() {
-  while (RunQueueNode* node = slot_.queue.pop_node(policy_)) {
+  while (RunQueueNode* node = selector_.pop_process()) {
     auto& process = static_cast<Process&>(*node);
     std::unique_lock guard(process.lock);
     process.flags.is_queued = false;
@@ -73,7 +73,7 @@ void Worker::cancel_handoff() {
   if (status == RunStatus::kFinished || status == RunStatus::kFailed) {
     // Until the next service, its siblings run first, so that a parent takes their results in a
     // batch.
-    if (process.find_extension() == nullptr) policy_.preferred_class = RunClass::kPreempted;
+    if (process.find_extension() == nullptr) selector_.prefer_class(RunClass::kPreempted);
     is_reclaim_due_ = false;
     cancel_handoff();
     exit_process(*this, status == RunStatus::kFinished ? ExitKind::kReturned : ExitKind::kRaised,
@@ -227,13 +227,32 @@ bool Worker::update_memory_charge() {
   // The remainder carries over, so an account whose time slices each allocate less than the
   // threshold still crosses it in proportion to what it allocates.
   uncharged_shared_bytes %= meter_.get_max_uncharged_bytes();
-  update_stall_timer(now);
+  stall_reporter_.update_timer(meter_, now);
   update_allocation_limit();
 }
 
 void Worker::update_allocation_limit() {
   get_heap().set_allocation_limit(meter_.get_account()->get_memory_limit());
   get_heap().share_allocation_limit(meter_.get_account()->get_share().allocation_counter);
+}
+
+void Worker::check_overdue_call() {
+  if (process_ == nullptr || process_->flags.is_exiting) return;
+  const bool is_node_exiting = runtime_.are_long_calls_cancelled.load(std::memory_order_relaxed);
+  if (is_node_exiting || process_->has_interrupt.load(std::memory_order_relaxed)) {
+    const std::unique_lock guard(process_->lock, std::try_to_lock);
+    if (guard && is_node_exiting) runtime_.request_kill(*process_);
+    if (guard && process_->flags.must_exit)
+      throw SchemeError(ErrorKind::kLimit, "the process was killed during the call");
+  }
+  const Duration cpu_time = status_.stall_cpu_time.load(std::memory_order_relaxed);
+  if (cpu_time < std::chrono::seconds(1) || !status_.is_stalled()) return;
+  check_call_duration(cpu_time, get_heap().get_size() + get_shared_space_usage().live_bytes);
+}
+
+size_t Worker::get_temporary_limit() {
+  // A buffer that grows by doubling briefly needs twice its size.
+  return process_ != nullptr ? meter_.get_account()->get_memory_limit() / 2 : SIZE_MAX;
 }
 
 }  // namespace alate

@@ -1,0 +1,115 @@
+#include "process/workers/process_selector.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeSlice = 1ms;
+constexpr size_t kLongQueueSize = 256;
+constexpr RunClass kClassRotation[] = {RunClass::kWoken, RunClass::kPreempted, RunClass::kWoken,
+                                       RunClass::kUnstarted};
+
+/// An account with less service runs even without a core token.
+constexpr Duration kInteractiveService = 20ms;
+/// An account with more runs in the OS's idle class.
+constexpr Duration kBatchService = 40ms;
+constexpr Duration kBriefWorkDuration = 700us;
+/// An account waits for its own stall for this long, so that ordinary collections do not give it
+/// more threads than `--threads`.
+constexpr Duration kOwnStallTimeout = 10ms;
+
+}  // namespace
+
+void ProcessSelector::advance_slice(Instant now) {
+  has_slice_ended_ = now >= slice_end_;
+  if (has_slice_ended_) {
+    slice_end_ = now + kTimeSlice;
+    ++slice_count_;
+  }
+  policy_.preferred_class = kClassRotation[slice_count_ % std::size(kClassRotation)];
+}
+
+ServiceRank ProcessSelector::get_first_rank(const Account* running) {
+  const ServiceRank queued_rank = slot_.queue.get_first_rank(policy_);
+  const ServiceRank running_rank = running != nullptr ? running->get_rank() : ServiceRank();
+  return queued_rank.precedes(running_rank) ? queued_rank : running_rank;
+}
+
+void ProcessSelector::rebalance_work(const Account* running, Instant now) {
+  ServiceRank rank = get_first_rank(running);
+  if (!rank.has_account()) return;
+  // Accounts with similar service take turns, which is no reason to move processes.
+  if (!status_.is_spare && pool_.steal_work(slot_, rank, rank.account_service / 2 + kTimeSlice)) {
+    rank = get_first_rank(running);
+  }
+
+  const Duration service = rank.account_service;
+  // Brief work ends before a displaced holder would notice, and would leave the token unused.
+  const bool is_long_work =
+      service > kInteractiveService || now - busy_since_ >= kBriefWorkDuration;
+  const bool has_token = core_lease_.acquire_token(service, now, is_long_work);
+  if (is_long_work) core_lease_.move_to_unshared_cpu(now);
+  // Linux wakes threads on a CPU in the idle class even if another is free, which delays them.
+  priority_.set_idle_class(core_lease_.is_machine_busy() && has_token && service > kBatchService,
+                           now);
+  policy_.service_limit = has_token ? Duration::max() : kInteractiveService;
+}
+
+bool ProcessSelector::is_preemption_due(const Account& running) {
+  const ServiceRank rank = running.get_rank();
+  if (rank.account_service > policy_.service_limit) return true;
+  if (slot_.queue.get_size() == 0) return false;
+  const ServiceRank queued_rank = slot_.queue.get_first_rank(policy_);
+  return has_slice_ended_ ? !rank.precedes(queued_rank, kTimeSlice)
+                          : queued_rank.precedes(rank, kTimeSlice);
+}
+
+// A queued process cannot be moved forward, so those ahead of it get the shortest slices instead.
+bool ProcessSelector::is_interrupt_delayed(Account& running) const {
+  if (slot_.queue.get_size() < kLongQueueSize) return false;
+  const Process* process = running.interrupted_process.load(std::memory_order_acquire);
+  if (process == nullptr) return false;
+  if (process->has_interrupt.load(std::memory_order_relaxed)) return true;
+  running.interrupted_process.compare_exchange_strong(process, nullptr);
+  return false;
+}
+
+void ProcessSelector::begin_idle_period(Instant now) {
+  core_lease_.release_token();
+  priority_.set_idle_class(false, now);
+}
+
+void ProcessSelector::end_idle_period(Instant now) {
+  slice_end_ = now + kTimeSlice;
+  busy_since_ = now;
+}
+
+bool ProcessSelector::acquire_queued_work(Instant now) {
+  if (status_.is_spare && !get_first_rank(nullptr).has_account()) {
+    pool_.offer_surplus(slot_);
+    return false;
+  }
+  const auto has_eligible_process = [&] {
+    return policy_.service_limit == Duration::max() || slot_.queue.has_eligible_node(policy_);
+  };
+  if (has_eligible_process()) return true;
+  rebalance_work(nullptr, now);
+  return has_eligible_process();
+}
+
+// By share and not by account, because each of one user's jobs has an account.
+void ProcessSelector::update_excluded_shares(Instant now) {
+  if (!status_.is_spare) return;
+  policy_.excluded_shares.clear();
+  for (const WorkerStatus* status = &slot_.primary; status != &status_;
+       status = status->next_spare) {
+    const MemoryShare* share = status->share.load(std::memory_order_relaxed);
+    bool is_excluded = now - status->get_last_service() < kOwnStallTimeout;
+    for (const WorkerStatus* other = &slot_.primary; other != status; other = other->next_spare)
+      is_excluded |= other->share.load(std::memory_order_relaxed) == share;
+    if (is_excluded) policy_.excluded_shares.push_back(share);
+  }
+}
+
+}  // namespace alate
