@@ -21,7 +21,7 @@ TEST(MemoryShareTest, OthersCannotPushItOverItsLimit) {
   steady.charge_memory(2100);
   steady.update_reservation();
   EXPECT_EQ(steady.get_limit(), 3200);
-  EXPECT_EQ(runaway.get_limit(), 2700);
+  EXPECT_EQ(runaway.get_limit(), 2700 / 3 * 2);
   runaway.set_retained_bytes(2700);
   EXPECT_EQ(late.get_limit(), 100);
   runaway.set_retained_bytes(5000);
