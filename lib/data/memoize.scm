@@ -1,8 +1,9 @@
 ;;; Memoization.
 
 ;; Returns a procedure that calls `procedure` once for each list of `equal?` arguments, and then
-;; returns the stored result. Each process has a cache of its own, which is never sent, so the
-;; procedure also works inside tasks.
+;; returns the stored result. Each process has a cache of its own, which is never sent. The tasks of
+;; one map on a node also reuse a copy of each other's result, if its call had no effect and read no
+;; cell, clock or random source.
 (define (memoize procedure)
   (%check-procedure 'memoize procedure)
   (let ((owner (list (make-ref))))
@@ -10,7 +11,16 @@
       (let* ((cache (%get-memo-cache owner))
              (stored (hash-table-ref/default cache arguments %missing-key-marker)))
         (if (eq? stored %missing-key-marker)
-            (let ((result (apply procedure arguments)))
+            (let ((result (%call-memoized owner procedure arguments)))
               (hash-table-set! cache arguments result)
               result)
             stored)))))
+
+(define (%call-memoized owner procedure arguments)
+  (match (%begin-memoized-call owner arguments)
+    (#f (apply procedure arguments))
+    ((result) result)
+    (#(fingerprint key)
+     (let ((result (apply procedure arguments)))
+       (%end-memoized-call owner arguments fingerprint key result)
+       result))))

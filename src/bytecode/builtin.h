@@ -10,6 +10,13 @@ namespace alate {
 
 class CallContext;
 
+/// What a built-in procedure may do. Its BuiltinTopic sets this.
+struct BuiltinTraits {
+  bool is_computation = false;  ///< It acts only on its arguments.
+  /// It may observe or affect the world outside its process; see node/proxy/cell_reads.h.
+  bool is_interaction = true;
+};
+
 /// How the VM calls a procedure that is written in C++. vm/invoke_builtin.h derives one from a
 /// typed function.
 struct BuiltinEntry {
@@ -22,6 +29,7 @@ struct BuiltinEntry {
   uint32_t max_argument_count;
   /// If false, `function` cannot inspect the stack, so native code need not store its frames.
   bool uses_context = true;
+  BuiltinTraits* traits = nullptr;
 };
 
 /// A procedure that is written in C++, with its text for `help` and the reference manual. A name

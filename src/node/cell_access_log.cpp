@@ -10,10 +10,17 @@
 namespace alate {
 namespace {
 
+constexpr int64_t kUnloggedReadTime = Value::kMaxFixnum;
+
 int64_t convert_time(Value time) { return time.is_fixnum() ? time.get_fixnum() : 0; }
 
 int64_t get_read_clock(const CallContext& call) {
   return convert_time(call.get_dynamic(DynamicRegister::kReadClock));
+}
+
+Value get_table_key() {
+  static const Value key = intern_permanent_symbol("%cell-access-log");
+  return key;
 }
 
 using Interval = std::pair<int64_t, int64_t>;
@@ -28,9 +35,8 @@ Interval convert_interval(Value interval) {
 /// A view of a process-local vector of the fields below.
 class CellAccessLog::Table {
  public:
-  explicit Table(CallContext& call) : heap_(call.get_heap()) {
-    static const Value key = intern_permanent_symbol("%cell-access-log");
-    state_ = call.ensure_process_local(key, [&] {
+  explicit Table(CallContext& call) : call_(call), heap_(call.get_heap()) {
+    state_ = call.ensure_process_local(get_table_key(), [&] {
       return heap_.make_object(ObjectType::kVector,
                                {allocate_entries(2), Value{}, Value{}, Value{}});
     });
@@ -38,7 +44,7 @@ class CellAccessLog::Table {
 
   Entry& ensure_entry(uint64_t cell_hash, int64_t time) {
     if (Entry& entry = find_slot(cell_hash); entry.cell_hash != 0) return entry;
-    if (4 * (get_integer(kSize) + 1) > 3 * std::ssize(get_entries())) rebuild_table();
+    if (4 * (get_integer(kSize) + 1) > 3 * std::ssize(get_entries())) rebuild_table(time);
     return insert_entry({.cell_hash = cell_hash, .creation_time = time});
   }
 
@@ -84,7 +90,7 @@ class CellAccessLog::Table {
   }
 
   /// Doubles the capacity, or at the limit evicts the least recently used entries.
-  void rebuild_table() {
+  void rebuild_table(int64_t time) {
     Heap::ensure_writable(state_);
     const Value new_entries = allocate_entries(std::min(2 * get_entries().size(), kMaxCapacity));
     std::vector<Entry> entries;
@@ -92,14 +98,16 @@ class CellAccessLog::Table {
     if (entries.size() > kRetainedCount) {
       std::ranges::nth_element(entries, entries.begin() + kRetainedCount, std::greater(),
                                &Entry::get_last_use_time);
-      set_integer(kEvictionTime, entries[kRetainedCount].get_last_use_time());
+      set_integer(kEvictionTime, std::min(time, entries[kRetainedCount].get_last_use_time()));
       entries.resize(kRetainedCount);
+      call_.record_interaction();  // Ends the unlogged reads of the evicted cells.
     }
     heap_.store_slot(state_, kEntries, new_entries);
     set_integer(kSize, 0);
     for (const Entry& entry : entries) insert_entry(entry);
   }
 
+  CallContext& call_;
   Heap& heap_;
   Value state_;
 };
@@ -120,11 +128,39 @@ CellAccessLog::CellAccessLog(CallContext& call, const BoundObject& cell) : call_
 void CellAccessLog::record_read(int64_t version) {
   const int64_t time = (get_read_clock(call_) | 1) + 1;
   call_.set_dynamic(DynamicRegister::kReadClock, Value::from_fixnum(time));
+  if (entry_->read_times[0] == kUnloggedReadTime) entry_->read_times.fill(time - 1);
   const int64_t foreign_write_count = version - entry_->own_write_count;
   if (std::exchange(entry_->foreign_write_count, foreign_write_count) != foreign_write_count)
     entry_->stale_read_time = entry_->read_times[0];
   int64_t shifted_time = time;
   for (int64_t& read_time : entry_->read_times) std::swap(read_time, shifted_time);
+}
+
+bool CellAccessLog::try_begin_unlogged_reads() {
+  constexpr int64_t kMinRepeatCount = 16;
+  if (++entry_->repeat_count < kMinRepeatCount) return false;
+  entry_->read_times.fill(kUnloggedReadTime);
+  return true;
+}
+
+void CellAccessLog::confirm_version(int64_t version) {
+  if (version != entry_->confirmed_version) call_.record_interaction();
+  set_current_version(version);
+}
+
+void CellAccessLog::set_current_version(int64_t version) {
+  const int64_t count = call_.count_interactions();
+  if (std::exchange(entry_->interaction_count, count) != count) entry_->repeat_count = 0;
+  entry_->confirmed_version = version;
+}
+
+std::optional<int64_t> CellAccessLog::find_current_version() const {
+  if (entry_->interaction_count != call_.count_interactions()) return std::nullopt;
+  return entry_->confirmed_version;
+}
+
+bool CellAccessLog::has_used_cells(const CallContext& call) {
+  return get_read_clock(call) != 0 || !call.get_process_local(get_table_key()).is_false();
 }
 
 std::optional<int64_t> CellAccessLog::find_expected_version(Value reads) const {

@@ -71,7 +71,8 @@ class Fiber {
   uint32_t word_count_ = 0;
   uint16_t capacity_ = 0;  ///< A few callers and one frame of at most kMaxRegisterCount.
   uint8_t detach_count_ = 0;
-  bool is_packed_ = false;
+  bool is_packed_ : 1 = false;
+  bool has_interacted_ : 1 = true;  ///< Bit 0 of ReadCache::epoch.
 };
 
 }  // namespace alate

@@ -131,6 +131,7 @@ struct Adapter {
 
   static Value invoke(CallContext& call, const Value* arguments, size_t count) noexcept {
     constexpr std::index_sequence_for<Parameters...> kIndexes;
+    if (traits.is_interaction) call.record_interaction();
     try {
       if constexpr (std::is_void_v<Result>) {
         apply(call, arguments, count, kIndexes);
@@ -143,10 +144,11 @@ struct Adapter {
     }
   }
 
+  static inline constinit BuiltinTraits traits;
   static constexpr BuiltinEntry kEntry = {
       invoke, (Parameter<Parameters>::kMinCount + ... + 0),
       std::min<uint64_t>((Parameter<Parameters>::kMaxCount + ... + 0), BuiltinEntry::kUnlimited),
-      std::same_as<Context, CallContext>};
+      std::same_as<Context, CallContext>, &traits};
 };
 
 template <auto kFunction, typename Result, typename... Parameters>

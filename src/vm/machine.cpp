@@ -271,6 +271,7 @@ bool Machine::poll() {
     enforce_recursion_limit();
   }
   heap_.registers.fuel = kFuelPerPoll;
+  read_cache_.invalidate_entries();
   is_interrupted_.store(false, std::memory_order_relaxed);
   return host_.should_yield();
 }

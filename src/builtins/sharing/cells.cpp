@@ -1,6 +1,7 @@
 #include "builtins/sharing/effect_analysis.h"
 #include "bytecode/closure.h"
 #include "node/cell_access_log.h"
+#include "node/proxy/cell_reads.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/operations.h"
 #include "objects/cell_activity.h"
@@ -30,12 +31,9 @@ struct CellRef : BoxRef {
 };
 
 Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation& operation) {
+  if (operation.kind == kRead) return read_shared_cell(call, cell);
   CellAccessLog log(call, cell);
-  if (operation.kind == kRead) {
-    const CellState state = read_shared_cell(call, cell);
-    if (state.content != kSignal) log.record_read(state.version);
-    return state.content;
-  }
+  call.record_interaction();
   const Value result = perform_operation(call, cell, operation);
   if (result != kSignal && has_written_cell(operation.kind, result)) log.record_write();
   return result;
@@ -130,6 +128,7 @@ SharedCell& get_home_cell(BoxRef box) {
 /// Returns #f if `box` is not, or after a migration no longer, a shared box at its home.
 Value begin_update(CallContext& call, BoxRef box) {
   if (!is_shared_cell(box)) return kFalse;
+  call.record_interaction();
   BoundObject& target = BoundObject::from_value(box).resolve_moves();
   if (target.is_proxy()) return has_started_request() ? wait_until_ready(call, target) : kFalse;
   auto& cell = static_cast<SharedCell&>(target);

@@ -12,41 +12,6 @@
 namespace alate {
 namespace {
 
-/// The built-in procedures of these topics act only on their arguments, except kProcessBuiltins.
-constexpr std::string_view kComputationTopics[] = {"Boxes",
-                                                   "Characters",
-                                                   "Control",
-                                                   "Dates",
-                                                   "Equivalence and booleans",
-                                                   "Errors",
-                                                   "Hash tables",
-                                                   "Integers",
-                                                   "Numbers",
-                                                   "Numeric vectors",
-                                                   "Pairs and lists",
-                                                   "Random numbers",
-                                                   "Statistics",
-                                                   "String utilities",
-                                                   "Strings",
-                                                   "Symbols",
-                                                   "Syntax",
-                                                   "Vectors and bytevectors"};
-constexpr std::string_view kProcessBuiltins[] = {"%default-rng"};
-
-bool is_computation(const Builtin& builtin) {
-  static const auto* const builtins = [] {
-    auto* result = new boost::unordered_flat_set<const Builtin*>;
-    for (const BuiltinTopic* topic : get_builtin_topics()) {
-      if (std::ranges::count(kComputationTopics, topic->title) == 0) continue;
-      for (const Builtin& member : topic->builtins) result->insert(&member);
-    }
-    for (const std::string_view name : kProcessBuiltins) result->erase(find_builtin(name));
-    result->insert({find_builtin("freeze"), find_builtin("thaw")});
-    return result;
-  }();
-  return builtins->contains(&builtin);
-}
-
 class EffectSearch {
  public:
   bool find_effect(Value root) {
@@ -93,7 +58,7 @@ class EffectSearch {
   }
 
   bool add_code(const Code& code) {
-    if (code.builtin) return is_computation(*code.builtin);
+    if (code.builtin) return code.builtin->entry.traits->is_computation;
     for (const Value constant : code.get_definition().constants) add_value(constant);
     for (const Code* child : code.get_definition().children) add_value(child->get_value());
     return true;

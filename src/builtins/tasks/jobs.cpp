@@ -50,7 +50,7 @@ Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent)
   if (!acquire_effect_permission()) return call.suspend();
   Payload payload;
   if (!has_started_request()) {
-    payload = encode_task_procedure(call.get_heap(), thunk, kNull);
+    payload = encode_task_procedure(call, thunk, kNull);
     check_independent_of_clients(payload);
   }
   const bool is_done = await_change(

@@ -2,10 +2,13 @@
 
 #include <vector>
 
+#include "builtins/tasks/shared_memos.h"
 #include "codec/segments/freeze.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "data/printer.h"
+#include "node/proxy/cell_reads.h"
+#include "value/identity.h"
 
 namespace alate {
 namespace {
@@ -66,9 +69,24 @@ NodeId resolve_node_name(NodeNameRef name) {
   return node;
 }
 
-Payload encode_task_procedure(Heap& heap, Value procedure, Value parameters) {
+Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters,
+                              bool carries_cell_states) {
+  Heap& heap = call.get_heap();
   const Value frozen = freeze_value(heap, procedure, SegmentKind::kTaskCapture);
-  return encode_value(heap, heap.make_pair(frozen, parameters), {.keeps_read_only = true});
+  const Value start = heap.make_list(
+      {frozen, parameters, carries_cell_states ? capture_cell_states(call, frozen) : kNull,
+       make_ref(generate_global_id())});
+  return encode_value(heap, start, {.keeps_read_only = true});
+}
+
+Value install_task_procedure(CallContext& call, const Payload& payload) {
+  const Value start = decode_value(call.get_heap(), payload);
+  const std::vector<Value> fields = get_list_elements(start);
+  if (fields.size() != 4) throw_type_error("a task's procedure and context", start);
+  call.set_dynamic(DynamicRegister::kParameters, fields[1]);
+  install_cell_states(call, fields[2]);
+  join_memo_group(call, fields[3]);
+  return fields[0];
 }
 
 }  // namespace alate

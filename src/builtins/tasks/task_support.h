@@ -35,8 +35,11 @@ std::string format_datum_name(Value name);
 /// The latest incarnation of `name`. Throws a node-down error if there is none.
 NodeId resolve_node_name(NodeNameRef name);
 
-/// Freezes what `procedure` captures and encodes it for `%get-task-procedure`. `parameters` is the
-/// VM's parameter register. May throw CollectionRequest.
-Payload encode_task_procedure(Heap& heap, Value procedure, Value parameters);
+/// Freezes what `procedure` captures, and encodes it with the parameter bindings. May throw
+/// CollectionRequest.
+Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters,
+                              bool carries_cell_states = false);
+/// Prepares the first process of a task from that encoding, and returns the procedure.
+Value install_task_procedure(CallContext& call, const Payload& payload);
 
 }  // namespace alate

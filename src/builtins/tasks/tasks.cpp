@@ -110,8 +110,10 @@ Value wait_for_task_room(CallContext& call) {
 Value create_group(CallContext& call, Value procedure, Value node, bool is_idempotent) {
   const auto group = std::make_shared<AwaitedGroup>();
   if (!node.is_false()) group->pinned_node = resolve_node_name(convert_argument<NodeNameRef>(node));
-  group->procedure = encode_task_procedure(call.get_heap(), procedure,
-                                           call.get_dynamic(DynamicRegister::kParameters));
+  // The rerun of an idempotent task must see the writes of the lost attempt.
+  group->procedure =
+      encode_task_procedure(call, procedure, call.get_dynamic(DynamicRegister::kParameters),
+                            node.is_false() && !is_idempotent);
   count_external_allocation(kTaskOverheadBytes + group->procedure.bytes.size());
   group->lineage = take_child_lineage();
   group->is_idempotent = is_idempotent;
@@ -288,10 +290,7 @@ Value get_task_procedure(CallContext& call) {
     get_task_component().get_executor().get_admission().report_running(
         attempt.batch->account->get_level(), attempt.id);
   }
-  const Value start = decode_value(call.get_heap(), attempt.batch->procedure);
-  if (!start.is_pair()) throw_type_error("a task's procedure and parameters", start);
-  call.set_dynamic(DynamicRegister::kParameters, get_cdr(start));
-  return get_car(start);
+  return install_task_procedure(call, attempt.batch->procedure);
 }
 
 // The caller's list of holders is only a hint, so this node may have to fetch the value.

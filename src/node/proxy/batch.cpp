@@ -116,6 +116,7 @@ void OperationBatch::answer_all(const std::any& failure) const {
 }
 
 Value convert_answer(CallContext& call, const Answer& answer) {
+  call.record_interaction();
   if (const auto* immediate = std::any_cast<Value>(&answer.data)) return *immediate;
   if (std::any_cast<TooLarge>(&answer.data) != nullptr) throw_refusal_error();
   if (const auto* failure = std::any_cast<NodeDown>(&answer.data)) {

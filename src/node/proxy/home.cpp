@@ -69,8 +69,8 @@ std::optional<Results> apply_to_cell(const ProxyRequest& request, Heap& heap, Sh
     try {
       const CellTransition transition = compute_transition(heap, state, operation);
       state = transition.state;
-      results.push_back(operation.has_effect() ? OperationResult{transition.result}
-                                               : make_read_result(heap, state));
+      results.push_back(operation.kind != OperationKind::kRead ? OperationResult{transition.result}
+                                                               : make_read_result(heap, state));
     } catch (const SchemeError& error) {
       results.push_back(make_error_result(heap, error));
     }

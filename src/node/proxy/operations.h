@@ -14,7 +14,7 @@ namespace alate {
 Value perform_operation(CallContext& call, BoundObject& object, Operation operation);
 
 /// The content of the result may be kSignal.
-CellState read_shared_cell(CallContext& call, BoundObject& original);
+CellState read_cell_at_home(CallContext& call, BoundObject& original);
 
 /// Executes the built-in procedure again when `object`, at its home, may be ready. Call it also
 /// while has_started_request().
