@@ -7,7 +7,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from checkers import failures, messages, objects, processes, tasks
+from checkers import failures, messages, objects, processes, storage, tasks
 from history import read_history
 
 SAFETY_CHECKERS = (
@@ -17,6 +17,7 @@ SAFETY_CHECKERS = (
     processes.check_single_runner, processes.check_lost_processes, processes.check_exit_reports,
     processes.check_unexpected_errors, processes.check_progress,
     tasks.check_answers, tasks.check_effects, tasks.check_console_output, tasks.check_dataset_names,
+    storage.check_stored_values, storage.check_durability,
 )
 # These hold only if the operating system runs each node at least every few seconds.
 TIMING_CHECKERS = (

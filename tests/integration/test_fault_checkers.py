@@ -3,7 +3,7 @@
 import pytest
 
 import check
-from checkers import failures, messages, objects, processes, tasks
+from checkers import failures, messages, objects, processes, storage, tasks
 from history import Fault, History
 
 UNKNOWN = {"error": "node-down", "outcome": "unknown"}
@@ -253,6 +253,21 @@ def build_job_log(lines):
 def build_dataset_name(arguments):
     steps = [make_operation("name-put", 1, 2, 1), make_operation(arguments[0], 3, 4, arguments[1])]
     return History([{**event, "name": "prices"} for event in make_actor("", *steps)])
+
+
+@add_cases(storage.check_stored_values, 1, 2, "corrupt")
+def build_stored_value(result):
+    return History(make_actor("", make_operation("stored-put", 1, 2, 1, key="k"),
+                              make_operation("stored-read", 3, 4, result, key="k")))
+
+
+@add_cases(storage.check_durability, (1, UNKNOWN, [["k"]]), (1, NOT_APPLIED, [[]]),
+           (1, True, [["k"]]), (NOT_APPLIED, NOT_APPLIED, [["k"]]), (1, UNKNOWN, UNKNOWN))
+def build_durability(completions):
+    put, drop, listing = completions
+    return History(make_actor("", make_operation("stored-put", 1, 2, put, key="k"),
+                              make_operation("stored-drop", 3, 4, drop, key="k"),
+                              make_operation("stored-list", 5, 6, listing)))
 
 
 @pytest.mark.parametrize("checker, build_history, valid, invalid", CASES)

@@ -136,7 +136,7 @@ def check_task_availability(history):
             continue
         if operation.name == "job" and any(first.overlaps_interval(second.start, second.end)
                                            for first, second in itertools.combinations(faults, 2)):
-            continue  # Two nodes keep a job.
+            continue  # Two faults at once may leave the catalog without a quorum.
         if operation.name == "dataset-map" and all(
                 was_peer_unreachable(history, operation, holder)
                 or was_killed_in_round(history, operation, holder)

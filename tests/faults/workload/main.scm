@@ -12,8 +12,10 @@
 (define operation-interval (get-setting 'operation-interval))
 (define servers (nodes))
 (define all-nodes (cons (current-node) servers))
+(define (is-stopping?) (file-exists? (string-append history-directory "/stop")))
 
-(include "recording.scm" "samples.scm" "messages.scm" "streams.scm" "objects.scm" "tasks.scm")
+(include "recording.scm" "samples.scm" "messages.scm" "streams.scm" "objects.scm" "tasks.scm"
+         "storage.scm")
 
 ;; Each entry is (name concurrent-round-count run-round).
 (define workloads
@@ -35,6 +37,7 @@
     (effects 1 ,run-effect-round)
     (jobs 1 ,run-job-round)
     (datasets 1 ,run-dataset-round)
+    (storage 1 ,run-storage-round)
     (names 1 ,run-name-round)))
 
 (define (await-exit pid) (recv (('down _ (? (lambda (other) (eqv? other pid))) _) #t)))
@@ -45,7 +48,7 @@
 ;; Each round has its own process, so that it gets no late message of an earlier round.
 (define (repeat-rounds prefix run-round)
   (let loop ((index 0))
-    (let ((final? (file-exists? (string-append history-directory "/stop"))))
+    (let ((final? (is-stopping?)))
       (await-exit (spawn-monitored
                    (lambda ()
                      (run-actor (format "~a.~a" prefix index) (list 'final final?) run-round))))
