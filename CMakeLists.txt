@@ -47,6 +47,13 @@ add_layer(builtins node)
 add_layer(cli builtins)
 embed_scheme_library(alate_compiler)
 
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(src/math/targets/avx2.cpp PROPERTIES
+    SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS "-mavx2;-mfma")
+  set_source_files_properties(src/math/targets/avx512.cpp PROPERTIES
+    SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS "-mavx512f;-mavx512dq;-mavx512bw;-mavx512vl;-mfma")
+endif()
+
 add_executable(alate src/main.cpp)
 link_layer(alate cli)
 include(cmake/packaging.cmake)

@@ -1,64 +1,79 @@
 #pragma once
 
 #include <bit>
-#include <cstddef>
-#include <cstdint>
+
+#include "math/lanes.h"
 
 // Error-free transformations and polynomial evaluation for the kernels. None of them uses FMA.
+//
+// A kernel is a struct with two templates over Real. `accepts` tests whether the arguments are in
+// the function's common domain, and `evaluate` requires that they are, in every lane.
 namespace alate::math {
 
 /// The unevaluated sum `high + low`.
-struct DoubleDouble {
-  double high;
-  double low;
+template <typename Real>
+struct Extended {
+  Real high;
+  Real low;
 };
+using DoubleDouble = Extended<double>;
 
 /// Adding this constant to |x| < 2^51 rounds x to an integer, held in the low bits of the sum.
 inline constexpr double kRoundingShift = 0x1.8p52;
 
-inline uint64_t to_bits(double x) { return std::bit_cast<uint64_t>(x); }
-inline double from_bits(uint64_t bits) { return std::bit_cast<double>(bits); }
+template <typename Real>
+ALATE_KERNEL Extended<Real> select_lanes(auto condition, Extended<Real> if_true,
+                                         Extended<Real> if_false) {
+  return {condition ? if_true.high : if_false.high, condition ? if_true.low : if_false.low};
+}
 
 /// Splits `x` exactly into its leading 26 significant bits and the remainder.
-inline DoubleDouble split_significand(double x) {
-  const double high = from_bits(to_bits(x) & (~uint64_t{0} << 27));
+template <typename Real>
+ALATE_KERNEL Extended<Real> split_significand(Real x) {
+  const Real high = from_bits(to_bits(x) & (~uint64_t{0} << 27));
   return {high, x - high};
 }
 
 /// Exact sum, provided that `larger` is a multiple of the unit in the last place of `smaller`.
-inline DoubleDouble add_ordered(double larger, double smaller) {
-  const double sum = larger + smaller;
+template <typename Real>
+ALATE_KERNEL Extended<Real> add_ordered(Real larger, Real smaller) {
+  const Real sum = larger + smaller;
   return {sum, (larger - sum) + smaller};
 }
 
 /// Product with a relative error below 2^-100, barring overflow and underflow.
-inline DoubleDouble multiply_extended(double left, double right) {
-  const DoubleDouble a = split_significand(left);
-  const DoubleDouble b = split_significand(right);
-  const double product = left * right;
+template <typename Real>
+ALATE_KERNEL Extended<Real> multiply_extended(Real left, Real right) {
+  const Extended<Real> a = split_significand(left);
+  const Extended<Real> b = split_significand(right);
+  const Real product = left * right;
   return {product, ((a.high * b.high - product) + a.high * b.low + a.low * b.high) + a.low * b.low};
 }
 
-/// Evaluates `Count` coefficients, constant term first, by Estrin's scheme.
-template <size_t Count>
-[[gnu::always_inline]] inline double evaluate_polynomial(const double* coefficients, double x) {
+/// Evaluates `Count` coefficients by Estrin's scheme. The constant term is at index `First`.
+template <size_t Count, size_t First = 0, typename Real>
+ALATE_KERNEL auto evaluate_polynomial(const auto& coefficients, Real x) {
   if constexpr (Count == 1) {
-    return coefficients[0];
+    return coefficients[First];
   } else {
     constexpr size_t kHalf = std::bit_floor(Count - 1);
-    double power = x;
+    Real power = x;
 #pragma GCC unroll 4
     for (size_t degree = 1; degree < kHalf; degree *= 2) power *= power;
-    return evaluate_polynomial<kHalf>(coefficients, x) +
-           power * evaluate_polynomial<Count - kHalf>(coefficients + kHalf, x);
+    return evaluate_polynomial<kHalf, First>(coefficients, x) +
+           power * evaluate_polynomial<Count - kHalf, First + kHalf>(coefficients, x);
   }
 }
 
 /// Adds the constant term last, so that only one rounding error has the magnitude of the result.
-template <size_t Count>
-[[gnu::always_inline]] inline double evaluate_series(const double (&coefficients)[Count],
-                                                     double x) {
-  return coefficients[0] + x * evaluate_polynomial<Count - 1>(coefficients + 1, x);
+template <size_t Count, typename Real>
+ALATE_KERNEL Real evaluate_series(const auto& coefficients, Real x) {
+  return coefficients[0] + x * evaluate_polynomial<Count - 1, 1>(coefficients, x);
+}
+
+template <size_t Count, typename Real>
+ALATE_KERNEL Real evaluate_table_row(const double (*table)[Count], WordOf<Real> index, Real x) {
+  return evaluate_series<Count>(load_row(table, index), x);
 }
 
 }  // namespace alate::math

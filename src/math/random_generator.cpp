@@ -1,6 +1,6 @@
 #include "math/random_generator.h"
 
-#include <Random123/philox.h>
+#include <algorithm>
 
 namespace alate::math {
 
@@ -16,8 +16,7 @@ uint64_t RandomGenerator::draw_integer(uint64_t bound) {
 }
 
 void RandomGenerator::generate_block() {
-  const auto words = r123::Philox4x64()({{position_ / 4, 0, 0, 0}}, {{seed_, stream_}});
-  block_ = {words[0], words[1], words[2], words[3]};
+  std::ranges::copy(compute_philox_block(seed_, stream_, position_ / 4).words, block_.begin());
 }
 
 }  // namespace alate::math

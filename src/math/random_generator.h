@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "math/functions.h"
+#include "math/philox.h"
 
 namespace alate::math {
 
@@ -30,9 +31,7 @@ class RandomGenerator {
   }
 
   /// Returns an odd multiple of 2^-53 in the open interval (0, 1). Consumes one word.
-  double draw_uniform() {
-    return static_cast<double>(static_cast<int64_t>(draw_word() >> 11 | 1)) * 0x1p-53;
-  }
+  double draw_uniform() { return convert_to_uniform(draw_word()); }
 
   /// Returns a standard normal variate by inversion. Consumes one word.
   double draw_normal() { return normal_quantile(draw_uniform()); }

@@ -14,8 +14,9 @@ struct ExpEntry {
 };
 extern const ExpEntry kExpTable[512];
 
-/// Entry i covers the i-th of 256 equal ranges of bit patterns in [0.6875, 1.375).
-struct LogEntry {
+/// Entry i covers the i-th of 256 equal ranges of bit patterns in [0.6875, 1.375). The padding lets
+/// one instruction load an entry.
+struct alignas(32) LogEntry {
   double inverse;   ///< 9 significant bits, so z * inverse - 1 is representable for z in range.
   double log_high;  ///< -log(inverse), rounded to a multiple of 2^-42.
   double log_low;

@@ -1,0 +1,19 @@
+#include "math/targets/target.h"
+
+namespace alate::math {
+namespace {
+
+constexpr Target kBaselineTarget = Target::instantiate<InstructionSet::kBaseline>();
+
+const Target& get_target(InstructionSet instruction_set) {
+  static constexpr const Target* kTargets[] = {&kBaselineTarget, &kAvx2Target, &kAvx512Target};
+  return *kTargets[static_cast<size_t>(instruction_set)];
+}
+
+}  // namespace
+
+const ArrayFunctions& get_array_functions(InstructionSet instruction_set) {
+  return get_target(instruction_set).array_functions;
+}
+
+}  // namespace alate::math

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "math/array_kernels.h"
+
+namespace alate::math {
+
+/// The code for one InstructionSet. Each is defined in a file with its own compiler options.
+struct Target {
+  template <InstructionSet kSet>
+  static consteval Target instantiate() {
+    return {ArrayKernels<kSet>::kFunctions};
+  }
+
+  ArrayFunctions array_functions;
+};
+
+extern const Target kAvx2Target;
+extern const Target kAvx512Target;
+
+}  // namespace alate::math
