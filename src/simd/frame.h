@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+
+#include "simd/invocation.h"
+
+namespace alate::simd {
+
+/// The width of the widest register. A batch is padded to a multiple of it.
+inline constexpr int kChunkLaneCount = 8;
+inline constexpr int kMaxUniformCount = 16384;
+inline constexpr int kMaxVaryingSlotCount = 512;
+
+constexpr int64_t pad_lane_count(int64_t lane_count) {
+  return (lane_count + kChunkLaneCount - 1) & -kChunkLaneCount;
+}
+
+/// The Philox blocks that kRandomWord generated last. Each serves four consecutive words.
+struct RandomBlocks {
+  using Lanes = std::array<uint64_t, kMaxLaneCount>;
+
+  alignas(64) std::array<Lanes, 3> keys;  ///< Seeds, streams and counters
+  std::array<Lanes, 4> words;
+  int64_t lane_count = 0;
+};
+
+/// The working memory of one thread. Only the pages that a kernel uses become resident.
+struct Frame {
+  Invocation* invocation = nullptr;
+  /// Of the current batch, which starts at Invocation::begin. The padding lanes of every value
+  /// repeat the last lane, so that only consecutive accesses and effects have to exclude them.
+  int64_t lane_count = 0;
+  /// One word for each uniform value, and then a slot of Plan::lane_count words for each varying
+  /// value that is live.
+  alignas(64) uint64_t words[kMaxUniformCount + kMaxVaryingSlotCount * kMaxLaneCount];
+  /// For each slot, a register that machine code has spilled.
+  uint64_t spills[kMaxVaryingSlotCount][kChunkLaneCount];
+  std::array<RandomBlocks, 4> random_blocks;
+};
+
+}  // namespace alate::simd

@@ -1,0 +1,221 @@
+#include <algorithm>
+
+#include "simd/plan.h"
+
+namespace alate::simd {
+namespace {
+
+using enum Opcode;
+
+std::vector<bool> find_live_instructions(const std::vector<Instruction>& instructions) {
+  std::vector<bool> is_live(instructions.size());
+  std::vector<ValueId> pending;
+  for (ValueId id = 0; id < std::ssize(instructions); ++id) {
+    if (!has_result(instructions[id].opcode)) pending.push_back(id);
+  }
+  while (!pending.empty()) {
+    const ValueId id = pending.back();
+    pending.pop_back();
+    is_live[id] = true;
+    for (const ValueId input : instructions[id].get_inputs()) {
+      if (input != kNoValue && !is_live[input]) pending.push_back(input);
+    }
+  }
+  return is_live;
+}
+
+class Lowering {
+ public:
+  explicit Lowering(const Program& program)
+      : instructions_(program.instructions),
+        is_live_(find_live_instructions(instructions_)),
+        last_uses_(instructions_.size()) {
+    for (const bool is_varying : find_varying_values(program)) add_value(is_varying);
+    for (ValueId id = 0; id < std::ssize(instructions_); ++id) {
+      if (is_live_[id]) record_uses(id);
+    }
+  }
+
+  Plan build_plan() && {
+    plan_.steps.reserve(instructions_.size() + 8);
+    plan_.zero = add_value(false);
+    plan_.true_mask = add_value(false);
+    add_step({.opcode = kConstant}, plan_.zero, false);
+    add_step({.opcode = kConstant, .immediate = -1}, plan_.true_mask, false);
+    for (const bool is_leading : {true, false}) {
+      for (ValueId id = 0; id < std::ssize(instructions_); ++id) {
+        if (is_live_[id] && (instructions_[id].opcode <= kArgument) == is_leading) {
+          lower_instruction(id);
+        }
+      }
+    }
+    return std::move(plan_);
+  }
+
+ private:
+  struct Copy {
+    ValueId destination;
+    ValueId source;
+  };
+  /// The uniform `any` is true if `mask` is true in any lane. It is kNoValue if that is known.
+  struct MaskSummary {
+    ValueId mask;
+    ValueId any;
+  };
+  struct Region {
+    size_t summary_count;
+    std::vector<Copy> back_edge_copies;
+  };
+
+  void record_uses(ValueId id) {
+    const Instruction& instruction = instructions_[id];
+    for (const ValueId input : instruction.get_inputs()) {
+      if (input != kNoValue) last_uses_[input] = std::max(last_uses_[input], id);
+    }
+    if (instruction.opcode == kPhi) last_uses_[instruction.operands[1]] = INT32_MAX;
+  }
+
+  bool is_varying(ValueId id) const { return plan_.locations[id].is_varying; }
+
+  ValueId add_value(bool is_varying) {
+    plan_.locations.push_back({.is_varying = is_varying});
+    return static_cast<ValueId>(plan_.locations.size() - 1);
+  }
+
+  void add_step(const Instruction& instruction, ValueId result, bool is_varying) {
+    plan_.steps.push_back({instruction, result, is_varying});
+  }
+
+  /// The varying copies come first, so that they are fused with the steps before them.
+  void add_copies(const std::vector<Copy>& copies) {
+    for (const bool varies : {true, false}) {
+      for (const auto [destination, source] : copies) {
+        if (is_varying(destination) != varies) continue;
+        add_step({kCopy, {source, kNoValue, kNoValue}}, destination, varies);
+      }
+    }
+  }
+
+  bool is_always_true(ValueId mask) const {
+    return mask == kNoValue ||
+           (instructions_[mask].opcode == kConstant && instructions_[mask].immediate == -1);
+  }
+
+  bool has_true_lane(ValueId mask) const {
+    return is_always_true(mask) || std::ranges::any_of(summaries_, [&](MaskSummary summary) {
+             return summary.mask == mask && summary.any == kNoValue;
+           });
+  }
+
+  /// Returns MaskSummary::any.
+  ValueId summarize_mask(ValueId mask) {
+    if (has_true_lane(mask)) return kNoValue;
+    if (!is_varying(mask)) return mask;
+    const auto summary = std::ranges::find(summaries_, mask, &MaskSummary::mask);
+    if (summary != summaries_.end()) return summary->any;
+    const ValueId any = add_value(false);
+    add_step({kAny, {mask, kNoValue, kNoValue}}, any, true);
+    summaries_.push_back({mask, any});
+    return any;
+  }
+
+  void add_branch(Instruction instruction) {
+    const ValueId any = summarize_mask(instruction.operands[0]);
+    instruction.operands[0] = any == kNoValue ? plan_.true_mask : any;
+    if (instruction.opcode == kEndLoop) add_copies(regions_.back().back_edge_copies);
+    add_step(instruction, kNoValue, false);
+  }
+
+  ValueId find_loop_end(ValueId id) const {
+    for (int depth = 0;; ++id) {
+      if (instructions_[id].opcode == kLoop) ++depth;
+      if (instructions_[id].opcode == kEndLoop && --depth == 0) return id;
+    }
+  }
+
+  /// The copies of the back edge precede kEndLoop, and so also run in the last pass. A phi that is
+  /// read from then on is a copy of the variable that they assign.
+  void begin_loop(ValueId loop) {
+    const ValueId end = find_loop_end(loop);
+    Region region = {summaries_.size()};
+    std::vector<Copy> entry_copies;
+    std::vector<Copy> head_copies;
+    for (ValueId phi = loop + 1; instructions_[phi].opcode == kPhi; ++phi) {
+      if (!is_live_[phi]) continue;
+      const ValueId initial = instructions_[phi].operands[0];
+      const ValueId next = instructions_[phi].operands[1];
+      const ValueId variable = last_uses_[phi] < end ? phi : add_value(is_varying(phi));
+      if (variable != phi) head_copies.push_back({phi, variable});
+      entry_copies.push_back({variable, initial});
+      region.back_edge_copies.push_back({variable, next});
+      if (next == instructions_[end].operands[0] && has_true_lane(initial)) {
+        summaries_.push_back({phi, kNoValue});
+      }
+    }
+    add_copies(entry_copies);
+    add_step({kLoop}, kNoValue, false);
+    add_copies(head_copies);
+    regions_.push_back(std::move(region));
+  }
+
+  void end_region() {
+    summaries_.resize(regions_.back().summary_count);
+    regions_.pop_back();
+  }
+
+  /// The immediate of kRandomWord numbers its generator, and selects the RandomBlocks.
+  int64_t get_generator_number(const Instruction& instruction) {
+    const std::pair generator(instruction.operands[0], instruction.operands[1]);
+    const int64_t number = std::ranges::find(generators_, generator) - generators_.begin();
+    if (number == std::ssize(generators_)) generators_.push_back(generator);
+    return number;
+  }
+
+  void lower_operation(ValueId id) {
+    Instruction instruction = instructions_[id];
+    const ValueId mask = instruction.mask;
+    if (mask != kNoValue && !(is_varying(id) && is_varying(mask))) {
+      instruction.mask = summarize_mask(mask);
+      if (instruction.opcode == kCheck && is_varying(mask)) instruction.operands[1] = mask;
+    }
+    if (instruction.opcode == kRandomWord)
+      instruction.immediate = get_generator_number(instruction);
+    add_step(instruction, has_result(instruction.opcode) ? id : kNoValue, is_varying(id));
+  }
+
+  void lower_instruction(ValueId id) {
+    const Instruction& instruction = instructions_[id];
+    switch (instruction.opcode) {
+      case kIf:
+        add_branch(instruction);
+        regions_.push_back({summaries_.size()});
+        return summaries_.push_back({instruction.operands[0], kNoValue});
+      case kEndIf:
+        add_step(instruction, kNoValue, false);
+        return end_region();
+      case kLoop:
+        return begin_loop(id);
+      case kPhi:
+        return;
+      case kEndLoop:
+        add_branch(instruction);
+        return end_region();
+      default:
+        return lower_operation(id);
+    }
+  }
+
+  const std::vector<Instruction>& instructions_;
+  const std::vector<bool> is_live_;
+  std::vector<ValueId> last_uses_;
+  std::vector<MaskSummary> summaries_;  // Those that hold at the current instruction.
+  std::vector<Region> regions_;
+  std::vector<std::pair<ValueId, ValueId>> generators_;
+  Plan plan_;
+};
+
+}  // namespace
+
+Plan lower_program(const Program& program) { return Lowering(program).build_plan(); }
+
+}  // namespace alate::simd

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+
+#include "simd/plan.h"
+
+namespace alate::simd {
+
+/// Position-independent machine code in executable memory, which the destructor releases. No page
+/// is both writable and executable.
+class MachineCode {
+ public:
+  /// Copies `bytes`. Returns nullptr if the OS refuses executable memory.
+  static std::unique_ptr<MachineCode> create(std::span<const uint8_t> bytes, size_t entry_offset);
+  MachineCode(std::span<uint8_t> memory, size_t entry_offset)
+      : memory_(memory), entry_(reinterpret_cast<Entry>(memory.data() + entry_offset)) {}
+  MachineCode(const MachineCode&) = delete;
+  MachineCode& operator=(const MachineCode&) = delete;
+  ~MachineCode();
+
+  Outcome run(Frame& frame, Invocation& invocation) const { return entry_(frame, invocation); }
+  size_t get_size() const { return memory_.size(); }
+
+ private:
+  using Entry = Outcome (*)(Frame&, Invocation&);
+
+  std::span<uint8_t> memory_;
+  Entry entry_;
+};
+
+}  // namespace alate::simd

@@ -1,0 +1,314 @@
+#include "simd/primitives.h"
+
+#include <cstring>
+#include <utility>
+
+#include "math/array_functions.h"
+#include "simd/arithmetic.h"
+
+#ifdef __x86_64__
+#define ALATE_TARGET(features) [[gnu::target(features)]]
+#else
+#define ALATE_TARGET(features)
+#endif
+
+namespace alate::simd {
+namespace {
+
+using enum Opcode;
+using Inputs = std::array<uint64_t, 4>;
+
+/// Reads the inputs of a step, one lane at a time.
+class LaneReader {
+ public:
+  [[gnu::always_inline]] LaneReader(const Step& step, const Frame& frame) {
+#pragma GCC unroll 4
+    for (size_t index = 0; index < step.sources.size(); ++index) {
+      words_[index] = frame.words + step.sources[index].index;
+      lane_masks_[index] = step.sources[index].is_varying ? -1 : 0;
+    }
+  }
+
+  uint64_t read_input(size_t index, int64_t lane) const {
+    return words_[index][lane & lane_masks_[index]];
+  }
+  [[gnu::always_inline]] Inputs read_lane(int64_t lane) const {
+    return {read_input(0, lane), read_input(1, lane), read_input(2, lane), read_input(3, lane)};
+  }
+
+ private:
+  std::array<const uint64_t*, 4> words_;
+  std::array<int64_t, 4> lane_masks_;
+};
+
+/// Reads one input in chunks of kChunkLaneCount lanes, which the C++ compiler vectorizes.
+class ChunkReader {
+ public:
+  [[gnu::always_inline]] ChunkReader(Location source, const Frame& frame)
+      : words_(source.is_varying ? frame.words + source.index : broadcast_),
+        lane_mask_(source.is_varying ? -1 : 0) {
+    for (uint64_t& word : broadcast_) word = frame.words[source.index];
+  }
+
+  const uint64_t* get_chunk(int64_t lane) const { return words_ + (lane & lane_mask_); }
+
+ private:
+  alignas(64) uint64_t broadcast_[kChunkLaneCount];
+  const uint64_t* words_;
+  int64_t lane_mask_;
+};
+
+uint64_t& get_word(uint64_t address, uint64_t index, int64_t offset) {
+  return *reinterpret_cast<uint64_t*>(address + 8 * index + offset);
+}
+
+/// Runs a step that accesses memory, in one lane whose mask is true.
+[[gnu::always_inline]] inline uint64_t access_memory(Opcode opcode, int64_t immediate,
+                                                     const Frame& frame, const Inputs& inputs,
+                                                     int64_t lane) {
+  const auto [a, b, c, mask] = inputs;
+  const Invocation& invocation = *frame.invocation;
+  switch (opcode) {
+    // clang-format off
+    case kArgument: return invocation.arguments[immediate];
+    case kLoad: return get_word(a, b, immediate);
+    case kLoadConsecutive: return get_word(a, invocation.begin + lane, immediate);
+    case kLoadPrivate: return invocation.private_memory[a * immediate + lane];
+    case kStorePrivate: return invocation.private_memory[a * immediate + lane] = b;
+    case kCall: return reinterpret_cast<Callback>(immediate)(invocation.context, a, b, c);
+    case kStore: return get_word(a, b, immediate) = c;
+    case kStoreConsecutive: return get_word(a, invocation.begin + lane, immediate) = b;
+    default: return invocation.begin + lane;
+      // clang-format on
+  }
+}
+
+template <Opcode kOpcode>
+bool run_varying_access(const Step& step, Frame& frame) {
+  const LaneReader reader(step, frame);
+  const int64_t count = frame.lane_count;
+  uint64_t* results = frame.words + step.destination.index;
+  // Machine code loads the private memory of the padding lanes too.
+  const int64_t end = kOpcode == kStorePrivate ? pad_lane_count(count) : count;
+  for (int64_t lane = 0; lane < end; ++lane) {
+    const Inputs inputs = reader.read_lane(std::min(lane, count - 1));
+    const uint64_t result =
+        inputs.back() == 0 ? 0 : access_memory(kOpcode, step.immediate, frame, inputs, lane);
+    if (has_result(kOpcode)) results[lane] = result;
+  }
+  if (has_result(kOpcode)) {
+    std::fill(results + count, results + pad_lane_count(count), results[count - 1]);
+  }
+  return true;
+}
+
+template <Opcode kOpcode>
+bool run_uniform(const Step& step, Frame& frame) {
+  const Inputs inputs = LaneReader(step, frame).read_lane(0);
+  uint64_t result = 0;
+  if (kOpcode == kConstant || is_arithmetic(kOpcode)) {
+    result = compute_lane(kOpcode, inputs[0], inputs[1], inputs[2], step.immediate);
+  } else if (inputs.back() != 0) {
+    result = access_memory(kOpcode, step.immediate, frame, inputs, 0);
+  }
+  if (has_result(kOpcode)) frame.words[step.destination.index] = result;
+  return true;
+}
+
+bool run_check(const Step& step, Frame& frame) {
+  const LaneReader reader(step, frame);
+  if (!step.is_varying && (reader.read_input(3, 0) & ~reader.read_input(0, 0)) == 0) return true;
+  const size_t mask_index = step.operands[1] == kNoValue ? 3 : 1;
+  for (int64_t lane = 0; lane < frame.lane_count; ++lane) {
+    if ((reader.read_input(mask_index, lane) & ~reader.read_input(0, lane)) != 0) {
+      frame.invocation->failed_iteration = frame.invocation->begin + lane;
+      return false;
+    }
+  }
+  return true;
+}
+
+bool run_any(const Step& step, Frame& frame) {
+  const uint64_t* masks = frame.words + step.sources[0].index;
+  frame.words[step.destination.index] =
+      make_mask(std::any_of(masks, masks + frame.lane_count, std::identity()));
+  return true;
+}
+
+bool clear_skipped_values(const Step& step, Frame& frame) {
+  for (const Location value : step.skipped_values) {
+    std::fill_n(frame.words + value.index, value.is_varying ? pad_lane_count(frame.lane_count) : 1,
+                0);
+  }
+  return true;
+}
+
+template <Opcode kReducer>
+bool run_reduction(const Step& step, Frame& frame) {
+  // The type keeps the dependency chain in one register file.
+  using Total = std::conditional_t<(kReducer >= kFloatAdd), double, uint64_t>;
+  const LaneReader reader(step, frame);
+  uint64_t& argument = frame.invocation->arguments[step.immediate];
+  auto total = std::bit_cast<Total>(argument);
+  for (int64_t lane = 0; lane < frame.lane_count; ++lane) {
+    if (reader.read_input(3, lane) == 0) continue;
+    const uint64_t term = reader.read_input(0, lane);
+    total = std::bit_cast<Total>(
+        kReducer == kCopy ? term
+                          : compute_lane(kReducer, std::bit_cast<uint64_t>(total), term, 0, 0));
+  }
+  argument = std::bit_cast<uint64_t>(total);
+  return true;
+}
+
+template <auto kFunction>
+bool run_array_function(const Step& step, Frame& frame) {
+  const auto function = math::get_array_functions(step.instruction_set).*kFunction;
+  const int64_t count = pad_lane_count(frame.lane_count);
+  auto* numbers = reinterpret_cast<double*>(frame.words);
+  double* results = numbers + step.destination.index;
+  // At most one operand is uniform, so `results` can hold its copies.
+  const auto get_array = [&](Location source) {
+    if (source.is_varying) return numbers + source.index;
+    std::fill_n(results, count, numbers[source.index]);
+    return results;
+  };
+  if constexpr (std::is_invocable_v<decltype(function), double*, double*, size_t>) {
+    function(get_array(step.sources[0]), results, count);
+  } else {
+    function(get_array(step.sources[0]), get_array(step.sources[1]), results, count);
+  }
+  return true;
+}
+
+/// Calls `visit(lane, a, b, c)` for each lane of the padded batch.
+[[gnu::always_inline]] inline void visit_lanes(const Step& step, const Frame& frame, auto visit) {
+  const ChunkReader first(step.sources[0], frame);
+  const ChunkReader second(step.sources[1], frame);
+  const ChunkReader third(step.sources[2], frame);
+  const int64_t count = frame.lane_count;
+  for (int64_t start = 0; start < count; start += kChunkLaneCount) {
+    const uint64_t* a = first.get_chunk(start);
+    const uint64_t* b = second.get_chunk(start);
+    const uint64_t* c = third.get_chunk(start);
+#pragma GCC ivdep
+    for (int lane = 0; lane < kChunkLaneCount; ++lane)
+      visit(start + lane, a[lane], b[lane], c[lane]);
+  }
+}
+
+[[gnu::always_inline]] inline void generate_random_words(const Step& step, Frame& frame) {
+  RandomBlocks& blocks = frame.random_blocks[step.immediate % frame.random_blocks.size()];
+  uint64_t* seeds = blocks.keys[0].data();
+  uint64_t* streams = blocks.keys[1].data();
+  uint64_t* counters = blocks.keys[2].data();
+  uint64_t* results = frame.words + step.destination.index;
+  const int64_t count = pad_lane_count(frame.lane_count);
+  visit_lanes(step, frame, [=](int64_t lane, uint64_t seed, uint64_t stream, uint64_t position) {
+    results[lane] =
+        (seeds[lane] ^ seed) | (streams[lane] ^ stream) | (counters[lane] ^ position / 4);
+    seeds[lane] = seed;
+    streams[lane] = stream;
+    counters[lane] = position / 4;
+  });
+  static constexpr RandomBlocks::Lanes kZeros{};
+  uint64_t* const words[] = {blocks.words[0].data(), blocks.words[1].data(), blocks.words[2].data(),
+                             blocks.words[3].data()};
+  if (count > blocks.lane_count || !std::equal(results, results + count, kZeros.data())) {
+    math::get_array_functions(step.instruction_set)
+        .generate_blocks(seeds, streams, counters, words, count);
+    blocks.lane_count = count;
+  }
+  visit_lanes(step, frame, [&blocks, results](int64_t lane, uint64_t, uint64_t, uint64_t position) {
+    const uint64_t is_odd = -(position & 1);
+    results[lane] = compute_lane(
+        kSelect, -(position >> 1 & 1),
+        compute_lane(kSelect, is_odd, blocks.words[3][lane], blocks.words[2][lane], 0),
+        compute_lane(kSelect, is_odd, blocks.words[1][lane], blocks.words[0][lane], 0), 0);
+  });
+}
+
+template <Opcode kOpcode>
+[[gnu::always_inline]] inline bool run_arithmetic(const Step& step, Frame& frame) {
+  if constexpr (kOpcode == kRandomWord) {
+    generate_random_words(step, frame);
+  } else {
+    visit_lanes(step, frame,
+                [results = frame.words + step.destination.index, immediate = step.immediate](
+                    int64_t lane, uint64_t a, uint64_t b, uint64_t c) {
+                  results[lane] = compute_lane(kOpcode, a, b, c, immediate);
+                });
+  }
+  return true;
+}
+
+template <Opcode kOpcode>
+ALATE_TARGET("avx2")
+[[gnu::flatten]] bool run_arithmetic_avx2(const Step& step, Frame& frame) {
+  return run_arithmetic<kOpcode>(step, frame);
+}
+
+template <Opcode kOpcode>
+ALATE_TARGET("avx512f,avx512dq")
+[[gnu::flatten]] bool run_arithmetic_avx512(const Step& step, Frame& frame) {
+  return run_arithmetic<kOpcode>(step, frame);
+}
+
+Primitive select_array_function(Opcode opcode) {
+  using Functions = math::ArrayFunctions;
+  constexpr Primitive kPrimitives[] = {
+      run_array_function<&Functions::exp>,        run_array_function<&Functions::log>,
+      run_array_function<&Functions::sin>,        run_array_function<&Functions::cos>,
+      run_array_function<&Functions::tan>,        run_array_function<&Functions::asin>,
+      run_array_function<&Functions::acos>,       run_array_function<&Functions::atan>,
+      run_array_function<&Functions::normal_cdf>, run_array_function<&Functions::normal_quantile>,
+      run_array_function<&Functions::pow>,        run_array_function<&Functions::atan2>};
+  return kPrimitives[static_cast<int>(opcode) - static_cast<int>(kExp)];
+}
+
+Primitive select_reduction(Opcode reducer) {
+  switch (reducer) {
+    // clang-format off
+    case kAdd: return run_reduction<kAdd>;
+    case kFloatAdd: return run_reduction<kFloatAdd>;
+    case kFloatSubtract: return run_reduction<kFloatSubtract>;
+    case kFloatMultiply: return run_reduction<kFloatMultiply>;
+    case kFloatMinimum: return run_reduction<kFloatMinimum>;
+    case kFloatMaximum: return run_reduction<kFloatMaximum>;
+    default: return run_reduction<kCopy>;
+      // clang-format on
+  }
+}
+
+template <Opcode kOpcode>
+Primitive select_variant(const Step& step) {
+  if constexpr (kOpcode == kCheck) {
+    return run_check;
+  } else if constexpr (kOpcode == kReduce) {
+    return select_reduction(step.reducer);
+  } else if constexpr (kOpcode >= kBody) {
+    return kOpcode == kAny ? run_any : clear_skipped_values;
+  } else if (!step.is_varying) {
+    return run_uniform<kOpcode>;
+  } else if constexpr (kOpcode >= kExp && kOpcode <= kAtan2) {
+    return select_array_function(kOpcode);
+  } else if constexpr (is_arithmetic(kOpcode)) {
+    constexpr Primitive kVariants[] = {run_arithmetic<kOpcode>, run_arithmetic_avx2<kOpcode>,
+                                       run_arithmetic_avx512<kOpcode>};
+    return kVariants[static_cast<size_t>(step.instruction_set)];
+  } else {
+    return run_varying_access<kOpcode>;
+  }
+}
+
+}  // namespace
+
+Primitive select_primitive(const Step& step) {
+  static constexpr auto kSelectors = []<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+    return std::array{&select_variant<static_cast<Opcode>(kIndexes)>...};
+  }
+  (std::make_index_sequence<kOpcodeCount>());
+  return kSelectors[static_cast<size_t>(step.opcode)](step);
+}
+
+}  // namespace alate::simd

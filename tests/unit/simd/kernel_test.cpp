@@ -1,0 +1,192 @@
+#include "simd/kernel.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "unit/simd/program_generator.h"
+#include "unit/simd/reference_evaluator.h"
+
+namespace alate::simd {
+namespace {
+
+using enum Opcode;
+using enum ProgramGenerator::Argument;
+using math::InstructionSet;
+
+/// A kernel for each executor and each instruction set of this CPU.
+std::vector<std::unique_ptr<Kernel>> create_kernels(const Program& program,
+                                                    int max_lane_count = kMaxLaneCount) {
+  std::vector<std::unique_ptr<Kernel>> kernels;
+  for (const InstructionSet set :
+       {InstructionSet::kBaseline, InstructionSet::kAvx2, InstructionSet::kAvx512}) {
+    if (set > math::detect_instruction_set()) break;
+    for (const Executor executor : {Executor::kInterpreter, Executor::kFusedCode}) {
+      kernels.push_back(Kernel::create(program, executor, set, max_lane_count));
+    }
+  }
+  return kernels;
+}
+
+/// The memory of a generated program.
+struct Memory {
+  std::array<std::vector<uint64_t>, kArrayCount> arrays;
+  std::array<uint64_t, kArgumentCount> arguments{};
+
+  explicit Memory(ProgramGenerator& generator) {
+    for (int array = 0; array < kArrayCount; ++array) {
+      const bool has_floats = array == kFloatInput || array == kFloatOutput;
+      for (int index = 0; index < ProgramGenerator::kArrayLength; ++index) {
+        arrays[array].push_back(has_floats ? generator.draw_float() : generator.draw_integer());
+      }
+    }
+    arguments[kIntegerScalar] = generator.draw_integer();
+    arguments[kFloatScalar] = generator.draw_float();
+    arguments[kFloatTotal] = generator.draw_float();
+    arguments[kFailingIteration] = generator.draw_index(400);
+  }
+
+  Invocation make_invocation(int64_t begin, int64_t end) {
+    for (int array = 0; array < kArrayCount; ++array) {
+      arguments[array] = reinterpret_cast<uint64_t>(arrays[array].data());
+    }
+    return {.arguments = arguments.data(),
+            .begin = begin,
+            .end = end,
+            .context = &arguments[kIntegerScalar]};
+  }
+
+  /// Everything that a program may change, with canonical NaNs.
+  std::vector<uint64_t> get_outputs() const {
+    std::vector<uint64_t> words = arrays[kFloatOutput];
+    words.push_back(arguments[kFloatTotal]);
+    std::ranges::replace_if(
+        words, [](uint64_t word) { return std::isnan(std::bit_cast<double>(word)); }, kTrueMask);
+    words.push_back(arguments[kIntegerTotal]);
+    for (const int array : {kIntegerOutput, kScatterOutput}) {
+      words.insert(words.end(), arrays[array].begin(), arrays[array].end());
+    }
+    return words;
+  }
+};
+
+void compare_with_reference(uint64_t seed) {
+  ProgramGenerator generator(seed);
+  const Program program = generator.generate_program();
+  const Memory initial_memory(generator);
+  const int64_t begin = generator.draw_index(20);
+  const int64_t end = begin + generator.draw_index(seed % 3 == 0 ? 12 : 300);
+  int kernel_index = 0;
+  for (const auto& kernel : create_kernels(program, 1 + generator.draw_index(kMaxLaneCount))) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed << ", kernel " << kernel_index++);
+    alignas(64) uint64_t private_memory[ProgramGenerator::kPrivateWordCount * kMaxLaneCount];
+    Memory memory = initial_memory;
+    Invocation invocation = memory.make_invocation(begin, end);
+    invocation.private_memory = private_memory;
+    const Outcome outcome = kernel->run(invocation);
+
+    Memory expected_memory = initial_memory;
+    Invocation expected = expected_memory.make_invocation(begin, invocation.begin);
+    ASSERT_EQ(ReferenceEvaluator(program, expected).run(), Outcome::kFinished);
+    ASSERT_EQ(memory.get_outputs(), expected_memory.get_outputs()) << print_program(program);
+    ASSERT_EQ(outcome == Outcome::kFinished, invocation.begin == end);
+    expected.end = std::min(end, invocation.begin + kernel->get_lane_count());
+    ASSERT_EQ(outcome, ReferenceEvaluator(program, expected).run()) << print_program(program);
+  }
+}
+
+TEST(KernelTest, MatchesReferenceOnRandomPrograms) {
+  const char* setting = std::getenv("ALATE_RANDOM_PROGRAM_COUNT");
+  const int program_count = setting == nullptr ? 600 : std::stoi(setting);
+  for (int seed = 0; seed < program_count; ++seed) {
+    ASSERT_NO_FATAL_FAILURE(compare_with_reference(seed));
+  }
+}
+
+TEST(KernelTest, AccessesNoMemoryAfterLastIteration) {
+  const auto page_size = static_cast<size_t>(getpagesize());
+  auto* pages = static_cast<uint64_t*>(
+      mmap(nullptr, 2 * page_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  ASSERT_EQ(mprotect(pages, page_size, PROT_READ | PROT_WRITE), 0);
+  Program program;
+  const ValueId array = program.append(kArgument);
+  program.append(kBody);
+  const ValueId gathered = program.append(kLoad, array, program.append(kIteration));
+  const ValueId sum = program.append(kAdd, gathered, program.append(kLoadConsecutive, array));
+  program.append(kStoreConsecutive, array, sum);
+  for (const auto& kernel : create_kernels(program)) {
+    for (int length = 0; length < 20; ++length) {
+      uint64_t* words = pages + page_size / sizeof(uint64_t) - length;
+      std::fill_n(words, length, 21);
+      auto address = reinterpret_cast<uint64_t>(words);
+      Invocation invocation = {.arguments = &address, .end = length};
+      EXPECT_EQ(kernel->run(invocation), Outcome::kFinished);
+      EXPECT_EQ(std::count(words, words + length, 42), length);
+    }
+  }
+  munmap(pages, 2 * page_size);
+}
+
+/// Appends a loop of `pass_count` passes that costs 10 units of fuel per repetition, and calls
+/// `append_body` with the number of the pass.
+void append_counted_loop(Program& program, int64_t pass_count, auto append_body) {
+  const ValueId zero = program.append(kConstant);
+  program.append(kLoop);
+  const ValueId pass = program.append(kPhi, zero);
+  append_body(pass);
+  const ValueId next =
+      program.append(kAdd, pass, program.append({.opcode = kConstant, .immediate = 1}));
+  program.instructions[pass].operands[1] = next;
+  const ValueId limit = program.append({.opcode = kConstant, .immediate = pass_count});
+  program.append(kEndLoop, program.append(kLess, next, limit));
+  program.instructions.back().immediate = 10;
+}
+
+TEST(KernelTest, StopsWhenFuelIsExhausted) {
+  Program program;
+  program.append(kBody);
+  append_counted_loop(program, 6, [](ValueId) {});
+  program.append(kReduce, program.append(kIteration));
+  for (const auto& kernel : create_kernels(program, 16)) {
+    uint64_t last_iteration = 0;
+    Invocation invocation = {
+        .arguments = &last_iteration, .end = 1000, .fuel = 90, .min_fuel = -30};
+    EXPECT_EQ(kernel->run(invocation), Outcome::kOutOfFuel);
+    EXPECT_EQ(invocation.fuel, -10);
+    EXPECT_EQ(kernel->run(invocation), Outcome::kAbandoned);
+    EXPECT_EQ(invocation.begin, 32);
+    EXPECT_EQ(last_iteration, 31);
+  }
+}
+
+TEST(KernelTest, RunsEffectsBeforeBodyImmediately) {
+  Program program;
+  const ValueId array = program.append(kArgument);
+  append_counted_loop(program, 3, [&](ValueId pass) {
+    const ValueId previous = program.append(kLoad, array, pass);
+    const ValueId doubled = program.append(kAdd, previous, previous);
+    program.append({kStore, {array, pass, doubled}, kNoValue, 8});
+    program.append({kReduce, {doubled, kNoValue, kNoValue}, kNoValue, 1, kAdd});
+  });
+  program.append(kBody);
+  for (const auto& kernel : create_kernels(program)) {
+    std::vector<uint64_t> words = {3, 0, 0, 0};
+    uint64_t arguments[] = {reinterpret_cast<uint64_t>(words.data()), 100};
+    Invocation invocation = {.arguments = arguments};
+    EXPECT_EQ(kernel->run(invocation), Outcome::kFinished);
+    EXPECT_EQ(words, (std::vector<uint64_t>{3, 6, 12, 24}));
+    EXPECT_EQ(arguments[1], 142);
+  }
+}
+
+TEST(KernelTest, RejectsOversizedProgram) {
+  Program program;
+  program.append(kBody);
+  ValueId value = program.append(kIteration);
+  for (int index = 0; index < 20000; ++index) value = program.append(kAdd, value, value);
+  program.append(kReduce, value);
+  for (const auto& kernel : create_kernels(program)) EXPECT_EQ(kernel, nullptr);
+}
+
+}  // namespace
+}  // namespace alate::simd
