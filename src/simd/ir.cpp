@@ -33,7 +33,7 @@ static_assert(std::size(kOpcodeNames) == kOpcodeCount);
 
 bool is_always_varying(Opcode opcode) {
   return opcode == kIteration || opcode == kLoadConsecutive || opcode == kStoreConsecutive ||
-         opcode == kLoadPrivate || opcode == kStorePrivate;
+         is_private_access(opcode);
 }
 
 /// Words are untyped, so the notation is a guess from the magnitude.

@@ -155,6 +155,9 @@ constexpr bool is_arithmetic(Opcode opcode) {
 constexpr bool is_effect(Opcode opcode) {
   return opcode >= Opcode::kStore && opcode <= Opcode::kReduce;
 }
+constexpr bool is_private_access(Opcode opcode) {
+  return opcode == Opcode::kLoadPrivate || opcode == Opcode::kStorePrivate;
+}
 constexpr bool has_result(Opcode opcode) {
   return (opcode < Opcode::kStore && opcode != Opcode::kCheck && opcode != Opcode::kStorePrivate) ||
          opcode == Opcode::kPhi;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "simd/code_generator.h"
 #include "simd/interpreter.h"
 #include "simd/machine_code.h"
 #include "simd/primitives.h"
@@ -24,7 +25,7 @@ int choose_lane_count(const Program& program, const Plan& plan) {
 
 }  // namespace
 
-std::unique_ptr<Kernel> Kernel::create(const Program& program, Executor /*executor*/,
+std::unique_ptr<Kernel> Kernel::create(const Program& program, Executor executor,
                                        math::InstructionSet instruction_set, int max_lane_count) {
   if (const std::string violation = find_violation(program); !violation.empty()) {
     fail_check(("the validity of a loop (" + violation + ")").c_str(), __FILE__, __LINE__);
@@ -34,13 +35,14 @@ std::unique_ptr<Kernel> Kernel::create(const Program& program, Executor /*execut
       static_cast<int>(pad_lane_count(std::min(max_lane_count, choose_lane_count(program, *plan))));
   if (!assign_locations(*plan)) return nullptr;
   for (Step& step : plan->steps) {
-    if (step.opcode == Opcode::kLoadPrivate || step.opcode == Opcode::kStorePrivate) {
-      step.immediate = plan->lane_count;
-    }
+    if (is_private_access(step.opcode)) step.immediate = plan->lane_count;
     step.instruction_set = instruction_set;
     step.primitive = select_primitive(step);
   }
   std::unique_ptr<MachineCode> code;
+  if (executor == Executor::kFusedCode && instruction_set != math::InstructionSet::kBaseline) {
+    code = generate_code(*plan);
+  }
   return std::make_unique<Kernel>(std::move(plan), std::move(code));
 }
 

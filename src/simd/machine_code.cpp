@@ -17,16 +17,14 @@ asmjit::JitAllocator& get_allocator() {
 
 }  // namespace
 
-std::unique_ptr<MachineCode> MachineCode::create(std::span<const uint8_t> bytes,
-                                                 size_t entry_offset) {
+std::unique_ptr<MachineCode> MachineCode::create(std::span<const uint8_t> bytes) {
   void* executable = nullptr;
   void* writable = nullptr;
   if (get_allocator().alloc(&executable, &writable, bytes.size()) != asmjit::kErrorOk) {
     return nullptr;
   }
   std::memcpy(writable, bytes.data(), bytes.size());
-  return std::make_unique<MachineCode>(std::span(static_cast<uint8_t*>(executable), bytes.size()),
-                                       entry_offset);
+  return std::make_unique<MachineCode>(std::span(static_cast<uint8_t*>(executable), bytes.size()));
 }
 
 MachineCode::~MachineCode() { get_allocator().release(memory_.data()); }

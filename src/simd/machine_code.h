@@ -11,21 +11,21 @@ namespace alate::simd {
 class MachineCode {
  public:
   /// Copies `bytes`. Returns nullptr if the OS refuses executable memory.
-  static std::unique_ptr<MachineCode> create(std::span<const uint8_t> bytes, size_t entry_offset);
-  MachineCode(std::span<uint8_t> memory, size_t entry_offset)
-      : memory_(memory), entry_(reinterpret_cast<Entry>(memory.data() + entry_offset)) {}
+  static std::unique_ptr<MachineCode> create(std::span<const uint8_t> bytes);
+  explicit MachineCode(std::span<uint8_t> memory) : memory_(memory) {}
   MachineCode(const MachineCode&) = delete;
   MachineCode& operator=(const MachineCode&) = delete;
   ~MachineCode();
 
-  Outcome run(Frame& frame, Invocation& invocation) const { return entry_(frame, invocation); }
+  Outcome run(Frame& frame, Invocation& invocation) const {
+    return reinterpret_cast<Entry>(memory_.data())(frame, invocation);
+  }
   size_t get_size() const { return memory_.size(); }
 
  private:
   using Entry = Outcome (*)(Frame&, Invocation&);
 
   std::span<uint8_t> memory_;
-  Entry entry_;
 };
 
 }  // namespace alate::simd

@@ -92,6 +92,10 @@ void compare_with_reference(uint64_t seed) {
     ASSERT_EQ(outcome == Outcome::kFinished, invocation.begin == end);
     expected.end = std::min(end, invocation.begin + kernel->get_lane_count());
     ASSERT_EQ(outcome, ReferenceEvaluator(program, expected).run()) << print_program(program);
+    if (outcome == Outcome::kFinished) continue;
+    expected.begin = invocation.failed_iteration;
+    expected.end = std::min(expected.end, expected.begin + 1);
+    ASSERT_EQ(ReferenceEvaluator(program, expected).run(), Outcome::kCheckFailed);
   }
 }
 

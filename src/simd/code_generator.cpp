@@ -1,0 +1,146 @@
+#include "simd/code_generator.h"
+
+#include <algorithm>
+
+#include "simd/lane_loop.h"
+#include "simd/uniform_emitter.h"
+
+namespace alate::simd {
+namespace {
+
+using enum Opcode;
+using enum Block::Kind;
+using x86::rax;
+using x86::rcx;
+
+/// The size of a batch that needs no slots. It only bounds the lane offset.
+constexpr int kUnbufferedLaneCount = 1 << 24;
+
+/// Whether all varying steps are in one final lane loop, which uses no private memory, and the body
+/// consumes no fuel.
+bool is_unbuffered(const Schedule& schedule) {
+  const Block& last = schedule.blocks.back();
+  const auto uses_private_memory = [](const Step* step) { return is_private_access(step->opcode); };
+  if (last.kind != kLaneLoop || std::ranges::any_of(last.fused_steps, uses_private_memory)) {
+    return false;
+  }
+  for (const Block* block = &last - 1; block->kind != kLaneLoop; --block) {
+    if (block->step->opcode == kBody) return true;
+    if (block->step->is_varying || block->step->opcode == kEndLoop) break;
+  }
+  return false;
+}
+
+class CodeGenerator {
+ public:
+  explicit CodeGenerator(const Plan& plan) : code_(plan), uniforms_(code_) {}
+
+  std::unique_ptr<MachineCode> generate_function() {
+    const std::vector<Block>& blocks = code_.get_schedule().blocks;
+    for (const Block& block : blocks) {
+      if (block.kind == kUniform) {
+        uniforms_.emit_step(*block.step, &block == &blocks.back() ? nullptr : &block + 1);
+      } else if (block.kind == kControl) {
+        emit_control(*block.step);
+      } else {
+        block.kind == kPrimitive ? code_.call_primitive(*block.step) : emit_lane_loop(code_, block);
+        uniforms_.forget_registers();
+      }
+    }
+    end_batch();
+    return code_.finish_function();
+  }
+
+ private:
+  void bind_label(const asmjit::Label& label) {
+    code_.bind(label);
+    uniforms_.forget_registers();
+  }
+  asmjit::Label push_label() { return labels_.emplace_back(code_.newLabel()); }
+  asmjit::Label pop_label() {
+    asmjit::Label label = labels_.back();
+    labels_.pop_back();
+    return label;
+  }
+
+  void emit_control(const Step& step) {
+    switch (step.opcode) {
+      case kBody:
+        return begin_batch();
+      case kIf:
+        return begin_if(step);
+      case kEndIf:
+        return bind_label(pop_label());
+      case kLoop:
+        return bind_label(push_label());
+      default:
+        return end_loop(step);
+    }
+  }
+
+  /// Leaves the number of remaining iterations in rax.
+  void exit_if_finished() {
+    code_.mov(rax, address_invocation(offsetof(Invocation, end)));
+    code_.sub(rax, kBeginRegister);
+    code_.jle(code_.get_exit(Outcome::kFinished));
+  }
+
+  void begin_batch() {
+    code_.mov(kBeginRegister, address_invocation(offsetof(Invocation, begin)));
+    exit_if_finished();
+    bind_label(push_label());
+    code_.mov(rcx, is_unbuffered(code_.get_schedule()) ? kUnbufferedLaneCount
+                                                       : code_.get_plan().lane_count);
+    code_.cmp(rax, rcx);
+    code_.cmova(rax, rcx);
+    code_.mov(address_frame(offsetof(Frame, lane_count)), rax);
+    code_.imul(kBatchSizeRegister, rax, sizeof(uint64_t));
+  }
+
+  void end_batch() {
+    code_.add(kBeginRegister, address_frame(offsetof(Frame, lane_count)));
+    code_.mov(address_invocation(offsetof(Invocation, begin)), kBeginRegister);
+    exit_if_finished();
+    code_.cmp(address_invocation(offsetof(Invocation, fuel)), 0);
+    code_.jg(pop_label());
+    code_.jmp(code_.get_exit(Outcome::kOutOfFuel));
+  }
+
+  void begin_if(const Step& step) {
+    const asmjit::Label end = push_label();
+    if (step.skipped_values.empty()) return uniforms_.jump_unless(step.operands[0], end);
+    uniforms_.jump_unless(step.operands[0], code_.defer_code([this, &step, end] {
+      if (std::ranges::any_of(step.skipped_values, &Location::is_varying)) {
+        code_.call_primitive(step);
+      } else {
+        for (const Location value : step.skipped_values) code_.mov(address_location(value), 0);
+      }
+      code_.jmp(end);
+    }));
+  }
+
+  void end_loop(const Step& step) {
+    const asmjit::Label done = code_.newLabel();
+    const x86::Mem fuel = address_invocation(offsetof(Invocation, fuel));
+    uniforms_.jump_unless(step.operands[0], done);
+    code_.mov(rax, -step.immediate);
+    code_.add(rax, fuel);
+    code_.mov(fuel, rax);
+    code_.cmp(rax, address_invocation(offsetof(Invocation, min_fuel)));
+    code_.jge(pop_label());
+    code_.jmp(code_.get_exit(Outcome::kAbandoned));
+    code_.bind(done);
+  }
+
+  Emitter code_;
+  UniformEmitter uniforms_;
+  std::vector<asmjit::Label> labels_;  // Of the batch loop and the open regions.
+};
+
+}  // namespace
+
+std::unique_ptr<MachineCode> generate_code(const Plan& plan) {
+  return CodeGenerator(plan).generate_function();
+}
+
+}  // namespace alate::simd

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <asmjit/x86.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <optional>
+
+#include "simd/fusion.h"
+#include "simd/machine_code.h"
+
+namespace alate::simd {
+
+namespace x86 = asmjit::x86;
+
+// These registers are preserved by primitives. rax, rcx and rdx are scratch registers, and no other
+// register holds a value across a lane loop, a call or a label.
+inline constexpr x86::Gpq kFrameRegister = x86::rbx;
+inline constexpr x86::Gpq kInvocationRegister = x86::r12;
+inline constexpr x86::Gpq kArgumentsRegister = x86::rbp;
+/// The current lanes in a slot, in bytes.
+inline constexpr x86::Gpq kLaneOffsetRegister = x86::r13;
+/// The first iteration of the batch.
+inline constexpr x86::Gpq kBeginRegister = x86::r14;
+/// 8 times the number of lanes in the batch.
+inline constexpr x86::Gpq kBatchSizeRegister = x86::r15;
+inline constexpr std::array kAllocatableGprs = {x86::rsi, x86::rdi, x86::r8,
+                                                x86::r9,  x86::r10, x86::r11};
+
+inline x86::Mem address_frame(size_t offset) {
+  return x86::qword_ptr(kFrameRegister, static_cast<int32_t>(offset));
+}
+inline x86::Mem address_location(Location location) {
+  return address_frame(offsetof(Frame, words) + sizeof(uint64_t) * location.index);
+}
+inline x86::Mem address_invocation(size_t offset) {
+  return x86::qword_ptr(kInvocationRegister, static_cast<int32_t>(offset));
+}
+inline x86::Mem address_argument(int64_t index) {
+  return x86::qword_ptr(kArgumentsRegister, static_cast<int32_t>(8 * index));
+}
+
+inline bool fits_int32(int64_t number) { return number == static_cast<int32_t>(number); }
+
+/// The assembler for one Plan, with its constant pool and cold code.
+class Emitter : public x86::Assembler, private asmjit::ErrorHandler {
+ public:
+  explicit Emitter(const Plan& plan);
+  ~Emitter() override;
+
+  const Plan& get_plan() const { return plan_; }
+  const Schedule& get_schedule() const { return schedule_; }
+  bool is_varying(ValueId value) const { return plan_.locations[value].is_varying; }
+  /// The word of a constant. A missing operand is 0.
+  std::optional<int64_t> get_constant(ValueId value) const {
+    return constants_[value == kNoValue ? plan_.zero : value];
+  }
+
+  x86::Mem intern_constant(uint64_t word);
+  /// The memory that holds a uniform `value`.
+  x86::Mem address_uniform(ValueId value);
+
+  /// Overwrites all vector registers, and the other registers that the C++ ABI allows.
+  void call_primitive(const Step& step);
+
+  /// Returns the label of the code that `emit_code` will emit after the function.
+  asmjit::Label defer_code(std::function<void()> emit_code);
+  /// The label of code that returns `outcome`.
+  asmjit::Label get_exit(Outcome outcome) const { return exits_[static_cast<size_t>(outcome)]; }
+
+  /// Emits the return of Outcome::kFinished, the deferred code and the constants.
+  std::unique_ptr<MachineCode> finish_function();
+
+ private:
+  void handleError(asmjit::Error error, const char* message, asmjit::BaseEmitter* origin) override;
+
+  const Plan& plan_;
+  const Schedule schedule_;
+  asmjit::CodeHolder holder_;
+  std::vector<std::optional<int64_t>> constants_;
+  asmjit::Label pool_label_;
+  std::vector<uint64_t> pool_;
+  boost::unordered_flat_map<uint64_t, int32_t> pool_offsets_;
+  std::array<asmjit::Label, 4> exits_;
+  std::vector<std::pair<asmjit::Label, std::function<void()>>> deferred_code_;
+};
+
+}  // namespace alate::simd

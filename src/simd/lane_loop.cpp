@@ -1,0 +1,311 @@
+#include "simd/lane_loop.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "simd/encodings.h"
+#include "simd/register_allocator.h"
+
+namespace alate::simd {
+namespace {
+
+using enum Opcode;
+using x86::eax;
+using x86::rax;
+
+/// Describes a register whose first lanes are iterations, and whose other lanes are padding.
+struct alignas(256) LanePattern {
+  std::array<uint64_t, kChunkLaneCount> mask;
+  std::array<uint64_t, kChunkLaneCount> lane_numbers;  ///< Padding repeats the last lane.
+  std::array<uint32_t, 2 * size_t{kChunkLaneCount}> permutation;  ///< The same, for vpermd.
+};
+
+/// By the number of iterations minus 1.
+constexpr auto kLanePatterns = [] {
+  std::array<LanePattern, kChunkLaneCount> patterns{};
+  for (size_t last = 0; last < kChunkLaneCount; ++last) {
+    for (size_t lane = 0; lane < kChunkLaneCount; ++lane) {
+      const size_t source = std::min(lane, last);
+      patterns[last].mask[lane] = lane <= last ? kTrueMask : 0;
+      patterns[last].lane_numbers[lane] = source;
+      patterns[last].permutation[2 * lane] = 2 * source;
+      patterns[last].permutation[2 * lane + 1] = 2 * source + 1;
+    }
+  }
+  return patterns;
+}();
+
+constexpr x86::Gpq kPatternRegister = x86::rdx;
+constexpr x86::Gpq kEndOffsetRegister = x86::rcx;
+
+bool is_consecutive(Opcode opcode) {
+  return opcode == kLoadConsecutive || opcode == kStoreConsecutive;
+}
+
+bool needs_lane_pattern(const Step* step) {
+  return step->opcode == kIteration || step->opcode == kReduce || is_consecutive(step->opcode);
+}
+
+std::vector<RegisterAllocator::Uses> list_uses(const std::vector<const Step*>& steps) {
+  std::vector<RegisterAllocator::Uses> uses;
+  uses.reserve(steps.size());
+  for (const Step* step : steps) {
+    uses.push_back(step->get_inputs());
+    if (is_private_access(step->opcode) || is_consecutive(step->opcode) ||
+        (step->opcode == kLoad && !step->sources[0].is_varying)) {
+      uses.back()[0] = kNoValue;
+    }
+  }
+  return uses;
+}
+
+class LaneLoop {
+ public:
+  LaneLoop(Emitter& code, const Block& block)
+      : code_(code),
+        steps_(block.fused_steps),
+        is_last_(&block == &code.get_schedule().blocks.back()),
+        vectors_(code, steps_.front()->instruction_set),
+        registers_(code, vectors_, list_uses(steps_)) {}
+
+  void emit_loop() {
+    for (const Step* step : steps_) prepare_step(*step);
+    registers_.pin_uniform_values();
+    code_.xor_(kLaneOffsetRegister.r32(), kLaneOffsetRegister.r32());
+    if (std::ranges::any_of(steps_, needs_lane_pattern)) {
+      emit_passes_with_tail();
+    } else {
+      emit_passes(kBatchSizeRegister);
+    }
+    for (const auto& [step, accumulator] : accumulators_) {
+      if (step->opcode != kAny) continue;
+      vectors_.extract_mask_bits(accumulator);
+      code_.neg(eax);
+      code_.sbb(rax, rax);
+      code_.mov(address_location(step->destination), rax);
+    }
+  }
+
+ private:
+  using Mask = VectorEmitter::Mask;
+
+  /// Emits the part of `step` that precedes the loop.
+  void prepare_step(const Step& step) {
+    if (step.opcode == kAny || step.opcode == kReduce) {
+      const x86::Vec total =
+          accumulators_.emplace_back(&step, registers_.reserve_register()).second;
+      step.opcode == kAny ? code_.vxorpd(total, total, total)
+                          : code_.vmovsd(total.xmm(), address_argument(step.immediate));
+    } else if ((is_private_access(step.opcode) || is_consecutive(step.opcode)) &&
+               !find_pointer(step) && pointer_steps_.size() < kAllocatableGprs.size()) {
+      compute_pointer(step, kAllocatableGprs[pointer_steps_.size()]);
+      pointer_steps_.push_back(&step);
+    } else if (step.opcode == kCheck && !failure_.isValid()) {
+      defer_failure();
+    }
+  }
+
+  /// At the label, eax has a bit for each lane that fails.
+  void defer_failure() {
+    failure_ = code_.defer_code([&code = code_, is_last = is_last_] {
+      code.shr(kLaneOffsetRegister, 3);
+      code.add(kBeginRegister, kLaneOffsetRegister);
+      if (is_last) code.mov(address_invocation(offsetof(Invocation, begin)), kBeginRegister);
+      code.bsf(eax, eax);
+      code.add(rax, kBeginRegister);
+      code.mov(address_invocation(offsetof(Invocation, failed_iteration)), rax);
+      code.jmp(code.get_exit(Outcome::kCheckFailed));
+    });
+  }
+
+  void emit_passes(const x86::Gpq& end_offset) {
+    const asmjit::Label head = code_.newLabel();
+    code_.align(asmjit::AlignMode::kCode, 16);
+    code_.bind(head);
+    emit_body();
+    code_.add(kLaneOffsetRegister, vectors_.get_register_size());
+    code_.cmp(kLaneOffsetRegister, end_offset);
+    code_.jb(head);
+  }
+
+  /// A second copy of the body handles a last register that has padding.
+  void emit_passes_with_tail() {
+    const asmjit::Label tail = code_.newLabel();
+    const asmjit::Label done = code_.newLabel();
+    code_.mov(kPatternRegister, &kLanePatterns.back());
+    code_.mov(kEndOffsetRegister, kBatchSizeRegister);
+    code_.and_(kEndOffsetRegister, -vectors_.get_register_size());
+    code_.jz(tail);
+    emit_passes(kEndOffsetRegister);
+    code_.bind(tail);
+    code_.mov(rax, kBatchSizeRegister);
+    code_.sub(rax, kLaneOffsetRegister);
+    code_.jz(done);
+    code_.imul(rax, rax, sizeof(LanePattern) / sizeof(uint64_t));
+    code_.lea(kPatternRegister, x86::ptr(kPatternRegister, rax, 0, -int{sizeof(kLanePatterns)}));
+    is_tail_ = true;
+    emit_body();
+    code_.bind(done);
+  }
+
+  void emit_body() {
+    registers_.begin_body();
+    for (const Step* step : steps_) {
+      const auto [a, b, c, mask] = registers_.load_uses();
+      const ValueId value = step->destination.is_varying ? step->result : kNoValue;
+      const x86::Vec result = value == kNoValue ? x86::Vec() : registers_.allocate_result(value);
+      emit_step(*step, result, {a, b, c}, step->mask == kNoValue ? Mask() : mask);
+      registers_.finish_step(value);
+    }
+  }
+
+  void emit_step(const Step& step, const x86::Vec& result, const VectorEmitter::Operands& operands,
+                 const Mask& mask) {
+    const auto& [a, b, c] = operands;
+    switch (step.opcode) {
+      case kIteration:
+        return emit_iteration(result);
+      case kCheck:
+        return emit_check(a, mask);
+      case kLoad:
+        return emit_gather(step, result, operands, mask);
+      case kLoadConsecutive:
+        vectors_.load_lanes(result, address_lanes(step), exclude_padding(mask));
+        if (!is_tail_) return;
+        vectors_.load_lanes(vectors_.get_scratch(),
+                            x86::ptr(kPatternRegister, offsetof(LanePattern, permutation)));
+        code_.vpermd(result, vectors_.get_scratch(), result);
+        return;
+      case kStoreConsecutive:
+        return vectors_.store_lanes(address_lanes(step), b, exclude_padding(mask));
+      case kLoadPrivate:
+        return vectors_.load_lanes(result, address_lanes(step), mask);
+      case kStorePrivate:
+        return vectors_.store_lanes(address_lanes(step), b, mask);
+      case kReduce:
+        return emit_reduction(step, a, exclude_padding(mask));
+      case kAny:
+        code_.vorpd(get_accumulator(step), get_accumulator(step), a);
+        return;
+      default:
+        return vectors_.emit_arithmetic(step, result, operands);
+    }
+  }
+
+  x86::Vec get_accumulator(const Step& step) const {
+    return std::ranges::find(accumulators_, &step, &Accumulator::first)->second;
+  }
+
+  /// The result may be the scratch register.
+  Mask exclude_padding(const Mask& mask) {
+    if (!is_tail_) return mask;
+    const x86::Vec lanes = vectors_.get_scratch();
+    vectors_.load_lanes(lanes, x86::ptr(kPatternRegister, offsetof(LanePattern, mask)));
+    if (mask) code_.vandpd(lanes, lanes, *mask);
+    return lanes;
+  }
+
+  /// The address of the first lane of the batch, for a consecutive or private access.
+  void compute_pointer(const Step& step, const x86::Gpq& pointer) {
+    const auto immediate = static_cast<int32_t>(step.immediate);
+    code_.mov(pointer, code_.address_uniform(step.operands[0]));
+    if (is_private_access(step.opcode)) {
+      code_.imul(pointer, pointer, 8 * immediate);
+      code_.add(pointer, address_invocation(offsetof(Invocation, private_memory)));
+    } else {
+      code_.lea(pointer, x86::ptr(pointer, kBeginRegister, 3, immediate));
+    }
+  }
+
+  std::optional<x86::Gpq> find_pointer(const Step& step) const {
+    for (size_t index = 0; index < pointer_steps_.size(); ++index) {
+      const Step& other = *pointer_steps_[index];
+      if (other.operands[0] == step.operands[0] && other.immediate == step.immediate &&
+          is_private_access(other.opcode) == is_private_access(step.opcode)) {
+        return kAllocatableGprs[index];
+      }
+    }
+    return std::nullopt;
+  }
+
+  x86::Mem address_lanes(const Step& step) {
+    const std::optional<x86::Gpq> pointer = find_pointer(step);
+    if (!pointer) compute_pointer(step, rax);
+    return x86::ptr(pointer.value_or(rax), kLaneOffsetRegister);
+  }
+
+  void emit_iteration(const x86::Vec& result) {
+    code_.mov(rax, kLaneOffsetRegister);
+    code_.shr(rax, 3);
+    code_.add(rax, kBeginRegister);
+    code_.vmovq(result.xmm(), rax);
+    code_.vpbroadcastq(result, result.xmm());
+    code_.vpaddq(result, result, x86::ptr(kPatternRegister, offsetof(LanePattern, lane_numbers)));
+  }
+
+  void emit_check(const x86::Vec& condition, const Mask& mask) {
+    if (mask) {
+      code_.vandnpd(vectors_.get_scratch(), condition, *mask);
+      vectors_.extract_mask_bits(vectors_.get_scratch());
+      code_.test(eax, eax);
+    } else {
+      vectors_.extract_mask_bits(condition);
+      code_.xor_(eax, (1 << vectors_.get_register_size() / 8) - 1);
+    }
+    code_.jnz(failure_);
+  }
+
+  void emit_gather(const Step& step, const x86::Vec& result,
+                   const VectorEmitter::Operands& operands, const Mask& mask) {
+    const auto offset = static_cast<int32_t>(step.immediate);
+    if (!step.sources[0].is_varying) {
+      code_.mov(rax, code_.address_uniform(step.operands[0]));
+      return vectors_.gather_lanes(result, x86::ptr(rax, operands[1], 3, offset), mask);
+    }
+    x86::Vec addresses = operands[0];
+    if (step.operands[1] != kNoValue) {
+      addresses = registers_.allocate_temporary();
+      code_.vpsllq(addresses, operands[1], 3);
+      code_.vpaddq(addresses, addresses, operands[0]);
+    }
+    code_.mov(rax, offset);
+    vectors_.gather_lanes(result, x86::ptr(rax, addresses), mask);
+  }
+
+  /// An inactive lane contributes the operand that leaves every total unchanged, also -0.0.
+  void emit_reduction(const Step& step, x86::Vec terms, const Mask& mask) {
+    if (mask) {
+      const double zero = step.reducer == kFloatAdd ? -0.0 : 0.0;
+      const x86::Vec selected = registers_.allocate_temporary();
+      vectors_.broadcast_constant(
+          selected, std::bit_cast<uint64_t>(step.reducer == kFloatMultiply ? 1 : zero));
+      vectors_.select_lanes(selected, *mask, terms, selected);
+      terms = selected;
+    }
+    const x86::Xmm total = get_accumulator(step).xmm();
+    vectors_.store_lanes(x86::ptr(kFrameRegister, offsetof(Frame, terms)), terms);
+    for (int offset = 0; offset < vectors_.get_register_size(); offset += 8) {
+      code_.emit(get_encoding(step.reducer).scalar, total, total,
+                 address_frame(offsetof(Frame, terms) + offset));
+    }
+    code_.vmovsd(address_argument(step.immediate), total);
+  }
+
+  using Accumulator = std::pair<const Step*, x86::Vec>;
+
+  Emitter& code_;
+  const std::vector<const Step*>& steps_;
+  const bool is_last_;
+  VectorEmitter vectors_;
+  RegisterAllocator registers_;
+  std::vector<Accumulator> accumulators_;
+  std::vector<const Step*> pointer_steps_;  // Their pointers are in kAllocatableGprs.
+  asmjit::Label failure_;
+  bool is_tail_ = false;
+};
+
+}  // namespace
+
+void emit_lane_loop(Emitter& code, const Block& block) { LaneLoop(code, block).emit_loop(); }
+
+}  // namespace alate::simd

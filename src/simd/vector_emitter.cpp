@@ -1,0 +1,228 @@
+#include "simd/vector_emitter.h"
+
+#include <bit>
+
+#include "simd/encodings.h"
+
+namespace alate::simd {
+namespace {
+
+using enum Opcode;
+using x86::k1;
+
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
+
+}  // namespace
+
+bool has_vector_instructions(const Step& step) {
+  switch (step.opcode) {
+    case kMultiply:
+    case kFloatToInteger:
+      return step.instruction_set == math::InstructionSet::kAvx512;
+    case kQuotient:
+    case kRemainder:
+    case kModulo:
+      return false;
+    case kLoad:
+    case kLoadConsecutive:
+    case kStoreConsecutive:
+      return fits_int32(step.immediate);
+    case kLoadPrivate:
+    case kStorePrivate:
+      return !step.sources[0].is_varying;
+    case kReduce:
+      return step.reducer >= kFloatAdd && step.reducer <= kFloatMultiply;
+    default:
+      return step.opcode < kExp || step.opcode == kCheck || step.opcode == kAny;
+  }
+}
+
+x86::KReg VectorEmitter::convert_mask(const x86::Vec& mask) {
+  code_.vpmovq2m(k1, mask);
+  return k1;
+}
+
+void VectorEmitter::broadcast_constant(const x86::Vec& result, uint64_t word) {
+  code_.vbroadcastsd(result, code_.intern_constant(word));
+}
+
+void VectorEmitter::select_lanes(const x86::Vec& result, const x86::Vec& mask,
+                                 const x86::Vec& selected, const x86::Vec& otherwise) {
+  if (has_avx512_) {
+    constexpr int kSecondSelectsThird = 0xB8;
+    code_.vmovapd(result, otherwise);
+    code_.vpternlogq(result, mask, selected, kSecondSelectsThird);
+  } else {
+    code_.vblendvpd(result, otherwise, selected, mask);
+  }
+}
+
+void VectorEmitter::load_lanes(const x86::Vec& result, const x86::Mem& source, const Mask& mask) {
+  if (!mask) {
+    code_.vmovupd(result, source);
+  } else if (has_avx512_) {
+    const x86::KReg lanes = convert_mask(*mask);
+    code_.k(lanes).z().vmovupd(result, source);
+  } else {
+    code_.vmaskmovpd(result, *mask, source);
+  }
+}
+
+void VectorEmitter::store_lanes(const x86::Mem& destination, const x86::Vec& value,
+                                const Mask& mask) {
+  if (!mask) {
+    code_.vmovupd(destination, value);
+  } else if (has_avx512_) {
+    const x86::KReg lanes = convert_mask(*mask);
+    code_.k(lanes).vmovupd(destination, value);
+  } else {
+    code_.vmaskmovpd(destination, *mask, value);
+  }
+}
+
+void VectorEmitter::gather_lanes(const x86::Vec& result, const x86::Mem& source, const Mask& mask) {
+  const x86::Vec scratch = get_scratch();
+  code_.vxorpd(result, result, result);
+  if (has_avx512_) {
+    mask ? code_.vpmovq2m(k1, *mask) : code_.kxnorw(k1, x86::k0, x86::k0);
+    code_.k(k1).vgatherqpd(result, source);
+  } else {
+    mask ? code_.vmovapd(scratch, *mask) : code_.vpcmpeqq(scratch, scratch, scratch);
+    code_.vgatherqpd(result, source, scratch);
+  }
+}
+
+void VectorEmitter::extract_mask_bits(const x86::Vec& mask) {
+  has_avx512_ ? code_.kmovw(x86::eax, convert_mask(mask)) : code_.vmovmskpd(x86::eax, mask);
+}
+
+bool VectorEmitter::emit_avx512_sequence(const Step& step, const x86::Vec& result,
+                                         const Operands& operands) {
+  const auto& [a, b, c] = operands;
+  const x86::Vec scratch = get_scratch();
+  const Encoding encoding = get_encoding(step.opcode);
+  switch (step.opcode) {
+    case kMultiply:
+      // The wrapped product is within 2^12 of the product of the doubles, or about 2^64 from it.
+      code_.vcvtqq2pd(scratch, a);
+      code_.vcvtqq2pd(result, b);
+      code_.vmulpd(scratch, scratch, result);
+      code_.vpmullq(result, a, b);
+      code_.vcvtqq2pd(result, result);
+      code_.vsubpd(scratch, scratch, result);
+      code_.vmulpd(scratch, scratch, scratch);
+      code_.vcmppd(k1, scratch, code_.intern_constant(std::bit_cast<uint64_t>(0x1p100))._1to8(),
+                   x86::VCmpImm::kGT_OQ);
+      code_.vpmullq(result, a, b);
+      code_.k(k1).vbroadcastsd(result, code_.intern_constant(kSignBit));
+      return true;
+    case kEqual:
+    case kLess:
+    case kLessUnsigned:
+    case kFloatEqual:
+    case kFloatLess:
+    case kFloatLessEqual:
+      code_.emit(encoding.vector, k1, a, b, encoding.immediate);
+      code_.vpmovm2q(result, k1);
+      return true;
+    case kFitsFixnum: {
+      constexpr int kFirstEqualsSecond = 0xC3;
+      code_.vpaddq(result, a, a);
+      code_.vpternlogq(result, a, a, kFirstEqualsSecond);
+      code_.vpsraq(result, result, 63);
+      return true;
+    }
+    case kFloatMinimum:
+    case kFloatMaximum: {
+      constexpr uint64_t kCopyNanInputs = 0x11;
+      code_.emit(encoding.vector, result, b, a);
+      code_.vfixupimmpd(result, b, code_.intern_constant(kCopyNanInputs)._1to8(), 0);
+      return true;
+    }
+    default:
+      if (encoding.vector != x86::Inst::kIdVroundpd) return false;
+      code_.emit(x86::Inst::kIdVrndscalepd, result, a, encoding.immediate);
+      return true;
+  }
+}
+
+bool VectorEmitter::emit_avx2_sequence(const Step& step, const x86::Vec& result,
+                                       const Operands& operands) {
+  const auto& [a, b, c] = operands;
+  const x86::Vec scratch = get_scratch();
+  switch (step.opcode) {
+    case kShiftRightArithmetic:
+      broadcast_constant(scratch, kSignBit >> step.immediate);
+      code_.vpsrlq(result, a, step.immediate);
+      code_.vxorpd(result, result, scratch);
+      code_.vpsubq(result, result, scratch);
+      return true;
+    case kRotateLeft:
+      code_.vpsllq(result, a, step.immediate);
+      code_.vpsrlq(scratch, a, 64 - step.immediate);
+      code_.vorpd(result, result, scratch);
+      return true;
+    case kLess:
+      code_.vpcmpgtq(result, b, a);
+      return true;
+    case kLessUnsigned:
+      broadcast_constant(scratch, kSignBit);
+      code_.vxorpd(result, a, scratch);
+      code_.vxorpd(scratch, b, scratch);
+      code_.vpcmpgtq(result, scratch, result);
+      return true;
+    case kFitsFixnum:
+      broadcast_constant(scratch, kTrueMask);
+      code_.vpaddq(result, a, a);
+      code_.vxorpd(result, result, a);
+      code_.vpcmpgtq(result, result, scratch);
+      return true;
+    case kFloatMinimum:
+    case kFloatMaximum:
+      code_.emit(get_encoding(step.opcode).vector, result, b, a);
+      code_.vcmppd(scratch, b, b, x86::VCmpImm::kUNORD_Q);
+      code_.vorpd(result, result, scratch);
+      return true;
+    case kIntegerToFloat: {
+      // Each half becomes the fraction of a double. Only the final addition rounds.
+      constexpr int kLowHalves = 0x55;
+      broadcast_constant(scratch, std::bit_cast<uint64_t>(0x1p84 + 0x1p63));
+      code_.vpsrlq(result, a, 32);
+      code_.vxorpd(result, result, scratch);
+      broadcast_constant(scratch, std::bit_cast<uint64_t>(0x1p84 + 0x1p63 + 0x1p52));
+      code_.vsubpd(result, result, scratch);
+      broadcast_constant(scratch, std::bit_cast<uint64_t>(0x1p52));
+      code_.vpblendd(scratch, scratch, a, kLowHalves);
+      code_.vaddpd(result, result, scratch);
+      return true;
+    }
+    default:
+      return false;
+  }
+}
+
+void VectorEmitter::emit_arithmetic(const Step& step, const x86::Vec& result,
+                                    const Operands& operands) {
+  if (has_avx512_ ? emit_avx512_sequence(step, result, operands)
+                  : emit_avx2_sequence(step, result, operands)) {
+    return;
+  }
+  const auto& [a, b, c] = operands;
+  Encoding encoding = get_encoding(step.opcode);
+  if (step.opcode >= kShiftLeft && step.opcode <= kRotateLeft) {
+    encoding.immediate = asmjit::Imm(step.immediate);
+  }
+  if (step.opcode == kCopy) {
+    code_.vmovapd(result, a);
+  } else if (step.opcode == kSelect) {
+    select_lanes(result, a, b, c);
+  } else if (step.opcode == kAndNot) {
+    code_.vandnpd(result, b, a);
+  } else if (step.operands[1] == kNoValue) {
+    code_.emit(encoding.vector, result, a, encoding.immediate);
+  } else {
+    code_.emit(encoding.vector, result, a, b, encoding.immediate);
+  }
+}
+
+}  // namespace alate::simd
