@@ -36,11 +36,15 @@ std::vector<Block> group_steps(const Plan& plan) {
   std::vector<Block> blocks;
   blocks.reserve(plan.steps.size());
   std::vector<const Step*> fused_steps;
-  std::vector<ValueId> pending_summaries;  // The results of the kAny steps among them.
+  std::vector<const Step*> definitions(plan.locations.size(), plan.steps.data());
+  size_t any_count = 0;
+  const auto is_pending = [&](ValueId value) {
+    return value != kNoValue && !fused_steps.empty() && definitions[value] >= fused_steps.front();
+  };
   const auto end_lane_loop = [&] {
     if (!fused_steps.empty())
       blocks.push_back({kLaneLoop, nullptr, std::exchange(fused_steps, {})});
-    pending_summaries.clear();
+    any_count = 0;
   };
   const bool has_separate_effects = !can_fuse_effects(plan);
   for (const Step& step : plan.steps) {
@@ -48,14 +52,13 @@ std::vector<Block> group_steps(const Plan& plan) {
     if (kind == kLaneLoop) {
       if (has_separate_effects && is_effect(step.opcode)) end_lane_loop();
       fused_steps.push_back(&step);
-      if (step.opcode == kAny) pending_summaries.push_back(step.result);
-      if (pending_summaries.size() == kMaxAccumulatorCount) end_lane_loop();
+      if (step.result != kNoValue) definitions[step.result] = &step;
+      if (step.opcode == kAny && ++any_count == kMaxAccumulatorCount) end_lane_loop();
       continue;
     }
-    const auto inputs = step.get_inputs();
     // A copy may assign a phi that the lane loop reads.
     if (step.is_varying || kind == kControl || step.opcode == kCopy ||
-        std::ranges::find_first_of(inputs, pending_summaries) != inputs.end()) {
+        std::ranges::any_of(step.get_inputs(), is_pending)) {
       end_lane_loop();
     }
     blocks.push_back({kind, &step});

@@ -1,6 +1,5 @@
 #include "simd/primitives.h"
 
-#include <cstring>
 #include <utility>
 
 #include "math/array_functions.h"
@@ -58,6 +57,10 @@ class ChunkReader {
   int64_t lane_mask_;
 };
 
+void fill_padding(uint64_t* lanes, int64_t count) {
+  std::fill(lanes + count, lanes + pad_lane_count(count), lanes[count - 1]);
+}
+
 uint64_t& get_word(uint64_t address, uint64_t index, int64_t offset) {
   return *reinterpret_cast<uint64_t*>(address + 8 * index + offset);
 }
@@ -96,8 +99,20 @@ bool run_varying_access(const Step& step, Frame& frame) {
         inputs.back() == 0 ? 0 : access_memory(kOpcode, step.immediate, frame, inputs, lane);
     if (has_result(kOpcode)) results[lane] = result;
   }
-  if (has_result(kOpcode)) {
-    std::fill(results + count, results + pad_lane_count(count), results[count - 1]);
+  if (has_result(kOpcode)) fill_padding(results, count);
+  return true;
+}
+
+/// A consecutive load or a store of a varying value, without a mask.
+bool copy_consecutive_words(const Step& step, Frame& frame) {
+  const int64_t count = frame.lane_count;
+  uint64_t* memory =
+      &get_word(frame.words[step.sources[0].index], frame.invocation->begin, step.immediate);
+  if (step.opcode == kStoreConsecutive) {
+    std::copy_n(frame.words + step.sources[1].index, count, memory);
+  } else {
+    std::copy_n(memory, count, frame.words + step.destination.index);
+    fill_padding(frame.words + step.destination.index, count);
   }
   return true;
 }
@@ -242,6 +257,28 @@ template <Opcode kOpcode>
   return true;
 }
 
+/// Multiplies by the reciprocal of a positive uniform divisor. The estimate is at most 1 too small.
+template <Opcode kOpcode>
+bool run_division(const Step& step, Frame& frame) {
+  const uint64_t divisor = frame.words[step.sources[1].index];
+  if (step.sources[1].is_varying || static_cast<int64_t>(divisor) <= 0) {
+    return run_arithmetic<kOpcode>(step, frame);
+  }
+  const uint64_t reciprocal = UINT64_MAX / divisor;
+  uint64_t* results = frame.words + step.destination.index;
+  visit_lanes(step, frame, [=](int64_t lane, uint64_t dividend, uint64_t, uint64_t) {
+    const uint64_t sign = -(dividend >> 63);
+    const uint64_t magnitude = (dividend ^ sign) - sign;
+    const auto estimate = static_cast<uint64_t>(__uint128_t{magnitude} * reciprocal >> 64);
+    const uint64_t excess = magnitude - estimate * divisor;
+    const uint64_t unsigned_result = kOpcode == kQuotient ? estimate + uint64_t{excess >= divisor}
+                                                          : std::min(excess, excess - divisor);
+    const uint64_t result = (unsigned_result ^ sign) - sign;
+    results[lane] = kOpcode == kModulo ? result + (divisor & -(result >> 63)) : result;
+  });
+  return true;
+}
+
 template <Opcode kOpcode>
 ALATE_TARGET("avx2")
 [[gnu::flatten]] bool run_arithmetic_avx2(const Step& step, Frame& frame) {
@@ -292,12 +329,16 @@ Primitive select_variant(const Step& step) {
     return run_uniform<kOpcode>;
   } else if constexpr (kOpcode >= kExp && kOpcode <= kAtan2) {
     return select_array_function(kOpcode);
+  } else if constexpr (kOpcode >= kQuotient && kOpcode <= kModulo) {
+    return run_division<kOpcode>;
   } else if constexpr (is_arithmetic(kOpcode)) {
     constexpr Primitive kVariants[] = {run_arithmetic<kOpcode>, run_arithmetic_avx2<kOpcode>,
                                        run_arithmetic_avx512<kOpcode>};
     return kVariants[static_cast<size_t>(step.instruction_set)];
   } else {
-    return run_varying_access<kOpcode>;
+    const bool is_copy =
+        kOpcode == kLoadConsecutive || (kOpcode == kStoreConsecutive && step.sources[1].is_varying);
+    return is_copy && step.mask == kNoValue ? copy_consecutive_words : run_varying_access<kOpcode>;
   }
 }
 
