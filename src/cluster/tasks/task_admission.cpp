@@ -27,6 +27,7 @@ struct TaskAdmission::Attempt {
   bool is_killed = false;
   bool has_handle = true;
   std::unique_ptr<AttemptProcesses> processes;  // From the start.
+  Instant start_time;
 };
 
 class TaskAdmission::AttemptHandle final : public AttemptProcesses {
@@ -119,7 +120,10 @@ bool TaskAdmission::is_short_of_memory(const AttemptBatch& batch) {
   const double initial = std::min(pressure, running.initial_pressure.value_or(pressure));
   running.initial_pressure = initial;
   const double half_room = (1 - initial) / 2;
-  if (pressure - initial <= half_room) return false;
+  if (pressure - initial <= half_room) {
+    running.blocked_since.reset();
+    return false;
+  }
   if (!running.blocked_since) running.blocked_since = endpoint_.get_now();
   const double elapsed_fraction =
       (endpoint_.get_now() - *running.blocked_since) /
@@ -138,6 +142,7 @@ void TaskAdmission::start_next_attempt(Account& account, uint32_t depth) {
     if (queue.batches.empty()) account.queues.erase(depth);
   }
   if (attempt->is_killed) return;
+  attempt->start_time = endpoint_.get_now();
   attempt->processes = host_.start_attempt(std::move(attempt->request), attempt->is_permitted);
   if (!attempt->has_handle) return;
   account.starting_attempts.push_back(attempt->id);
@@ -159,7 +164,10 @@ void TaskAdmission::release_attempt(const Attempt& attempt) {
   auto& starting_attempts = accounts_[attempt.level.account].starting_attempts;
   const bool has_run = std::erase(starting_attempts, attempt.id) == 0;
   const auto running = running_attempts_.find(attempt.level);
-  if (has_run) running->second.blocked_since.reset();
+  // A brief attempt is not one of those whose memory the queue is waiting for.
+  if (has_run && endpoint_.get_now() - attempt.start_time >= kRetryInterval) {
+    running->second.blocked_since.reset();
+  }
   if (--running->second.count == 0) running_attempts_.erase(running);
   if (starting_attempts.size() == max_starting_count_) return;
   pending_accounts_.insert(attempt.level.account);
