@@ -52,3 +52,13 @@ bounds; the rows are separate runs.
 
 With the leader paused, the slowest write took 2.2-2.3 s and none failed, with 0.15-0.2 or 1 million keys. A `dataset-put!`
 of a small value on five machines took 8.6 and 9.7 ms on average.
+
+## CPU per transaction
+
+90,000 puts and drops on four local machines cost 2 ms of CPU per pair, half of it in the three etcd members. Samples in etcd, one run each:
+
+| Change | Samples | Kept |
+| --- | --- | --- |
+| None | 28,557 | |
+| `GOGC=300` | 24,429 | No: it would about double etcd's memory, which is 1 GB for a million tombstones. |
+| No failure branch in each nested transaction; a failed one reads its keys afterwards | 23,674 | Yes |

@@ -121,7 +121,6 @@ json encode_transaction(const CatalogTransaction& transaction) {
     write = make_key_object(key);
     if (value) write["value"] = encode_record(key, *value);
   }
-  request["failure"] = encode_condition_reads(transaction);
   return request;
 }
 

@@ -37,7 +37,7 @@ CatalogEntry decode_record(const nlohmann::json& key_value);
 
 /// The operations that read the key of each condition.
 nlohmann::json encode_condition_reads(const CatalogTransaction& transaction);
-/// A TxnRequest whose failure branch is encode_condition_reads().
+/// A TxnRequest with no failure branch.
 nlohmann::json encode_transaction(const CatalogTransaction& transaction);
 /// Decodes the TxnResponse of encode_condition_reads().
 std::vector<CatalogEntry> decode_condition_reads(const CatalogTransaction& transaction,

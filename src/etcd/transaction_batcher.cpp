@@ -158,6 +158,7 @@ void TransactionBatcher::send_write_batch(WriteLane& lane) {
 
   const CatalogTransaction fence{{{lane.key, lane.revision}}, {{lane.key, lane.request_id}}};
   json body = encode_transaction(fence);
+  body["failure"] = encode_condition_reads(fence);
   for (const PendingRequestPtr& request : lane.batch) {
     request->may_have_applied = true;
     body["success"].emplace_back()["request_txn"] = encode_transaction(request->transaction);
@@ -185,13 +186,11 @@ void TransactionBatcher::handle_write_response(WriteLane& lane, const CatalogTra
   lane.revision = read_response_revision(response);
   lane.is_applied = true;
   for (size_t index = 0; index < lane.batch.size(); ++index) {
-    PendingRequest& request = *lane.batch[index];
-    const json& nested = get_nested_response(response, fence.writes.size() + index);
-    CatalogResult result{.revision = lane.revision,
-                         .is_committed = read_flag_field(nested, "succeeded")};
-    if (!result.is_committed) result.entries = decode_condition_reads(request.transaction, nested);
-    request.complete(result);
+    if (read_flag_field(get_nested_response(response, fence.writes.size() + index), "succeeded"))
+      lane.batch[index]->complete({.revision = lane.revision, .is_committed = true});
   }
+  // Conditions rarely fail, so send_write_batch reads their entries separately.
+  std::erase_if(lane.batch, std::mem_fn(&PendingRequest::is_complete));
 }
 
 }  // namespace alate
