@@ -30,7 +30,8 @@ size_t count_encoded_values(const Message& message) {
 size_t get_decoded_size(ByteView encoding) {
   constexpr size_t kPairWordCount = 2;
   // An encoding starts with its word count.
-  const size_t word_count = encoding.empty() ? 0 : ByteReader(encoding).read_count();
+  const size_t word_count =
+      encoding.empty() ? 0 : std::min(ByteReader(encoding).read_varint(), encoding.size());
   return (kPairWordCount + word_count) * sizeof(Value);
 }
 
