@@ -30,11 +30,15 @@ enum class Safeguard : uint8_t {
   kEpochReceipt,            ///< A lost message is sent again only if it was not applied.
   kNodeDownSubstitute,      ///< A lost reply, down or exit is replaced by node-down.
   kMarkedAnswerSubstitute,  ///< So is one that meets a loss mark.
-  kHoldOrder,               ///< Later signals to a pid queue behind a held one.
-  kHoldIsolation,           ///< Signals to other pids do not.
-  kBackpressure,            ///< A full channel or hold suspends the sender.
-  kLeaseBuffer,             ///< A signal to a leased, unspawned serial waits for the spawn.
-  kLeaseExpiry,             ///< Unspawned serials exit with node-down when the epoch ends.
+  kInboxOrder,              ///< A signal waits for the messages that an inbox has for its target.
+  kArrivalDrain,  ///< Direct delivery to a process that has arrived waits until the outboxes are
+                  ///< drained.
+  kExitedSenderMark,  ///< A loss mark also stops what an exited sender has left in an outbox.
+  kHoldOrder,         ///< Later signals to a pid queue behind a held one.
+  kHoldIsolation,     ///< Signals to other pids do not.
+  kBackpressure,      ///< A full channel or hold suspends the sender.
+  kLeaseBuffer,       ///< A signal to a leased, unspawned serial waits for the spawn.
+  kLeaseExpiry,       ///< Unspawned serials exit with node-down when the epoch ends.
 
   // Code and segments.
   kBlobDictionary,       ///< A blob that the destination has pinned is not sent again.

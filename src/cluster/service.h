@@ -45,11 +45,6 @@ enum class ServiceId : uint8_t {
 enum class Lane : uint8_t { kNormal, kBulk };
 inline constexpr size_t kLaneCount = 2;
 
-struct PreviewedFrame {
-  NodeId source;
-  ByteView payload;
-};
-
 /// A protocol on top of the channels of an Endpoint. No callback runs inside a call that a service
 /// makes to send a frame, watch a peer or start a timer, and every callback may make such calls.
 class Service {
@@ -63,9 +58,9 @@ class Service {
   /// returns. Throwing DecodeError ends the epoch with `source`.
   virtual void handle_frame(NodeId source, ByteView payload) = 0;
 
-  /// For ServiceId::kSignals only: handle_frame() is likely to follow for `frames`, which may be
-  /// duplicates or malformed. It may prefetch, but has no other effect. May throw DecodeError.
-  virtual void preview_frames(std::span<const PreviewedFrame> /*frames*/) {}
+  /// For ServiceId::kSignals only, after Endpoint::report_unfinished_frame(): completes the effects
+  /// of its frames, before another service handles one or an epoch ends.
+  virtual void finish_frames() {}
 
   /// The epoch with `peer` ended. In each direction and lane a suffix of its frames may be lost;
   /// `peer` may still apply some of ours, but never after a frame of a later epoch, and it gets

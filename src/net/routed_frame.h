@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/byte_queue.h"
 #include "base/bytes.h"
-#include "net/byte_queue.h"
 #include "net/transport.h"
 
 namespace alate {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "net/byte_queue.h"
+#include "base/byte_queue.h"
 #include "net/file_descriptor.h"
 #include "net/transport.h"
 

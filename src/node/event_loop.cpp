@@ -7,11 +7,15 @@
 #include "node/joiner.h"
 #include "node/node.h"
 #include "process/workers/worker.h"
+#include "value/allocation_count.h"
 
 namespace alate {
 namespace {
 
 constexpr std::chrono::microseconds kPacketTimePerPoll{500};
+constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(2);
+/// Also without batching, the outbox of a stalled worker is drained this often.
+constexpr Duration kMinBatchInterval = std::chrono::microseconds(500);
 
 /// For how long the machine has been suspended since it started. Clock omits that time.
 Duration read_suspended_duration() {
@@ -23,19 +27,60 @@ Duration read_suspended_duration() {
 
 }  // namespace
 
-EventLoop::EventLoop(std::unique_ptr<Transport> transport)
+EventLoop::EventLoop(std::unique_ptr<Transport> transport, size_t worker_count)
     : transport_(std::move(transport)),
+      outboxes_(worker_count, batch_policy_),
+      inboxes_(worker_count),
       endpoint_({.node_id = transport_->get_node_id(),
                  .random_seed = transport_->get_node_id() ^ std::random_device()(),
                  .start_time = Clock::now(),
                  .tick_phase = transport_->get_tick_phase()},
                 *this),
+      batch_policy_(kMaxBatchInterval, worker_count),
       suspended_duration_(read_suspended_duration()) {}
+
+EventLoop::PollLock EventLoop::lock_for_poll() {
+  mutex_.lock();
+  return adopt_mutex();
+}
+
+EventLoop::PollLock EventLoop::adopt_mutex() {
+  lock_depth_ = 1;
+  endpoint_.advance_time(Clock::now());
+  if (has_callbacks_) run_callbacks();
+  return {*this, std::adopt_lock};
+}
+
+void EventLoop::post_callback(std::function<void()> callback) {
+  {
+    const std::lock_guard guard(callback_lock_);
+    posted_callbacks_.push_back(std::move(callback));
+    has_callbacks_.store(true, std::memory_order_release);
+  }
+  // Only a worker outside the lock is sure to flush again before it sleeps.
+  if (Worker::find_current() == nullptr || is_locked_by_caller()) interrupt_poll();
+}
+
+void EventLoop::run_callbacks() {
+  // They are not the work of the process that this thread may be running.
+  const PayerScope payer(kNoPayer);
+  const CallLimits::Scope unlimited(nullptr);
+  endpoint_.advance_time(Clock::now());
+  {
+    const std::lock_guard guard(callback_lock_);
+    std::swap(posted_callbacks_, running_callbacks_);
+    has_callbacks_.store(false, std::memory_order_relaxed);
+  }
+  outboxes_.drain_all();
+  for (const auto& callback : running_callbacks_) callback();
+  running_callbacks_.clear();
+}
 
 void EventLoop::publish_and_unlock() {
   const bool needs_flush = endpoint_.needs_flush();
   needs_flush_.store(needs_flush, std::memory_order_relaxed);
-  bool must_interrupt = needs_flush && Worker::find_current() == nullptr;
+  has_batch_.store(endpoint_.has_batch(), std::memory_order_relaxed);
+  bool must_interrupt = (needs_flush || endpoint_.has_batch()) && Worker::find_current() == nullptr;
   if (const Instant deadline = endpoint_.get_deadline();
       deadline != deadline_.load(std::memory_order_relaxed)) {
     deadline_ = deadline;
@@ -46,9 +91,13 @@ void EventLoop::publish_and_unlock() {
 }
 
 void EventLoop::poll_events(Duration timeout) {
-  flush_output();
   if (!backlog_.is_empty()) timeout = Duration::zero();
+  if (timeout > Duration::zero() && (has_output() || has_batch_)) {
+    flush_output();
+    timeout = Duration::zero();  // It may have woken a process.
+  }
   if (timeout > Duration::zero()) {
+    if (inboxes_.has_messages()) timeout = std::min<Duration>(timeout, Inboxes::kMaxDelay);
     // Either this thread sees an earlier deadline, or the thread that sets it sees `wake_time_`.
     wake_time_ = Instant::max();
     const Instant now = Clock::now();
@@ -60,8 +109,10 @@ void EventLoop::poll_events(Duration timeout) {
   transport_->poll(timeout, *this);
   wake_time_.store(Instant(), std::memory_order_relaxed);
   apply_backlog();
+  const Instant now = Clock::now();
+  inboxes_.distribute_messages(now);
   // Timers run after the poll, so that an echo that is already here prevents a timeout.
-  if (Clock::now() >= deadline_.load(std::memory_order_relaxed)) {
+  if (now >= deadline_.load(std::memory_order_relaxed)) {
     const NodeLock lock;
     const Duration suspended_duration = read_suspended_duration();
     if (suspended_duration - std::exchange(suspended_duration_, suspended_duration) >
@@ -69,17 +120,60 @@ void EventLoop::poll_events(Duration timeout) {
       endpoint_.handle_suspension();
     endpoint_.handle_timeout();
   }
-  flush_output();
+  flush_after_poll(now);
   is_polling_ = false;
 }
 
-void EventLoop::flush_output() {
-  if (needs_flush_.load(std::memory_order_relaxed)) {
-    const NodeLock lock;
-    endpoint_.flush();
+void EventLoop::flush_after_poll(Instant now) {
+  const bool is_batch_due = now >= next_batch_time_ && (has_batch_ || outboxes_.has_any_signals());
+  if (is_batch_due || has_output()) {
+    const PollLock lock = lock_for_poll();
+    if (is_batch_due) {
+      outboxes_.drain_all();
+      endpoint_.release_batch();
+      next_batch_time_ = now + std::max(batch_policy_.select_interval(now), kMinBatchInterval);
+    }
+    flush_endpoint();
   }
   transport_->flush_frames();
 }
+
+bool EventLoop::has_output() const {
+  const Worker* worker = Worker::find_current();
+  return (worker != nullptr && outboxes_.has_signals(worker->get_slot_index())) ||
+         needs_flush_.load(std::memory_order_relaxed) || has_callbacks_;
+}
+
+void EventLoop::flush_endpoint() {
+  endpoint_.set_batching(batch_policy_.select_interval(endpoint_.get_now()) >= kMinBatchInterval);
+  drain_own_outbox();
+  endpoint_.flush();
+}
+
+void EventLoop::drain_own_outbox() {
+  if (const Worker* worker = Worker::find_current())
+    outboxes_.drain_outbox(worker->get_slot_index());
+}
+
+void EventLoop::flush_output() {
+  if (has_output() || has_batch_) {
+    const PollLock lock = lock_for_poll();
+    drain_own_outbox();
+    endpoint_.release_batch();
+    flush_endpoint();
+  }
+  transport_->flush_frames();
+}
+
+void EventLoop::offer_output() {
+  if (has_output() && mutex_.try_lock()) {
+    const PollLock lock = adopt_mutex();
+    flush_endpoint();
+  }
+  transport_->flush_frames();
+}
+
+void EventLoop::deliver_input() { inboxes_.deliver_inbox(Worker::get_current().get_slot_index()); }
 
 void EventLoop::send_packet(NodeId destination, Lane lane, ByteView header, ByteView body) {
   transport_->send_frame(destination,
@@ -96,19 +190,17 @@ bool EventLoop::has_packet_time() {
 void EventLoop::apply_backlog() {
   packet_deadline_.reset();
   while (!backlog_.is_empty()) {
-    const NodeLock lock;
+    const PollLock lock = lock_for_poll();
     if (!has_packet_time()) return;
     const auto [source, bytes] = backlog_.pop_packet();
     bytes.empty() ? endpoint_.report_peer_exit(source) : endpoint_.handle_packet(source, bytes);
+    inboxes_.publish_messages(endpoint_.get_now());
   }
 }
 
 void EventLoop::handle_frames(std::span<const ReceivedFrame> frames) {
-  const NodeLock lock;
-  if (frames.front().source != frames.back().source) {
-    for (const ReceivedFrame& frame : frames) endpoint_.preview_packet(frame.source, frame.payload);
-    endpoint_.finish_preview();
-  }
+  const PollLock lock = lock_for_poll();
+  for (const ReceivedFrame& frame : frames) endpoint_.prefetch_channel(frame.source);
   for (const ReceivedFrame& frame : frames) {
     if (!backlog_.has_source(frame.source) && has_packet_time()) {
       endpoint_.handle_packet(frame.source, frame.payload);
@@ -117,6 +209,7 @@ void EventLoop::handle_frames(std::span<const ReceivedFrame> frames) {
       backlog_.push_packet(frame.source, frame.payload);
     }
   }
+  inboxes_.publish_messages(endpoint_.get_now());
 }
 
 void EventLoop::handle_route_reset(RouterId router) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -8,7 +9,10 @@
 #include "base/adaptive_mutex.h"
 #include "cluster/channel/endpoint.h"
 #include "cluster/channel/packet_backlog.h"
+#include "net/batch_policy.h"
 #include "net/transport.h"
+#include "node/outboxes.h"
+#include "process/messaging/inboxes.h"
 #include "process/workers/event_poller.h"
 
 namespace alate {
@@ -20,29 +24,57 @@ class Joiner;
 ///
 /// One poll applies packets for a bounded time. The others wait in a backlog, but their heartbeats
 /// are applied on arrival, so a node that is behind with its work is not reported as down.
+///
+/// Workers hand over their work without the lock: signals through Outboxes, and anything else
+/// through post_callback(). Received messages leave through Inboxes.
+///
+/// Invariants:
+/// 1. Whatever was handed over before a call of lock() has been applied when that returns.
+/// 2. Callbacks run in the order of posting, after the signals that were sent before them.
 class EventLoop final : public EventPoller, private TransportHandler, private PacketSink {
  public:
-  explicit EventLoop(std::unique_ptr<Transport> transport);
+  EventLoop(std::unique_ptr<Transport> transport, size_t worker_count);
 
   /// Before the first poll. `joiner` receives the results of address resolution.
   void set_joiner(Joiner& joiner) { joiner_ = &joiner; }
   Transport& get_transport() { return *transport_; }
   /// The result needs the lock.
   Endpoint& get_endpoint() { return endpoint_; }
+  Outboxes& get_outboxes() { return outboxes_; }
+  Inboxes& get_inboxes() { return inboxes_; }
+  /// See post_to_node().
+  void post_callback(std::function<void()> callback);
 
   /// NodeLock without its clock read, for the message path. Recursive.
   void lock() {
-    if (lock_depth_++ == 0) mutex_.lock();
+    if (lock_depth_++ != 0) return;
+    mutex_.lock();
+    outboxes_.drain_all();
+    if (has_callbacks_) run_callbacks();
   }
   void unlock() {
     if (--lock_depth_ == 0) publish_and_unlock();
   }
+  static bool is_locked_by_caller() { return lock_depth_ != 0; }
 
   void poll_events(Duration timeout) override;
   void interrupt_poll() override { transport_->interrupt_poll(); }
   void flush_output() override;
+  void offer_output() override;
+  void deliver_input() override;
 
  private:
+  /// Holds the lock for the event loop's own work, which leaves each outbox to its worker.
+  using PollLock = std::unique_lock<EventLoop>;
+
+  PollLock lock_for_poll();
+  /// For the thread that has just locked `mutex_`.
+  PollLock adopt_mutex();
+  void run_callbacks();
+  bool has_output() const;
+  void drain_own_outbox();
+  void flush_endpoint();
+  void flush_after_poll(Instant now);
   void publish_and_unlock();
   bool has_packet_time();
   void apply_backlog();
@@ -59,17 +91,28 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
   static inline thread_local constinit bool is_polling_ = false;
 
   std::unique_ptr<Transport> transport_;
-  AdaptiveMutex mutex_;
-  Endpoint endpoint_;
+  Outboxes outboxes_;
+  Inboxes inboxes_;
+
+  alignas(kCacheLineSize) SpinLock callback_lock_;
+  std::atomic<bool> has_callbacks_ = false;
+  std::vector<std::function<void()>> posted_callbacks_;
+
+  alignas(kCacheLineSize) AdaptiveMutex mutex_;
+  alignas(kCacheLineSize) Endpoint endpoint_;
+  BatchPolicy batch_policy_;
+  std::vector<std::function<void()>> running_callbacks_;
   Duration suspended_duration_;  // As of the last timeout.
   Joiner* joiner_ = nullptr;
 
   // Only for the thread that polls.
   PacketBacklog backlog_;  // An empty packet stands for the exit of its source.
   std::optional<Instant> packet_deadline_;
+  Instant next_batch_time_;
 
   // The endpoint's state as of the last unlock, so that an idle check takes no lock.
-  std::atomic<bool> needs_flush_ = false;
+  alignas(kCacheLineSize) std::atomic<bool> needs_flush_ = false;
+  std::atomic<bool> has_batch_ = false;
   std::atomic<Instant> deadline_ = Instant();
   /// When the blocked poll returns at the latest. In the past while no poll blocks.
   std::atomic<Instant> wake_time_ = Instant();

@@ -37,6 +37,10 @@ NodeLock::NodeLock() {
 
 NodeLock::~NodeLock() { get_node().get_event_loop().unlock(); }
 
+void post_to_node(std::function<void()> callback) {
+  get_node().get_event_loop().post_callback(std::move(callback));
+}
+
 bool wait_until(const std::function<bool()>& condition, Duration timeout) {
   const Instant start_time = Clock::now();
   for (;;) {
@@ -60,7 +64,8 @@ Node::Node(NodeOptions options, std::unique_ptr<Transport> transport)
               .thread_count = static_cast<uint32_t>(options_.thread_count),
               .is_client = options_.is_client};
 
-  event_loop_ = std::make_unique<EventLoop>(std::move(transport));
+  event_loop_ =
+      std::make_unique<EventLoop>(std::move(transport), std::max<size_t>(options_.thread_count, 1));
   const NodeLock lock;
   membership_ = std::make_unique<Membership>(get_endpoint(), std::move(self));
   requests_ = std::make_unique<RequestService>(get_endpoint());

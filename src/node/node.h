@@ -126,6 +126,11 @@ class NodeLock {
   ~NodeLock();
 };
 
+/// Calls `callback` under the node's lock without waiting for that: before any later NodeLock is
+/// granted, and at the latest in the next flush. Callbacks run in the order of posting, on any
+/// thread. They must not throw, and must pin the node objects that they capture.
+void post_to_node(std::function<void()> callback);
+
 /// Blocks until `condition`, which is polled under the NodeLock, holds. Returns false after
 /// `timeout`. Not for a worker thread.
 bool wait_until(const std::function<bool()>& condition, Duration timeout);

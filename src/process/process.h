@@ -93,11 +93,11 @@ struct ProcessFlags {
   bool is_queued = false;
   bool is_ready = false;
   bool wakes_on_message = false;
-  bool has_name = false;
-  bool keeps_early_signals = false;  ///< See EarlySignalBuffer.
   bool must_exit = false;
   bool is_exiting = false;  ///< Lookups no longer find it.
   bool accepts_direct_delivery : 1 = true;
+  bool has_name : 1 = false;
+  bool keeps_early_signals : 1 = false;  ///< See EarlySignalBuffer.
   bool traps_exits : 1 = false;
   bool is_claim_requested : 1 =
       false;  ///< The next release passes the claim to the node collector.
@@ -235,7 +235,8 @@ class alignas(64) Process : public RunQueueNode, public TimerNode {
   std::atomic<bool> is_timer_armed = false;
   std::atomic<bool> is_throttled = false;  ///< Written under the lock.
   ProcessFlags flags;
-  uint32_t child_count = 0;  ///< Needs the claim.
+  uint16_t outbox_ticket = 0;  ///< Names the outbox of its last remote signal. Needs the claim.
+  uint32_t child_count = 0;    ///< Needs the claim.
 
   Mailbox mailbox;
   std::atomic<SendBuffer*> send_buffers = nullptr;  ///< The open ones. Written under the lock.

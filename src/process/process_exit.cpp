@@ -157,18 +157,18 @@ void exit_process(Worker& worker, ExitKind kind, Value value) {
     worker.get_meter().count_exit();
     return free_process(worker);
   }
-  {
-    const std::lock_guard guard(process.lock);
-    process.flags.is_exiting = true;
-    process.detach_send_buffers();
-  }
+  std::unique_lock guard(process.lock);
+  process.flags.is_exiting = true;
+  process.detach_send_buffers();
+  const bool has_name = process.flags.has_name;
+  guard.unlock();
   // No other thread can reach the process now.
   if (process.flags.must_exit && (kind == ExitKind::kReturned || kind == ExitKind::kRaised)) {
     kind = process.get_extension().exit_kind;
     value = process.unpack_exit_reason(worker.get_heap());
   }
   worker.get_meter().count_exit();
-  if (process.flags.has_name) runtime.names.unregister_process(process.get_pid());
+  if (has_name) runtime.names.unregister_process(process.get_pid());
   if (process.request) cancel_request();
   run_exit_handlers(process);
   worker.rooted_value = value;

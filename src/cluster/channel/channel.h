@@ -124,9 +124,10 @@ struct alignas(64) Channel {
   bool is_monitored = false;
   bool is_heartbeat_overdue = false;
   bool is_reported_down = false;
-  bool is_dirty = false;   ///< In Endpoint's list for the next flush.
-  bool is_active = false;  ///< In Endpoint's list for the next tick.
-  bool was_used = true;    ///< Since the last sweep for idle channels.
+  bool is_dirty = false;    ///< In Endpoint's list for the next flush.
+  bool is_batched = false;  ///< In Endpoint's list for the next batch.
+  bool is_active = false;   ///< In Endpoint's list for the next tick.
+  bool was_used = true;     ///< Since the last sweep for idle channels.
   bool has_sent_greeting = false;
   bool has_used_bulk_lane = false;
   bool has_failed_since_tick = false;

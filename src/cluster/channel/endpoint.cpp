@@ -58,14 +58,45 @@ void Endpoint::mark_dirty(Channel& channel) {
 void Endpoint::send_frame(NodeId destination, ServiceId service, ByteView payload, Lane lane,
                           ByteView payload_suffix) {
   Channel& channel = get_channel(destination);
+  append_frame(channel, service, payload, lane, payload_suffix);
+  mark_dirty(channel);
+}
+
+[[gnu::flatten]] void Endpoint::send_deferrable_frame(NodeId destination, ServiceId service,
+                                                      ByteView payload, ByteView payload_suffix) {
+  constexpr size_t kFullPacketSize = 4 << 10;
+  Channel& channel = get_channel(destination);
+  append_frame(channel, service, payload, Lane::kNormal, payload_suffix);
+  const SendStream& output = channel.get_lane(Lane::kNormal).output;
+  if (!is_batching_ || output.get_end_offset() - output.get_sent_offset() >= kFullPacketSize) {
+    mark_dirty(channel);
+  } else if (!std::exchange(channel.is_batched, true)) {
+    batched_channels_.push_back(&channel);
+  }
+}
+
+void Endpoint::release_batch() {
+  for (Channel* channel : batched_channels_) {
+    channel->is_batched = false;
+    mark_dirty(*channel);
+  }
+  batched_channels_.clear();
+}
+
+void Endpoint::finish_frames() {
+  if (std::exchange(has_unfinished_frames_, false))
+    services_[static_cast<size_t>(ServiceId::kSignals)]->finish_frames();
+}
+
+void Endpoint::append_frame(Channel& channel, ServiceId service, ByteView payload, Lane lane,
+                            ByteView payload_suffix) {
   if (!std::exchange(channel.has_sent_greeting, true) && !greeting_.empty()) {
     channel.get_lane(Lane::kNormal).output.append_frame(ServiceId::kMembership, greeting_, {});
   }
   channel.has_used_bulk_lane |= lane == Lane::kBulk;
   channel.get_lane(lane).output.append_frame(service, payload, payload_suffix);
-  mark_dirty(channel);
   if (lane == Lane::kNormal) {
-    request_urgency(destination, urgency_limiters_[static_cast<size_t>(service)]);
+    request_urgency(channel.peer, urgency_limiters_[static_cast<size_t>(service)]);
   }
 }
 
@@ -192,6 +223,7 @@ std::vector<NodeId> Endpoint::list_peers_with_retained_frames() const {
 }
 
 void Endpoint::end_epoch(Channel& channel, uint64_t next_epoch) {
+  finish_frames();
   Channel ended(channel.peer, {.epoch = channel.epoch});
   std::swap(ended.lanes, channel.lanes);
   ++reachability_version_;

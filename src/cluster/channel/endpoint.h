@@ -100,6 +100,10 @@ class Endpoint {
   void send_frame(NodeId destination, ServiceId service, ByteView payload,
                   Lane lane = Lane::kNormal, ByteView payload_suffix = {});
 
+  /// As send_frame() on the normal lane, for a frame that may wait for a batch.
+  void send_deferrable_frame(NodeId destination, ServiceId service, ByteView payload,
+                             ByteView payload_suffix);
+
   /// Makes the frame just sent to `peer` urgent if `limiter` admits it. send_frame() does that with
   /// the service's own limiter.
   void request_urgency(NodeId peer, UrgencyLimiter& limiter);
@@ -165,6 +169,8 @@ class Endpoint {
   void fence_epoch(NodeId peer, uint64_t epoch);
   /// The stream offset of the frame that is being handled, for the sender's find_retained_frame().
   uint64_t get_current_frame_offset() const { return current_frame_offset_; }
+  /// The signal frame that is being handled needs Service::finish_frames().
+  void report_unfinished_frame() { has_unfinished_frames_ = true; }
   /// `peer` retains its unacknowledged frames until it has handled the frame just sent to it.
   void order_acknowledgements_after_frame(NodeId peer);
   /// During Service::handle_epoch_end() for `peer`, these two refer to the ended epoch.
@@ -186,10 +192,14 @@ class Endpoint {
   void handle_packet(NodeId source, ByteView packet);
   /// Applies and answers only the heartbeat in `packet`, for which handle_packet() follows later.
   void handle_heartbeat(NodeId source, ByteView packet);
-  /// Optional, before handle_packet() for several packets: loads the memory that they need in
-  /// parallel. With sparse traffic every channel and target process is a cache and TLB miss.
-  void preview_packet(NodeId source, ByteView packet);
-  void finish_preview();
+  /// Optional, before handle_packet() for several packets, so that their cache misses overlap.
+  void prefetch_channel(NodeId source) const;
+  /// While `is_batching`, a deferrable frame waits for release_batch(), another frame or a full
+  /// packet.
+  void set_batching(bool is_batching) { is_batching_ = is_batching; }
+  bool has_batch() const { return !batched_channels_.empty(); }
+  /// Makes the next flush() send the deferrable frames.
+  void release_batch();
   /// Runs the timers that are due.
   void handle_timeout();
   /// When handle_timeout() is next needed.
@@ -215,6 +225,9 @@ class Endpoint {
   const Channel* find_retaining_channel(NodeId peer) const;
   Channel& get_channel(NodeId peer);
   uint64_t get_timestamp_ms() const;
+  void append_frame(Channel& channel, ServiceId service, ByteView payload, Lane lane,
+                    ByteView payload_suffix);
+  void finish_frames();
   void mark_dirty(Channel& channel);
   void mark_active(Channel& channel);
 
@@ -261,7 +274,9 @@ class Endpoint {
   std::vector<Channel*> dirty_channels_;
   std::vector<Channel*> active_channels_;
   std::vector<NodeId> reported_exits_;
-  std::vector<PreviewedFrame> previewed_signals_;
+  std::vector<Channel*> batched_channels_;
+  bool is_batching_ = false;
+  bool has_unfinished_frames_ = false;
   uint64_t current_frame_offset_ = 0;
 
   std::map<TimerId, std::function<void()>> timers_;

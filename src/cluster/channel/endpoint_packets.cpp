@@ -10,34 +10,11 @@ namespace {
 
 /// A receiver acknowledges at once after this many bytes, so that the window stays open.
 constexpr size_t kAcknowledgementThreshold = 64 << 10;
-constexpr size_t kMaxPreviewedPacketSize = 2 << 10;
 
 }  // namespace
 
-void Endpoint::preview_packet(NodeId source, ByteView packet) {
+void Endpoint::prefetch_channel(NodeId source) const {
   if (const Channel* channel = find_channel(source)) channel->prefetch_normal_lane();
-  if (packet.size() > kMaxPreviewedPacketSize) return;
-  try {
-    ByteReader reader(packet);
-    PacketHeader::read(reader);
-    ByteView body = reader.get_remaining();
-    while (const auto frame = parse_stream_frame(body)) {
-      if (frame->service == ServiceId::kSignals)
-        previewed_signals_.push_back({source, frame->payload});
-      body.remove_prefix(frame->encoded_size);
-    }
-  } catch (const DecodeError&) {
-    // The body may start inside a frame.
-  }
-}
-
-void Endpoint::finish_preview() {
-  try {
-    services_[static_cast<size_t>(ServiceId::kSignals)]->preview_frames(previewed_signals_);
-  } catch (const DecodeError&) {
-    // If that was really a frame, handle_packet() reports it.
-  }
-  previewed_signals_.clear();
 }
 
 void Endpoint::handle_packet(NodeId source, ByteView packet) {
@@ -135,6 +112,7 @@ void Endpoint::apply_stream_bytes(Channel& channel, LaneState& lane, ByteView by
     current_frame_offset_ = lane.received_offset - bytes.size();
     bytes.remove_prefix(frame->encoded_size);
     if (frame->service >= ServiceId::kCount) continue;
+    if (frame->service != ServiceId::kSignals) finish_frames();
     if (Service* service = services_[static_cast<size_t>(frame->service)]) {
       service->handle_frame(channel.peer, frame->payload);
     }

@@ -176,6 +176,7 @@ void Endpoint::probe_silent_peers() {
 
 void Endpoint::compact_idle_channels() {
   last_channel_ = nullptr;
+  release_batch();
   reachability_version_ +=
       erase_if(silent_peers_, [&](const auto& entry) { return now_ - entry.second > 24h; });
   erase_if(channels_, [&](const auto& entry) {

@@ -13,6 +13,7 @@ Hold& HoldTable::get_hold(GlobalId pid) {
   std::unique_ptr<Hold>& hold = holds_[pid];
   if (hold == nullptr) {
     hold = std::make_unique<Hold>();
+    context_.gate.add_exclusion(pid);
     schedule_hold(pid);
   }
   return *hold;
@@ -129,6 +130,7 @@ void HoldTable::advance_hold(GlobalId pid) {
 
   const auto callbacks = std::move(hold->release_callbacks);
   holds_.erase(pid);
+  context_.gate.remove_exclusion(pid);
   context_.resolver.update_direct_delivery(pid);
   for (const auto& callback : callbacks) callback();
 }

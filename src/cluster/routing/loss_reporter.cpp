@@ -21,6 +21,7 @@ bool follows_gap_at(const RoutedSignal& dropped, const RoutedSignal& later) {
 }  // namespace
 
 void LossReporter::fail_epoch(NodeId peer) {
+  context_.gate.close_node(peer);
   context_.sender.mark_fences_unsent(peer);
   context_.undelivered.record_receipt(peer);
   context_.receiver.clear_refusals(peer);
@@ -181,6 +182,19 @@ void LossReporter::remove_sender(GlobalId pid) {
   for (const auto& [target, mark] : losses.marks) context_.resolver.update_direct_delivery(target);
 }
 
+void LossReporter::remove_exited_senders() {
+  for (const GlobalId pid : std::exchange(exited_senders_, {})) {
+    if (!context_.host.has_process(pid)) remove_sender(pid);
+  }
+}
+
+void LossReporter::fail_message_after_gap(const LostSignal& message, NodeId node) {
+  mark_loss(message, node);
+  if (!starts_watch(message.signal.kind)) return;
+  fail_watch(message.signal, context_.routes.get_route(message.signal.target).node,
+             node == kNoNode ? SignalFailure::kMemoryLimit : SignalFailure::kNodeDownNotApplied);
+}
+
 void LossReporter::restore_losses(GlobalId pid, const SenderLosses& losses) {
   for (const auto& [target, mark] : losses.marks) {
     context_.losses.add_mark(pid, target, mark);  // The process's own state has the pending report.
@@ -234,9 +248,14 @@ void LossReporter::abandon_unsent_signals(const std::vector<LostSignal>& signals
 }
 
 void LossReporter::add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark) {
-  if (!context_.host.has_process(sender)) return;
-  if (context_.losses.add_mark(sender, target, mark))
+  if (!is_enabled(Safeguard::kExitedSenderMark) && !context_.host.has_process(sender)) return;
+  const bool must_report = context_.losses.add_mark(sender, target, mark);
+  if (!context_.host.has_process(sender)) {
+    exited_senders_.push_back(sender);
+    context_.endpoint.request_flush(ServiceId::kSignals);
+  } else if (must_report) {
     context_.host.report_loss(sender, target, mark.node);
+  }
   context_.resolver.update_direct_delivery(target);
 }
 

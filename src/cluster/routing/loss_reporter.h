@@ -33,6 +33,10 @@ class LossReporter {
   void clear_loss_mark(GlobalId sender, GlobalId target);
   /// Forgets the losses of a process that has exited or left.
   void remove_sender(GlobalId pid);
+  /// The outboxes have been drained.
+  void remove_exited_senders();
+  /// `message` was buffered before its pair got a loss mark for `node`, so it is lost too.
+  void fail_message_after_gap(const LostSignal& message, NodeId node);
   /// Installs the losses of a process that has arrived.
   void restore_losses(GlobalId pid, const SenderLosses& losses);
 
@@ -45,6 +49,7 @@ class LossReporter {
   void add_loss_mark(GlobalId sender, GlobalId target, const LossMark& mark);
 
   RoutingContext& context_;
+  std::vector<GlobalId> exited_senders_;  // Their marks apply to what they left in an outbox.
 };
 
 }  // namespace alate

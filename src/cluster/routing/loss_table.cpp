@@ -46,6 +46,7 @@ bool LossTable::add_mark(GlobalId sender, GlobalId target, const LossMark& mark)
   const auto [entry, is_new] = senders_[sender].marks.try_emplace(target, mark);
   if (is_new) {
     ++mark_counts_[target];
+    gate_.add_exclusion(target);
     return !mark.is_silent;
   }
   entry->second.has_told_target = false;
@@ -60,6 +61,7 @@ void LossTable::remove_mark(GlobalId sender, GlobalId target) {
 }
 
 void LossTable::decrement_mark_count(GlobalId target) {
+  gate_.remove_exclusion(target);
   if (--mark_counts_.at(target) == 0) mark_counts_.erase(target);
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "cluster/routing/send_gate.h"
 
 namespace alate {
 
@@ -41,6 +42,8 @@ struct SenderLosses {
 /// The losses of this node's processes.
 class LossTable {
  public:
+  explicit LossTable(SendGate& gate) : gate_(gate) {}
+
   /// The result is valid until the table changes.
   LossMark* find_mark(GlobalId sender, GlobalId target) {
     return has_marks_for(target) ? find_mark_of_sender(sender, target) : nullptr;
@@ -62,6 +65,7 @@ class LossTable {
   LossMark* find_mark_of_sender(GlobalId sender, GlobalId target);
   void decrement_mark_count(GlobalId target);
 
+  SendGate& gate_;
   boost::unordered_flat_map<GlobalId, SenderLosses> senders_;
   boost::unordered_flat_map<GlobalId, size_t> mark_counts_;  // By target.
 };

@@ -39,6 +39,10 @@ void RouteResolver::update_route(GlobalId pid, Route route) {
   if (route.version <= old_route.version) return;
   context_.routes.get_entry(pid).route = route;
   track_client_route(pid, route.node);
+  if (route.node == context_.self && is_enabled(Safeguard::kArrivalDrain)) {
+    arrived_pids_.insert(pid);
+    context_.endpoint.request_flush(ServiceId::kSignals);
+  }
   if (context_.losses.has_marks_for(pid))
     context_.undelivered.abandon_backlogs_for(old_route.node, pid);
   if (context_.retained.may_have_signals_in_flight(pid, old_route.node))
@@ -63,9 +67,9 @@ void RouteResolver::set_route_retained(GlobalId pid, bool is_retained) {
 
 void RouteResolver::update_direct_delivery(GlobalId pid) {
   if (context_.routes.get_route(pid).node != context_.self || is_frozen(pid)) return;
-  context_.host.set_direct_delivery(pid, context_.holds.find_hold(pid) == nullptr &&
-                                             !context_.losses.has_marks_for(pid) &&
-                                             !context_.sender.has_open_burst(pid));
+  context_.host.set_direct_delivery(
+      pid, context_.holds.find_hold(pid) == nullptr && !context_.losses.has_marks_for(pid) &&
+               !context_.sender.has_open_burst(pid) && !arrived_pids_.contains(pid));
 }
 
 void RouteResolver::sweep_routes() {
@@ -77,6 +81,15 @@ void RouteResolver::sweep_routes() {
     return true;
   });
   context_.endpoint.start_timer(kRouteSweepInterval, [this] { sweep_routes(); });
+}
+
+void RouteResolver::finish_arrivals() {
+  for (const GlobalId pid : std::exchange(arrived_pids_, {})) update_direct_delivery(pid);
+}
+
+void RouteResolver::freeze_process(GlobalId pid) {
+  context_.host.finish_deliveries(pid);
+  frozen_processes_.try_emplace(pid);
 }
 
 void RouteResolver::unfreeze_process(GlobalId pid, Route route) {

@@ -38,7 +38,7 @@ class RouteResolver {
   void set_listener(RouteListener& listener) { listener_ = &listener; }
   RouteListener& get_listener() { return *listener_; }
   /// Bounces or holds every signal for the local process `pid` until its route changes.
-  void freeze_process(GlobalId pid) { frozen_processes_.try_emplace(pid); }
+  void freeze_process(GlobalId pid);
   bool is_frozen(GlobalId pid) const {
     return !frozen_processes_.empty() && frozen_processes_.contains(pid);
   }
@@ -54,6 +54,8 @@ class RouteResolver {
   /// Whether the route of `pid` must stay in the table although it is unused.
   void set_route_retained(GlobalId pid, bool is_retained);
   void update_direct_delivery(GlobalId pid);
+  /// The outboxes have been drained.
+  void finish_arrivals();
   /// Forgetting a route is a route change, so it also waits for the route's signals.
   void sweep_routes();
 
@@ -68,6 +70,7 @@ class RouteResolver {
   RoutingContext& context_;
   RouteListener* listener_ = nullptr;
   boost::unordered_flat_map<GlobalId, FrozenProcess> frozen_processes_;
+  std::set<GlobalId> arrived_pids_;           // An outbox may still have signals for these.
   std::map<GlobalId, NodeId> client_routes_;  // The routes that name another client.
   bool are_client_probes_scheduled_ = false;
 };

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "cluster/routing/send_gate.h"
 
 namespace alate {
 
@@ -31,6 +32,8 @@ class RouteTable {
     uint8_t bounce_count = 0;  ///< Rounds of bounces since the last request for a pin.
   };
 
+  explicit RouteTable(SendGate& gate) : gate_(gate) {}
+
   Route get_route(GlobalId pid) {
     if (entries_.empty()) return {pid.node, 0};
     const auto entry = entries_.find(pid);
@@ -41,21 +44,26 @@ class RouteTable {
 
   /// Creates the entry if necessary. The reference is valid until the next call of this method.
   Entry& get_entry(GlobalId pid) {
-    Entry& entry = entries_.try_emplace(pid, Entry{{pid.node, 0}}).first->second;
-    entry.was_used = true;
-    return entry;
+    const auto [entry, is_new] = entries_.try_emplace(pid, Entry{{pid.node, 0}});
+    if (is_new) gate_.add_exclusion(pid);
+    entry->second.was_used = true;
+    return entry->second;
   }
 
   /// Removes the cached entries that were unused since the previous call and satisfy `is_settled`.
   template <typename Predicate>
   void remove_unused_entries(Predicate is_settled) {
     erase_if(entries_, [&](auto& entry) {
-      return !std::exchange(entry.second.was_used, false) && !entry.second.is_retained &&
-             is_settled(entry.first, entry.second.route);
+      const bool is_removed = !std::exchange(entry.second.was_used, false) &&
+                              !entry.second.is_retained &&
+                              is_settled(entry.first, entry.second.route);
+      if (is_removed) gate_.remove_exclusion(entry.first);
+      return is_removed;
     });
   }
 
  private:
+  SendGate& gate_;
   boost::unordered_flat_map<GlobalId, Entry> entries_;
 };
 

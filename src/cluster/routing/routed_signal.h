@@ -58,6 +58,11 @@ constexpr bool is_answer(SignalKind kind) {
   return kind == kReply || kind == kDown || kind == kExit || kind == kResult;
 }
 
+/// Whether a process may leave the signal in an outbox, if it has no dependencies or failure.
+constexpr bool is_bufferable(SignalKind kind) {
+  return kind <= SignalKind::kReply || kind == SignalKind::kExit || kind == SignalKind::kDown;
+}
+
 /// Whether the signal must not arrive after an earlier message of its pair has been dropped.
 constexpr bool would_reveal_gap(SignalKind kind) { return is_message(kind) || is_answer(kind); }
 

@@ -38,8 +38,9 @@ struct RoutingContext {
   LossReporter& reporter;
   SignalRetries& retries;
 
-  RouteTable routes{};
-  LossTable losses{};
+  SendGate gate{};
+  RouteTable routes{gate};
+  LossTable losses{gate};
   WatchTable watches;
   SerialLeases leases;
   LocationRegistry registry;

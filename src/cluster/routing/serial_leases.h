@@ -27,6 +27,7 @@ class SerialLeases final : public Service {
   /// `holder` holds its unused serial.
   std::optional<std::vector<HeldSignal>> accept_spawn(GlobalId pid, NodeId holder);
 
+  bool is_unspawned(GlobalId pid) { return find_unspawned_lease(pid) != granted_leases_.end(); }
   /// Takes over a signal whose local target is leased and not spawned. Otherwise returns false.
   bool buffer_early_signal(const RoutedSignal& signal, ByteView bytes,
                            const Dependencies& dependencies);

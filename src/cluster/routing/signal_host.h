@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -28,8 +27,13 @@ class SignalHost {
   /// Starts `signal.target`, with the link or monitor of an is_spawn() kind. Throws DecodeError.
   virtual void spawn_process(const RoutedSignal& signal, ByteView bytes,
                              const Dependencies& dependencies, bool accepts_direct_delivery) = 0;
-  /// A hint that signals for `pids`, whose home is this node, are about to be delivered.
-  virtual void prefetch_processes(std::span<const GlobalId> /*pids*/) {}
+  /// Offers a plain message for a target that has been spawned. If it returns true, it delivers the
+  /// message soon, in order, and at the latest in one of the next two calls.
+  virtual bool enqueue_message(const RoutedSignal& /*signal*/, ByteView /*bytes*/) { return false; }
+  virtual void finish_deliveries(GlobalId /*target*/) {}
+  virtual void finish_all_deliveries() {}
+  /// Calls SignalSender::send_buffered_signal() for every signal that the SendGate has admitted.
+  virtual void drain_outboxes() {}
   virtual bool has_process(GlobalId pid) = 0;
   /// The client on whose behalf the local process `pid` runs, or kNoNode.
   virtual NodeId find_client(GlobalId pid) = 0;

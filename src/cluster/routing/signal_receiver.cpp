@@ -33,16 +33,6 @@ void SignalReceiver::handle_frame(NodeId source, ByteView payload) {
   throw DecodeError("unknown routing frame type");
 }
 
-void SignalReceiver::preview_signal_frames(std::span<const PreviewedFrame> frames) {
-  previewed_targets_.clear();
-  for (const auto& [source, payload] : frames) {
-    ByteReader reader(payload);
-    const GlobalId target = SignalHeader::read(reader, source, context_.self).signal.target;
-    if (target.node == context_.self) previewed_targets_.push_back(target);
-  }
-  context_.host.prefetch_processes(previewed_targets_);
-}
-
 void SignalReceiver::handle_signal_frame(NodeId source, ByteView payload) {
   const uint64_t frame_offset = context_.endpoint.get_current_frame_offset();
   ByteReader reader(payload);
@@ -78,6 +68,10 @@ void SignalReceiver::handle_signal_frame(NodeId source, ByteView payload) {
       return context_.endpoint.order_acknowledgements_after_frame(source);
     }
     if (header.is_burst) return accept_burst(signal, source, reader.get_remaining());
+    if (signal.kind == SignalKind::kMessage && !header.has_dependencies &&
+        !context_.leases.is_unspawned(signal.target) &&
+        context_.host.enqueue_message(signal, reader.get_remaining()))
+      return context_.endpoint.report_unfinished_frame();
     return accept_signal(signal, source, reader.get_remaining(), dependencies);
   }
   if (must_retry) context_.resolver.get_frozen_process(signal.target).bounced_nodes.insert(source);
@@ -88,12 +82,14 @@ void SignalReceiver::handle_signal_frame(NodeId source, ByteView payload) {
 
 void SignalReceiver::accept_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
                                    const Dependencies& dependencies) {
+  if (is_enabled(Safeguard::kInboxOrder)) context_.host.finish_deliveries(signal.target);
   if (apply_signal(signal, source, bytes, dependencies) ||
       context_.leases.buffer_early_signal(signal, bytes, dependencies)) {
     return;
   }
-  if (starts_watch(signal.kind))
-    context_.sender.route_signal(make_failure_answer(signal, SignalFailure::kNoProcess));
+  if (!starts_watch(signal.kind)) return;
+  context_.host.drain_outboxes();  // The last messages of the target precede the answer.
+  context_.sender.route_signal(make_failure_answer(signal, SignalFailure::kNoProcess));
 }
 
 void SignalReceiver::clear_refusals(NodeId peer) {
@@ -101,6 +97,7 @@ void SignalReceiver::clear_refusals(NodeId peer) {
 }
 
 void SignalReceiver::accept_burst(const RoutedSignal& signal, NodeId source, ByteView payloads) {
+  context_.host.finish_deliveries(signal.target);
   if (context_.host.deliver_burst(signal, payloads)) return;
   for (ByteReader reader(payloads); !reader.is_at_end();) {
     accept_signal(signal, source, reader.read_bytes(), {});

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <set>
-#include <vector>
 
 #include "cluster/routing/routing_context.h"
 
@@ -14,7 +13,6 @@ class SignalReceiver final : public Service {
   explicit SignalReceiver(RoutingContext& context) : context_(context) {}
 
   void handle_frame(NodeId source, ByteView payload) override;
-  void preview_signal_frames(std::span<const PreviewedFrame> frames);
   void handle_signal_frame(NodeId source, ByteView payload);
   /// Handles a signal whose target is at this node, or has exited here.
   void accept_signal(const RoutedSignal& signal, NodeId source, ByteView bytes,
@@ -33,7 +31,6 @@ class SignalReceiver final : public Service {
                     const Dependencies& dependencies);
 
   RoutingContext& context_;
-  std::vector<GlobalId> previewed_targets_;
   /// By source: the pairs whose messages are dropped until it has handled the refusal of one.
   std::set<std::pair<NodeId, UndeliveredMessages::ProcessPair>> refused_pairs_;
 };

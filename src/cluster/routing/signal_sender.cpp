@@ -20,9 +20,8 @@ constexpr size_t kMaxLookupHoldCount = 256;
 void SignalSender::end_burst(const RoutedSignal& signal, ByteView payloads) {
   ByteReader reader(payloads);
   if (const LossMark* mark = context_.losses.find_mark(signal.sender, signal.target)) {
-    // The messages follow a gap that the sender has not been told of, so they are lost too.
     for (const NodeId node = mark->node; !reader.is_at_end();)
-      context_.reporter.mark_loss({{signal, {Bytes(reader.read_bytes())}}}, node);
+      context_.reporter.fail_message_after_gap({{signal, {Bytes(reader.read_bytes())}}}, node);
   } else if (const Route route = context_.routes.get_route(signal.target);
              route.node == context_.self || context_.resolver.needs_lookup(route.node) ||
              context_.holds.find_hold(signal.target) != nullptr) {
@@ -53,6 +52,7 @@ SendResult SignalSender::send_signal(const RoutedSignal& signal, ByteView bytes,
       route_signal(make_node_down_substitute(signal, context_.self));
     } else {
       route_signal(signal, bytes, dependencies);
+      if (signal.kind == SignalKind::kReply) update_gate(signal.target.node, expansion_factor);
     }
     return SendResult::kSent;
   }
@@ -85,10 +85,37 @@ SendResult SignalSender::send_signal(const RoutedSignal& signal, ByteView bytes,
              is_enabled(Safeguard::kBackpressure)) {
     return block_sender(signal.sender, route.node);
   } else if (transmit_signal(signal, route, bytes, dependencies)) {
+    update_gate(route.node, expansion_factor);
     return SendResult::kSent;
   }
   context_.holds.hold_signal(signal, bytes, dependencies);
   return SendResult::kSent;
+}
+
+void SignalSender::send_buffered_signal(const RoutedSignal& signal, ByteView bytes,
+                                        size_t expansion_factor) {
+  const NodeId node = signal.target.node;
+  if (signal.kind == SignalKind::kMessage && context_.gate.admits(signal.target)) {
+    if (!pending_fences_.empty()) send_fences(node);
+    HeaderBuffer header;
+    write_header(header, {.signal = signal}, {node, 0});
+    context_.endpoint.send_deferrable_frame(node, ServiceId::kSignals, header.get_bytes(), bytes);
+  } else if (!is_message(signal.kind)) {
+    send_signal(signal, bytes);
+  } else if (const LossMark* mark = context_.losses.find_mark(signal.sender, signal.target)) {
+    context_.reporter.fail_message_after_gap({{signal, {Bytes(bytes)}}}, mark->node);
+  } else {
+    route_signal(signal, bytes);
+  }
+  if (context_.endpoint.is_congested(node, Lane::kNormal, expansion_factor))
+    context_.gate.close_node(node);
+}
+
+void SignalSender::update_gate(NodeId node, size_t expansion_factor) {
+  const bool is_open = node != context_.self && !context_.resolver.needs_lookup(node) &&
+                       !context_.missed.has_notices(node) &&
+                       !context_.endpoint.is_congested(node, Lane::kNormal, expansion_factor);
+  is_open ? context_.gate.open_node(node) : context_.gate.close_node(node);
 }
 
 SendResult SignalSender::send_spawn(NodeId node, RoutedSignal& signal, ByteView bytes,
@@ -176,6 +203,7 @@ void SignalSender::demonitor_node(GlobalId watcher, GlobalId ref) {
 
 SendResult SignalSender::block_sender(GlobalId sender, NodeId node) {
   blocked_senders_[node].push_back(sender);
+  context_.gate.close_node(node);
   return SendResult::kBlocked;
 }
 

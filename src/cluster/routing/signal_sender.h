@@ -33,6 +33,9 @@ class SignalSender {
   /// Sends a signal from a local process. Only is_message() kinds get another result than kSent.
   SendResult send_signal(const RoutedSignal& signal, ByteView bytes = {},
                          const Dependencies& dependencies = {}, size_t expansion_factor = 1);
+  /// Sends a signal that the SendGate admitted earlier, when its sender was told kSent.
+  void send_buffered_signal(const RoutedSignal& signal, ByteView bytes,
+                            size_t expansion_factor = 1);
   /// Sets the target of `signal`, which has an is_spawn() kind, to a fresh pid on `node`, and sends
   /// it.
   SendResult send_spawn(NodeId node, RoutedSignal& signal, ByteView bytes,
@@ -66,6 +69,7 @@ class SignalSender {
   std::shared_ptr<Dependencies> share_dependencies(const Dependencies& dependencies);
   /// Adds the versions to `header`, and writes it.
   void write_header(HeaderBuffer& buffer, SignalHeader&& header, Route route);
+  void update_gate(NodeId node, size_t expansion_factor);
   void send_fences(NodeId peer);
 
   RoutingContext& context_;

@@ -55,6 +55,9 @@ void SignalService::handle_peer_exit(NodeId peer) {
 }
 
 void SignalService::handle_flush() {
+  context_.host.drain_outboxes();
+  resolver_.finish_arrivals();
+  reporter_.remove_exited_senders();
   holds_.advance_scheduled_holds();
   retained_.check_settling_senders();
 }

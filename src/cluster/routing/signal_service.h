@@ -28,6 +28,7 @@ class SignalService final : public Service {
   RetainedSignals& get_retained_signals() { return retained_; }
   LossReporter& get_loss_reporter() { return reporter_; }
   const LossTable& get_loss_table() const { return context_.losses; }
+  const SendGate& get_gate() const { return context_.gate; }
   WatchTable& get_watches() { return context_.watches; }
   LocationRegistry& get_registry() { return context_.registry; }
   Route get_route(GlobalId pid) { return context_.routes.get_route(pid); }
@@ -35,13 +36,12 @@ class SignalService final : public Service {
   void handle_frame(NodeId source, ByteView payload) override {
     receiver_.handle_signal_frame(source, payload);
   }
-  void preview_frames(std::span<const PreviewedFrame> frames) override {
-    receiver_.preview_signal_frames(frames);
-  }
+  void finish_frames() override { context_.host.finish_all_deliveries(); }
   void handle_epoch_end(NodeId peer) override { reporter_.fail_epoch(peer); }
   void handle_peer_exit(NodeId peer) override;
   void handle_peer_reachable(NodeId peer) override { retries_.retry_lost_signals(peer); }
   void handle_member_change(const Member& member) override {
+    context_.gate.close_node(member.id);
     retries_.retry_lost_signals(member.id);
   }
   void handle_writable(NodeId peer) override { sender_.wake_blocked_senders(peer); }

@@ -35,6 +35,10 @@ size_t get_decoded_size(ByteView encoding) {
   return (kPairWordCount + word_count) * sizeof(Value);
 }
 
+size_t compute_expansion_factor(ByteView encoding) {
+  return std::max<size_t>(get_decoded_size(encoding) / (encoding.size() + 1), 1);
+}
+
 double estimate_expansion_factor(const Message& message) {
   constexpr size_t kSampleCount = 16;
   const ByteView encodings = message.get_raw_bytes();

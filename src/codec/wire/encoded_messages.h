@@ -21,6 +21,8 @@ MessagePtr wrap_encoded_values(ByteView encodings);
 size_t count_encoded_values(const Message& message);
 /// The bytes that the value takes as an examined message. Throws DecodeError.
 size_t get_decoded_size(ByteView encoding);
+/// How many times larger than `encoding` that is, rounded down to at least one.
+size_t compute_expansion_factor(ByteView encoding);
 /// Estimates from its first values how much larger `message` is as a list of decoded values.
 double estimate_expansion_factor(const Message& message);
 

@@ -62,8 +62,8 @@ class MessageBurst {
   char payloads_[kCapacity];
 };
 
-/// One worker's open bursts, in a direct-mapped table by target. A burst opens after the second
-/// message to a target in one activation. Later ones then need no lock until the next service.
+/// One worker's open bursts, in a direct-mapped table by target. A burst opens after several
+/// messages to a target in one activation. Later ones then share a frame and a mailbox entry.
 class MessageBursts {
  public:
   /// A set of entries.
@@ -79,19 +79,24 @@ class MessageBursts {
     return burst.is_continued_by(signal) ? &burst : nullptr;
   }
 
-  /// Records a message that the signal service has accepted, and returns whether it opens a burst.
-  /// The entry of its target must be closed.
-  bool record_message(const Signal& signal, uint64_t activation) {
-    const size_t index = get_index(signal.target);
-    const uint32_t tag = (signal.target.get_bits() * kGoldenRatio >> 32) + activation;
-    if (std::exchange(tags_[index], tag) != tag) return false;
+  bool has_open_burst(Mask mask) const { return (open_mask_ & mask) != 0; }
+
+  /// Records a message outside a burst, and returns whether a burst should follow it.
+  bool record_message(Value target, uint64_t activation) {
+    Run& run = runs_[get_index(target)];
+    const uint32_t tag = (target.get_bits() * kGoldenRatio >> 32) + activation;
+    run = {tag, run.tag == tag ? run.length + 1 : 1};
+    return run.length >= kMinRunLength;
+  }
+
+  /// The entry of the target of `signal` must be closed.
+  void open_burst(const Signal& signal) {
     if (bursts_ == nullptr) {
       thread_local const auto storage = std::make_unique_for_overwrite<MessageBurst[]>(kEntryCount);
       bursts_ = storage.get();
     }
-    bursts_[index].reset(signal);
+    bursts_[get_index(signal.target)].reset(signal);
     open_mask_ |= get_mask(signal.target);
-    return true;
   }
 
   /// Closes an open burst among `mask` and returns it, or returns null if there is none.
@@ -103,7 +108,15 @@ class MessageBursts {
   }
 
  private:
+  /// Consecutive messages of one entry with the same target and activation.
+  struct Run {
+    uint32_t tag;  // A collision only opens a burst early.
+    uint32_t length;
+  };
+
   static constexpr size_t kEntryCount = 64;
+  /// Opening and closing a burst each take the node's lock.
+  static constexpr uint32_t kMinRunLength = 8;
 
   /// Processes that were spawned together have consecutive serials, and so distinct entries.
   static size_t get_index(Value pid) {
@@ -113,7 +126,7 @@ class MessageBursts {
 
   Mask open_mask_ = 0;
   MessageBurst* bursts_ = nullptr;
-  std::array<uint32_t, kEntryCount> tags_{};  // A collision only opens a burst early.
+  std::array<Run, kEntryCount> runs_{};
 };
 
 }  // namespace alate

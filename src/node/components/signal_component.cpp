@@ -65,6 +65,7 @@ SignalComponent::SignalComponent(Node& node)
       transfer_(node.get_component<TransferComponent>().get_transfer()),
       signal_service_(node.get_endpoint(), node.get_membership(), node.get_requests(), *this) {
   scheduler_.set_transport(this);
+  event_loop_.get_outboxes().set_service(signal_service_);
   transfer_.add_ready_listener(
       [this](NodeId) { signal_service_.get_hold_table().handle_dependencies_ready(); });
   node.get_requests().register_method(
@@ -103,20 +104,38 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
     return SendStatus::kSent;
   }
 
-  const RoutedSignal routed = convert_to_routed_signal(signal);
   const bool is_plain_message = signal.kind == SignalKind::kMessage;
+  const bool starts_burst =
+      is_plain_message && dependencies.is_empty() &&
+      bursts.record_message(signal.target, Worker::get_current().get_activation_count());
+  const MessageBursts::Mask earlier_bursts =
+      is_plain_message ? MessageBursts::get_mask(signal.target) : MessageBursts::kAll;
+  if (!starts_burst && !bursts.has_open_burst(earlier_bursts) && dependencies.is_empty() &&
+      try_buffer_signal(signal, bytes))
+    return SendStatus::kSent;
+
+  const RoutedSignal routed = convert_to_routed_signal(signal);
   const std::lock_guard lock(event_loop_);
-  send_bursts(is_plain_message ? MessageBursts::get_mask(signal.target) : MessageBursts::kAll);
+  send_bursts(earlier_bursts);
   const SendStatus status = convert_to_send_status(signal_service_.get_sender().send_signal(
-      routed, bytes, dependencies,
-      std::max<size_t>(get_decoded_size(bytes) / (bytes.size() + 1), 1)));
-  if (status != SendStatus::kSent || !is_plain_message || !dependencies.is_empty()) return status;
-  if (Worker& worker = Worker::get_current();
-      bursts.record_message(signal, worker.get_activation_count())) {
+      routed, bytes, dependencies, compute_expansion_factor(bytes)));
+  if (status == SendStatus::kSent && starts_burst) {
+    bursts.open_burst(signal);
     signal_service_.get_sender().begin_burst(routed.target);
-    worker.has_buffered_signals = true;
+    Worker::get_current().has_buffered_signals = true;
   }
   return status;
+}
+
+bool SignalComponent::try_buffer_signal(const Signal& signal, ByteView bytes) {
+  Worker* worker = Worker::find_current();
+  if (!is_bufferable(signal.kind) || signal.failure != SignalFailure::kNone || worker == nullptr ||
+      EventLoop::is_locked_by_caller())
+    return false;
+  Process& process = worker->get_process();
+  return process.get_pid() == signal.sender &&
+         event_loop_.get_outboxes().try_append(worker->get_slot_index(), process.outbox_ticket,
+                                               signal, bytes);
 }
 
 void SignalComponent::send_bursts(uint64_t mask) {
@@ -196,10 +215,11 @@ void SignalComponent::clear_loss_mark(Value sender, Value target) {
 }
 
 void SignalComponent::handle_process_exit(Value pid) {
-  const GlobalId id = get_global_id(pid);
-  const std::lock_guard lock(event_loop_);
-  signal_service_.get_loss_reporter().remove_sender(id);
-  exit_listener_(id);
+  event_loop_.post_callback([this, pid] {
+    const GlobalId id = get_global_id(pid);
+    signal_service_.get_loss_reporter().remove_sender(id);
+    exit_listener_(id);
+  });
 }
 
 bool SignalComponent::limit_sender(const RoutedSignal& message, const Dependencies& dependencies) {
@@ -282,15 +302,18 @@ OwnerPtr SignalComponent::intern_owner(ByteView encoded_owner) {
   return owner;
 }
 
-void SignalComponent::prefetch_processes(std::span<const GlobalId> pids) {
-  std::array<Value, 64> values;
-  size_t count = 0;
-  for (const GlobalId pid : pids.first(std::min(pids.size(), values.size()))) {
-    // A hint may be arbitrary, so it must not add to the table of origins.
-    if (pid.serial <= UINT32_MAX) values[count++] = make_pid(pid);
-  }
-  get_runtime().processes.prefetch_processes({values.data(), count});
+bool SignalComponent::enqueue_message(const RoutedSignal& signal, ByteView bytes) {
+  event_loop_.get_inboxes().append_message(make_pid(signal.sender), make_pid(signal.target), bytes);
+  return true;
 }
+
+void SignalComponent::finish_deliveries(GlobalId target) {
+  event_loop_.get_inboxes().finish_deliveries(make_pid(target));
+}
+
+void SignalComponent::finish_all_deliveries() { event_loop_.get_inboxes().finish_all_deliveries(); }
+
+void SignalComponent::drain_outboxes() { event_loop_.get_outboxes().drain_all(); }
 
 bool SignalComponent::has_process(GlobalId pid) { return scheduler_.has_process(make_pid(pid)); }
 

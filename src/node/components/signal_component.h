@@ -41,7 +41,10 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   bool deliver_burst(const RoutedSignal& signal, ByteView payloads) override;
   void spawn_process(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies,
                      bool accepts_direct_delivery) override;
-  void prefetch_processes(std::span<const GlobalId> pids) override;
+  bool enqueue_message(const RoutedSignal& signal, ByteView bytes) override;
+  void finish_deliveries(GlobalId target) override;
+  void finish_all_deliveries() override;
+  void drain_outboxes() override;
   bool has_process(GlobalId pid) override;
   NodeId find_client(GlobalId pid) override;
   bool is_watch_held(const RoutedSignal& watch) override;
@@ -58,6 +61,8 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   SendStatus encode_and_send(const Signal& signal, Value payload);
   SendStatus send_encoded_signal(const Signal& signal, ByteView bytes,
                                  const Dependencies& dependencies);
+  /// Returns false, having sent nothing, if `signal` needs the lock.
+  bool try_buffer_signal(const Signal& signal, ByteView bytes);
   /// Applies BlobAdmission to the sender of `message`, and returns whether to deliver it.
   bool limit_sender(const RoutedSignal& message, const Dependencies& dependencies);
   /// Sends the bursts of this thread that `mask` selects. Needs the NodeLock.

@@ -186,6 +186,14 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
   return DeliveryStatus::kDelivered;
 }
 
+std::optional<SignalKind> deliver_remote_message(Runtime& runtime, Value sender, Value target,
+                                                 MessagePtr message) {
+  const LockedProcess process = runtime.processes.find_process(target);
+  if (!process || process->flags.must_exit) return std::nullopt;
+  process->drain_send_buffers();
+  return enqueue_message(runtime, *process, sender, std::move(message));
+}
+
 void deliver_local_message(Worker& worker, LockedProcess receiver, MessagePtr message) {
   Runtime& runtime = worker.get_runtime();
   SendBuffer& buffer = worker.get_send_buffer();
@@ -240,14 +248,15 @@ std::optional<Signal> make_failure_answer(const Signal& signal, SignalFailure fa
   return answer;
 }
 
-EarlySignalBuffer::EarlySignalBuffer(Process& process, bool is_enabled) : process_(process) {
+EarlySignalBuffer::EarlySignalBuffer(Process& process, bool is_enabled)
+    : process_(process), is_enabled_(is_enabled) {
   if (!is_enabled) return;
   const std::lock_guard guard(process.lock);
   process.flags.keeps_early_signals = true;
 }
 
 EarlySignalBuffer::~EarlySignalBuffer() {
-  if (!process_.flags.keeps_early_signals) return;
+  if (!is_enabled_) return;
   std::unique_lock guard(process_.lock);
   process_.flags.keeps_early_signals = false;
   if (process_.find_extension() == nullptr) return;

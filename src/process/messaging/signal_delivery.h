@@ -19,6 +19,11 @@ DeliveryStatus deliver_signal(Runtime& runtime, const Signal& signal, MessagePtr
 /// delivery and has no interrupt. Opens the worker's SendBuffer if more are likely to follow.
 void deliver_local_message(Worker& worker, LockedProcess receiver, MessagePtr message);
 
+/// Delivers a plain message without calling the transport. Returns the flow control signal that is
+/// due to `sender`.
+std::optional<SignalKind> deliver_remote_message(Runtime& runtime, Value sender, Value target,
+                                                 MessagePtr message);
+
 /// The kExit, kDown or kReply that tells the sender of `signal` of `failure`, if its kind has one.
 std::optional<Signal> make_failure_answer(const Signal& signal, SignalFailure failure);
 
@@ -33,6 +38,7 @@ class EarlySignalBuffer {
 
  private:
   Process& process_;
+  bool is_enabled_;
 };
 
 /// Stores `answer` if the locked `process` waits for `ref`, and wakes it.

@@ -23,6 +23,12 @@ class EventPoller {
   /// Writes buffered output. Each worker calls it when it runs out of processes, possibly while
   /// another thread is blocked in poll_events. Must be cheap when nothing is buffered.
   virtual void flush_output() = 0;
+  /// As flush_output, for a busy worker. It waits for no other thread, and may keep output for a
+  /// batch.
+  virtual void offer_output() {}
+  /// Delivers the received messages that are left for the calling worker. Must be cheap if there
+  /// are none.
+  virtual void deliver_input() {}
 };
 
 }  // namespace alate

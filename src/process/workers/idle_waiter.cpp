@@ -24,6 +24,7 @@ Instant IdleWaiter::wait_for_work(Instant now) {
 bool IdleWaiter::find_work(Instant now) {
   if (runtime_.pool.is_stopping() || status_.is_safepoint_requested) return true;
   runtime_.expire_timers(now);
+  runtime_.pool.get_poller().deliver_input();
   selector_.update_excluded_shares(now);
   if (!status_.is_spare && slot_.queue.get_size() == 0) {
     runtime_.pool.steal_idle_work(slot_, now, steal_deferral_);

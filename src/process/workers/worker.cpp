@@ -80,7 +80,8 @@ void Worker::serve_node(Instant now) {
   runtime_.expire_timers(now);
   WorkerPool& pool = runtime_.pool;
   if (has_buffered_signals) runtime_.transport->flush_signals();
-  pool.get_poller().flush_output();
+  pool.get_poller().offer_output();
+  pool.get_poller().deliver_input();
   if (pool.is_poll_overdue(now, kServiceInterval)) pool.poll_once(now);
 
   update_allocation_limit();

@@ -57,6 +57,7 @@ class WorkerPool {
   std::span<WorkerSlot> get_slots() { return slots_; }
   void set_poller(EventPoller* poller) { poller_ = poller != nullptr ? poller : &default_poller_; }
   EventPoller& get_poller() { return *poller_; }
+  void wake_slot(size_t slot_index) { wake_worker(slots_[slot_index].primary); }
 
   /// Invites other workers to steal from `slot`.
   void offer_surplus(WorkerSlot& slot) {

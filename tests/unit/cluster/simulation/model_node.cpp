@@ -103,7 +103,40 @@ SendResult ModelNode::send_signal(const RoutedSignal& signal, const Payload& pay
     deliver_signal(signal, payload.bytes, payload.dependencies);
     return {};
   }
+  if (is_bufferable(signal.kind) && payload.dependencies.is_empty() &&
+      signal_service_.get_gate().admits(signal.target)) {
+    if (outbox_.empty()) defer_handoff([this] { drain_outboxes(); });
+    outbox_.push_back({signal, payload});
+    return SendResult::kSent;
+  }
+  drain_outboxes();
   return signal_service_.get_sender().send_signal(signal, payload.bytes, payload.dependencies);
+}
+
+void ModelNode::drain_outboxes() {
+  for (const auto& [signal, payload] : std::exchange(outbox_, {}))
+    signal_service_.get_sender().send_buffered_signal(signal, payload.bytes);
+}
+
+bool ModelNode::enqueue_message(const RoutedSignal& signal, ByteView bytes) {
+  if (inboxes_.empty()) defer_handoff([this] { finish_all_deliveries(); });
+  inboxes_[signal.target].push_back({signal, {Bytes(bytes)}});
+  return true;
+}
+
+void ModelNode::finish_deliveries(GlobalId target) {
+  const auto inbox = inboxes_.extract(target);
+  if (inbox.empty()) return;
+  for (const auto& [signal, payload] : inbox.mapped()) deliver_signal(signal, payload.bytes, {});
+}
+
+void ModelNode::finish_all_deliveries() {
+  while (!inboxes_.empty()) finish_deliveries(inboxes_.begin()->first);
+}
+
+void ModelNode::defer_handoff(std::function<void()> action) {
+  const Duration delay = world_.max_handoff_delay;
+  node_.endpoint.start_timer(world_.network.draw_duration(delay / 2, delay), std::move(action));
 }
 
 SendResult ModelNode::send_message(ModelProcess& process, SignalKind kind, GlobalId target,
@@ -133,6 +166,7 @@ void ModelNode::begin_burst(ModelProcess& process, GlobalId target, size_t count
   if (send_message(process, kMessage, target) != SendResult::kSent || has_process(target)) {
     return;
   }
+  drain_outboxes();
   signal_service_.get_sender().begin_burst(target);
   ByteWriter writer(burst_.emplace(HeldSignal{{kMessage, process.pid, target}}).payload.bytes);
   for (; count > 0; --count) {
@@ -168,6 +202,7 @@ void ModelNode::withdraw_monitor(ModelProcess& process) {
 void ModelNode::spawn_child(ModelProcess& process, SignalKind kind, NodeId node) {
   RoutedSignal signal = make_signal(process, kind, {});
   const auto [bytes, dependencies] = world_.draw_payload(memory_, {});
+  drain_outboxes();
   const SendResult result =
       signal_service_.get_sender().send_spawn(node, signal, bytes, dependencies);
   process.is_blocked = result == SendResult::kBlocked;
@@ -179,6 +214,7 @@ void ModelNode::spawn_child(ModelProcess& process, SignalKind kind, NodeId node)
 void ModelNode::receive_messages(ModelProcess& process) {
   end_burst();
   for (const GlobalId target : std::exchange(process.unraised_losses, {})) {
+    drain_outboxes();
     world_.history.record_reported_loss({process.pid, target});
     signal_service_.get_loss_reporter().clear_loss_mark(process.pid, target);
   }
@@ -209,7 +245,10 @@ void ModelNode::exit_process(ModelProcess& process) {
     send_signal({kDown, exited.pid, watcher.sender, ref}, world_.draw_payload(memory_, {}));
   }
   for (const auto& name : exited.group_names) groups_.remove_member(name, exited.pid);
-  signal_service_.get_loss_reporter().remove_sender(exited.pid);
+  defer_handoff([this, pid = exited.pid] {
+    drain_outboxes();
+    signal_service_.get_loss_reporter().remove_sender(pid);
+  });
   migration_.handle_process_exit(exited.pid);
 }
 
@@ -325,6 +364,7 @@ void ModelNode::pause_process(GlobalId pid) {
   defer_action([this, pid] {
     ModelProcess* process = find_process(pid);
     end_burst();
+    drain_outboxes();
     if (process != nullptr) {
       process->is_paused = true;
       world_.pause_times[pid] = world_.network.get_now();

@@ -68,6 +68,7 @@ struct ModelWorld {
   std::map<NodeId, ModelNode*> nodes;
   double dependency_probability = 0.15;  ///< That a payload refers to blobs or cells.
   NodeId owning_client = kNoNode;        ///< If set, every process runs on its behalf.
+  Duration max_handoff_delay = std::chrono::microseconds(200);  ///< In an outbox or an inbox.
   uint64_t ref_count = 0;
   uint64_t node_down_count = 0;
   uint64_t delivery_count = 0;
@@ -120,6 +121,10 @@ class ModelNode final : private SignalHost, private MigrationHost {
                       const Dependencies& dependencies) override;
   void spawn_process(const RoutedSignal& signal, ByteView bytes, const Dependencies& dependencies,
                      bool accepts_direct_delivery) override;
+  bool enqueue_message(const RoutedSignal& signal, ByteView bytes) override;
+  void finish_deliveries(GlobalId target) override;
+  void finish_all_deliveries() override;
+  void drain_outboxes() override;
   bool has_process(GlobalId pid) override { return processes_.contains(pid); }
   bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;
@@ -152,6 +157,7 @@ class ModelNode final : private SignalHost, private MigrationHost {
   void accept_watch(ModelProcess& process, const RoutedSignal& signal);
   void apply_answer(ModelProcess& process, const RoutedSignal& answer, ByteView bytes);
   /// Runs `action` a little later, as a worker would.
+  void defer_handoff(std::function<void()> action);
   void defer_action(std::function<void()> action);
 
   ModelWorld& world_;
@@ -164,6 +170,8 @@ class ModelNode final : private SignalHost, private MigrationHost {
   ProcessGroups groups_{node_.endpoint, node_.membership, node_.requests, signal_service_};
   std::map<GlobalId, ModelProcess> processes_;
   std::optional<HeldSignal> burst_;
+  std::vector<HeldSignal> outbox_;
+  std::map<GlobalId, std::vector<HeldSignal>> inboxes_;  // By target.
   uint64_t next_serial_ = 1;
 };
 

@@ -14,7 +14,9 @@ class RandomScenario {
  public:
   /// A quarter of the seeds put about three servers on each machine.
   RandomScenario(uint64_t seed, size_t server_count)
-      : simulation_(seed, server_count, mix_bits(~seed) % 4 == 0 ? 2 + server_count / 3 : 0) {}
+      : simulation_(seed, server_count, mix_bits(~seed) % 4 == 0 ? 2 + server_count / 3 : 0) {
+    if (seed % 4 == 0) world_.max_handoff_delay = 30ms;  // As behind a stalled worker.
+  }
 
   ScenarioResult run_and_check() {
     for (size_t count = network_.draw_integer(3); count > 0; --count)

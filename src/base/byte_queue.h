@@ -24,6 +24,15 @@ class ByteQueue {
 
   void append(ByteView bytes) { commit(bytes.copy(reserve(bytes.size()), bytes.size())); }
 
+  /// Appends the bytes of `header`, and then `body`.
+  template <typename Header>
+  void append_record(const Header& header, ByteView body) {
+    UncheckedWriter writer(reserve(sizeof(header) + body.size()));
+    writer.write_fixed(header);
+    writer.write_raw(body);
+    commit(sizeof(header) + body.size());
+  }
+
   void consume(size_t size) {
     begin_ += size;
     if (!is_empty()) return;
