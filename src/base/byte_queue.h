@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 
 namespace alate {
 
@@ -28,6 +29,9 @@ class ByteQueue {
   template <typename Header>
   void append_record(const Header& header, ByteView body) {
     UncheckedWriter writer(reserve(sizeof(header) + body.size()));
+    if (is_empty()) prefetch_for_writing(writer.get_cursor(), kStreamPrefetchDistance);
+    prefetch_for_writing(writer.get_cursor() + kStreamPrefetchDistance,
+                         sizeof(header) + body.size());
     writer.write_fixed(header);
     writer.write_raw(body);
     commit(sizeof(header) + body.size());

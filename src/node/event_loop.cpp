@@ -173,7 +173,7 @@ void EventLoop::offer_output() {
   transport_->flush_frames();
 }
 
-void EventLoop::deliver_input() { inboxes_.deliver_inbox(Worker::get_current().get_slot_index()); }
+void EventLoop::deliver_input() { inboxes_.deliver_own_inbox(Worker::get_current()); }
 
 void EventLoop::send_packet(NodeId destination, Lane lane, ByteView header, ByteView body) {
   transport_->send_frame(destination,

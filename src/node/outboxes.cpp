@@ -77,6 +77,7 @@ void Outboxes::drain_outbox(size_t worker_index) {
     outbox.ticket.store(outbox.ticket + ticket_increment_, std::memory_order_release);
     outbox.has_signals.store(false, std::memory_order_release);
   }
+  prefetch_bytes(outbox.drained_records.get_content().data(), kStreamPrefetchDistance);
   for (ByteReader reader(outbox.drained_records.get_content()); !reader.is_at_end();) {
     const auto header = reader.read_fixed<RecordHeader>();
     batch_policy_.record_frame(mix_bits(header.sender.get_bits()), header.target.get_bits());

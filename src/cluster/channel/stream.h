@@ -33,7 +33,11 @@ class SendStream {
 
   void append_frame(ServiceId service, ByteView payload, ByteView payload_suffix);
 
-  void prefetch_end() const { prefetch_bytes(get_address(end_offset_), 3 * kCacheLineSize); }
+  void prefetch_end() const {
+    prefetch_for_writing(
+        get_address(end_offset_) + std::min(end_offset_ - sent_offset_, kStreamPrefetchDistance),
+        3 * kCacheLineSize);
+  }
 
   /// Returns the next slice that the window admits, possibly empty, and counts it as sent.
   ByteView take_packet_body();

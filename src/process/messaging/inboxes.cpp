@@ -53,8 +53,17 @@ void Inboxes::deliver_inbox(size_t worker_index) {
     deliver_messages(inbox, {inbox.delivery_mutex, std::adopt_lock});
 }
 
+void Inboxes::deliver_own_inbox(Worker& worker) {
+  if (!inboxes_[worker.get_slot_index()].has_messages) return;
+  WorkerSlot& slot = worker.get_slot();
+  const size_t previous_size = slot.queue.get_size();
+  deliver_inbox(worker.get_slot_index());
+  if (const size_t size = slot.queue.get_size(); size > previous_size + 1)
+    slot.defer_steals(size - previous_size, Clock::now());
+}
+
 void Inboxes::distribute_messages(Instant now) {
-  const Worker* worker = Worker::find_current();
+  Worker* worker = Worker::find_current();
   for (size_t index = 0; index < inboxes_.size(); ++index) {
     if (!inboxes_[index].has_messages) continue;
     if (now >= inboxes_[index].deadline.load(std::memory_order_relaxed)) {
@@ -63,7 +72,7 @@ void Inboxes::distribute_messages(Instant now) {
       get_runtime().pool.wake_slot(index);
     }
   }
-  if (worker != nullptr) deliver_inbox(worker->get_slot_index());
+  if (worker != nullptr) deliver_own_inbox(*worker);
 }
 
 bool Inboxes::has_messages() const {
@@ -79,9 +88,11 @@ void Inboxes::deliver_messages(Inbox& inbox, std::unique_lock<AdaptiveMutex> del
   Runtime& runtime = get_runtime();
   std::vector<Signal> flow_signals;
   ByteReader reader(inbox.delivered_records.get_content());
+  prefetch_bytes(reader.get_remaining().data(), kStreamPrefetchDistance);
   for (ByteReader lookahead = reader; !reader.is_at_end();) {
     boost::container::static_vector<Value, kPrefetchCount> targets;
     while (targets.size() < kPrefetchCount && !lookahead.is_at_end()) {
+      prefetch_bytes(lookahead.get_remaining().data() + kStreamPrefetchDistance, 1);
       const auto header = lookahead.read_fixed<RecordHeader>();
       lookahead.read_raw(header.encoding_size);
       targets.push_back(header.target);

@@ -13,6 +13,8 @@
 
 namespace alate {
 
+class Worker;
+
 /// The plain messages that have arrived from other nodes and are not yet in their mailboxes. They
 /// are delivered outside the node's lock, in batches whose cache misses overlap. Each worker has an
 /// inbox for a fixed share of the pids. Under heavy traffic it delivers that inbox itself, so that
@@ -43,8 +45,8 @@ class Inboxes {
 
   // These do not.
 
-  /// Delivers the published messages of one inbox, unless another thread is delivering it.
-  void deliver_inbox(size_t worker_index);
+  /// Delivers the published messages of the calling `worker`, unless another thread is doing so.
+  void deliver_own_inbox(Worker& worker);
   /// Delivers each inbox, or wakes its worker. While has_messages(), a call is due in kMaxDelay.
   void distribute_messages(Instant now);
   bool has_messages() const;
@@ -69,8 +71,12 @@ class Inboxes {
   };
 
   Inbox& get_inbox(Value target) {
-    return inboxes_[(mix_bits(target.get_bits()) >> 32) * inboxes_.size() >> 32];
+    // Processes with consecutive serials were spawned together, and share cache lines and pages.
+    constexpr uint64_t kBlockLength = 64;
+    const uint64_t block_index = (target.get_bits() >> 32) / kBlockLength;
+    return inboxes_[(block_index * kGoldenRatio >> 32) * inboxes_.size() >> 32];
   }
+  void deliver_inbox(size_t worker_index);
   static void publish_messages(Inbox& inbox, Instant deadline);
   static void finish_deliveries(Inbox& inbox);
   static void deliver_messages(Inbox& inbox, std::unique_lock<AdaptiveMutex> delivery_lock);

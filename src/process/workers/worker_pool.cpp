@@ -27,6 +27,13 @@ Duration get_timeout(Instant deadline) {
 
 }  // namespace
 
+void WorkerSlot::defer_steals(size_t activation_count, Instant now) {
+  const Duration duration = 2 * kMinStolenActivation * static_cast<int64_t>(activation_count);
+  earliest_steal.store(
+      std::min(std::max(earliest_steal.load(), now) + duration, now + 2 * kMaxStealInterval),
+      std::memory_order_relaxed);
+}
+
 void WorkerPool::push_external(RunQueueNode& node, Account& account, RunClass run_class) {
   WorkerSlot* slot = nullptr;
   for (const State state : {State::kSearching, State::kParked, State::kPolling}) {
@@ -60,14 +67,19 @@ bool WorkerPool::steal_work(WorkerSlot& thief, const ServiceRank& rank, Duration
 void WorkerPool::steal_idle_work(WorkerSlot& thief, Instant now, StealDeferral& deferral) {
   if (now >= deferral.retry_time) deferral.cancel_retry();
   visit_victims(thief, [&](WorkerSlot& victim) {
+    const auto defer_steal = [&](Instant retry_time) {
+      if (deferral.victim == nullptr && !victim.has_deferred_thief.exchange(true))
+        deferral = {&victim, retry_time};
+      return false;
+    };
+    if (const Instant time = victim.earliest_steal; now < time)
+      return !victim.has_deferred_thief && defer_steal(time);
     const Instant last_steal = victim.last_steal;
     if (victim.has_deferred_thief && now < last_steal + kMaxStealInterval) return false;
     const uint32_t pop_count = victim.queue.get_pop_count();
     const Duration interval = (pop_count - victim.pop_count_at_steal) * kMinStolenActivation;
     if (now < last_steal + std::min(interval, kMaxStealInterval) && interval > Duration::zero()) {
-      if (deferral.victim == nullptr && !victim.has_deferred_thief.exchange(true))
-        deferral = {&victim, last_steal + std::min(kRetryFactor * interval, kMaxStealInterval)};
-      return false;
+      return defer_steal(last_steal + std::min(kRetryFactor * interval, kMaxStealInterval));
     }
     if (!thief.queue.steal_from(victim.queue)) return false;
     victim.pop_count_at_steal = pop_count;

@@ -22,6 +22,8 @@ struct alignas(64) WorkerSlot {
     while (status != &spare && status->is_stalled()) status = status->next_spare;
     return status == &spare;
   }
+  /// Keeps idle workers away for the time of `activation_count` short activations.
+  void defer_steals(size_t activation_count, Instant now);
 
   RunQueue queue;
   /// Set while the worker will not reach all queued processes soon. Thieves read only this, which
@@ -31,6 +33,7 @@ struct alignas(64) WorkerSlot {
   std::atomic<bool> has_deferred_thief = false;
   std::atomic<uint32_t> pop_count_at_steal = 0;
   std::atomic<Instant> last_steal = Instant();
+  std::atomic<Instant> earliest_steal = Instant();
   WorkerStatus primary{false};
 };
 
