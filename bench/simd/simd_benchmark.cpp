@@ -108,12 +108,18 @@ Real build_book_value() {
 
 constexpr int kStepCount = 64;
 
+Real draw_uniform(Real stream, Real position) {
+  const Real word(kRandomWord, make_integer(42), stream, position);
+  const Real bits(kOr, Real(kShiftRight, word).set_immediate(11), make_integer(1));
+  return Real(kIntegerToFloat, bits) * 0x1p-53;
+}
+
+Real build_shared_draw() { return draw_uniform(make_integer(0), Real(kIteration)); }
+
 Real build_barrier_path() {
   const Real path(kIteration);
   const auto advance_spot = [&](Real step, Real spot) {
-    const Real word(kRandomWord, make_integer(42), path, step);
-    const Real bits(kOr, Real(kShiftRight, word).set_immediate(11), make_integer(1));
-    return spot * Real(kExp, 0.025 * Real(kNormalQuantile, Real(kIntegerToFloat, bits) * 0x1p-53));
+    return spot * Real(kExp, 0.025 * Real(kNormalQuantile, draw_uniform(path, step)));
   };
   return build_loop(100.0, kStepCount, advance_spot,
                     [](Real, Real spot) { return Real(kFloatLess, spot, 130.0); });
@@ -155,6 +161,7 @@ constexpr Workload kWorkloads[] = {{"delta_gamma", build_delta_gamma, 1000},
                                    {"short_level", build_tree_level, 30},
                                    {"book_value", build_book_value, 500, kPositionCount},
                                    {"barrier_path", build_barrier_path, 1000, kStepCount},
+                                   {"shared_draw", build_shared_draw, 1000},
                                    {"newton", build_newton_solver, 1000},
                                    {"integer_hash", build_integer_hash, 1000},
                                    {"table_lookup", build_table_lookup, 1000}};

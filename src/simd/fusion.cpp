@@ -37,6 +37,7 @@ std::vector<Block> group_steps(const Plan& plan) {
   blocks.reserve(plan.steps.size());
   std::vector<const Step*> fused_steps;
   std::vector<const Step*> definitions(plan.locations.size(), plan.steps.data());
+  std::vector<bool> is_assigned(plan.locations.size());
   size_t any_count = 0;
   const auto is_pending = [&](ValueId value) {
     return value != kNoValue && !fused_steps.empty() && definitions[value] >= fused_steps.front();
@@ -56,8 +57,10 @@ std::vector<Block> group_steps(const Plan& plan) {
       if (step.opcode == kAny && ++any_count == kMaxAccumulatorCount) end_lane_loop();
       continue;
     }
-    // A copy may assign a phi that the lane loop reads.
-    if (step.is_varying || kind == kControl || step.opcode == kCopy ||
+    // The lane loop may read the previous value of a phi.
+    const bool is_reassignment = step.result != kNoValue && is_assigned[step.result];
+    if (step.result != kNoValue) is_assigned[step.result] = true;
+    if (step.is_varying || kind == kControl || is_reassignment ||
         std::ranges::any_of(step.get_inputs(), is_pending)) {
       end_lane_loop();
     }

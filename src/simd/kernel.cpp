@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "simd/code_generator.h"
+#include "simd/condition_propagation.h"
 #include "simd/interpreter.h"
 #include "simd/machine_code.h"
 #include "simd/primitives.h"
@@ -30,7 +31,7 @@ std::unique_ptr<Kernel> Kernel::create(const Program& program, Executor executor
   if (const std::string violation = find_violation(program); !violation.empty()) {
     fail_check(("the validity of a loop (" + violation + ")").c_str(), __FILE__, __LINE__);
   }
-  auto plan = std::make_unique<Plan>(lower_program(program));
+  auto plan = std::make_unique<Plan>(lower_program(propagate_conditions(program)));
   plan->lane_count =
       static_cast<int>(pad_lane_count(std::min(max_lane_count, choose_lane_count(program, *plan))));
   if (!assign_locations(*plan)) return nullptr;

@@ -29,6 +29,7 @@ class Lowering {
   explicit Lowering(const Program& program)
       : instructions_(program.instructions),
         is_live_(find_live_instructions(instructions_)),
+        may_be_skipped_(instructions_.size()),
         last_uses_(instructions_.size()) {
     for (const bool is_varying : find_varying_values(program)) add_value(is_varying);
     for (ValueId id = 0; id < std::ssize(instructions_); ++id) {
@@ -63,6 +64,7 @@ class Lowering {
     ValueId any;
   };
   struct Region {
+    ValueId start;
     size_t summary_count;
     std::vector<Copy> back_edge_copies;
   };
@@ -113,9 +115,24 @@ class Lowering {
     if (!is_varying(mask)) return mask;
     const auto summary = std::ranges::find(summaries_, mask, &MaskSummary::mask);
     if (summary != summaries_.end()) return summary->any;
-    const ValueId any = add_value(false);
-    add_step({kAny, {mask, kNoValue, kNoValue}}, any, true);
+    const ValueId any = add_summary(mask);
     summaries_.push_back({mask, any});
+    return any;
+  }
+
+  /// A uniform conjunct of `mask` needs no pass over the lanes.
+  ValueId add_summary(ValueId mask) {
+    const auto [a, b, c] = instructions_[mask].operands;
+    const ValueId any = add_value(false);
+    if (instructions_[mask].opcode != kAnd || (is_varying(a) && is_varying(b)) ||
+        may_be_skipped_[mask]) {
+      add_step({kAny, {mask, kNoValue, kNoValue}}, any, true);
+      return any;
+    }
+    const ValueId left = summarize_mask(a);
+    const ValueId right = summarize_mask(b);
+    if (left == kNoValue || right == kNoValue) return std::max(left, right);
+    add_step({kAnd, {left, right, kNoValue}}, any, false);
     return any;
   }
 
@@ -137,7 +154,7 @@ class Lowering {
   /// read from then on is a copy of the variable that they assign.
   void begin_loop(ValueId loop) {
     const ValueId end = find_loop_end(loop);
-    Region region = {summaries_.size()};
+    Region region = {loop, summaries_.size()};
     std::vector<Copy> entry_copies;
     std::vector<Copy> head_copies;
     for (ValueId phi = loop + 1; instructions_[phi].opcode == kPhi; ++phi) {
@@ -188,9 +205,11 @@ class Lowering {
     switch (instruction.opcode) {
       case kIf:
         add_branch(instruction);
-        regions_.push_back({summaries_.size()});
+        regions_.push_back({id, summaries_.size()});
         return summaries_.push_back({instruction.operands[0], kNoValue});
       case kEndIf:
+        std::fill(may_be_skipped_.begin() + regions_.back().start, may_be_skipped_.begin() + id,
+                  true);
         add_step(instruction, kNoValue, false);
         return end_region();
       case kLoop:
@@ -207,6 +226,7 @@ class Lowering {
 
   const std::vector<Instruction>& instructions_;
   const std::vector<bool> is_live_;
+  std::vector<bool> may_be_skipped_;  // Whether a kIf around the instruction has ended.
   std::vector<ValueId> last_uses_;
   std::vector<MaskSummary> summaries_;  // Those that hold at the current instruction.
   std::vector<Region> regions_;

@@ -4,12 +4,8 @@
 
 #include "math/array_functions.h"
 #include "simd/arithmetic.h"
-
-#ifdef __x86_64__
-#define ALATE_TARGET(features) [[gnu::target(features)]]
-#else
-#define ALATE_TARGET(features)
-#endif
+#include "simd/chunks.h"
+#include "simd/random_words.h"
 
 namespace alate::simd {
 namespace {
@@ -38,23 +34,6 @@ class LaneReader {
  private:
   std::array<const uint64_t*, 4> words_;
   std::array<int64_t, 4> lane_masks_;
-};
-
-/// Reads one input in chunks of kChunkLaneCount lanes, which the C++ compiler vectorizes.
-class ChunkReader {
- public:
-  [[gnu::always_inline]] ChunkReader(Location source, const Frame& frame)
-      : words_(source.is_varying ? frame.words + source.index : broadcast_),
-        lane_mask_(source.is_varying ? -1 : 0) {
-    for (uint64_t& word : broadcast_) word = frame.words[source.index];
-  }
-
-  const uint64_t* get_chunk(int64_t lane) const { return words_ + (lane & lane_mask_); }
-
- private:
-  alignas(64) uint64_t broadcast_[kChunkLaneCount];
-  const uint64_t* words_;
-  int64_t lane_mask_;
 };
 
 void fill_padding(uint64_t* lanes, int64_t count) {
@@ -196,64 +175,13 @@ bool run_array_function(const Step& step, Frame& frame) {
   return true;
 }
 
-/// Calls `visit(lane, a, b, c)` for each lane of the padded batch.
-[[gnu::always_inline]] inline void visit_lanes(const Step& step, const Frame& frame, auto visit) {
-  const ChunkReader first(step.sources[0], frame);
-  const ChunkReader second(step.sources[1], frame);
-  const ChunkReader third(step.sources[2], frame);
-  const int64_t count = frame.lane_count;
-  for (int64_t start = 0; start < count; start += kChunkLaneCount) {
-    const uint64_t* a = first.get_chunk(start);
-    const uint64_t* b = second.get_chunk(start);
-    const uint64_t* c = third.get_chunk(start);
-#pragma GCC ivdep
-    for (int lane = 0; lane < kChunkLaneCount; ++lane)
-      visit(start + lane, a[lane], b[lane], c[lane]);
-  }
-}
-
-[[gnu::always_inline]] inline void generate_random_words(const Step& step, Frame& frame) {
-  RandomBlocks& blocks = frame.random_blocks[step.immediate % frame.random_blocks.size()];
-  uint64_t* seeds = blocks.keys[0].data();
-  uint64_t* streams = blocks.keys[1].data();
-  uint64_t* counters = blocks.keys[2].data();
-  uint64_t* results = frame.words + step.destination.index;
-  const int64_t count = pad_lane_count(frame.lane_count);
-  visit_lanes(step, frame, [=](int64_t lane, uint64_t seed, uint64_t stream, uint64_t position) {
-    results[lane] =
-        (seeds[lane] ^ seed) | (streams[lane] ^ stream) | (counters[lane] ^ position / 4);
-    seeds[lane] = seed;
-    streams[lane] = stream;
-    counters[lane] = position / 4;
-  });
-  static constexpr RandomBlocks::Lanes kZeros{};
-  uint64_t* const words[] = {blocks.words[0].data(), blocks.words[1].data(), blocks.words[2].data(),
-                             blocks.words[3].data()};
-  if (count > blocks.lane_count || !std::equal(results, results + count, kZeros.data())) {
-    math::get_array_functions(step.instruction_set)
-        .generate_blocks(seeds, streams, counters, words, count);
-    blocks.lane_count = count;
-  }
-  visit_lanes(step, frame, [&blocks, results](int64_t lane, uint64_t, uint64_t, uint64_t position) {
-    const uint64_t is_odd = -(position & 1);
-    results[lane] = compute_lane(
-        kSelect, -(position >> 1 & 1),
-        compute_lane(kSelect, is_odd, blocks.words[3][lane], blocks.words[2][lane], 0),
-        compute_lane(kSelect, is_odd, blocks.words[1][lane], blocks.words[0][lane], 0), 0);
-  });
-}
-
 template <Opcode kOpcode>
 [[gnu::always_inline]] inline bool run_arithmetic(const Step& step, Frame& frame) {
-  if constexpr (kOpcode == kRandomWord) {
-    generate_random_words(step, frame);
-  } else {
-    visit_lanes(step, frame,
-                [results = frame.words + step.destination.index, immediate = step.immediate](
-                    int64_t lane, uint64_t a, uint64_t b, uint64_t c) {
-                  results[lane] = compute_lane(kOpcode, a, b, c, immediate);
-                });
-  }
+  visit_lanes(step, frame,
+              [results = frame.words + step.destination.index, immediate = step.immediate](
+                  int64_t lane, uint64_t a, uint64_t b, uint64_t c) {
+                results[lane] = compute_lane(kOpcode, a, b, c, immediate);
+              });
   return true;
 }
 
@@ -277,18 +205,6 @@ bool run_division(const Step& step, Frame& frame) {
     results[lane] = kOpcode == kModulo ? result + (divisor & -(result >> 63)) : result;
   });
   return true;
-}
-
-template <Opcode kOpcode>
-ALATE_TARGET("avx2")
-[[gnu::flatten]] bool run_arithmetic_avx2(const Step& step, Frame& frame) {
-  return run_arithmetic<kOpcode>(step, frame);
-}
-
-template <Opcode kOpcode>
-ALATE_TARGET("avx512f,avx512dq")
-[[gnu::flatten]] bool run_arithmetic_avx512(const Step& step, Frame& frame) {
-  return run_arithmetic<kOpcode>(step, frame);
 }
 
 Primitive select_array_function(Opcode opcode) {
@@ -331,10 +247,10 @@ Primitive select_variant(const Step& step) {
     return select_array_function(kOpcode);
   } else if constexpr (kOpcode >= kQuotient && kOpcode <= kModulo) {
     return run_division<kOpcode>;
+  } else if constexpr (kOpcode == kRandomWord) {
+    return select_random_primitive(step.instruction_set);
   } else if constexpr (is_arithmetic(kOpcode)) {
-    constexpr Primitive kVariants[] = {run_arithmetic<kOpcode>, run_arithmetic_avx2<kOpcode>,
-                                       run_arithmetic_avx512<kOpcode>};
-    return kVariants[static_cast<size_t>(step.instruction_set)];
+    return select_target<run_arithmetic<kOpcode>>(step.instruction_set);
   } else {
     const bool is_copy =
         kOpcode == kLoadConsecutive || (kOpcode == kStoreConsecutive && step.sources[1].is_varying);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "math/random_generator.h"
+#include "simd/condition_propagation.h"
 
 namespace alate::simd {
 namespace {
@@ -42,6 +43,25 @@ loop
   v3 = float_less u0 v2
 end_loop v3
 reduce float_add v2 1 where v3
+)");
+}
+
+TEST(IrTest, PropagatesConditionOnlyInsideItsRegion) {
+  Program program;
+  const ValueId mask = program.append(kArgument);
+  program.append(kBody);
+  program.append(kIf, mask);
+  program.append({kLoadConsecutive, {mask, kNoValue, kNoValue}, mask});
+  program.append(kEndIf);
+  program.append({kLoadConsecutive, {mask, kNoValue, kNoValue}, mask});
+  EXPECT_EQ(print_program(propagate_conditions(program)), R"(u0 = argument 0
+body
+if u0
+  v0 = load_consecutive u2
+end_if
+v1 = load_consecutive u0 where u0
+u1 = constant 0
+u2 = constant -1
 )");
 }
 

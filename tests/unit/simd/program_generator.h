@@ -188,7 +188,10 @@ class ProgramGenerator {
       case 1:
         return add_operation(kFloat, choose({kPow, kAtan2}), {kFloat, kFloat});
       case 2:
-        return add_operation(kInteger, kRandomWord, {kInteger, kInteger, kInteger});
+        if (draw_index(2) == 0)
+          return add_operation(kInteger, kRandomWord, {kInteger, kInteger, kInteger});
+        return define(kInteger, program_.append(kRandomWord, kIntegerScalar, kFailingIteration,
+                                                choose_value(kInteger)));
       case 3:
         return add_operation(kInteger, kCall, {kInteger, kInteger, kInteger},
                              reinterpret_cast<int64_t>(mix_words));
@@ -226,7 +229,7 @@ class ProgramGenerator {
         const ValueId fails = program_.append(kEqual, subject, kFailingIteration);
         const ValueId passes = program_.append(kXor, fails, add_constant(-1));
         program_.append({kCheck, {passes, kNoValue, kNoValue}, choose_mask()});
-        return;
+        return define(kMask, passes);
       }
       default:
         return add_load(type, {kLoadConsecutive, {array, kNoValue, kNoValue}, kNoValue, offset});

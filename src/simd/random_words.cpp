@@ -1,0 +1,125 @@
+#include "simd/random_words.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "math/array_functions.h"
+#include "simd/arithmetic.h"
+#include "simd/chunks.h"
+
+namespace alate::simd {
+namespace {
+
+using enum Opcode;
+
+bool has_shared_generator(const Step& step) {
+  return !step.sources[0].is_varying && !step.sources[1].is_varying;
+}
+
+void generate_blocks(const Step& step, RandomBlocks& blocks, int64_t count) {
+  uint64_t* const words[] = {blocks.words[0].data(), blocks.words[1].data(), blocks.words[2].data(),
+                             blocks.words[3].data()};
+  math::get_array_functions(step.instruction_set)
+      .generate_blocks(blocks.keys[0].data(), blocks.keys[1].data(), blocks.keys[2].data(), words,
+                       count);
+  blocks.lane_count = count;
+}
+
+/// For lanes that are at different positions of one generator. Generates the blocks of only those
+/// with a nonzero word in `changes`, and only one for adjacent lanes with the same counter.
+[[gnu::noinline]] void update_shared_blocks(const Step& step, RandomBlocks& blocks,
+                                            const uint64_t* changes, int64_t count) {
+  RandomBlocks new_blocks;
+  std::array<uint16_t, kMaxLaneCount> changed_lanes;
+  std::array<uint16_t, kMaxLaneCount> sources;
+  int64_t changed_count = 0;
+  for (int64_t lane = 0; lane < count; ++lane) {
+    changed_lanes[changed_count] = lane;
+    changed_count += changes[lane] != 0 ? 1 : 0;
+  }
+  int64_t last_block = -1;
+  uint64_t last_counter = UINT64_MAX;
+  for (int64_t index = 0; index < changed_count; ++index) {
+    const uint64_t counter = blocks.keys[2][changed_lanes[index]];
+    last_block += std::exchange(last_counter, counter) != counter ? 1 : 0;
+    new_blocks.keys[2][last_block] = counter;
+    sources[index] = last_block;
+  }
+  std::fill_n(new_blocks.keys[0].begin(), last_block + 1, blocks.keys[0][0]);
+  std::fill_n(new_blocks.keys[1].begin(), last_block + 1, blocks.keys[1][0]);
+  generate_blocks(step, new_blocks, last_block + 1);
+  for (int64_t index = 0; index < changed_count; ++index) {
+#pragma GCC unroll 4
+    for (size_t word = 0; word < 4; ++word) {
+      blocks.words[word][changed_lanes[index]] = new_blocks.words[word][sources[index]];
+    }
+  }
+}
+
+[[gnu::always_inline]] inline void draw_from_lane_blocks(const Step& step, Frame& frame) {
+  RandomBlocks& blocks = frame.random_blocks[step.immediate % frame.random_blocks.size()];
+  uint64_t* seeds = blocks.keys[0].data();
+  uint64_t* streams = blocks.keys[1].data();
+  uint64_t* counters = blocks.keys[2].data();
+  uint64_t* results = frame.words + step.destination.index;
+  const int64_t count = pad_lane_count(frame.lane_count);
+  visit_lanes(step, frame, [=](int64_t lane, uint64_t seed, uint64_t stream, uint64_t position) {
+    results[lane] =
+        (seeds[lane] ^ seed) | (streams[lane] ^ stream) | (counters[lane] ^ position / 4);
+    seeds[lane] = seed;
+    streams[lane] = stream;
+    counters[lane] = position / 4;
+  });
+  static constexpr RandomBlocks::Lanes kZeros{};
+  if (count > blocks.lane_count || !std::equal(results, results + count, kZeros.data())) {
+    if (count > blocks.lane_count || !has_shared_generator(step)) {
+      generate_blocks(step, blocks, count);
+    } else {
+      update_shared_blocks(step, blocks, results, count);
+    }
+  }
+  visit_lanes(step, frame, [&blocks, results](int64_t lane, uint64_t, uint64_t, uint64_t position) {
+    const uint64_t is_odd = -(position & 1);
+    results[lane] = compute_lane(
+        kSelect, -(position >> 1 & 1),
+        compute_lane(kSelect, is_odd, blocks.words[3][lane], blocks.words[2][lane], 0),
+        compute_lane(kSelect, is_odd, blocks.words[1][lane], blocks.words[0][lane], 0), 0);
+  });
+}
+
+/// Handles a shared generator from which each lane draws the word after the previous lane's.
+[[gnu::always_inline]] inline bool draw_consecutive_words(const Step& step, Frame& frame) {
+  const uint64_t* positions = frame.words + step.sources[2].index;
+  const uint64_t first = positions[0] & -4;
+  const uint64_t block_count = (positions[0] % 4 + frame.lane_count + 3) / 4;
+  const int64_t count = pad_lane_count(frame.lane_count);
+  if (positions[frame.lane_count - 1] - first >= 4 * block_count) return false;
+  RandomBlocks blocks;
+  for (uint64_t block = 0; block < block_count; ++block) {
+    blocks.keys[0][block] = frame.words[step.sources[0].index];
+    blocks.keys[1][block] = frame.words[step.sources[1].index];
+    blocks.keys[2][block] = (first + 4 * block) / 4;
+  }
+  generate_blocks(step, blocks, static_cast<int64_t>(block_count));
+  uint64_t* results = frame.words + step.destination.index;
+  for (int64_t lane = 0; lane < count; ++lane) {
+    const uint64_t offset = positions[lane] - first;
+    if (offset >= 4 * block_count) return false;
+    results[lane] = blocks.words[offset % 4][offset / 4];
+  }
+  return true;
+}
+
+[[gnu::always_inline]] inline bool draw_words(const Step& step, Frame& frame) {
+  if (!has_shared_generator(step) || !draw_consecutive_words(step, frame))
+    draw_from_lane_blocks(step, frame);
+  return true;
+}
+
+}  // namespace
+
+Primitive select_random_primitive(math::InstructionSet instruction_set) {
+  return select_target<draw_words>(instruction_set);
+}
+
+}  // namespace alate::simd
