@@ -7,6 +7,7 @@ namespace alate {
 namespace {
 
 constexpr std::chrono::milliseconds kReconnectDelay{10};
+constexpr std::chrono::milliseconds kHostChangeDelay{500};
 
 }  // namespace
 
@@ -59,10 +60,13 @@ NodeId CatalogService::select_active_server() {
   return servers.empty() ? kNoNode : servers[endpoint_.generate_random() % servers.size()];
 }
 
-/// The host is about to stop, which would leave the outcomes of transactions unknown.
-void CatalogService::leave_draining_host() {
-  if (host_ == kNoNode || !membership_.is_draining(host_) || select_active_server() == kNoNode)
+/// A draining host is about to stop, which would leave the outcomes of transactions unknown. A host
+/// without a quorum may be on the smaller side of a partition.
+void CatalogService::leave_unsuitable_host() {
+  if (host_ == kNoNode || (status_.has_quorum && !membership_.is_draining(host_)) ||
+      select_active_server() == kNoNode) {
     return;
+  }
   remote_catalog_->close_connection([this] {
     endpoint_.unwatch_peer(std::exchange(host_, kNoNode));
     request_connection();
@@ -76,6 +80,12 @@ void CatalogService::send_message(ByteView message) {
 void CatalogService::set_status(const CatalogStatus& status) {
   const ClusterId previous_id = std::exchange(status_, status).cluster_id;
   for (auto& [peer, session] : sessions_) session.report_status(status_);
+  if (!status.has_quorum && host_ != kNoNode && !std::exchange(is_host_change_scheduled_, true)) {
+    endpoint_.start_timer(kHostChangeDelay, [this] {
+      is_host_change_scheduled_ = false;
+      leave_unsuitable_host();
+    });
+  }
   if (status.cluster_id == previous_id) return;
   for (const auto& listener : cluster_id_listeners_) listener();
 }
@@ -108,7 +118,7 @@ void CatalogService::handle_peer_reachable(NodeId /*peer*/) {
 void CatalogService::handle_member_change(const Member& /*member*/) {
   const Member& self = membership_.get_self();
   if (self.is_client) request_connection();  // A client must notice another cluster id.
-  leave_draining_host();
+  if (membership_.is_draining(host_)) leave_unsuitable_host();
   if (remote_catalog_ != nullptr) remote_catalog_->set_draining(self.is_draining);
 }
 

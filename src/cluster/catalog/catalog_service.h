@@ -43,7 +43,7 @@ class CatalogService final : public Service, private RemoteCatalog::Link {
   void send_message(ByteView message) override;
   /// A random server that is neither down nor draining, or kNoNode.
   NodeId select_active_server();
-  void leave_draining_host();
+  void leave_unsuitable_host();
   void set_status(const CatalogStatus& status);
 
   Endpoint& endpoint_;
@@ -53,6 +53,7 @@ class CatalogService final : public Service, private RemoteCatalog::Link {
   RemoteCatalog* remote_catalog_ = nullptr;  // `catalog_`, unless that is in memory.
   std::function<NodeId()> select_host_;      // Empty unless the link is a channel.
   NodeId host_ = kNoNode;                    // Watched.
+  bool is_host_change_scheduled_ = false;
   CatalogStatus status_;
   std::vector<std::function<void()>> cluster_id_listeners_;
   std::map<NodeId, CatalogSession> sessions_;
