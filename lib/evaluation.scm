@@ -77,23 +77,38 @@
   (%report-evaluation-error reason #f)
   (%serve-evaluations))
 
-;; (time expression) returns the values of `expression`, and writes the elapsed time and this
-;; node's CPU time to the current error port.
+;; (time expression) returns the values of `expression`. It writes the elapsed time, and the CPU time
+;; that the caller's client or job used meanwhile on all nodes, to the current error port.
 (define-syntax time
   (syntax-rules ()
-    ((_ expression) (%call-with-timing (lambda () expression)))))
+    ((_ expression) (%call-with-timing (lambda () expression) #f))))
 
-(define (%call-with-timing thunk)
-  (define (convert-to-milliseconds jiffies) (/ (* 1000.0 jiffies) (jiffies-per-second)))
-  (let* ((start (current-jiffy))
-         (cpu-start (%get-cpu-jiffies))
-         (results (thunk))
-         (elapsed (convert-to-milliseconds (- (current-jiffy) start)))
-         (cpu-time (convert-to-milliseconds (- (%get-cpu-jiffies) cpu-start))))
-    (flush-output-port)
-    (write-string (format "; ~a ms elapsed, ~a ms of CPU on this node~%" elapsed cpu-time)
-                  (current-error-port))
-    results))
+;; (profile expression) is as `time`, but also writes the CPU time by procedure and by line, the waits
+;; for remote cells and datasets, and the reason why each hot loop was not vectorized.
+(define-syntax profile
+  (syntax-rules ()
+    ((_ expression) (%call-with-timing (lambda () expression) #t))))
+
+(define (%call-with-timing thunk detailed?)
+  (define ref (make-ref))
+  (define node-count (%start-measurement ref detailed?))
+  (let ((start-counts (and detailed? (%get-transferred-byte-counts)))
+        (start-time (current-jiffy))
+        (report (list #f)))
+    (define (stop-measurement!)
+      (let ((elapsed (/ (* 1000.0 (- (current-jiffy) start-time)) (jiffies-per-second))))
+        (set-car! report (format "; ~a ms elapsed~a" elapsed (%stop-measurement ref node-count)))))
+    (let ((results (dynamic-wind (lambda () #f) thunk stop-measurement!)))
+      (flush-output-port)
+      (write-string (car report) (current-error-port))
+      (when detailed?
+        (apply format (current-error-port) "; This node sent ~a bytes and received ~a~%"
+               (map - (%get-transferred-byte-counts) start-counts)))
+      results)))
+
+(define (%get-transferred-byte-counts)
+  (let ((statistics (node-stats)))
+    (map (lambda (name) (cdr (assq name statistics))) '(bytes-sent bytes-received))))
 
 ;; (exit [status]) calls the pending `after` thunks of `dynamic-wind`, then ends the client with
 ;; `status`: an integer, #t for 0 or #f for 1. In a task or job, and on a server, it ends only the

@@ -12,6 +12,7 @@
 #include "node/monitoring/monitoring_component.h"
 #include "node/node.h"
 #include "node/node_collector.h"
+#include "node/profiling/profile_component.h"
 #include "node/proxy/cell_migration_component.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
@@ -45,6 +46,7 @@ void add_node_components(Node& node) {
   // Operations.
   node.add_component<AdminComponent>();
   node.add_component<MonitoringComponent>();
+  node.add_component<ProfileComponent>();
 }
 
 }  // namespace alate

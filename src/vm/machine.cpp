@@ -273,7 +273,9 @@ bool Machine::poll() {
   heap_.registers.fuel = kFuelPerPoll;
   read_cache_.invalidate_entries();
   is_interrupted_.store(false, std::memory_order_relaxed);
-  return host_.should_yield();
+  const bool should_yield = host_.should_yield();
+  if (const auto listener = poll_listener.load(std::memory_order_relaxed)) listener(*this);
+  return should_yield;
 }
 
 [[gnu::always_inline]] inline Machine::Step Machine::resume_frame() {

@@ -28,6 +28,8 @@ class Machine final : public CallContext, private RootScanner {
 
   /// Applies to Machines that are created afterwards. `native_tier` must outlive them.
   static void set_native_tier(NativeTier* native_tier);
+  /// If set, it is called at each poll of any Machine, with the frames in the stack.
+  static inline std::atomic<void (*)(Machine&)> poll_listener = nullptr;
 
   void attach(Fiber& fiber) {
     fiber_ = &fiber;

@@ -71,7 +71,6 @@ constexpr Builtin kSystemBuiltins[] = {
      invoke_builtin<list_environment_variables>},
     {"(features)", "Returns the feature identifiers that `cond-expand` accepts.",
      invoke_builtin<list_features>},
-    {"(%get-cpu-jiffies)", "", invoke_builtin<read_jiffies<CLOCK_PROCESS_CPUTIME_ID>>},
 };
 
 const BuiltinTopic kTopic("System", kSystemBuiltins);

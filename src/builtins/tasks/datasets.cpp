@@ -6,6 +6,7 @@
 #include "codec/stored/equality_digest.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
+#include "node/profiling/sampler.h"
 #include "node/storage/storage_component.h"
 
 namespace alate {
@@ -59,7 +60,10 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
 Value get_dataset(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
   const auto result = await_result<DatasetStore::FetchResult>(
-      [&](auto on_done) { get_datasets().fetch_dataset(written_name, on_done); },
+      [&](auto on_done) {
+        if (Sampler::is_any_active()) Sampler::measure_request("the dataset " + written_name);
+        get_datasets().fetch_dataset(written_name, on_done);
+      },
       {.is_restartable = true});
   if (!result) return call.suspend();
   if (const auto* failure = std::get_if<Failure>(&*result)) throw make_failure_error(*failure);

@@ -3,6 +3,7 @@
 #include "cluster/membership/membership.h"
 #include "codec/wire/wire.h"
 #include "node/components/task_component.h"
+#include "node/profiling/sampler.h"
 #include "node/proxy/proxy_component.h"
 #include "node/proxy/remote_cell.h"
 #include "objects/cell_activity.h"
@@ -33,6 +34,7 @@ bool may_change(const BoundObject& object) {
 
 void send_single_request(BoundObject& proxy, ByteView details, const Payload& payload,
                          RequestToken token) {
+  if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
   OperationBatch batch;
   batch.add_waiter(token);
   const NodeLock lock;
@@ -49,6 +51,7 @@ void send_operation(Heap& heap, Proxy& proxy, const Operation& operation, Reques
     return send_single_request(proxy, OperationBatch().encode_details(),
                                encode_operations(heap, {&operation, 1}), token);
   }
+  if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
   CellCombiner& combiner = proxy.get_state<RemoteCell>().get_combiner(is_resumable(proxy));
   combiner.submit_operation(proxy, operation, token);
 }

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+
+#include "node/node.h"
+#include "node/profiling/sampler.h"
+#include "process/accounting/owner.h"
+
+namespace alate {
+
+/// Runs a Sampler on this node and on every server, for `time` and `profile`. Needs the NodeLock.
+///
+/// 1. A node that does not answer within a second is left out, and is counted in the report.
+/// 2. A sampler is leased: it ends when the process that started it no longer exists on its node.
+class ProfileComponent {
+ public:
+  struct Report {
+    Profile profile;
+    size_t node_count = 0;
+    size_t reported_node_count = 0;
+    size_t active_node_count = 0;  ///< Those that reported any CPU time.
+  };
+  using ReportCallback = std::function<void(const Report&)>;
+
+  explicit ProfileComponent(Node& node);
+
+  /// Each of a map's tasks may be timed, so a task other than a job's first measures only its node.
+  static bool is_cluster_wide(const OwnerId& owner) {
+    return owner.task_depth <= (owner.job.empty() ? 0U : 1U);
+  }
+
+  /// `id` is new, and `owner` is that of the process `pid` on this node.
+  void start_measurement(GlobalId id, GlobalId pid, const OwnerId& owner, bool is_detailed,
+                         ReportCallback on_done);
+  void stop_measurement(GlobalId id, const OwnerId& owner, ReportCallback on_done);
+
+ private:
+  void broadcast_request(std::string_view method, ByteView request, const OwnerId& owner,
+                         ReportCallback on_done);
+  void handle_start(NodeId caller, ByteView request);
+  void renew_lease(GlobalId id, NodeId caller, GlobalId pid);
+
+  Node& node_;
+  std::map<GlobalId, Sampler> samplers_;
+};
+
+}  // namespace alate

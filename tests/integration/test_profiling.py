@@ -1,0 +1,60 @@
+"""`time` and `profile` measure the caller's work on every node."""
+
+import re
+
+PROGRAM = """(define (spin seconds)
+  (let ((end (+ (cdr (assq 'cpu-seconds (node-stats))) seconds)))
+    (do () ((> (cdr (assq 'cpu-seconds (node-stats))) end)) (count-symbols))))
+(define (count-symbols)
+  (do ((index 0 (+ index 1))) ((= index 20000))
+    (string->symbol (number->string (modulo index 10)))))
+(define (spin-everywhere)
+  (for-each await (map (lambda (node) (async node (lambda () (spin 0.1)))) (nodes))))
+"""
+
+
+def get_cpu_milliseconds(report):
+    return float(re.search(r"([0-9.]+) ms of CPU", report)[1])
+
+
+def test_time_reports_the_cpu_time_of_all_nodes(cluster):
+    result = cluster.run_program(
+        PROGRAM + "(write (call-with-values (lambda () (time (begin (spin-everywhere) (values 1 2))))"
+        " list))")
+    assert result.stdout == "(1 2)"
+    assert "of CPU on 4 nodes" in result.stderr
+    assert get_cpu_milliseconds(result.stderr) > 120
+
+
+def test_time_counts_the_nodes_that_did_not_report(cluster):
+    repl = cluster.start_repl()
+    repl.send_input("(time (begin (monitor (spawn 'n2 (lambda () (recv)))) (display 1) (newline)"
+                    " (flush-output-port) (recv)))")
+    repl.read_line()
+    cluster.kill_node("n2")
+    repl.wait_for_error("1 node did not report")
+
+
+def test_profile_reports_procedures_lines_and_waits(cluster):
+    report = cluster.run_program(PROGRAM + """
+        (define total 0)
+        (dataset-put! 'curve 1)
+        (profile (begin (spin-everywhere)
+                        (parallel-map (lambda (_) (set! total (+ total (dataset-ref 'curve))))
+                                      (iota 7))))""").stderr
+    assert re.search(r"CPU time by procedure\n.*% +count-symbols at ", report)
+    assert re.search(r"CPU time by line\n.*% +count-symbols at .*:[56]\n", report)
+    assert re.search(r" 7x +the variable total", report)
+    assert "the dataset curve" in report
+
+
+def test_tasks_read_a_setting_without_waiting_for_its_home(cluster):
+    result = cluster.run_program("""
+        (define rate 0)
+        (set! rate 2)
+        (define (sum-rates count) (fold + 0 (map (lambda (_) rate) (iota count))))
+        (define (sum-nested count) (parallel-sum sum-rates (list count count)))
+        (display (profile (parallel-sum sum-nested (make-list 100 500))))""")
+    assert result.stdout == "200000"
+    # A task that is descheduled for long before its first read finds the replica idle.
+    assert sum(map(int, re.findall(r"(\d+)x +the variable rate", result.stderr))) < 100
