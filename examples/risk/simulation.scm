@@ -1,12 +1,5 @@
 ;; Historical and Monte Carlo simulation. Each returns the portfolio's P&L in every scenario.
-;; Vectors are added in list order, so the result does not depend on where the tasks ran.
-
-(define (sum-f64vectors vectors)
-  (f64vector-tabulate (lambda (index)
-                        (fold (lambda (vector total) (+ total (f64vector-ref vector index)))
-                              0.0
-                              vectors))
-                      (f64vector-length (car vectors))))
+;; `dataset-sum` adds the vectors in the cluster, with the same result wherever the tasks run.
 
 ;; Returns the P&L of `positions` when the spot moves by the log return (get-return scenario).
 (define (revalue-positions positions spot scenario-count get-return)
@@ -17,13 +10,12 @@
                         scenario-count)))
 
 (define (simulate-historical-pnl books)
-  (sum-f64vectors
-   (dataset-map (lambda (shard positions)
-                  (let ((returns (shard-returns shard)))
-                    (revalue-positions positions (shard-spot shard) (f64vector-length returns)
-                                       (lambda (day) (f64vector-ref returns day)))))
-                (map book-shard-name books)
-                (map book-positions books))))
+  (dataset-sum (lambda (shard positions)
+                 (let ((returns (shard-returns shard)))
+                   (revalue-positions positions (shard-spot shard) (f64vector-length returns)
+                                      (lambda (day) (f64vector-ref returns day)))))
+               (map book-shard-name books)
+               (map book-positions books)))
 
 ;; The scenario number selects the random stream, so every shard draws the same factors.
 ;; `loadings` is the shard's row of the Cholesky factor.
@@ -45,14 +37,13 @@
 (define (simulate-monte-carlo-pnl books scenario-count seed)
   (let* ((names (map book-shard-name books))
          (covariances (covariance-matrix (dataset-map shard-returns names))))
-    (sum-f64vectors
-     (dataset-map (lambda (shard positions loadings)
-                    (revalue-positions positions (shard-spot shard) scenario-count
-                                       (lambda (scenario)
-                                         (draw-correlated-return loadings seed scenario))))
-                  names
-                  (map book-positions books)
-                  (cholesky (regularize-covariances covariances))))))
+    (dataset-sum (lambda (shard positions loadings)
+                   (revalue-positions positions (shard-spot shard) scenario-count
+                                      (lambda (scenario)
+                                        (draw-correlated-return loadings seed scenario))))
+                 names
+                 (map book-positions books)
+                 (cholesky (regularize-covariances covariances)))))
 
 (define (compute-value-at-risk pnl confidence)
   (- (quantile pnl (- 1 confidence))))

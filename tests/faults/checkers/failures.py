@@ -128,7 +128,7 @@ def check_report_delays(history):
 
 def check_task_availability(history):
     """Work without effects fails only if its client is isolated, or every copy is unreachable."""
-    for operation in history.select_operations("map", "job", "dataset-map"):
+    for operation in history.select_operations("map", "sum", "job", "dataset-map"):
         if not operation.error:
             continue
         faults = find_recent_faults(history, operation)

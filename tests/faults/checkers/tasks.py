@@ -5,7 +5,7 @@ from collections import Counter
 
 from history import group_by
 
-ANSWER_OPERATIONS = ("map", "effect-map", "job", "effect-job", "dataset-map")
+ANSWER_OPERATIONS = ("map", "sum", "effect-map", "job", "effect-job", "dataset-map")
 
 
 def select_successes(history, *names):

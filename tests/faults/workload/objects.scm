@@ -2,9 +2,14 @@
 ;;; A constructor returns methods (operation procedure); the first one only reads. A procedure takes
 ;;; the value to write.
 
+;; Returns the last of many reads, most of which use the node's replica of the cell.
+(define (read-repeatedly cell)
+  (do ((index 0 (+ index 1)) (content #f (unbox cell))) ((= index 20000) content)))
+
 (define (make-counter-methods)
   (let ((cell (box 0)))
     `((counter-read ,(lambda (value) (unbox cell)))
+      (counter-read ,(lambda (value) (read-repeatedly cell)))
       (counter-add ,(lambda (value) (box-add! cell 1)))
       (counter-add ,(lambda (value) (box-add! cell 1)))
       (counter-add ,(lambda (value) (box-update! cell (lambda (count) (+ count 1))))))))

@@ -20,7 +20,21 @@
 (define (map-with-output label inputs)
   (parallel-map (lambda (input) (print-and-compute label input)) inputs))
 
+;; Each task computes its input from an assigned variable, and contributes one key of the sum. So a
+;; stale read, or a result that is lost or added twice, gives a wrong answer.
+(define (record-sums! round)
+  (let ((first-input #f))
+    (define (compute-entry index)
+      (alist->hash-table (list (cons index (compute-answer (+ first-input index))))))
+    (for-each (lambda (inputs)
+                (set! first-input (car inputs))
+                (record-operation!
+                 round 'sum (list 'inputs inputs)
+                 (lambda () (hash-table-values (parallel-sum compute-entry (iota task-count))))))
+              (list (draw-inputs round) (draw-inputs round)))))
+
 (define (run-map-round round)
+  (record-sums! round)
   (let ((inputs (draw-inputs round)))
     (record-operation! round 'map (list 'inputs inputs)
                        (lambda () (map-with-output (actor-name round) inputs)))))
