@@ -60,7 +60,7 @@
                  (equal? left right))
    (symbols () (list-tabulate 3000000 (lambda (index) (string->symbol (number->string index)))))
    (parallel-map ((numbers (iota 300000))) (parallel-map - numbers))
-   (task-flood () (guard (error ((limit-error? error) (sleep 0.01))) (async (lambda () (recv)))))
+   (task-flood () (async (lambda () (recv))))
    (dataset-put ((value (make-nested-lists 1000000)))
                 (let ((name (current-jiffy)))
                   (dataset-put! name (cons name value))

@@ -8,6 +8,9 @@ namespace alate {
 namespace {
 
 constexpr std::chrono::microseconds kRetryInterval{100};
+/// The visit sleeps after this many processes. Otherwise the OS would let it keep a worker's core
+/// for several milliseconds.
+constexpr size_t kProcessesPerStep = 1024;
 
 void visit_locked_state(const Process& process, const Scheduler::RootVisitor& visitor) {
   if (process.request && process.request->answer) {
@@ -43,8 +46,10 @@ bool claim_process(Process& process, std::unique_lock<SpinLock>& guard) {
 }  // namespace
 
 void Scheduler::visit_roots(const RootVisitor& visitor) {
+  size_t visit_count = 0;
   for (Process& process : runtime_->processes.get_records()) {
     if (!process.get_pid().is_pid()) continue;
+    if (++visit_count % kProcessesPerStep == 0) std::this_thread::sleep_for(kRetryInterval);
     std::unique_lock guard(process.lock);
     if (!claim_process(process, guard)) continue;
     const PayerId payer = process.get_account().get_share().get_payer();

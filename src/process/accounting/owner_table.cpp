@@ -110,11 +110,12 @@ std::shared_ptr<Account> OwnerTable::obtain_account(const OwnerId& id) {
 
 OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
   const std::lock_guard guard(mutex_);
-  if (owners_.size() > prune_threshold_) {
-    erase_if(owners_, [](const auto& entry) { return entry.second.expired(); });
-    prune_threshold_ = 2 * owners_.size() + 64;
+  auto& [owners, prune_threshold] = owner_shards_[id.task.serial % owner_shards_.size()];
+  if (owners.size() > prune_threshold) {
+    erase_if(owners, [](const auto& entry) { return entry.second.expired(); });
+    prune_threshold = 2 * owners.size() + 4;
   }
-  std::weak_ptr<Owner>& entry = owners_[id];
+  std::weak_ptr<Owner>& entry = owners[id];
   OwnerPtr owner = entry.lock();
   if (!owner) {
     entry = owner = std::make_shared<Owner>(id, intern_account(id));
@@ -132,8 +133,10 @@ void OwnerTable::record_killed_scope(NodeId client, std::optional<uint64_t> scop
 std::vector<OwnerPtr> OwnerTable::list_owners() {
   std::vector<OwnerPtr> owners;
   const std::lock_guard guard(mutex_);
-  for (const auto& entry : owners_) {
-    if (OwnerPtr owner = entry.second.lock()) owners.push_back(std::move(owner));
+  for (const OwnerShard& shard : owner_shards_) {
+    for (const auto& entry : shard.owners) {
+      if (OwnerPtr owner = entry.second.lock()) owners.push_back(std::move(owner));
+    }
   }
   return owners;
 }

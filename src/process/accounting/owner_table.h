@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <mutex>
@@ -52,6 +53,13 @@ class OwnerTable {
  private:
   static constexpr std::chrono::milliseconds kDecayInterval{100};
 
+  /// Each task has an owner. With one table for all, a rehash would hold the node's lock for tens
+  /// of milliseconds.
+  struct OwnerShard {
+    boost::unordered_flat_map<OwnerId, std::weak_ptr<Owner>> owners;
+    size_t prune_threshold = 0;
+  };
+
   void decay_accounts(Instant now);
   // These need `mutex_`.
   const MemorySharePtr& intern_share(NodeId client, const std::string& user);
@@ -68,8 +76,7 @@ class OwnerTable {
   std::map<PayerId, MemorySharePtr> shares_;
   PayerId next_payer_ = kStoragePayer + 1;
   MachineLimit machine_limit_{{}, 0};
-  boost::unordered_flat_map<OwnerId, std::weak_ptr<Owner>> owners_;
-  size_t prune_threshold_ = 0;
+  std::array<OwnerShard, 64> owner_shards_;
   std::map<std::pair<NodeId, std::optional<uint64_t>>, Instant> killed_scope_expiries_;
 };
 
