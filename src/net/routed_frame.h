@@ -10,8 +10,8 @@
 namespace alate {
 
 /// Builds interoperate exactly when this is equal. Increment it on any change to a routed frame,
-/// a cluster protocol, the value encoding or the bytecode.
-inline constexpr uint32_t kWireVersion = 2;
+/// a cluster protocol, the value encoding or the bytecode; tests/golden pins them.
+inline constexpr uint32_t kWireVersion = 3;
 
 enum class RoutedKind : uint8_t {
   // Between routers.

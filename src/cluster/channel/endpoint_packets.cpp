@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "cluster/channel/channel.h"
 #include "cluster/channel/endpoint.h"
+#include "cluster/frame_observer.h"
 
 namespace alate {
 namespace {
@@ -114,6 +115,7 @@ void Endpoint::apply_stream_bytes(Channel& channel, LaneState& lane, ByteView by
     if (frame->service >= ServiceId::kCount) continue;
     if (frame->service != ServiceId::kSignals) finish_frames();
     if (Service* service = services_[static_cast<size_t>(frame->service)]) {
+      observe_frame({channel.peer, get_node_id(), frame->service, frame->payload});
       service->handle_frame(channel.peer, frame->payload);
     }
     if (channel.epoch != epoch) return;
