@@ -1,6 +1,6 @@
 ;;; Linear algebra. A matrix is a list or vector of rows, and a row is a list, vector or f64vector.
-;;; A result uses the same containers as the first argument. The loops are in Scheme around the
-;;; `dot-product` kernel, so that a large problem is preempted like any other code.
+;;; A result uses the same containers as the first argument. The loops are in Scheme around
+;;; kernels of bounded duration, so that a large problem is preempted like any other code.
 
 (define (%sequence? value) (or (vector? value) (f64vector? value) (list? value)))
 
@@ -47,23 +47,82 @@
 (define (matrix-transpose matrix)
   (%convert-matrix-like matrix (%transpose-rows (%get-matrix-rows 'matrix-transpose matrix))))
 
+;; Calls `procedure` on consecutive ranges of at most `size` indexes, which cover `range`. A range
+;; is a pair (start . end).
+(define (%for-each-subrange procedure range size)
+  (do ((start (car range) (+ start size))) ((>= start (cdr range)))
+    (procedure (cons start (min (+ start size) (cdr range))))))
+
+;; Calls (procedure rows columns terms) on each block of a product, with the terms in order.
+(define (%for-each-product-block procedure rows columns terms)
+  (let ((size (%matrix-block-size)))
+    (%for-each-subrange
+     (lambda (rows)
+       (%for-each-subrange
+        (lambda (columns)
+          (%for-each-subrange (lambda (terms) (procedure rows columns terms)) terms size))
+        columns size))
+     rows (* 2 size))))
+
+;; Calls (procedure row column) for column <= row < size, in strips of rows, so that the accesses
+;; to a matrix and to its transpose both stay in the cache.
+(define (%for-each-lower-index procedure size)
+  (do ((start 0 (+ start 16))) ((>= start size))
+    (let ((end (min (+ start 16) size)))
+      (do ((column 0 (+ column 1))) ((>= column end))
+        (do ((row (max start column) (+ row 1))) ((>= row end))
+          (procedure row column))))))
+
+(define (%make-zero-rows row-count column-count)
+  (vector-tabulate (lambda (index) (make-f64vector column-count 0.0)) row-count))
+
+(define (%pack-row row) (if (vector? row) (vector->f64vector row) row))
+
+(define (%multiply-rows rows operand) (vector-map (lambda (row) (dot-product row operand)) rows))
+
+;; Returns the product, or #f if it needs `dot-product`: to keep an element exact, or to raise for
+;; a NaN operand. Such an operand makes a whole row or column of the product NaN.
+(define (%multiply-inexact-matrices left right)
+  (define (inexact-row? row) (or (f64vector? row) (vector-every inexact? row)))
+  (let ((row-count (vector-length left))
+        (column-count (%get-row-length (vector-ref right 0))))
+    (and (> column-count 0)
+         (or (vector-every f64vector? left) (vector-any inexact-row? right))
+         (let ((left (vector-map %pack-row left))
+               (right (vector-map %pack-row right))
+               (result (%make-zero-rows row-count column-count)))
+           (%for-each-product-block
+            (lambda (rows columns terms)
+              (%add-matrix-product! result left right rows columns terms))
+            (cons 0 row-count) (cons 0 column-count) (cons 0 (vector-length right)))
+           (and (not (vector-any (lambda (row) (nan? (f64vector-ref row 0))) result))
+                (not (vector-any nan? (f64vector->vector (vector-ref result 0))))
+                result)))))
+
+(define (%multiply-matrices left right)
+  (or (%multiply-inexact-matrices left right)
+      (let ((columns (vector-map %pack-inexact-row (%transpose-rows right))))
+        (vector-map (lambda (row) (%multiply-rows columns row)) left))))
+
+;; Adds `terms` of `sign` times `factor` times its transpose to `columns` of the lower triangle.
+(define (%update-lower-triangle! result factor sign columns terms)
+  (%for-each-product-block
+   (lambda (rows columns terms) (%add-symmetric-product! result factor sign rows columns terms))
+   (cons (car columns) (vector-length result)) columns terms))
+
 ;; Returns the product of the matrix `left` and `right`, which is a matrix or one sequence of
 ;; numbers. A matrix is a list or vector of rows. The product of exact matrices is exact.
 (define (matrix-multiply left right)
   (let* ((left-rows (vector-map %pack-inexact-row (%get-matrix-rows 'matrix-multiply left)))
          (inner-size (%get-row-length (vector-ref left-rows 0)))
-         (right-rows (%sequence->vector 'matrix-multiply right))
-         (multiply-rows (lambda (rows operand)
-                          (vector-map (lambda (row) (dot-product row operand)) rows))))
+         (right-rows (%sequence->vector 'matrix-multiply right)))
     (unless (and (= inner-size (vector-length right-rows)) (> inner-size 0))
       (error (format "matrix-multiply: left has ~a columns, but right has ~a rows"
                      inner-size (vector-length right-rows))))
     (if (%sequence? (vector-ref right-rows 0))
-        (let ((columns (vector-map %pack-inexact-row
-                                   (%transpose-rows (%get-matrix-rows 'matrix-multiply right)))))
-          (%convert-matrix-like
-           left (vector-map (lambda (row) (multiply-rows columns row)) left-rows)))
-        (%convert-row-like right (multiply-rows left-rows (%pack-inexact-row right-rows))))))
+        (%convert-matrix-like
+         left (%multiply-matrices left-rows (%get-matrix-rows 'matrix-multiply right)))
+        (%convert-row-like right (%multiply-rows left-rows (%pack-inexact-row right-rows))))))
 
 ;; Returns the sample covariance matrix of `series`: a list or vector with one sequence of
 ;; observations per variable, or a table with one numeric column per variable.
@@ -72,15 +131,17 @@
          (deviations (vector-map (lambda (row) (%subtract-mean 'covariance-matrix row))
                                  (%get-matrix-rows 'covariance-matrix series)))
          (size (vector-length deviations))
-         (divisor (- (f64vector-length (vector-ref deviations 0)) 1))
-         (result (vector-tabulate (lambda (index) (make-f64vector size)) size)))
-    (do ((row 0 (+ row 1))) ((>= row size) (%convert-matrix-like series result))
-      (do ((column 0 (+ column 1))) ((> column row))
-        (let ((covariance
-               (/ (dot-product (vector-ref deviations row) (vector-ref deviations column))
-                  divisor)))
-          (f64vector-set! (vector-ref result row) column covariance)
-          (f64vector-set! (vector-ref result column) row covariance))))))
+         (observation-count (f64vector-length (vector-ref deviations 0)))
+         (result (%make-zero-rows size size)))
+    (%update-lower-triangle! result deviations 1 (cons 0 size) (cons 0 observation-count))
+    (%for-each-lower-index
+     (lambda (row column)
+       (let ((covariance (/ (f64vector-ref (vector-ref result row) column)
+                            (- observation-count 1))))
+         (f64vector-set! (vector-ref result row) column covariance)
+         (f64vector-set! (vector-ref result column) row covariance)))
+     size)
+    (%convert-matrix-like series result)))
 
 (define (%check-symmetric rows)
   (let ((size (vector-length rows))
@@ -88,31 +149,42 @@
     (unless (= size (%get-row-length (vector-ref rows 0)))
       (error (format "cholesky: expected a square matrix, got ~a rows and ~a columns"
                      size (%get-row-length (vector-ref rows 0)))))
-    (do ((row 0 (+ row 1))) ((>= row size))
-      (do ((column 0 (+ column 1))) ((>= column row))
-        (unless (<= (abs (- (get-element row column) (get-element column row)))
-                    (* 1e-9 (sqrt (abs (* (get-element row row) (get-element column column))))))
-          (error (format "cholesky: the matrix is not symmetric at row ~a, column ~a:" row column)
-                 (get-element row column)
-                 (get-element column row)))))))
+    (%for-each-lower-index
+     (lambda (row column)
+       (let ((lower (get-element row column))
+             (upper (get-element column row)))
+         (unless (or (= lower upper)
+                     (= row column)
+                     (<= (abs (- lower upper))
+                         (* 1e-9
+                            (sqrt (abs (* (get-element row row) (get-element column column)))))))
+           (error (format "cholesky: the matrix is not symmetric at row ~a, column ~a:" row column)
+                  lower
+                  upper))))
+     size)))
+
+;; Factors the columns from `start` to `end` in place. The terms of earlier columns must have been
+;; subtracted. Halving the range leaves almost all of the work to matrix products.
+(define (%factor-columns! factor start end)
+  (define panel-width 32)
+  (cond ((> (- end start) panel-width)
+         (let ((middle (+ start (* panel-width (quotient (+ (- end start) panel-width)
+                                                         (* 2 panel-width))))))
+           (%factor-columns! factor start middle)
+           (%update-lower-triangle! factor factor -1 (cons middle end) (cons start middle))
+           (%factor-columns! factor middle end)))
+        ((%factor-cholesky-panel! factor (cons start end))
+         => (lambda (row)
+              (error (format "cholesky: the matrix is not positive definite; pivot ~a is" row)
+                     (f64vector-ref (vector-ref factor row) row))))))
 
 ;; Returns the lower-triangular matrix L for which L times its transpose is `matrix`. Raises unless
 ;; `matrix` is symmetric and positive definite.
 (define (cholesky matrix)
   (let* ((rows (%get-matrix-rows 'cholesky matrix))
          (size (begin (%check-symmetric rows) (vector-length rows)))
-         (factor (vector-tabulate (lambda (index) (make-f64vector size)) size)))
+         (factor (vector-map (lambda (row) (if (vector? row) (%pack-row row) (f64vector-copy row)))
+                             rows)))
+    (%factor-columns! factor 0 size)
     (do ((row 0 (+ row 1))) ((>= row size) (%convert-matrix-like matrix factor))
-      (do ((column 0 (+ column 1))) ((> column row))
-        (let* ((target (vector-ref factor row))
-               (pivot-row (vector-ref factor column))
-               (residual (- (%get-row-element (vector-ref rows row) column)
-                            (%dot-product-prefix target pivot-row column))))
-          (f64vector-set!
-           target
-           column
-           (cond ((< column row) (/ residual (f64vector-ref pivot-row column)))
-                 ((> residual 0) (sqrt residual))
-                 (else (error (format "cholesky: the matrix is not positive definite; pivot ~a is"
-                                      row)
-                              residual)))))))))
+      (f64vector-fill! (vector-ref factor row) 0.0 (+ row 1)))))

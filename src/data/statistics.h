@@ -3,7 +3,8 @@
 #include <span>
 
 // Statistics on doubles. The order of operations is fixed, so results are the same on every CPU.
-// No sample may be empty or contain NaN.
+// No sample may be empty. A NaN propagates through the sums; the quantiles require that there is
+// none.
 namespace alate {
 
 /// Uses compensated summation: the error does not grow with the size of `sample`.

@@ -53,6 +53,13 @@ class NumberSequence {
     return values_;
   }
 
+  /// As `statistic(check_sample(min_size))`, for a `statistic` that propagates NaN.
+  double compute_checked(double (*statistic)(std::span<const double>), size_t min_size) const {
+    const double result = values_.size() < min_size ? std::nan("") : statistic(values_);
+    if (std::isnan(result)) check_sample(min_size);
+    return result;
+  }
+
  private:
   void convert_elements(const auto& elements) {
     for (const Value element : elements) {
@@ -67,11 +74,11 @@ class NumberSequence {
 };
 
 double find_mean(Heap& heap, Value sequence) {
-  return compute_mean(NumberSequence(heap, sequence).check_sample(1));
+  return NumberSequence(heap, sequence).compute_checked(compute_mean, 1);
 }
 
 double find_variance(Heap& heap, Value sequence) {
-  return compute_variance(NumberSequence(heap, sequence).check_sample(2));
+  return NumberSequence(heap, sequence).compute_checked(compute_variance, 2);
 }
 
 double find_standard_deviation(Heap& heap, Value sequence) {
@@ -135,15 +142,10 @@ Value find_dot_product(Heap& heap, Value left, Value right) {
   return heap.make_float(product);
 }
 
-double find_prefix_dot_product(Heap& heap, F64VectorRef left, F64VectorRef right, size_t length) {
-  heap.charge_fuel(length / 4);
-  return compute_dot_product(select_range(left, 0, length), select_range(right, 0, length));
-}
-
 F64VectorRef subtract_mean(Heap& heap, Symbol& caller, Value sequence) {
   return prefix_errors(caller.get_name(), [&] {
     const NumberSequence numbers(heap, sequence);
-    const double mean = compute_mean(numbers.check_sample(2));
+    const double mean = numbers.compute_checked(compute_mean, 2);
     return build_array<F64VectorRef>(heap, numbers.get_values().size(), [&](double* deviations) {
       for (const double value : numbers.get_values()) *deviations++ = value - mean;
     });
@@ -209,9 +211,6 @@ constexpr Builtin kStatisticsBuiltins[] = {
     {.signature = "(%histogram->text numbers bin-count)",
      .summary = "Returns the text of `display-histogram`. `bin-count` may be #f.",
      .entry = invoke_builtin<draw_text_histogram>},
-    {.signature = "(%dot-product-prefix left right length)",
-     .summary = "Returns the dot product of the first `length` elements of two f64vectors.",
-     .entry = invoke_builtin<find_prefix_dot_product>},
     {.signature = "(%subtract-mean caller numbers)",
      .summary = "Returns the deviations of `numbers` from their mean, as an f64vector.",
      .entry = invoke_builtin<subtract_mean>},

@@ -16,4 +16,8 @@ const ArrayFunctions& get_array_functions(InstructionSet instruction_set) {
   return get_target(instruction_set).array_functions;
 }
 
+const MatrixFunctions& get_matrix_functions(InstructionSet instruction_set) {
+  return get_target(instruction_set).matrix_functions;
+}
+
 }  // namespace alate::math

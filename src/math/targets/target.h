@@ -1,6 +1,7 @@
 #pragma once
 
 #include "math/array_kernels.h"
+#include "math/matrix_kernels.h"
 
 namespace alate::math {
 
@@ -8,10 +9,11 @@ namespace alate::math {
 struct Target {
   template <InstructionSet kSet>
   static consteval Target instantiate() {
-    return {ArrayKernels<kSet>::kFunctions};
+    return {ArrayKernels<kSet>::kFunctions, MatrixKernels<kSet>::kFunctions};
   }
 
   ArrayFunctions array_functions;
+  MatrixFunctions matrix_functions;
 };
 
 extern const Target kAvx2Target;

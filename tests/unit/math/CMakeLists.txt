@@ -4,5 +4,5 @@ target_link_libraries(math_test PRIVATE mpfr)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT ALATE_SANITIZE)
   add_test(NAME math_without_fma
            COMMAND qemu-x86_64 -cpu Westmere $<TARGET_FILE:math_test>
-                   --gtest_filter=Reproducibility.*)
+                   --gtest_filter=Reproducibility.*:*MatrixFunctions*:*WritesExactly*)
 endif()

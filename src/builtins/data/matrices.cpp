@@ -1,0 +1,126 @@
+// The steps of lib/tables/matrix.scm. A matrix is a vector of f64vectors.
+#include <memory>
+
+#include "builtins/data/array_operations.h"
+#include "math/matrix_functions.h"
+
+namespace alate {
+namespace {
+
+const math::MatrixFunctions& kFunctions =
+    math::get_matrix_functions(math::detect_instruction_set());
+
+/// The indexes of a pair (start . end).
+struct IndexRange {
+  explicit IndexRange(Value pair) {
+    if (!pair.is_pair()) throw_type_error("a pair of indexes", pair);
+    start = convert_argument<size_t>(get_car(pair));
+    end = convert_argument<size_t>(get_cdr(pair));
+    if (start >= end) throw_type_error("a non-empty range", pair);
+  }
+  size_t get_size() const { return end - start; }
+
+  size_t start;
+  size_t end;
+};
+
+/// Returns the address of each row of a block of `matrix`, after checking its bounds.
+template <typename Element>
+std::vector<Element*> select_block(VectorRef matrix, IndexRange rows, IndexRange columns) {
+  const std::span<const Value> row_values = select_range(matrix, rows.start, rows.end);
+  std::vector<Element*> addresses(row_values.size());
+  std::ranges::transform(row_values, addresses.begin(), [&](Value value) {
+    const auto row = convert_argument<F64VectorRef>(value);
+    const std::span<const double> elements = select_range(row, columns.start, columns.end);
+    if constexpr (std::is_const_v<Element>) {
+      return elements.data();
+    } else {
+      return Heap::get_writable_elements(row).subspan(columns.start, elements.size()).data();
+    }
+  });
+  return addresses;
+}
+
+/// A full block takes about as long with every instruction set.
+void charge_multiplications(Heap& heap, size_t count) {
+  constexpr size_t kBlockFuel = 250'000;
+  const size_t size = kFunctions.block_size;
+  heap.charge_fuel(count * kBlockFuel / (size * size * size));
+}
+
+size_t get_block_size() { return kFunctions.block_size; }
+
+void accumulate_block(Heap& heap, const math::ProductBlock& block) {
+  struct alignas(64) CacheLine {
+    double elements[8];
+  };
+  const size_t packed_count =
+      block.term_count * (block.column_count + math::ProductBlock::kMaxPanelWidth);
+  const auto scratch = std::make_unique_for_overwrite<CacheLine[]>(packed_count / 8 + 1);
+  kFunctions.accumulate_product(block, reinterpret_cast<double*>(scratch.get()));
+  charge_multiplications(heap,
+                         packed_count * (block.row_count + math::ProductBlock::kMaxPanelWidth));
+}
+
+void add_product(Heap& heap, VectorRef result, VectorRef left, VectorRef right, Value row_range,
+                 Value column_range, Value term_range) {
+  const IndexRange rows(row_range), columns(column_range), terms(term_range);
+  accumulate_block(heap, {.result = select_block<double>(result, rows, columns).data(),
+                          .left = select_block<const double>(left, rows, terms).data(),
+                          .right = select_block<const double>(right, terms, columns).data(),
+                          .row_count = rows.get_size(),
+                          .column_count = columns.get_size(),
+                          .term_count = terms.get_size()});
+}
+
+void add_symmetric_product(Heap& heap, VectorRef result, VectorRef factor, int64_t sign,
+                           Value row_range, Value column_range, Value term_range) {
+  IndexRange rows(row_range);
+  const IndexRange columns(column_range), terms(term_range);
+  if (rows.end <= columns.start) return;
+  rows.start = std::max(rows.start, columns.start);
+  accumulate_block(heap, {.result = select_block<double>(result, rows, columns).data(),
+                          .left = select_block<const double>(factor, rows, terms).data(),
+                          .right = select_block<const double>(factor, columns, terms).data(),
+                          .row_count = rows.get_size(),
+                          .column_count = columns.get_size(),
+                          .term_count = terms.get_size(),
+                          .sign = sign < 0 ? -1.0 : 1.0,
+                          .is_right_transposed = true,
+                          .upper_bandwidth = rows.start - columns.start});
+}
+
+Value factor_panel(Heap& heap, VectorRef matrix, Value column_range) {
+  const IndexRange columns(column_range);
+  IndexRange rows = columns;
+  rows.end = std::max(rows.end, matrix.get_length());
+  const size_t width = columns.get_size();
+  const size_t pivot_count = kFunctions.factor_panel(
+      select_block<double>(matrix, rows, columns).data(), rows.get_size(), width);
+  heap.charge_fuel(rows.get_size() * width * width / 8);
+  return pivot_count == width ? kFalse : Value::from_fixnum(columns.start + pivot_count);
+}
+
+constexpr Builtin kMatrixBuiltins[] = {
+    {.signature = "(%matrix-block-size)",
+     .summary =
+         "Returns the dimension of a block of a product on this CPU. No result depends on it.",
+     .entry = invoke_builtin<get_block_size>},
+    {.signature = "(%add-matrix-product! result left right rows columns terms)",
+     .summary = "Adds some `terms` of `left` times `right` to a block of `result`. A range is a "
+                "pair (start . end).",
+     .entry = invoke_builtin<add_product>},
+    {.signature = "(%add-symmetric-product! result factor sign rows columns terms)",
+     .summary = "Likewise for `sign` times `factor` times its transpose. Elements above the "
+                "diagonal become unspecified.",
+     .entry = invoke_builtin<add_symmetric_product>},
+    {.signature = "(%factor-cholesky-panel! matrix columns)",
+     .summary = "Factors `columns` in place, and returns the index of a pivot that is not "
+                "positive, or #f.",
+     .entry = invoke_builtin<factor_panel>},
+};
+
+const BuiltinTopic kTopic("Statistics", kMatrixBuiltins);
+
+}  // namespace
+}  // namespace alate
