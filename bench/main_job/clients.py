@@ -31,6 +31,8 @@ class Request:
 class Client:
     process: "subprocess.Popen[bytes]"
     skew_slope: float = INITIAL_SKEW_SLOPE
+    fx_rate: float = 1.0
+    running_job_count: int = 0
     partial_line: bytes = b""
 
     def write_source(self, source: str) -> None:
@@ -44,12 +46,17 @@ class Client:
             f"(define (compute-volatility-skew moneyness) (- 1.0 (* {skew_slope!r} moneyness)))"
         )
 
+    def assign_fx_rate(self, fx_rate: float) -> None:
+        self.fx_rate = fx_rate
+        self.write_source(f"(set-fx-rate! {fx_rate!r})")
+
 
 class ClientPool:
     """Starts clients with `command`; each evaluates `definitions` and loads the benchmark."""
 
-    def __init__(self, command: list[str], definitions: str):
+    def __init__(self, command: list[str], definitions: str, shared_user: str | None = None):
         self.command = command
+        self.shared_user = shared_user
         loads = (f'(load "{Path(__file__).resolve().with_name(name)}")' for name in SOURCE_NAMES)
         self.prelude = "\n".join((definitions, *loads))
         self.clients: list[Client] = []
@@ -59,7 +66,8 @@ class ClientPool:
 
     def start_client(self, user: str) -> Client:
         process = subprocess.Popen(
-            [*self.command, "--user", user], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            [*self.command, "--user", self.shared_user or user],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE
         )
         assert process.stdout
         client = Client(process)

@@ -9,6 +9,21 @@
   (volatility position-volatility)
   (quantity position-quantity))
 
+(define-record-type digital
+  (make-digital strike expiry volatility payout)
+  digital?
+  (strike digital-strike)
+  (expiry digital-expiry)
+  (volatility digital-volatility)
+  (payout digital-payout))
+
+;; `cash-flows` is a list of (time . amount).
+(define-record-type bond
+  (make-bond cash-flows quantity)
+  bond?
+  (cash-flows bond-cash-flows)
+  (quantity bond-quantity))
+
 ;; One underlying: a vector of positions, and the spot and volatility scale of each historical day.
 (define-record-type shard
   (make-shard index positions spots volatility-scales)
@@ -40,21 +55,27 @@
 (define (draw-volatility-scale seed scenario)
   (exp (* 0.05 (draw-normal seed (+ (* 2 scenario) 1)))))
 
-;; A position holds one of the underlying's 128 listed contracts.
-(define (generate-position seed index)
+;; A position holds one of the underlying's 128 listed contracts. With `mixed?`, one contract in
+;; eight is a digital option and one is a bond.
+(define (generate-position seed index mixed?)
   (let* ((bits (hash-integers (+ seed 500000) index))
-         (contract (remainder bits 128)))
-    (make-position (if (even? contract) 'call 'put)
-                   (+ 85.0 (* 2.0 (quotient contract 8)))
-                   (* 0.25 (+ 1 (remainder (quotient contract 2) 4)))
-                   (+ 0.15 (* 0.01 (remainder (+ contract seed) 21)))
-                   (- (remainder (quotient bits 128) 200) 79.5))))
+         (contract (remainder bits 128))
+         (strike (+ 85.0 (* 2.0 (quotient contract 8))))
+         (expiry (* 0.25 (+ 1 (remainder (quotient contract 2) 4))))
+         (volatility (+ 0.15 (* 0.01 (remainder (+ contract seed) 21))))
+         (quantity (- (remainder (quotient bits 128) 200) 79.5)))
+    (case (and mixed? (remainder contract 8))
+      ((6) (make-digital strike expiry volatility (* 10.0 quantity)))
+      ((7) (make-bond '((0.5 . 2.0) (1.0 . 2.0) (1.5 . 2.0) (2.0 . 102.0)) quantity))
+      (else (make-position (if (even? contract) 'call 'put) strike expiry volatility quantity)))))
 
+;; The second half of a shard's positions mixes instrument types.
 (define (generate-shard index position-count)
   (let ((positions (make-vector position-count #f)))
     (do ((offset 0 (+ offset 1)))
         ((= offset position-count))
-      (vector-set! positions offset (generate-position index offset)))
+      (vector-set! positions offset
+                   (generate-position index offset (>= offset (quotient position-count 2)))))
     (make-shard index
                 positions
                 (f64vector-tabulate (lambda (day) (draw-spot index day)) historical-day-count)
@@ -87,11 +108,25 @@
         call-price
         (+ (- call-price spot) discounted-strike))))
 
-;; Returns the value of the positions of `shard` with indexes in [start, end).
-(define (price-positions shard start end spot volatility-scale)
-  (let ((positions (shard-positions shard)))
-    (do ((index start (+ index 1))
-         (total 0.0 (let ((position (vector-ref positions index)))
-                      (+ total (* (position-quantity position)
-                                  (price-option position spot volatility-scale))))))
-        ((= index end) total))))
+(define (price-option-position position spot volatility-scale)
+  (* (position-quantity position) (price-option position spot volatility-scale)))
+
+(define (price-digital digital spot volatility-scale)
+  (let* ((expiry (digital-expiry digital))
+         (moneyness (log (/ spot (digital-strike digital))))
+         (deviation (* (digital-volatility digital) (compute-volatility-skew moneyness)
+                       volatility-scale (sqrt expiry))))
+    (* (digital-payout digital)
+       (exp (* -0.03 expiry))
+       (compute-normal-cdf (- (/ (+ moneyness (* 0.03 expiry)) deviation) (* 0.5 deviation))))))
+
+(define (price-bond bond yield)
+  (* (bond-quantity bond)
+     (fold (lambda (cash-flow total) (+ total (* (cdr cash-flow) (exp (- (* yield (car cash-flow)))))))
+           0.0
+           (bond-cash-flows bond))))
+
+(define (price-any-position position spot volatility-scale)
+  (cond ((position? position) (price-option-position position spot volatility-scale))
+        ((digital? position) (price-digital position spot volatility-scale))
+        (else (price-bond position (* 0.03 volatility-scale)))))

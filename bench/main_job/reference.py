@@ -16,6 +16,8 @@ HASH_MODULUS = 2**31 - 1
 CONTRACT_COUNT = 128
 CURRENT_SPOT = 100.0
 RATE = 0.03
+DIGITAL_PAYOUT = 10
+BOND_CASH_FLOWS = ((0.5, 2), (1, 2), (1.5, 2), (2, 102))
 RELATIVE_TOLERANCE = 1e-9
 CDF_COEFFICIENTS = [1.330274429, -1.821255978, 1.781477937, -0.356563782, 0.319381530, 0]
 
@@ -37,19 +39,26 @@ def compute_normal_cdf(x: Floats) -> Floats:
     return np.where(x < 0, tail, 1 - tail)
 
 
-def price_contracts(shard: int, skew_slope: float, spots: Floats, scales: Floats) -> Floats:
-    """Returns a matrix with one row per contract and one column per element of `spots`."""
-    contracts = np.arange(CONTRACT_COUNT)[:, np.newaxis]
+def price_contracts(job: Job, shard: int, contracts: Integers, spots: Floats,
+                    scales: Floats) -> Floats:
+    """Returns a matrix with a row per element of `contracts` and a column per one of `spots`."""
+    contracts = contracts[:, np.newaxis]
     signs = 1 - 2 * (contracts % 2)
     strikes = 85.0 + 2 * (contracts // 8)
     expiries = (1 + contracts // 2 % 4) / 4
     moneyness = np.log(spots) - np.log(strikes)
-    volatilities = (0.15 + (contracts + shard) % 21 / 100) * (1 - skew_slope * moneyness) * scales
+    skews = 1 - job.skew_slope * moneyness
+    volatilities = (0.15 + (contracts + shard) % 21 / 100) * skews * scales
     deviations = volatilities * np.sqrt(expiries)
     d1 = (moneyness + (RATE + volatilities**2 / 2) * expiries) / deviations
     asset_leg = spots * compute_normal_cdf(signs * d1)
-    cash_leg = strikes * np.exp(-RATE * expiries) * compute_normal_cdf(signs * (d1 - deviations))
-    return np.asarray(signs * (asset_leg - cash_leg))
+    digitals = np.exp(-RATE * expiries) * compute_normal_cdf(signs * (d1 - deviations))
+    prices = signs * (asset_leg - strikes * digitals)
+    if job.shape.instruments == "mixed":
+        bonds = sum(amount * np.exp(-RATE * scales * time) for time, amount in BOND_CASH_FLOWS)
+        prices = np.where(contracts % 8 == 6, DIGITAL_PAYOUT * digitals, prices)
+        prices = np.where(contracts % 8 == 7, bonds, prices)
+    return np.asarray(prices)
 
 
 def compute_pnl(job: Job) -> Floats:
@@ -62,10 +71,11 @@ def compute_pnl(job: Job) -> Floats:
         # Two leading zeros make column 0 the current market.
         normals = np.concatenate((np.zeros(2), draw_normals(seed, 2 * len(pnl))))
         spots = CURRENT_SPOT * np.exp(0.02 * normals[::2])
-        prices = price_contracts(shard, job.skew_slope, spots, np.exp(0.05 * normals[1::2]))
-        values = np.einsum("c,cs->s", net_quantities, prices)
+        contracts = np.flatnonzero(net_quantities)
+        prices = price_contracts(job, shard, contracts, spots, np.exp(0.05 * normals[1::2]))
+        values = np.einsum("c,cs->s", net_quantities[contracts], prices)
         pnl += values[1:] - values[0]
-    return pnl
+    return pnl * job.fx_rate
 
 
 def check_answer(job: Job) -> bool:

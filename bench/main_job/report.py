@@ -2,14 +2,15 @@
 
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from workload import BATCH, INTERACTIVE_CLASSES, Job
+from workload import BATCH, DESK, INTERACTIVE_CLASSES, Job
 
 PHASES = ("calm", "failure")
 TICK_BUCKET_RATIO = 1.05
 TICK_TARGET_MS = 20
+FAILURE_TARGET_FACTOR = 2
 
 
 @dataclass
@@ -47,14 +48,18 @@ class Report:
 
     def add_jobs(self, jobs: list[Job], failure_start: float, failure_end: float) -> None:
         for phase, job_class in itertools.product(PHASES, (*INTERACTIVE_CLASSES, BATCH)):
-            latencies = Counter(
-                job.latency * 1000 if job.is_correct else math.inf
-                for job in jobs
-                if job.job_class == job_class
-                and PHASES[failure_start <= job.scheduled_time < failure_end] == phase
-            )
-            target = job_class.target_ms if phase == "calm" else job_class.failure_target_ms
-            self.add_row(job_class.name, phase, latencies, target)
+            histograms: dict[str, Counter[float]] = defaultdict(Counter)
+            for job in jobs:
+                if (job.job_class == job_class
+                        and PHASES[failure_start <= job.scheduled_time < failure_end] == phase):
+                    for label in ("", *["compact"] * job.is_compact(), *job.shape.list_labels()):
+                        histograms[label][job.latency * 1000 if job.is_correct else math.inf] += 1
+            targets = {"": job_class.target_ms, "compact": job_class.compact_target_ms}
+            for label, histogram in sorted(histograms.items()):
+                target = targets.get(label)
+                if target and phase == "failure":
+                    target = FAILURE_TARGET_FACTOR * target if job_class == DESK else None
+                self.add_row(f"{job_class.name} {label}".strip(), phase, histogram, target)
         errors = Counter(
             f"{job.job_class.name}: {'wrong answer' if job.answer else job.error}"
             for job in jobs
@@ -85,13 +90,14 @@ class Report:
             self.problems.append(f"{kind}: {wrong_count} wrong, {node_down_count} node-down")
 
     def format_text(self) -> str:
-        lines = ["class        phase      count    p50 ms    p99 ms    max ms  p99 target"]
+        lines = ["class and shape".ljust(34)
+                 + "phase      count    p50 ms    p99 ms    max ms  p99 target"]
         for row in self.rows:
             verdict = ""
             if row.target_ms:
                 is_met = row.p99_ms <= row.target_ms
                 verdict = f"  {row.target_ms:g} {'met' if is_met else 'MISSED'}"
-            lines.append(f"{row.name:<13}{row.phase:<8}{row.count:>8}{row.p50_ms:>10.1f}"
+            lines.append(f"{row.name:<34}{row.phase:<8}{row.count:>8}{row.p50_ms:>10.1f}"
                          f"{row.p99_ms:>10.1f}{row.max_ms:>10.1f}{verdict}")
         lines += [f"{name}: {value:,.{0 if value >= 100 or value == int(value) else 1}f}"
                   for name, value in self.figures.items()]

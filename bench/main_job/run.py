@@ -26,6 +26,7 @@ from clients import Client, ClientPool, Request
 from local_cluster import LocalCluster
 from reference import check_answer
 from report import Report
+from shapes import DIMENSIONS
 from workload import BATCH, Job, Workload
 
 BYTES_PER_POSITION = 72
@@ -75,8 +76,12 @@ def parse_options() -> argparse.Namespace:
                         help="seconds between two bursts of one feeder")
     parser.add_argument("--tick-order", choices=("sorted", "shuffled"), default="sorted",
                         help="all feeders visit the servers in one order, or each in its own")
-    parser.add_argument("--fan-out", choices=("spawn", "nested", "flat"), default="spawn",
-                        help="a slice's processes are local, nested tasks or tasks of the client")
+    for name, choices in DIMENSIONS.items():
+        parser.add_argument(f"--{name.replace('_', '-')}", nargs="+", choices=choices,
+                            default=choices, help="the values that jobs draw (default: all)")
+    parser.add_argument("--shards-per-job", type=int, nargs=2, default=(1, 1000),
+                        metavar=("MIN", "MAX"), help="narrows the range of each interactive class")
+    parser.add_argument("--user", help="run all clients as this user, instead of one user each")
     parser.add_argument("--background", nargs="+", choices=BACKGROUND_KINDS,
                         default=BACKGROUND_KINDS, help="the background loads to run")
     parser.add_argument("--burst-at", type=float, nargs="+",
@@ -124,15 +129,15 @@ class Benchmark:
             command += ["--secret-file", str(secret_file)]
         position_count = round(options.shard_mb * 1e6 / BYTES_PER_POSITION)
         definitions = (f"(define positions-per-shard {position_count})"
-                       f"(define fan-out '{options.fan_out})"
                        f"(define tick-order '{options.tick_order})"
                        f"(define driver-count {options.driver_count})"
                        f"(define driver-index {options.driver_index})")
-        self.pool = stack.enter_context(closing(ClientPool(command, definitions)))
+        self.pool = stack.enter_context(closing(ClientPool(command, definitions, options.user)))
         self.workload = Workload(options.seed, options.shards, position_count, options.duration,
-                                 options.driver_index)
+                                 options.driver_index,
+                                 {name: getattr(options, name) for name in DIMENSIONS},
+                                 options.shards_per_job)
         self.jobs: list[Job] = []
-        self.unfinished_count = 0
         self.start_time = 0.0
         self.report = Report(target_factor=2 if options.headroom else 1)
 
@@ -148,15 +153,19 @@ class Benchmark:
         if job.new_skew_slope is not None:
             client.redefine_pricer(job.new_skew_slope)
         job.skew_slope = client.skew_slope
+        if job.shape.input == "setting":
+            if not client.running_job_count:  # An assignment would change a running job's answer.
+                client.assign_fx_rate(job.fx_rate)
+            job.fx_rate = client.fx_rate
         self.jobs.append(job)
-        self.unfinished_count += 1
+        client.running_job_count += 1
         on_done = functools.partial(self.finish_job, client, job)
         self.pool.start_request(client, job.format_expression(), on_done)
 
     def finish_job(self, client: Client, job: Job, request: Request) -> None:
         job.latency = self.get_elapsed_time() - job.scheduled_time
         job.answer, job.error = request.numbers, request.error
-        self.unfinished_count -= 1
+        client.running_job_count -= 1
         if job.job_class == BATCH and self.get_elapsed_time() < self.options.duration:
             self.submit_batch_job(client)
 
@@ -231,7 +240,8 @@ class Benchmark:
             events.enterabs(sample_time, 0, self.sample_memory, (controller, sample_time))
         events.run()
         deadline = options.duration + options.timeout
-        while self.unfinished_count and self.get_elapsed_time() < deadline:
+        while (any(client.running_job_count for client in pool.clients)
+               and self.get_elapsed_time() < deadline):
             pool.poll_answers(0.1)
         final_cpu_seconds, final_bytes = pool.evaluate(controller, "(measure-servers)")
         cpu_seconds = final_cpu_seconds - initial_cpu_seconds
@@ -275,7 +285,9 @@ def main() -> int:
     if options.json:
         jobs = [
             {"class": job.job_class.name, "time": job.scheduled_time, "latency": job.latency,
-             "valuations": job.count_valuations(), "redefined": job.new_skew_slope is not None}
+             "valuations": job.count_valuations(), "redefined": job.new_skew_slope is not None,
+             "is_correct": job.is_correct, "is_compact": job.is_compact(),
+             **dataclasses.asdict(job.shape)}
             for job in benchmark.jobs
         ]
         options.json.write_text(json.dumps({**dataclasses.asdict(benchmark.report), "jobs": jobs}))

@@ -1,9 +1,12 @@
 """Draws the jobs of the fleet load from a seed."""
 
 import math
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+
+from shapes import STORED_FX_RATE, Shape
 
 HISTORICAL_DAY_COUNT = 500
 INITIAL_SKEW_SLOPE = 0.1
@@ -11,6 +14,9 @@ SIZE_SIGMA = 0.5
 ZIPF_EXPONENT = 0.9
 REDEFINITION_PROBABILITY = 0.2
 BURST_FACTOR = 3
+MAX_RESULT_NUMBER_COUNT = 500_000
+MAX_COMPACT_RESULT_BYTES = 100_000
+MIN_BLOCK_SCENARIO_COUNT = 10
 
 
 @dataclass(frozen=True)
@@ -18,17 +24,17 @@ class JobClass:
     name: str
     mean_position_count: int
     scenario_count: int
-    slice_count: int
-    range_size: int  # Positions per process, or scenarios per process for Monte Carlo.
-    arrivals_per_second: float
-    target_ms: float | None
-    failure_target_ms: float | None = None
+    shard_count_range: tuple[int, int]
+    process_count: int
+    arrivals_per_second: float = 0
+    target_ms: float | None = None
+    compact_target_ms: float | None = None
 
 
-WHAT_IF = JobClass("what-if", 100, HISTORICAL_DAY_COUNT, 3, 1, 16, 25)
-DESK = JobClass("desk-var", 2_000, HISTORICAL_DAY_COUNT, 16, 4, 3.6, 100, 500)
-MONTE_CARLO = JobClass("monte-carlo", 1_000, 10_000, 16, 80, 0.4, 500)
-BATCH = JobClass("batch", 2_000_000, HISTORICAL_DAY_COUNT, 400, 100, 0, None)
+WHAT_IF = JobClass("what-if", 100, HISTORICAL_DAY_COUNT, (1, 100), 100, 16, 25, 15)
+DESK = JobClass("desk-var", 2_000, HISTORICAL_DAY_COUNT, (1, 1000), 500, 3.6, 100, 25)
+MONTE_CARLO = JobClass("monte-carlo", 1_000, 10_000, (1, 50), 2_000, 0.4, 200, 60)
+BATCH = JobClass("batch", 2_000_000, HISTORICAL_DAY_COUNT, (100, 1000), 20_000)
 INTERACTIVE_CLASSES = (WHAT_IF, DESK, MONTE_CARLO)
 
 
@@ -36,7 +42,9 @@ INTERACTIVE_CLASSES = (WHAT_IF, DESK, MONTE_CARLO)
 class Job:
     job_class: JobClass
     scheduled_time: float  # Seconds from the start of the run.
+    shape: Shape
     slices: list[tuple[int, int, int]]  # Shard index, and the start and end of its positions.
+    fx_rate: float
     seed: int
     new_skew_slope: float | None  # Set if the client redefines the pricer before this job.
     skew_slope: float = INITIAL_SKEW_SLOPE
@@ -48,47 +56,83 @@ class Job:
     def count_valuations(self) -> int:
         return sum(end - start for _, start, end in self.slices) * self.job_class.scenario_count
 
+    def count_blocks_per_slice(self) -> int:
+        job_class, shape = self.job_class, self.shape
+        count = round(job_class.process_count / shape.shard_count)
+        if shape.split == "scenario":
+            count = min(count, job_class.scenario_count // MIN_BLOCK_SCENARIO_COUNT)
+        elif shape.fan_out == "map" or job_class == MONTE_CARLO:
+            # Each block returns all scenarios to the caller, or draws all of them.
+            max_block_count = MAX_RESULT_NUMBER_COUNT // job_class.scenario_count
+            count = min(count, max_block_count // shape.shard_count)
+        return max(count, 1)
+
+    def is_compact(self) -> bool:
+        blocks_per_slice = self.count_blocks_per_slice()
+        block_count = sum(min(blocks_per_slice, end - start) for _, start, end in self.slices)
+        number_count = self.shape.count_result_vectors(block_count) * self.job_class.scenario_count
+        bytes_per_number = 16 if self.shape.result == "hash-table" else 8
+        return number_count * bytes_per_number < MAX_COMPACT_RESULT_BYTES
+
     def format_expression(self) -> str:
         slices = " ".join(f"({shard} {start} {end})" for shard, start, end in self.slices)
-        arguments = f"'({slices}) {self.job_class.range_size}"
-        if self.job_class == MONTE_CARLO:
-            return f"(run-monte-carlo-var {arguments} {self.job_class.scenario_count} {self.seed})"
-        return f"(run-historical-var {arguments})"
+        return self.shape.format_call(
+            f"{self.count_blocks_per_slice()} {self.job_class.scenario_count} '({slices})",
+            self.fx_rate, self.seed if self.job_class == MONTE_CARLO else None)
 
 
 class Workload:
     """Shard popularity is Zipf, and the ranking is replaced at half of `duration`."""
 
     def __init__(self, seed: int, shard_count: int, positions_per_shard: int, duration: float,
-                 driver_index: int):
+                 driver_index: int, shape_choices: Mapping[str, Sequence[str]],
+                 shard_count_range: tuple[int, int]):
         """Drivers with one `seed` have the same rankings and different jobs."""
         self.rng = np.random.default_rng(seed)
         self.positions_per_shard = positions_per_shard
         self.duration = duration
+        self.shape_choices = shape_choices
+        self.shard_count_range = shard_count_range
         weights = np.arange(1, shard_count + 1) ** -ZIPF_EXPONENT
         self.popularity = weights / weights.sum()
         self.rankings = [self.rng.permutation(shard_count) for _ in range(2)]
         if driver_index > 0:
             self.rng = np.random.default_rng([seed, driver_index])
 
+    def draw_shape(self, job_class: JobClass, position_count: int) -> Shape:
+        """The shard count is log-uniform, and the other dimensions are uniform and independent."""
+        values = {name: choices[self.rng.integers(len(choices))]
+                  for name, choices in self.shape_choices.items()}
+        low, high = job_class.shard_count_range
+        if job_class == BATCH:
+            values["book"] = "stored"
+            if values["launch"] == "detached" and values["input"] == "setting":
+                values["input"] = "constant"  # A detached job cannot reach a client's cell.
+        else:
+            values["launch"] = "attached"
+            low, high = np.clip(self.shard_count_range, low, high)
+        shard_count = int(low * ((high + 1) / low) ** self.rng.random())
+        return Shape(min(shard_count, position_count, len(self.popularity)), **values)
+
     def draw_job(self, job_class: JobClass, scheduled_time: float, size_scale: float = 1) -> Job:
         size_factor = size_scale * self.rng.lognormal(-SIZE_SIGMA**2 / 2, SIZE_SIGMA)
-        position_count = round(job_class.mean_position_count * size_factor / job_class.slice_count)
-        position_count = min(max(position_count, 1), self.positions_per_shard)
-        ranking = self.rankings[scheduled_time >= self.duration / 2]
-        shards = self.rng.choice(
-            ranking,
-            job_class.slice_count,
-            replace=job_class.slice_count > len(ranking),
-            p=None if job_class == BATCH else self.popularity,
-        )
-        starts = self.rng.integers(self.positions_per_shard - position_count + 1, size=len(shards))
+        position_count = max(round(job_class.mean_position_count * size_factor), 1)
+        shape = self.draw_shape(job_class, position_count)
+        shards = self.rng.choice(self.rankings[scheduled_time >= self.duration / 2],
+                                 shape.shard_count, replace=False,
+                                 p=None if job_class == BATCH else self.popularity)
+        half_count = self.positions_per_shard // 2  # The second half of a shard is mixed.
+        sizes = np.minimum((position_count + np.arange(len(shards))) // len(shards), half_count)
+        starts = self.rng.integers(half_count - sizes + 1)
+        if shape.instruments == "mixed":
+            starts += half_count
         redefines = self.rng.random() < REDEFINITION_PROBABILITY
         return Job(
             job_class,
             scheduled_time,
-            [(int(shard), int(start), int(start) + position_count)
-             for shard, start in zip(shards, starts)],
+            shape,
+            list(zip(shards.tolist(), starts.tolist(), (starts + sizes).tolist())),
+            fx_rate=STORED_FX_RATE if shape.input == "dataset" else self.rng.uniform(0.5, 2),
             seed=int(self.rng.integers(10**6, 10**9)),
             new_skew_slope=self.rng.uniform(0.05, 0.5) if redefines else None,
         )

@@ -124,13 +124,13 @@ def start_driver(alate, cluster, report_path, *options):
         env=alate.environment)
 
 
-@pytest.mark.parametrize("fan_out", ["spawn", "nested", "flat"])
+@pytest.mark.parametrize("fan_out", ["map", "nested", "sub-books", "async", "spawn", "sum"])
 def test_the_benchmark_driver_checks_all_five_classes(alate, tmp_path, fan_out):
     cluster = alate.start_cluster(2, machine_count=2, thread_count=1)
     driver = start_driver(alate, cluster, tmp_path / "report.json", f"--fan-out={fan_out}")
     assert driver.wait() == 0
     report = json.loads((tmp_path / "report.json").read_text())
-    assert {row["name"] for row in report["rows"]} == {
+    assert {row["name"].split()[0] for row in report["rows"]} == {
         "what-if", "desk-var", "monte-carlo", "batch", "ticks"}
 
 

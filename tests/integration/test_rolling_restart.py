@@ -21,4 +21,5 @@ def test_rolling_restart_under_the_main_job_loses_no_job_message_or_dataset(alat
             cluster.restart_node(name)
         output = driver.stdout.read()
     assert driver.returncode == 0, output
-    assert cluster.evaluate("(length (dataset-map (lambda (shard) #t) (datasets)))") == "16"
+    # The driver stores 16 shards and the FX rates.
+    assert cluster.evaluate("(length (dataset-map (lambda (shard) #t) (datasets)))") == "17"
