@@ -3,6 +3,7 @@
 #include <boost/container/flat_set.hpp>
 
 #include "codec/flatten.h"
+#include "codec/segments/capture_parts.h"
 #include "codec/segments/read_only_error.h"
 #include "codec/segments/segment_rebinding.h"
 #include "data/arithmetic.h"
@@ -72,8 +73,11 @@ Value freeze_value(Heap& heap, Value value, SegmentKind kind, std::string_view s
   GraphCopy copy(make_freeze_policy(kind));
   const Value root = flatten_value(heap, copy, value, kind == SegmentKind::kTaskCapture);
   heap.charge_fuel(copy.get_words().size());
-  return freeze_flat_graph({root, copy.get_words()}, copy.get_findings().large_segments, kind,
-                           subject, copy.get_cell_segment_count());
+  FlatGraph graph{root, copy.get_words()};
+  std::vector<Value> storage;
+  if (kind == SegmentKind::kTaskCapture) graph = split_capture(graph, storage);
+  return freeze_flat_graph(graph, copy.get_findings().large_segments, kind, subject,
+                           copy.get_cell_segment_count());
 }
 
 bool is_frozen(Value value) {

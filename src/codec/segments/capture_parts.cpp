@@ -1,0 +1,139 @@
+#include "codec/segments/capture_parts.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "codec/segments/segment_instance.h"
+
+namespace alate {
+namespace {
+
+/// Bounds the work on a closure with many variables that reach the same objects.
+constexpr size_t kMaxAttemptCount = 16;
+
+/// Returns a segment with `words`. Reusing a recent one saves its encoding and its hash.
+const SegmentInstance& obtain_segment(const std::vector<Value>& words) {
+  constexpr size_t kMaxRecentCount = 4;
+  constexpr size_t kMaxRecentWordCount = 32 << 10;
+  struct RecentPart {
+    std::vector<Value> words;
+    const SegmentInstance* segment;
+    uint32_t collection_mark;  ///< The segment lives at least until the next cycle starts.
+  };
+  thread_local std::deque<RecentPart> recent_parts;
+  const uint32_t collection_mark = NodeObject::get_current_mark();
+  for (const RecentPart& part : recent_parts) {
+    if (part.collection_mark == collection_mark && part.words == words) return *part.segment;
+  }
+  const SegmentInstance& segment = SegmentInstance::create(words, SegmentKind::kTaskCapture);
+  if (words.size() <= kMaxRecentWordCount)
+    recent_parts.push_front({words, &segment, collection_mark});
+  if (recent_parts.size() > kMaxRecentCount) recent_parts.pop_back();
+  return segment;
+}
+
+class CaptureSplitter {
+ public:
+  CaptureSplitter(const FlatGraph& graph, std::vector<Value>& storage)
+      : graph_(graph), words_(storage), replacements_(graph.words.size() / 2, kAbsent) {}
+
+  FlatGraph split_graph() {
+    for (const Value part : list_captured_data()) {
+      if (attempt_count_ < kMaxAttemptCount) try_freeze_part(part);
+    }
+    if (segments_.empty()) return graph_;
+    const Value root = copy_objects(graph_.root);
+    return {root, words_};
+  }
+
+ private:
+  static bool is_offset(Value value) { return value.is_pointer() && !is_in_shared_space(value); }
+  static size_t get_unit_index(Value offset) { return offset.get_bits() / (2 * sizeof(Value)); }
+
+  std::span<const Value> get_object_words(Value offset) const {
+    const size_t index = 2 * get_unit_index(offset);
+    return graph_.words.subspan(index, get_object_word_count(graph_.words[index]));
+  }
+
+  std::vector<Value> list_captured_data() const {
+    std::vector<Value> data;
+    std::vector<bool> is_visited(replacements_.size());
+    for (std::deque queue{graph_.root}; !queue.empty(); queue.pop_front()) {
+      const Value offset = queue.front();
+      if (!is_offset(offset) || is_visited[get_unit_index(offset)]) continue;
+      is_visited[get_unit_index(offset)] = true;
+      const std::span<const Value> words = get_object_words(offset);
+      if (offset.is_closure() ||
+          (offset.is_object() && Header(words[0]).get_type() == ObjectType::kEnvironment)) {
+        queue.insert(queue.end(), words.begin() + 1, words.end());
+      } else {
+        data.push_back(offset);
+      }
+    }
+    return data;
+  }
+
+  /// Makes `words_` the flat graph of what `root` reaches outside the frozen parts.
+  Value copy_objects(Value root) {
+    words_.clear();
+    words_.reserve(graph_.words.size());
+    copied_indexes_.clear();
+    is_self_contained_ = true;
+    root = translate_value(root);
+    for (size_t index = 0; index < words_.size();) {
+      const size_t start = std::exchange(index, words_.size());
+      scan_slots(std::span(words_).subspan(start),
+                 [&](Value& slot) { slot = translate_value(slot); });
+    }
+    return root;
+  }
+
+  Value translate_value(Value value) {
+    if (is_offset(value)) {
+      Value& replacement = replacements_[get_unit_index(value)];
+      if (replacement == kAbsent) {
+        replacement = Value::from_bits(words_.size() * sizeof(Value) + value.get_tag());
+        copied_indexes_.push_back(get_unit_index(value));
+        const std::span<const Value> words = get_object_words(value);
+        words_.insert(words_.end(), words.begin(), words.end());
+      }
+      value = replacement;
+    }
+    // A send may make a part copy-on-write, which would leave the segments below it read-only.
+    if (const SegmentInstance* segment = is_shared_pointer(value) && !is_node_object(value)
+                                             ? SegmentInstance::find_containing(value)
+                                             : nullptr)
+      is_self_contained_ &= segment->get_kind() <= SegmentKind::kLiteral;
+    return value;
+  }
+
+  void try_freeze_part(Value part) {
+    copy_objects(part);
+    const bool is_large = words_.size() * sizeof(Value) >= kMinCapturePartSize;
+    attempt_count_ += is_large;
+    // Two parts with one hash would have one identity.
+    const bool is_frozen =
+        is_large && is_self_contained_ && std::ranges::count(segments_, words_) == 0;
+    const Value* base =
+        is_frozen ? obtain_segment(segments_.emplace_back(words_)).get_base() : nullptr;
+    for (const size_t index : copied_indexes_)
+      replacements_[index] = is_frozen ? resolve_offset(replacements_[index], base) : kAbsent;
+  }
+
+  const FlatGraph& graph_;
+  std::vector<Value>& words_;
+  std::vector<Value> replacements_;  ///< For the object at each unit of two words.
+  std::vector<size_t> copied_indexes_;
+  std::vector<std::vector<Value>> segments_;  ///< The flat words of each frozen part.
+  bool is_self_contained_ = true;
+  size_t attempt_count_ = 0;
+};
+
+}  // namespace
+
+FlatGraph split_capture(const FlatGraph& graph, std::vector<Value>& storage) {
+  if (graph.words.size_bytes() < kMinCapturePartSize) return graph;
+  return CaptureSplitter(graph, storage).split_graph();
+}
+
+}  // namespace alate

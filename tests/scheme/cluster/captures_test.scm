@@ -1,0 +1,31 @@
+;; Data that many tasks capture crosses to a node once, although their other variables differ.
+
+(load "tests/scheme/cluster/support.scm")
+
+(define (make-book) (list-tabulate 400 (lambda (index) (vector index (sqrt (+ index 0.5))))))
+(define (count-sent-bytes)
+  (apply + (map (lambda (node) (get-statistic 'bytes-sent node)) (cons (current-node) (nodes)))))
+
+(define (check-sent-once run-tasks)
+  (let ((start-count (count-sent-bytes)))
+    (check-equal (run-tasks (make-book)) (iota 200))
+    (check-true (< (- (count-sent-bytes) start-count) (* 200 1500)))))
+
+(define (start-tasks book)
+  (map await (map (lambda (index) (async (lambda () (vector-ref (list-ref book index) 0))))
+                  (iota 200))))
+(check-sent-once start-tasks)
+(check-sent-once (lambda (book) (await (async (lambda () (start-tasks book))))))
+
+;; Identity, sharing and cycles are preserved. A capture is read-only, and a result is mutable.
+(let* ((book (make-book)) (equal-book (make-book)) (reversed (reverse book)) (position (car book))
+       (holder (make-vector 500 #f)))
+  (define (inspect-captures)
+    (list (eq? book equal-book) (eq? (car book) position) (eq? (last reversed) position)
+          (eq? (vector-ref holder 0) inspect-captures)))
+  (vector-set! holder 0 inspect-captures)
+  (check-equal (await (async inspect-captures)) '(#f #t #t #t))
+  (check-error-message (await (async (lambda () (vector-set! (car book) 0 1)))) "the variable book")
+  (let ((result (await (async (lambda () (cons book reversed))))))
+    (vector-set! (caar result) 0 'changed)
+    (check-equal (vector-ref (last (cdr result)) 0) 'changed)))
