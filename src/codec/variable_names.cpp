@@ -7,9 +7,7 @@
 #include "codec/flat_graph.h"
 
 namespace alate {
-namespace {
 
-/// The name of the variable that slot `index` of `object` holds, or #f.
 Value get_slot_name(Value object, size_t index) {
   const auto select_name = [index](const std::vector<Value>& names, size_t first_index) {
     return index - first_index < names.size() ? names[index - first_index] : kFalse;
@@ -23,8 +21,6 @@ Value get_slot_name(Value object, size_t index) {
   return select_name(EnvironmentRef(object).get_code().get_definition().global_names,
                      EnvironmentRef::kFirstGlobalSlot);
 }
-
-}  // namespace
 
 void visit_with_variable_names(Value root, const std::function<bool(Value, Value)>& visit) {
   boost::unordered_flat_set<Value> visited = {root};

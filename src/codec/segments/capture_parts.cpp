@@ -4,10 +4,14 @@
 #include <deque>
 
 #include "codec/segments/segment_instance.h"
+#include "codec/variable_names.h"
 
 namespace alate {
 namespace {
 
+constexpr size_t kMinPartSize = 2048;
+/// A larger graph that is sent repeatedly is moved instead; see large_graph.h.
+constexpr size_t kMaxGraphSize = size_t{4} << 20;
 /// Bounds the work on a closure with many variables that reach the same objects.
 constexpr size_t kMaxAttemptCount = 16;
 
@@ -38,15 +42,21 @@ class CaptureSplitter {
       : graph_(graph), words_(storage), replacements_(graph.words.size() / 2, kAbsent) {}
 
   FlatGraph split_graph() {
-    for (const Value part : list_captured_data()) {
+    for (const CapturedValue& part : list_captured_data()) {
       if (attempt_count_ < kMaxAttemptCount) try_freeze_part(part);
     }
     if (segments_.empty()) return graph_;
+    words_.clear();
     const Value root = copy_objects(graph_.root);
     return {root, words_};
   }
 
  private:
+  struct CapturedValue {
+    Value offset;
+    Value variable_name;
+  };
+
   static bool is_offset(Value value) { return value.is_pointer() && !is_in_shared_space(value); }
   static size_t get_unit_index(Value offset) { return offset.get_bits() / (2 * sizeof(Value)); }
 
@@ -55,28 +65,30 @@ class CaptureSplitter {
     return graph_.words.subspan(index, get_object_word_count(graph_.words[index]));
   }
 
-  std::vector<Value> list_captured_data() const {
-    std::vector<Value> data;
+  std::vector<CapturedValue> list_captured_data() const {
+    std::vector<CapturedValue> data;
     std::vector<bool> is_visited(replacements_.size());
-    for (std::deque queue{graph_.root}; !queue.empty(); queue.pop_front()) {
-      const Value offset = queue.front();
+    for (std::deque<CapturedValue> queue{{graph_.root, kFalse}}; !queue.empty();
+         queue.pop_front()) {
+      const Value offset = queue.front().offset;
       if (!is_offset(offset) || is_visited[get_unit_index(offset)]) continue;
       is_visited[get_unit_index(offset)] = true;
       const std::span<const Value> words = get_object_words(offset);
       if (offset.is_closure() ||
           (offset.is_object() && Header(words[0]).get_type() == ObjectType::kEnvironment)) {
-        queue.insert(queue.end(), words.begin() + 1, words.end());
+        const Value object = resolve_offset(offset, graph_.words.data());
+        for (size_t index = 1; index < words.size(); ++index)
+          queue.push_back({words[index], get_slot_name(object, index - 1)});
       } else {
-        data.push_back(offset);
+        data.push_back(queue.front());
       }
     }
     return data;
   }
 
-  /// Makes `words_` the flat graph of what `root` reaches outside the frozen parts.
+  /// Appends to `words_` what `root` reaches outside the frozen parts.
   Value copy_objects(Value root) {
-    words_.clear();
-    words_.reserve(graph_.words.size());
+    words_.reserve(words_.size() + graph_.words.size());
     copied_indexes_.clear();
     is_self_contained_ = true;
     root = translate_value(root);
@@ -107,9 +119,12 @@ class CaptureSplitter {
     return value;
   }
 
-  void try_freeze_part(Value part) {
-    copy_objects(part);
-    const bool is_large = words_.size() * sizeof(Value) >= kMinCapturePartSize;
+  void try_freeze_part(const CapturedValue& part) {
+    // The part starts with the pair (name . data), because its read-only error names one variable.
+    words_ = {part.variable_name, kFalse};
+    const Value root = copy_objects(part.offset);
+    words_[1] = root;
+    const bool is_large = words_.size() * sizeof(Value) >= kMinPartSize;
     attempt_count_ += is_large;
     // Two parts with one hash would have one identity.
     const bool is_frozen =
@@ -132,7 +147,8 @@ class CaptureSplitter {
 }  // namespace
 
 FlatGraph split_capture(const FlatGraph& graph, std::vector<Value>& storage) {
-  if (graph.words.size_bytes() < kMinCapturePartSize) return graph;
+  const size_t size = graph.words.size_bytes();
+  if (size < kMinPartSize || size > kMaxGraphSize) return graph;
   return CaptureSplitter(graph, storage).split_graph();
 }
 

@@ -6,9 +6,6 @@
 
 namespace alate {
 
-/// Data of this size in a task's capture gets a segment of its own.
-inline constexpr size_t kMinCapturePartSize = 2048;
-
 /// Freezes each large, self-contained structure below the closures of `graph` by itself, so that
 /// its hash does not depend on the other captured variables. Returns the rest, with its words in
 /// `storage`.

@@ -63,7 +63,7 @@ Value freeze_flat_graph(const FlatGraph& graph, std::span<const SegmentInstance*
   segment.reached_cell_segment_count = cell_segment_count;
   const Value root = rebinding.rebind_graph(resolve_offset(graph.root, segment.get_base()),
                                             segment.get_incomplete_words());
-  if (kind == SegmentKind::kTaskCapture && !segments.empty()) name_captured_segments(segment);
+  if (kind == SegmentKind::kTaskCapture) name_captured_segments(segment);
   return root;
 }
 

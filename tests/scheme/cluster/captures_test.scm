@@ -26,6 +26,17 @@
   (vector-set! holder 0 inspect-captures)
   (check-equal (await (async inspect-captures)) '(#f #t #t #t))
   (check-error-message (await (async (lambda () (vector-set! (car book) 0 1)))) "the variable book")
+  (check-error-message (await (async (lambda () (vector-set! (car equal-book) 0 1))))
+                       "the variable equal-book")
   (let ((result (await (async (lambda () (cons book reversed))))))
     (vector-set! (caar result) 0 'changed)
     (check-equal (vector-ref (last (cdr result)) 0) 'changed)))
+
+;; A dataset that has just been read is unknown as soon as it is dropped.
+(do ((index 0 (+ index 1))) ((= index 5))
+  (await (async (lambda ()
+                  (let ((name (list 'recent index)))
+                    (dataset-put! name (list index))
+                    (check-equal (map dataset-ref (list name name name)) (make-list 3 (list index)))
+                    (dataset-drop! name)
+                    (check-raises dataset-error? (dataset-ref name)))))))
