@@ -57,8 +57,26 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
                            }));
 }
 
+/// The values that this thread has just fetched, which it may use again without the NodeLock. It
+/// holds them weakly, so it forgets them when the node collector starts a cycle.
+std::map<std::string, Value>& get_recent_datasets() {
+  /// The store must still see that a value is in use.
+  constexpr Duration kLifetime = std::chrono::milliseconds(50);
+  thread_local std::map<std::string, Value> values;
+  thread_local std::tuple<uint32_t, uint64_t, int64_t> last_epoch;
+  const std::tuple epoch(NodeObject::get_current_mark(), get_datasets().get_removal_count(),
+                         Clock::now().time_since_epoch() / kLifetime);
+  if (std::exchange(last_epoch, epoch) != epoch) values.clear();
+  return values;
+}
+
 Value get_dataset(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
+  std::map<std::string, Value>& recent_values = get_recent_datasets();
+  const bool has_waited = has_started_request();
+  if (const auto entry = recent_values.find(written_name);
+      entry != recent_values.end() && !has_waited && !is_in_critical_section())
+    return entry->second;
   const auto result = await_result<DatasetStore::FetchResult>(
       [&](auto on_done) {
         if (Sampler::is_any_active()) Sampler::measure_request("the dataset " + written_name);
@@ -67,7 +85,10 @@ Value get_dataset(CallContext& call, Value name) {
       {.is_restartable = true});
   if (!result) return call.suspend();
   if (const auto* failure = std::get_if<Failure>(&*result)) throw make_failure_error(*failure);
-  return decode_frozen(std::get<Payload>(*result), SegmentKind::kDataset);
+  const Value value = decode_frozen(std::get<Payload>(*result), SegmentKind::kDataset);
+  mark_if_collecting(value);
+  if (!has_waited) recent_values[written_name] = value;  // Otherwise a drop may have intervened.
+  return value;
 }
 
 Value drop_dataset(CallContext& call, Value name) {

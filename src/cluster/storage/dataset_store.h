@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <string>
@@ -33,8 +34,10 @@ class DatasetStore {
         holder_(holder),
         extra_holders_(extra_holders),
         cache_(context, loader) {
-    locator.set_removal_listener(
-        [this](const DatasetRecord& record) { cache_.erase_value(record.file.id); });
+    locator.set_removal_listener([this](const DatasetRecord& record) {
+      cache_.erase_value(record.file.id);
+      ++removal_count_;
+    });
   }
 
   /// Stores `value` durably, and in the memory of `holders`, or of two nodes if that is empty.
@@ -59,6 +62,8 @@ class DatasetStore {
   void record_task(const std::string& name, Duration duration) {
     extra_holders_.record_task(name, duration);
   }
+  /// Increases when this node learns of a drop. Thread-safe.
+  uint64_t get_removal_count() const { return removal_count_; }
   void forget_node(NodeId node) { placement_history_.erase(node); }
 
  private:
@@ -83,6 +88,7 @@ class DatasetStore {
   DatasetHolder& holder_;
   ExtraHolders& extra_holders_;
   DatasetCache cache_;
+  std::atomic<uint64_t> removal_count_ = 0;
   std::map<NodeId, PlacementHistory> placement_history_;
 };
 
