@@ -39,12 +39,11 @@ class CodeGenerator {
     const std::vector<Block>& blocks = code_.get_schedule().blocks;
     for (const Block& block : blocks) {
       if (block.kind == kUniform) {
-        uniforms_.emit_step(*block.step, &block == &blocks.back() ? nullptr : &block + 1);
+        uniforms_.emit_block(block);
       } else if (block.kind == kControl) {
         emit_control(*block.step);
       } else {
         block.kind == kPrimitive ? code_.call_primitive(*block.step) : emit_lane_loop(code_, block);
-        uniforms_.forget_registers();
       }
     }
     end_batch();
@@ -52,10 +51,6 @@ class CodeGenerator {
   }
 
  private:
-  void bind_label(const asmjit::Label& label) {
-    code_.bind(label);
-    uniforms_.forget_registers();
-  }
   asmjit::Label push_label() { return labels_.emplace_back(code_.newLabel()); }
   asmjit::Label pop_label() {
     asmjit::Label label = labels_.back();
@@ -70,9 +65,12 @@ class CodeGenerator {
       case kIf:
         return begin_if(step);
       case kEndIf:
-        return bind_label(pop_label());
+        code_.bind(pop_label());
+        return;
       case kLoop:
-        return bind_label(push_label());
+        code_.align(asmjit::AlignMode::kCode, 16);
+        code_.bind(push_label());
+        return;
       default:
         return end_loop(step);
     }
@@ -88,7 +86,8 @@ class CodeGenerator {
   void begin_batch() {
     code_.mov(kBeginRegister, address_invocation(offsetof(Invocation, begin)));
     exit_if_finished();
-    bind_label(push_label());
+    code_.bind(push_label());
+    code_.mov(address_invocation(offsetof(Invocation, failed_iteration)), kBeginRegister);
     code_.mov(rcx, is_unbuffered(code_.get_schedule()) ? kUnbufferedLaneCount
                                                        : code_.get_plan().lane_count);
     code_.cmp(rax, rcx);
@@ -110,16 +109,21 @@ class CodeGenerator {
     const asmjit::Label end = push_label();
     if (step.skipped_values.empty()) return uniforms_.jump_unless(step.operands[0], end);
     uniforms_.jump_unless(step.operands[0], code_.defer_code([this, &step, end] {
-      if (std::ranges::any_of(step.skipped_values, &Location::is_varying)) {
+      if (step.skips_varying_values()) {
         code_.call_primitive(step);
       } else {
-        for (const Location value : step.skipped_values) code_.mov(address_location(value), 0);
+        for (const SkippedValue& skipped : step.skipped_values)
+          uniforms_.clear_value(skipped.value);
       }
       code_.jmp(end);
     }));
   }
 
   void end_loop(const Step& step) {
+    if (step.immediate == 0) {
+      code_.j(uniforms_.test_mask(step.operands[0]), pop_label());
+      return;
+    }
     const asmjit::Label done = code_.newLabel();
     const x86::Mem fuel = address_invocation(offsetof(Invocation, fuel));
     uniforms_.jump_unless(step.operands[0], done);

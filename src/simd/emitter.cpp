@@ -17,8 +17,19 @@ constexpr std::array kSavedRegisters = {kFrameRegister,
 }  // namespace
 
 Emitter::Emitter(const Plan& plan)
-    : plan_(plan), schedule_(fuse_steps(plan)), constants_(plan.locations.size()) {
+    : plan_(plan),
+      schedule_(fuse_steps(plan)),
+      constants_(plan.locations.size()),
+      argument_indexes_(plan.locations.size()) {
+  std::vector<int64_t> updated_arguments;
   for (const Step& step : plan.steps) {
+    if (step.opcode == Opcode::kReduce) updated_arguments.push_back(step.immediate);
+  }
+  for (const Step& step : plan.steps) {
+    if (step.opcode == Opcode::kArgument &&
+        std::ranges::count(updated_arguments, step.immediate) == 0) {
+      argument_indexes_[step.result] = step.immediate;
+    }
     if (step.opcode == Opcode::kConstant) constants_[step.result] = step.immediate;
   }
   holder_.init(asmjit::Environment(asmjit::Arch::kX64));
@@ -43,8 +54,10 @@ x86::Mem Emitter::intern_constant(uint64_t word) {
 }
 
 x86::Mem Emitter::address_uniform(ValueId value) {
-  const std::optional<int64_t> constant = get_constant(value);
-  return constant ? intern_constant(*constant) : address_location(plan_.locations[value]);
+  if (const std::optional<int64_t> constant = get_constant(value))
+    return intern_constant(*constant);
+  const std::optional<int64_t> argument = argument_indexes_[value];
+  return argument ? address_argument(*argument) : address_location(plan_.locations[value]);
 }
 
 void Emitter::call_primitive(const Step& step) {

@@ -57,7 +57,7 @@ class Emitter : public x86::Assembler, private asmjit::ErrorHandler {
   }
 
   x86::Mem intern_constant(uint64_t word);
-  /// The memory that holds a uniform `value`.
+  /// The memory of a uniform `value` that has no register.
   x86::Mem address_uniform(ValueId value);
 
   /// Overwrites all vector registers, and the other registers that the C++ ABI allows.
@@ -78,6 +78,8 @@ class Emitter : public x86::Assembler, private asmjit::ErrorHandler {
   const Schedule schedule_;
   asmjit::CodeHolder holder_;
   std::vector<std::optional<int64_t>> constants_;
+  /// By ValueId, the index of an argument that the program never updates.
+  std::vector<std::optional<int64_t>> argument_indexes_;
   asmjit::Label pool_label_;
   std::vector<uint64_t> pool_;
   boost::unordered_flat_map<uint64_t, int32_t> pool_offsets_;

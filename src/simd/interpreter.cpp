@@ -21,7 +21,8 @@ Outcome run_steps(const std::vector<Step>& steps, size_t& index, Frame& frame) {
       case Opcode::kEndLoop:
         if (frame.words[step.sources[0].index] == 0) break;
         invocation.fuel -= step.immediate;
-        if (invocation.fuel < invocation.min_fuel) return Outcome::kAbandoned;
+        if (step.immediate != 0 && invocation.fuel < invocation.min_fuel)
+          return Outcome::kAbandoned;
         index = step.partner;
         break;
       case Opcode::kEndIf:

@@ -21,6 +21,7 @@
 ///    kReduce may be anywhere, and take effect once and immediately.
 /// 4. The result does not depend on the size of a batch: no iteration loads a word that an earlier
 ///    one stores, and two effect instructions never update one word from different iterations.
+///    Only kReduce updates a word that kArgument reads.
 /// 5. A uniform load or call is made safe by its mask or by checks of uniform conditions,
 ///    because it may run ahead of the checks of varying conditions.
 namespace alate::simd {

@@ -101,7 +101,7 @@ bool assign_locations(Plan& plan) {
     for (const uint32_t start : branches) {
       Step& branch = plan.steps[start];
       if (ranges[step.result].last > branch.partner) {
-        branch.skipped_values.push_back(step.destination);
+        branch.skipped_values.push_back({step.destination, step.result});
       }
     }
   });

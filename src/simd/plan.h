@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "math/instruction_set.h"
@@ -12,6 +13,10 @@ namespace alate::simd {
 struct Location {
   uint32_t index = 0;
   bool is_varying = false;
+};
+
+struct SkippedValue : Location {
+  ValueId value;
 };
 
 struct Step;
@@ -28,13 +33,17 @@ struct Step : Instruction {
   /// For kIf, kLoop and kEndLoop, the index of the step at the other end of the region.
   uint32_t partner = 0;
   /// For kIf, the values that the region defines and that are used after it.
-  std::vector<Location> skipped_values;
+  std::vector<SkippedValue> skipped_values;
 
   Primitive primitive = nullptr;
   math::InstructionSet instruction_set = math::InstructionSet::kBaseline;
   /// Of get_inputs(). A missing operand is the constant 0, and a missing mask is true.
   std::array<Location, 4> sources;
   Location destination;
+
+  bool skips_varying_values() const {
+    return std::ranges::any_of(skipped_values, &Location::is_varying);
+  }
 };
 
 /// A Program in the form that both executors run. It starts with all constants and arguments.

@@ -130,7 +130,7 @@ bool run_any(const Step& step, Frame& frame) {
 }
 
 bool clear_skipped_values(const Step& step, Frame& frame) {
-  for (const Location value : step.skipped_values) {
+  for (const Location& value : step.skipped_values) {
     std::fill_n(frame.words + value.index, value.is_varying ? pad_lane_count(frame.lane_count) : 1,
                 0);
   }

@@ -1,6 +1,5 @@
 #include "simd/uniform_emitter.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "simd/encodings.h"
@@ -9,15 +8,27 @@ namespace alate::simd {
 namespace {
 
 using enum Opcode;
+using asmjit::Operand;
 using x86::CondCode;
 using x86::rax;
+using x86::rcx;
 using x86::rdx;
-
-constexpr x86::Xmm kScratchXmm = x86::xmm15;
+using x86::xmm0;
+using x86::xmm1;
+using x86::xmm2;
+using x86::xmm3;
 
 bool is_comparison(Opcode opcode) {
   return (opcode >= kEqual && opcode <= kFitsFixnum) ||
          (opcode >= kFloatEqual && opcode <= kFloatLessEqual);
+}
+
+/// Whether the code of `block` starts with test_mask(mask).
+bool starts_with_test(const Block& block, ValueId mask) {
+  const Step* step = block.step;
+  return step != nullptr && !step->is_varying && step->operands[0] == mask &&
+         step->mask == kNoValue &&
+         (block.kind == Block::Kind::kControl || step->opcode == kCheck || step->opcode == kSelect);
 }
 
 }  // namespace
@@ -28,100 +39,104 @@ bool has_uniform_instructions(const Step& step) {
   return step.opcode < kExp || step.opcode == kCheck;
 }
 
-std::optional<uint32_t> UniformEmitter::RegisterCache::find_register(ValueId value) {
-  for (uint32_t index = 0; index < entries_.size(); ++index) {
-    if (entries_[index].value != value) continue;
-    entries_[index].last_use = ++use_count_;
-    return index;
+Operand UniformEmitter::get_home(ValueId value) {
+  if (value != kNoValue && registers_[value].isValid()) return registers_[value];
+  return code_.address_uniform(value);
+}
+
+void UniformEmitter::move_word(const Operand& destination, const Operand& source) {
+  if (destination == source) return;
+  if (destination.isMem() && source.isMem()) {
+    move_word(rax, source);
+    return move_word(destination, rax);
   }
-  return std::nullopt;
+  constexpr asmjit::InstId kByXmmCount[] = {x86::Inst::kIdMov, x86::Inst::kIdVmovq,
+                                            x86::Inst::kIdVmovapd};
+  code_.emit(kByXmmCount[int{x86::Reg::isXmm(destination)} + int{x86::Reg::isXmm(source)}],
+             destination, source);
 }
 
-uint32_t UniformEmitter::RegisterCache::allocate_register(ValueId value) {
-  const auto entry = std::ranges::min_element(entries_, {}, &Entry::last_use);
-  *entry = {value, ++use_count_};
-  return entry - entries_.begin();
+template <typename Register>
+Register UniformEmitter::choose_register(ValueId value, const Register& scratch) const {
+  const bool has_register = value != kNoValue && registers_[value].isType(scratch.type());
+  return has_register ? registers_[value].as<Register>() : scratch;
 }
 
-void UniformEmitter::RegisterCache::forget_value(ValueId value) {
-  if (const auto index = find_register(value)) entries_[*index] = {};
-}
-
-void UniformEmitter::forget_registers() {
-  gprs_.clear();
-  xmms_.clear();
-}
-
-x86::Gpq UniformEmitter::load_gpr(ValueId value) {
-  if (const auto index = gprs_.find_register(value)) return kAllocatableGprs[*index];
-  const x86::Gpq result = allocate_gpr(value);
-  if (const auto index = xmms_.find_register(value)) {
-    code_.vmovq(result, x86::xmm(*index));
-  } else {
-    code_.mov(result, code_.address_uniform(value));
-  }
+template <typename Register>
+Register UniformEmitter::load_register(ValueId value, const Register& scratch) {
+  Register result = choose_register(value, scratch);
+  move_word(result, get_home(value));
   return result;
 }
 
-x86::Xmm UniformEmitter::load_xmm(ValueId value) {
-  if (const auto index = xmms_.find_register(value)) return x86::xmm(*index);
-  const x86::Xmm result = allocate_xmm(value);
-  code_.vmovsd(result, code_.address_uniform(value));
-  return result;
+template <typename Register>
+Operand UniformEmitter::load_operand(ValueId value, const Register& scratch) {
+  const Operand home = get_home(value);
+  return home.isMem() ? home : load_register(value, scratch);
 }
 
-asmjit::Operand UniformEmitter::load_operand(ValueId value) {
+Operand UniformEmitter::load_integer_operand(ValueId value) {
   const std::optional<int64_t> constant = code_.get_constant(value);
-  if (constant && fits_int32(*constant)) return asmjit::Imm(*constant);
-  return load_gpr(value);
+  return constant && fits_int32(*constant) ? asmjit::Imm(*constant) : load_operand(value, rcx);
+}
+
+CondCode UniformEmitter::test_mask(ValueId mask) {
+  if (const auto condition = std::exchange(pending_condition_, std::nullopt)) return *condition;
+  const x86::Gpq word = load_register(mask, rax);
+  code_.test(word, word);
+  return CondCode::kNZ;
 }
 
 void UniformEmitter::jump_unless(ValueId mask, const asmjit::Label& target) {
-  if (const auto condition = std::exchange(pending_condition_, std::nullopt)) {
-    code_.j(x86::negateCond(*condition), target);
-  } else if (mask != kNoValue && code_.get_constant(mask) != -1) {
-    const x86::Gpq word = load_gpr(mask);
-    code_.test(word, word);
-    code_.jz(target);
-  }
+  if (code_.get_constant(mask) != -1) code_.j(x86::negateCond(test_mask(mask)), target);
 }
 
-void UniformEmitter::emit_step(const Step& step, const Block* next) {
+void UniformEmitter::clear_value(ValueId value) {
+  move_word(get_home(value), code_.intern_constant(0));
+}
+
+void UniformEmitter::emit_block(const Block& block) {
+  const Step& step = *block.step;
   const Opcode opcode = step.opcode;
-  if (opcode == kConstant) {
-    if (!code_.get_schedule().is_stored[step.result]) return;
-    code_.mov(rax, step.immediate);
-    code_.mov(address_location(step.destination), rax);
-  } else if (opcode == kCopy) {
-    emit_copy(step);
-  } else if (opcode == kCheck) {
-    emit_check(step);
-  } else if (!is_arithmetic(opcode)) {
-    emit_access(step);
-  } else if (is_comparison(opcode)) {
-    emit_comparison(step, next);
-  } else if (opcode >= kFloatAdd) {
-    emit_float_operation(step);
-  } else {
-    emit_integer_operation(step);
+  if (opcode <= kArgument) return emit_source(step);
+  if (opcode == kCopy) return move_word(get_home(step.result), get_home(step.operands[0]));
+  if (opcode == kSelect) return emit_select(step);
+  if (opcode == kCheck) return emit_check(step);
+  if (!is_arithmetic(opcode)) return emit_access(step);
+  if (is_comparison(opcode)) return emit_comparison(block);
+  if (opcode >= kQuotient && opcode <= kModulo) return emit_division(step);
+  return opcode >= kFloatAdd ? emit_float_operation(step) : emit_integer_operation(step);
+}
+
+void UniformEmitter::emit_source(const Step& step) {
+  if (step.opcode == kArgument) move_word(get_home(step.result), address_argument(step.immediate));
+  if (code_.get_schedule().is_stored[step.result]) {
+    move_word(address_location(step.destination), get_home(step.result));
   }
 }
 
-void UniformEmitter::emit_copy(const Step& step) {
-  if (const auto index = xmms_.find_register(step.operands[0])) {
-    code_.vmovsd(address_location(step.destination), x86::xmm(*index));
+void UniformEmitter::emit_select(const Step& step) {
+  const auto [a, b, c] = step.operands;
+  const CondCode condition = test_mask(a);
+  if (registers_[step.result].isXmm()) {
+    code_.set(condition, x86::al);
+    code_.shl(rax, 63);
+    code_.vmovq(xmm0, rax);
+    code_.vblendvpd(registers_[step.result].as<x86::Xmm>(), load_register(c, xmm1),
+                    load_register(b, xmm2), xmm0);
   } else {
-    code_.mov(address_location(step.destination), load_gpr(step.operands[0]));
+    const x86::Gpq result = choose_register(step.result, rax);
+    move_word(result, get_home(c));
+    code_.emit(x86::Inst::cmovccFromCond(condition), result, load_operand(b, rcx));
+    move_word(get_home(step.result), result);
   }
-  gprs_.forget_value(step.result);
-  xmms_.forget_value(step.result);
 }
 
 void UniformEmitter::emit_check(const Step& step) {
   asmjit::Label failure = code_.get_exit(Outcome::kCheckFailed);
   if (step.operands[1] != kNoValue) {
     failure = code_.defer_code([&code = code_, &step, failure] {
-      // The primitive finds the failed iteration. Constants are not in the Frame yet.
+      // The primitive finds the failed iteration. Its uniform inputs may not be in the Frame.
       code.mov(address_location(step.sources[0]), 0);
       code.mov(address_location(step.sources.back()), -1);
       code.call_primitive(step);
@@ -129,147 +144,144 @@ void UniformEmitter::emit_check(const Step& step) {
     });
   }
   if (step.mask == kNoValue) return jump_unless(step.operands[0], failure);
-  const x86::Gpq condition = load_gpr(step.operands[0]);
-  code_.cmp(condition, load_gpr(step.mask));
+  code_.emit(x86::Inst::kIdCmp, load_register(step.operands[0], rax), load_operand(step.mask, rcx));
   code_.jb(failure);
 }
 
 void UniformEmitter::emit_access(const Step& step) {
   const auto [a, b, c] = step.operands;
-  const auto offset = static_cast<int32_t>(step.immediate);
-  x86::Mem word = address_argument(offset);
-  if (step.opcode == kLoad || step.opcode == kStore) {
-    word = x86::qword_ptr(load_gpr(a), offset);
-    if (b != kNoValue) word.setIndex(load_gpr(b), 3);
-  }
-  const bool is_load = step.result != kNoValue;
-  const x86::Gpq content =
-      is_load ? allocate_gpr(step.result) : load_gpr(step.opcode == kStore ? c : a);
   asmjit::Label done;
   if (step.mask != kNoValue) {
     done = code_.newLabel();
-    if (is_load) code_.xor_(content.r32(), content.r32());
-    jump_unless(step.mask, done);
+    jump_unless(step.mask, step.opcode != kLoad ? done : code_.defer_code([this, &step, done] {
+      clear_value(step.result);
+      code_.jmp(done);
+    }));
   }
-  is_load ? code_.mov(content, word) : code_.mov(word, content);
+  x86::Mem word = address_argument(step.immediate);
+  if (step.opcode != kReduce) {
+    word = x86::qword_ptr(load_register(a, rdx), static_cast<int32_t>(step.immediate));
+    const int64_t index = code_.get_constant(b).value_or(INT64_MAX);
+    if (fits_int32(index) && fits_int32(step.immediate + 8 * index)) {
+      word.addOffset(8 * index);
+    } else {
+      word.setIndex(load_register(b, rcx), 3);
+    }
+  }
+  if (step.opcode == kLoad) {
+    move_word(get_home(step.result), word);
+  } else {
+    move_word(word, get_home(step.opcode == kStore ? c : a));
+  }
   if (done.isValid()) code_.bind(done);
-  if (is_load) code_.mov(address_location(step.destination), content);
 }
 
 CondCode UniformEmitter::compare_operands(const Step& step) {
   const auto [a, b, c] = step.operands;
   if (step.opcode >= kFloatEqual) {
-    const x86::Xmm left = load_xmm(a);
-    code_.vucomisd(load_xmm(b), left);
+    code_.emit(x86::Inst::kIdVucomisd, load_register(b, xmm0), load_operand(a, xmm1));
     if (step.opcode != kFloatEqual) return step.opcode == kFloatLess ? CondCode::kA : CondCode::kAE;
     code_.sete(x86::al);
     code_.setnp(x86::cl);
     code_.test(x86::al, x86::cl);
     return CondCode::kNZ;
   }
-  const x86::Gpq left = load_gpr(a);
   if (step.opcode == kFitsFixnum) {
-    code_.mov(rax, left);
+    move_word(rax, get_home(a));
     code_.add(rax, rax);
     return CondCode::kNO;
   }
-  code_.emit(x86::Inst::kIdCmp, left, load_operand(b));
+  code_.emit(x86::Inst::kIdCmp, load_register(a, rax), load_integer_operand(b));
   if (step.opcode == kEqual) return CondCode::kE;
   return step.opcode == kLess ? CondCode::kL : CondCode::kB;
 }
 
-void UniformEmitter::emit_comparison(const Step& step, const Block* next) {
-  const CondCode condition = compare_operands(step);
-  const Step* user = next == nullptr ? nullptr : next->step;
-  if (user != nullptr && (next->kind == Block::Kind::kControl || user->opcode == kCheck) &&
-      user->operands[0] == step.result && user->mask == kNoValue &&
-      code_.get_schedule().use_counts[step.result] == 1) {
-    pending_condition_ = condition;
-    return;
+void UniformEmitter::emit_comparison(const Block& block) {
+  const ValueId mask = block.step->result;
+  const CondCode condition = compare_operands(*block.step);
+  const Schedule& schedule = code_.get_schedule();
+  for (const Block* next = &block + 1;
+       next <= &schedule.blocks.back() && schedule.use_counts[mask] == 1; ++next) {
+    if (starts_with_test(*next, mask)) {
+      pending_condition_ = condition;
+      return;
+    }
+    if (next->kind != Block::Kind::kUniform || next->step->opcode != kCopy) break;
   }
-  const x86::Gpq result = allocate_gpr(step.result);
+  const x86::Gpq result = choose_register(mask, rax);
   code_.mov(result.r32(), 0);
   code_.set(condition, result.r8());
   code_.neg(result);
-  code_.mov(address_location(step.destination), result);
+  move_word(get_home(mask), result);
 }
 
-void UniformEmitter::emit_division(const Step& step, const x86::Gpq& result,
-                                   const x86::Gpq& divisor) {
+void UniformEmitter::emit_division(const Step& step) {
   const asmjit::Label done = code_.newLabel();
+  const x86::Gpq divisor = load_register(step.operands[1], rcx);
+  move_word(rax, get_home(step.operands[0]));
   // idiv traps on the divisors 0 and -1.
-  code_.lea(rax, x86::ptr(divisor, 1));
-  code_.cmp(rax, 1);
-  code_.jbe(code_.defer_code([&code = code_, &step, result, divisor, done] {
-    step.opcode == kQuotient ? code.imul(result, divisor) : code.xor_(result, result);
+  code_.lea(rdx, x86::ptr(divisor, 1));
+  code_.cmp(rdx, 1);
+  code_.jbe(code_.defer_code([&code = code_, divisor, done] {
+    code.imul(rax, divisor);
+    code.xor_(rdx, rdx);
     code.jmp(done);
   }));
-  code_.mov(rax, result);
   code_.cqo();
   code_.idiv(divisor);
-  code_.mov(result, step.opcode == kQuotient ? rax : rdx);
   if (step.opcode == kModulo) {
     code_.test(rdx, rdx);
     code_.jz(done);
+    code_.mov(rax, rdx);
+    code_.xor_(rax, divisor);
     code_.lea(rax, x86::ptr(rdx, divisor));
-    code_.xor_(rdx, divisor);
-    code_.cmovs(result, rax);
+    code_.cmovs(rdx, rax);
   }
   code_.bind(done);
+  move_word(get_home(step.result), step.opcode == kQuotient ? rax : rdx);
 }
 
 void UniformEmitter::emit_integer_operation(const Step& step) {
   const auto [a, b, c] = step.operands;
-  const Opcode opcode = step.opcode;
-  const asmjit::InstId instruction = get_encoding(opcode).scalar;
-  const x86::Gpq left = load_gpr(a);
-  asmjit::Operand right = asmjit::Imm(step.immediate);
-  if (b != kNoValue) right = instruction == x86::Inst::kIdNone ? load_gpr(b) : load_operand(b);
-  const x86::Gpq result = allocate_gpr(step.result);
-  code_.mov(result, opcode == kSelect ? load_gpr(c) : left);
-  if (instruction != x86::Inst::kIdNone) {
-    code_.emit(instruction, result, right);
-  } else if (opcode == kSelect) {
-    code_.test(left, left);
-    code_.cmovnz(result, right.as<x86::Gpq>());
-  } else if (opcode == kAndNot) {
-    code_.and_(result, right.as<x86::Gpq>());
-    code_.xor_(result, left);
-  } else if (opcode == kMultiply) {
-    code_.imul(result, right.as<x86::Gpq>());
+  const x86::Gpq result = choose_register(step.result, rax);
+  move_word(result, get_home(step.opcode == kAndNot ? b : a));
+  if (step.opcode == kAndNot) {
+    code_.not_(result);
+    code_.emit(x86::Inst::kIdAnd, result, load_integer_operand(a));
+  } else if (step.opcode == kMultiply) {
+    code_.emit(x86::Inst::kIdImul, result, load_operand(b, rcx));
     code_.cmovo(result, code_.intern_constant(INT64_MIN));
   } else {
-    emit_division(step, result, right.as<x86::Gpq>());
+    code_.emit(get_encoding(step.opcode).scalar, result,
+               b == kNoValue ? asmjit::Imm(step.immediate) : load_integer_operand(b));
   }
-  code_.mov(address_location(step.destination), result);
+  move_word(get_home(step.result), result);
 }
 
 void UniformEmitter::emit_float_operation(const Step& step) {
   const auto [a, b, c] = step.operands;
   const Opcode opcode = step.opcode;
   if (opcode == kFloatToInteger) {
-    const x86::Gpq integer = allocate_gpr(step.result);
-    code_.vcvttsd2si(integer, load_xmm(a));
-    code_.mov(address_location(step.destination), integer);
-    return;
+    const x86::Gpq integer = choose_register(step.result, rax);
+    code_.vcvttsd2si(integer, load_register(a, xmm0));
+    return move_word(get_home(step.result), integer);
   }
   const Encoding encoding = get_encoding(opcode);
-  const x86::Xmm result = allocate_xmm(step.result);
+  const x86::Xmm result = choose_register(step.result, xmm0);
   if (opcode == kIntegerToFloat) {
     code_.vxorpd(result, result, result);
-    code_.vcvtsi2sd(result, result, load_gpr(a));
+    code_.vcvtsi2sd(result, result, load_register(a, rax));
+  } else if (opcode == kFloatMinimum || opcode == kFloatMaximum) {
+    const x86::Xmm right = load_register(b, xmm1);
+    code_.emit(encoding.scalar, result, right, load_operand(a, xmm2));
+    code_.vcmpsd(xmm3, right, right, x86::VCmpImm::kUNORD_Q);
+    code_.vorpd(result, result, xmm3);
   } else {
-    const x86::Xmm left = load_xmm(a);
-    const x86::Xmm right = b == kNoValue ? left : load_xmm(b);
-    if (opcode == kFloatMinimum || opcode == kFloatMaximum) {
-      code_.emit(encoding.scalar, result, right, left);
-      code_.vcmpsd(kScratchXmm, right, right, x86::VCmpImm::kUNORD_Q);
-      code_.vorpd(result, result, kScratchXmm);
-    } else {
-      code_.emit(encoding.scalar, result, left, right, encoding.immediate);
-    }
+    const x86::Xmm left = load_register(a, xmm1);
+    code_.emit(encoding.scalar, result, left, b == kNoValue ? Operand(left) : load_operand(b, xmm2),
+               encoding.immediate);
   }
-  code_.vmovsd(address_location(step.destination), result);
+  move_word(get_home(step.result), result);
 }
 
 }  // namespace alate::simd

@@ -1,64 +1,53 @@
 #pragma once
 
-#include "simd/emitter.h"
+#include "simd/uniform_registers.h"
 
 namespace alate::simd {
 
 bool has_uniform_instructions(const Step& step);
 
-/// Emits scalar code for uniform steps. Every result is written to the Frame, and registers cache
-/// the most recently used values.
+/// Emits scalar code for uniform steps.
 class UniformEmitter {
  public:
-  explicit UniformEmitter(Emitter& code) : code_(code) {}
+  explicit UniformEmitter(Emitter& code)
+      : code_(code), registers_(assign_uniform_registers(code.get_plan(), code.get_schedule())) {}
 
-  /// `next` is the block after that of `step`.
-  void emit_step(const Step& step, const Block* next);
-  /// Jumps to `target` if the uniform `mask` is false.
+  /// `block` must be an element of the Schedule.
+  void emit_block(const Block& block);
+  /// Returns the condition under which the uniform `mask` is true.
+  x86::CondCode test_mask(ValueId mask);
   void jump_unless(ValueId mask, const asmjit::Label& target);
-  /// Required at a label, and after other code has overwritten registers.
-  void forget_registers();
+  void clear_value(ValueId value);
 
  private:
-  class RegisterCache {
-   public:
-    explicit RegisterCache(size_t size) : entries_(size) {}
+  /// The register or memory of `value`.
+  asmjit::Operand get_home(ValueId value);
+  /// Moves a word between any two of registers and memory. Preserves the flags, but not rax.
+  void move_word(const asmjit::Operand& destination, const asmjit::Operand& source);
+  /// The register of `value` if it has the kind of `scratch`, and otherwise `scratch`.
+  template <typename Register>
+  Register choose_register(ValueId value, const Register& scratch) const;
+  template <typename Register>
+  Register load_register(ValueId value, const Register& scratch);
+  /// Like load_register, but leaves a value in memory.
+  template <typename Register>
+  asmjit::Operand load_operand(ValueId value, const Register& scratch);
+  /// An immediate for a small constant, and otherwise load_operand with rcx.
+  asmjit::Operand load_integer_operand(ValueId value);
 
-    std::optional<uint32_t> find_register(ValueId value);
-    /// Evicts the least recently used value.
-    uint32_t allocate_register(ValueId value);
-    void forget_value(ValueId value);
-    void clear() { entries_.assign(entries_.size(), {}); }
-
-   private:
-    struct Entry {
-      std::optional<ValueId> value;
-      int last_use = 0;
-    };
-    std::vector<Entry> entries_;
-    int use_count_ = 0;
-  };
-
-  x86::Gpq load_gpr(ValueId value);
-  x86::Xmm load_xmm(ValueId value);
-  /// A register, or an immediate if `value` is a small constant.
-  asmjit::Operand load_operand(ValueId value);
-  x86::Gpq allocate_gpr(ValueId value) { return kAllocatableGprs[gprs_.allocate_register(value)]; }
-  x86::Xmm allocate_xmm(ValueId value) { return x86::xmm(xmms_.allocate_register(value)); }
-
-  void emit_copy(const Step& step);
+  void emit_source(const Step& step);
+  void emit_select(const Step& step);
   void emit_check(const Step& step);
   void emit_access(const Step& step);
-  void emit_comparison(const Step& step, const Block* next);
+  void emit_comparison(const Block& block);
   x86::CondCode compare_operands(const Step& step);
   void emit_integer_operation(const Step& step);
-  void emit_division(const Step& step, const x86::Gpq& result, const x86::Gpq& divisor);
+  void emit_division(const Step& step);
   void emit_float_operation(const Step& step);
 
   Emitter& code_;
-  RegisterCache gprs_{kAllocatableGprs.size()};
-  RegisterCache xmms_{15};
-  /// The condition of a comparison whose only use, which is next, is a branch.
+  const std::vector<x86::Reg> registers_;
+  /// The condition of a comparison that is only in the flags, because its only use is next.
   std::optional<x86::CondCode> pending_condition_;
 };
 

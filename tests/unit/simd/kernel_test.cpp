@@ -11,7 +11,6 @@ namespace alate::simd {
 namespace {
 
 using enum Opcode;
-using enum ProgramGenerator::Argument;
 using math::InstructionSet;
 
 /// A kernel for each executor and each instruction set of this CPU.
@@ -180,6 +179,21 @@ TEST(KernelTest, RunsEffectsBeforeBodyImmediately) {
     EXPECT_EQ(kernel->run(invocation), Outcome::kFinished);
     EXPECT_EQ(words, (std::vector<uint64_t>{3, 6, 12, 24}));
     EXPECT_EQ(arguments[1], 142);
+  }
+}
+
+TEST(KernelTest, AttributesFailedUniformCheckToItsBatch) {
+  Program program;
+  const ValueId last_valid = program.append({.opcode = kConstant, .immediate = 40});
+  program.append(kBody);
+  program.append(kIf, program.append(kLess, last_valid, program.append(kIteration)));
+  program.append(kCheck, program.append(kConstant));
+  program.append(kEndIf);
+  for (const auto& kernel : create_kernels(program, 16)) {
+    Invocation invocation = {.end = 100};
+    EXPECT_EQ(kernel->run(invocation), Outcome::kCheckFailed);
+    EXPECT_EQ(invocation.begin, 32);
+    EXPECT_EQ(invocation.failed_iteration, 32);
   }
 }
 

@@ -10,25 +10,26 @@
 
 namespace alate::simd {
 
+/// The arguments of a generated program: the addresses of arrays, and then scalars.
+enum Argument : uint8_t {
+  kIntegerInput,
+  kFloatInput,
+  kIntegerOutput,
+  kFloatOutput,
+  kScatterOutput,
+  kArrayCount,
+  kIntegerScalar = kArrayCount,
+  kFloatScalar,
+  kIntegerTotal,
+  kFloatTotal,
+  kFailingIteration,
+  kArgumentCount
+};
+
 /// Generates a valid program whose result does not depend on the size of a batch. Floats never
 /// reach an integer instruction, which would expose the payload of a NaN.
 class ProgramGenerator {
  public:
-  /// The arguments: the addresses of arrays of kArrayLength words, and then scalars.
-  enum Argument : uint8_t {
-    kIntegerInput,
-    kFloatInput,
-    kIntegerOutput,
-    kFloatOutput,
-    kScatterOutput,
-    kArrayCount,
-    kIntegerScalar = kArrayCount,
-    kFloatScalar,
-    kIntegerTotal,
-    kFloatTotal,
-    kFailingIteration,
-    kArgumentCount
-  };
   static constexpr int kArrayLength = 512;
   static constexpr int kPrivateWordCount = 4;
 
@@ -58,7 +59,13 @@ class ProgramGenerator {
       program_.append({.opcode = kArgument, .immediate = index});  // Its id is its index.
     }
     scope_ = {.values = {{{kIntegerScalar}, {kFloatScalar}, {add_constant(-1)}}}};
-    add_statements(draw_index(12), 1);
+    add_statements(draw_index(choose({4, 12, 80})), 2);
+    if (draw_index(2) == 0) {
+      // Values that die before the body may live in scalar registers.
+      const ValueId checksum = add_checksum();
+      scope_.values[kInteger] = {checksum};
+      scope_.values[kFloat] = {scope_.values[kFloat].back()};
+    }
     program_.append(kBody);
     iteration_ = program_.append(kIteration);
     define(kInteger, iteration_);
@@ -281,9 +288,9 @@ class ProgramGenerator {
     if (iteration_ == kNoValue) define(kInteger, phis[4]);
   }
 
-  void add_effects() {
-    // Summing many integers keeps them live at once, which forces spills.
-    ValueId checksum = iteration_;
+  /// It keeps all values live at once, which forces spills.
+  ValueId add_checksum() {
+    ValueId checksum = kIntegerScalar;
     for (const ValueId value : scope_.values[kInteger]) {
       checksum = program_.append(kAdd, checksum, value);
     }
@@ -291,6 +298,11 @@ class ProgramGenerator {
       const ValueId is_less = program_.append(kFloatLess, value, choose_value(kFloat));
       checksum = program_.append(kAdd, checksum, is_less);
     }
+    return checksum;
+  }
+
+  void add_effects() {
+    const ValueId checksum = add_checksum();
     const Opcode float_reducer =
         choose({kFloatAdd, kFloatSubtract, kFloatMultiply, kFloatMinimum, kFloatMaximum});
     const Instruction effects[] = {
