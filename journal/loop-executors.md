@@ -1,0 +1,69 @@
+# Executing vectorized loops
+
+## Problem
+
+The loop compiler produces one iteration as predicated SSA (`src/simd/ir.h`). Something must run it on
+AVX2 and AVX-512 with the scalar tier's bits. An in-place loop of 250 cheap iterations takes 50 ns, so
+entry must cost a few ns. A task takes 1 ms and may follow a redefinition, so compilation must cost far
+less than that. C++ prototypes of the main job's pricer gave the roofline: 4.3 ns per valuation with
+AVX-512 and 6.9 with AVX2 when fully fused, and 6.3 and 9.5 as a batch interpreter.
+
+## Options
+
+1. **A batch interpreter** calls one precompiled primitive per instruction on up to 128 lanes.
+2. **Fully fused code** keeps a batch of four registers per value, and inlines the math. Not built: it needs a
+   second copy of every math function, and four times the code. With calls instead, every call spills everything.
+3. **Fused lane loops** keep the interpreter's memory layout. Each run of varying instructions between two calls
+   or branches becomes one loop over the batch, with its temporaries in registers. Uniform instructions are scalar
+   code, moved ahead of that loop. Anything without machine instructions calls the interpreter's primitive.
+
+Both 1 and 3 are built on one `Plan`. `bench/simd` times them on hand-written IR and compares their bits. The table has the
+range of seven alternating runs, each the best of 50 samples, on a Zen 5 core of a machine with a load of 20. A busy
+sibling thread explains the factor of 1.7 within a cell.
+
+| ns per step | AVX2 interpreter | AVX2 fused | AVX-512 interpreter | AVX-512 fused | us to prepare the interpreter | us to compile |
+| --- | --- | --- | --- | --- | --- | --- |
+| delta_gamma, 1,000 iterations | 1.35-2.49 | 0.25-0.41 | 1.21-2.22 | 0.13-0.20 | 2-3 | 7-11 |
+| tree_level, 250 | 1.33-1.97 | 0.19-0.35 | 1.26-1.90 | 0.15-0.25 | 2-3 | 7-11 |
+| short_level, 30 | 4.16-5.91 | 0.42-0.72 | 4.27-5.65 | 0.47-0.65 | 2-3 | 7-11 |
+| book_value | 13.4-21.5 | 6.4-10.7 | 9.7-18.2 | 3.5-5.9 | 12-20 | 30-49 |
+| barrier_path | 10.5-16.6 | 8.9-13.2 | 6.3-11.4 | 4.8-8.3 | 4-7 | 12-20 |
+| shared_draw | 6.0-8.6 | 4.6-6.2 | 3.8-6.0 | 2.6-3.7 | 1-3 | 6-10 |
+| newton | 58-104 | 37-67 | 42-82 | 22-43 | 4-7 | 14-22 |
+| integer_hash | 8.8-15.3 | 6.2-10.2 | 8.7-14.9 | 5.1-8.3 | 2-4 | 9-15 |
+| table_lookup | 2.12-3.53 | 0.95-1.87 | 1.63-2.78 | 0.39-0.58 | 1-2 | 5-8 |
+
+Cold, in five new processes, book_value took 63-72 us to prepare for the interpreter, then 204-292 us for the first
+compilation, which maps the executable memory, and 55-78 us for the second.
+
+This interpreter is slower than the prototype's, which had no masks and did not interpret uniform instructions.
+
+## Decision
+
+Always compile; there are no tiers. Compiling book_value costs 20-30 us more than preparing it, which 3,000 valuations repay:
+a seventh of what the scalar tier does in 1 ms. The interpreter remains for CPUs without AVX2, for an OS that refuses executable
+memory, and as the primitives of fused code.
+
+## Details, and what each gained
+
+- **Padding lanes repeat the last iteration.** Checks, gathers and branches then need no tail mask, and math functions
+  never see stale operands. Only a lane loop with a consecutive access has a second copy of its body.
+- **A body that is one lane loop has no batch limit and no buffer.** It checks and stores one register at a time. A run of
+  30 iterations takes 13 ns in all.
+- **Masks are vector registers with AVX-512 too.** That costs one instruction per comparison, and leaves one register
+  allocator for both instruction sets.
+- **No interleaving.** The passes of a lane loop are independent, so the CPU overlaps them. Generated code is 30-33% of
+  book_value's time, and about half of that is the throughput of its four divisions. The rest is `exp` and `log`.
+- **Scalar registers.** The first version wrote every uniform value to memory, on the guess that 128 lanes would amortize it.
+  But the sequential parts of a loop are all uniform. Assigning registers by priority took a running sum from 4.2 ns per
+  iteration to 0.85-0.99 (three alternating runs).
+- **Division by a uniform divisor** multiplies by its reciprocal: integer_hash from 8.2 ns to 5.2.
+- **Random words.** Each lane keeps its Philox block for four draws. For lanes that share a generator, generating
+  only the changed blocks took 5.4 ns per draw, of which half was scalar bookkeeping. A separate path for
+  consecutive positions takes 2.6-3.1.
+
+## Testing
+
+`tests/unit/simd` compares every executor and instruction set with a direct evaluator on seeded random programs. It found that a value from
+before the body lost its register in the second batch. It missed that a uniform check reported an iteration of the first batch,
+because generated checks in a region always had a mask; reading the caller found that.
