@@ -2,9 +2,9 @@
 
 #include <cmath>
 #include <functional>
-#include <numeric>
 
 #include "data/bignum.h"
+#include "data/fraction.h"
 #include "value/error.h"
 
 namespace alate {
@@ -12,13 +12,16 @@ namespace {
 
 /// `denominator` must not be zero.
 Value make_fraction(Heap& heap, int64_t numerator, int64_t denominator) {
-  // One division first saves the binary algorithm a step per bit of difference in size.
-  const int64_t factor =
-      std::gcd(numerator % denominator, denominator) * (denominator < 0 ? -1 : 1);
-  const Value reduced_numerator = make_integer(heap, numerator / factor);
-  if (factor == denominator) return reduced_numerator;
+  const Fraction reduced = denominator < 0 ? reduce_fraction(-numerator, -denominator)
+                                           : reduce_fraction(numerator, denominator);
+  const Value reduced_numerator = make_integer(heap, reduced.numerator);
+  if (reduced.denominator == 1) return reduced_numerator;
   return heap.make_object(ObjectType::kRatio,
-                          {reduced_numerator, make_integer(heap, denominator / factor)});
+                          {reduced_numerator, make_integer(heap, reduced.denominator)});
+}
+
+bool is_fixnum_exact_in_double(Value number) {
+  return number.is_fixnum() && std::abs(number.get_fixnum()) <= int64_t{1} << 53;
 }
 
 /// Returns false unless the operands and their product are fixnums.
@@ -122,8 +125,7 @@ Value add_or_subtract(Heap& heap, Value left, Value right) {
 }
 
 std::partial_ordering compare_float_with_exact(double left, Value right) {
-  constexpr int64_t kMaxExactInDouble = int64_t{1} << 53;
-  if (right.is_fixnum() && std::abs(right.get_fixnum()) <= kMaxExactInDouble) {
+  if (is_fixnum_exact_in_double(right)) {
     return left <=> static_cast<double>(right.get_fixnum());
   }
   if (!std::isfinite(left)) return left <=> 0.0;
@@ -160,7 +162,14 @@ std::optional<uint64_t> convert_to_uint64(Value value) {
 
 double convert_object_to_double(Value number) {
   check_number(number);
-  return is_float(number) ? get_float(number) : round_rational_to_double(RationalView(number));
+  if (is_float(number)) return get_float(number);
+  const Value numerator = get_numerator(number);
+  const Value denominator = get_denominator(number);
+  if (is_fixnum_exact_in_double(numerator) && is_fixnum_exact_in_double(denominator)) {
+    return static_cast<double>(numerator.get_fixnum()) /
+           static_cast<double>(denominator.get_fixnum());
+  }
+  return round_rational_to_double(RationalView(number));
 }
 
 double convert_to_probability(Value number) {

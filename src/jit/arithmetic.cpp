@@ -140,7 +140,7 @@ bool compile_arithmetic(Compiler& compiler, const Operation& operation) {
 bool compile_division(Compiler& compiler, const Operation& operation) {
   const Type type = specialize_numbers(compiler, operation);
   if (type != Type::kFloat)
-    return type == Type::kFixnum && compile_exact_division(compiler, operation);
+    return type == Type::kFixnum && compile_fixnum_quotient(compiler, operation);
   const Slot divisor = compiler.state[operation[1]];
   if (divisor.constant == Value{}) return false;
   if (divisor.type == Type::kFixnum && !divisor.is_constant()) {
@@ -365,46 +365,83 @@ bool compile_power(Compiler& compiler, const Operation& operation) {
   return compile_math_call<math::pow>(compiler, operation);
 }
 
+/// Extends `kCompile` to a ratio that is the only operand or meets a float, for a procedure whose
+/// result is then that for the nearest float.
+template <auto kCompile, bool kExcludesSquares = false>
+bool round_ratio_operand(Compiler& compiler, const Operation& operation) {
+  if (kCompile(compiler, operation)) return true;
+  if (compiler.is_finished()) return false;
+  std::vector<int> arguments(operation.arguments.begin(), operation.arguments.end());
+  const size_t index = compiler.state[arguments[0]].type == Type::kFloat ? arguments.size() - 1 : 0;
+  if (arguments.size() == 2 && specialize_type(compiler, arguments[1 - index]) != Type::kFloat)
+    return false;
+  if (!specialize_ratio(compiler, arguments[index])) return false;
+  arguments[index] = compiler.get_temporary(1);
+  compile_ratio_rounding(compiler, arguments[index], operation[index], kExcludesSquares);
+  return kCompile(compiler, {arguments, operation.result});
+}
+
+/// Extends the comparison `kCompile` to ratios. Rounding is monotonic, so two numbers are ordered
+/// as their nearest floats are, unless those are equal.
+template <auto kCompile>
+bool compare_rounded_ratios(Compiler& compiler, const Operation& operation) {
+  if (kCompile(compiler, operation)) return true;
+  std::array arguments = {operation[0], operation[1]};
+  for (int& slot : arguments) {
+    if (compiler.is_finished()) return false;
+    const Type type = specialize_type(compiler, slot);
+    if (is_number_type(type)) continue;
+    if (type != Type::kOther || !specialize_ratio(compiler, slot)) return false;
+    const int rounded = compiler.append_slots(1);
+    compile_ratio_rounding(compiler, rounded, std::exchange(slot, rounded), false);
+  }
+  compiler.generalize_if(
+      emit_float_comparison(compiler, {arguments, operation.result}, Condition::kE));
+  return kCompile(compiler, {arguments, operation.result});
+}
+
 constexpr Intrinsic kIntrinsics[] = {
-    {"+", Intrinsic::kFolded, compile_arithmetic<Inst::kIdAdd, Inst::kIdAddsd, std::plus<>>},
-    {"-", Intrinsic::kFolded, compile_arithmetic<Inst::kIdSub, Inst::kIdSubsd, std::minus<>>},
-    {"*", Intrinsic::kFolded, compile_product},
-    {"/", Intrinsic::kFolded, compile_division},
-    {"min", Intrinsic::kFolded, compile_extremum<true>},
-    {"max", Intrinsic::kFolded, compile_extremum<false>},
-    {"=", 2, compile_comparison<Condition::kE, std::equal_to<>>},
-    {"<", 2, compile_comparison<Condition::kL, std::less<>>},
-    {"<=", 2, compile_comparison<Condition::kLE, std::less_equal<>>},
-    {">", 2, compile_comparison<Condition::kG, std::greater<>>},
-    {">=", 2, compile_comparison<Condition::kGE, std::greater_equal<>>},
-    {"zero?", 1, compile_sign_test<Condition::kE, std::equal_to<>>},
-    {"negative?", 1, compile_sign_test<Condition::kL, std::less<>>},
-    {"positive?", 1, compile_sign_test<Condition::kG, std::greater<>>},
+    {"+", Intrinsic::kFolded,
+     round_ratio_operand<compile_arithmetic<Inst::kIdAdd, Inst::kIdAddsd, std::plus<>>>},
+    {"-", Intrinsic::kFolded,
+     round_ratio_operand<compile_arithmetic<Inst::kIdSub, Inst::kIdSubsd, std::minus<>>>},
+    {"*", Intrinsic::kFolded, round_ratio_operand<compile_product>},
+    {"/", Intrinsic::kFolded, round_ratio_operand<compile_division>},
+    {"min", Intrinsic::kFolded, round_ratio_operand<compile_extremum<true>>},
+    {"max", Intrinsic::kFolded, round_ratio_operand<compile_extremum<false>>},
+    {"=", 2, compare_rounded_ratios<compile_comparison<Condition::kE, std::equal_to<>>>},
+    {"<", 2, compare_rounded_ratios<compile_comparison<Condition::kL, std::less<>>>},
+    {"<=", 2, compare_rounded_ratios<compile_comparison<Condition::kLE, std::less_equal<>>>},
+    {">", 2, compare_rounded_ratios<compile_comparison<Condition::kG, std::greater<>>>},
+    {">=", 2, compare_rounded_ratios<compile_comparison<Condition::kGE, std::greater_equal<>>>},
+    {"zero?", 1, round_ratio_operand<compile_sign_test<Condition::kE, std::equal_to<>>>},
+    {"negative?", 1, round_ratio_operand<compile_sign_test<Condition::kL, std::less<>>>},
+    {"positive?", 1, round_ratio_operand<compile_sign_test<Condition::kG, std::greater<>>>},
     {"-", 1, compile_sign_change<false>},
     {"abs", 1, compile_sign_change<true>},
     {"square", 1, compile_square},
-    {"inexact", 1, compile_inexact},
-    {"exact->inexact", 1, compile_inexact},
+    {"inexact", 1, round_ratio_operand<compile_inexact>},
+    {"exact->inexact", 1, round_ratio_operand<compile_inexact>},
     {"exact", 1, compile_exact},
     {"inexact->exact", 1, compile_exact},
     {"floor", 1, compile_rounding<x86::RoundImm::kDown, ::floor>},
     {"ceiling", 1, compile_rounding<x86::RoundImm::kUp, ::ceil>},
     {"truncate", 1, compile_rounding<x86::RoundImm::kTrunc, ::trunc>},
     {"round", 1, compile_rounding<x86::RoundImm::kNearest, ::nearbyint>},
-    {"sqrt", 1, compile_square_root},
-    {"exp", 1, compile_math_call<math::exp>},
-    {"log", 1, compile_math_call<math::log>},
-    {"sin", 1, compile_math_call<math::sin>},
-    {"cos", 1, compile_math_call<math::cos>},
-    {"tan", 1, compile_math_call<math::tan>},
-    {"asin", 1, compile_math_call<math::asin>},
-    {"acos", 1, compile_math_call<math::acos>},
-    {"atan", 1, compile_math_call<math::atan>},
-    {"atan", 2, compile_math_call<math::atan2>},
-    {"expt", 2, compile_power},
+    {"sqrt", 1, round_ratio_operand<compile_square_root, /*kExcludesSquares=*/true>},
+    {"exp", 1, round_ratio_operand<compile_math_call<math::exp>>},
+    {"log", 1, round_ratio_operand<compile_math_call<math::log>>},
+    {"sin", 1, round_ratio_operand<compile_math_call<math::sin>>},
+    {"cos", 1, round_ratio_operand<compile_math_call<math::cos>>},
+    {"tan", 1, round_ratio_operand<compile_math_call<math::tan>>},
+    {"asin", 1, round_ratio_operand<compile_math_call<math::asin>>},
+    {"acos", 1, round_ratio_operand<compile_math_call<math::acos>>},
+    {"atan", 1, round_ratio_operand<compile_math_call<math::atan>>},
+    {"atan", 2, round_ratio_operand<compile_math_call<math::atan2>>},
+    {"expt", 2, round_ratio_operand<compile_power>},
     {"rng-uniform!", 1, compile_draw<&math::RandomGenerator::draw_uniform>},
     {"rng-normal!", 1, compile_draw<&math::RandomGenerator::draw_normal>},
-    {"normal-cdf", 1, compile_math_call<math::normal_cdf>},
+    {"normal-cdf", 1, round_ratio_operand<compile_math_call<math::normal_cdf>>},
 };
 
 }  // namespace

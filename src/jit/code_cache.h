@@ -83,7 +83,7 @@ class CodeCache {
  private:
   // The regions are hot code, cold code and constants. A private region follows them, with one
   // word for each word of hot code, for get_call_instruction.
-  static constexpr size_t kRegionSize = size_t{8} << 20;
+  static constexpr size_t kRegionSize = size_t{64} << 20;
   static constexpr size_t kMappedSize = 3 * kRegionSize;
 
   CodeCache(uint8_t* writable, uint8_t* executable, const Trampoline& trampoline);

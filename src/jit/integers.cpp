@@ -266,7 +266,7 @@ bool compile_exact_division(Compiler& compiler, const Operation& operation) {
   const int remainder = compiler.get_temporary(1);
   compile_division<Division::kRemainder>(compiler, {operation.arguments, remainder});
   compiler.code.cmp(compiler.state.load_gpr(remainder), 0);
-  compiler.generalize_if(Condition::kNE);
+  compiler.retry_if(Condition::kNE);
   return compile_division<Division::kQuotient>(compiler, operation);
 }
 

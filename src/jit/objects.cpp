@@ -87,6 +87,31 @@ bool compile_constructor(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+/// Guards that `slot` is a record type. A local type is not a constant, because each evaluation of
+/// its definition creates another.
+x86::Gp expect_record_type(Compiler& compiler, int slot) {
+  const x86::Gp type = compiler.state.load_gpr(slot);
+  emit_object_test(compiler.code, type, ObjectType::kRecordType);
+  compiler.generalize_if(Condition::kNZ);
+  return type;
+}
+
+/// `(%make-record type field ...)`
+bool compile_record_constructor(Compiler& compiler, const Operation& operation) {
+  const x86::Gp type = expect_record_type(compiler, operation[0]);
+  compiler.code.cmp(x86::qword_ptr(type, RecordTypeLayout::kFieldCount),
+                    operation.arguments.size() - 1);
+  compiler.generalize_if(Condition::kNE);
+  return compile_constructor<ObjectType::kRecord>(compiler, operation);
+}
+
+/// `(%record? value type)`
+bool compile_record_predicate(Compiler& compiler, const Operation& operation) {
+  emit_record_test(compiler, operation.result, operation[0],
+                   expect_record_type(compiler, operation[1]), compiler.samples[operation[1]], 0);
+  return true;
+}
+
 bool compile_values(Compiler& compiler, const Operation& operation) {
   if (operation.arguments.size() != 1) {
     return compile_constructor<ObjectType::kMultipleValues>(compiler, operation);
@@ -312,6 +337,8 @@ constexpr Intrinsic kIntrinsics[] = {
     {"list", Intrinsic::kAnyCount, compile_list},
     {"vector", Intrinsic::kAnyCount, compile_constructor<ObjectType::kVector>},
     {"values", Intrinsic::kAnyCount, compile_values},
+    {"%make-record", Intrinsic::kAnyCount, compile_record_constructor},
+    {"%record?", 2, compile_record_predicate},
     {"%values-ref", 3, compile_values_load},
     {"%values->list", 1, compile_values_list},
     {"box", 1, compile_constructor<ObjectType::kBox>},

@@ -36,6 +36,10 @@ Type specialize_type(Compiler& compiler, int slot);
 CodeInfo* specialize_code(Compiler& compiler, int slot);
 
 void compile_record_test(Compiler& compiler, int result, int slot, Value record_type);
+/// Tests for the record type in `type`, a register or memory operand. A match teaches the compiler
+/// the Slot::detail `detail`, unless that is zero.
+void emit_record_test(Compiler& compiler, int result, int slot, const asmjit::Operand& type,
+                      Value type_sample, uint64_t detail);
 
 // objects.cpp
 
@@ -95,8 +99,18 @@ std::vector<int> list_slots(int first, size_t count);
 
 // integers.cpp
 
-/// The intrinsic for `/` on two fixnums, where the second divides the first.
+/// Guards that the second fixnum divides the first, and computes their quotient.
 bool compile_exact_division(Compiler& compiler, const Operation& operation);
+
+// ratios.cpp
+
+/// The intrinsic for `/` on two fixnums.
+bool compile_fixnum_quotient(Compiler& compiler, const Operation& operation);
+/// Guards that `slot` is a ratio, if its sample is one. Otherwise the fragment may have ended.
+bool specialize_ratio(Compiler& compiler, int slot);
+/// Sets `result` to the float nearest to `slot`, for which specialize_ratio has returned true. With
+/// `excludes_squares`, a ratio that has an exact square root executes the general case.
+void compile_ratio_rounding(Compiler& compiler, int result, int slot, bool excludes_squares);
 
 // continuations.cpp
 

@@ -5,9 +5,11 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "jit/cache_policy.h"
 #include "jit/compiler.h"
 #include "jit/interrupted_frames.h"
 #include "jit/runtime.h"
+#include "value/shared_space.h"
 #include "vm/machine.h"
 
 namespace alate::jit {
@@ -15,7 +17,7 @@ namespace {
 
 /// The number of calls and loop iterations after which a procedure is compiled.
 constexpr uint32_t kHotThreshold = 200;
-constexpr size_t kDefaultCacheKib = size_t{32} << 10;
+constexpr size_t kDefaultCacheKib = size_t{512} << 10;
 /// While this many discarded caches await the node collector, nothing is compiled.
 constexpr int kMaxRetiredCount = 3;
 /// A smaller cache is kept even if most of its Code has been collected.
@@ -30,6 +32,7 @@ class RetiredCache final : public NodeObject {
       : NodeObject(ObjectType::kHandle), cache_(std::move(cache)) {
     ++total_count;
     total_size += cache_->get_size();
+    count_external_allocation(cache_->get_size());
   }
   ~RetiredCache() override {
     total_size -= cache_->get_size();
@@ -153,11 +156,18 @@ class Tier final : public NativeTier {
     new RetiredCache(std::move(cache_));
   }
 
+  bool is_cache_full() const {
+    return !cache_->has_room() ||
+           should_discard_cache(cache_->get_size(), max_cache_size_,
+                                std::chrono::steady_clock::now() - cache_created_at_);
+  }
+
   /// Returns whether `cache_` has room, after replacing it if necessary.
   bool ensure_cache() {
-    if (cache_ && (!cache_->has_room() || cache_->get_size() > max_cache_size_)) retire_cache();
+    if (cache_ && is_cache_full()) retire_cache();
     if (cache_ == nullptr && RetiredCache::total_count < kMaxRetiredCount && !is_refused_) {
       cache_ = CodeCache::create(trampoline_);
+      cache_created_at_ = std::chrono::steady_clock::now();
       is_refused_ = cache_ == nullptr;
     }
     return cache_ != nullptr;
@@ -188,6 +198,7 @@ class Tier final : public NativeTier {
   std::atomic<bool> is_refused_ = false;
   std::mutex mutex_;
   std::unique_ptr<CodeCache> cache_;
+  std::chrono::steady_clock::time_point cache_created_at_;
 };
 
 /// Never destroyed, because workers may run until the process exits.

@@ -8,7 +8,7 @@ namespace alate::jit {
 /// Selects the tier of the Machines that are created afterwards, from the environment:
 ///
 ///   ALATE_NATIVE             `on` compiles hot code, `eager` all code, and `off` none.
-///   ALATE_NATIVE_CACHE_KIB   The size at which all native code is discarded.
+///   ALATE_NATIVE_CACHE_KIB   The maximum size of the code cache.
 ///
 /// The interpreter is the only tier on other CPUs than x86-64, and where the OS refuses executable
 /// memory. Not thread-safe. Throws std::invalid_argument for an invalid setting.

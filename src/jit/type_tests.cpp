@@ -244,11 +244,19 @@ CodeInfo* specialize_code(Compiler& compiler, int slot) {
 
 void compile_record_test(Compiler& compiler, int result, int slot, Value record_type) {
   const Slot known = compiler.state[slot];
-  const bool is_record = known.type == Type::kRecord;
-  if (is_record ? known.detail != 0 : known.type != Type::kUnknown) {
-    return compiler.define_constant(
-        result, Value::from_boolean(is_record && known.detail == record_type.get_bits()));
+  if (known.type == Type::kRecord && known.detail != 0) {
+    return compiler.define_constant(result,
+                                    Value::from_boolean(known.detail == record_type.get_bits()));
   }
+  emit_record_test(compiler, result, slot, compiler.cache.intern_constant(record_type.get_bits()),
+                   record_type, record_type.get_bits());
+}
+
+void emit_record_test(Compiler& compiler, int result, int slot, const asmjit::Operand& type,
+                      Value type_sample, uint64_t detail) {
+  const Slot known = compiler.state[slot];
+  const bool is_record = known.type == Type::kRecord;
+  if (!is_record && known.type != Type::kUnknown) return compiler.define_constant(result, kFalse);
   Assembler& code = compiler.code;
   const x86::Gp value = compiler.state.load_gpr(slot);
   const asmjit::Label done = code.newLabel();
@@ -256,11 +264,11 @@ void compile_record_test(Compiler& compiler, int result, int slot, Value record_
     emit_type_test(code, value, Type::kRecord);
     code.short_().jnz(done);
   }
-  code.load_bits(rax, record_type.get_bits());
+  code.emit(x86::Inst::kIdMov, rax, type);
   code.cmp(rax, address_word(value, Value::kObjectTag, 1));
   code.bind(done);
-  define_type_test(compiler, result, slot, Type::kRecord, record_type.get_bits(),
-                   get_sample_word(compiler.samples[slot], Value::kObjectTag, 1) == record_type);
+  define_type_test(compiler, result, slot, Type::kRecord, detail != 0 ? detail : known.detail,
+                   get_sample_word(compiler.samples[slot], Value::kObjectTag, 1) == type_sample);
 }
 
 }  // namespace alate::jit

@@ -31,12 +31,18 @@ class RecordType final : public TypedNodeObject<RecordType, ObjectType::kRecordT
   std::span<const std::string> get_field_names() const { return field_names_; }
 
  private:
+  friend struct RecordTypeLayout;
+
   RecordType(ByteView key, std::string_view name, std::vector<std::string> field_names)
-      : key_(key), name_(name), field_names_(std::move(field_names)) {}
+      : key_(key),
+        name_(name),
+        field_names_(std::move(field_names)),
+        field_count_(field_names_.size()) {}
 
   Bytes key_;
   std::string name_;
   std::vector<std::string> field_names_;
+  size_t field_count_;  // Read by native code.
 };
 
 }  // namespace alate

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "value/record_type.h"
 #include "vm/machine.h"
 
 namespace alate {
@@ -35,6 +36,11 @@ struct CodeLayout {
   static constexpr int kInstructions = offsetof(Code, instructions) - kValueOffset;
   static constexpr int kNativeEntries = offsetof(Code, native_entries) - kValueOffset;
   static constexpr int kNativeCallEntry = offsetof(Code, native_call_entry) - kValueOffset;
+};
+
+/// Likewise for a RecordType.
+struct RecordTypeLayout {
+  static constexpr int kFieldCount = offsetof(RecordType, field_count_) - CodeLayout::kValueOffset;
 };
 
 #pragma GCC diagnostic pop

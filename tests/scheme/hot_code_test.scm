@@ -104,3 +104,16 @@
   (for-each (lambda (ignored)
               (recv ((step . sum) (check-equal sum (* 10000 (+ (/ 20000 step) 1))))))
             steps))
+
+;; Each evaluation of a local record definition creates another type for the same native code.
+(define (make-point-procedures)
+  (define-record-type point (make-point x) point? (x point-x))
+  (values make-point point? point-x))
+(let-values (((make-first first? first-x) (make-point-procedures))
+             ((make-second second? second-x) (make-point-procedures)))
+  (check-equal (repeat-call (lambda ()
+                              (list (first-x (make-first 1)) (second-x (make-second 2))
+                                    (first? (make-second 3)) (second? (make-second 4))
+                                    (first? 5.0))))
+               '(1 2 #f #t #f))
+  (check-error-message (first-x (make-second 1)) "expected a record of type point"))
