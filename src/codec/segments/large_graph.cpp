@@ -15,6 +15,7 @@ namespace alate {
 namespace {
 
 constexpr size_t kImmediateMoveSize = size_t{1} << 20;
+constexpr size_t kMinRepeatedPartSize = 1024;
 /// A heap is collected for a move once this fraction of its size has been copied or is to be moved.
 constexpr size_t kHeapSizeDivisor = 16;
 /// Two sends whose sizes differ by less than this are taken to contain the same graph.
@@ -141,6 +142,22 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
   return segment.get_size();
 }
 
+/// Throws CollectionRequest unless none of `parts` can move.
+void move_parts(Heap& heap, const std::vector<Value>& parts) {
+  size_t moved_size = 0;
+  const auto is_pointer_free = [](Value part) {
+    return !part.is_pair() && !get_header(part).has_slots();
+  };
+  if (std::ranges::all_of(parts, is_pointer_free)) {
+    for (const Value& part : parts) moved_size += move_into_segment(heap, {&part, 1});
+  } else {
+    moved_size = move_into_segment(heap, parts);
+  }
+  if (moved_size == 0) return;
+  record_move(heap.get_segment_use(), moved_size);
+  throw CollectionRequest{};
+}
+
 }  // namespace
 
 size_t get_immediate_move_size(Heap& heap) {
@@ -187,20 +204,13 @@ void record_conflict(Heap& heap, const SegmentInstance& referenced,
 void move_large_parts(Heap& heap, Value value) {
   SegmentUse& use = heap.get_segment_use();
   if (++use.consecutive_move_count > kMaxConsecutiveMoveCount) return;
-  const std::vector<Value> parts = find_large_parts(
-      value, std::clamp(heap.get_size() / 512, kMinMovedSize / 2, kImmediateMoveSize / 4));
-  size_t moved_size = 0;
-  const auto is_pointer_free = [](Value part) {
-    return !part.is_pair() && !get_header(part).has_slots();
-  };
-  if (std::ranges::all_of(parts, is_pointer_free)) {
-    for (const Value& part : parts) moved_size += move_into_segment(heap, {&part, 1});
-  } else {
-    moved_size = move_into_segment(heap, parts);
-  }
-  if (moved_size == 0) return;
-  record_move(use, moved_size);
-  throw CollectionRequest{};
+  move_parts(heap, find_large_parts(value, std::clamp(heap.get_size() / 512, kMinMovedSize / 2,
+                                                      kImmediateMoveSize / 4)));
+}
+
+void move_repeated_parts(Heap& heap, Value value, size_t copied_size) {
+  if (copied_size >= get_amortized_move_size(heap))
+    move_parts(heap, find_large_parts(value, kMinRepeatedPartSize));
 }
 
 }  // namespace alate

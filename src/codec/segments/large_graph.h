@@ -25,6 +25,8 @@ void record_conflict(Heap& heap, const SegmentInstance& referenced,
 /// can be moved. The closures and small containers above them stay private, with their other
 /// contents, so that a write to those does not copy a segment.
 void move_large_parts(Heap& heap, Value value);
+/// Likewise for smaller structures, if the `copied_size` bytes of their sends so far pay for it.
+void move_repeated_parts(Heap& heap, Value value, size_t copied_size);
 
 /// Throws a CollectionRequest that moves the process's view of `segment` back into its heap.
 [[noreturn]] void request_private_copy(Heap& heap, const SegmentInstance& segment);

@@ -8,6 +8,7 @@
 #include "codec/wire/wire.h"
 #include "node/components/message_bursts.h"
 #include "node/components/signal_conversion.h"
+#include "node/components/spawn_history.h"
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
 #include "node/event_loop.h"
@@ -43,6 +44,7 @@ ByteView encode_owner(const OwnerId& owner) {
 }
 
 thread_local constinit MessageBursts bursts;
+thread_local constinit SpawnHistory spawn_history;
 
 SendStatus convert_to_send_status(SendResult result) {
   if (result == SendResult::kSent) return SendStatus::kSent;
@@ -159,8 +161,9 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
   ByteWriter writer(buffer);
   writer.write_bytes(encode_owner(owner));
   if (owner.is_task()) writer.write_fixed(peek_child_lineage());
-  const Dependencies dependencies =
-      encode_value(Worker::get_current().get_heap(), start, buffer, kSpawnOptions);
+  Heap& heap = Worker::get_current().get_heap();
+  const Dependencies dependencies = encode_value(heap, start, buffer, kSpawnOptions);
+  spawn_history.record_spawn(heap, parent, start, buffer.size());
 
   RoutedSignal signal{.kind = SignalKind::kSpawn, .sender = get_global_id(parent)};
   if (watch != nullptr && watch->kind == SignalKind::kLink) {

@@ -1,0 +1,18 @@
+(load "tests/scheme/cluster/support.scm")
+
+;; A capture of 16 KB crosses to a node once for 300 spawns, and no process sees another's write.
+(let ((parent (self))
+      (prices (make-f64vector 2000 1.0)))
+  (define (count-sent-bytes) (cdr (assq 'bytes-sent (node-stats))))
+  (define (sum-in-processes)
+    (do ((index 0 (+ index 1))) ((= index 300))
+      (spawn (get-server 0)
+             (lambda ()
+               (f64vector-set! prices 0 (+ (f64vector-ref prices 0) index))
+               (send parent (f64vector-ref prices 0)))))
+    (apply + (map (lambda (_) (recv (price (where (number? price)) price))) (iota 300))))
+  (let ((initial-count (count-sent-bytes)))
+    (check-equal (sum-in-processes) 45150.0)
+    (check-true (< (- (count-sent-bytes) initial-count) 1000000)))
+  (f64vector-set! prices 0 (+ (f64vector-ref prices 0) 1.0))
+  (check-equal (sum-in-processes) 45450.0))
