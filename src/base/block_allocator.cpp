@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kMaxListBytes = 16 << 10;
 constexpr size_t kMaxListLength = 128;
+/// Beyond this many in all, a thread keeps only one spare list per class.
+constexpr size_t kMaxSpareListCount = 32;
 constexpr size_t kMaxPooledListCount = 256;
 
 }  // namespace
@@ -56,7 +58,7 @@ class BlockAllocator::SharedPool {
 
 BlockAllocator::~BlockAllocator() {
   for (const FreeList& list : lists_) release_blocks(list.first);
-  for (FreeBlock* list : spare_lists_) release_blocks(list);
+  for (const auto& lists : spare_lists_) std::ranges::for_each(lists, release_blocks);
 }
 
 void BlockAllocator::attach_thread() {
@@ -78,8 +80,15 @@ size_t BlockAllocator::get_list_capacity(size_t size) {
 void* BlockAllocator::allocate_uncached(size_t size) {
   if (FreeList* list = find_list(size)) {
     const size_t class_index = get_class_index(size);
-    FreeBlock* block = std::exchange(current_->spare_lists_[class_index], nullptr);
-    if (block == nullptr) block = SharedPool::get_instance().pop_list(class_index);
+    FreeBlock* block = nullptr;
+    if (std::vector<FreeBlock*>& spare_lists = current_->spare_lists_[class_index];
+        !spare_lists.empty()) {
+      block = spare_lists.back();
+      spare_lists.pop_back();
+      --current_->spare_list_count_;
+    } else {
+      block = SharedPool::get_instance().pop_list(class_index);
+    }
     if (block != nullptr) {
       *list = {block->next, 1};
       return block;
@@ -100,10 +109,16 @@ void BlockAllocator::free_uncached(void* block, size_t size) {
   FreeList* list = find_list(size);
   if (list == nullptr) return std::free(block);
   const size_t class_index = get_class_index(size);
-  FreeBlock* surplus = std::exchange(current_->spare_lists_[class_index], list->first);
+  FreeBlock* full_list = list->first;
   *list = {new (block) FreeBlock{nullptr}, get_list_capacity(size) - 1};
-  if (surplus != nullptr && !SharedPool::get_instance().try_push_list(class_index, surplus))
-    release_blocks(surplus);
+  if (full_list == nullptr) return;
+  std::vector<FreeBlock*>& spare_lists = current_->spare_lists_[class_index];
+  if (spare_lists.empty() || current_->spare_list_count_ < kMaxSpareListCount) {
+    spare_lists.push_back(full_list);
+    ++current_->spare_list_count_;
+  } else if (!SharedPool::get_instance().try_push_list(class_index, full_list)) {
+    release_blocks(full_list);
+  }
 }
 
 void BlockAllocator::release_shared_pool() {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <new>
 #include <utility>
+#include <vector>
 
 #include "base/prefetch.h"
 
@@ -85,8 +86,9 @@ class BlockAllocator {
 
   static inline thread_local constinit BlockAllocator* current_ = nullptr;
   std::array<FreeList, kClassCount> lists_{};
-  /// One full list per class, or null. It keeps a thread at a list boundary off the shared pool.
-  std::array<FreeBlock*, kClassCount> spare_lists_{};
+  /// Full lists. They keep the blocks of a thread whose use oscillates in its own cache.
+  std::array<std::vector<FreeBlock*>, kClassCount> spare_lists_;
+  size_t spare_list_count_ = 0;
 };
 
 /// A base class whose instances `new` takes from the BlockAllocator.

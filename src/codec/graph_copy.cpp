@@ -285,7 +285,8 @@ Value GraphCopy::copy_environment(Value object) {
 /// result would not preserve sharing.
 bool GraphCopy::should_reference_part(const SegmentInstance& segment, Value pointer) {
   const size_t size = segment.get_size();
-  if (!policy_.references_large_parts || plan_ != nullptr || size < kMinReferencedSize)
+  if (!policy_.references_large_parts || plan_ != nullptr ||
+      (size < kMinReferencedSize && segment.get_kind() != SegmentKind::kCopyOnWrite))
     return false;
   // The first object of a task's capture refers to further segments, which must not stay read-only.
   if (segment.get_kind() == SegmentKind::kTaskCapture && segment.get_first_object().is_closure()) {

@@ -62,6 +62,7 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
   void flush_output() override;
   void offer_output() override;
   void deliver_input() override;
+  bool is_input_imminent(Instant now) const override { return inboxes_.is_traffic_heavy(now); }
 
  private:
   /// Holds the lock for the event loop's own work, which leaves each outbox to its worker.

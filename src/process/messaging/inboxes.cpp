@@ -19,10 +19,11 @@ constexpr size_t kPrefetchCount = 16;
 void Inboxes::publish_messages(Instant now) {
   if (now - window_start_ >= kRateWindow) {
     const Seconds elapsed = now - std::exchange(window_start_, now);
-    is_traffic_heavy_ =
-        std::exchange(window_message_count_, 0) > kHeavyMessageRate * elapsed.count();
+    if (std::exchange(window_message_count_, 0) > kHeavyMessageRate * elapsed.count())
+      heavy_traffic_end_ = now + 2 * kRateWindow;
   }
-  for (Inbox& inbox : inboxes_) publish_messages(inbox, is_traffic_heavy_ ? now + kMaxDelay : now);
+  for (Inbox& inbox : inboxes_)
+    publish_messages(inbox, is_traffic_heavy(now) ? now + kMaxDelay : now);
 }
 
 void Inboxes::publish_messages(Inbox& inbox, Instant deadline) {

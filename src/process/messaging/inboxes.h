@@ -50,6 +50,7 @@ class Inboxes {
   /// Delivers each inbox, or wakes its worker. While has_messages(), a call is due in kMaxDelay.
   void distribute_messages(Instant now);
   bool has_messages() const;
+  bool is_traffic_heavy(Instant now) const { return now < heavy_traffic_end_.load(); }
 
  private:
   /// Precedes the encoding of each message.
@@ -82,11 +83,11 @@ class Inboxes {
   static void deliver_messages(Inbox& inbox, std::unique_lock<AdaptiveMutex> delivery_lock);
 
   std::vector<Inbox> inboxes_;
+  std::atomic<Instant> heavy_traffic_end_ = Instant();
 
   // Guarded by the node's lock.
   alignas(kCacheLineSize) size_t window_message_count_ = 0;
   Instant window_start_;
-  bool is_traffic_heavy_ = false;
 };
 
 }  // namespace alate

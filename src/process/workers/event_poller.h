@@ -29,6 +29,8 @@ class EventPoller {
   /// Delivers the received messages that are left for the calling worker. Must be cheap if there
   /// are none.
   virtual void deliver_input() {}
+  /// Whether messages arrive so fast that an idle worker should spin instead of sleeping.
+  virtual bool is_input_imminent(Instant /*now*/) const { return false; }
 };
 
 }  // namespace alate

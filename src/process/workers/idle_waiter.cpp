@@ -39,11 +39,16 @@ bool IdleWaiter::find_work(Instant now) {
 
 bool IdleWaiter::spin_for_work(Instant& now) {
   if (status_.is_spare) return false;  // It may have preempted the stalled worker.
-  // After consecutive failures, only one idle period in 2, 4, ... 64 starts with a spin.
-  if (waiting_count_ > 0 || ++skipped_spin_count_ < 1 << spin_failure_count_) return false;
-  skipped_spin_count_ = 0;
-  if (!runtime_.pool.is_spinning_allowed(now)) return false;
-  for (const Instant end = now + kSpinDuration; now < end; now = Clock::now()) {
+  if (waiting_count_ > 0) return false;
+  const bool is_input_imminent = runtime_.pool.get_poller().is_input_imminent(now);
+  if (!is_input_imminent) {
+    // After consecutive failures, only one idle period in 2, 4, ... 64 starts with a spin.
+    if (++skipped_spin_count_ < 1 << spin_failure_count_) return false;
+    skipped_spin_count_ = 0;
+    if (!runtime_.pool.is_spinning_allowed(now)) return false;
+  }
+  for (const Instant end = now + kSpinDuration * (is_input_imminent ? 3 : 1); now < end;
+       now = Clock::now()) {
     runtime_.pool.poll_once(now);
     if (find_work(now)) {
       spin_failure_count_ = 0;

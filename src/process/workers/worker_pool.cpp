@@ -52,7 +52,8 @@ bool WorkerPool::visit_victims(WorkerSlot& thief, const Function& try_steal) {
     WorkerSlot& victim = slots_[(thief_index + offset) % slots_.size()];
     if (!victim.has_surplus) continue;
     const bool has_stolen = try_steal(victim);
-    if (victim.queue.get_size() == 0) victim.has_surplus = false;
+    // A spinning thief would otherwise keep taking the queue's cache line from its worker.
+    if (!victim.has_deferred_thief && victim.queue.get_size() == 0) victim.has_surplus = false;
     if (has_stolen) return true;
   }
   return false;
