@@ -12,20 +12,33 @@
            (let ((element expression))
              (loop step ... (if keep? (cons element reversed) reversed))))))))
 
+;; The loops of `map` and `for-each`. With a variable for each list, they can be vectorized.
+(define-syntax %map-lists
+  (syntax-rules ()
+    ((_ procedure items ...)
+     (%collect-list ((items items (cdr items)) ...)
+                    (or (%end-of-list? map items) ...)
+                    (result (procedure (car items) ...))
+                    #t))))
+
+(define-syntax %visit-lists
+  (syntax-rules ()
+    ((_ procedure items ...)
+     (let loop ((items items) ...)
+       (unless (or (%end-of-list? for-each items) ...)
+         (procedure (car items) ...)
+         (loop (cdr items) ...))))))
+
 ;; Applies `procedure` to corresponding elements of the lists, from left to right, and returns the
 ;; list of results. Stops at the end of the shortest list.
 (define map
   (case-lambda
-    ((procedure items)
-     (%collect-list ((items items (cdr items)))
-                    (%end-of-list? map items)
-                    (result (procedure (car items)))
-                    #t))
-    ((procedure left right)
-     (%collect-list ((left left (cdr left)) (right right (cdr right)))
-                    (or (%end-of-list? map left) (%end-of-list? map right))
-                    (result (procedure (car left) (car right)))
-                    #t))
+    ((procedure items) (%map-lists procedure items))
+    ((procedure left right) (%map-lists procedure left right))
+    ((procedure first second third) (%map-lists procedure first second third))
+    ((procedure first second third fourth) (%map-lists procedure first second third fourth))
+    ((procedure first second third fourth fifth)
+     (%map-lists procedure first second third fourth fifth))
     ((procedure items . lists)
      (let loop ((lists (cons items lists)))
        (let ((heads (%get-cars lists '())))
@@ -37,16 +50,12 @@
 ;; Calls `procedure` on corresponding elements of the lists, from left to right, for its effect.
 (define for-each
   (case-lambda
-    ((procedure items)
-     (let loop ((items items))
-       (unless (%end-of-list? for-each items)
-         (procedure (car items))
-         (loop (cdr items)))))
-    ((procedure left right)
-     (let loop ((left left) (right right))
-       (unless (or (%end-of-list? for-each left) (%end-of-list? for-each right))
-         (procedure (car left) (car right))
-         (loop (cdr left) (cdr right)))))
+    ((procedure items) (%visit-lists procedure items))
+    ((procedure left right) (%visit-lists procedure left right))
+    ((procedure first second third) (%visit-lists procedure first second third))
+    ((procedure first second third fourth) (%visit-lists procedure first second third fourth))
+    ((procedure first second third fourth fifth)
+     (%visit-lists procedure first second third fourth fifth))
     ((procedure items . lists)
      (let loop ((lists (cons items lists)))
        (let ((heads (%get-cars lists '())))
@@ -78,17 +87,17 @@
 (define (vector-tabulate procedure length)
   ;; `next-index` counts the stores into `result`. It differs from `index` only when a continuation
   ;; re-enters the loop, which must then leave the vector that it returned earlier unchanged.
-  (let loop ((result (make-vector length #f)) (next-index (list 0)) (index 0))
+  (let loop ((result (make-vector length #f)) (next-index (vector 0)) (index 0))
     (if (< index length)
         (let ((element (procedure index)))
-          (if (eq? (car next-index) index)
+          (if (eq? (vector-ref next-index 0) index)
               (begin
                 (vector-set! result index element)
-                (set-car! next-index (+ index 1))
+                (vector-set! next-index 0 (+ index 1))
                 (loop result next-index (+ index 1)))
               (let ((copy (vector-copy result)))
                 (vector-set! copy index element)
-                (loop copy (list (+ index 1)) (+ index 1)))))
+                (loop copy (vector (+ index 1)) (+ index 1)))))
         result)))
 
 ;; Applies `procedure` to corresponding elements of the vectors and returns the vector of results.

@@ -8,6 +8,10 @@
 #include "jit/routines.h"
 #include "jit/scope.h"
 
+namespace alate::loops {
+class LoopSite;
+}
+
 namespace alate::jit {
 
 /// A jump or call whose target has not been compiled. It leads to a few cold instructions that pass
@@ -28,6 +32,7 @@ struct Stub {
   Version* callee = nullptr;
   /// Also applies to the other kinds, when the cache has been discarded.
   NativeTier::Exit exit = NativeTier::Exit::kPoll;
+  loops::LoopSite* loop = nullptr;    ///< For the kPoll of a loop head.
   int dispatch_depth = 0;             ///< See Compiler::add_dispatch_level.
   const uint8_t* jump_end = nullptr;  ///< The address just after the displacement.
   const uint8_t* target = nullptr;    ///< Where execution continues; null until resolved.

@@ -6,6 +6,7 @@
 #include "jit/operations.h"
 #include "jit/perf_map.h"
 #include "jit/versions.h"
+#include "loops/loop_site.h"
 #include "vm/machine_layout.h"
 
 namespace alate::jit {
@@ -174,7 +175,12 @@ void Compiler::compile_loop_head() {
   if (std::exchange(block.is_peeled, true)) merge_paths(block, kPreciseLoopVersions);
   if (is_finished_) return;
   code.dec(kFuel);
-  emit_poll(Condition::kL);
+  loops::LoopSite* loop = loops::LoopSite::find_site(scope_->get_code(), index_);
+  if (loop != nullptr) {
+    code.load_address(rax, &loop->get_fuel_threshold());
+    code.cmp(kFuel, x86::qword_ptr(rax));
+  }
+  emit_poll(Condition::kL).loop = loop;
 }
 
 Stub& Compiler::emit_stub(Stub::Kind kind, std::optional<Condition> condition, int index,
@@ -182,9 +188,10 @@ Stub& Compiler::emit_stub(Stub::Kind kind, std::optional<Condition> condition, i
   return cache.emit_stub({kind, attempt, {scope_, index, state.get_slots()}}, condition);
 }
 
-void Compiler::emit_poll(Condition condition) {
+Stub& Compiler::emit_poll(Condition condition) {
   Stub& stub = emit_stub(Stub::Kind::kPoll, condition, index_);
   stub.target = stub.jump_end;
+  return stub;
 }
 
 void Compiler::retry_if(Condition condition) {

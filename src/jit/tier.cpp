@@ -9,6 +9,8 @@
 #include "jit/compiler.h"
 #include "jit/interrupted_frames.h"
 #include "jit/runtime.h"
+#include "loops/loop_site.h"
+#include "loops/settings.h"
 #include "value/shared_space.h"
 #include "vm/machine.h"
 
@@ -230,6 +232,7 @@ void install_native_tier() {
     throw std::invalid_argument("ALATE_NATIVE must be on, eager or off, not " + mode);
   }
   const size_t cache_size = read_cache_size();
+  loops::get_settings();  // Reports invalid ones.
   if (mode == "off" || asmjit::Arch::kHost != asmjit::Arch::kX64) return;
   if (const std::optional<Trampoline> trampoline = Trampoline::create()) {
     tier = new Tier(*trampoline, mode == "eager" ? 0 : kHotThreshold, cache_size);
@@ -256,12 +259,21 @@ StubResult handle_stub(Machine& machine, Stub& stub, Value* slots, SavedRegister
   const Stack& stack = machine.get_stack();
   if (stack.frame > stack.limit) return {nullptr, NativeTier::Exit::kPoll};
   const auto position = std::pair(stack.frame, stack.pc);
-  if (machine.poll()) {
+  const bool is_due = stub.loop == nullptr || machine.get_heap().registers.fuel < 0;
+  if (is_due) loops::sample_loops(machine);
+  if (is_due && machine.poll()) {
     static_cast<void>(machine.yield_and_retry());
     return {nullptr, NativeTier::Exit::kSignal};
   }
   // The poll may have moved the callers to the heap, or raised an error.
   if (position != std::pair(stack.frame, stack.pc)) return {nullptr, NativeTier::Exit::kResume};
+  if (stub.loop != nullptr) {
+    // After a batch, the frame no longer has the constants and types of the stub's context.
+    using Progress = loops::LoopSite::Progress;
+    const Progress progress = stub.loop->run_batches(machine);
+    if (progress == Progress::kPaused) return {nullptr, NativeTier::Exit::kResume};
+    if (progress == Progress::kNeedsScalar) return {nullptr, NativeTier::Exit::kInterpret};
+  }
   frames.reload();
   return {stub.target};
 }

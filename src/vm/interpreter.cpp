@@ -3,58 +3,17 @@
 
 #include <functional>
 
-#include "value/record_type.h"
 #include "vm/fast_arithmetic.h"
+#include "vm/instruction_semantics.h"
 #include "vm/machine.h"
 #include "vm/procedure_call.h"
 
 namespace alate {
 namespace {
 
-[[gnu::always_inline]] inline Value allocate_slots(Heap& heap, ObjectType type, size_t slot_count) {
-  const Header header(type, slot_count);
-  return Heap::initialize_object(heap.allocate_unchecked(header.get_word_count()), header);
-}
-
-Value make_closure(Heap& heap, ClosureRef parent, size_t child_index, const Value* free_variables) {
-  const Code& parent_code = parent.get_code();
-  const Code& code = *parent_code.get_definition().children[child_index];
-  const size_t free_count = code.get_definition().free_count;
-  const Value closure =
-      allocate_slots(heap, ObjectType::kClosure, ClosureRef::kFirstFreeSlot + free_count);
-  const size_t environment_slot = EnvironmentRef::get_child_slot(parent_code, child_index);
-  initialize_slot(closure, ClosureRef::kCodeSlot, code.get_value());
-  initialize_slot(
-      closure, ClosureRef::kEnvironmentSlot,
-      code.needs_environment() ? load_slot(parent.get_environment(), environment_slot) : kFalse);
-  copy_registers(free_variables, free_count,
-                 closure.get_address() + 1 + ClosureRef::kFirstFreeSlot);
-  return closure;
-}
-
-Value make_record(Heap& heap, Value type, const Value* fields) {
-  const size_t field_count = RecordType::from_value(type).get_field_names().size();
-  const Value record = allocate_slots(heap, ObjectType::kRecord, 1 + field_count);
-  initialize_slot(record, 0, type);
-  copy_registers(fields, field_count, record.get_address() + 2);
-  return record;
-}
-
-Value make_variable(Heap& heap, Value content, Value name) {
-  const Value variable = allocate_slots(heap, ObjectType::kVariable, 2);
-  initialize_slot(variable, 0, content);
-  initialize_slot(variable, 1, name);
-  return variable;
-}
-
 [[gnu::always_inline]] inline Value call_builtin(CallContext& call, const Code& code,
                                                  BuiltinOperand operand, const Value* arguments) {
   return get_called_builtin(code, operand).entry.function(call, arguments, operand.argument_count);
-}
-
-Value load_global_slot(const Value* frame, size_t index) {
-  return load_slot(ClosureRef(frame[0]).get_environment(),
-                   EnvironmentRef::kFirstGlobalSlot + index);
 }
 
 template <typename View>

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/format_count.h"
 #include "value/symbol.h"
+#include "vm/instruction_semantics.h"
 #include "vm/machine.h"
 #include "vm/procedure_call.h"
 
@@ -111,13 +112,7 @@ Machine::Step Machine::execute_slow_path() {
 Value Machine::execute_primitive(Instruction instruction) {
   const Opcode opcode = instruction.get_opcode();
   Value arguments[3];
-  size_t count = 0;
-  for (int position = 0; position < 3; ++position) {
-    const Operand kind = get_opcode_info(opcode).operands[position];
-    const int64_t operand = instruction.get_operand(position);
-    if (kind == Operand::kRead) arguments[count++] = stack_.frame[operand];
-    if (kind == Operand::kInteger) arguments[count++] = Value::from_fixnum(operand);
-  }
+  const size_t count = read_primitive_arguments(instruction, stack_.frame, arguments);
   return get_primitive_builtin(opcode).entry.function(*this, arguments, count);
 }
 

@@ -1,0 +1,193 @@
+#include "loops/compiled_loop.h"
+
+#include <boost/align/aligned_allocator.hpp>
+#include <cstring>
+
+#include "loops/settings.h"
+#include "vm/call_context.h"
+
+namespace alate::loops {
+namespace {
+
+// Times in nanoseconds, by the cost model. A process cannot be preempted within a batch.
+constexpr double kTargetBatchTime = 40'000;
+constexpr double kMaxLaneGroupTime = 250'000;
+constexpr int64_t kMaxBatchTime = 8'000'000;
+constexpr double kNanosecondsPerFuel = 8;
+
+constexpr int kMinLaneCount = 32;
+/// With fewer iterations, it is better to vectorize the inner loops.
+constexpr int64_t kMinOuterIterationCount = 8;
+
+using Words = std::vector<uint64_t, boost::alignment::aligned_allocator<uint64_t, 64>>;
+
+uint64_t* reserve_words(Words& words, size_t count) {
+  if (words.size() < count) words = Words(count);
+  return words.data();
+}
+
+int choose_lane_count(const LoweredLoop& loop) {
+  if (loop.private_word_count) return kMinLaneCount;
+  int lane_count = simd::kMaxLaneCount;
+  while (lane_count > kMinLaneCount && lane_count * loop.costs.lane > kMaxLaneGroupTime)
+    lane_count /= 2;
+  return lane_count;
+}
+
+}  // namespace
+
+const CompiledLoop& CompiledLoop::create(Profile profile, int head) {
+  const Settings& settings = get_settings();
+  LoweredLoop loop = lower_loop(profile, head, simd::get_vector_width(settings.instruction_set));
+  Costs& costs = loop.costs;
+  costs.lane_count = choose_lane_count(loop);
+  constexpr double kMinRelativeGain = 0.15;
+  if (!settings.is_eager &&
+      costs.estimate_gain(workspace::kColumnCapacity) <
+          kMinRelativeGain * workspace::kColumnCapacity * costs.scalar_iteration) {
+    throw Unsupported{"has too little work that is independent of the previous iteration"};
+  }
+  Kernels kernels;
+  for (size_t stage = 0; stage < kProgramCount; ++stage) {
+    if (loop.programs[stage].instructions.empty()) continue;
+    kernels[stage] =
+        simd::Kernel::create(loop.programs[stage], settings.executor, settings.instruction_set,
+                             static_cast<int>(costs.lane_count));
+    if (kernels[stage] == nullptr) throw Unsupported{"is too large after inlining"};
+  }
+  if (const auto& body = kernels[static_cast<size_t>(Stage::kBody)])
+    costs.lane_count = body->get_lane_count();
+  if (!settings.logs_programs) loop.programs = {};
+  return *new CompiledLoop(std::move(profile), std::move(loop), std::move(kernels));
+}
+
+CompiledLoop::CompiledLoop(Profile profile, LoweredLoop loop, Kernels kernels)
+    : NodeObject(ObjectType::kHandle),
+      profile_(std::move(profile)),
+      loop_(std::move(loop)),
+      kernels_(std::move(kernels)) {
+  const Costs& costs = loop_.costs;
+  int64_t capacity = loop_.has_columns ? workspace::kColumnCapacity : 1 << 14;
+  if (loop_.commit.reads_private_memory) capacity = costs.lane_count;
+  const auto target_count = static_cast<int64_t>(kTargetBatchTime / (costs.lane + 1));
+  max_iteration_count_ =
+      std::clamp(target_count - target_count % costs.lane_count, costs.lane_count, capacity);
+  fuel_ = kMaxBatchTime * kFuelPerNanosecond / costs.lane_count;
+  if (!get_settings().is_eager) {
+    if (loop_.has_inner_loops) min_iteration_count_ = kMinOuterIterationCount;
+    // Each iteration that is left to the scalar tier pays for another entry.
+    while (min_iteration_count_ < costs.lane_count &&
+           costs.estimate_gain(min_iteration_count_) <
+               -costs.entry * static_cast<double>(min_iteration_count_)) {
+      ++min_iteration_count_;
+    }
+  }
+  count_external_allocation(CompiledLoop::get_memory_size());
+  CompiledLoop::trace();
+}
+
+void CompiledLoop::trace() const {
+  for (const Profile::Scope& scope : profile_.scopes) {
+    for (const Profile::Site& site : scope.sites) {
+      for (const Profile::Callee& callee : site.callees) {
+        if (callee.code != nullptr) callee.code->mark();
+        for (const Code* clause : callee.clauses) clause->mark();
+      }
+    }
+  }
+}
+
+size_t CompiledLoop::get_memory_size() const {
+  size_t size = sizeof(CompiledLoop);
+  for (const Profile::Scope& scope : profile_.scopes) size += std::span(scope.sites).size_bytes();
+  for (const auto& kernel : kernels_) size += kernel ? kernel->get_size() : 0;
+  return size;
+}
+
+void CompiledLoop::run_sequence(Stage stage, const simd::Invocation& invocation,
+                                Batch& batch) const {
+  if (get_kernel(stage) == nullptr) return;
+  simd::Invocation copy = invocation;
+  copy.arguments[workspace::kIterationCount] = batch.iteration_count;
+  if (get_kernel(stage)->run(copy) == simd::Outcome::kFinished) return;
+  batch.iteration_count = static_cast<int64_t>(copy.arguments[workspace::kCompletedCount]);
+  batch.outcome = stage == Stage::kHead ? Outcome::kStopped : Outcome::kFailed;
+}
+
+void CompiledLoop::run_body(simd::Invocation invocation, Batch& batch) const {
+  const simd::Kernel* body = get_kernel(Stage::kBody);
+  while (body != nullptr && invocation.begin < batch.iteration_count) {
+    invocation.end = batch.iteration_count;
+    invocation.fuel = fuel_;
+    const simd::Outcome outcome = body->run(invocation);
+    // Another run would overwrite the private memory of the iterations that have completed.
+    const bool can_run_again = invocation.begin == 0 || !loop_.commit.reads_private_memory;
+    if (outcome == simd::Outcome::kCheckFailed && can_run_again) {
+      batch.outcome = Outcome::kFailed;
+      batch.iteration_count = invocation.failed_iteration;
+      batch.gain -=
+          loop_.costs.lane * static_cast<double>(loop_.costs.lane_count) + loop_.costs.lane_group;
+    } else if (outcome != simd::Outcome::kFinished) {
+      batch.outcome = Outcome::kContinues;
+      batch.iteration_count = invocation.begin;
+      if (invocation.begin == 0) batch = {Outcome::kAbandoned, 0, -kMaxBatchTime};
+    }
+  }
+}
+
+uint64_t* CompiledLoop::run_setup(CallContext& call, const Value* frame) const {
+  thread_local Words buffer;
+  uint64_t* const words = reserve_words(buffer, loop_.workspace_size);
+  words[workspace::kAddress] = reinterpret_cast<uint64_t>(words);
+  words[workspace::kMaxIterationCount] = max_iteration_count_;
+  for (size_t index = 0; index < loop_.draw_counts.size(); ++index) {
+    words[workspace::kFirstDrawCount + index] = draw_counts_[index].load(std::memory_order_relaxed);
+  }
+  std::memcpy(words + workspace::kFirstRegister, frame,
+              profile_.register_types.size() * sizeof(Value));
+
+  simd::Invocation invocation{.arguments = words, .context = &call};
+  return get_kernel(Stage::kSetup)->run(invocation) == simd::Outcome::kFinished ? words : nullptr;
+}
+
+CompiledLoop::Batch CompiledLoop::run_batch(CallContext& call, Value* frame) const {
+  const Costs& costs = loop_.costs;
+  uint64_t* const words = run_setup(call, frame);
+  if (words == nullptr) return {Outcome::kMismatch, 0, -costs.entry};
+  simd::Invocation invocation{.arguments = words, .context = &call};
+  Batch batch{Outcome::kStopped, static_cast<int64_t>(loop_.iteration_limit.read_word(words, 0))};
+  if (batch.iteration_count == max_iteration_count_) batch.outcome = Outcome::kContinues;
+  run_sequence(Stage::kHead, invocation, batch);
+  if (batch.iteration_count < min_iteration_count_) return {Outcome::kStopped, 0, -costs.entry};
+
+  if (loop_.private_word_count) {
+    thread_local Words buffer;
+    invocation.private_memory =
+        reserve_words(buffer, loop_.private_word_count->read_word(words, 0) * costs.lane_count);
+  }
+  run_body(invocation, batch);
+  const int64_t body_count = batch.iteration_count;
+  run_sequence(Stage::kTail, invocation, batch);
+  batch.gain += costs.estimate_gain(batch.iteration_count) -
+                costs.lane * static_cast<double>(body_count - batch.iteration_count);
+  for (size_t index = 0; body_count > 0 && index < loop_.draw_counts.size(); ++index) {
+    const uint64_t draw_count = loop_.draw_counts[index].read_word(words, 0);
+    if (draw_count == words[workspace::kFirstDrawCount + index]) continue;
+    draw_counts_[index].store(draw_count, std::memory_order_relaxed);
+    batch = {Outcome::kContinues};  // The first iteration has failed for no other reason.
+  }
+
+  Heap& heap = call.get_heap();
+  if (batch.iteration_count > 0) {
+    commit_batch(loop_.commit,
+                 {words, invocation.private_memory, static_cast<size_t>(costs.lane_count)},
+                 batch.iteration_count, heap, frame);
+  }
+  heap.charge_fuel(
+      1 + static_cast<size_t>((costs.lane * static_cast<double>(body_count) + costs.entry) /
+                              kNanosecondsPerFuel));
+  if (loop_.has_inner_loops || heap.needs_collection()) call.request_poll();
+  return batch;
+}
+
+}  // namespace alate::loops

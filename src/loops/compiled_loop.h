@@ -1,0 +1,62 @@
+#pragma once
+
+#include "loops/lowering.h"
+#include "simd/kernel.h"
+
+namespace alate::loops {
+
+/// A loop, compiled for one Profile. Thread-safe. As with any NodeObject, a pointer to it is valid
+/// only until the thread's next safepoint.
+class CompiledLoop final : public NodeObject {
+ public:
+  enum class Outcome : uint8_t {
+    kMismatch,   ///< An invariant value differs from the profile, as after a redefinition.
+    kContinues,  ///< The batch was full.
+    kStopped,    ///< The next iteration ends the loop, or too few remain.
+    kFailed,     ///< The next iteration fails a check.
+    kAbandoned,  ///< An inner loop ran for too long.
+  };
+  struct Batch {
+    Outcome outcome;
+    int64_t iteration_count = 0;
+    double gain = 0;  ///< By the cost model.
+  };
+
+  /// Throws Unsupported, also if the loop would be no faster than in the scalar tier.
+  static const CompiledLoop& create(Profile profile, int head);
+
+  bool matches_frame(CallContext& call, const Value* frame) const {
+    return run_setup(call, frame) != nullptr;
+  }
+  /// Runs iterations from the loop head at which `frame` stands, and leaves it at the same head.
+  Batch run_batch(CallContext& call, Value* frame) const;
+
+  const Profile& get_profile() const { return profile_; }
+  const LoweredLoop& get_lowered_loop() const { return loop_; }
+  void trace() const override;
+  size_t get_memory_size() const override;
+
+ private:
+  using Kernels = std::array<std::unique_ptr<simd::Kernel>, kProgramCount>;
+
+  CompiledLoop(Profile profile, LoweredLoop loop, Kernels kernels);
+  const simd::Kernel* get_kernel(Stage stage) const {
+    return kernels_[static_cast<size_t>(stage)].get();
+  }
+  /// Returns the workspace, or nullptr if a check fails.
+  uint64_t* run_setup(CallContext& call, const Value* frame) const;
+  /// Each of these shortens `batch` to the iterations before the first that fails.
+  void run_sequence(Stage stage, const simd::Invocation& invocation, Batch& batch) const;
+  void run_body(simd::Invocation invocation, Batch& batch) const;
+
+  const Profile profile_;
+  const LoweredLoop loop_;
+  const Kernels kernels_;
+  int64_t min_iteration_count_ = 1;
+  int64_t max_iteration_count_;
+  int64_t fuel_;  ///< For the inner loops of a batch.
+  /// The last that were seen; see workspace::kFirstDrawCount.
+  mutable std::atomic<uint64_t> draw_counts_[workspace::kMaxGeneratorCount] = {};
+};
+
+}  // namespace alate::loops

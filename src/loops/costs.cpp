@@ -1,0 +1,55 @@
+#include "loops/costs.h"
+
+namespace alate::loops {
+
+using enum Operation;
+
+double Costs::estimate_gain(int64_t iteration_count) const {
+  const int64_t padded_count = (iteration_count + 7) & ~7;
+  const int64_t group_count = (iteration_count + lane_count - 1) / lane_count;
+  return scalar_iteration * static_cast<double>(iteration_count) -
+         lane * static_cast<double>(padded_count) - lane_group * static_cast<double>(group_count) -
+         entry;
+}
+
+double get_scalar_cost(Operation operation) {
+  switch (operation) {
+    case kConstant:
+    case kPhi:
+      return 0;
+    case kFloatDivide:
+    case kSqrt:
+    case kQuotient:
+    case kRemainder:
+    case kModulo:
+      return 1.5;
+    case kExp:
+    case kLog:
+    case kRandomWord:
+      return 4;
+    case kPow:
+    case kCall:
+      return 12;
+    default:
+      return operation >= kSin && operation <= kAtan2 ? 8 : 0.15;
+  }
+}
+
+double get_vector_cost(Operation operation, int vector_width) {
+  constexpr double kGatherCost = 0.45;
+  if (operation == kLoad || operation == kStore) return kGatherCost;
+  if (operation == kCall) return get_scalar_cost(operation);
+  return get_scalar_cost(operation) * 2 / vector_width;
+}
+
+double estimate_scalar_iteration(const Profile& profile) {
+  constexpr double kInstructionCost = 0.1;
+  uint64_t instruction_count = 0;
+  for (const Profile::Scope& scope : profile.scopes) {
+    for (const Profile::Site& site : scope.sites) instruction_count += site.count;
+  }
+  return kInstructionCost * static_cast<double>(instruction_count) /
+         static_cast<double>(profile.iteration_count);
+}
+
+}  // namespace alate::loops

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "bytecode/builtin.h"
+#include "loops/object_model.h"
+
+// The built-in procedures that a compiled loop may call, with their effects and translations.
+namespace alate::loops {
+
+/// What a call does to its first argument, apart from reading it.
+enum class Effect : uint8_t {
+  kNone,
+  kAllocatesArray,  ///< The argument is the length.
+  kReadsCell,       ///< This is a request to another process if the cell is shared.
+  kWritesObject,
+  kWritesElement,  ///< The second argument is the index.
+};
+
+struct IntrinsicCall {
+  Graph& graph;
+  ObjectModel& model;
+  State& state;
+  const Builtin& builtin;
+  std::span<const Term> arguments;
+  TypeSet types;  ///< Profile::Site::types.
+};
+
+struct Intrinsic {
+  std::string_view name;
+  /// Adds a check for each case that it does not compute as the built-in procedure does.
+  Term (*translate)(IntrinsicCall& call);
+  Effect effect = Effect::kNone;
+};
+
+/// Returns nullptr for a procedure that only the scalar tier can call. Thread-safe.
+const Intrinsic* find_intrinsic(const Builtin& builtin);
+
+std::span<const Intrinsic> get_number_intrinsics();
+
+Term read_dynamic_register(Graph& graph, int64_t index, TypeSet types);
+/// The result of calling `parameter`.
+Term read_parameter(Graph& graph, const Term& parameter, TypeSet types);
+
+}  // namespace alate::loops

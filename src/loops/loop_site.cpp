@@ -1,0 +1,272 @@
+#include "loops/loop_site.h"
+
+#include <fmt/format.h>
+
+#include <chrono>
+#include <list>
+
+#include "loops/compiled_loop.h"
+#include "loops/natural_loops.h"
+#include "loops/settings.h"
+#include "value/symbol.h"
+#include "vm/machine.h"
+
+namespace alate::loops {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using Outcome = CompiledLoop::Outcome;
+constexpr auto kRelaxed = std::memory_order_relaxed;
+
+constexpr std::chrono::microseconds kSampleInterval(50);
+constexpr int kMaxSampledFrameCount = 16;
+
+// A profiled iteration costs as much as about 20 native ones, so a loop must first show that it
+// runs long enough: the more so if its iterations are long.
+constexpr int64_t kShortWarmUpCount = 4;
+constexpr int64_t kLongWarmUpCount = 32;
+constexpr int64_t kMaxSamplesPerIteration = 40;
+
+constexpr int64_t kMinBackoffSampleCount = 16;
+constexpr int64_t kMaxBackoffSampleCount = 1 << 14;
+
+// In nanoseconds.
+constexpr int64_t kInitialCredit = 5'000;
+constexpr int64_t kMaxCredit = 1'000'000;
+constexpr int64_t kMaxDebt = 2'000'000;
+/// So fruitless compilation takes at most 1% of a loop's time.
+constexpr int64_t kRepaymentPerSample = 500;
+
+/// Without a locked instruction: a lost update only shifts a heuristic.
+int64_t add_approximately(std::atomic<int64_t>& counter, int64_t amount) {
+  const int64_t sum = counter.load(kRelaxed) + amount;
+  counter.store(sum, kRelaxed);
+  return sum;
+}
+
+const char* describe_loss(Outcome outcome) {
+  switch (outcome) {
+    case Outcome::kMismatch:
+      return "is entered with changing types or procedures, or with overlapping vectors";
+    case Outcome::kFailed:
+      return "often ends early, changes types, or draws a varying count of random numbers";
+    case Outcome::kAbandoned:
+      return "has iterations that are too long";
+    default:
+      return "runs too few independent iterations at a time";
+  }
+}
+
+}  // namespace
+
+class LoopSites final : public CodeAttachment {
+ public:
+  explicit LoopSites(const Code& code) {
+    bool has_recursive_call = false;
+    for (int index = static_cast<int>(code.get_definition().instructions.size()) - 1; index >= 0;
+         --index) {
+      has_recursive_call |= is_recursive_tail_call(code, index);
+      if (code.instructions[index].get_opcode() == Opcode::kLoop ||
+          (index == 0 && has_recursive_call)) {
+        sites.emplace_front(code, index);
+      }
+    }
+  }
+
+  static std::list<LoopSite>& ensure_sites(const Code& code) {
+    CodeAttachment* attachment = code.get_attachment(Code::AttachmentKind::kLoops);
+    if (attachment == nullptr)
+      attachment = &code.attach(Code::AttachmentKind::kLoops, std::make_unique<LoopSites>(code));
+    return static_cast<LoopSites*>(attachment)->sites;
+  }
+
+  void trace() const override {
+    for (const LoopSite& site : sites) {
+      for (const auto& slot : site.variants_) {
+        if (const CompiledLoop* variant = slot.load()) variant->mark();
+      }
+    }
+  }
+
+  std::list<LoopSite> sites;
+};
+
+LoopSite* LoopSite::find_site(const Code& code, int head) {
+  if (!get_settings().is_enabled) return nullptr;
+  std::list<LoopSite>& sites = LoopSites::ensure_sites(code);
+  const auto site = std::ranges::find(sites, head, &LoopSite::get_head);
+  return site == sites.end() ? nullptr : &*site;
+}
+
+LoopSite::LoopSite(const Code& code, int head)
+    : fuel_threshold_(get_settings().is_eager ? INT64_MAX : 0),
+      code_(code),
+      head_(head),
+      members_(find_loop_members(code, head)) {}
+
+void LoopSite::record_sample(size_t index) {
+  if (!members_[index]) return;
+  const int64_t sample_count = add_approximately(sample_count_, 1);
+  if (debt_.load(kRelaxed) > 0 && add_approximately(debt_, -kRepaymentPerSample) > kMaxDebt) return;
+  if (is_armed() || sample_count < arming_sample_count_.load(kRelaxed)) return;
+  arming_sample_count_.store(sample_count, kRelaxed);
+  warm_up_count_.store(0, kRelaxed);
+  failure_count_.store(0, kRelaxed);
+  credit_.store(kInitialCredit, kRelaxed);
+  fuel_threshold_.store(INT64_MAX, kRelaxed);
+  // An outer loop is hot long before its own count says so.
+  code_.entry_count.store(INT32_MAX, kRelaxed);
+}
+
+LoopSite::Progress LoopSite::run_batches(Machine& machine) {
+  Progress progress = Progress::kNone;
+  while (is_armed()) {
+    CompiledLoop::Batch batch{Outcome::kMismatch, 0, -kEntryCost};
+    const CompiledLoop* variant = nullptr;
+    for (const auto& slot : variants_) {
+      const CompiledLoop* candidate = slot.load(std::memory_order_acquire);
+      if (candidate == nullptr) break;
+      batch = candidate->run_batch(machine, machine.get_stack().frame);
+      if (batch.outcome == Outcome::kMismatch) continue;
+      variant = candidate;
+      break;
+    }
+    if (variant == nullptr && is_warming_up()) break;
+    if (batch.iteration_count > 0) progress = Progress::kNeedsScalar;
+    const bool has_failed =
+        batch.outcome == Outcome::kMismatch || batch.outcome == Outcome::kFailed;
+    if (has_failed && adapt_variants(machine, variant)) continue;
+    record_gain(batch.gain, describe_loss(batch.outcome));
+    if (batch.outcome != Outcome::kContinues) break;
+    if (machine.get_heap().registers.fuel < 0) return Progress::kPaused;
+  }
+  return progress;
+}
+
+bool LoopSite::is_warming_up() {
+  if (get_settings().is_eager || variants_[0].load(kRelaxed) != nullptr) return false;
+  const int64_t iteration_count = add_approximately(warm_up_count_, 1);
+  const int64_t sample_count = sample_count_.load(kRelaxed) - arming_sample_count_.load(kRelaxed);
+  if (iteration_count < (sample_count <= iteration_count ? kShortWarmUpCount : kLongWarmUpCount))
+    return true;
+  if (sample_count <= kMaxSamplesPerIteration * iteration_count) return false;
+  const std::lock_guard lock(mutex_);
+  disarm_loop(describe_loss(Outcome::kAbandoned));
+  return true;
+}
+
+bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_variant) {
+  // Most failures, such as a loop's early exits, show nothing new.
+  constexpr int64_t kAlwaysProfiledCount = 4;
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return false;
+  const int64_t failure_count = add_approximately(failure_count_, 1);
+  if ((failure_count > kAlwaysProfiledCount && !std::has_single_bit<uint64_t>(failure_count)) ||
+      (debt_.load(kRelaxed) > kMaxDebt && !get_settings().is_eager &&
+       compilation_count_ > kAlwaysProfiledCount)) {
+    return false;
+  }
+  const Clock::time_point start = Clock::now();
+  bool has_compiled = false;
+  try {
+    const CompiledLoop* base = failed_variant ? failed_variant : variants_[0].load();
+    has_compiled = (base != nullptr && compile_variant(machine, base, failed_variant == nullptr)) ||
+                   (failed_variant == nullptr && compile_variant(machine, nullptr, false));
+  } catch (Unsupported& unsupported) {
+    obstacle_ = std::move(unsupported.reason);
+    if (variants_[0].load() == nullptr) disarm_loop(obstacle_);
+  } catch (const SchemeError&) {
+    disarm_loop("could not be compiled for lack of memory");
+  }
+  ++compilation_count_;
+  const std::chrono::nanoseconds duration = Clock::now() - start;
+  add_approximately(debt_, duration.count());
+  if (has_compiled) log_decision(fmt::format("compiled in {} us", duration.count() / 1000));
+  machine.request_poll();
+  return has_compiled;
+}
+
+bool LoopSite::compile_variant(Machine& machine, const CompiledLoop* base, bool is_mismatch) {
+  Profile profile = base ? base->get_profile() : Profile{};
+  // Another callee at a call that is the same in all iterations gets a variant of its own.
+  ProfileResult result =
+      profile_iteration(machine, machine.get_stack().frame, head_, profile, !is_mismatch);
+  if (!result.obstacle.empty() && !is_mismatch) throw Unsupported{std::move(result.obstacle)};
+  if (!result.is_complete || !result.has_grown) return false;
+  const CompiledLoop* variant = &CompiledLoop::create(std::move(profile), head_);
+  if (!variant->matches_frame(machine, machine.get_stack().frame)) {
+    if (base != nullptr) return false;
+    throw Unsupported{
+        "has overlapping vectors, or invariant operands outside the supported ranges"};
+  }
+  if (get_settings().logs_decisions) log_decision(describe_loop(variant->get_lowered_loop()));
+  failure_count_.store(0, kRelaxed);
+  obstacle_.clear();
+  for (auto& slot : variants_) {
+    variant->mark();  // The collector may have passed the slot that it moves to.
+    variant = slot.exchange(variant);
+    if (variant == nullptr || variant == base) break;
+  }
+  return true;
+}
+
+void LoopSite::record_gain(double gain, const char* obstacle) {
+  const auto amount = static_cast<int64_t>(gain);
+  if (amount > 0 && debt_.load(kRelaxed) > 0) add_approximately(debt_, -amount);
+  // Threads that share a profitable loop rarely write to its site.
+  const int64_t credit = credit_.load(kRelaxed);
+  if (amount > 0 && credit > kMaxCredit / 2) return;
+  credit_.store(std::min(credit + amount, kMaxCredit), kRelaxed);
+  if (credit + amount > kMaxCredit / 2) backoff_sample_count_.store(0, kRelaxed);
+  if (credit + amount >= 0 || get_settings().is_eager) return;
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return credit_.store(kInitialCredit, kRelaxed);  // Another thread is compiling.
+  add_approximately(debt_, -(credit + amount));
+  disarm_loop(obstacle_.empty() ? obstacle : obstacle_);
+}
+
+void LoopSite::disarm_loop(std::string obstacle) {
+  fuel_threshold_.store(0, kRelaxed);
+  const int64_t backoff = std::clamp(4 * backoff_sample_count_.load(kRelaxed),
+                                     kMinBackoffSampleCount, kMaxBackoffSampleCount);
+  backoff_sample_count_.store(backoff, kRelaxed);
+  arming_sample_count_.store(sample_count_.load(kRelaxed) + backoff, kRelaxed);
+  obstacle_ = std::move(obstacle);
+  log_decision("scalar: it " + obstacle_);
+}
+
+std::string LoopSite::get_obstacle() const {
+  const std::lock_guard lock(mutex_);
+  return backoff_sample_count_.load(kRelaxed) == 0 ? "" : obstacle_;
+}
+
+void LoopSite::log_decision(std::string_view text) const {
+  if (!get_settings().logs_decisions) return;
+  const CodeDefinition& definition = code_.get_definition();
+  fmt::print(stderr, "loop in {} at line {}: {}\n",
+             definition.name.is_false() ? "lambda" : get_symbol_name(definition.name),
+             definition.lines.empty() ? 0 : definition.lines[head_], text);
+}
+
+void sample_loops(Machine& machine) {
+  thread_local Clock::time_point next_sample_time;
+  const Clock::time_point now = Clock::now();
+  if (now < next_sample_time || !get_settings().is_enabled) return;
+  next_sample_time = now + kSampleInterval;
+  int frame_count = 0;
+  machine.get_stack().visit_frames([&frame_count](const Code& code, size_t index) {
+    for (LoopSite& site : LoopSites::ensure_sites(code)) site.record_sample(index);
+    return ++frame_count < kMaxSampledFrameCount;
+  });
+}
+
+std::vector<ScalarLoop> list_scalar_loops(const Code& code) {
+  std::vector<ScalarLoop> loops;
+  for (const LoopSite& site : LoopSites::ensure_sites(code)) {
+    std::string reason = site.get_obstacle();
+    if (!reason.empty()) loops.push_back({static_cast<size_t>(site.get_head()), std::move(reason)});
+  }
+  return loops;
+}
+
+}  // namespace alate::loops

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "bytecode/code.h"
+
+namespace alate {
+class Machine;
+}
+
+namespace alate::loops {
+
+class CompiledLoop;
+
+/// Decides when one loop of a Code is compiled and run in batches. All processes of the node share
+/// it, and it lives as long as the Code. Thread-safe; its counters are approximate.
+///
+/// A loop is *armed* once polls have found it on the stack. Native code then calls run_batches at
+/// its head. It is disarmed, for an exponentially growing time, if it cannot be compiled or if its
+/// batches cost more than they save.
+class LoopSite {
+ public:
+  /// Returns nullptr if instruction `head` starts no loop, or the loop compiler is off.
+  static LoopSite* find_site(const Code& code, int head);
+
+  LoopSite(const Code& code, int head);
+
+  /// Native code leaves the loop head for its poll stub when the fuel is below this word.
+  const std::atomic<int64_t>& get_fuel_threshold() const { return fuel_threshold_; }
+  bool is_armed() const { return fuel_threshold_.load(std::memory_order_relaxed) != 0; }
+
+  enum class Progress : uint8_t {
+    kNone,         ///< The frame is unchanged.
+    kPaused,       ///< The fuel is exhausted: poll, and come back to the loop head.
+    kNeedsScalar,  ///< The next iteration must run in the interpreter.
+  };
+  /// The machine's current frame must be at this loop head.
+  Progress run_batches(Machine& machine);
+
+  /// Records that a poll found a frame of the Code at instruction `index`.
+  void record_sample(size_t index);
+
+  int get_head() const { return head_; }
+  /// Completes "the loop stayed scalar because it ...". Empty unless it is hot and did.
+  std::string get_obstacle() const;
+
+ private:
+  static constexpr size_t kMaxVariantCount = 16;
+
+  bool is_warming_up();
+  /// Profiles the next iteration, and compiles again if it shows something new. `failed_variant` is
+  /// null if none matched. Returns whether it compiled.
+  bool adapt_variants(Machine& machine, const CompiledLoop* failed_variant);
+  bool compile_variant(Machine& machine, const CompiledLoop* base, bool is_mismatch);
+  void record_gain(double gain, const char* obstacle);
+  void disarm_loop(std::string obstacle);
+  void log_decision(std::string_view text) const;
+
+  /// On a cache line of its own, because each iteration in each thread reads it.
+  alignas(64) std::atomic<int64_t> fuel_threshold_ = 0;
+  alignas(64) std::atomic<int64_t> sample_count_ = 0;
+  std::atomic<int64_t> arming_sample_count_ = 1;
+  std::atomic<int64_t> backoff_sample_count_ = 0;
+  std::atomic<int64_t> warm_up_count_ = 0;
+  std::atomic<int64_t> failure_count_ = 0;  ///< Since the last compilation.
+  /// In nanoseconds: what batches have recently saved, and what compilation has yet to earn back.
+  std::atomic<int64_t> credit_ = 0;
+  std::atomic<int64_t> debt_ = 0;
+  /// The newest is first.
+  std::array<std::atomic<const CompiledLoop*>, kMaxVariantCount> variants_ = {};
+
+  const Code& code_;
+  const int head_;
+  const std::vector<bool> members_;
+
+  mutable std::mutex mutex_;  ///< Serializes compilation, and protects the following.
+  int64_t compilation_count_ = 0;
+  std::string obstacle_;
+
+  friend class LoopSites;
+};
+
+/// Records which loops the running process is in. Call it at polls.
+void sample_loops(Machine& machine);
+
+struct ScalarLoop {
+  size_t instruction_index;
+  std::string reason;  ///< Completes "the loop stayed scalar because it ...".
+};
+/// The hot loops of `code` that are not vectorized.
+std::vector<ScalarLoop> list_scalar_loops(const Code& code);
+
+}  // namespace alate::loops

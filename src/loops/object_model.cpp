@@ -1,0 +1,338 @@
+#include "loops/object_model.h"
+
+#include <ranges>
+
+namespace alate::loops {
+namespace {
+
+using enum Operation;
+using enum VirtualObject::Layout;
+
+uint64_t get_tag(ObjectType type) {
+  if (type == kPairType) return Value::kPairTag;
+  return type == ObjectType::kClosure ? Value::kClosureTag : Value::kObjectTag;
+}
+
+NodeId convert_to_mask(bool truth) { return truth ? Graph::kTrueNode : Graph::kFalseNode; }
+
+}  // namespace
+
+void State::set_field(size_t object_index, size_t field, const Term& content) {
+  auto copy = std::make_shared<Fields>(*fields[object_index]);
+  (*copy)[field] = content;
+  fields[object_index] = std::move(copy);
+}
+
+Term ObjectModel::make_object(State& state, VirtualObject object, State::Fields fields) {
+  objects.push_back(object);
+  state.fields.resize(objects.size());
+  state.fields.back() = std::make_shared<State::Fields>(std::move(fields));
+  return {.representation = Representation::kVirtual,
+          .types = kOtherType,
+          .index = static_cast<int>(objects.size() - 1)};
+}
+
+Term ObjectModel::make_list(State& state, std::span<const Term> elements) {
+  Term list = make_constant_term(graph_, kNull);
+  for (const Term& element : std::views::reverse(elements)) {
+    list = make_object(state, kPairType, {element, list});
+  }
+  return list;
+}
+
+Term ObjectModel::make_private_array(State& state, ObjectType type, NodeId length,
+                                     const Term& fill) {
+  if (!graph_.is_invariant(length)) throw Unsupported{"allocates vectors of differing lengths"};
+  const NodeId word = type == ObjectType::kF64Vector || fill.is_float()
+                          ? convert_to_float_node(graph_, fill)
+                          : graph_.add_constant(kFillMarker);
+  const NodeId offset = private_word_count;
+  const NodeId has_room = graph_.add_node(
+      kLessUnsigned, length,
+      graph_.add_node(kSubtract, graph_.add_constant(kMaxPrivateWordCount), offset));
+  graph_.add_check(has_room);
+  // The spare word lets the first pass of the fill loop store into an empty array.
+  private_word_count = graph_.add_node(
+      kAdd, offset, graph_.add_and(has_room, graph_.add_with_constant(kAdd, length, 1)));
+
+  const LoopId loop = graph_.begin_loop(graph_.get_predicate(graph_.current).frequency);
+  const NodeId index = graph_.add_phi(offset);
+  graph_.add_pinned_node({kStorePrivate, {index, word, kNoNode}});
+  const NodeId next_index = graph_.add_with_constant(kAdd, index, 1);
+  graph_[index].operands[1] = next_index;
+  graph_.end_loop(loop, graph_.add_node(kLess, next_index, graph_.add_node(kAdd, offset, length)));
+  return make_object(state, {kPrivateArray, type, -1, static_cast<int>(objects.size())},
+                     {Term::make_fixnum(offset), Term::make_fixnum(length), fill});
+}
+
+std::vector<Term> ObjectModel::get_elements(const State& state, Term list) {
+  std::vector<Term> elements;
+  while (list.is_virtual() && objects[list.index].layout == kSlots &&
+         objects[list.index].type == kPairType && elements.size() < kMaxVirtualListLength) {
+    elements.push_back(state.get_fields(list)[0]);
+    list = state.get_fields(list)[1];
+  }
+  if (list != make_constant_term(graph_, kNull)) {
+    throw Unsupported{"copies or spreads a list of unknown length"};
+  }
+  return elements;
+}
+
+NodeId ObjectModel::test_choices(const State& state, const Term& term, const auto& test) {
+  require_inspectable(term);
+  if (!term.is_virtual() || objects[term.index].layout != kChoice) return test(term);
+  const State::Fields& fields = state.get_fields(term);
+  return graph_.add_select(fields[0].get_node(), test_choices(state, fields[1], test),
+                           test_choices(state, fields[2], test));
+}
+
+NodeId ObjectModel::test_type(const State& state, const Term& term, ObjectType type) {
+  return test_choices(state, term, [&](const Term& choice) {
+    if (!choice.is_tagged()) {
+      return convert_to_mask(choice.is_virtual() && objects[choice.index].type == type);
+    }
+    return type == kPairType ? test_tag(graph_, choice.get_node(), Value::kPairTag)
+                             : test_object_type(graph_, choice.get_node(), type);
+  });
+}
+
+NodeId ObjectModel::test_first_slot(const State& state, const Term& term, ObjectType type,
+                                    NodeId expected) {
+  return test_choices(state, term, [&](const Term& choice) {
+    const NodeId has_type = test_type(state, choice, type);
+    if (has_type == Graph::kFalseNode) return has_type;
+    return graph_.add_node(kEqual,
+                           choice.is_virtual() ? state.get_fields(choice)[0].get_node()
+                                               : load_word(graph_, choice.get_node(), get_tag(type),
+                                                           Graph::kFalseNode, has_type),
+                           expected);
+  });
+}
+
+NodeId ObjectModel::test_truth(const State& state, const Term& term) {
+  return test_choices(state, term,
+                      [&](const Term& choice) { return loops::test_truth(graph_, choice); });
+}
+
+NodeId ObjectModel::test_identity(const State& state, const Term& left, const Term& right) {
+  const auto are_disjoint = [&](const Term& number, const Term& other) {
+    return number.is_untagged_number() && other.types == kOtherType &&
+           (!other.is_tagged() || graph_.get_constant(other.get_node()));
+  };
+  return test_choices(state, left, [&](const Term& first) {
+    return test_choices(state, right, [&](const Term& second) {
+      if (first.is_virtual() && second.is_virtual() && first != second &&
+          objects[first.index].family >= 0 && objects[second.index].family >= 0) {
+        throw Unsupported{"compares objects that it allocated on different paths"};
+      }
+      if (first.is_virtual() || second.is_virtual()) return convert_to_mask(first == second);
+      if (are_disjoint(first, second) || are_disjoint(second, first)) return Graph::kFalseNode;
+      if (first.is_fixnum() && second.is_fixnum()) {
+        return graph_.add_node(kEqual, first.get_node(), second.get_node());
+      }
+      return graph_.add_node(kEqual, convert_to_tagged_node(graph_, first),
+                             convert_to_tagged_node(graph_, second));
+    });
+  });
+}
+
+NodeId ObjectModel::get_length(const State& state, const Term& object, ObjectType type) {
+  graph_.add_check(test_type(state, object, type));
+  if (!object.is_virtual()) {
+    const NodeId length = load_length(graph_, object.get_node());
+    return type == ObjectType::kF64Vector ? graph_.add_with_constant(kShiftRight, length, 3)
+                                          : length;
+  }
+  if (objects[object.index].layout == kChoice) {
+    throw Unsupported{"uses an object whose structure depends on a branch"};
+  }
+  const State::Fields& fields = state.get_fields(object);
+  return objects[object.index].layout == kSlots ? graph_.add_constant(fields.size())
+                                                : fields[1].get_node();
+}
+
+NodeId ObjectModel::check_access(const State& state, const Term& object, ObjectType type,
+                                 NodeId index) {
+  NodeId is_valid = test_type(state, object, type);
+  if (object.is_virtual() || type == ObjectType::kVector || type == ObjectType::kF64Vector ||
+      type == ObjectType::kRecord || type == ObjectType::kEnvironment) {
+    is_valid = graph_.add_and(
+        is_valid, graph_.add_node(kLessUnsigned, index, get_length(state, object, type)));
+  } else if (type == ObjectType::kClosure) {
+    const NodeId as_object =
+        graph_.add_with_constant(kXor, object.get_node(), Value::kClosureTag ^ Value::kObjectTag);
+    is_valid = graph_.add_and(
+        is_valid, graph_.add_node(kLessUnsigned, index, load_length(graph_, as_object)));
+  }
+  graph_.add_check(is_valid);
+  return is_valid;
+}
+
+size_t ObjectModel::get_virtual_field(NodeId index) const {
+  const std::optional<int64_t> field = graph_.get_constant(index);
+  if (!field) throw Unsupported{"indexes the result of `vector` with a variable"};
+  return *field;
+}
+
+std::optional<size_t> ObjectModel::find_promotion(const Address& address) const {
+  const auto found = std::ranges::find(promotions, address, &Promotion::address);
+  if (found == promotions.end()) return std::nullopt;
+  return found - promotions.begin();
+}
+
+Term ObjectModel::load_private_element(const State::Fields& array, ObjectType type, NodeId index,
+                                       TypeSet types) {
+  const NodeId offset = graph_.add_node(kAdd, index, array[0].get_node());
+  const NodeId word = graph_.add_pinned_node({kLoadPrivate, {offset, kNoNode, kNoNode}});
+  if (type == ObjectType::kF64Vector || array[2].is_float()) return Term::make_float(word);
+  const NodeId is_fill = graph_.add_with_constant(kEqual, word, kFillMarker);
+  if ((types & kFixnumType) != 0 && array[2].is_fixnum()) {
+    const NodeId fill = convert_to_number_term(graph_, array[2]).get_node();
+    return make_number_term(graph_, graph_.add_select(is_fill, fill, word), is_fill,
+                            graph_.add_float(1));
+  }
+  graph_.add_check(graph_.add_not(is_fill));
+  return Term::make_float(word);
+}
+
+Term ObjectModel::load_field(const State& state, const Term& object, ObjectType type, NodeId index,
+                             TypeSet types) {
+  const NodeId is_valid = check_access(state, object, type, index);
+  if (object.is_virtual()) {
+    const State::Fields& fields = state.get_fields(object);
+    if (objects[object.index].layout != kSlots)
+      return load_private_element(fields, type, index, types);
+    return fields[get_virtual_field(index)];
+  }
+  const Address address{type, object.get_node(), index};
+  if (const auto promotion = find_promotion(address); promotion && *promotion < promoted_count) {
+    return state.fields[*promotion]->front();
+  }
+  const NodeId load = load_word(graph_, address.object, get_tag(type), index, is_valid);
+  Term content =
+      type == ObjectType::kF64Vector ? Term::make_float(load) : Term::make_tagged(load, types);
+  if (type == ObjectType::kClosure || type == ObjectType::kEnvironment) return content;
+  const Access access{address, graph_.current, load, content};
+  for (const Access& store : accesses) {
+    if (!store.is_store() || store.address != address) continue;
+    if (graph_.implies(graph_.current, store.predicate)) {
+      content = store.content;
+    } else {
+      const auto convert =
+          type == ObjectType::kF64Vector ? convert_to_float_node : convert_to_tagged_node;
+      const NodeId word =
+          graph_.add_select(graph_.get_predicate(store.predicate).mask,
+                            convert(graph_, store.content), convert(graph_, content));
+      content = access.content;
+      content.nodes[0] = word;
+    }
+  }
+  accesses.push_back(access);
+  return content;
+}
+
+Term ObjectModel::load_cell(const State& state, const Term& cell, ObjectType type, TypeSet types) {
+  const Term content = load_slot(state, cell, type, 0, types);
+  if (content.is_tagged()) check_different(graph_, content.get_node(), kUnbound);
+  return content;
+}
+
+NodeId ObjectModel::test_unshared(NodeId object) {
+  return graph_.add_not(graph_.add_with_constant(
+      kLessUnsigned, graph_.add_with_constant(kSubtract, object, shared_space_base),
+      kSharedSpaceSize));
+}
+
+void ObjectModel::store_field(State& state, const Term& object, ObjectType type, NodeId index,
+                              Term content) {
+  const NodeId is_valid = check_access(state, object, type, index);
+  if (type == ObjectType::kF64Vector)
+    content = Term::make_float(convert_to_float_node(graph_, content));
+  if (object.is_virtual() && objects[object.index].layout == kPrivateArray) {
+    if ((content.types & kOtherType) != 0 || content.is_fixnum()) {
+      throw Unsupported{"fills a new vector with values other than floats"};
+    }
+    const Term number = convert_to_number_term(graph_, content);
+    graph_.add_check(graph_.add_not(number.get_exactness()));
+    const NodeId offset = graph_.add_node(kAdd, index, state.get_fields(object)[0].get_node());
+    graph_.add_pinned_node({kStorePrivate, {offset, number.get_node(), kNoNode}});
+    return;
+  }
+  if (object.is_virtual()) {
+    if (objects[object.index].family >= 0) {
+      throw Unsupported{"changes an object that it allocated on one of several paths"};
+    }
+    return state.set_field(object.index, get_virtual_field(index), content);
+  }
+  const Address address{type, object.get_node(), index};
+  const NodeId is_unshared = test_unshared(address.object);
+  graph_.add_check(is_unshared);
+  if (!graph_.is_invariant(address.object) || !graph_.is_invariant(index)) {
+    if (graph_.is_in_inner_loop()) {
+      throw Unsupported{"has an inner loop that stores into an existing object"};
+    }
+    accesses.push_back({address, graph_.current, kNoNode, content});
+  } else if (const auto promotion = find_promotion(address)) {
+    promotions[*promotion].is_written = true;
+    if (*promotion < promoted_count) state.set_field(*promotion, 0, content);
+  } else {
+    require_profiled_path();
+    const NodeId load = load_word(graph_, address.object, get_tag(type), index, is_valid);
+    promotions.push_back(
+        {address, graph_.add_and(is_valid, is_unshared),
+         type == ObjectType::kF64Vector ? Term::make_float(load) : Term::make_tagged(load, 0)});
+  }
+}
+
+void ObjectModel::require_profiled_path() const {
+  if (graph_.get_predicate(graph_.current).frequency == 0) {
+    throw Unsupported{"takes a path that has not been profiled"};
+  }
+}
+
+NodeId ObjectModel::draw_word(State& state, const Term& generator) {
+  constexpr int kPositionField = 2;
+  const NodeId position_index = graph_.add_constant(kPositionField);
+  const NodeId is_valid = check_access(state, generator, ObjectType::kRng, position_index);
+  NodeId words[3];
+  for (int field = 0; field <= kPositionField; ++field) {
+    words[field] = generator.is_virtual()
+                       ? state.get_fields(generator)[field].get_node()
+                       : load_word(graph_, generator.get_node(), Value::kObjectTag,
+                                   graph_.add_constant(field), is_valid);
+  }
+  NodeId& position = words[kPositionField];
+  const Address address{ObjectType::kRng, generator.get_node(), position_index};
+  const auto increment = [&](NodeId count) {
+    return Term::make_fixnum(graph_.add_with_constant(kAdd, count, 1));
+  };
+  if (generator.is_virtual()) {
+    store_field(state, generator, ObjectType::kRng, position_index, increment(position));
+  } else if (!graph_.is_invariant(address.object)) {
+    throw Unsupported{"draws from a different existing generator in each iteration"};
+  } else if (const auto promotion = find_promotion(address); !promotion) {
+    require_profiled_path();
+    promotions.push_back({address, graph_.add_and(is_valid, test_unshared(address.object)),
+                          Term::make_fixnum(position)});
+  } else if (*promotion < promoted_count) {
+    promotions[*promotion].is_written = true;
+    const NodeId draw_count = state.fields[*promotion]->front().get_node();
+    position = graph_.add_node(kAdd, promotions[*promotion].first_position, draw_count);
+    state.set_field(*promotion, 0, increment(draw_count));
+  }
+  // Pinned, because the position looks invariant until it has been promoted.
+  return graph_.add_pinned_node({kRandomWord, {words[0], words[1], position}});
+}
+
+int ObjectModel::find_family(int index) const {
+  while (objects[index].family >= 0 && objects[index].family != index)
+    index = objects[index].family;
+  return index;
+}
+
+void ObjectModel::record_copy(int original, int copy) {
+  const auto [older, newer] = std::minmax({find_family(original), find_family(copy)});
+  objects[older].family = objects[newer].family = older;
+}
+
+}  // namespace alate::loops

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <memory>
+
+#include "loops/terms.h"
+
+namespace alate::loops {
+
+/// The total length of the vectors that one iteration may allocate.
+inline constexpr int64_t kMaxPrivateWordCount = 16'000;
+inline constexpr size_t kMaxVirtualListLength = 64;
+/// In a private Scheme vector, an element that still has the fill value: a signalling NaN.
+inline constexpr int64_t kFillMarker = 0x7FF0'0000'0F11'ED01;
+
+/// Pairs have no header, and so no ObjectType of their own.
+inline constexpr auto kPairType = static_cast<ObjectType>(0xFF);
+
+struct VirtualObject {
+  enum class Layout : uint8_t {
+    kSlots,         ///< The fields are the slots. A generator has its seed, stream and position.
+    kPrivateArray,  ///< Floats in the lane's private memory: offset, length and fill value.
+    kChoice,        ///< A boolean, and the two values that it selects between.
+  };
+
+  Layout layout = Layout::kSlots;
+  ObjectType type = kPairType;
+  /// Merging different objects copies them. From then on none may be changed or compared, and only
+  /// one of a family may escape. This is the index of the family's parent, or -1 before any copy.
+  int family = -1;
+  /// For a private array: the index of the latest allocation that it may stand for.
+  int allocation_index = -1;
+};
+
+/// The values on one path.
+struct State {
+  using Fields = std::vector<Term>;
+
+  const Fields& get_fields(const Term& object) const { return *fields[object.index]; }
+  void set_field(size_t object_index, size_t field, const Term& content);
+
+  PredicateId predicate = Graph::kEachIteration;
+  std::vector<Term> registers;
+  /// For each virtual object; null if this path has not created it.
+  std::vector<std::shared_ptr<const Fields>> fields;
+};
+
+/// A word of an object that existed before the iteration.
+struct Address {
+  friend bool operator==(const Address&, const Address&) = default;
+
+  ObjectType type;
+  NodeId object;
+  NodeId index;
+};
+
+struct Access {
+  bool is_store() const { return load == kNoNode; }
+
+  Address address;
+  PredicateId predicate;
+  NodeId load = kNoNode;
+  Term content;  ///< Its `types` include those that the profile saw.
+};
+
+/// A word at an invariant address that the loop writes. It is a loop-carried variable during a
+/// batch. Promotion n is the only field of virtual object n; for a generator, that is the number of
+/// draws in the current iteration.
+struct Promotion {
+  Address address;
+  NodeId is_writable;
+  Term initial;
+  bool is_written = true;           ///< In the current attempt.
+  NodeId first_position = kNoNode;  ///< For a generator: the phi of its position.
+};
+
+/// Translates the operations on objects, whether they are virtual or in the heap.
+class ObjectModel {
+ public:
+  explicit ObjectModel(Graph& graph) : graph_(graph) {}
+
+  Term make_object(State& state, VirtualObject object, State::Fields fields);
+  Term make_object(State& state, ObjectType type, State::Fields fields) {
+    return make_object(state, {.type = type}, std::move(fields));
+  }
+  Term make_list(State& state, std::span<const Term> elements);
+  Term make_private_array(State& state, ObjectType type, NodeId length, const Term& fill);
+  /// The elements of a list whose pairs are all virtual.
+  std::vector<Term> get_elements(const State& state, Term list);
+
+  NodeId test_type(const State& state, const Term& term, ObjectType type);
+  NodeId test_truth(const State& state, const Term& term);
+  /// Tests the type of a record or the code of a closure. `expected` is not 0.
+  NodeId test_first_slot(const State& state, const Term& term, ObjectType type, NodeId expected);
+  /// As `eq?`.
+  NodeId test_identity(const State& state, const Term& left, const Term& right);
+
+  // Each of these checks that `object` has `type`.
+
+  NodeId get_length(const State& state, const Term& object, ObjectType type);
+  /// `types` is what the profile saw.
+  Term load_field(const State& state, const Term& object, ObjectType type, NodeId index,
+                  TypeSet types);
+  Term load_slot(const State& state, const Term& object, ObjectType type, size_t index,
+                 TypeSet types = kOtherType) {
+    return load_field(state, object, type, graph_.add_constant(index), types);
+  }
+  Term load_cell(const State& state, const Term& cell, ObjectType type, TypeSet types);
+  void store_field(State& state, const Term& object, ObjectType type, NodeId index, Term content);
+  /// Returns the generator's next word.
+  NodeId draw_word(State& state, const Term& generator);
+
+  /// Records that virtual object `copy` may stand for `original`.
+  void record_copy(int original, int copy);
+  int find_family(int index) const;
+
+  std::vector<VirtualObject> objects;
+  std::vector<Access> accesses;  ///< In program order.
+  std::vector<Promotion> promotions;
+  /// The promotions from here on were found in this attempt, which must therefore be repeated.
+  size_t promoted_count = 0;
+  bool has_list_search = false;  ///< A kCall reads pairs.
+  NodeId private_word_count = Graph::kFalseNode;
+
+ private:
+  /// Applies `test` to each value that `term` may be.
+  NodeId test_choices(const State& state, const Term& term, const auto& test);
+  /// Checks the access, and returns the condition.
+  NodeId check_access(const State& state, const Term& object, ObjectType type, NodeId index);
+  size_t get_virtual_field(NodeId index) const;
+  /// A promotion is checked before the loop, so its address must have been seen to be valid.
+  void require_profiled_path() const;
+  NodeId test_unshared(NodeId object);
+  Term load_private_element(const State::Fields& array, ObjectType type, NodeId index,
+                            TypeSet types);
+  std::optional<size_t> find_promotion(const Address& address) const;
+
+  Graph& graph_;
+};
+
+}  // namespace alate::loops

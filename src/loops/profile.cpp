@@ -1,0 +1,363 @@
+// An interpreter for one iteration, which records what it sees and leaves no effect.
+#include "loops/profile.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "loops/intrinsics.h"
+#include "loops/natural_loops.h"
+#include "value/record_type.h"
+#include "vm/fast_arithmetic.h"
+#include "vm/instruction_semantics.h"
+
+namespace alate::loops {
+namespace {
+
+constexpr int64_t kMaxInstructionCount = 4'000'000;
+constexpr ptrdiff_t kMaxAllocatedWords = 1 << 20;
+constexpr int kMaxCallDepth = 24;
+constexpr size_t kMaxScopeCount = 1000;
+
+class Profiler {
+ public:
+  Profiler(CallContext& call, Profile& profile, bool allows_new_callees)
+      : call_(call),
+        heap_(call.get_heap()),
+        profile_(profile),
+        allows_new_callees_(allows_new_callees),
+        initial_registers_(heap_.registers) {}
+
+  ProfileResult run_iteration(const Value* frame, int head) {
+    const Code& code = ClosureRef(frame[0]).get_code();
+    if (profile_.scopes.empty()) add_scope(code);
+    profile_.register_types.resize(code.register_count);
+    ++profile_.iteration_count;
+    frames_[0].resize(code.register_count);
+    for (size_t index = 0; index < code.register_count; ++index) {
+      if (!code.is_register_live(head, index)) continue;
+      record_type(profile_.register_types[index], frames_[0][index] = frame[index]);
+    }
+    members_ = find_loop_members(code, head);
+    try {
+      result_.is_complete = run_frame(profile_.scopes[0], 0, head) == kTrue;
+    } catch (Unsupported& unsupported) {
+      result_.obstacle = std::move(unsupported.reason);
+    } catch (const SchemeError&) {
+      result_.obstacle = "raises an error";
+    }
+    for (const auto& [word, content] : std::views::reverse(undo_log_)) *word = content;
+    for (Profile::Scope& scope : profile_.scopes) {
+      for (Profile::Site& site : scope.sites) record_pass_count(site);
+    }
+    heap_.registers.fuel = heap_.needs_collection() ? -1 : initial_registers_.fuel;
+    return std::move(result_);
+  }
+
+ private:
+  static void require(bool condition, const char* reason = "raises an error") {
+    if (!condition) [[unlikely]]
+      throw Unsupported{reason};
+  }
+
+  int add_scope(const Code& code) {
+    require(profile_.scopes.size() < kMaxScopeCount, "makes too many different calls");
+    profile_.scopes.push_back(
+        {&code, std::vector<Profile::Site>(code.get_definition().instructions.size())});
+    return static_cast<int>(profile_.scopes.size() - 1);
+  }
+
+  template <typename Bits>
+  void record_bits(Bits& bits, std::type_identity_t<Bits> added) {
+    if ((bits & added) != 0) return;
+    bits |= added;
+    result_.has_grown = true;
+  }
+
+  void record_type(TypeSet& types, Value value) { record_bits(types, classify_type(value)); }
+
+  static void record_pass_count(Profile::Site& head) {
+    const uint32_t count = std::exchange(head.current_pass_count, 0);
+    if (count > 0) head.pass_counts |= uint32_t{1} << (count < 32 ? count : 0);
+  }
+
+  /// Saves words [begin, end) of `object`, counting any header.
+  void save_words(Value object, size_t begin, size_t end) {
+    require(!is_in_shared_space(object), "stores into data that is shared or read-only");
+    Value* const words = object.get_address();
+    if (words >= initial_registers_.top && words < heap_.registers.top) return;
+    end = std::min(end, object.is_pair() ? 2 : get_header(object).get_word_count());
+    for (size_t index = begin; index < end; ++index)
+      undo_log_.emplace_back(words + index, words[index]);
+  }
+
+  static void require_unshared(Value cell) {
+    require(!has_type(cell, ObjectType::kSharedVariable) && !has_type(cell, ObjectType::kSharedBox),
+            "uses a variable or box that is shared with other processes");
+  }
+
+  Value call_builtin(const Builtin& builtin, std::span<const Value> arguments) {
+    const Intrinsic* intrinsic = find_intrinsic(builtin);
+    if (intrinsic == nullptr) throw Unsupported{fmt::format("calls {}", builtin.get_name())};
+    switch (intrinsic->effect) {
+      case Effect::kNone:
+        break;
+      case Effect::kAllocatesArray:
+        require(arguments[0].is_fixnum() && arguments[0].get_fixnum() <= kMaxPrivateWordCount,
+                "allocates a long vector in each iteration");
+        break;
+      case Effect::kReadsCell:
+        require_unshared(arguments[0]);
+        break;
+      case Effect::kWritesObject:
+        require_unshared(arguments[0]);
+        require(arguments[0].is_pointer());
+        save_words(arguments[0], 0, SIZE_MAX);
+        break;
+      case Effect::kWritesElement:
+        require(arguments[0].is_object() && arguments[1].is_fixnum());
+        save_words(arguments[0], arguments[1].get_fixnum() + 1, arguments[1].get_fixnum() + 2);
+        break;
+    }
+    const int64_t fuel = heap_.registers.fuel;
+    const Value result = builtin.entry.function(call_, arguments.data(), arguments.size());
+    remaining_count_ -= fuel - heap_.registers.fuel;
+    require(result != kSignal);
+    require(!has_type(result, ObjectType::kBignum), "computes with integers of over 63 bits");
+    return result;
+  }
+
+  Value run_primitive(Instruction instruction, const Value* registers) {
+    Value arguments[3];
+    return call_builtin(get_primitive_builtin(instruction.get_opcode()),
+                        {arguments, read_primitive_arguments(instruction, registers, arguments)});
+  }
+
+  /// `body` is the code that gets a frame, if any. Returns its scope.
+  int record_callee(Profile::Site& site, Value procedure, const Code* body) {
+    const Code* code = procedure.is_closure() ? &ClosureRef(procedure).get_code() : nullptr;
+    for (const Profile::Callee& callee : site.callees) {
+      if (callee.code == code && (!body || profile_.scopes[callee.scope_index].code == body)) {
+        return callee.scope_index;
+      }
+    }
+    constexpr size_t kMaxCalleeCount = 8;
+    require(site.callees.size() < (allows_new_callees_ ? kMaxCalleeCount : 1),
+            "calls too many different procedures from one call site");
+    result_.has_grown = true;
+    std::vector<const Code*> clauses;
+    while (body != nullptr && body != (clauses.empty() ? code : clauses.back())) {
+      const Value clause = ClosureRef(procedure).get_free_variable(clauses.size());
+      require(clause.is_closure());
+      clauses.push_back(&ClosureRef(clause).get_code());
+    }
+    site.callees.push_back({code, std::move(clauses), body ? add_scope(*body) : -1});
+    return site.callees.back().scope_index;
+  }
+
+  Value call_procedure(Profile::Site& site, int depth, Value callee,
+                       std::span<const Value> arguments) {
+    if (ParameterRef::matches(callee) && arguments.empty()) {
+      record_callee(site, callee, nullptr);
+      return get_parameter_value(call_, ParameterRef(callee));
+    }
+    require(callee.is_closure());
+    const ClosureRef closure(callee);
+    const ClosureRef clause = select_clause(closure, arguments.size());
+    const Code& code = clause.get_code();
+    require(code.accepts(arguments.size()));
+    if (code.builtin != nullptr) {
+      record_callee(site, callee, nullptr);
+      return call_builtin(*code.builtin, arguments);
+    }
+
+    require(depth + 1 < kMaxCallDepth, "recurses too deeply");
+    const int scope_index = record_callee(site, callee, &code);
+    const size_t required_count = code.get_definition().required_count;
+    std::vector<Value>& registers = frames_[depth + 1];
+    if (registers.size() < code.register_count) registers.resize(code.register_count);
+    registers[0] = clause;
+    copy_registers(arguments.data(), required_count, registers.data() + 1);
+    if (code.get_definition().has_rest) {
+      registers[1 + required_count] = heap_.make_list(arguments.subspan(required_count));
+    }
+    return run_frame(profile_.scopes[scope_index], depth + 1, 0);
+  }
+
+  Value apply_procedure(Profile::Site& site, int depth, Value callee, Value list) {
+    std::vector<Value> arguments;
+    for (; list.is_pair() && arguments.size() < kMaxVirtualListLength; list = get_cdr(list)) {
+      arguments.push_back(get_car(list));
+    }
+    require(list.is_null(), "applies a procedure to a long list");
+    return call_procedure(site, depth, callee, arguments);
+  }
+
+  Value load_global(Profile::Site& site, Instruction instruction, const Value* registers) {
+    Value content = load_global_slot(registers, instruction.get_c());
+    if (instruction.get_opcode() == Opcode::kLoadGlobal && is_variable_cell(content)) {
+      require_unshared(content);
+      record_bits(site.reads_cell, true);
+      content = load_slot(content, 0);
+    }
+    require(content != kUnbound);
+    return content;
+  }
+
+  static size_t get_field_slot(Value record, size_t field) {
+    require(RecordRef::matches(record) && field + 1 < RecordRef(record).get_length());
+    return field + 1;
+  }
+
+  /// Executes an instruction that continues with the next one. Returns kSignal, with no effect, to
+  /// leave a primitive to its built-in procedure.
+  [[gnu::always_inline]] Value evaluate_instruction(Profile::Site& site, int depth,
+                                                    const Code& code, Instruction instruction,
+                                                    Value* registers) {
+    const Value* const a = registers + instruction.get_a();
+    const Value* const b = registers + instruction.get_b();
+    const int64_t c = instruction.get_c();
+    switch (instruction.get_opcode()) {
+      // clang-format off
+      case Opcode::kMove: return *b;
+      case Opcode::kLoadConstant: return code.constants[c];
+      case Opcode::kLoadInteger: return Value::from_fixnum(c);
+      case Opcode::kLoadFree: return ClosureRef(registers[0]).get_free_variable(c);
+      case Opcode::kLoadGlobal:
+      case Opcode::kLoadGlobalCell: return load_global(site, instruction, registers);
+      case Opcode::kLoadDynamic: return call_.get_dynamic(static_cast<DynamicRegister>(c));
+      case Opcode::kMakeClosure: return make_closure(heap_, ClosureRef(registers[0]), c, b);
+      case Opcode::kMakeVariable: return make_variable(heap_, *b, code.constants[c]);
+      case Opcode::kMakeRecord: return make_record(heap_, code.constants[c], b);
+      case Opcode::kRecordRef: return load_slot(*b, get_field_slot(*b, c));
+      case Opcode::kCall: return call_procedure(site, depth, *b, {b + 1, b + 1 + c});
+      case Opcode::kAddInteger: return try_add(heap_, *b, Value::from_fixnum(c));
+      case Opcode::kAdd: return try_add(heap_, *b, registers[c]);
+      case Opcode::kSubtract: return try_subtract(heap_, *b, registers[c]);
+      case Opcode::kMultiply: return try_multiply(heap_, *b, registers[c]);
+      case Opcode::kDivide: return combine_floats(heap_, *b, registers[c], std::divides());
+      case Opcode::kNumberEqual: return try_compare(*b, registers[c], std::equal_to());
+      case Opcode::kLess: return try_compare(*b, registers[c], std::less());
+      // clang-format on
+      case Opcode::kIsRecord:
+        return Value::from_boolean(RecordRef::matches(*b) && load_slot(*b, 0) == code.constants[c]);
+      case Opcode::kSetFree:
+        require(a->is_closure() && heap_.is_young(*a) &&
+                a->get_address() >= initial_registers_.top &&
+                static_cast<size_t>(c) < ClosureRef(*a).get_free_count());
+        initialize_slot(*a, ClosureRef::kFirstFreeSlot + c, *b);
+        return kUnspecified;
+      case Opcode::kRecordSet: {
+        const size_t slot = get_field_slot(*a, c);
+        save_words(*a, slot + 1, slot + 2);
+        heap_.store_slot(*a, slot, *b);
+        return kUnspecified;
+      }
+      case Opcode::kVectorSet:
+        record_type(site.types, registers[c]);
+        return kSignal;
+      case Opcode::kCallBuiltin: {
+        const auto operand = BuiltinOperand::decode(c);
+        return call_builtin(get_called_builtin(code, operand), {b, operand.argument_count});
+      }
+      case Opcode::kStoreDynamic:
+      case Opcode::kCaptureFrames:
+      case Opcode::kReturnToFrames:
+        throw Unsupported{"uses a continuation, guard, parameterize or dynamic-wind"};
+      default:
+        return kSignal;
+    }
+  }
+
+  /// Returns the frame's result. The frame at depth 0 returns whether it reached `start` again.
+  Value run_frame(Profile::Scope& scope, int depth, int start) {
+    const Code& code = *scope.code;
+    Value* const registers = frames_[depth].data();
+    bool is_back_edge = false;
+    for (int index = start;;) {
+      if (depth == 0 && is_back_edge && index == start) return kTrue;
+      if (depth == 0 && !members_[index]) return kFalse;
+      const Instruction instruction = code.instructions[index];
+      const Opcode opcode = instruction.get_opcode();
+      Profile::Site& site = scope.sites[index];
+      if (site.count++ == 0) result_.has_grown = true;
+      --remaining_count_;
+      if (index == 0 || opcode == Opcode::kLoop) {
+        require(remaining_count_ > 0 &&
+                    heap_.registers.top - initial_registers_.top < kMaxAllocatedWords,
+                "has iterations that are too long");
+        if (!std::exchange(is_back_edge, false)) record_pass_count(site);
+        ++site.current_pass_count;
+      }
+      Value& a = registers[instruction.get_a()];
+      const Value* const b = registers + instruction.get_b();
+      const int c = static_cast<int>(instruction.get_c());
+      Value result;
+      switch (opcode) {
+        case Opcode::kJump:
+        case Opcode::kJumpIfFalse:
+        case Opcode::kJumpIfTrue:
+          if (opcode == Opcode::kJump || a.is_false() == (opcode == Opcode::kJumpIfFalse)) {
+            is_back_edge = c < 0;
+            index += c;
+          }
+          [[fallthrough]];
+        case Opcode::kLoop:
+          ++index;
+          continue;
+        case Opcode::kReturn:
+          return a;
+        case Opcode::kTailCall:
+          if (*b == registers[0] && (site.is_self_call || is_recursive_tail_call(code, index))) {
+            record_bits(site.is_self_call, true);
+            copy_registers(b, c + 1, registers);
+            is_back_edge = true;
+            index = 0;
+            continue;
+          }
+          if (depth == 0) return kFalse;
+          result = call_procedure(site, depth, *b, {b + 1, b + 1 + c});
+          break;
+        case Opcode::kTailApply:
+          result = apply_procedure(site, depth, a, *b);
+          break;
+        default:
+          result = evaluate_instruction(site, depth, code, instruction, registers);
+          if (result == kSignal) result = run_primitive(instruction, registers);
+          if (get_opcode_info(opcode).operands[0] == Operand::kWrite)
+            record_type(site.types, a = result);
+          ++index;
+          continue;
+      }
+      record_type(site.types, result);
+      return result;
+    }
+  }
+
+  CallContext& call_;
+  Heap& heap_;
+  Profile& profile_;
+  const bool allows_new_callees_;
+  const Heap::Registers initial_registers_;
+  ProfileResult result_;
+  int64_t remaining_count_ = kMaxInstructionCount;
+  std::vector<bool> members_;
+  std::vector<Value> frames_[kMaxCallDepth];
+  std::vector<std::pair<Value*, Value>> undo_log_;
+};
+
+}  // namespace
+
+TypeSet classify_type(Value value) {
+  if (value.is_fixnum()) return kFixnumType;
+  if (value.is_immediate_float()) return kImmediateFloatType;
+  if (has_type(value, ObjectType::kFloat)) return kBoxedFloatType;
+  return has_type(value, ObjectType::kRatio) ? kRatioType : kOtherType;
+}
+
+ProfileResult profile_iteration(CallContext& call, const Value* frame, int head, Profile& profile,
+                                bool allows_new_callees) {
+  return Profiler(call, profile, allows_new_callees).run_iteration(frame, head);
+}
+
+}  // namespace alate::loops

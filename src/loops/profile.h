@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "bytecode/code.h"
+
+namespace alate {
+class CallContext;
+}
+
+namespace alate::loops {
+
+/// The types that the profile distinguishes, as bits. The empty set means "not observed".
+using TypeSet = uint8_t;
+inline constexpr TypeSet kFixnumType = 1;
+inline constexpr TypeSet kImmediateFloatType = 2;
+inline constexpr TypeSet kBoxedFloatType = 4;
+inline constexpr TypeSet kRatioType = 8;
+inline constexpr TypeSet kOtherType = 16;
+inline constexpr TypeSet kFloatTypes = kImmediateFloatType | kBoxedFloatType;
+
+TypeSet classify_type(Value value);
+
+/// What some iterations of a loop did, separately for each chain of calls. It only guides
+/// speculation: compiled code checks everything that it takes from here.
+struct Profile {
+  struct Callee {
+    const Code* code;  ///< Null for a parameter.
+    /// For a `case-lambda`: its clauses, up to the one that was called.
+    std::vector<const Code*> clauses;
+    int scope_index;  ///< -1 for a built-in procedure or a parameter.
+  };
+
+  struct Site {
+    uint64_t count = 0;
+    /// Of the result, or of the content for kVectorSet.
+    TypeSet types = 0;
+    bool reads_cell = false;    ///< A kLoadGlobal of an assigned variable.
+    bool is_self_call = false;  ///< A kTailCall of the running closure, which is a back edge.
+    /// At a loop head: bit n is set if the loop has ended after n passes. Bit 0 stands for more.
+    uint32_t pass_counts = 0;
+    uint32_t current_pass_count = 0;
+    std::vector<Callee> callees;
+  };
+
+  struct Scope {
+    const Code* code;
+    std::vector<Site> sites;  ///< One per instruction.
+  };
+
+  std::deque<Scope> scopes;  ///< The first is that of the loop's own frame.
+  std::vector<TypeSet> register_types;
+  uint64_t iteration_count = 0;
+};
+
+struct ProfileResult {
+  /// Why the iteration cannot be compiled. Empty if it reached the next one, or left the loop.
+  std::string obstacle;
+  bool is_complete = false;  ///< It reached the next iteration.
+  bool has_grown = false;    ///< It had a path, a type or a callee that the profile lacked.
+};
+
+/// Executes the iteration that starts at instruction `head` of `frame`, adds it to `profile`, and
+/// undoes its stores. If `allows_new_callees` is false, a different callee at a known call is an
+/// obstacle.
+ProfileResult profile_iteration(CallContext& call, const Value* frame, int head, Profile& profile,
+                                bool allows_new_callees = true);
+
+}  // namespace alate::loops

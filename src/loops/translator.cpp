@@ -1,0 +1,756 @@
+// Abstract interpretation of bytecode. Both sides of a branch are translated under predicates and
+// merged. A loop is translated repeatedly, until the shapes of its variables stop changing.
+#include "loops/translator.h"
+
+#include <bit>
+#include <map>
+
+#include "loops/intrinsics.h"
+#include "loops/merging.h"
+#include "loops/natural_loops.h"
+#include "loops/workspace.h"
+#include "value/record_type.h"
+#include "vm/procedure_call.h"
+
+namespace alate::loops {
+namespace {
+
+using Widening = Merger::Widening;
+
+/// The target of a return. The only register of its state is the result.
+constexpr int kReturnTarget = -1;
+constexpr int kRegisterOwner = -1;
+
+/// The paths that are waiting at each instruction.
+using Edges = std::map<int, std::vector<State>>;
+
+struct Frame {
+  const Profile::Scope& scope;
+  const Code& code;
+  /// In the outermost frame, the instructions of the loop.
+  const std::vector<bool>* allowed = nullptr;
+};
+
+/// A whole frame, or one pass of the loop that has `members`.
+struct Region {
+  int start = 0;
+  const std::vector<bool>* members = nullptr;
+};
+
+/// A field of a virtual object, or a register if `owner` is kRegisterOwner.
+struct Variable {
+  friend auto operator<=>(const Variable&, const Variable&) = default;
+
+  const Term& read_term(const State& state) const {
+    return owner == kRegisterOwner ? state.registers[index] : (*state.fields[owner])[index];
+  }
+  void write_term(State& state, const Term& term) const {
+    if (owner != kRegisterOwner) return state.set_field(owner, index, term);
+    state.registers[index] = term;
+  }
+
+  int owner;
+  int index;
+};
+using Shapes = std::map<Variable, Shape>;
+
+class Translator {
+ public:
+  Translator(const Profile& profile, Translation& translation)
+      : profile_(profile),
+        translation_(translation),
+        graph_(translation.graph),
+        model_(translation.model),
+        merger_(graph_, model_) {}
+
+  void translate_outer_loop(int head) {
+    const Profile::Scope& scope = profile_.scopes[0];
+    const std::vector<bool> members = find_loop_members(*scope.code, head);
+    const Frame frame{scope, *scope.code, &members};
+    const Region region{head, &members};
+    Shapes shapes = predict_shapes(frame, region, make_initial_state(frame, head));
+    std::vector<Variable> opaque_variables;
+    for (bool has_changed = true; has_changed;) {
+      const State entry = make_initial_state(frame, head);
+      std::vector<NodeId> phis;
+      State header = add_phis(shapes, entry, flatten_variables(shapes, entry), phis);
+      for (int index = 0; index < std::ssize(opaque_variables); ++index) {
+        opaque_variables[index].write_term(header,
+                                           {Representation::kOpaque, kOtherType, {}, index});
+      }
+      Edges exits = translate_region(frame, region, header);
+      if (!exits.contains(head)) throw Unsupported{obstacle_};
+      const State& last = translation_.final_state = merger_.merge_states(std::move(exits[head]));
+      exits.erase(head);
+      fail_paths(exits);
+
+      has_changed = update_promotions(shapes, opaque_variables);
+      if (has_changed) continue;
+      for (const Variable variable : find_changed_variables(header, last)) {
+        if (std::ranges::count(opaque_variables, variable) > 0 || is_generator(variable)) continue;
+        const Widening widening = widen_variable(shapes, variable, entry, last);
+        has_changed |= widening != Widening::kUnchanged;
+        if (widening != Widening::kImpossible) continue;
+        shapes.erase(variable);
+        opaque_variables.push_back(variable);
+      }
+      if (has_changed) continue;
+      if (!obstacle_.empty()) throw Unsupported{obstacle_};
+      close_phis(shapes, last, phis);
+      const auto add_variable = [&](Variable variable, bool is_opaque) {
+        translation_.variables.push_back({variable.owner, variable.index, is_opaque,
+                                          variable.read_term(entry), variable.read_term(last)});
+      };
+      for (const Variable variable : opaque_variables) add_variable(variable, true);
+      for (const auto& [variable, shape] : shapes) add_variable(variable, false);
+    }
+  }
+
+ private:
+  // The outer loop.
+
+  /// Also forgets the previous attempt.
+  State make_initial_state(const Frame& frame, int head) {
+    restore_checkpoint({});
+
+    graph_.current = Graph::kEachIteration;
+    model_.objects.clear();
+    model_.promoted_count = model_.promotions.size();
+    State state;
+    for (size_t index = 0; index < frame.code.register_count; ++index) {
+      state.registers.push_back(Term::make_tagged(
+          graph_.add_argument(workspace::kFirstRegister + index), profile_.register_types[index]));
+    }
+    clear_dead_registers(frame, head, state);
+    for (Promotion& promotion : model_.promotions) {
+      promotion.is_written = false;
+      graph_.add_check(promotion.is_writable);
+      const bool is_generator = promotion.address.type == ObjectType::kRng;
+      if (is_generator) promotion.first_position = graph_.add_phi(promotion.initial.get_node());
+      model_.make_object(state, ObjectType::kBox, {is_generator ? Term{} : promotion.initial});
+    }
+    return state;
+  }
+
+  bool is_generator(Variable variable) const {
+    return variable.owner != kRegisterOwner &&
+           model_.promotions[variable.owner].address.type == ObjectType::kRng;
+  }
+
+  /// Keeps the promotions that the last attempt wrote. Returns whether they have changed.
+  bool update_promotions(Shapes& shapes, std::vector<Variable>& opaque_variables) {
+    std::vector<Promotion>& promotions = model_.promotions;
+    const bool has_new_promotions = promotions.size() > model_.promoted_count;
+    for (Promotion& promotion : std::span(promotions).subspan(model_.promoted_count)) {
+      for (const Access& access : model_.accesses) {
+        if (access.address == promotion.address) promotion.initial.types |= access.content.types;
+      }
+      if (promotion.initial.types == 0) promotion.initial.types = kOtherType;
+    }
+    if (std::erase_if(promotions, std::not_fn(&Promotion::is_written)) == 0 &&
+        !has_new_promotions) {
+      return false;
+    }
+    shapes.erase(shapes.lower_bound({0, 0}), shapes.end());
+    opaque_variables.clear();
+    return true;
+  }
+
+  // Loops in general.
+
+  struct Checkpoint {
+    size_t root_count = 0;
+    size_t access_count = 0;
+    NodeId private_word_count = Graph::kFalseNode;
+    std::string obstacle;
+  };
+
+  void restore_checkpoint(const Checkpoint& checkpoint) {
+    graph_.roots.resize(checkpoint.root_count);
+    model_.accesses.resize(checkpoint.access_count);
+    model_.private_word_count = checkpoint.private_word_count;
+    obstacle_ = checkpoint.obstacle;
+  }
+
+  /// Saves an attempt, by assuming that each register that the profile wrote is a loop variable.
+  Shapes predict_shapes(const Frame& frame, const Region& region, const State& entry) {
+    Shapes shapes;
+    for (size_t index = region.start; index < region.members->size(); ++index) {
+      const Instruction instruction = frame.code.instructions[index];
+      if (!(*region.members)[index] || frame.scope.sites[index].count == 0 ||
+          get_opcode_info(instruction.get_opcode()).operands[0] != Operand::kWrite ||
+          !frame.code.is_register_live(region.start, instruction.get_a())) {
+        continue;
+      }
+      Term term = entry.registers[instruction.get_a()];
+      if (!term.has_nodes()) continue;
+      Shape& shape = shapes.try_emplace({kRegisterOwner, instruction.get_a()}, term).first->second;
+      term.nodes[0] = kNoNode;
+      merger_.widen_shape(shape, entry, entry, term);
+    }
+    return shapes;
+  }
+
+  static std::vector<Variable> find_changed_variables(const State& header, const State& last) {
+    std::vector<Variable> variables;
+    for (int owner = kRegisterOwner; owner < std::ssize(header.fields); ++owner) {
+      if (owner != kRegisterOwner &&
+          (!header.fields[owner] || header.fields[owner] == last.fields[owner])) {
+        continue;
+      }
+      const auto& terms = owner == kRegisterOwner ? header.registers : *header.fields[owner];
+      for (Variable variable{owner, 0}; variable.index < std::ssize(terms); ++variable.index) {
+        if (variable.read_term(last) != terms[variable.index]) variables.push_back(variable);
+      }
+    }
+    return variables;
+  }
+
+  Widening widen_variable(Shapes& shapes, Variable variable, const State& entry,
+                          const State& last) {
+    Shape& shape = shapes.try_emplace(variable, variable.read_term(entry)).first->second;
+    return merger_.widen_shape(shape, entry, last, variable.read_term(last));
+  }
+
+  std::vector<NodeId> flatten_variables(const Shapes& shapes, const State& state) {
+    std::vector<NodeId> nodes;
+    for (const auto& [variable, shape] : shapes) {
+      merger_.flatten_term(shape, state, variable.read_term(state), nodes);
+    }
+    graph_.current = state.predicate;
+    return nodes;
+  }
+
+  State add_phis(const Shapes& shapes, State state, std::span<const NodeId> initial_nodes,
+                 std::vector<NodeId>& phis) {
+    state.predicate = graph_.current;
+    for (const NodeId initial : initial_nodes) phis.push_back(graph_.add_phi(initial));
+    const NodeId* nodes = phis.data();
+    for (const auto& [variable, shape] : shapes) {
+      variable.write_term(state, merger_.build_term(shape, state, nodes));
+    }
+    return state;
+  }
+
+  void close_phis(const Shapes& shapes, const State& last, std::span<const NodeId> phis) {
+    const std::vector<NodeId> nodes = flatten_variables(shapes, last);
+    for (size_t index = 0; index < phis.size(); ++index)
+      graph_[phis[index]].operands[1] = nodes[index];
+  }
+
+  // Inner loops.
+
+  /// A private array has one address, so the next pass would overwrite it while it is in use.
+  bool has_new_array(const Shape& shape, int first_object) const {
+    return std::ranges::any_of(shape.sources,
+                               [&](int source) {
+                                 return model_.objects[source].allocation_index >= first_object;
+                               }) ||
+           std::ranges::any_of(shape.fields, [&](const Shape& field) {
+             return has_new_array(field, first_object);
+           });
+  }
+
+  Edges translate_inner_loop(const Frame& frame, int head, const State& entry) {
+    const std::vector<bool> members = find_loop_members(frame.code, head);
+    const Region region{head, &members};
+    const Checkpoint checkpoint{graph_.roots.size(), model_.accesses.size(),
+                                model_.private_word_count, obstacle_};
+    Shapes shapes = predict_shapes(frame, region, entry);
+    try {
+      for (Widening widening = Widening::kChanged; widening == Widening::kChanged;) {
+        Edges exits;
+        widening = try_inner_loop(frame, region, entry, shapes, exits);
+        if (widening == Widening::kUnchanged) return exits;
+        restore_checkpoint(checkpoint);
+      }
+    } catch (const Unsupported&) {
+      restore_checkpoint(checkpoint);
+      throw;
+    }
+    return unroll_loop(frame, region, entry);
+  }
+
+  Widening try_inner_loop(const Frame& frame, const Region& region, const State& entry,
+                          Shapes& shapes, Edges& exits) {
+    const std::vector<NodeId> initial_nodes = flatten_variables(shapes, entry);
+    const auto first_object = static_cast<int>(model_.objects.size());
+    const auto count_copied_objects = [&] {
+      return std::ranges::count_if(std::span(model_.objects).first(first_object),
+                                   [](const VirtualObject& object) { return object.family >= 0; });
+    };
+    const auto copied_count = count_copied_objects();
+    const LoopId loop = graph_.begin_loop(get_frequency(frame, region.start));
+    std::vector<NodeId> phis;
+    const State header = add_phis(shapes, entry, initial_nodes, phis);
+    exits = translate_region(frame, region, header);
+    NodeId repeats = Graph::kFalseNode;
+    if (auto back_edges = exits.extract(region.start)) {
+      const State last = merger_.merge_states(std::move(back_edges.mapped()));
+      Widening widening = Widening::kUnchanged;
+      for (const Variable variable : find_changed_variables(header, last)) {
+        widening = std::max(widening, widen_variable(shapes, variable, entry, last));
+        if (has_new_array(shapes.at(variable), first_object)) widening = Widening::kImpossible;
+      }
+      if (widening != Widening::kUnchanged) return widening;
+      close_phis(shapes, last, phis);
+      // The next pass must not change an object that this one has copied.
+      if (count_copied_objects() != copied_count) return Widening::kChanged;
+      graph_.current = header.predicate;
+      repeats = graph_.add_relative_condition(last.predicate, header.predicate);
+    }
+    finish_inner_loop(loop, repeats, exits);
+    return Widening::kUnchanged;
+  }
+
+  /// Moves the paths of `exits` to after `loop`.
+  void finish_inner_loop(LoopId loop, NodeId repeats, Edges& exits) {
+    if (exits.empty()) throw Unsupported{"has an inner loop with no supported exit"};
+    const PredicateId body = graph_.get_loops()[loop].body;
+    std::map<NodeId, NodeId> final_values;
+    const auto finalize_term = [&](Term term) {
+      for (NodeId& node : term.nodes) {
+        if (node == kNoNode || !graph_.is_in_loop(node, loop)) continue;
+        if (!final_values.contains(node)) final_values[node] = graph_.add_final_value(loop, node);
+        node = final_values[node];
+      }
+      return term;
+    };
+    std::vector<State*> states;
+    std::vector<Graph::Branch> branches;
+    for (auto& [target, edges] : exits) {
+      for (State& state : edges) states.push_back(&state);
+    }
+    for (State* state : states) {
+      for (Term& term : state->registers) term = finalize_term(term);
+      for (size_t owner = 0; owner < state->fields.size(); ++owner) {
+        for (size_t field = 0; state->fields[owner] && field < state->fields[owner]->size();
+             ++field) {
+          const Term term = finalize_term((*state->fields[owner])[field]);
+          if (term != (*state->fields[owner])[field]) state->set_field(owner, field, term);
+        }
+      }
+      graph_.current = body;
+      const NodeId condition = graph_.add_relative_condition(state->predicate, body);
+      branches.push_back({graph_.add_final_value(loop, condition),
+                          graph_.get_predicate(state->predicate).frequency});
+    }
+    graph_.end_loop(loop, repeats);
+    PredicateId predicate = states.size() == 1 ? graph_.current : graph_.split_predicate(branches);
+    for (State* state : states) state->predicate = predicate++;
+  }
+
+  /// For a loop whose variables change their structure, such as `map` over a short list.
+  Edges unroll_loop(const Frame& frame, const Region& region, State state) {
+    const uint32_t pass_counts = frame.scope.sites[region.start].pass_counts;
+    if ((pass_counts & 1) != 0) {
+      throw Unsupported{"has a long inner loop that passes on a new list or vector"};
+    }
+    Edges exits;
+    for (uint32_t remaining = pass_counts >> 1; remaining != 0; remaining >>= 1) {
+      Edges edges = translate_region(frame, region, std::move(state));
+      auto back_edges = edges.extract(region.start);
+      (remaining & 1) != 0 ? append_edges(exits, std::move(edges)) : fail_paths(edges);
+      if (!back_edges) return exits;
+      state = merger_.merge_states(std::move(back_edges.mapped()));
+    }
+    graph_.fail_predicate(state.predicate);
+    return exits;
+  }
+
+  // Paths.
+
+  double get_frequency(const Frame& frame, int index) const {
+    return static_cast<double>(frame.scope.sites[index].count) /
+           static_cast<double>(profile_.iteration_count);
+  }
+
+  static bool is_loop_head(const Frame& frame, int index) {
+    return frame.code.instructions[index].get_opcode() == Opcode::kLoop ||
+           (index == 0 && std::ranges::any_of(frame.scope.sites, &Profile::Site::is_self_call));
+  }
+
+  static void clear_dead_registers(const Frame& frame, int index, State& state) {
+    for (size_t number = 0; number < state.registers.size(); ++number) {
+      if (!frame.code.is_register_live(index, number)) state.registers[number] = {};
+    }
+  }
+
+  static void append_edges(Edges& edges, Edges added) {
+    for (auto& [target, states] : added)
+      std::ranges::move(states, std::back_inserter(edges[target]));
+  }
+
+  void fail_paths(const Edges& edges) {
+    for (const auto& [target, states] : edges) {
+      for (const State& state : states) graph_.fail_predicate(state.predicate);
+    }
+  }
+
+  /// Calls `translate`, and leaves the lanes of `predicate` to the scalar tier if that fails.
+  void translate_or_fail(PredicateId predicate, const auto& translate) {
+    try {
+      graph_.current = predicate;
+      translate();
+    } catch (Unsupported& unsupported) {
+      if (obstacle_.empty() && graph_.get_predicate(predicate).frequency > 0) {
+        obstacle_ = std::move(unsupported.reason);
+      }
+      graph_.fail_predicate(predicate);
+    }
+  }
+
+  /// Returns the paths that leave `region`, including its back edges.
+  Edges translate_region(const Frame& frame, const Region& region, State entry) {
+    Edges exits;
+    Edges pending;
+    pending[region.start].push_back(std::move(entry));
+    while (!pending.empty()) {
+      auto edges = pending.extract(pending.begin());
+      const int index = edges.key();
+      State state = merger_.merge_states(std::move(edges.mapped()));
+      const int end = pending.empty() ? INT32_MAX : pending.begin()->first;
+      Edges successors;
+      translate_or_fail(state.predicate, [&] {
+        successors = is_loop_head(frame, index) && (!region.members || index != region.start)
+                         ? translate_inner_loop(frame, index, state)
+                         : translate_block(frame, index, end, std::move(state));
+      });
+      for (auto& [target, states] : successors) {
+        const bool is_inside = region.members ? target > region.start && (*region.members)[target]
+                                              : target != kReturnTarget;
+        for (State& successor : states) {
+          if (target != kReturnTarget) clear_dead_registers(frame, target, successor);
+          (is_inside ? pending : exits)[target].push_back(std::move(successor));
+        }
+      }
+    }
+    return exits;
+  }
+
+  /// Whether the path from `index` is worth translating: the profile took it, or it needs none.
+  static bool is_viable(const Frame& frame, int index, int branch_count = 6) {
+    for (;; ++index) {
+      if (frame.allowed && !(*frame.allowed)[index]) return false;
+      if (frame.scope.sites[index].count > 0) return true;
+      const Instruction instruction = frame.code.instructions[index];
+      switch (instruction.get_opcode()) {
+        case Opcode::kReturn:
+          return true;
+        case Opcode::kJump:
+          index += static_cast<int>(instruction.get_c());
+          break;
+        case Opcode::kJumpIfFalse:
+        case Opcode::kJumpIfTrue:
+          if (branch_count > 0 &&
+              is_viable(frame, get_jump_target(frame.code, index), --branch_count))
+            return true;
+          break;
+        case Opcode::kCallBuiltin:
+          if (find_intrinsic(
+                  get_called_builtin(frame.code, BuiltinOperand::decode(instruction.get_c()))))
+            break;
+          return false;
+        case Opcode::kLoop:
+        case Opcode::kCall:
+          return false;
+        default:
+          if (!can_fall_through(instruction.get_opcode())) return false;
+      }
+    }
+  }
+
+  static Edges make_edge(int target, State state) {
+    Edges edges;
+    edges[target].push_back(std::move(state));
+    return edges;
+  }
+
+  static Edges make_return(State state, Term result) {
+    state.registers = {result};
+    return make_edge(kReturnTarget, std::move(state));
+  }
+
+  Edges translate_branch(const Frame& frame, State state, NodeId condition, int if_true,
+                         int if_false) {
+    if (condition == Graph::kTrueNode ||
+        (condition != Graph::kFalseNode && !is_viable(frame, if_false))) {
+      graph_.add_check(condition);
+      return make_edge(if_true, std::move(state));
+    }
+    if (condition == Graph::kFalseNode || !is_viable(frame, if_true)) {
+      graph_.add_check(graph_.add_not(condition));
+      return make_edge(if_false, std::move(state));
+    }
+    const Graph::Branch branches[] = {{condition, get_frequency(frame, if_true)},
+                                      {graph_.add_not(condition), get_frequency(frame, if_false)}};
+    state.predicate = graph_.split_predicate(branches);
+    Edges edges = make_edge(if_true, state);
+    ++state.predicate;
+    edges[if_false].push_back(std::move(state));
+    return edges;
+  }
+
+  /// Translates from `index` to the next transfer of control, loop head or `end`.
+  Edges translate_block(const Frame& frame, int index, int end, State state) {
+    do {
+      const Instruction instruction = frame.code.instructions[index];
+      const Profile::Site& site = frame.scope.sites[index];
+      const int target = get_jump_target(frame.code, index++);
+      const auto get_a = [&] { return state.registers[instruction.get_a()]; };
+      const auto test_a = [&] { return model_.test_truth(state, get_a()); };
+      switch (instruction.get_opcode()) {
+        case Opcode::kLoop:
+          break;
+        case Opcode::kJump:
+          return make_edge(target, std::move(state));
+        case Opcode::kJumpIfFalse:
+          return translate_branch(frame, state, test_a(), index, target);
+        case Opcode::kJumpIfTrue:
+          return translate_branch(frame, state, test_a(), target, index);
+        case Opcode::kReturn:
+          return make_return(state, get_a());
+        case Opcode::kTailCall:
+        case Opcode::kTailApply:
+          return translate_tail_call(site, instruction, std::move(state));
+        default: {
+          const Term result = translate_instruction(frame, site, instruction, state);
+          if (get_opcode_info(instruction.get_opcode()).operands[0] == Operand::kWrite) {
+            state.registers[instruction.get_a()] = untag_if_monomorphic(result);
+          }
+        }
+      }
+    } while (index != end && !is_loop_head(frame, index));
+    return make_edge(index, std::move(state));
+  }
+
+  /// Untagging at the definition shares the work between the branches and loops that use it.
+  Term untag_if_monomorphic(const Term& term) {
+    const bool is_monomorphic = term.types == kFixnumType || term.types == kImmediateFloatType;
+    return term.is_tagged() && is_monomorphic && !graph_.is_invariant(term.get_node())
+               ? untag_number(graph_, term)
+               : term;
+  }
+
+  // Instructions.
+
+  static std::vector<Term> read_registers(const State& state, size_t first, size_t count) {
+    return {state.registers.begin() + first, state.registers.begin() + first + count};
+  }
+
+  Term load_environment_slot(const State& state, size_t slot, TypeSet types) {
+    const Term environment = model_.load_slot(state, state.registers[0], ObjectType::kClosure,
+                                              ClosureRef::kEnvironmentSlot);
+    return model_.load_slot(state, environment, ObjectType::kEnvironment, slot, types);
+  }
+
+  Term load_global(const Profile::Site& site, Instruction instruction, const State& state) {
+    Term content = load_environment_slot(
+        state, EnvironmentRef::kFirstGlobalSlot + instruction.get_c(), site.types);
+    if (site.reads_cell) return model_.load_cell(state, content, ObjectType::kVariable, site.types);
+    if (instruction.get_opcode() == Opcode::kLoadGlobal) {
+      if (site.types == kFixnumType || site.types == kImmediateFloatType)
+        return untag_number(graph_, content);
+      for (const ObjectType type : {ObjectType::kVariable, ObjectType::kSharedVariable}) {
+        graph_.add_check(graph_.add_not(model_.test_type(state, content, type)));
+      }
+    }
+    check_different(graph_, content.get_node(), kUnbound);
+    return content;
+  }
+
+  Term make_closure(const Code& parent, Instruction instruction, State& state) {
+    const Code& code = *parent.get_definition().children[instruction.get_c()];
+    const Term environment =
+        code.needs_environment()
+            ? load_environment_slot(
+                  state, EnvironmentRef::get_child_slot(parent, instruction.get_c()), kOtherType)
+            : make_constant_term(graph_, kFalse);
+    State::Fields fields =
+        read_registers(state, instruction.get_b(), code.get_definition().free_count);
+    fields.insert(fields.begin(), {make_constant_term(graph_, code.get_value()), environment});
+    return model_.make_object(state, ObjectType::kClosure, std::move(fields));
+  }
+
+  Term translate_instruction(const Frame& frame, const Profile::Site& site, Instruction instruction,
+                             State& state) {
+    const Opcode opcode = instruction.get_opcode();
+    const int64_t c = instruction.get_c();
+    std::vector<Term> operands;
+    for (int position = 0; position < 3; ++position) {
+      const Operand kind = get_opcode_info(opcode).operands[position];
+      if (kind == Operand::kRead)
+        operands.push_back(state.registers[instruction.get_operand(position)]);
+      if (kind == Operand::kInteger) operands.push_back(Term::make_fixnum(graph_.add_constant(c)));
+      if (kind == Operand::kConstant)
+        operands.push_back(make_constant_term(graph_, frame.code.constants[c]));
+    }
+    switch (opcode) {
+      case Opcode::kMove:
+      case Opcode::kLoadConstant:
+      case Opcode::kLoadInteger:
+        return operands[0];
+      case Opcode::kLoadFree:
+        return model_.load_slot(state, state.registers[0], ObjectType::kClosure,
+                                ClosureRef::kFirstFreeSlot + c, site.types);
+      case Opcode::kLoadGlobal:
+      case Opcode::kLoadGlobalCell:
+        return load_global(site, instruction, state);
+      case Opcode::kLoadDynamic:
+        return read_dynamic_register(graph_, c, site.types);
+      case Opcode::kMakeClosure:
+        return make_closure(frame.code, instruction, state);
+      case Opcode::kSetFree:
+        if (!operands[0].is_virtual()) break;
+        model_.store_field(state, operands[0], ObjectType::kClosure,
+                           graph_.add_constant(ClosureRef::kFirstFreeSlot + c), operands[1]);
+        return {};
+      case Opcode::kMakeVariable:
+        return model_.make_object(state, ObjectType::kVariable, operands);
+      case Opcode::kMakeRecord:
+        std::ranges::copy(
+            read_registers(
+                state, instruction.get_b(),
+                RecordType::from_value(frame.code.constants[c]).get_field_names().size()),
+            std::back_inserter(operands));
+        return model_.make_object(state, ObjectType::kRecord, operands);
+      case Opcode::kIsRecord:
+        return Term::make_boolean(model_.test_first_slot(state, operands[0], ObjectType::kRecord,
+                                                         operands[1].get_node()));
+      case Opcode::kRecordRef:
+        return model_.load_slot(state, operands[0], ObjectType::kRecord, 1 + c, site.types);
+      case Opcode::kRecordSet:
+        model_.store_field(state, operands[0], ObjectType::kRecord, graph_.add_constant(1 + c),
+                           operands[1]);
+        return {};
+      case Opcode::kCall:
+        return translate_call(site, state, read_registers(state, instruction.get_b(), c + 1));
+      case Opcode::kCallBuiltin: {
+        const auto operand = BuiltinOperand::decode(c);
+        return call_builtin(site, state, get_called_builtin(frame.code, operand),
+                            read_registers(state, instruction.get_b(), operand.argument_count));
+      }
+      case Opcode::kStoreDynamic:
+      case Opcode::kCaptureFrames:
+      case Opcode::kReturnToFrames:
+        break;
+      default:
+        return call_builtin(site, state, get_primitive_builtin(opcode), operands);
+    }
+    throw Unsupported{"takes a path that has not been profiled"};
+  }
+
+  // Calls. `operands` are the procedure and its arguments.
+
+  Term call_builtin(const Profile::Site& site, State& state, const Builtin& builtin,
+                    std::span<const Term> arguments) {
+    const Intrinsic* intrinsic = find_intrinsic(builtin);
+    if (!intrinsic || !builtin.accepts(arguments.size())) {
+      throw Unsupported{"calls " + std::string(builtin.get_name())};
+    }
+    IntrinsicCall call{graph_, model_, state, builtin, arguments, site.types};
+    return intrinsic->translate(call);
+  }
+
+  Edges translate_tail_call(const Profile::Site& site, Instruction instruction, State state) {
+    std::vector<Term> operands;
+    if (instruction.get_opcode() == Opcode::kTailCall) {
+      operands = read_registers(state, instruction.get_b(), instruction.get_c() + 1);
+    } else {
+      operands = model_.get_elements(state, state.registers[instruction.get_b()]);
+      operands.insert(operands.begin(), state.registers[instruction.get_a()]);
+    }
+    if (site.is_self_call) {
+      graph_.add_check(model_.test_identity(state, operands[0], state.registers[0]));
+      std::copy(operands.begin() + 1, operands.end(), state.registers.begin() + 1);
+      return make_edge(0, std::move(state));
+    }
+    const Term result = translate_call(site, state, operands);
+    return make_return(std::move(state), result);
+  }
+
+  NodeId test_callee(const State& state, const Term& procedure, const Code* code) {
+    if (code == nullptr) return model_.test_type(state, procedure, ObjectType::kParameter);
+    return model_.test_first_slot(state, procedure, ObjectType::kClosure,
+                                  graph_.add_constant(code->get_value().get_bits()));
+  }
+
+  /// Returns the paths that return from `callee`.
+  Edges inline_callee(const Profile::Site& site, const Profile::Callee& callee, State state,
+                      std::vector<Term> operands) {
+    if (callee.code == nullptr) {
+      if (operands.size() != 1) throw Unsupported{"raises an error"};
+      return make_return(std::move(state), read_parameter(graph_, operands[0], site.types));
+    }
+    if (callee.code->builtin != nullptr) {
+      const Term result =
+          call_builtin(site, state, *callee.code->builtin, std::span(operands).subspan(1));
+      return make_return(std::move(state), result);
+    }
+    const Profile::Scope& scope = profile_.scopes[callee.scope_index];
+    const Code& code = *scope.code;
+    if (!code.accepts(operands.size() - 1)) throw Unsupported{"raises an error"};
+    if (!callee.clauses.empty()) {
+      const Term dispatcher = operands[0];
+      for (size_t index = 0; index < callee.clauses.size(); ++index) {
+        const Code* clause = callee.clauses[index];
+        if (clause != &code && clause->accepts(operands.size() - 1))
+          throw Unsupported{"applies a case-lambda"};
+        operands[0] = model_.load_slot(state, dispatcher, ObjectType::kClosure,
+                                       ClosureRef::kFirstFreeSlot + index);
+        graph_.add_check(test_callee(state, operands[0], clause));
+      }
+    }
+    if (code.get_definition().has_rest) {
+      const size_t rest_index = 1 + code.get_definition().required_count;
+      const Term rest = model_.make_list(state, std::span(operands).subspan(rest_index));
+      operands.resize(rest_index);
+      operands.push_back(rest);
+    }
+    state.registers = std::move(operands);
+    state.registers.resize(code.register_count);
+    return translate_region({scope, code}, {}, std::move(state));
+  }
+
+  Term translate_call(const Profile::Site& site, State& state, const std::vector<Term>& operands) {
+    std::vector<Term> registers = std::exchange(state.registers, {});
+    Edges returns;
+    for (const Profile::Callee& callee : site.callees) {
+      graph_.current = state.predicate;
+      const NodeId is_callee = test_callee(state, operands[0], callee.code);
+      const bool is_last = is_callee == Graph::kTrueNode || &callee == &site.callees.back();
+      if (is_callee == Graph::kFalseNode && !is_last) continue;
+      State entry = state;
+      if (!is_last) {
+        const double frequency = graph_.get_predicate(state.predicate).frequency / 2;
+        const Graph::Branch branches[] = {{is_callee, frequency},
+                                          {graph_.add_not(is_callee), frequency}};
+        entry.predicate = graph_.split_predicate(branches);
+        state.predicate = entry.predicate + 1;
+      }
+      translate_or_fail(entry.predicate, [&] {
+        if (is_last) graph_.add_check(is_callee);
+        append_edges(returns, inline_callee(site, callee, std::move(entry), operands));
+      });
+      if (is_last) break;
+    }
+    if (returns.empty()) throw Unsupported{"makes a call that has not been profiled"};
+    state = merger_.merge_states(std::move(returns[kReturnTarget]));
+    return std::exchange(state.registers, std::move(registers))[0];
+  }
+
+  const Profile& profile_;
+  Translation& translation_;
+  Graph& graph_;
+  ObjectModel& model_;
+  Merger merger_;
+  std::string obstacle_;  ///< Why a profiled path cannot be translated, if one cannot.
+};
+
+}  // namespace
+
+void translate_loop(const Profile& profile, int head, Translation& translation) {
+  Translator(profile, translation).translate_outer_loop(head);
+}
+
+}  // namespace alate::loops

@@ -1,0 +1,202 @@
+"""Generates seeded Scheme programs whose loops exercise the loop compiler.
+
+Each case runs one random loop several times, on data with progressively more irregular elements,
+and prints its result or error together with all of the state that the loop could have changed.
+"""
+
+import random
+
+PRELUDE = """
+(define-record-type point (make-point x n) point? (x point-x set-point-x!) (n point-n set-point-n!))
+(define-record-type span (make-span low high) span? (low span-low) (high span-high))
+(define scale (make-parameter 1.5))
+(define table (alist->hash-table '((0 . 0.5) (1 . 1.5) (2 . -2.5) (call . 3.0) (put . 4.0))))
+(define weights '((call . 0.25) (put . 0.75)))
+(define knots (f64vector -5.0 -1.0 0.0 0.5 2.0 +inf.0))
+(define third 1/3)
+(define irregular-floats '#(+nan.0 +inf.0 -inf.0 -0.0 0.0 1e300 1e-60 -1e-320 4611686018427387904.0))
+(define irregular-values
+  '#(0 -1 7 1/3 4611686018427387903 -4611686018427387904 9007199254740993 2147483648
+     100000000000000000000000 +nan.0 1e-60 -0.0 2.0 none #f))
+(define total 0.0)
+(define (halve x) (* x 0.5))
+(define (split x) (values (floor x) (- x (floor x))))
+(define (shift x #!optional (offset 1.0)) (+ x offset))
+(define (sum-all . numbers) (fold + 0 numbers))
+(define (converge x count) (if (or (= count 0) (< (abs x) 0.3)) x (converge (* x 0.6) (- count 1))))
+(define (power x count) (if (= count 0) 1 (* x (power x (- count 1)))))
+(define (measure shape)
+  (cond ((point? shape) (point-x shape)) (else (- (span-high shape) (span-low shape)))))
+
+(define (run-case name kernel seed size)
+  (do ((round 0 (+ round 1))) ((= round 8))
+    (let* ((source (make-rng seed round))
+           (draw-float (lambda (index) (* 2.0 (rng-normal! source))))
+           (draw-index (lambda () (rng-integer! source size)))
+           (draw-from (lambda (choices)
+                        (vector-ref choices (rng-integer! source (vector-length choices)))))
+           (xs (f64vector-tabulate draw-float (+ size 2)))
+           (ys (if (= round 2) xs (f64vector-tabulate draw-float (if (= round 7) 40 (+ size 2)))))
+           (ns (vector-tabulate (lambda (index) (- (rng-integer! source 40) 10)) (+ size 2)))
+           (vs (vector-tabulate draw-float (+ size 2)))
+           (out (if (= round 3) vs (make-vector (+ size 2) 0.0)))
+           (points (vector-tabulate (lambda (index) (make-point (draw-float 0) index)) size))
+           (shapes (vector-map (lambda (point) (if (< (point-x point) 1) point (make-span 1.0 2.5)))
+                               points))
+           (kinds (vector-tabulate (lambda (index) (draw-from '#(call put))) size))
+           (functions (vector-map (lambda (x) (if (< x 1.0) (lambda (y) (* x y)) halve)) vs))
+           (state (if (= round 2) (vector-ref points (draw-index)) (make-point 0.0 0)))
+           (cell (box 0.0))
+           (generator (make-rng seed)))
+      (set! total (if (odd? round) 0 0.0))
+      (when (>= round 4)
+        (f64vector-set! xs (draw-index) (draw-from irregular-floats))
+        (vector-set! vs (draw-index) (draw-from irregular-floats))
+        (vector-set! points (draw-index) (vector-ref points (draw-index))))
+      (when (>= round 5)
+        (vector-set! ns (draw-index) (draw-from irregular-values))
+        (vector-set! vs (draw-index) (draw-from irregular-values))
+        (vector-set! functions (draw-index) (draw-from (vector abs exp car 5)))
+        (vector-set! shapes (draw-index) (draw-from (vector (make-span 1 2) 'none))))
+      (let ((result (guard (error (#t (list 'error (error-object-message error))))
+                      (parameterize ((scale (if (= round 1) 2 1.5)))
+                        (kernel size xs ys ns vs out points shapes kinds functions state cell
+                                generator (if (= round 6) 3 0.75) (- round 2))))))
+        (write (list name round result total xs ys out (vector-map point-x points) (point-x state)
+                     (point-n state) (unbox cell) (rng-uniform! generator)))
+        (newline)))))
+"""
+
+FLOAT_LEAVES = [
+    "(f64vector-ref xs i)", "(f64vector-ref xs (+ i 1))", "(f64vector-ref ys i)",
+    "(f64vector-ref ys (+ i 2))", "(f64vector-ref xs (- size i))", "(f64vector-ref ys 30)",
+    "(vector-ref vs i)", "(vector-ref vs (+ i 1))", "(point-x (vector-ref points i))",
+    "(measure (vector-ref shapes i))", "(inexact i)", "u", "(exp u)", "(scale)", "0.5", "-2.25",
+    "(rng-normal! generator)", "(rng-uniform! (make-rng 7 i))",
+    "(cdr (assq (vector-ref kinds i) weights))", "(hash-table-ref table (vector-ref kinds i))",
+]
+RARE_FLOAT_LEAVES = ["total", "(point-x state)", "(unbox cell)", "third", "0", "1e-200", "-0.0"]
+INTEGER_LEAVES = ["i", "i", "(vector-ref ns i)", "(point-n (vector-ref points i))", "k", "3", "-7"]
+
+# F, I, N and B stand for a float, an integer, any number and a test. `@` is a fresh float variable
+# and `$` a fresh integer variable, which are in scope after `|`.
+FLOAT_FORMS = [
+    "(+ F F)", "(- F N)", "(* N F)", "(/ F N)", "(+ F N F)", "(* F F F)", "(- F)", "(/ F)",
+    "(abs F)", "(min F N)", "(max N F)", "(sqrt (abs F))", "(exp (min F 5))", "(log (abs F))",
+    "(sin N)", "(cos F)", "(atan F)", "(atan F F)", "(normal-cdf N)", "(square F)", "(floor F)",
+    "(round F)", "(expt (abs F) F)", "(expt F 3)", "(inexact N)", "(normal-quantile (normal-cdf F))",
+    "(if B F F)", "(if B F F)", "(cond (B F) (B F) (else F))", "(halve F)", "(shift F)",
+    "(shift F F)", "(sum-all F F)", "(apply shift (list F F))", "(converge F 6)", "(power F 3)",
+    "((vector-ref functions i) F)", "(let ((@ F)) | (* @ F))", "(or (and B F) F)",
+    "(case (vector-ref kinds i) ((call) F) ((put) F) (else 0.0))",
+    "(match (list F I) ((@ $) | (+ F $)))", "(call-with-values (lambda () (split F)) -)",
+    "(let-values (((@ $) (if B (values F I) (values F 1)))) | (* @ $))",
+    "(measure (if B (make-point F 1) (make-point F 2)))", "(measure (make-span F F))",
+    "(let ((pair (cons F F))) (when B (set-car! pair F)) (- (car pair) (cdr pair)))",
+    "(let* ((a (list F)) (b (list F)) (c (if B a b))) (set-car! a 1.0) (car c))",
+    "(let ((@ F)) | (when B (set! @ (halve F))) @)", "(vector-ref (vector F F) 1)",
+    "(do (($ 0 (+ $ 1)) (@ F | (+ (* 0.5 @) F))) ((= $ 3) @))",
+    "(do ((end (modulo I 5)) ($ 0 (+ $ 1)) (@ 0 | (+ @ F))) ((>= $ end) @))",
+    "(let loop ((@ F) ($ 0)) | (cond (B F) ((= $ 4) @) (B (loop @ (+ $ 1))) (else (loop F (+ $ 1)))))",
+    "(let ((@ 0.0)) (do (($ 0 (+ $ 1))) ((= $ 3) @) | (set! @ (+ @ (halve F)))))",
+    "(let loop ((p (make-point F 0))) (if (or (> (point-n p) 2) B) (point-x p)"
+    " (loop (make-point (+ (point-x p) F) (+ (point-n p) 1)))))",
+    "(let ((x F)) (do ((j 0 (+ j 1))) ((>= (f64vector-ref knots j) x) (* j x))))",
+    "(fold (lambda (@ sum) | (+ sum F)) 0 '(1.0 2.5 -1.0))", "(apply + (map halve (list F F)))",
+    "(f64vector-ref xs (modulo I size))", "(hash-table-ref/default table I 0.25)",
+    "(let ((local (make-rng 3 i))) (when B (rng-uniform! local)) (+ F (rng-normal! local)))",
+    "(f64vector-fold + 0.0 (f64vector-tabulate (lambda ($) | F) 4))",
+    "(vector-ref (vector-tabulate (lambda ($) | F) 3) (modulo I 3))",
+    "(let ((grid (make-f64vector 4 F))) (when B (f64vector-set! grid (modulo I 4) F))"
+    " (+ (f64vector-ref grid 1) (f64vector-ref grid (modulo I 4))))",
+]
+INTEGER_FORMS = [
+    "(+ I I)", "(- I I)", "(* I I)", "(- I)", "(quotient I 3)", "(remainder I 7)", "(modulo I 5)",
+    "(modulo I (- k 9))", "(quotient I (+ k 1))", "(abs I)", "(min I I)", "(max I I)", "(if B I I)",
+    "(exact (floor F))", "(bitwise-and I 12)", "(bitwise-xor I I)", "(arithmetic-shift I 3)",
+    "(arithmetic-shift I -2)", "(remainder (* I 40000000000000000) 1009)", "(square I)",
+]
+NUMBER_FORMS = ["F", "F", "I", "(/ I 365)", "(/ I I)", "(if B 0 F)", "(* I third)", "(+ N N)",
+                "(* N N)", "(- N N)", "(/ N 4)", "(- N)", "(max N N)", "(abs N)"]
+TEST_FORMS = [
+    "(< F F)", "(< F F)", "(>= F N)", "(<= N N)", "(= N N)", "(> I I)", "(< -1 F 1)", "(even? I)",
+    "(zero? N)", "(positive? F)", "(negative? N)", "(nan? F)", "(exact? N)", "(integer? N)",
+    "(eqv? N N)", "(> k 0)", "(= i 77)", "(and B B)", "(or B B)", "(not B)",
+    "(eq? (vector-ref kinds i) 'call)", "(point? (vector-ref shapes i))",
+]
+VALUE_FORMS = ["F", "F", "N", "I", "B", "(list F N)", "(and B F)", "(vector I (cons F 'a))",
+               "(if B (list F) '())", "(f64vector-tabulate (lambda ($) | F) 3)", "(f64vector F N)",
+               "(let ((shared (list F))) (list (eq? shared shared) shared))"]
+STATEMENT_FORMS = [
+    "(f64vector-set! ys i F)", "(f64vector-set! ys i N)", "(f64vector-set! xs i F)",
+    "(f64vector-set! xs (+ i 1) F)", "(f64vector-set! ys (- size i) F)", "(vector-set! out i V)",
+    "(vector-set! out (+ i 1) F)", "(f64vector-set! ys 30 (+ (f64vector-ref ys 30) F))",
+    "(let ((j (modulo I 9))) (f64vector-set! ys j (+ (f64vector-ref ys j) F)))",
+    "(set! total (+ total F))", "(set! total (max total F))", "(set! total F)",
+    "(set-box! cell (+ (* 0.5 (unbox cell)) F))", "(set-point-x! state (+ (point-x state) F))",
+    "(set-point-n! state (+ (point-n state) I))", "(set-point-x! (vector-ref points i) F)",
+    "(when B S)", "(if B S S)", "(begin S S)", "(begin S S)",
+    '(when (and (> i 60) (> F 3.5)) (error "too large"))',
+]
+LOOP_FORMS = [
+    "(do ((i 0 (+ i 1))) ((= i size)) S)", "(do ((i 0 (+ i 1))) ((>= i size)) S S)",
+    "(do ((i (- size 1) (- i 1))) ((< i 0)) S)", "(do ((i 1 (+ i 2))) ((>= i size)) S)",
+    "(f64vector-tabulate (lambda (i) F) size)", "(vector-tabulate (lambda (i) V) size)",
+    "(map (lambda (i) V) (iota size))", "(for-each (lambda (i) S) (iota size))",
+    "(filter-map (lambda (i) (and B V)) (iota size))",
+    "(fold (lambda (i sum) (+ sum N)) 0 (iota size))",
+    "(map (lambda (i @) | F) (iota size) (vector->list vs))",
+    "(do ((i 0 (+ i 1)) (@ 0.0 (+ @ 0.125)) (sum 0.0 | (+ sum F))) ((= i size) (list @ sum)))",
+    "(do ((i 0 (+ i 1)) ($ 1 (modulo (* $ 75) 65537)) (last #f | V)) ((= i size) last) S)",
+    "(let loop ((i 0) (@ 1.0) ($ 0)) | (cond ((or (= i size) (> @ 1e6)) (list i @ $))"
+    " (B (loop (+ i 1) (+ @ F) $)) (else S (loop (+ i 1) @ (+ $ 1)))))",
+    "(let loop ((i 0) (a '()) (b '(end))) (if (= i size) (list a b) (loop (+ i 1) (cons V b) a)))",
+    "(do ((pass 0 (+ pass 1))) ((= pass 3)) (do ((i pass (+ i 1))) ((= i size)) S))",
+]
+FORMS = {"F": FLOAT_FORMS, "I": INTEGER_FORMS, "N": NUMBER_FORMS, "B": TEST_FORMS,
+         "V": VALUE_FORMS, "S": STATEMENT_FORMS}
+
+
+class LoopGenerator:
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self.variable_count = 0
+
+    def generate_leaf(self, kind, variables):
+        if variables[kind] and self.random.random() < 0.5:
+            return self.random.choice(variables[kind])
+        if kind == "I":
+            return self.random.choice(INTEGER_LEAVES)
+        return self.random.choice(FLOAT_LEAVES if self.random.random() < 0.95 else RARE_FLOAT_LEAVES)
+
+    def generate_expression(self, kind, depth, variables):
+        if kind in "FI" and (depth <= 0 or self.random.random() < 0.15):
+            return self.generate_leaf(kind, variables)
+        forms = FORMS[kind] if depth > -2 else FORMS[kind][:1]
+        return self.expand_form(self.random.choice(forms), depth - 1, variables)
+
+    def expand_form(self, form, depth, variables):
+        self.variable_count += 1
+        names = {"@": f"x{self.variable_count}", "$": f"n{self.variable_count}"}
+        parts = []
+        for character in form:
+            if character == "|":
+                variables = {kind: variables[kind] + [names[marker]] * (marker in form)
+                             for kind, marker in [("F", "@"), ("I", "$")]}
+            elif character in FORMS:
+                parts.append(self.generate_expression(character, depth, variables))
+            else:
+                parts.append(names.get(character, character))
+        return "".join(parts)
+
+    def generate_case(self, index):
+        loop = self.expand_form(self.random.choice(LOOP_FORMS), self.random.randint(1, 3),
+                                {"F": [], "I": []})
+        return (f"(run-case {index} (lambda (size xs ys ns vs out points shapes kinds functions "
+                f"state cell generator u k) {loop}) "
+                f"{self.random.randrange(1000)} {self.random.randint(80, 300)})")
+
+
+def generate_loop_program(seed, case_count=40):
+    generator = LoopGenerator(seed)
+    return PRELUDE + "\n".join(generator.generate_case(index) for index in range(case_count)) + "\n"
