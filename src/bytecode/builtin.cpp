@@ -32,8 +32,8 @@ constexpr std::string_view kProcessBuiltins[] = {"%default-rng"};
 constexpr std::string_view kOtherComputations[] = {"freeze", "thaw", "frozen?"};
 /// These are no computations, but nobody can tell at what time they ran.
 constexpr std::string_view kUnobservableBuiltins[] = {
-    "%default-rng",     "%get-task-arguments", "%same-code?",       "%wait-for-task-room",
-    "%make-task-group", "%add-task!",          "%start-task-group!"};
+    "dataset-ref",         "%default-rng",     "%get-task-arguments", "%same-code?",
+    "%wait-for-task-room", "%make-task-group", "%add-task!",          "%start-task-group!"};
 
 BuiltinTraits compute_traits(std::string_view topic_title, std::string_view name) {
   using std::ranges::count;

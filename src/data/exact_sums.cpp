@@ -27,6 +27,17 @@ constexpr int kTextBase = 62;
   return error_bits << 1 != 0;
 }
 
+/// False for NaN. The subtraction of bit patterns vectorizes, unlike a comparison with an early
+/// exit.
+[[gnu::optimize("vect-cost-model=dynamic")]] bool are_all_below(const double* numbers, size_t count,
+                                                                double limit) {
+  int64_t sign = -1;
+  for (size_t index = 0; index < count; ++index)
+    sign &= (__builtin_bit_cast(int64_t, numbers[index]) & INT64_MAX) -
+            __builtin_bit_cast(int64_t, limit);
+  return sign < 0;
+}
+
 /// Writes a bitmap of the nonzero elements of each group of eight, followed by those elements.
 void write_sparse_layer(ByteWriter& writer, std::span<const double> layer) {
   for (size_t start = 0; start < layer.size(); start += 8) {
@@ -61,6 +72,8 @@ void ExactSums::append_empty_sums(size_t count) {
 void ExactSums::append_floats(std::span<const double> terms) {
   size_t index = get_size();
   append_empty_sums(terms.size());
+  std::ranges::copy(terms, layers_[0].data() + index);
+  if (are_all_below(terms.data(), terms.size(), kMaxLayerTerm)) return;
   for (const double term : terms) {
     const bool fits_layer = std::abs(term) < kMaxLayerTerm;
     if (!fits_layer && std::isfinite(term)) mpq_set_d(remainders_[index].finite_sum, term);
@@ -166,8 +179,7 @@ ExactSums ExactSums::read(ByteReader& reader) {
   for (size_t count = reader.read_count(); count != 0; --count)
     read_sparse_layer(reader, sums.layers_.emplace_back(sums.get_size()));
   for (const std::vector<double>& layer : sums.layers_) {
-    if (!std::ranges::all_of(layer,
-                             [](double sum) { return std::abs(sum) < 0x1p64 * kMaxLayerTerm; }))
+    if (!are_all_below(layer.data(), layer.size(), 0x1p64 * kMaxLayerTerm))
       throw_decode_error("a partial sum exceeds the range of its layers");
   }
   for (size_t count = reader.read_count(); count != 0; --count) {

@@ -5,12 +5,14 @@
 
 namespace alate::jit {
 
-bool compile_cached_read(Compiler& compiler, int result, int cell, ObjectType type) {
-  using namespace x86::regs;
-  using Entry = ReadCache::Entry;
-  if (!has_type(compiler.samples[cell], type)) return false;
+namespace {
+
+using namespace x86::regs;
+using Entry = ReadCache::Entry;
+
+/// Guards that `pointer` has `type`, and sets rax to the offset of its entry.
+void emit_entry_offset(Compiler& compiler, const x86::Gp& pointer, ObjectType type) {
   Assembler& code = compiler.code;
-  const x86::Gp pointer = compiler.state.load_gpr(cell);
   code.lea(rax, x86::ptr(pointer, -static_cast<int>(Value::kObjectTag)));
   code.test(al, Value::kTagMask);
   compiler.retry_if(Condition::kNZ);
@@ -22,11 +24,27 @@ bool compile_cached_read(Compiler& compiler, int result, int cell, ObjectType ty
   code.shr(eax, 32 - ReadCache::kIndexBitCount);
   static_assert(std::has_single_bit(sizeof(Entry)));
   code.shl(eax, std::countr_zero(sizeof(Entry)));
+}
+
+}  // namespace
+
+bool compile_cached_read(Compiler& compiler, int result, int cell, ObjectType type) {
+  const Value sample = compiler.samples[cell];
+  if (!has_type(sample, type)) return false;
+  Assembler& code = compiler.code;
+  const x86::Gp pointer = compiler.state.load_gpr(cell);
+  // Most sites read one cell, whose entry needs neither a type test nor a hash.
+  const bool expects_sample = compiler.get_attempt() == 0;
+  if (expects_sample) {
+    code.mov(eax, ReadCache::get_index(sample) * sizeof(Entry));
+  } else {
+    emit_entry_offset(compiler, pointer, type);
+  }
   const auto address_field = [](size_t offset) {
     return x86::qword_ptr(kMachine, rax, 0, static_cast<int>(MachineLayout::kReadEntries + offset));
   };
   code.cmp(pointer, address_field(offsetof(Entry, cell)));
-  compiler.generalize_if(Condition::kNE);
+  expects_sample ? compiler.retry_if(Condition::kNE) : compiler.generalize_if(Condition::kNE);
   code.mov(rcx, address_machine_field(MachineLayout::kReadEpoch));
   code.cmp(rcx, address_field(offsetof(Entry, epoch)));
   compiler.generalize_if(Condition::kNE);

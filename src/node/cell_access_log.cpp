@@ -48,6 +48,10 @@ class CellAccessLog::Table {
     return insert_entry({.cell_hash = cell_hash, .creation_time = time});
   }
 
+  void expire_versions() {
+    for (Entry& entry : get_entries()) entry.interaction_count = -1;
+  }
+
   int64_t get_eviction_time() const { return get_integer(kEvictionTime); }
 
   /// Returns the last odd value of the clock, which is now `time`.
@@ -157,6 +161,11 @@ void CellAccessLog::set_current_version(int64_t version) {
 std::optional<int64_t> CellAccessLog::find_current_version() const {
   if (entry_->interaction_count != call_.count_interactions()) return std::nullopt;
   return entry_->confirmed_version;
+}
+
+void CellAccessLog::expire_versions(CallContext& call) {
+  if (has_used_cells(call)) Table(call).expire_versions();
+  call.invalidate_cached_reads();
 }
 
 bool CellAccessLog::has_used_cells(const CallContext& call) {

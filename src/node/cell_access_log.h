@@ -45,6 +45,8 @@ class CellAccessLog {
   void set_current_version(int64_t version);
   /// Returns the version that the cell had when the process last interacted, if that is known.
   std::optional<int64_t> find_current_version() const;
+  /// Makes no version of the running process current, as an interaction does.
+  static void expire_versions(CallContext& call);
   /// Whether the running process has ever shared or used a shared cell.
   static bool has_used_cells(const CallContext& call);
 

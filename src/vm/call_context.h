@@ -96,6 +96,7 @@ class CallContext {
   /// Reads the shared cell `cell` if it is in the ReadCache, and otherwise returns kAbsent. The
   /// result may stand for all reads until the next poll or interaction.
   Value find_cached_read(Value cell);
+  void invalidate_cached_reads() { read_cache_.invalidate_entries(); }
   /// Needs a preceding count_interactions. `content` is a shared pointer or no pointer.
   void cache_read(Value cell, Value content) {
     read_cache_.get_entry(cell) = {cell, content, read_cache_.epoch};

@@ -19,10 +19,11 @@ struct ReadCache {
   static constexpr int kAlignmentBitCount = 4;
   static constexpr int kIndexBitCount = 8;
 
-  Entry& get_entry(Value cell) {
+  static size_t get_index(Value cell) {
     const auto address = static_cast<uint32_t>(cell.get_bits()) >> kAlignmentBitCount;
-    return entries[address * kHashMultiplier >> (32 - kIndexBitCount)];
+    return address * kHashMultiplier >> (32 - kIndexBitCount);
   }
+  Entry& get_entry(Value cell) { return entries[get_index(cell)]; }
   void invalidate_entries() { epoch += 2; }
 
   /// Bit 0 is set by an interaction, and cleared by CallContext::count_interactions.

@@ -17,6 +17,10 @@ def get_cpu_milliseconds(report):
     return float(re.search(r"([0-9.]+) ms of CPU", report)[1])
 
 
+def count_setting_waits(report):
+    return sum(map(int, re.findall(r"(\d+)x +the variable rate", report)))
+
+
 def test_time_reports_the_cpu_time_of_all_nodes(cluster):
     result = cluster.run_program(
         PROGRAM + "(write (call-with-values (lambda () (time (begin (spin-everywhere) (values 1 2))))"
@@ -57,4 +61,16 @@ def test_tasks_read_a_setting_without_waiting_for_its_home(cluster):
         (display (profile (parallel-sum sum-nested (make-list 100 500))))""")
     assert result.stdout == "200000"
     # A task that is descheduled for long before its first read finds the replica idle.
-    assert sum(map(int, re.findall(r"(\d+)x +the variable rate", result.stderr))) < 100
+    assert count_setting_waits(result.stderr) < 100
+
+
+def test_reading_a_known_dataset_costs_no_round_trip_for_a_setting(cluster):
+    result = cluster.run_program("""
+        (define rate 0)
+        (set! rate 2)
+        (dataset-put! 'curve 3)
+        (define (compute-price _) (let ((curve (dataset-ref 'curve))) (* curve rate)))
+        (parallel-sum compute-price (iota 200))
+        (display (profile (parallel-sum compute-price (iota 200))))""")
+    assert result.stdout == "1200"
+    assert count_setting_waits(result.stderr) < 100

@@ -7,6 +7,7 @@
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "node/profiling/sampler.h"
+#include "node/proxy/cell_reads.h"
 #include "node/storage/storage_component.h"
 
 namespace alate {
@@ -57,12 +58,17 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
                            }));
 }
 
+struct RecentDataset {
+  Value value;
+  Revision revision;
+};
+
 /// The values that this thread has just fetched, which it may use again without the NodeLock. It
 /// holds them weakly, so it forgets them when the node collector starts a cycle.
-std::map<std::string, Value>& get_recent_datasets() {
+std::map<std::string, RecentDataset>& get_recent_datasets() {
   /// The store must still see that a value is in use.
   constexpr Duration kLifetime = std::chrono::milliseconds(50);
-  thread_local std::map<std::string, Value> values;
+  thread_local std::map<std::string, RecentDataset> values;
   thread_local std::tuple<uint32_t, uint64_t, int64_t> last_epoch;
   const std::tuple epoch(NodeObject::get_current_mark(), get_datasets().get_removal_count(),
                          Clock::now().time_since_epoch() / kLifetime);
@@ -70,24 +76,39 @@ std::map<std::string, Value>& get_recent_datasets() {
   return values;
 }
 
+using FetchAnswer = std::pair<DatasetStore::FetchResult, Revision>;
+
+void fetch_with_revision(const std::string& name,
+                         const std::function<void(const FetchAnswer&)>& on_done) {
+  if (Sampler::is_any_active()) Sampler::measure_request("the dataset " + name);
+  get_datasets().fetch_dataset(name, [=](const DatasetStore::FetchResult& result) {
+    const DatasetRecordPtr record =
+        get_storage_component().get_service().get_locator().find_record(name);
+    on_done({result, record ? record->file.revision : kAbsentRevision});
+  });
+}
+
 Value get_dataset(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
-  std::map<std::string, Value>& recent_values = get_recent_datasets();
+  std::map<std::string, RecentDataset>& recent_values = get_recent_datasets();
   const bool has_waited = has_started_request();
   if (const auto entry = recent_values.find(written_name);
-      entry != recent_values.end() && !has_waited && !is_in_critical_section())
-    return entry->second;
-  const auto result = await_result<DatasetStore::FetchResult>(
-      [&](auto on_done) {
-        if (Sampler::is_any_active()) Sampler::measure_request("the dataset " + written_name);
-        get_datasets().fetch_dataset(written_name, on_done);
-      },
-      {.is_restartable = true});
-  if (!result) return call.suspend();
-  if (const auto* failure = std::get_if<Failure>(&*result)) throw make_failure_error(*failure);
-  const Value value = decode_frozen(std::get<Payload>(*result), SegmentKind::kDataset);
+      entry != recent_values.end() && !has_waited && !is_in_critical_section()) {
+    observe_revision(call, entry->second.revision);
+    return entry->second.value;
+  }
+  const auto answer = await_result<FetchAnswer>(
+      [&](auto on_done) { fetch_with_revision(written_name, on_done); }, {.is_restartable = true});
+  if (!answer) return call.suspend();
+  const auto& [result, revision] = *answer;
+  const auto* failure = std::get_if<Failure>(&result);
+  if (failure != nullptr || revision == kAbsentRevision) call.record_interaction();
+  if (failure != nullptr) throw make_failure_error(*failure);
+  observe_revision(call, revision);
+  const Value value = decode_frozen(std::get<Payload>(result), SegmentKind::kDataset);
   mark_if_collecting(value);
-  if (!has_waited) recent_values[written_name] = value;  // Otherwise a drop may have intervened.
+  // A drop may have intervened during a wait.
+  if (!has_waited && revision != kAbsentRevision) recent_values[written_name] = {value, revision};
   return value;
 }
 

@@ -3,6 +3,7 @@
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/node.h"
+#include "node/proxy/cell_reads.h"
 #include "node/proxy/home.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/work_estimate.h"
@@ -66,6 +67,7 @@ Bytes OperationBatch::encode_details() const {
   Bytes details;
   ByteWriter writer(details);
   writer.write_fixed(ProxyHome::RequestKind::kOperations);
+  writer.write_varint(get_observed_revision());
   writer.write_varint(readers_.empty() ? 0 : readers_.size() - 1);
   return details;
 }

@@ -7,6 +7,7 @@
 #include "node/proxy/operations.h"
 #include "node/proxy/remote_cell.h"
 #include "node/proxy/work_estimate.h"
+#include "value/symbol.h"
 
 namespace alate {
 namespace {
@@ -14,6 +15,18 @@ namespace {
 constexpr size_t kMaxCapturedCellCount = 64;
 /// A task carries only the version of a larger content.
 constexpr size_t kMaxCapturedContentSize = 4096;
+
+std::atomic<uint64_t> observed_revision = 0;
+
+Value get_revision_key() {
+  static const Value key = intern_permanent_symbol("%observed-revision");
+  return key;
+}
+
+uint64_t get_process_revision(const CallContext& call) {
+  const Value revision = call.get_process_local(get_revision_key());
+  return revision.is_fixnum() ? revision.get_fixnum() : 0;
+}
 
 /// Returns kAbsent as the content unless invariant 2 allows a read of the replica.
 CellState find_replica(const CellAccessLog& log, BoundObject& cell) {
@@ -65,7 +78,21 @@ Value read_shared_cell(CallContext& call, BoundObject& cell) {
   return state.content;
 }
 
-// The result is a list of (cell version [content]).
+void observe_revision(CallContext& call, uint64_t revision) {
+  if (revision <= get_process_revision(call)) return;
+  CellAccessLog::expire_versions(call);
+  call.set_process_local(get_revision_key(), Value::from_fixnum(revision));
+  raise_observed_revision(revision);
+}
+
+uint64_t get_observed_revision() { return observed_revision; }
+
+void raise_observed_revision(uint64_t revision) {
+  for (uint64_t old_revision = observed_revision; old_revision < revision;)
+    observed_revision.compare_exchange_weak(old_revision, revision);
+}
+
+// The result is empty, or is a revision followed by a list (cell version [content]) per cell.
 Value capture_cell_states(CallContext& call, Value frozen_procedure) {
   if (!CellAccessLog::has_used_cells(call)) return kNull;
   std::vector<Value> cells = list_bound_objects(encode_frozen(frozen_procedure).dependencies);
@@ -73,6 +100,10 @@ Value capture_cell_states(CallContext& call, Value frozen_procedure) {
   std::ranges::stable_partition(
       cells, [](Value cell) { return has_type(cell, ObjectType::kSharedVariable); });
   cells.resize(std::min(cells.size(), kMaxCapturedCellCount));
+  if (cells.empty()) return kNull;
+  const bool has_proxy = std::ranges::any_of(
+      cells, [](Value cell) { return BoundObject::from_value(cell).resolve_moves().is_proxy(); });
+  const uint64_t revision = has_proxy ? get_process_revision(call) : get_observed_revision();
   // A new version is an interaction, so the second pass confirms the cells that preceded it.
   std::vector<CellState> states(cells.size());
   for (int pass = 0; pass < 2; ++pass) {
@@ -82,6 +113,7 @@ Value capture_cell_states(CallContext& call, Value frozen_procedure) {
   }
   Heap& heap = call.get_heap();
   ListBuilder result(heap);
+  result.append_element(Value::from_fixnum(revision));
   for (size_t index = 0; index < cells.size(); ++index) {
     const auto [content, version] = states[index];
     if (CellAccessLog(call, BoundObject::from_value(cells[index])).find_current_version() !=
@@ -94,7 +126,9 @@ Value capture_cell_states(CallContext& call, Value frozen_procedure) {
 }
 
 void install_cell_states(CallContext& call, Value states) {
-  for (const Value state : ListElements(states)) {
+  if (!states.is_pair()) return;
+  call.set_process_local(get_revision_key(), get_car(states));
+  for (const Value state : ListElements(get_cdr(states))) {
     const std::vector<Value> fields = get_list_elements(state);
     if (fields.size() < 2 || !is_shared_cell(fields[0]) || !fields[1].is_fixnum())
       throw_type_error("the state of a shared cell", state);

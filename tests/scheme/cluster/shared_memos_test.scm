@@ -8,7 +8,8 @@
     (length (delete-duplicates (parallel-map (lambda (_) (memoized 1)) indexes)))))
 
 ;; A reused result is a copy, so it contains the caller's own argument only where it was computed.
-(let ((wrap (memoize list)))
+(dataset-put! 'curve 1)
+(let ((wrap (memoize (lambda (key) (list key (dataset-ref 'curve))))))
   (check-true (<= (parallel-sum (lambda (_)
                                   (let ((key (list 1))) (if (eq? (car (wrap key)) key) 1 0)))
                                 indexes)

@@ -72,3 +72,13 @@
                                        (set! rate (+ old 1))))))
                      "would be lost")
 (check-equal rate 7)
+
+;; A task that finds a dataset sees the writes that preceded its put.
+(let ((task (async (lambda ()
+                     (sum-rates 3000000)
+                     (guard (raised ((dataset-error? raised) 8))
+                       (dataset-ref 'after-write)
+                       rate)))))
+  (set! rate 8)
+  (dataset-put! 'after-write #t)
+  (check-equal (await task) 8))
