@@ -285,11 +285,9 @@ Value get_task_procedure(CallContext& call) {
     return call.suspend();
   }
   const AttemptRequest& attempt = get_current_attempt();
-  {
-    const NodeLock lock;
-    get_task_component().get_executor().get_admission().report_running(
-        attempt.batch->account->get_level(), attempt.id);
-  }
+  post_to_node([level = attempt.batch->account->get_level(), id = attempt.id] {
+    get_task_component().get_executor().get_admission().report_running(level, id);
+  });
   return install_task_procedure(call, attempt.batch->procedure);
 }
 
@@ -310,8 +308,11 @@ Value get_task_arguments(CallContext& call) {
     return load_slot(arguments, 1);
   };
   if (attempt.dataset_name.empty()) return take_arguments();
-  const auto dataset = await_result<DatasetStore::FetchResult>(
-      [&](auto on_done) { fetch_task_dataset(attempt, on_done); });
+  const auto dataset =
+      attempt.dataset_value
+          ? DatasetStore::FetchResult(*std::exchange(attempt.dataset_value, std::nullopt))
+          : await_result<DatasetStore::FetchResult>(
+                [&](auto on_done) { fetch_task_dataset(attempt, on_done); });
   if (!dataset) return call.suspend();
   if (const auto* failure = std::get_if<Failure>(&*dataset)) throw make_failure_error(*failure);
   return heap.make_pair(decode_frozen(std::get<Payload>(*dataset), SegmentKind::kDataset),

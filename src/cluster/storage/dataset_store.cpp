@@ -120,6 +120,13 @@ void DatasetStore::finish_put(Put& put, const std::optional<Failure>& failure) {
   if (put.on_done) std::exchange(put.on_done, nullptr)(failure);
 }
 
+const Payload* DatasetStore::find_held_value(const std::string& name,
+                                             const std::optional<ContentHash>& digest) {
+  const DatasetRecordPtr record = locator_.find_record(name);
+  return record && (!digest || *digest == record->metadata.digest) ? holder_.find_value(name)
+                                                                   : nullptr;
+}
+
 void DatasetStore::fetch_dataset(const std::string& name, const FetchCallback& on_done,
                                  const std::optional<ContentHash>& digest) {
   locator_.look_up_record(name, [=, this](const DatasetLocator::LookupResult& result) {

@@ -48,6 +48,8 @@ class DatasetStore {
   /// Fails unless the dataset has `digest`, if that is given.
   void fetch_dataset(const std::string& name, const FetchCallback& on_done,
                      const std::optional<ContentHash>& digest = std::nullopt);
+  /// The result of fetch_dataset if this node holds the value, and otherwise null.
+  const Payload* find_held_value(const std::string& name, const std::optional<ContentHash>& digest);
   void drop_dataset(const std::string& name, const std::string& user,
                     const CompletionCallback& on_done);
   /// The nodes that have the value in memory. It waits for those that are loading it.

@@ -114,7 +114,7 @@ std::optional<uint32_t> TaskAdmission::select_depth(Account& account) {
 // they may be waiting for queued ones, so the limit rises until the host refuses an attempt.
 bool TaskAdmission::is_short_of_memory(const AttemptBatch& batch) {
   const auto entry = running_attempts_.find(batch.account->get_level());
-  if (entry == running_attempts_.end() || entry->second.count < max_starting_count_) return false;
+  if (entry == running_attempts_.end() || entry->second.count < min_running_count_) return false;
   RunningAttempts& running = entry->second;
   const double pressure = batch.account->get_memory_pressure();
   const double initial = std::min(pressure, running.initial_pressure.value_or(pressure));

@@ -21,7 +21,7 @@ struct AttemptRequest;
 /// it, and nested tasks first, so that a tree of tasks is traversed depth first.
 ///
 /// Invariants:
-/// 1. An account has at most two processes per worker that have not yet run.
+/// 1. An account has at most eight processes per worker that have not yet run.
 /// 2. An attempt waits for the deeper tasks of its account that were waiting on this node, here or
 /// in
 ///    the TaskPacer, when its turn came. It does not wait for later ones, so it cannot starve.
@@ -30,7 +30,11 @@ struct AttemptRequest;
 class TaskAdmission {
  public:
   TaskAdmission(Endpoint& endpoint, const TaskPacer& pacer, TaskHost& host, size_t thread_count)
-      : endpoint_(endpoint), pacer_(pacer), host_(host), max_starting_count_(2 * thread_count) {}
+      : endpoint_(endpoint),
+        pacer_(pacer),
+        host_(host),
+        max_starting_count_(8 * thread_count),
+        min_running_count_(2 * thread_count) {}
 
   /// As TaskHost::start_attempt, which a later `start_attempts` calls. `weight` is the attempt's
   /// part of its caller's window. Keep the result until the attempt ends.
@@ -81,6 +85,7 @@ class TaskAdmission {
   const TaskPacer& pacer_;
   TaskHost& host_;
   const size_t max_starting_count_;
+  const size_t min_running_count_;  // Of a level, however short of memory its account is.
   std::map<uint64_t, Account> accounts_;
   /// Those with a queued attempt that may have room for another starting one.
   std::set<uint64_t> pending_accounts_;

@@ -49,6 +49,7 @@ struct AttemptRequest {
   std::string dataset_name;
   ContentHash dataset_hash{};
   Payload argument;
+  std::optional<Payload> dataset_value;  ///< The host may set it as the attempt starts.
 };
 
 /// Runs attempts as processes.

@@ -174,6 +174,10 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   options.on_exit = [this, owner](ExitKind kind, Value value) {
     handle_attempt_exit(*owner, kind, value);
   };
+  if (const Payload* value = storage_.get_service().get_datasets().find_held_value(
+          request.dataset_name, request.dataset_hash)) {
+    request.dataset_value = *value;
+  }
   options.attachment_bytes = kAttemptBytes + request.argument.bytes.size();
   options.attachment = std::make_shared<AttemptRequest>(std::move(request));
   scheduler_.spawn_process(make_message(kEntryPoint), std::move(options));
@@ -188,17 +192,21 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
     // Tasks that are already running are held back by a review, if many finish at once.
     uncharged_shared_bytes += result.bytes.size();
   }
-  const NodeLock lock;
-  if (kind == ExitKind::kMemoryLimit) memory_limit_result_ = result;
+  if (kind == ExitKind::kMemoryLimit) {
+    const NodeLock lock;
+    memory_limit_result_ = result;
+  }
+  auto complete = [this, id = get_attempt_id(owner.get_id()), result_kind = result_kind,
+                   result = std::move(result), has_survivors = owner.get_process_count() > 1,
+                   charge = std::move(charge)]() mutable {
+    executor_.complete_attempt(id, result_kind, std::move(result), has_survivors,
+                               std::move(charge));
+  };
   // A client that has the result may exit, so the output that was buffered for it goes first.
-  get_node().get_component<ProxyComponent>().get_console_relay().call_when_flushed(
-      owner.get_id().task.node,
-      [this, id = get_attempt_id(owner.get_id()), result_kind = result_kind,
-       result = std::move(result), has_survivors = owner.get_process_count() > 1,
-       charge = std::move(charge)]() mutable {
-        executor_.complete_attempt(id, result_kind, std::move(result), has_survivors,
-                                   std::move(charge));
-      });
+  post_to_node([caller = owner.get_id().task.node, complete = std::move(complete)]() mutable {
+    get_node().get_component<ProxyComponent>().get_console_relay().call_when_flushed(
+        caller, std::move(complete));
+  });
 }
 
 void TaskComponent::kill_untracked_attempt(const AttemptId& id) {
