@@ -5,6 +5,7 @@
 #include "codec/wire/node_blob.h"
 #include "heap/condition.h"
 #include "node/node.h"
+#include "node/proxy/cell_reads.h"
 #include "node/proxy/work_estimate.h"
 #include "objects/cell_activity.h"
 #include "objects/shared_cell.h"
