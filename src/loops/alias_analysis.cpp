@@ -1,5 +1,7 @@
 // A batch loads before it stores, and keeps promoted words out of memory. This pass finds each pair
 // of accesses for which that could show, and rules it out in the cheapest way that applies.
+#include <ranges>
+
 #include "loops/schedule.h"
 
 namespace alate::loops {
@@ -13,12 +15,14 @@ constexpr int64_t kMinDependenceDistance = 64;
 class AliasAnalysis {
  public:
   AliasAnalysis(Translation& translation, Schedule& schedule)
-      : graph_(translation.graph),
+      : translation_(translation),
+        graph_(translation.graph),
         model_(translation.model),
         accesses_(model_.accesses),
         schedule_(schedule) {}
 
   void resolve_aliases() {
+    if (model_.log_capacity > 0) is_used_ = find_used_nodes();
     for (const Promotion& promotion : model_.promotions) {
       require_unsearched(promotion.address);
       for (const Access& access : accesses_) check_disjoint(access, promotion.address);
@@ -30,12 +34,16 @@ class AliasAnalysis {
     for (size_t store = 0; store < accesses_.size(); ++store) {
       if (!accesses_[store].is_store()) continue;
       require_unsearched(accesses_[store].address);
+      if (accesses_[store].log_entry_count > 0) {
+        isolate_logged_store(store);
+        continue;
+      }
       convert_content(store);
       for (size_t other = 0; other < accesses_.size(); ++other) {
         if (!may_alias(accesses_[store].address, accesses_[other].address)) continue;
         if (!accesses_[other].is_store()) {
           order_load(other, store);
-        } else if (other < store) {
+        } else if (other < store && accesses_[other].log_entry_count == 0) {
           order_stores(other, store);
         }
       }
@@ -166,6 +174,72 @@ class AliasAnalysis {
     delay_store(store_index, Stage::kTail);
   }
 
+  /// Whether anything that the iteration does depends on each node.
+  std::vector<bool> find_used_nodes() {
+    std::vector<NodeId> pending = graph_.roots;
+    std::vector<Term> terms;
+    for (const CarriedVariable& variable : translation_.variables) terms.push_back(variable.next);
+    for (const Access& access : accesses_) {
+      if (!access.is_store() || access.log_entry_count > 0) continue;
+      terms.push_back(access.content);
+      pending.insert(pending.end(), {access.address.object, access.address.index,
+                                     graph_.get_predicate(access.predicate).mask});
+    }
+    for (auto fields = translation_.final_state.fields; !terms.empty();) {
+      const Term term = terms.back();
+      terms.pop_back();
+      if (term.has_nodes()) std::ranges::copy(term.nodes, std::back_inserter(pending));
+      if (term.is_virtual() && term.index < std::ssize(fields) && fields[term.index]) {
+        std::ranges::copy(*std::exchange(fields[term.index], nullptr), std::back_inserter(terms));
+      }
+    }
+    kept_nodes_ = pending;
+    std::vector<bool> is_used(graph_.get_node_count());
+    while (!pending.empty()) {
+      const NodeId id = pending.back();
+      pending.pop_back();
+      if (id == kNoNode || is_used[id]) continue;
+      is_used[id] = true;
+      std::ranges::copy(graph_[id].get_inputs(), std::back_inserter(pending));
+      pending.push_back(graph_.get_predicate(graph_[id].predicate).mask);
+    }
+    return is_used;
+  }
+
+  /// Whether the number that `load` reads matters only to a log entry that adds to it.
+  bool is_augend(size_t load) const {
+    const auto next = std::ranges::find(accesses_.begin() + load + 1, accesses_.end(),
+                                        accesses_[load].address, &Access::address);
+    if (accesses_[load].is_store() || next == accesses_.end() || next->augend == kNoNode)
+      return false;
+    // A kAnd tests the tag, and the content remains a float.
+    const auto reads_content = [&](NodeId id) {
+      return is_used_[id] && (graph_[id].opcode != kAnd || !accesses_[load].content.is_tagged()) &&
+             std::ranges::count(graph_[id].operands, accesses_[load].load) > 0;
+    };
+    return !is_used_[next->augend] && std::ranges::count(kept_nodes_, accesses_[load].load) == 0 &&
+           std::ranges::none_of(std::views::iota(0, static_cast<NodeId>(is_used_.size())),
+                                reads_content);
+  }
+
+  /// The log is replayed last, so nothing else in the batch may access its objects.
+  void isolate_logged_store(size_t store) {
+    schedule_.store_stages[store] = Stage::kCommit;
+    const Address& address = accesses_[store].address;
+    for (size_t other = 0; other < accesses_.size(); ++other) {
+      const Access& access = accesses_[other];
+      if (!may_alias(address, access.address) || access.log_entry_count > 0 || is_augend(other))
+        continue;
+      if (graph_.is_invariant(address.object)) {
+        check_unequal(access.address.object, address.object);
+      } else if (graph_.is_invariant(access.address.object)) {
+        check_unequal(address.object, access.address.object);
+      } else {
+        throw Unsupported{"has an inner loop that reads what the loop stores"};
+      }
+    }
+  }
+
   void order_stores(size_t first_index, size_t second_index) {
     const Address& first = accesses_[first_index].address;
     const Address& second = accesses_[second_index].address;
@@ -180,10 +254,13 @@ class AliasAnalysis {
     }
   }
 
+  const Translation& translation_;
   Graph& graph_;
   ObjectModel& model_;
   std::vector<Access>& accesses_;
   Schedule& schedule_;
+  std::vector<bool> is_used_;
+  std::vector<NodeId> kept_nodes_;  ///< The roots, and what is stored or carried.
 };
 
 }  // namespace

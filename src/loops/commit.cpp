@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <numeric>
 
+#include "loops/store_log.h"
 #include "math/random_generator.h"
 #include "vm/instruction_semantics.h"
 
@@ -61,13 +62,7 @@ class Committer {
     return std::bit_cast<double>(read_word(location));
   }
 
-  Value make_float(double number) {
-    const Value encoded = Value::encode_float(number);
-    if (encoded.is_immediate_float()) return encoded;
-    const Value boxed = allocate_object_unchecked(heap_, ObjectType::kFloat, sizeof(double));
-    initialize_slot(boxed, 0, std::bit_cast<Value>(number));
-    return boxed;
-  }
+  Value make_float(double number) { return make_float_unchecked(heap_, number); }
 
   Value make_number(const CommitPlan::Recipe& recipe) {
     if (read_word(recipe.words[1]) == 0) return make_float(read_float(recipe.words[0]));
@@ -162,6 +157,10 @@ void commit_batch(const CommitPlan& plan, const BatchMemory& memory, int64_t ite
                   Heap& heap, Value* frame) {
   Committer committer(plan, memory, heap);
   if (plan.opaque_count > 0 || !plan.stores.empty()) committer.commit_iterations(iteration_count);
+  for (int64_t iteration = 0; plan.log_size && iteration < iteration_count; ++iteration) {
+    store_log::replay_entries(heap, memory.private_words + iteration, memory.lane_count,
+                              plan.log_size->read_word(memory.words, iteration));
+  }
   committer.commit_variables(iteration_count, frame);
 }
 

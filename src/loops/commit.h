@@ -56,6 +56,7 @@ struct CommitPlan {
   std::vector<Store> stores;
   std::vector<Variable> variables;  ///< The opaque ones are first.
   size_t opaque_count = 0;
+  std::optional<Location> log_size;  ///< See store_log.h.
   bool reads_private_memory = false;
 };
 

@@ -1,89 +1,24 @@
 // The intrinsics that are not arithmetic.
 #include "loops/intrinsics.h"
 
-#include "data/hash_table.h"
-#include "value/record_type.h"
+#include "loops/callbacks.h"
 #include "value/symbol.h"
-#include "vm/procedure_call.h"
 
 namespace alate::loops {
 namespace {
 
 using enum ObjectType;
 
-// Callbacks. Each returns kSignal for a case that the scalar tier must handle.
-
-CallContext& get_call_context(void* context) { return *static_cast<CallContext*>(context); }
-
-template <size_t kArgumentCount>
-uint64_t call_builtin(void* context, uint64_t first, uint64_t second, uint64_t builtin) {
-  const Value arguments[] = {Value::from_bits(first), Value::from_bits(second)};
-  return reinterpret_cast<const Builtin*>(builtin)
-      ->entry.function(get_call_context(context), arguments, kArgumentCount)
-      .get_bits();
-}
-
-/// Whether `equal?` reads nothing of `key` that a compiled loop can change.
-bool is_atomic_key(Value key) {
-  return !key.is_pointer() || is_symbol(key) || StringRef::matches(key);
-}
-
-uint64_t call_with_atomic_key(void* context, uint64_t key, uint64_t second, uint64_t builtin) {
-  if (!is_atomic_key(Value::from_bits(key))) return kSignal.get_bits();
-  return call_builtin<2>(context, key, second, builtin);
-}
-
-uint64_t find_table_value(void* context, uint64_t table_bits, uint64_t key_bits,
-                          uint64_t /*unused*/) {
-  const HashTableRef table(Value::from_bits(table_bits));
-  const Value key = Value::from_bits(key_bits);
-  if (!HashTableRef::matches(table) || table.get_equivalence() == KeyEquivalence::kCustom ||
-      !is_atomic_key(key)) {
-    return kSignal.get_bits();
-  }
-  try {
-    return table.find_value(get_call_context(context).get_heap(), key).get_bits();
-  } catch (const SchemeError&) {
-    return kSignal.get_bits();
-  }
-}
-
-uint64_t find_parameter_value(void* context, uint64_t bits, uint64_t /*unused*/,
-                              uint64_t /*unused*/) {
-  const Value parameter = Value::from_bits(bits);
-  if (!ParameterRef::matches(parameter)) return kSignal.get_bits();
-  return get_parameter_value(get_call_context(context), ParameterRef(parameter)).get_bits();
-}
-
-uint64_t find_process_local(void* context, uint64_t key, uint64_t /*unused*/, uint64_t /*unused*/) {
-  const Value content = get_call_context(context).get_process_local(Value::from_bits(key));
-  return (content.is_false() ? kSignal : content).get_bits();
-}
-
-uint64_t get_dynamic_register(void* context, uint64_t index, uint64_t /*unused*/,
-                              uint64_t /*unused*/) {
-  return get_call_context(context).get_dynamic(static_cast<DynamicRegister>(index)).get_bits();
-}
-
-Term add_callback(Graph& graph, simd::Callback callback, TypeSet types, NodeId a,
-                  NodeId b = Graph::kFalseNode, NodeId c = Graph::kFalseNode) {
-  const NodeId result = graph.add_node({.opcode = Operation::kCall,
-                                        .operands = {a, b, c},
-                                        .immediate = reinterpret_cast<int64_t>(callback)});
-  check_different(graph, result, kSignal);
-  return Term::make_tagged(result, types);
-}
-
 /// For a procedure of one or two arguments that returns no new mutable object.
-template <simd::Callback kCallback>
+template <const simd::Callback& kCallback>
 Term call_in_each_lane(IntrinsicCall& call) {
-  return add_callback(call.graph, kCallback, call.types,
+  return add_callback(call.graph, kCallback, call.site.types,
                       convert_to_tagged_node(call.graph, call.arguments.front()),
                       convert_to_tagged_node(call.graph, call.arguments.back()),
                       call.graph.add_constant(reinterpret_cast<int64_t>(&call.builtin)));
 }
 
-template <simd::Callback kCallback>
+template <const simd::Callback& kCallback>
 Term search_list(IntrinsicCall& call) {
   call.model.has_list_search = true;
   return call_in_each_lane<kCallback>(call);
@@ -91,7 +26,7 @@ Term search_list(IntrinsicCall& call) {
 
 Term search_table(IntrinsicCall& call) {
   Graph& graph = call.graph;
-  Term result = add_callback(graph, find_table_value, call.types,
+  Term result = add_callback(graph, callbacks::kFindTableValue, call.site.types,
                              convert_to_tagged_node(graph, call.arguments[0]),
                              convert_to_tagged_node(graph, call.arguments[1]));
   result.nodes[0] = graph.add_select(
@@ -102,7 +37,7 @@ Term search_table(IntrinsicCall& call) {
 
 Term get_default_generator(IntrinsicCall& call) {
   const Value key = intern_permanent_symbol(call.builtin.get_name());
-  return add_callback(call.graph, find_process_local, kOtherType,
+  return add_callback(call.graph, callbacks::kFindProcessLocal, kOtherType,
                       call.graph.add_constant(key.get_bits()));
 }
 
@@ -116,7 +51,7 @@ Term test_type(IntrinsicCall& call) {
 Term test_number(IntrinsicCall& call) {
   const Term& term = call.arguments[0];
   if (term.is_tagged() && (term.types & kOtherType) != 0)
-    return call_in_each_lane<call_builtin<1>>(call);
+    return call_in_each_lane<callbacks::kCallUnaryBuiltin>(call);
   untag_number(call.graph, term);
   return Term::make_boolean(Graph::kTrueNode);
 }
@@ -136,7 +71,7 @@ Term test_identity(IntrinsicCall& call) {
       call.model.test_identity(call.state, call.arguments[0], call.arguments[1]));
 }
 
-template <simd::Callback kCallback>
+template <const simd::Callback& kCallback>
 Term test_equivalence(IntrinsicCall& call) {
   const auto has_only_identity = [&](const Term& term) {
     if (!term.is_tagged())
@@ -146,6 +81,11 @@ Term test_equivalence(IntrinsicCall& call) {
   };
   if (std::ranges::any_of(call.arguments, has_only_identity)) return test_identity(call);
   return call_in_each_lane<kCallback>(call);
+}
+
+Term compare_strings(IntrinsicCall& call) {
+  if (call.arguments.size() != 2) throw Unsupported{"calls string=? with other than two arguments"};
+  return call_in_each_lane<callbacks::kCallBinaryBuiltin>(call);
 }
 
 Term test_record_type(IntrinsicCall& call) {
@@ -171,12 +111,12 @@ Term make_object(IntrinsicCall& call) {
 
 template <ObjectType kType, size_t kIndex>
 Term load_field(IntrinsicCall& call) {
-  return call.model.load_slot(call.state, call.arguments[0], kType, kIndex, call.types);
+  return call.model.load_slot(call.state, call.arguments[0], kType, kIndex, call.site.types);
 }
 
 template <ObjectType kType>
 Term load_cell(IntrinsicCall& call) {
-  return call.model.load_cell(call.state, call.arguments[0], kType, call.types);
+  return call.model.load_cell(call.state, call.arguments[0], kType, call.site);
 }
 
 template <ObjectType kType, size_t kIndex>
@@ -194,13 +134,14 @@ Term get_length(IntrinsicCall& call) {
 template <ObjectType kType>
 Term load_element(IntrinsicCall& call) {
   return call.model.load_field(call.state, call.arguments[0], kType,
-                               convert_to_fixnum_node(call.graph, call.arguments[1]), call.types);
+                               convert_to_fixnum_node(call.graph, call.arguments[1]),
+                               call.site.types);
 }
 
 template <ObjectType kType>
 Term store_element(IntrinsicCall& call) {
   Term content = call.arguments[2];
-  if (content.is_float()) content.types |= call.types & kBoxedFloatType;
+  if (content.is_float()) content.types |= call.site.types & kBoxedFloatType;
   call.model.store_field(call.state, call.arguments[0], kType,
                          convert_to_fixnum_node(call.graph, call.arguments[1]), content);
   return make_constant_term(call.graph, kUnspecified);
@@ -208,27 +149,90 @@ Term store_element(IntrinsicCall& call) {
 
 template <ObjectType kType>
 Term make_filled_array(IntrinsicCall& call) {
+  Graph& graph = call.graph;
   Term fill = call.arguments.size() == 2 ? call.arguments[1] : Term{};
-  if (kType == kF64Vector) fill = Term::make_float(convert_to_float_node(call.graph, fill));
-  if (fill.types == kImmediateFloatType) fill = untag_number(call.graph, fill);
+  if (kType == kF64Vector) fill = Term::make_float(convert_to_float_node(graph, fill));
+  if (fill.types == kImmediateFloatType) fill = untag_number(graph, fill);
   if (!fill.has_nodes()) throw Unsupported{"fills a new vector with values other than floats"};
-  return call.model.make_private_array(call.state, kType,
-                                       convert_to_fixnum_node(call.graph, call.arguments[0]), fill);
+  const NodeId length = convert_to_fixnum_node(graph, call.arguments[0]);
+  const Term array =
+      call.model.make_private_array(call.state, kType, length, call.site.max_length, fill);
+  call.model.add_element_loop(length, [&](NodeId index) {
+    call.model.store_private_word(
+        call.state.get_fields(array)[0].get_node(), index,
+        fill.is_float() ? fill.get_node() : graph.add_constant(kFillMarker));
+  });
+  return array;
+}
+
+/// The caller must store each element.
+Term make_float_array(IntrinsicCall& call, ObjectType type, NodeId length) {
+  return call.model.make_private_array(call.state, type, length, call.site.max_length,
+                                       Term::make_float(Graph::kFalseNode));
 }
 
 template <ObjectType kType>
 Term make_array_of_arguments(IntrinsicCall& call) {
-  if (kType == kVector && !std::ranges::all_of(call.arguments, &Term::is_float)) {
+  const auto is_float = [](const Term& term) { return term.types == kImmediateFloatType; };
+  if (kType == kVector && !std::ranges::all_of(call.arguments, is_float))
     return make_object<kVector>(call);
-  }
-  const Term array = call.model.make_private_array(call.state, kType,
-                                                   call.graph.add_constant(call.arguments.size()),
-                                                   Term::make_float(Graph::kFalseNode));
+  const Term array = make_float_array(call, kType, call.graph.add_constant(call.arguments.size()));
   for (size_t index = 0; index < call.arguments.size(); ++index) {
     call.model.store_field(call.state, array, kType, call.graph.add_constant(index),
                            call.arguments[index]);
   }
   return array;
+}
+
+void require_whole_array(const IntrinsicCall& call) {
+  if (call.arguments.size() > call.builtin.entry.min_argument_count) {
+    throw Unsupported{"calls " + std::string(call.builtin.get_name()) + " with a range"};
+  }
+}
+
+/// Stores `get_element(index)` into the first `count` elements of `array`.
+void store_elements(IntrinsicCall& call, const Term& array, ObjectType type, NodeId count,
+                    const auto& get_element) {
+  if (!array.is_virtual() ||
+      call.model.objects[array.index].layout != VirtualObject::Layout::kPrivateArray) {
+    throw Unsupported{"calls " + std::string(call.builtin.get_name()) + " on an existing vector"};
+  }
+  call.model.get_length(call.state, array, type);
+  call.model.add_element_loop(count, [&](NodeId index) {
+    call.model.store_field(call.state, array, type, index, get_element(index));
+  });
+}
+
+void copy_elements(IntrinsicCall& call, ObjectType type, const Term& source,
+                   const Term& destination) {
+  require_whole_array(call);
+  store_elements(call, destination, type, call.model.get_length(call.state, source, type),
+                 [&](NodeId index) {
+                   return call.model.load_field(call.state, source, type, index, kFloatTypes);
+                 });
+}
+
+template <ObjectType kType>
+Term copy_array(IntrinsicCall& call) {
+  const Term copy = make_float_array(call, kType, get_length<kType>(call).get_node());
+  copy_elements(call, kType, call.arguments[0], copy);
+  return copy;
+}
+
+template <ObjectType kType>
+Term overwrite_array(IntrinsicCall& call) {
+  call.graph.add_check(call.model.test_identity(call.state, call.arguments[1], Term{}));
+  copy_elements(call, kType, call.arguments[2], call.arguments[0]);
+  return make_constant_term(call.graph, kUnspecified);
+}
+
+template <ObjectType kType>
+Term fill_array(IntrinsicCall& call) {
+  require_whole_array(call);
+  const Term fill = untag_number(call.graph, call.arguments[1]);
+  store_elements(call, call.arguments[0], kType, get_length<kType>(call).get_node(),
+                 [&](NodeId /*index*/) { return fill; });
+  return make_constant_term(call.graph, kUnspecified);
 }
 
 Term make_list(IntrinsicCall& call) { return call.model.make_list(call.state, call.arguments); }
@@ -240,17 +244,18 @@ Term reverse_list(IntrinsicCall& call) {
 }
 
 Term get_list_length(IntrinsicCall& call) {
-  if (!call.arguments[0].is_virtual()) return search_list<call_builtin<1>>(call);
+  if (!call.arguments[0].is_virtual()) return search_list<callbacks::kCallUnaryBuiltin>(call);
   return Term::make_fixnum(
       call.graph.add_constant(call.model.get_elements(call.state, call.arguments[0]).size()));
 }
 
 Term get_list_element(IntrinsicCall& call) {
-  if (!call.arguments[0].is_virtual()) return search_list<call_builtin<2>>(call);
+  if (!call.arguments[0].is_virtual()) return search_list<callbacks::kCallBinaryBuiltin>(call);
   const Term vector = call.model.make_object(
       call.state, kVector, call.model.get_elements(call.state, call.arguments[0]));
   return call.model.load_field(call.state, vector, kVector,
-                               convert_to_fixnum_node(call.graph, call.arguments[1]), call.types);
+                               convert_to_fixnum_node(call.graph, call.arguments[1]),
+                               call.site.types);
 }
 
 std::vector<Term> spread_values(IntrinsicCall& call) {
@@ -274,7 +279,8 @@ Term select_value(IntrinsicCall& call) {
                                            call.model.get_length(call.state, vector, kVector),
                                            convert_to_fixnum_node(call.graph, call.arguments[1])));
   return call.model.load_field(call.state, vector, kVector,
-                               convert_to_fixnum_node(call.graph, call.arguments[2]), call.types);
+                               convert_to_fixnum_node(call.graph, call.arguments[2]),
+                               call.site.types);
 }
 
 Term require_cell(IntrinsicCall& call) {
@@ -284,7 +290,7 @@ Term require_cell(IntrinsicCall& call) {
 
 Term read_holder(IntrinsicCall& call) {
   const Term content = call.model.load_slot(call.state, call.arguments[0], kPairType, 0);
-  return call.model.load_slot(call.state, content, kPairType, 0, call.types);
+  return call.model.load_slot(call.state, content, kPairType, 0, call.site.types);
 }
 
 /// A compiled loop reads no shared cell, so its own read sets are empty.
@@ -298,8 +304,8 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"not", test_false},
     {"null?", test_null},
     {"eq?", test_identity},
-    {"eqv?", test_equivalence<call_builtin<2>>},
-    {"equal?", test_equivalence<call_with_atomic_key>},
+    {"eqv?", test_equivalence<callbacks::kCallBinaryBuiltin>},
+    {"equal?", test_equivalence<callbacks::kCallWithAtomicKey>},
     {"number?", test_number},
     {"real?", test_number},
     {"pair?", test_type<kPairType>},
@@ -307,7 +313,7 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"string?", test_type<kString>},
     {"vector?", test_type<kVector>},
     {"f64vector?", test_type<kF64Vector>},
-    {"procedure?", call_in_each_lane<call_builtin<1>>},
+    {"procedure?", call_in_each_lane<callbacks::kCallUnaryBuiltin>},
     {"%record?", test_record_type},
     {"%unshared-variable?", test_type<kVariable>},
     {"%shared-cell?", test_shared_cell},
@@ -320,12 +326,12 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"reverse", reverse_list},
     {"length", get_list_length},
     {"list-ref", get_list_element},
-    {"memq", search_list<call_builtin<2>>},
-    {"memv", search_list<call_builtin<2>>},
-    {"assq", search_list<call_builtin<2>>},
-    {"assv", search_list<call_builtin<2>>},
-    {"%member", search_list<call_with_atomic_key>},
-    {"%assoc", search_list<call_with_atomic_key>},
+    {"memq", search_list<callbacks::kCallBinaryBuiltin>},
+    {"memv", search_list<callbacks::kCallBinaryBuiltin>},
+    {"assq", search_list<callbacks::kCallBinaryBuiltin>},
+    {"assv", search_list<callbacks::kCallBinaryBuiltin>},
+    {"%member", search_list<callbacks::kCallWithAtomicKey>},
+    {"%assoc", search_list<callbacks::kCallWithAtomicKey>},
     {"%hash-table-ref", search_table},
     {"vector", make_array_of_arguments<kVector>},
     {"make-vector", make_filled_array<kVector>, Effect::kAllocatesArray},
@@ -337,6 +343,13 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"f64vector-length", get_length<kF64Vector>},
     {"f64vector-ref", load_element<kF64Vector>},
     {"f64vector-set!", store_element<kF64Vector>, Effect::kWritesElement},
+    {"vector-copy", copy_array<kVector>, Effect::kCopiesArray},
+    {"vector-copy!", overwrite_array<kVector>, Effect::kWritesObject},
+    {"vector-fill!", fill_array<kVector>, Effect::kWritesObject},
+    {"f64vector-copy", copy_array<kF64Vector>, Effect::kCopiesArray},
+    {"f64vector-copy!", overwrite_array<kF64Vector>, Effect::kWritesObject},
+    {"f64vector-fill!", fill_array<kF64Vector>, Effect::kWritesObject},
+    {"string=?", compare_strings},
     {"box", make_object<kBox>},
     {"unbox", load_cell<kBox>, Effect::kReadsCell},
     {"set-box!", store_field<kBox, 0>, Effect::kWritesObject},
@@ -366,14 +379,6 @@ const Intrinsic* find_intrinsic(const Builtin& builtin) {
   }();
   const auto found = table->find(&builtin);
   return found == table->end() ? nullptr : found->second;
-}
-
-Term read_dynamic_register(Graph& graph, int64_t index, TypeSet types) {
-  return add_callback(graph, get_dynamic_register, types, graph.add_constant(index));
-}
-
-Term read_parameter(Graph& graph, const Term& parameter, TypeSet types) {
-  return add_callback(graph, find_parameter_value, types, convert_to_tagged_node(graph, parameter));
 }
 
 }  // namespace alate::loops

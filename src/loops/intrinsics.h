@@ -10,7 +10,8 @@ namespace alate::loops {
 enum class Effect : uint8_t {
   kNone,
   kAllocatesArray,  ///< The argument is the length.
-  kReadsCell,       ///< This is a request to another process if the cell is shared.
+  kCopiesArray,
+  kReadsCell,  ///< This is a request to another process if the cell is shared.
   kWritesObject,
   kWritesElement,  ///< The second argument is the index.
 };
@@ -21,7 +22,7 @@ struct IntrinsicCall {
   State& state;
   const Builtin& builtin;
   std::span<const Term> arguments;
-  TypeSet types;  ///< Profile::Site::types.
+  const Profile::Site& site;
 };
 
 struct Intrinsic {
@@ -35,9 +36,5 @@ struct Intrinsic {
 const Intrinsic* find_intrinsic(const Builtin& builtin);
 
 std::span<const Intrinsic> get_number_intrinsics();
-
-Term read_dynamic_register(Graph& graph, int64_t index, TypeSet types);
-/// The result of calling `parameter`.
-Term read_parameter(Graph& graph, const Term& parameter, TypeSet types);
 
 }  // namespace alate::loops

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <list>
 
+#include "loops/callbacks.h"
 #include "loops/compiled_loop.h"
 #include "loops/natural_loops.h"
 #include "loops/settings.h"
@@ -30,10 +31,15 @@ constexpr int64_t kMaxSamplesPerIteration = 40;
 constexpr int64_t kMinBackoffSampleCount = 16;
 constexpr int64_t kMaxBackoffSampleCount = 1 << 14;
 
+/// A batch is slow if it takes this many times the estimate for the scalar tier.
+constexpr double kSlowFactor = 1.25;
+
 // In nanoseconds.
 constexpr int64_t kInitialCredit = 5'000;
 constexpr int64_t kMaxCredit = 1'000'000;
 constexpr int64_t kMaxDebt = 2'000'000;
+/// The cost model understates the gain of a batch by about this factor.
+constexpr int64_t kGainFactor = 2;
 /// So fruitless compilation takes at most 1% of a loop's time.
 constexpr int64_t kRepaymentPerSample = 500;
 
@@ -52,6 +58,8 @@ const char* describe_loss(Outcome outcome) {
       return "often ends early, changes types, or draws a varying count of random numbers";
     case Outcome::kAbandoned:
       return "has iterations that are too long";
+    case Outcome::kContinues:
+      return "was no faster in batches";
     default:
       return "runs too few independent iterations at a time";
   }
@@ -111,6 +119,7 @@ void LoopSite::record_sample(size_t index) {
   if (is_armed() || sample_count < arming_sample_count_.load(kRelaxed)) return;
   arming_sample_count_.store(sample_count, kRelaxed);
   warm_up_count_.store(0, kRelaxed);
+  slow_count_.store(1, kRelaxed);
   failure_count_.store(0, kRelaxed);
   credit_.store(kInitialCredit, kRelaxed);
   fuel_threshold_.store(INT64_MAX, kRelaxed);
@@ -126,7 +135,7 @@ LoopSite::Progress LoopSite::run_batches(Machine& machine) {
     for (const auto& slot : variants_) {
       const CompiledLoop* candidate = slot.load(std::memory_order_acquire);
       if (candidate == nullptr) break;
-      batch = candidate->run_batch(machine, machine.get_stack().frame);
+      batch = run_variant(machine, *candidate);
       if (batch.outcome == Outcome::kMismatch) continue;
       variant = candidate;
       break;
@@ -135,12 +144,37 @@ LoopSite::Progress LoopSite::run_batches(Machine& machine) {
     if (batch.iteration_count > 0) progress = Progress::kNeedsScalar;
     const bool has_failed =
         batch.outcome == Outcome::kMismatch || batch.outcome == Outcome::kFailed;
-    if (has_failed && adapt_variants(machine, variant)) continue;
+    if (has_failed && !take_cache_miss() && adapt_variants(machine, variant)) continue;
     record_gain(batch.gain, describe_loss(batch.outcome));
     if (batch.outcome != Outcome::kContinues) break;
     if (machine.get_heap().registers.fuel < 0) return Progress::kPaused;
   }
   return progress;
+}
+
+CompiledLoop::Batch LoopSite::run_variant(Machine& machine, const CompiledLoop& variant) {
+  constexpr uint32_t kTimingInterval = 64;
+  constexpr int64_t kMaxSlowCount = 8;
+  thread_local constinit uint32_t batch_count = 0;
+  Value* const frame = machine.get_stack().frame;
+  if (++batch_count % kTimingInterval != 0 && slow_count_.load(kRelaxed) == 0)
+    return variant.run_batch(machine, frame);
+  // The cost model knows nothing of cache misses, or of lanes that wait for others.
+  const Clock::time_point start = Clock::now();
+  CompiledLoop::Batch batch = variant.run_batch(machine, frame);
+  const std::chrono::duration<double, std::nano> duration = Clock::now() - start;
+  const Costs& costs = variant.get_lowered_loop().costs;
+  if (batch.iteration_count == 0) return batch;
+  if (duration.count() <
+      costs.scalar_iteration * static_cast<double>(batch.iteration_count) * kSlowFactor +
+          2 * costs.entry) {
+    slow_count_.store(0, kRelaxed);
+  } else if (add_approximately(slow_count_, 1) > kMaxSlowCount) {
+    batch.gain = -kMaxCredit - 1;
+  } else {
+    batch.gain = 0;
+  }
+  return batch;
 }
 
 bool LoopSite::is_warming_up() {
@@ -192,9 +226,10 @@ bool LoopSite::compile_variant(Machine& machine, const CompiledLoop* base, bool 
   ProfileResult result =
       profile_iteration(machine, machine.get_stack().frame, head_, profile, !is_mismatch);
   if (!result.obstacle.empty() && !is_mismatch) throw Unsupported{std::move(result.obstacle)};
+  if (take_cache_miss()) failure_count_.store(0, kRelaxed);
   if (!result.is_complete || !result.has_grown) return false;
   const CompiledLoop* variant = &CompiledLoop::create(std::move(profile), head_);
-  if (!variant->matches_frame(machine, machine.get_stack().frame)) {
+  if (!variant->matches_frame(machine, machine.get_stack().frame) && !take_cache_miss()) {
     if (base != nullptr) return false;
     throw Unsupported{
         "has overlapping vectors, or invariant operands outside the supported ranges"};
@@ -212,7 +247,7 @@ bool LoopSite::compile_variant(Machine& machine, const CompiledLoop* base, bool 
 
 void LoopSite::record_gain(double gain, const char* obstacle) {
   const auto amount = static_cast<int64_t>(gain);
-  if (amount > 0 && debt_.load(kRelaxed) > 0) add_approximately(debt_, -amount);
+  if (amount > 0 && debt_.load(kRelaxed) > 0) add_approximately(debt_, -kGainFactor * amount);
   // Threads that share a profitable loop rarely write to its site.
   const int64_t credit = credit_.load(kRelaxed);
   if (amount > 0 && credit > kMaxCredit / 2) return;

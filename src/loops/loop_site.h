@@ -6,15 +6,13 @@
 #include <string>
 #include <vector>
 
-#include "bytecode/code.h"
+#include "loops/compiled_loop.h"
 
 namespace alate {
 class Machine;
 }
 
 namespace alate::loops {
-
-class CompiledLoop;
 
 /// Decides when one loop of a Code is compiled and run in batches. All processes of the node share
 /// it, and it lives as long as the Code. Thread-safe; its counters are approximate.
@@ -51,6 +49,7 @@ class LoopSite {
  private:
   static constexpr size_t kMaxVariantCount = 16;
 
+  CompiledLoop::Batch run_variant(Machine& machine, const CompiledLoop& variant);
   bool is_warming_up();
   /// Profiles the next iteration, and compiles again if it shows something new. `failed_variant` is
   /// null if none matched. Returns whether it compiled.
@@ -66,6 +65,7 @@ class LoopSite {
   std::atomic<int64_t> arming_sample_count_ = 1;
   std::atomic<int64_t> backoff_sample_count_ = 0;
   std::atomic<int64_t> warm_up_count_ = 0;
+  std::atomic<int64_t> slow_count_ = 0;     ///< Of consecutive batches.
   std::atomic<int64_t> failure_count_ = 0;  ///< Since the last compilation.
   /// In nanoseconds: what batches have recently saved, and what compilation has yet to earn back.
   std::atomic<int64_t> credit_ = 0;

@@ -81,8 +81,8 @@ class CommitPlanner {
   CommitPlan make_plan(const Schedule& schedule) {
     const ObjectModel& model = translation_.model;
     for (size_t index = 0; index < model.accesses.size(); ++index) {
-      if (schedule.store_stages[index] != Stage::kCommit) continue;
       const Access& store = model.accesses[index];
+      if (schedule.store_stages[index] != Stage::kCommit || store.log_entry_count > 0) continue;
       plan_.stores.push_back(
           {make_destination(store.address),
            exports_.locate_node(translation_.graph.get_predicate(store.predicate).mask),
@@ -97,6 +97,10 @@ class CommitPlanner {
            exports_.locate_node(variable.is_opaque ? variable.initial.get_node() : kNoNode),
            make_recipe(variable.next)});
       plan_.opaque_count += variable.is_opaque;
+    }
+    if (model.log_capacity > 0) {
+      plan_.log_size = exports_.locate_node(model.get_log_size(translation_.final_state));
+      plan_.reads_private_memory = true;
     }
     return std::move(plan_);
   }
@@ -389,7 +393,9 @@ class StageEmitter {
     Costs& costs = loop_.costs;
     const double cost = get_scalar_cost(operation);
     const Predicate& predicate = graph_.get_predicate(graph_[id].predicate);
-    if (cost >= 1 && stage_ != Stage::kHead) costs.scalar_iteration += cost * predicate.frequency;
+    // The scalar tier has inline code for most invariant callbacks.
+    if (cost >= 1 && (stage_ != Stage::kSetup || operation != kCall))
+      costs.scalar_iteration += cost * predicate.frequency;
     if (stage_ != Stage::kBody) {
       (stage_ == Stage::kSetup ? costs.entry : costs.lane) += cost;
       return;
@@ -509,6 +515,17 @@ class StageEmitter {
   ValueId iteration_ = simd::kNoValue;
 };
 
+void add_log_cost(const Translation& translation, Costs& costs) {
+  constexpr double kReplayCost = 1;
+  double cost = 0;
+  for (const Access& access : translation.model.accesses) {
+    cost += kReplayCost * access.log_entry_count *
+            translation.graph.get_predicate(access.predicate).frequency;
+  }
+  // If the replay dominates, the inner loop had better be vectorized.
+  costs.lane = cost > costs.lane / 2 ? costs.scalar_iteration : costs.lane + cost;
+}
+
 }  // namespace
 
 LoweredLoop lower_loop(const Profile& profile, int head, int vector_width) {
@@ -546,6 +563,7 @@ LoweredLoop lower_loop(const Profile& profile, int head, int vector_width) {
       program.append(kBody);
     }
   }
+  add_log_cost(translation, loop.costs);
   loop.workspace_size = exports.get_workspace_size();
   loop.has_columns = exports.has_columns;
   return loop;

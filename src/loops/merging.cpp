@@ -28,7 +28,6 @@ Merger::Widening Merger::widen_part(Shape& shape, const State& first_state, cons
     if (shape.first.is_virtual()) {
       for (const Term& field : first_state.get_fields(shape.first))
         shape.fields.emplace_back(field);
-      shape.sources = {shape.first.index};
     }
   }
   if (term.has_nodes() && shape.first.has_nodes()) {
@@ -57,7 +56,7 @@ Merger::Widening Merger::widen_part(Shape& shape, const State& first_state, cons
       (fields[2].is_tagged() || shape.fields[2].first.is_tagged())) {
     return Widening::kImpossible;
   }
-  shape.sources.push_back(term.index);
+
   for (size_t index = 0; index < fields.size(); ++index) {
     result = std::max(result, widen_part(shape.fields[index], first_state, state, fields[index]));
   }
@@ -95,12 +94,7 @@ Term Merger::build_term(const Shape& shape, State& state, const NodeId*& nodes) 
   if (shape.representation == Representation::kVirtual) {
     State::Fields fields;
     for (const Shape& field : shape.fields) fields.push_back(build_term(field, state, nodes));
-    VirtualObject object = model_.objects[shape.first.index];
-    for (const int source : shape.sources) {
-      object.allocation_index =
-          std::max(object.allocation_index, model_.objects[source].allocation_index);
-    }
-    return model_.make_object(state, object, std::move(fields));
+    return model_.make_object(state, model_.objects[shape.first.index], std::move(fields));
   }
   const NodeId node = *nodes++;
   if (shape.representation != Representation::kNumber) {

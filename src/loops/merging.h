@@ -13,7 +13,6 @@ struct Shape {
   Representation representation = Representation::kTagged;
   TypeSet types = 0;
   std::vector<Shape> fields;  ///< Of a virtual object.
-  std::vector<int> sources;   ///< The virtual objects that it stands for.
 };
 
 /// Joins the values of different paths.

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "loops/callbacks.h"
+
 namespace alate::loops {
 namespace {
 
@@ -38,31 +40,6 @@ Term ObjectModel::make_list(State& state, std::span<const Term> elements) {
     list = make_object(state, kPairType, {element, list});
   }
   return list;
-}
-
-Term ObjectModel::make_private_array(State& state, ObjectType type, NodeId length,
-                                     const Term& fill) {
-  if (!graph_.is_invariant(length)) throw Unsupported{"allocates vectors of differing lengths"};
-  const NodeId word = type == ObjectType::kF64Vector || fill.is_float()
-                          ? convert_to_float_node(graph_, fill)
-                          : graph_.add_constant(kFillMarker);
-  const NodeId offset = private_word_count;
-  const NodeId has_room = graph_.add_node(
-      kLessUnsigned, length,
-      graph_.add_node(kSubtract, graph_.add_constant(kMaxPrivateWordCount), offset));
-  graph_.add_check(has_room);
-  // The spare word lets the first pass of the fill loop store into an empty array.
-  private_word_count = graph_.add_node(
-      kAdd, offset, graph_.add_and(has_room, graph_.add_with_constant(kAdd, length, 1)));
-
-  const LoopId loop = graph_.begin_loop(graph_.get_predicate(graph_.current).frequency);
-  const NodeId index = graph_.add_phi(offset);
-  graph_.add_pinned_node({kStorePrivate, {index, word, kNoNode}});
-  const NodeId next_index = graph_.add_with_constant(kAdd, index, 1);
-  graph_[index].operands[1] = next_index;
-  graph_.end_loop(loop, graph_.add_node(kLess, next_index, graph_.add_node(kAdd, offset, length)));
-  return make_object(state, {kPrivateArray, type, -1, static_cast<int>(objects.size())},
-                     {Term::make_fixnum(offset), Term::make_fixnum(length), fill});
 }
 
 std::vector<Term> ObjectModel::get_elements(const State& state, Term list) {
@@ -180,28 +157,12 @@ std::optional<size_t> ObjectModel::find_promotion(const Address& address) const 
   return found - promotions.begin();
 }
 
-Term ObjectModel::load_private_element(const State::Fields& array, ObjectType type, NodeId index,
-                                       TypeSet types) {
-  const NodeId offset = graph_.add_node(kAdd, index, array[0].get_node());
-  const NodeId word = graph_.add_pinned_node({kLoadPrivate, {offset, kNoNode, kNoNode}});
-  if (type == ObjectType::kF64Vector || array[2].is_float()) return Term::make_float(word);
-  const NodeId is_fill = graph_.add_with_constant(kEqual, word, kFillMarker);
-  if ((types & kFixnumType) != 0 && array[2].is_fixnum()) {
-    const NodeId fill = convert_to_number_term(graph_, array[2]).get_node();
-    return make_number_term(graph_, graph_.add_select(is_fill, fill, word), is_fill,
-                            graph_.add_float(1));
-  }
-  graph_.add_check(graph_.add_not(is_fill));
-  return Term::make_float(word);
-}
-
 Term ObjectModel::load_field(const State& state, const Term& object, ObjectType type, NodeId index,
                              TypeSet types) {
   const NodeId is_valid = check_access(state, object, type, index);
   if (object.is_virtual()) {
     const State::Fields& fields = state.get_fields(object);
-    if (objects[object.index].layout != kSlots)
-      return load_private_element(fields, type, index, types);
+    if (objects[object.index].layout != kSlots) return load_private_element(fields, index, types);
     return fields[get_virtual_field(index)];
   }
   const Address address{type, object.get_node(), index};
@@ -214,7 +175,7 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
   if (type == ObjectType::kClosure || type == ObjectType::kEnvironment) return content;
   const Access access{address, graph_.current, load, content};
   for (const Access& store : accesses) {
-    if (!store.is_store() || store.address != address) continue;
+    if (!store.is_store() || store.address != address || store.log_entry_count > 0) continue;
     if (graph_.implies(graph_.current, store.predicate)) {
       content = store.content;
     } else {
@@ -231,8 +192,17 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
   return content;
 }
 
-Term ObjectModel::load_cell(const State& state, const Term& cell, ObjectType type, TypeSet types) {
-  const Term content = load_slot(state, cell, type, 0, types);
+Term ObjectModel::load_cell(const State& state, const Term& cell, ObjectType type,
+                            const Profile::Site& site) {
+  if (site.reads_shared_cell) {
+    has_shared_read = true;
+    graph_.add_check(
+        test_type(state, cell,
+                  type == ObjectType::kBox ? ObjectType::kSharedBox : ObjectType::kSharedVariable));
+    return add_callback(graph_, callbacks::kReadSharedCell, site.types,
+                        convert_to_tagged_node(graph_, cell));
+  }
+  const Term content = load_slot(state, cell, type, 0, site.types);
   if (content.is_tagged()) check_different(graph_, content.get_node(), kUnbound);
   return content;
 }
@@ -249,14 +219,9 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
   if (type == ObjectType::kF64Vector)
     content = Term::make_float(convert_to_float_node(graph_, content));
   if (object.is_virtual() && objects[object.index].layout == kPrivateArray) {
-    if ((content.types & kOtherType) != 0 || content.is_fixnum()) {
-      throw Unsupported{"fills a new vector with values other than floats"};
-    }
-    const Term number = convert_to_number_term(graph_, content);
-    graph_.add_check(graph_.add_not(number.get_exactness()));
-    const NodeId offset = graph_.add_node(kAdd, index, state.get_fields(object)[0].get_node());
-    graph_.add_pinned_node({kStorePrivate, {offset, number.get_node(), kNoNode}});
-    return;
+    return store_private_word(
+        state.get_fields(object)[0].get_node(), index,
+        require_float(content, "fills a new vector with values other than floats"));
   }
   if (object.is_virtual()) {
     if (objects[object.index].family >= 0) {
@@ -267,10 +232,8 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
   const Address address{type, object.get_node(), index};
   const NodeId is_unshared = test_unshared(address.object);
   graph_.add_check(is_unshared);
+  if (try_log_store(state, address, content)) return;
   if (!graph_.is_invariant(address.object) || !graph_.is_invariant(index)) {
-    if (graph_.is_in_inner_loop()) {
-      throw Unsupported{"has an inner loop that stores into an existing object"};
-    }
     accesses.push_back({address, graph_.current, kNoNode, content});
   } else if (const auto promotion = find_promotion(address)) {
     promotions[*promotion].is_written = true;

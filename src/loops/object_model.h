@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "loops/terms.h"
@@ -27,8 +28,6 @@ struct VirtualObject {
   /// Merging different objects copies them. From then on none may be changed or compared, and only
   /// one of a family may escape. This is the index of the family's parent, or -1 before any copy.
   int family = -1;
-  /// For a private array: the index of the latest allocation that it may stand for.
-  int allocation_index = -1;
 };
 
 /// The values on one path.
@@ -59,7 +58,9 @@ struct Access {
   Address address;
   PredicateId predicate;
   NodeId load = kNoNode;
-  Term content;  ///< Its `types` include those that the profile saw.
+  Term content;             ///< Its `types` include those that the profile saw.
+  int log_entry_count = 0;  ///< Positive for a store that goes to the store log.
+  NodeId augend = kNoNode;  ///< The loaded float that those entries add to, if they do.
 };
 
 /// A word at an invariant address that the loop writes. It is a loop-carried variable during a
@@ -83,7 +84,12 @@ class ObjectModel {
     return make_object(state, {.type = type}, std::move(fields));
   }
   Term make_list(State& state, std::span<const Term> elements);
-  Term make_private_array(State& state, ObjectType type, NodeId length, const Term& fill);
+  /// Leaves the elements uninitialized. `max_length` applies if `length` is not invariant.
+  Term make_private_array(State& state, ObjectType type, NodeId length, int64_t max_length,
+                          const Term& fill);
+  void store_private_word(NodeId offset, NodeId index, NodeId word);
+  /// Calls `add_pass` with the index, inside a new loop. It must not change a State.
+  void add_element_loop(NodeId length, const std::function<void(NodeId)>& add_pass);
   /// The elements of a list whose pairs are all virtual.
   std::vector<Term> get_elements(const State& state, Term list);
 
@@ -104,7 +110,7 @@ class ObjectModel {
                  TypeSet types = kOtherType) {
     return load_field(state, object, type, graph_.add_constant(index), types);
   }
-  Term load_cell(const State& state, const Term& cell, ObjectType type, TypeSet types);
+  Term load_cell(const State& state, const Term& cell, ObjectType type, const Profile::Site& site);
   void store_field(State& state, const Term& object, ObjectType type, NodeId index, Term content);
   /// Returns the generator's next word.
   NodeId draw_word(State& state, const Term& generator);
@@ -113,12 +119,25 @@ class ObjectModel {
   void record_copy(int original, int copy);
   int find_family(int index) const;
 
+  /// In words. It is the field of the virtual object that follows those of the promotions.
+  NodeId get_log_size(const State& state) const {
+    return state.fields[promoted_count]->front().get_node();
+  }
+  /// Adapts the store log to the last attempt, and returns whether that must be repeated.
+  bool update_log();
+
   std::vector<VirtualObject> objects;
   std::vector<Access> accesses;  ///< In program order.
   std::vector<Promotion> promotions;
   /// The promotions from here on were found in this attempt, which must therefore be repeated.
   size_t promoted_count = 0;
   bool has_list_search = false;  ///< A kCall reads pairs.
+  bool has_shared_read = false;
+  /// To keep their order, all stores to varying addresses of these types go to the store log.
+  std::vector<ObjectType> logged_types;
+  int64_t log_capacity = 0;  ///< In words.
+  /// Of the private arrays in the variables of the enclosing inner loops.
+  std::vector<NodeId> carried_array_offsets;
   NodeId private_word_count = Graph::kFalseNode;
 
  private:
@@ -130,8 +149,12 @@ class ObjectModel {
   /// A promotion is checked before the loop, so its address must have been seen to be valid.
   void require_profiled_path() const;
   NodeId test_unshared(NodeId object);
-  Term load_private_element(const State::Fields& array, ObjectType type, NodeId index,
-                            TypeSet types);
+  Term load_private_element(const State::Fields& array, NodeId index, TypeSet types);
+  NodeId reserve_private_words(NodeId count);
+  NodeId require_float(const Term& term, const char* reason);
+  /// If `content` is what was loaded from `address` plus some floats, returns those in order.
+  std::vector<NodeId> find_addends(const Address& address, const Term& content, NodeId& augend);
+  bool try_log_store(State& state, const Address& address, const Term& content);
   std::optional<size_t> find_promotion(const Address& address) const;
 
   Graph& graph_;

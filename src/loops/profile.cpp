@@ -5,8 +5,10 @@
 
 #include <ranges>
 
+#include "loops/callbacks.h"
 #include "loops/intrinsics.h"
 #include "loops/natural_loops.h"
+#include "objects/shared_cell.h"
 #include "value/record_type.h"
 #include "vm/fast_arithmetic.h"
 #include "vm/instruction_semantics.h"
@@ -91,26 +93,41 @@ class Profiler {
       undo_log_.emplace_back(words + index, words[index]);
   }
 
-  static void require_unshared(Value cell) {
-    require(!has_type(cell, ObjectType::kSharedVariable) && !has_type(cell, ObjectType::kSharedBox),
-            "uses a variable or box that is shared with other processes");
+  Value read_shared_cell(Profile::Site& site, Value cell) {
+    require(site.reads_shared_cell || site.count == 1, "reads both shared and private cells");
+    record_bits(site.reads_shared_cell, true);
+    const Value content = read_cached_cell(call_, cell);
+    require(content != kSignal, "");
+    return content;
   }
 
-  Value call_builtin(const Builtin& builtin, std::span<const Value> arguments) {
+  void record_length(Profile::Site& site, int64_t length) {
+    require(length <= kMaxPrivateWordCount, "allocates long vectors in each iteration");
+    if (length <= site.max_length) return;
+    site.max_length = length + length / 4;
+    result_.has_grown = true;
+  }
+
+  Value call_builtin(Profile::Site& site, const Builtin& builtin,
+                     std::span<const Value> arguments) {
     const Intrinsic* intrinsic = find_intrinsic(builtin);
     if (intrinsic == nullptr) throw Unsupported{fmt::format("calls {}", builtin.get_name())};
     switch (intrinsic->effect) {
       case Effect::kNone:
         break;
       case Effect::kAllocatesArray:
-        require(arguments[0].is_fixnum() && arguments[0].get_fixnum() <= kMaxPrivateWordCount,
-                "allocates a long vector in each iteration");
+        require(arguments[0].is_fixnum());
+        record_length(site, arguments[0].get_fixnum());
+        break;
+      case Effect::kCopiesArray:
+        require(arguments[0].is_object());
+        record_length(site, static_cast<int64_t>(get_header(arguments[0]).get_word_count()));
         break;
       case Effect::kReadsCell:
-        require_unshared(arguments[0]);
+        if (is_shared_cell(arguments[0])) return read_shared_cell(site, arguments[0]);
         break;
       case Effect::kWritesObject:
-        require_unshared(arguments[0]);
+
         require(arguments[0].is_pointer());
         save_words(arguments[0], 0, SIZE_MAX);
         break;
@@ -127,9 +144,9 @@ class Profiler {
     return result;
   }
 
-  Value run_primitive(Instruction instruction, const Value* registers) {
+  Value run_primitive(Profile::Site& site, Instruction instruction, const Value* registers) {
     Value arguments[3];
-    return call_builtin(get_primitive_builtin(instruction.get_opcode()),
+    return call_builtin(site, get_primitive_builtin(instruction.get_opcode()),
                         {arguments, read_primitive_arguments(instruction, registers, arguments)});
   }
 
@@ -140,6 +157,11 @@ class Profiler {
       if (callee.code == code && (!body || profile_.scopes[callee.scope_index].code == body)) {
         return callee.scope_index;
       }
+      if (body == nullptr || callee.scope_index < 0 || !has_same_structure(*code, *callee.code))
+        continue;
+      bool& has_variable_floats = profile_.scopes[callee.scope_index].has_variable_floats;
+      if (!allows_new_callees_) record_bits(has_variable_floats, true);
+      if (has_variable_floats) return callee.scope_index;
     }
     constexpr size_t kMaxCalleeCount = 8;
     require(site.callees.size() < (allows_new_callees_ ? kMaxCalleeCount : 1),
@@ -168,7 +190,7 @@ class Profiler {
     require(code.accepts(arguments.size()));
     if (code.builtin != nullptr) {
       record_callee(site, callee, nullptr);
-      return call_builtin(*code.builtin, arguments);
+      return call_builtin(site, *code.builtin, arguments);
     }
 
     require(depth + 1 < kMaxCallDepth, "recurses too deeply");
@@ -196,9 +218,8 @@ class Profiler {
   Value load_global(Profile::Site& site, Instruction instruction, const Value* registers) {
     Value content = load_global_slot(registers, instruction.get_c());
     if (instruction.get_opcode() == Opcode::kLoadGlobal && is_variable_cell(content)) {
-      require_unshared(content);
       record_bits(site.reads_cell, true);
-      content = load_slot(content, 0);
+      content = is_shared_cell(content) ? read_shared_cell(site, content) : load_slot(content, 0);
     }
     require(content != kUnbound);
     return content;
@@ -258,7 +279,7 @@ class Profiler {
         return kSignal;
       case Opcode::kCallBuiltin: {
         const auto operand = BuiltinOperand::decode(c);
-        return call_builtin(get_called_builtin(code, operand), {b, operand.argument_count});
+        return call_builtin(site, get_called_builtin(code, operand), {b, operand.argument_count});
       }
       case Opcode::kStoreDynamic:
       case Opcode::kCaptureFrames:
@@ -271,8 +292,8 @@ class Profiler {
 
   /// Returns the frame's result. The frame at depth 0 returns whether it reached `start` again.
   Value run_frame(Profile::Scope& scope, int depth, int start) {
-    const Code& code = *scope.code;
     Value* const registers = frames_[depth].data();
+    const Code& code = ClosureRef(registers[0]).get_code();
     bool is_back_edge = false;
     for (int index = start;;) {
       if (depth == 0 && is_back_edge && index == start) return kTrue;
@@ -323,7 +344,7 @@ class Profiler {
           break;
         default:
           result = evaluate_instruction(site, depth, code, instruction, registers);
-          if (result == kSignal) result = run_primitive(instruction, registers);
+          if (result == kSignal) result = run_primitive(site, instruction, registers);
           if (get_opcode_info(opcode).operands[0] == Operand::kWrite)
             record_type(site.types, a = result);
           ++index;

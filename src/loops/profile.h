@@ -37,17 +37,21 @@ struct Profile {
     uint64_t count = 0;
     /// Of the result, or of the content for kVectorSet.
     TypeSet types = 0;
-    bool reads_cell = false;    ///< A kLoadGlobal of an assigned variable.
+    bool reads_cell = false;  ///< A kLoadGlobal of an assigned variable.
+    bool reads_shared_cell = false;
     bool is_self_call = false;  ///< A kTailCall of the running closure, which is a back edge.
     /// At a loop head: bit n is set if the loop has ended after n passes. Bit 0 stands for more.
     uint32_t pass_counts = 0;
     uint32_t current_pass_count = 0;
+    uint32_t max_length = 0;  ///< A bound on the lengths of the vectors that it has allocated.
     std::vector<Callee> callees;
   };
 
   struct Scope {
     const Code* code;
     std::vector<Site> sites;  ///< One per instruction.
+    /// It also stands for any Code for which has_same_structure holds.
+    bool has_variable_floats = false;
   };
 
   std::deque<Scope> scopes;  ///< The first is that of the loop's own frame.

@@ -37,26 +37,33 @@ std::vector<bool> find_varying_nodes(const Graph& graph) {
   return is_varying;
 }
 
-/// Whether the recurrence of `phi` is cheap enough to run ahead of the body.
+/// Whether the recurrence of `phi` should run ahead of the body. That makes all that it needs
+/// sequential, whereas the tail does so to all that needs it.
 bool fits_head(const Graph& graph, const Schedule& schedule, NodeId phi) {
-  constexpr double kMaxHeadCost = 2;
-  std::vector<NodeId> nodes = {phi};
-  double cost = 0;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    const Node& node = graph[nodes[index]];
-    cost += get_scalar_cost(node.opcode);
-    if (cost > kMaxHeadCost || needs_predicate(node) ||
-        graph.get_loop(nodes[index]) != Graph::kEachIteration ||
-        std::ranges::count(schedule.sequential_nodes, nodes[index]) > 0) {
+  std::vector<bool> is_needed(graph.get_node_count());
+  for (std::vector<NodeId> pending = {phi}; !pending.empty();) {
+    const NodeId id = pending.back();
+    pending.pop_back();
+    if (id == kNoNode || is_needed[id] || graph.is_invariant(id)) continue;
+    if (needs_predicate(graph[id]) || graph.get_loop(id) != Graph::kEachIteration ||
+        std::ranges::count(schedule.sequential_nodes, id) > 0) {
       return false;
     }
-    for (const NodeId input : node.get_inputs()) {
-      if (input != kNoNode && !graph.is_invariant(input) && std::ranges::count(nodes, input) == 0) {
-        nodes.push_back(input);
-      }
-    }
+    is_needed[id] = true;
+    std::ranges::copy(graph[id].get_inputs(), std::back_inserter(pending));
   }
-  return true;
+  if (graph.is_invariant(graph[phi].operands[1])) return true;
+  std::vector<bool> is_dependent(graph.get_node_count());
+  is_dependent[phi] = true;
+  mark_users(graph, is_dependent, true);
+  double surplus = 0.5;
+  for (NodeId id = 0; id < graph.get_node_count(); ++id) {
+    const double cost = get_scalar_cost(graph[id].opcode);
+    if (is_needed[id] && !is_dependent[id]) surplus -= cost;
+    if (is_dependent[id] && !is_needed[id])
+      surplus += cost * std::max(graph.get_predicate(graph[id].predicate).frequency, 1.0);
+  }
+  return surplus >= 0;
 }
 
 void assign_store_stages(const Translation& translation, Schedule& schedule) {

@@ -5,6 +5,7 @@
 #include <bit>
 #include <map>
 
+#include "loops/callbacks.h"
 #include "loops/intrinsics.h"
 #include "loops/merging.h"
 #include "loops/natural_loops.h"
@@ -84,10 +85,10 @@ class Translator {
       exits.erase(head);
       fail_paths(exits);
 
-      has_changed = update_promotions(shapes, opaque_variables);
+      has_changed = update_promotions(shapes, opaque_variables) || model_.update_log();
       if (has_changed) continue;
       for (const Variable variable : find_changed_variables(header, last)) {
-        if (std::ranges::count(opaque_variables, variable) > 0 || is_generator(variable)) continue;
+        if (std::ranges::count(opaque_variables, variable) > 0 || is_counter(variable)) continue;
         const Widening widening = widen_variable(shapes, variable, entry, last);
         has_changed |= widening != Widening::kUnchanged;
         if (widening != Widening::kImpossible) continue;
@@ -96,6 +97,9 @@ class Translator {
       }
       if (has_changed) continue;
       if (!obstacle_.empty()) throw Unsupported{obstacle_};
+      // The clock would not advance between its loads, which would hide a lost update.
+      if (loads_read_clock_ && model_.has_shared_read)
+        throw Unsupported{"both reads a shared variable and assigns a variable"};
       close_phis(shapes, last, phis);
       const auto add_variable = [&](Variable variable, bool is_opaque) {
         translation_.variables.push_back({variable.owner, variable.index, is_opaque,
@@ -111,7 +115,7 @@ class Translator {
 
   /// Also forgets the previous attempt.
   State make_initial_state(const Frame& frame, int head) {
-    restore_checkpoint({});
+    restore_checkpoint({.private_word_count = graph_.add_constant(model_.log_capacity)});
 
     graph_.current = Graph::kEachIteration;
     model_.objects.clear();
@@ -129,11 +133,14 @@ class Translator {
       if (is_generator) promotion.first_position = graph_.add_phi(promotion.initial.get_node());
       model_.make_object(state, ObjectType::kBox, {is_generator ? Term{} : promotion.initial});
     }
+    model_.make_object(state, ObjectType::kBox, {Term{}});  // The size of the store log.
     return state;
   }
 
-  bool is_generator(Variable variable) const {
-    return variable.owner != kRegisterOwner &&
+  /// Whether `variable` starts at 0 in each iteration: a count of draws, or the size of the log.
+  bool is_counter(Variable variable) const {
+    if (variable.owner == kRegisterOwner) return false;
+    return std::cmp_equal(variable.owner, model_.promoted_count) ||
            model_.promotions[variable.owner].address.type == ObjectType::kRng;
   }
 
@@ -162,6 +169,7 @@ class Translator {
     size_t root_count = 0;
     size_t access_count = 0;
     NodeId private_word_count = Graph::kFalseNode;
+    size_t array_count = 0;
     std::string obstacle;
   };
 
@@ -169,6 +177,7 @@ class Translator {
     graph_.roots.resize(checkpoint.root_count);
     model_.accesses.resize(checkpoint.access_count);
     model_.private_word_count = checkpoint.private_word_count;
+    model_.carried_array_offsets.resize(checkpoint.array_count);
     obstacle_ = checkpoint.obstacle;
   }
 
@@ -240,22 +249,22 @@ class Translator {
 
   // Inner loops.
 
-  /// A private array has one address, so the next pass would overwrite it while it is in use.
-  bool has_new_array(const Shape& shape, int first_object) const {
-    return std::ranges::any_of(shape.sources,
-                               [&](int source) {
-                                 return model_.objects[source].allocation_index >= first_object;
-                               }) ||
-           std::ranges::any_of(shape.fields, [&](const Shape& field) {
-             return has_new_array(field, first_object);
-           });
+  void record_carried_arrays(const Shape& shape, const State& header, const Term& term) {
+    if (!shape.is_variable || !term.is_virtual()) return;
+    const State::Fields& fields = header.get_fields(term);
+    if (model_.objects[term.index].layout == VirtualObject::Layout::kPrivateArray) {
+      model_.carried_array_offsets.push_back(fields[0].get_node());
+    }
+    for (size_t index = 0; index < fields.size(); ++index)
+      record_carried_arrays(shape.fields[index], header, fields[index]);
   }
 
   Edges translate_inner_loop(const Frame& frame, int head, const State& entry) {
     const std::vector<bool> members = find_loop_members(frame.code, head);
     const Region region{head, &members};
     const Checkpoint checkpoint{graph_.roots.size(), model_.accesses.size(),
-                                model_.private_word_count, obstacle_};
+                                model_.private_word_count, model_.carried_array_offsets.size(),
+                                obstacle_};
     Shapes shapes = predict_shapes(frame, region, entry);
     try {
       for (Widening widening = Widening::kChanged; widening == Widening::kChanged;) {
@@ -283,14 +292,17 @@ class Translator {
     const LoopId loop = graph_.begin_loop(get_frequency(frame, region.start));
     std::vector<NodeId> phis;
     const State header = add_phis(shapes, entry, initial_nodes, phis);
+    const size_t array_count = model_.carried_array_offsets.size();
+    for (const auto& [variable, shape] : shapes)
+      record_carried_arrays(shape, header, variable.read_term(header));
     exits = translate_region(frame, region, header);
+    model_.carried_array_offsets.resize(array_count);
     NodeId repeats = Graph::kFalseNode;
     if (auto back_edges = exits.extract(region.start)) {
       const State last = merger_.merge_states(std::move(back_edges.mapped()));
       Widening widening = Widening::kUnchanged;
       for (const Variable variable : find_changed_variables(header, last)) {
         widening = std::max(widening, widen_variable(shapes, variable, entry, last));
-        if (has_new_array(shapes.at(variable), first_object)) widening = Widening::kImpossible;
       }
       if (widening != Widening::kUnchanged) return widening;
       close_phis(shapes, last, phis);
@@ -534,6 +546,10 @@ class Translator {
 
   // Instructions.
 
+  NodeId add_tagged_integer(int64_t number) {
+    return graph_.add_constant(Value::from_fixnum(number).get_bits());
+  }
+
   static std::vector<Term> read_registers(const State& state, size_t first, size_t count) {
     return {state.registers.begin() + first, state.registers.begin() + first + count};
   }
@@ -547,7 +563,7 @@ class Translator {
   Term load_global(const Profile::Site& site, Instruction instruction, const State& state) {
     Term content = load_environment_slot(
         state, EnvironmentRef::kFirstGlobalSlot + instruction.get_c(), site.types);
-    if (site.reads_cell) return model_.load_cell(state, content, ObjectType::kVariable, site.types);
+    if (site.reads_cell) return model_.load_cell(state, content, ObjectType::kVariable, site);
     if (instruction.get_opcode() == Opcode::kLoadGlobal) {
       if (site.types == kFixnumType || site.types == kImmediateFloatType)
         return untag_number(graph_, content);
@@ -586,8 +602,14 @@ class Translator {
         operands.push_back(make_constant_term(graph_, frame.code.constants[c]));
     }
     switch (opcode) {
-      case Opcode::kMove:
       case Opcode::kLoadConstant:
+        if (!frame.scope.has_variable_floats || !frame.code.constants[c].is_immediate_float())
+          return operands[0];
+        return untag_number(graph_,
+                            add_callback(graph_, callbacks::kGetCodeConstant, kImmediateFloatType,
+                                         convert_to_tagged_node(graph_, state.registers[0]),
+                                         add_tagged_integer(c)));
+      case Opcode::kMove:
       case Opcode::kLoadInteger:
         return operands[0];
       case Opcode::kLoadFree:
@@ -597,7 +619,9 @@ class Translator {
       case Opcode::kLoadGlobalCell:
         return load_global(site, instruction, state);
       case Opcode::kLoadDynamic:
-        return read_dynamic_register(graph_, c, site.types);
+        loads_read_clock_ |= static_cast<DynamicRegister>(c) == DynamicRegister::kReadClock;
+        return add_callback(graph_, callbacks::kGetDynamicRegister, site.types,
+                            add_tagged_integer(c));
       case Opcode::kMakeClosure:
         return make_closure(frame.code, instruction, state);
       case Opcode::kSetFree:
@@ -648,7 +672,7 @@ class Translator {
     if (!intrinsic || !builtin.accepts(arguments.size())) {
       throw Unsupported{"calls " + std::string(builtin.get_name())};
     }
-    IntrinsicCall call{graph_, model_, state, builtin, arguments, site.types};
+    IntrinsicCall call{graph_, model_, state, builtin, arguments, site};
     return intrinsic->translate(call);
   }
 
@@ -669,8 +693,17 @@ class Translator {
     return make_return(std::move(state), result);
   }
 
-  NodeId test_callee(const State& state, const Term& procedure, const Code* code) {
-    if (code == nullptr) return model_.test_type(state, procedure, ObjectType::kParameter);
+  NodeId test_callee(const State& state, const Term& procedure, const Profile::Callee& callee) {
+    if (callee.code == nullptr) return model_.test_type(state, procedure, ObjectType::kParameter);
+    if (callee.scope_index < 0 || !profile_.scopes[callee.scope_index].has_variable_floats)
+      return test_code(state, procedure, callee.code);
+    return test_truth(graph_,
+                      add_callback(graph_, callbacks::kTestCodeStructure, kOtherType,
+                                   convert_to_tagged_node(graph_, procedure),
+                                   graph_.add_constant(callee.code->get_value().get_bits())));
+  }
+
+  NodeId test_code(const State& state, const Term& procedure, const Code* code) {
     return model_.test_first_slot(state, procedure, ObjectType::kClosure,
                                   graph_.add_constant(code->get_value().get_bits()));
   }
@@ -680,7 +713,9 @@ class Translator {
                       std::vector<Term> operands) {
     if (callee.code == nullptr) {
       if (operands.size() != 1) throw Unsupported{"raises an error"};
-      return make_return(std::move(state), read_parameter(graph_, operands[0], site.types));
+      return make_return(std::move(state),
+                         add_callback(graph_, callbacks::kFindParameterValue, site.types,
+                                      convert_to_tagged_node(graph_, operands[0])));
     }
     if (callee.code->builtin != nullptr) {
       const Term result =
@@ -698,7 +733,7 @@ class Translator {
           throw Unsupported{"applies a case-lambda"};
         operands[0] = model_.load_slot(state, dispatcher, ObjectType::kClosure,
                                        ClosureRef::kFirstFreeSlot + index);
-        graph_.add_check(test_callee(state, operands[0], clause));
+        graph_.add_check(test_code(state, operands[0], clause));
       }
     }
     if (code.get_definition().has_rest) {
@@ -717,7 +752,7 @@ class Translator {
     Edges returns;
     for (const Profile::Callee& callee : site.callees) {
       graph_.current = state.predicate;
-      const NodeId is_callee = test_callee(state, operands[0], callee.code);
+      const NodeId is_callee = test_callee(state, operands[0], callee);
       const bool is_last = is_callee == Graph::kTrueNode || &callee == &site.callees.back();
       if (is_callee == Graph::kFalseNode && !is_last) continue;
       State entry = state;
@@ -744,6 +779,7 @@ class Translator {
   Graph& graph_;
   ObjectModel& model_;
   Merger merger_;
+  bool loads_read_clock_ = false;
   std::string obstacle_;  ///< Why a profiled path cannot be translated, if one cannot.
 };
 

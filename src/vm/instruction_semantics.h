@@ -12,6 +12,14 @@ namespace alate {
   return Heap::initialize_object(heap.allocate_unchecked(header.get_word_count()), header);
 }
 
+inline Value make_float_unchecked(Heap& heap, double number) {
+  const Value encoded = Value::encode_float(number);
+  if (encoded.is_immediate_float()) return encoded;
+  const Value boxed = allocate_object_unchecked(heap, ObjectType::kFloat, sizeof(double));
+  initialize_slot(boxed, 0, std::bit_cast<Value>(number));
+  return boxed;
+}
+
 inline Value make_closure(Heap& heap, ClosureRef parent, size_t child_index,
                           const Value* free_variables) {
   const Code& parent_code = parent.get_code();

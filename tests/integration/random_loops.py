@@ -107,6 +107,15 @@ FLOAT_FORMS = [
     "(let ((local (make-rng 3 i))) (when B (rng-uniform! local)) (+ F (rng-normal! local)))",
     "(f64vector-fold + 0.0 (f64vector-tabulate (lambda ($) | F) 4))",
     "(vector-ref (vector-tabulate (lambda ($) | F) 3) (modulo I 3))",
+    "(let loop ((a (f64vector F F F F))) (if (or (= (f64vector-length a) 1) B) (f64vector-ref a 0)"
+    " (loop (f64vector-tabulate (lambda (j) (- (f64vector-ref a (+ j 1)) (f64vector-ref a 0) F))"
+    " (- (f64vector-length a) 1)))))",
+    "(do ((j (modulo I 5) (- j 1)) (a (vector F F) (if B a b))"
+    " (b (make-vector 2 F) (vector (vector-ref b 1) (+ (vector-ref a 0) 1.0))))"
+    " ((<= j 0) (- (vector-ref a 0) (vector-ref b 1))))",
+    "(let* ((a (f64vector-copy knots)) (b (f64vector-copy a))) (f64vector-fill! a F)"
+    " (when B (f64vector-copy! b 0 a)) (f64vector-ref b 2))",
+    "(f64vector-fold + 0 (make-f64vector (modulo I 6) F))",
     "(let ((grid (make-f64vector 4 F))) (when B (f64vector-set! grid (modulo I 4) F))"
     " (+ (f64vector-ref grid 1) (f64vector-ref grid (modulo I 4))))",
 ]
@@ -135,6 +144,9 @@ STATEMENT_FORMS = [
     "(set! total (+ total F))", "(set! total (max total F))", "(set! total F)",
     "(set-box! cell (+ (* 0.5 (unbox cell)) F))", "(set-point-x! state (+ (point-x state) F))",
     "(set-point-n! state (+ (point-n state) I))", "(set-point-x! (vector-ref points i) F)",
+    "(do (($ 0 (+ $ 1))) ((= $ 3)) | S)", "(do (($ (modulo I 4) (- $ 1))) ((<= $ 0)) | S)",
+    "(do (($ 0 (+ $ 1))) ((= $ 4)) | (f64vector-set! ys $ (+ (f64vector-ref ys $) F F)))",
+    "(do (($ 0 (+ $ 1))) ((= $ 4)) | (when B (vector-set! out $ (- (vector-ref out $) F))))",
     "(when B S)", "(if B S S)", "(begin S S)", "(begin S S)",
     '(when (and (> i 60) (> F 3.5)) (error "too large"))',
 ]

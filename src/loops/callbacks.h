@@ -1,0 +1,37 @@
+#pragma once
+
+#include "loops/terms.h"
+
+// The C++ functions that compiled loops call, once or in each lane. None changes anything that a
+// program can observe. Each returns kSignal for a case that the scalar tier must handle.
+namespace alate::loops {
+
+/// Adds the call, and the check of its result.
+Term add_callback(Graph& graph, simd::Callback callback, TypeSet types, NodeId a,
+                  NodeId b = Graph::kFalseNode, NodeId c = Graph::kFalseNode);
+
+/// Whether this thread has found a shared cell missing from the ReadCache since the last call. A
+/// scalar iteration puts it there.
+bool take_cache_miss();
+/// The content of a shared cell, or kSignal after a cache miss.
+Value read_cached_cell(CallContext& call, Value cell);
+
+/// Whether the two differ at most in their float constants, as after a change of a parameter.
+bool has_same_structure(const Code& left, const Code& right);
+
+namespace callbacks {
+
+// The operands are in the comments. `builtin` is the address of a Builtin.
+extern const simd::Callback kCallUnaryBuiltin;    ///< argument, unused, builtin
+extern const simd::Callback kCallBinaryBuiltin;   ///< first, second, builtin
+extern const simd::Callback kCallWithAtomicKey;   ///< key, second, builtin
+extern const simd::Callback kFindTableValue;      ///< table, key; kAbsent for an unknown key
+extern const simd::Callback kFindParameterValue;  ///< parameter
+extern const simd::Callback kFindProcessLocal;    ///< key
+extern const simd::Callback kGetDynamicRegister;  ///< fixnum index
+extern const simd::Callback kReadSharedCell;      ///< cell
+extern const simd::Callback kTestCodeStructure;   ///< procedure, the Value of a Code
+extern const simd::Callback kGetCodeConstant;     ///< procedure, fixnum index
+
+}  // namespace callbacks
+}  // namespace alate::loops

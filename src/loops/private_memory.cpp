@@ -1,0 +1,176 @@
+// The parts of ObjectModel that use each lane's private memory: new vectors, and the store log.
+#include <algorithm>
+
+#include "loops/object_model.h"
+#include "loops/store_log.h"
+
+namespace alate::loops {
+
+using enum Operation;
+
+void ObjectModel::add_element_loop(NodeId length, const std::function<void(NodeId)>& add_pass) {
+  constexpr double kAssumedLength = 16;
+  const double frequency = graph_.get_predicate(graph_.current).frequency;
+  const PredicateId entry = graph_.current;
+  const NodeId has_elements = graph_.add_node(kLess, Graph::kFalseNode, length);
+  const Graph::Branch branches[] = {{has_elements, frequency}, {graph_.add_not(has_elements), 0}};
+  graph_.current = graph_.split_predicate(branches);
+  const size_t root_count = graph_.roots.size();
+  const LoopId loop = graph_.begin_loop(frequency * kAssumedLength);
+  const NodeId index = graph_.add_phi(Graph::kFalseNode);
+  try {
+    add_pass(index);
+  } catch (const Unsupported&) {
+    graph_.roots.resize(root_count);
+    throw;
+  }
+  const NodeId next_index = graph_.add_with_constant(kAdd, index, 1);
+  graph_[index].operands[1] = next_index;
+  graph_.end_loop(loop, graph_.add_node(kLess, next_index, length));
+  graph_.current = entry;
+}
+
+NodeId ObjectModel::reserve_private_words(NodeId count) {
+  const NodeId offset = private_word_count;
+  const NodeId room =
+      graph_.add_node(kSubtract, graph_.add_constant(log_capacity + kMaxPrivateWordCount), offset);
+  const NodeId has_room = graph_.add_node(kLessUnsigned, count, room);
+  if (has_room == Graph::kFalseNode) throw Unsupported{"allocates long vectors in each iteration"};
+  graph_.add_check(has_room);
+  // The spare word gives each array, even an empty one, an offset of its own.
+  private_word_count = graph_.add_node(
+      kAdd, offset, graph_.add_and(has_room, graph_.add_with_constant(kAdd, count, 1)));
+  return offset;
+}
+
+Term ObjectModel::make_private_array(State& state, ObjectType type, NodeId length,
+                                     int64_t max_length, const Term& fill) {
+  NodeId capacity = length;
+  if (!graph_.is_invariant(length)) {
+    capacity = graph_.add_constant(max_length);
+    graph_.add_check(graph_.add_with_constant(kLessUnsigned, length, max_length + 1));
+  }
+  // An earlier pass of an enclosing loop may have made an array here that is still in use.
+  const auto test_in_use = [&](NodeId offset) {
+    NodeId is_in_use = Graph::kFalseNode;
+    for (const NodeId carried : carried_array_offsets) {
+      is_in_use = graph_.add_or(is_in_use, graph_.add_node(kEqual, carried, offset));
+    }
+    return is_in_use;
+  };
+  constexpr size_t kMaxSpareCount = 2;
+  NodeId offset = reserve_private_words(capacity);
+  for (size_t spare = 0; spare < std::min(carried_array_offsets.size(), kMaxSpareCount); ++spare) {
+    const NodeId is_in_use = test_in_use(offset);
+    offset = graph_.add_select(is_in_use, reserve_private_words(capacity), offset);
+  }
+  graph_.add_check(graph_.add_not(test_in_use(offset)));
+  return make_object(state, {VirtualObject::Layout::kPrivateArray, type},
+                     {Term::make_fixnum(offset), Term::make_fixnum(length), fill});
+}
+
+void ObjectModel::store_private_word(NodeId offset, NodeId index, NodeId word) {
+  graph_.add_pinned_node({kStorePrivate, {graph_.add_node(kAdd, index, offset), word, kNoNode}});
+}
+
+Term ObjectModel::load_private_element(const State::Fields& array, NodeId index, TypeSet types) {
+  const NodeId offset = graph_.add_node(kAdd, index, array[0].get_node());
+  const NodeId word = graph_.add_pinned_node({kLoadPrivate, {offset, kNoNode, kNoNode}});
+  if (array[2].is_float()) return Term::make_float(word);
+  const NodeId is_fill = graph_.add_with_constant(kEqual, word, kFillMarker);
+  if ((types & kFixnumType) != 0 && array[2].is_fixnum()) {
+    const NodeId fill = convert_to_number_term(graph_, array[2]).get_node();
+    return make_number_term(graph_, graph_.add_select(is_fill, fill, word), is_fill,
+                            graph_.add_float(1));
+  }
+  graph_.add_check(graph_.add_not(is_fill));
+  return Term::make_float(word);
+}
+
+NodeId ObjectModel::require_float(const Term& term, const char* reason) {
+  if ((term.types & kOtherType) != 0 || term.types == kFixnumType) throw Unsupported{reason};
+  const Term number = convert_to_number_term(graph_, term);
+  graph_.add_check(graph_.add_not(number.get_exactness()));
+  return number.get_node();
+}
+
+std::vector<NodeId> ObjectModel::find_addends(const Address& address, const Term& content,
+                                              NodeId& augend) {
+  // The load must be in the same pass, and no store may come between the two.
+  const auto load = std::find_if(accesses.rbegin(), accesses.rend(), [&](const Access& access) {
+    return access.is_store() ? access.address.type == address.type : access.address == address;
+  });
+  if (!content.is_float() || load == accesses.rend() || load->is_store() ||
+      (load->content.types & kOtherType) != 0 || !graph_.implies(graph_.current, load->predicate) ||
+      graph_.get_predicate(load->predicate).loop != graph_.get_predicate(graph_.current).loop) {
+    return {};
+  }
+  augend = convert_to_float_node(graph_, load->content);
+  std::vector<NodeId> addends;
+  for (NodeId sum = content.get_node(); sum != augend;) {
+    const Operation operation = graph_[sum].opcode;
+    auto [left, right, unused] = graph_[sum].operands;
+    if (operation != kFloatAdd && operation != kFloatSubtract) return {};
+    if (operation == kFloatAdd && right == augend) std::swap(left, right);
+    addends.insert(addends.begin(), operation == kFloatAdd
+                                        ? right
+                                        : graph_.add_with_constant(kXor, right, INT64_MIN));
+    sum = left;
+  }
+  return addends;
+}
+
+bool ObjectModel::try_log_store(State& state, const Address& address, const Term& content) {
+  const bool is_invariant =
+      graph_.is_invariant(address.object) && graph_.is_invariant(address.index);
+  const bool is_type_logged = std::ranges::count(logged_types, address.type) > 0;
+  if (find_promotion(address) || (!graph_.is_in_inner_loop() && (is_invariant || !is_type_logged)))
+    return false;
+  Access store{address, graph_.current, kNoNode, content};
+  std::vector<NodeId> numbers = find_addends(address, content, store.augend);
+  int64_t flags = address.type == ObjectType::kF64Vector ? 0 : store_log::kTaggedFlag;
+  if (!numbers.empty()) {
+    flags |= store_log::kAddsFlag;
+  } else if (is_invariant) {
+    return false;
+  } else {
+    store.augend = kNoNode;
+    numbers = {require_float(content, "has an inner loop that stores values other than floats")};
+  }
+  store.log_entry_count = static_cast<int>(numbers.size());
+  accesses.push_back(store);
+  const NodeId position = graph_.add_with_constant(
+      kOr, graph_.add_with_constant(kShiftLeft, address.index, store_log::kFlagBitCount), flags);
+  const NodeId offset = get_log_size(state);
+  const NodeId end =
+      graph_.add_with_constant(kAdd, offset, store.log_entry_count * store_log::kEntryWords);
+  // The capacity is 0 only in an attempt that is repeated.
+  if (log_capacity > 0) graph_.add_check(graph_.add_with_constant(kLess, end, log_capacity));
+  int64_t index = 0;
+  for (const NodeId number : numbers) {
+    for (const NodeId word : {address.object, position, number})
+      store_private_word(offset, graph_.add_constant(index++), word);
+  }
+  state.set_field(promoted_count, 0, Term::make_fixnum(end));
+  return true;
+}
+
+bool ObjectModel::update_log() {
+  constexpr double kMinEntryCount = 1024;
+  constexpr double kMaxEntryCount = 4096;
+  double entry_count = 0;
+  const size_t type_count = logged_types.size();
+  for (const Access& access : accesses) {
+    entry_count += access.log_entry_count * graph_.get_predicate(access.predicate).frequency;
+    if (access.log_entry_count > 0 && std::ranges::count(logged_types, access.address.type) == 0) {
+      logged_types.push_back(access.address.type);
+    }
+  }
+  if (entry_count > kMaxEntryCount / 2) throw Unsupported{"has inner loops that store too much"};
+  if (logged_types.size() == type_count) return false;
+  log_capacity = store_log::kEntryWords *
+                 static_cast<int64_t>(std::clamp(4 * entry_count, kMinEntryCount, kMaxEntryCount));
+  return true;
+}
+
+}  // namespace alate::loops
