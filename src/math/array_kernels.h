@@ -75,13 +75,18 @@ class ArrayKernels {
     map_arrays<kEvaluate>(result, count, left, right);
   }
 
+  /// Philox needs 64-bit products, which scalar code computes faster than four lanes do.
+  using Words = std::conditional_t<(kLaneCount > 4), WordVector, uint64_t>;
+  using Uniforms = decltype(from_bits(Words{}));
+  static constexpr size_t kWordCount = kLaneCountOf<Words>;
+
   static void generate_blocks(const uint64_t* seeds, const uint64_t* streams,
                               const uint64_t* counters, uint64_t* const words[4], size_t count) {
-    for (size_t index = 0; index < count; index += kLaneCount) {
+    for (size_t index = 0; index < count; index += kWordCount) {
       const size_t remaining = count - index;
-      const auto block = compute_philox_block(load_lanes<WordVector>(seeds + index, remaining),
-                                              load_lanes<WordVector>(streams + index, remaining),
-                                              load_lanes<WordVector>(counters + index, remaining));
+      const auto block = compute_philox_block(load_lanes<Words>(seeds + index, remaining),
+                                              load_lanes<Words>(streams + index, remaining),
+                                              load_lanes<Words>(counters + index, remaining));
 #pragma GCC unroll 4
       for (int word = 0; word < 4; ++word)
         store_lanes(words[word] + index, block.words[word], remaining);
@@ -91,11 +96,10 @@ class ArrayKernels {
   static void generate_uniforms(uint64_t seed, uint64_t stream, uint64_t position, double* result,
                                 size_t count) {
     static constexpr uint64_t kLanePositions[] = {0, 4, 8, 12, 16, 20, 24, 28};
-    constexpr size_t kGroupSize = 4 * kLaneCount;
+    constexpr size_t kGroupSize = 4 * kWordCount;
     while (count > 0) {
-      const auto block =
-          compute_philox_block(WordVector{} + seed, WordVector{} + stream,
-                               (position + load_lanes<WordVector>(kLanePositions)) / 4);
+      const auto block = compute_philox_block(Words{} + seed, Words{} + stream,
+                                              (position + load_lanes<Words>(kLanePositions)) / 4);
       const size_t skipped = position % 4;
       const size_t used = count < kGroupSize - skipped ? count : kGroupSize - skipped;
       double partial_group[kGroupSize];
@@ -111,16 +115,16 @@ class ArrayKernels {
   }
 
   /// Stores lane 0 of each of `a` to `d`, then lane 1 of each, and so on.
-  ALATE_KERNEL static void store_four_columns(double* rows, Vector a, Vector b, Vector c,
-                                              Vector d) {
+  ALATE_KERNEL static void store_four_columns(double* rows, Uniforms a, Uniforms b, Uniforms c,
+                                              Uniforms d) {
     interleave_lanes(a, c);
     interleave_lanes(b, d);
     interleave_lanes(a, b);
     interleave_lanes(c, d);
     store_lanes(rows, a);
-    store_lanes(rows + kLaneCount, b);
-    store_lanes(rows + 2 * kLaneCount, c);
-    store_lanes(rows + 3 * kLaneCount, d);
+    store_lanes(rows + kWordCount, b);
+    store_lanes(rows + 2 * kWordCount, c);
+    store_lanes(rows + 3 * kWordCount, d);
   }
 
  public:

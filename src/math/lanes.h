@@ -148,7 +148,9 @@ using WordVector = uint64_t;
 
 #endif
 
-constexpr size_t kLaneCount = sizeof(Vector) / sizeof(uint64_t);
+template <typename Lanes>
+constexpr size_t kLaneCountOf = sizeof(Lanes) / 8;
+constexpr size_t kLaneCount = kLaneCountOf<Vector>;
 
 #ifdef __AVX2__
 
@@ -222,13 +224,14 @@ ALATE_KERNEL bool are_all_true(Condition condition) {
 
 /// Loads `count` elements, at most one per lane. The remaining lanes repeat the first element.
 template <typename Lanes, typename Element>
-ALATE_KERNEL Lanes load_lanes(const Element* source, size_t count = kLaneCount) {
+ALATE_KERNEL Lanes load_lanes(const Element* source, size_t count = kLaneCountOf<Lanes>) {
   Lanes lanes;
-  if (count >= kLaneCount) [[likely]] {
+  if (count >= kLaneCountOf<Lanes>) [[likely]] {
     __builtin_memcpy(&lanes, source, sizeof(lanes));
   } else {
-    Element padded[kLaneCount];
-    for (size_t lane = 0; lane < kLaneCount; ++lane) padded[lane] = source[lane < count ? lane : 0];
+    Element padded[kLaneCountOf<Lanes>];
+    for (size_t lane = 0; lane < kLaneCountOf<Lanes>; ++lane)
+      padded[lane] = source[lane < count ? lane : 0];
     __builtin_memcpy(&lanes, padded, sizeof(lanes));
   }
   return lanes;
@@ -236,8 +239,9 @@ ALATE_KERNEL Lanes load_lanes(const Element* source, size_t count = kLaneCount) 
 
 /// Stores at most `count` lanes.
 template <typename Lanes, typename Element>
-ALATE_KERNEL void store_lanes(Element* destination, Lanes lanes, size_t count = kLaneCount) {
-  if (count >= kLaneCount) [[likely]] {
+ALATE_KERNEL void store_lanes(Element* destination, Lanes lanes,
+                              size_t count = kLaneCountOf<Lanes>) {
+  if (count >= kLaneCountOf<Lanes>) [[likely]] {
     __builtin_memcpy(destination, &lanes, sizeof(lanes));
   } else {
     const Lanes copy = lanes;  // Keeps `lanes` in a register on the other path.
