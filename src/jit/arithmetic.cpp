@@ -137,10 +137,55 @@ bool compile_arithmetic(Compiler& compiler, const Operation& operation) {
   return type != Type::kUnknown;
 }
 
+/// Guards that a double represents `slot` exactly.
+void guard_exact_conversion(Compiler& compiler, int slot) {
+  constexpr int kSignificantBits = 53;
+  const Slot known = compiler.state[slot];
+  if (known.type != Type::kFixnum ||
+      (known.is_constant() && fits_immediate(known.constant.get_bits()))) {
+    return;
+  }
+  compiler.code.mov(rax, compiler.state.load_gpr(slot));
+  compiler.code.sar(rax, kSignificantBits + 1);
+  compiler.code.inc(rax);
+  compiler.code.cmp(rax, 1);
+  compiler.generalize_if(Condition::kA);
+}
+
+/// Whether the current instruction is a division whose result is only combined with a float, by the
+/// next operation. The nearest float can then replace an exact quotient, in either tier.
+bool is_quotient_rounded_next(Compiler& compiler) {
+  using enum Opcode;
+  if (compiler.get_instruction().get_opcode() != kDivide) return false;
+  const Code& source = compiler.get_scope().get_code();
+  const int64_t quotient = compiler.get_instruction().get_a();
+  const Instruction next = source.instructions[compiler.get_index() + 1];
+  const bool loads_constant = next.get_opcode() == kLoadConstant && next.get_a() != quotient;
+  const int use_index = compiler.get_index() + 1 + loads_constant;
+  const Instruction use = source.instructions[use_index];
+  const Opcode opcode = use.get_opcode();
+  if ((opcode != kAdd && opcode != kSubtract && opcode != kMultiply) ||
+      (use.get_b() == quotient) == (use.get_c() == quotient) ||
+      (use.get_a() != quotient && source.is_register_live(use_index + 1, quotient))) {
+    return false;
+  }
+  const int64_t other = use.get_b() == quotient ? use.get_c() : use.get_b();
+  if (loads_constant && next.get_a() == other) return is_float(source.constants[next.get_c()]);
+  return specialize_type(compiler, compiler.get_slot(other)) == Type::kFloat;
+}
+
 bool compile_division(Compiler& compiler, const Operation& operation) {
   const Type type = specialize_numbers(compiler, operation);
-  if (type != Type::kFloat)
-    return type == Type::kFixnum && compile_fixnum_quotient(compiler, operation);
+  if (type == Type::kUnknown) return false;
+  if (type == Type::kFixnum) {
+    if (!is_quotient_rounded_next(compiler)) {
+      return !compiler.is_finished() && compile_fixnum_quotient(compiler, operation);
+    }
+    for (const int slot : operation.arguments) guard_exact_conversion(compiler, slot);
+    // A negative divisor would turn an exact zero into -0.0.
+    compiler.code.cmp(compiler.state.load_gpr(operation[1]), 0);
+    compiler.generalize_if(Condition::kL);
+  }
   const Slot divisor = compiler.state[operation[1]];
   if (divisor.constant == Value{}) return false;
   if (divisor.type == Type::kFixnum && !divisor.is_constant()) {
@@ -156,21 +201,6 @@ constexpr auto compile_product =
 
 bool compile_square(Compiler& compiler, const Operation& operation) {
   return compile_product(compiler, {{{operation[0], operation[0]}}, operation.result});
-}
-
-/// Guards that a double represents `slot` exactly.
-void guard_exact_conversion(Compiler& compiler, int slot) {
-  constexpr int kSignificantBits = 53;
-  const Slot known = compiler.state[slot];
-  if (known.type != Type::kFixnum ||
-      (known.is_constant() && fits_immediate(known.constant.get_bits()))) {
-    return;
-  }
-  compiler.code.mov(rax, compiler.state.load_gpr(slot));
-  compiler.code.sar(rax, kSignificantBits + 1);
-  compiler.code.inc(rax);
-  compiler.code.cmp(rax, 1);
-  compiler.generalize_if(Condition::kA);
 }
 
 /// Compares two numbers as doubles, and returns the condition that corresponds to the signed
