@@ -39,13 +39,31 @@
   (vector-tabulate (lambda (index) (vector-map (lambda (row) (%get-row-element row index)) rows))
                    (%get-row-length (vector-ref rows 0))))
 
+(define (%make-zero-rows row-count column-count)
+  (vector-tabulate (lambda (index) (make-f64vector column-count 0.0)) row-count))
+
+;; Copies strips of 16 rows, so that each cache line of the result is loaded once.
+(define (%transpose-packed-rows rows)
+  (let* ((height (vector-length rows))
+         (width (f64vector-length (vector-ref rows 0)))
+         (result (%make-zero-rows width height)))
+    (do ((start 0 (+ start 16))) ((>= start height) result)
+      (do ((column 0 (+ column 1))) ((>= column width))
+        (let ((target (vector-ref result column))
+              (end (min (+ start 16) height)))
+          (do ((row start (+ row 1))) ((>= row end))
+            (f64vector-set! target row (f64vector-ref (vector-ref rows row) column))))))))
+
 ;; Unboxes a row that has a float, which lets `dot-product` read it in place.
 (define (%pack-inexact-row row)
   (if (and (vector? row) (vector-any inexact? row)) (vector->f64vector row) row))
 
 ;; Returns the transpose of `matrix`.
 (define (matrix-transpose matrix)
-  (%convert-matrix-like matrix (%transpose-rows (%get-matrix-rows 'matrix-transpose matrix))))
+  (let ((rows (%get-matrix-rows 'matrix-transpose matrix)))
+    (%convert-matrix-like matrix (if (vector-every f64vector? rows)
+                                     (%transpose-packed-rows rows)
+                                     (%transpose-rows rows)))))
 
 ;; Calls `procedure` on consecutive ranges of at most `size` indexes, which cover `range`. A range
 ;; is a pair (start . end).
@@ -72,9 +90,6 @@
       (do ((column 0 (+ column 1))) ((>= column end))
         (do ((row (max start column) (+ row 1))) ((>= row end))
           (procedure row column))))))
-
-(define (%make-zero-rows row-count column-count)
-  (vector-tabulate (lambda (index) (make-f64vector column-count 0.0)) row-count))
 
 (define (%pack-row row) (if (vector? row) (vector->f64vector row) row))
 

@@ -107,8 +107,9 @@ bool compile_equivalence(Compiler& compiler, const Operation& operation) {
          compile_eq(compiler, operation);
 }
 
-bool compile_not(Compiler& compiler, const Operation& operation) {
-  compiler.define_constant(compiler.get_temporary(), kFalse);
+template <const Value& kConstant>
+bool compile_constant_test(Compiler& compiler, const Operation& operation) {
+  compiler.define_constant(compiler.get_temporary(), kConstant);
   return compile_eq(compiler, {{{operation[0], compiler.get_temporary()}}, operation.result});
 }
 
@@ -118,7 +119,8 @@ constexpr Intrinsic kIntrinsics[] = {
     {"eq?", 2, compile_eq},
     {"eqv?", 2, compile_equivalence},
     {"equal?", 2, compile_equivalence},
-    {"not", 1, compile_not},
+    {"not", 1, compile_constant_test<kFalse>},
+    {"eof-object?", 1, compile_constant_test<kEof>},
     {"pair?", 1, compile_type_predicate<kPair>},
     {"null?", 1, compile_type_predicate<Type::kNull>},
     {"boolean?", 1, compile_type_predicate<kBoolean>},

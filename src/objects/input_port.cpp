@@ -80,6 +80,7 @@ void InputPort::close() {
 
 std::optional<Value> InputPort::transfer(const OperationContext& context,
                                          const Operation& operation) {
+  if (const Value element = read_single_byte(operation.kind); element != kAbsent) return element;
   require_open();
   for (bool is_at_end = descriptor_ < 0;; is_at_end = !fill_buffer(context.heap)) {
     if (const auto result = read_buffered(context.heap, operation, is_at_end)) return result;

@@ -24,6 +24,18 @@ class InputPort final : public Port {
   /// Replaces the buffered input with `text` and returns it, for another reader of the descriptor.
   Bytes exchange_unread(Bytes text);
 
+  /// Performs kReadElement or kPeekElement if the next element is one buffered byte; otherwise
+  /// returns kAbsent. Takes no lock, so the port must be a PrivatePort or locked by the caller.
+  Value read_single_byte(OperationKind kind) {
+    const bool is_consumed = kind == OperationKind::kReadElement;
+    if ((!is_consumed && kind != OperationKind::kPeekElement) || offset_ == buffer_.size())
+      return kAbsent;
+    const auto byte = static_cast<uint8_t>(buffer_[offset_]);
+    if (!has_flag(kBinary) && byte >= 0x80) return kAbsent;
+    offset_ += is_consumed;
+    return has_flag(kBinary) ? Value::from_fixnum(byte) : Value::from_character(byte);
+  }
+
  private:
   std::optional<Value> transfer(const OperationContext& context,
                                 const Operation& operation) override;

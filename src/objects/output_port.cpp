@@ -73,7 +73,7 @@ FileOutputPort::~FileOutputPort() {
 }
 
 void FileOutputPort::append(const Heap&, ByteView bytes) {
-  if (std::fwrite(bytes.data(), 1, bytes.size(), file_) != bytes.size())
+  if (fwrite_unlocked(bytes.data(), 1, bytes.size(), file_) != bytes.size())
     throw_system_error("write to");
 }
 

@@ -31,6 +31,14 @@ class MemoryOutputPort final : public OutputPort {
   void save_state(ByteWriter& state) const override;
   void load_state(ByteReader& state) override;
 
+  /// Appends `byte` if the port is open and its buffer need not grow. Takes no lock, so the port
+  /// must be a PrivatePort.
+  bool append_single_byte(char byte) {
+    if (!is_open() || output_.size() == output_.capacity()) return false;
+    output_.push_back(byte);
+    return true;
+  }
+
  private:
   std::optional<Value> transfer(const OperationContext& context,
                                 const Operation& operation) override;

@@ -41,6 +41,7 @@ class Port : public BoundObject {
     const size_t previous_size = buffer_size_.exchange(size);
     if (size > previous_size) count_external_allocation(size - previous_size);
   }
+  bool is_open() const { return is_open_; }
   void require_open() const;
   /// Throws a file error for `errno`, such as "cannot write to NAME: No space left on device".
   [[noreturn]] void throw_system_error(std::string_view action) const;

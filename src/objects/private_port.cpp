@@ -5,15 +5,6 @@
 #include "value/error.h"
 
 namespace alate {
-namespace {
-
-Port* find_port(Value slot) {
-  if (!has_type(slot, ObjectType::kPort) || BoundObject::from_value(slot).is_proxy())
-    return nullptr;
-  return &static_cast<Port&>(BoundObject::from_value(slot));
-}
-
-}  // namespace
 
 PrivatePort PrivatePort::create(Heap& heap, const Port& port) {
   return PrivatePort(heap.make_object(
@@ -21,7 +12,7 @@ PrivatePort PrivatePort::create(Heap& heap, const Port& port) {
 }
 
 Port& PrivatePort::obtain_port(Heap& heap) const {
-  if (Port* port = find_port(load_slot(0))) return *port;
+  if (Port* port = find_port()) return *port;
   if (!BytevectorRef::matches(load_slot(0))) throw SchemeError("the state of a port is malformed");
   ByteReader state(get_raw_bytes(load_slot(0)));
   const bool is_binary = state.read_byte() != 0;
@@ -33,7 +24,7 @@ Port& PrivatePort::obtain_port(Heap& heap) const {
 }
 
 std::optional<Bytes> PrivatePort::encode_state() const {
-  const Port* port = find_port(load_slot(0));
+  const Port* port = find_port();
   if (port == nullptr) return std::nullopt;
   Bytes bytes;
   ByteWriter state(bytes);

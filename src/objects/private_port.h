@@ -13,6 +13,14 @@ class PrivatePort : public SlotsRef<ObjectType::kPrivatePort> {
   using SlotsRef::SlotsRef;
   static PrivatePort create(Heap& heap, const Port& port);
 
+  /// Returns nullptr if the first slot is a state.
+  Port* find_port() const {
+    const Value slot = load_slot(0);
+    if (!has_type(slot, ObjectType::kPort) || BoundObject::from_value(slot).is_proxy()) {
+      return nullptr;
+    }
+    return &static_cast<Port&>(BoundObject::from_value(slot));
+  }
   /// After a migration, first creates the port from its state.
   Port& obtain_port(Heap& heap) const;
   /// Returns nothing if the first slot is a state already.

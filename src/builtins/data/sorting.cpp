@@ -1,3 +1,4 @@
+#include <array>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
 
@@ -16,6 +17,24 @@ bool is_sortable_float(Value value) {
          value != Value::encode_float(-0.0);
 }
 
+/// Moves the elements below the median of a sample to the front, and returns their number. It has
+/// no branch on a comparison, which would be mispredicted for half of the elements.
+size_t partition_range(std::span<Value> range, auto is_less) {
+  std::array<Value, 63> sample;
+  for (size_t index = 0; index < sample.size(); ++index) {
+    sample[index] = range[index * (range.size() / sample.size())];
+  }
+  std::ranges::sort(sample, is_less);
+  const Value pivot = sample[sample.size() / 2];
+  size_t boundary = 0;
+  for (Value& element : range) {
+    const bool is_below = is_less(element, pivot);
+    std::swap(element, range[boundary]);
+    boundary += is_below;
+  }
+  return boundary;
+}
+
 /// Sorts a short range and returns its length. Splits a long one into two parts that can be sorted
 /// separately, and returns the length of the first.
 size_t sort_or_split(std::span<Value> range, auto is_less) {
@@ -23,6 +42,8 @@ size_t sort_or_split(std::span<Value> range, auto is_less) {
     boost::sort::pdqsort_branchless(range.begin(), range.end(), is_less);
     return range.size();
   }
+  const size_t boundary = partition_range(range, is_less);
+  if (std::min(boundary, range.size() - boundary) >= range.size() / 8) return boundary;
   std::ranges::nth_element(range, range.begin() + std::ssize(range) / 2, is_less);
   return range.size() / 2;
 }

@@ -1,4 +1,5 @@
 #include "builtins/ports/port_arguments.h"
+#include "objects/input_port.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -9,6 +10,10 @@ using enum PortMode;
 
 template <OperationKind kKind, PortMode kMode>
 Value read_from_port(CallContext& call, std::optional<Value> port) {
+  if (Port* private_port = find_private_port(port, BoundObject::kInput, kMode)) {
+    const Value element = static_cast<InputPort*>(private_port)->read_single_byte(kKind);
+    if (element != kAbsent) return element;
+  }
   call.get_heap().charge_fuel(16);
   return perform_operation(call, get_input_port(call, port, kMode), {kKind});
 }

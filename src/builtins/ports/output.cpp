@@ -1,6 +1,9 @@
+#include <typeinfo>
+
 #include "builtins/data/array_operations.h"
 #include "builtins/ports/port_arguments.h"
 #include "data/printer.h"
+#include "objects/output_port.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -20,7 +23,19 @@ Value write_value(CallContext& call, Value value, PortArgument port) {
 
 Value write_newline(CallContext& call, PortArgument port) { return write_text(call, port, "\n"); }
 
+/// Returns false if `byte` needs the general path.
+template <PortMode kMode>
+bool append_to_private_port(PortArgument port, char byte) {
+  Port* private_port = find_private_port(port, BoundObject::kOutput, kMode);
+  return private_port && typeid(*private_port) == typeid(MemoryOutputPort) &&
+         static_cast<MemoryOutputPort*>(private_port)->append_single_byte(byte);
+}
+
 Value write_character(CallContext& call, char32_t character, PortArgument port) {
+  if (character < 0x80 &&
+      append_to_private_port<PortMode::kTextual>(port, static_cast<char>(character))) {
+    return kUnspecified;
+  }
   return write_text(call, port, encode_utf8({&character, 1}));
 }
 
@@ -34,8 +49,9 @@ Value write_byte(CallContext& call, Value byte, PortArgument port) {
   if (!byte.is_fixnum() || static_cast<uint64_t>(byte.get_fixnum()) > UINT8_MAX) {
     throw_type_error("an exact integer in [0, 255]", byte);
   }
-  return write_to_port(call, get_output_port(call, port, PortMode::kBinary),
-                       Bytes(1, static_cast<char>(byte.get_fixnum())));
+  const auto element = static_cast<char>(byte.get_fixnum());
+  if (append_to_private_port<PortMode::kBinary>(port, element)) return kUnspecified;
+  return write_to_port(call, get_output_port(call, port, PortMode::kBinary), {&element, 1});
 }
 
 Value write_bytevector(CallContext& call, BytevectorRef bytes, PortArgument port,

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "node/proxy/operations.h"
+#include "objects/private_port.h"
 
 namespace alate {
 
@@ -14,6 +15,16 @@ inline bool is_port(Value value) {
 
 /// The Port or Proxy of `port`. Throws a type error unless is_port(port).
 BoundObject& get_port(Heap& heap, Value port);
+
+/// The Port of `port`, if that is a PrivatePort with `direction` and `mode`; otherwise nullptr. Its
+/// operations need neither a lock nor a task's permission for effects.
+inline Port* find_private_port(std::optional<Value> port, BoundObject::Flag direction,
+                               PortMode mode) {
+  Port* found = port && PrivatePort::matches(*port) ? PrivatePort(*port).find_port() : nullptr;
+  const bool is_match = found && found->has_flag(direction) &&
+                        found->has_flag(BoundObject::kBinary) == (mode == PortMode::kBinary);
+  return is_match ? found : nullptr;
+}
 
 /// The value of `current-input-port`, `current-output-port` or `current-error-port`.
 Value get_current_port(CallContext& call, StandardStream stream);
