@@ -1,0 +1,63 @@
+# Vector math and matrix kernels
+
+Times are from one thread of a shared Zen 5 virtual machine under other load, and are minima of
+repeated runs. They vary by up to 2x with that load, so compare only within a table.
+
+## Elementary functions
+
+A vectorized loop must return the interpreter's bits, and those of release 0.1.0. Each function's
+common domain is therefore one template over `double` and GCC's vector types. Lanes outside the
+domain call the scalar function, so special cases exist once. The tails of `normal-cdf` also have a
+vector kernel, because options far from the money make them common. The refactored scalar functions
+matched the previous ones on 5 million arguments each, including special values and random bit
+patterns. The unit test compares each instruction set with them on 500,000.
+
+| ns per element, arrays of 256 | Scalar | AVX2 | AVX-512 |
+| --- | --- | --- | --- |
+| `exp` | 3.4 | 1.26 | 0.71 |
+| `log` | 3.9 | 1.97 | 1.15 |
+| `sin` | 4.9 | 1.91 | 0.95 |
+| `expt` | 13.0 | 5.39 | 2.63 |
+| `normal-cdf` in [-3, 3] | 3.8 | 2.29 | 1.33 |
+| `normal-cdf` in [-12, 12] | 4.7 | 4.73 | 2.74 |
+| `normal-quantile` | 4.0 | 2.68 | 1.60 |
+| Philox, per uniform | 2.2 | 3.58 | 1.64 |
+
+- Philox on AVX2 lost to scalar code: a 64-bit product takes four vector multiplications. The AVX2
+  table now instantiates it on scalars.
+- An inner loop without calls, on 1, 2 or 4 interleaved vectors, with and without
+  `-fschedule-insns`, gained only on `tan` (18%). `exp` on AVX-512 took 0.56-0.64 ns against 0.56,
+  and `normal-cdf` 1.27-1.39 against 1.24. It was dropped. The load on sibling threads may have
+  hidden a gain, so this is worth repeating on an idle core.
+- Table rows are loaded whole and transposed. A prototype with gather instructions took 9.5 ns per
+  Black-Scholes valuation against 6.1. Table-free kernels took 3.3, but change the bits.
+- Each instruction set has its own source file and compiler options. The linker could pick an AVX
+  copy of any inline function that such a file emits, so kernels are always inlined, and a test runs
+  on an emulated Westmere.
+
+## Matrices
+
+One `dot-product` per element streams both operands from memory. A BLAS library was not an option:
+its order of summation depends on the CPU, and a call cannot be preempted. An element is now one chain
+of fused multiply-adds in the order of its terms. Lanes run across columns, so neither the vector
+width nor the blocking changes that chain. Scheme loops over blocks of 512 x 256 x 256, and `cholesky`
+halves its column range down to panels of 32.
+
+| ms at 1,000 / 2,000 rows | Before | After | NumPy |
+| --- | --- | --- | --- |
+| `matrix-multiply` | 327 / 3,865 | 26 / 213 | 26 / 204 |
+| `covariance-matrix` | 264 / 2,179 | 21 / 146 | 18 / 124 |
+| `cholesky` | 65 / 574 | 14 / 65 | 9 / 93 |
+
+Separate multiplications and additions would need no emulation, but halve the peak of CPUs that
+execute both on their FMA units. The cost of FMA falls on CPUs from before 2013, which call the C
+library's `fma` for each term. They use blocks of 24, to stay preemptible.
+
+## Other library procedures
+
+| ms for a million floats | Alate | NumPy | |
+| --- | --- | --- | --- |
+| `dot-product` | 0.23 | 0.22 | |
+| `quantile` at 0.01; `median` | 6.8; 13.2 | 9.5; 12.8 | |
+| `mean` | 1.43 | 0.19 | Was 1.94, with a separate scan for NaN. The compensated sum is sequential, and reordering it changes results. |
+| `make-f64vector` | 1.51 | 0.25 | Not addressed. At 2,000 elements, it and `mean` match NumPy. |
