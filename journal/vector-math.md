@@ -61,3 +61,5 @@ library's `fma` for each term. They use blocks of 24, to stay preemptible.
 | `quantile` at 0.01; `median` | 6.8; 13.2 | 9.5; 12.8 | |
 | `mean` | 1.43 | 0.19 | Was 1.94, with a separate scan for NaN. The compensated sum is sequential, and reordering it changes results. |
 | `make-f64vector` | 1.51 | 0.25 | Not addressed. At 2,000 elements, it and `mean` match NumPy. |
+| `sort` | 47 | 6.7 | Was 77, when long ranges were split by `nth_element` and not by a branchless partition. |
+| `matrix-transpose` | 5.8 | 1.0 | Was 10, through boxed elements. |

@@ -9,7 +9,7 @@ namespace alate::jit {
 ///
 /// A cache that filled slowly holds mostly code that no longer runs. One that filled quickly would
 /// only fill again, so it may grow to `max_size`. Below that size, discarding thus causes at most
-/// kRecompiledBytesPerSecond of compilation, which takes about 1% of a core.
+/// kRecompiledBytesPerSecond of compilation.
 inline bool should_discard_cache(size_t size, size_t max_size, std::chrono::duration<double> age) {
   constexpr size_t kRetainedSize = size_t{32} << 20;
   constexpr double kRecompiledBytesPerSecond = 2 << 20;
