@@ -42,7 +42,7 @@
        (task-times (time-empty-tasks (+ (get-seconds) duration -1))))
   (display (format "busy_percent ~a~%" (compute-busy-percent initial-ticks (sum-cpu-ticks))))
   (print-quantiles 'task quantile task-times))
-(match (collect-tick-reports)
+(match (collect-tick-reports #f)
   ((sent-count _ received-count violation-count . bucket-counts)
    (unless (and (= received-count sent-count) (zero? violation-count))
      (error "ticks were lost or reordered" sent-count received-count violation-count))

@@ -15,7 +15,7 @@ namespace {
 constexpr std::chrono::microseconds kPacketTimePerPoll{500};
 constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(2);
 /// Also without batching, the outbox of a stalled worker is drained this often.
-constexpr Duration kMinBatchInterval = std::chrono::microseconds(500);
+constexpr Duration kMinBatchInterval = std::chrono::milliseconds(1);
 
 /// For how long the machine has been suspended since it started. Clock omits that time.
 Duration read_suspended_duration() {
@@ -126,7 +126,7 @@ void EventLoop::poll_events(Duration timeout) {
 
 void EventLoop::flush_after_poll(Instant now) {
   const bool is_batch_due = now >= next_batch_time_ && (has_batch_ || outboxes_.has_any_signals());
-  if (is_batch_due || has_output()) {
+  if (is_batch_due || needs_flush_.load(std::memory_order_relaxed) || has_callbacks_) {
     const PollLock lock = lock_for_poll();
     if (is_batch_due) {
       outboxes_.drain_all();

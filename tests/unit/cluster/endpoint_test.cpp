@@ -48,6 +48,27 @@ TEST_F(EndpointTest, FirstFrameArrivesAfterOneDelay) {
   EXPECT_EQ(receiver_events_.frames, std::vector<Bytes>{"first"});
 }
 
+TEST_F(EndpointTest, DeferrableFrameWaitsForItsBatchAnotherFrameOrAFullPacket) {
+  const auto send_deferrable_frame = [this](size_t size) {
+    sender_.endpoint.send_deferrable_frame(receiver_.get_id(), ServiceId::kJobs, Bytes(size, 'x'),
+                                           {});
+  };
+  const auto count_received_frames = [this] {
+    network_.run_for(20ms);
+    return receiver_events_.frames.size();
+  };
+  sender_.endpoint.set_batching(true);
+  send_deferrable_frame(100);
+  EXPECT_EQ(count_received_frames(), 0);
+  sender_.endpoint.release_batch();
+  EXPECT_EQ(count_received_frames(), 1);
+  send_deferrable_frame(100);
+  send_frame("other");
+  EXPECT_EQ(count_received_frames(), 3);
+  send_deferrable_frame(5000);
+  EXPECT_EQ(count_received_frames(), 4);
+}
+
 TEST_F(EndpointTest, FrameToSelfIsDeferredToFlush) {
   sender_.endpoint.send_frame(sender_.get_id(), ServiceId::kJobs, "a", Lane::kBulk, "b");
   EXPECT_TRUE(sender_events_.frames.empty());
