@@ -27,6 +27,12 @@ class ChunkReader {
   int64_t lane_mask_;
 };
 
+/// `count` is at most kMaxLaneCount.
+inline bool are_all_zero(const uint64_t* lanes, int64_t count) {
+  static constexpr std::array<uint64_t, kMaxLaneCount> kZeros{};
+  return std::equal(lanes, lanes + count, kZeros.data());
+}
+
 /// Calls `visit(lane, a, b, c)` for each lane of the padded batch.
 [[gnu::always_inline]] inline void visit_lanes(const Step& step, const Frame& frame, auto visit) {
   const ChunkReader first(step.sources[0], frame);

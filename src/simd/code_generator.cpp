@@ -67,7 +67,11 @@ class CodeGenerator {
       case kEndIf:
         code_.bind(pop_label());
         return;
+      case kWhile:
+        return uniforms_.jump_unless(step.operands[0], labels_.rbegin()[1]);
       case kLoop:
+        push_label();  // Of the exit.
+
         code_.align(asmjit::AlignMode::kCode, 16);
         code_.bind(push_label());
         return;
@@ -120,18 +124,20 @@ class CodeGenerator {
   }
 
   void end_loop(const Step& step) {
+    const asmjit::Label head = pop_label();
+    const asmjit::Label done = pop_label();
     if (step.immediate == 0) {
-      code_.j(uniforms_.test_mask(step.operands[0]), pop_label());
+      code_.j(uniforms_.test_mask(step.operands[0]), head);
+      code_.bind(done);
       return;
     }
-    const asmjit::Label done = code_.newLabel();
     const x86::Mem fuel = address_invocation(offsetof(Invocation, fuel));
     uniforms_.jump_unless(step.operands[0], done);
     code_.mov(rax, -step.immediate);
     code_.add(rax, fuel);
     code_.mov(fuel, rax);
     code_.cmp(rax, address_invocation(offsetof(Invocation, min_fuel)));
-    code_.jge(pop_label());
+    code_.jge(head);
     code_.jmp(code_.get_exit(Outcome::kAbandoned));
     code_.bind(done);
   }

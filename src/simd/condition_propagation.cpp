@@ -28,6 +28,7 @@ class ConditionPropagator {
   struct Branch {
     ValueId mask;
     size_t replaced_count;
+    size_t checked_count;
   };
 
   /// Calls `visit` for the uniform masks that are true if `mask` is true in any lane.
@@ -93,12 +94,23 @@ class ConditionPropagator {
     return kNoValue;
   }
 
+  /// Whether checks have shown `mask` to be true in all lanes.
+  bool is_checked(ValueId mask, int max_depth = 4) const {
+    if (std::ranges::count(checked_masks_, mask) > 0 || resolve_value(mask) == true_) return true;
+    const Instruction& instruction = instructions_[mask];
+    return instruction.opcode == kAnd && max_depth > 0 && mask > last_branch_end_ &&
+           is_checked(instruction.operands[0], max_depth - 1) &&
+           is_checked(instruction.operands[1], max_depth - 1);
+  }
+
   void rewrite_check(Instruction& check) {
-    if (check.operands[0] == true_) {
+    if (is_checked(check.operands[0])) {
       check = {kConstant};
     } else if (check.mask == kNoValue ||
                std::ranges::count(branches_, check.mask, &Branch::mask) > 0) {
       assume_true_lane(check.operands[0]);
+      if (check.mask == kNoValue && is_varying_[check.operands[0]])
+        checked_masks_.push_back(check.operands[0]);
     }
   }
 
@@ -106,18 +118,24 @@ class ConditionPropagator {
     Instruction& instruction = instructions_[id];
     for (ValueId& operand : instruction.operands) operand = resolve_value(operand);
     instruction.mask = resolve_value(instruction.mask);
-    if (instruction.mask == true_) instruction.mask = kNoValue;
+    if (instruction.mask == true_ ||
+        (is_varying_[id] && instruction.mask != kNoValue && is_checked(instruction.mask))) {
+      instruction.mask = kNoValue;
+    }
 
     if (instruction.opcode == kCheck) {
       rewrite_check(instruction);
     } else if (instruction.opcode == kIf) {
-      branches_.push_back({instruction.operands[0], replaced_values_.size()});
+      branches_.push_back(
+          {instruction.operands[0], replaced_values_.size(), checked_masks_.size()});
       assume_true_lane(instruction.operands[0]);
     } else if (instruction.opcode == kEndIf) {
       for (; replaced_values_.size() > branches_.back().replaced_count;
            replaced_values_.pop_back()) {
         replacements_[replaced_values_.back()] = replaced_values_.back();
       }
+      checked_masks_.resize(branches_.back().checked_count);
+      last_branch_end_ = id;
       branches_.pop_back();
     } else if (instruction.opcode == kPhi) {
       if (instruction.operands[0] == instruction.operands[1])
@@ -135,7 +153,9 @@ class ConditionPropagator {
   const std::vector<bool> is_varying_;
   std::vector<ValueId> replacements_;
   std::vector<ValueId> replaced_values_;
+  std::vector<ValueId> checked_masks_;  // Only varying ones.
   std::vector<Branch> branches_;
+  ValueId last_branch_end_ = kNoValue;  // An earlier value may have been skipped.
 };
 
 }  // namespace

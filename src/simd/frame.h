@@ -35,8 +35,8 @@ struct Frame {
   alignas(64) uint64_t words[kMaxUniformCount + kMaxVaryingSlotCount * kMaxLaneCount];
   /// For each slot, a register that machine code has spilled.
   uint64_t spills[kMaxVaryingSlotCount][kChunkLaneCount];
-  /// A register whose lanes machine code is reducing.
-  uint64_t terms[kChunkLaneCount];
+  /// A register whose lanes machine code processes one at a time.
+  uint64_t lanes[kChunkLaneCount];
   std::array<RandomBlocks, 4> random_blocks;
 };
 

@@ -18,6 +18,9 @@ Outcome run_steps(const std::vector<Step>& steps, size_t& index, Frame& frame) {
         step.primitive(step, frame);
         index = step.partner;
         break;
+      case Opcode::kWhile:
+        if (frame.words[step.sources[0].index] == 0) index = steps[step.partner].partner;
+        break;
       case Opcode::kEndLoop:
         if (frame.words[step.sources[0].index] == 0) break;
         invocation.fuel -= step.immediate;

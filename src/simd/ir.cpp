@@ -27,7 +27,7 @@ constexpr std::string_view kOpcodeNames[] = {
     "pow", "atan2", "random_word",
     "check", "load", "load_consecutive", "load_private", "store_private", "call",
     "store", "store_consecutive", "reduce",
-    "body", "if", "end_if", "loop", "phi", "end_loop", "any"};
+    "body", "if", "end_if", "loop", "phi", "end_loop", "while", "any"};
 // clang-format on
 static_assert(std::size(kOpcodeNames) == kOpcodeCount);
 

@@ -119,7 +119,9 @@ enum class Opcode : uint8_t {
   kPhi,      ///< Directly after kLoop or a kPhi: a in the first pass, then the previous pass's b
   kEndLoop,  ///< Repeats the region if the mask a is true in any lane
 
-  kAny,  ///< Only in a Plan: the uniform mask of whether the mask a is true in any lane
+  // Only for the passes of this layer.
+  kWhile,  ///< Leaves the innermost loop if the mask a is false in all lanes
+  kAny,    ///< The uniform mask of whether the mask a is true in any lane
 };
 inline constexpr size_t kOpcodeCount = static_cast<size_t>(Opcode::kAny) + 1;
 
@@ -152,6 +154,10 @@ struct Program {
 /// Whether the result depends only on the operands and the immediate.
 constexpr bool is_arithmetic(Opcode opcode) {
   return opcode >= Opcode::kCopy && opcode <= Opcode::kRandomWord;
+}
+constexpr bool is_comparison(Opcode opcode) {
+  return (opcode >= Opcode::kEqual && opcode <= Opcode::kFitsFixnum) ||
+         (opcode >= Opcode::kFloatEqual && opcode <= Opcode::kFloatLessEqual);
 }
 constexpr bool is_effect(Opcode opcode) {
   return opcode >= Opcode::kStore && opcode <= Opcode::kReduce;

@@ -4,10 +4,12 @@
 
 #include "base/check.h"
 #include "simd/code_generator.h"
+#include "simd/comparison_sinking.h"
 #include "simd/condition_propagation.h"
 #include "simd/interpreter.h"
 #include "simd/machine_code.h"
 #include "simd/primitives.h"
+#include "simd/while_loops.h"
 
 namespace alate::simd {
 namespace {
@@ -16,10 +18,10 @@ namespace {
 constexpr int kDivergentLaneCount = 64;
 constexpr int kDefaultLaneCount = 128;
 
-int choose_lane_count(const Program& program, const Plan& plan) {
+int choose_lane_count(const Program& program) {
+  const std::vector<bool> is_varying = find_varying_values(program);
   const bool is_divergent = std::ranges::any_of(program.instructions, [&](const auto& instruction) {
-    return instruction.opcode == Opcode::kEndLoop &&
-           plan.locations[instruction.operands[0]].is_varying;
+    return instruction.opcode == Opcode::kEndLoop && is_varying[instruction.operands[0]];
   });
   return is_divergent ? kDivergentLaneCount : kDefaultLaneCount;
 }
@@ -31,9 +33,10 @@ std::unique_ptr<Kernel> Kernel::create(const Program& program, Executor executor
   if (const std::string violation = find_violation(program); !violation.empty()) {
     fail_check(("the validity of a loop (" + violation + ")").c_str(), __FILE__, __LINE__);
   }
-  auto plan = std::make_unique<Plan>(lower_program(propagate_conditions(program)));
+  auto plan = std::make_unique<Plan>(
+      lower_program(sink_comparisons(form_while_loops(propagate_conditions(program)))));
   plan->lane_count =
-      static_cast<int>(pad_lane_count(std::min(max_lane_count, choose_lane_count(program, *plan))));
+      static_cast<int>(pad_lane_count(std::min(max_lane_count, choose_lane_count(program))));
   if (!assign_locations(*plan)) return nullptr;
   for (Step& step : plan->steps) {
     if (is_private_access(step.opcode)) step.immediate = plan->lane_count;

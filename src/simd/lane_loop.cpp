@@ -51,8 +51,7 @@ std::vector<RegisterAllocator::Uses> list_uses(const std::vector<const Step*>& s
   uses.reserve(steps.size());
   for (const Step* step : steps) {
     uses.push_back(step->get_inputs());
-    if (is_private_access(step->opcode) || is_consecutive(step->opcode) ||
-        (step->opcode == kLoad && !step->sources[0].is_varying)) {
+    if (is_private_access(step->opcode) || is_consecutive(step->opcode)) {
       uses.back()[0] = kNoValue;
     }
   }
@@ -255,21 +254,21 @@ class LaneLoop {
     code_.jnz(failure_);
   }
 
+  /// An inactive lane loads kZeroWord.
   void emit_gather(const Step& step, const x86::Vec& result,
                    const VectorEmitter::Operands& operands, const Mask& mask) {
-    const auto offset = static_cast<int32_t>(step.immediate);
-    if (!step.sources[0].is_varying) {
-      code_.mov(rax, code_.address_uniform(step.operands[0]));
-      return vectors_.gather_lanes(result, x86::ptr(rax, operands[1], 3, offset), mask);
-    }
+    static constexpr uint64_t kZeroWord = 0;
     x86::Vec addresses = operands[0];
     if (step.operands[1] != kNoValue) {
-      addresses = registers_.allocate_temporary();
+      addresses = vectors_.get_scratch();
       code_.vpsllq(addresses, operands[1], 3);
       code_.vpaddq(addresses, addresses, operands[0]);
     }
-    code_.mov(rax, offset);
-    vectors_.gather_lanes(result, x86::ptr(rax, addresses), mask);
+    if (mask) {
+      vectors_.broadcast_constant(result, reinterpret_cast<uint64_t>(&kZeroWord) - step.immediate);
+      vectors_.select_lanes(result, *mask, addresses, result);
+    }
+    vectors_.gather_lanes(result, mask ? result : addresses, static_cast<int32_t>(step.immediate));
   }
 
   /// An inactive lane contributes the operand that leaves every total unchanged, also -0.0.
@@ -283,10 +282,10 @@ class LaneLoop {
       terms = selected;
     }
     const x86::Xmm total = get_accumulator(step).xmm();
-    vectors_.store_lanes(x86::ptr(kFrameRegister, offsetof(Frame, terms)), terms);
+    vectors_.store_lanes(x86::ptr(kFrameRegister, offsetof(Frame, lanes)), terms);
     for (int offset = 0; offset < vectors_.get_register_size(); offset += 8) {
       code_.emit(get_encoding(step.reducer).scalar, total, total,
-                 address_frame(offsetof(Frame, terms) + offset));
+                 address_frame(offsetof(Frame, lanes) + offset));
     }
     code_.vmovsd(address_argument(step.immediate), total);
   }

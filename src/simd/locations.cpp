@@ -19,6 +19,7 @@ void match_regions(std::vector<Step>& steps) {
   for (uint32_t index = 0; index < steps.size(); ++index) {
     const Opcode opcode = steps[index].opcode;
     if (opcode == kIf || opcode == kLoop) starts.push_back(index);
+    if (opcode == kWhile) steps[index].partner = starts.back();
     if (opcode == kEndIf || opcode == kEndLoop) {
       steps[index].partner = starts.back();
       steps[starts.back()].partner = index;

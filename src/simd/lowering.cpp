@@ -150,10 +150,11 @@ class Lowering {
     }
   }
 
-  /// The copies of the back edge precede kEndLoop, and so also run in the last pass. A phi that is
-  /// read from then on is a copy of the variable that they assign.
+  /// The copies of the back edge precede kEndLoop, and so also run in the last pass, unless a
+  /// kWhile ends it. A phi that is read from then on is a copy of the variable that they assign.
   void begin_loop(ValueId loop) {
     const ValueId end = find_loop_end(loop);
+    const bool is_while_loop = is_always_true(instructions_[end].operands[0]);
     Region region = {loop, summaries_.size()};
     std::vector<Copy> entry_copies;
     std::vector<Copy> head_copies;
@@ -161,7 +162,8 @@ class Lowering {
       if (!is_live_[phi]) continue;
       const ValueId initial = instructions_[phi].operands[0];
       const ValueId next = instructions_[phi].operands[1];
-      const ValueId variable = last_uses_[phi] < end ? phi : add_value(is_varying(phi));
+      const ValueId variable =
+          last_uses_[phi] < (is_while_loop ? INT32_MAX : end) ? phi : add_value(is_varying(phi));
       if (variable != phi) head_copies.push_back({phi, variable});
       entry_copies.push_back({variable, initial});
       region.back_edge_copies.push_back({variable, next});
@@ -206,6 +208,9 @@ class Lowering {
       case kIf:
         add_branch(instruction);
         regions_.push_back({id, summaries_.size()});
+        return summaries_.push_back({instruction.operands[0], kNoValue});
+      case kWhile:
+        add_branch(instruction);
         return summaries_.push_back({instruction.operands[0], kNoValue});
       case kEndIf:
         std::fill(may_be_skipped_.begin() + regions_.back().start, may_be_skipped_.begin() + id,

@@ -30,7 +30,8 @@ struct Step : Instruction {
   ValueId result = kNoValue;
   /// Whether the step processes every lane. That holds for kAny, although its result is uniform.
   bool is_varying = false;
-  /// For kIf, kLoop and kEndLoop, the index of the step at the other end of the region.
+  /// For kIf, kLoop and kEndLoop, the index of the step at the other end of the region. For kWhile,
+  /// that of its kLoop.
   uint32_t partner = 0;
   /// For kIf, the values that the region defines and that are used after it.
   std::vector<SkippedValue> skipped_values;

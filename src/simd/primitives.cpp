@@ -5,6 +5,7 @@
 #include "math/array_functions.h"
 #include "simd/arithmetic.h"
 #include "simd/chunks.h"
+#include "simd/division.h"
 #include "simd/random_words.h"
 
 namespace alate::simd {
@@ -124,8 +125,7 @@ bool run_check(const Step& step, Frame& frame) {
 
 bool run_any(const Step& step, Frame& frame) {
   const uint64_t* masks = frame.words + step.sources[0].index;
-  frame.words[step.destination.index] =
-      make_mask(std::any_of(masks, masks + frame.lane_count, std::identity()));
+  frame.words[step.destination.index] = make_mask(!are_all_zero(masks, frame.lane_count));
   return true;
 }
 
@@ -185,28 +185,6 @@ template <Opcode kOpcode>
   return true;
 }
 
-/// Multiplies by the reciprocal of a positive uniform divisor. The estimate is at most 1 too small.
-template <Opcode kOpcode>
-bool run_division(const Step& step, Frame& frame) {
-  const uint64_t divisor = frame.words[step.sources[1].index];
-  if (step.sources[1].is_varying || static_cast<int64_t>(divisor) <= 0) {
-    return run_arithmetic<kOpcode>(step, frame);
-  }
-  const uint64_t reciprocal = UINT64_MAX / divisor;
-  uint64_t* results = frame.words + step.destination.index;
-  visit_lanes(step, frame, [=](int64_t lane, uint64_t dividend, uint64_t, uint64_t) {
-    const uint64_t sign = -(dividend >> 63);
-    const uint64_t magnitude = (dividend ^ sign) - sign;
-    const auto estimate = static_cast<uint64_t>(__uint128_t{magnitude} * reciprocal >> 64);
-    const uint64_t excess = magnitude - estimate * divisor;
-    const uint64_t unsigned_result = kOpcode == kQuotient ? estimate + uint64_t{excess >= divisor}
-                                                          : std::min(excess, excess - divisor);
-    const uint64_t result = (unsigned_result ^ sign) - sign;
-    results[lane] = kOpcode == kModulo ? result + (divisor & -(result >> 63)) : result;
-  });
-  return true;
-}
-
 Primitive select_array_function(Opcode opcode) {
   using Functions = math::ArrayFunctions;
   constexpr Primitive kPrimitives[] = {
@@ -246,7 +224,7 @@ Primitive select_variant(const Step& step) {
   } else if constexpr (kOpcode >= kExp && kOpcode <= kAtan2) {
     return select_array_function(kOpcode);
   } else if constexpr (kOpcode >= kQuotient && kOpcode <= kModulo) {
-    return run_division<kOpcode>;
+    return select_division_primitive(step);
   } else if constexpr (kOpcode == kRandomWord) {
     return select_random_primitive(step.instruction_set);
   } else if constexpr (is_arithmetic(kOpcode)) {

@@ -70,8 +70,7 @@ void generate_blocks(const Step& step, RandomBlocks& blocks, int64_t count) {
     streams[lane] = stream;
     counters[lane] = position / 4;
   });
-  static constexpr RandomBlocks::Lanes kZeros{};
-  if (count > blocks.lane_count || !std::equal(results, results + count, kZeros.data())) {
+  if (count > blocks.lane_count || !are_all_zero(results, count)) {
     if (count > blocks.lane_count || !has_shared_generator(step)) {
       generate_blocks(step, blocks, count);
     } else {

@@ -1,5 +1,6 @@
 #include "simd/uniform_emitter.h"
 
+#include <bit>
 #include <utility>
 
 #include "simd/encodings.h"
@@ -17,19 +18,6 @@ using x86::xmm0;
 using x86::xmm1;
 using x86::xmm2;
 using x86::xmm3;
-
-bool is_comparison(Opcode opcode) {
-  return (opcode >= kEqual && opcode <= kFitsFixnum) ||
-         (opcode >= kFloatEqual && opcode <= kFloatLessEqual);
-}
-
-/// Whether the code of `block` starts with test_mask(mask).
-bool starts_with_test(const Block& block, ValueId mask) {
-  const Step* step = block.step;
-  return step != nullptr && !step->is_varying && step->operands[0] == mask &&
-         step->mask == kNoValue &&
-         (block.kind == Block::Kind::kControl || step->opcode == kCheck || step->opcode == kSelect);
-}
 
 }  // namespace
 
@@ -103,7 +91,10 @@ void UniformEmitter::emit_block(const Block& block) {
   if (opcode == kSelect) return emit_select(step);
   if (opcode == kCheck) return emit_check(step);
   if (!is_arithmetic(opcode)) return emit_access(step);
-  if (is_comparison(opcode)) return emit_comparison(block);
+  if (is_comparison(opcode)) return define_mask(block, compare_operands(step));
+  if (opcode == kXor && pending_condition_) {
+    return define_mask(block, x86::negateCond(test_mask(step.operands[0])));
+  }
   if (opcode >= kQuotient && opcode <= kModulo) return emit_division(step);
   return opcode >= kFloatAdd ? emit_float_operation(step) : emit_integer_operation(step);
 }
@@ -133,19 +124,21 @@ void UniformEmitter::emit_select(const Step& step) {
 }
 
 void UniformEmitter::emit_check(const Step& step) {
-  asmjit::Label failure = code_.get_exit(Outcome::kCheckFailed);
-  if (step.operands[1] != kNoValue) {
-    failure = code_.defer_code([&code = code_, &step, failure] {
+  const asmjit::Label failure = code_.get_exit(Outcome::kCheckFailed);
+  if (step.mask == kNoValue && step.operands[1] == kNoValue)
+    return jump_unless(step.operands[0], failure);
+  const asmjit::Label done = code_.newLabel();
+  jump_unless(step.operands[0], code_.defer_code([this, &step, failure, done] {
+    if (step.mask != kNoValue) jump_unless(step.mask, done);
+    if (step.operands[1] != kNoValue) {
       // The primitive finds the failed iteration. Its uniform inputs may not be in the Frame.
-      code.mov(address_location(step.sources[0]), 0);
-      code.mov(address_location(step.sources.back()), -1);
-      code.call_primitive(step);
-      code.jmp(failure);
-    });
-  }
-  if (step.mask == kNoValue) return jump_unless(step.operands[0], failure);
-  code_.emit(x86::Inst::kIdCmp, load_register(step.operands[0], rax), load_operand(step.mask, rcx));
-  code_.jb(failure);
+      code_.mov(address_location(step.sources[0]), 0);
+      code_.mov(address_location(step.sources.back()), -1);
+      code_.call_primitive(step);
+    }
+    code_.jmp(failure);
+  }));
+  code_.bind(done);
 }
 
 void UniformEmitter::emit_access(const Step& step) {
@@ -196,18 +189,29 @@ CondCode UniformEmitter::compare_operands(const Step& step) {
   return step.opcode == kLess ? CondCode::kL : CondCode::kB;
 }
 
-void UniformEmitter::emit_comparison(const Block& block) {
-  const ValueId mask = block.step->result;
-  const CondCode condition = compare_operands(*block.step);
+bool UniformEmitter::is_tested_next(const Block& block) const {
   const Schedule& schedule = code_.get_schedule();
-  for (const Block* next = &block + 1;
-       next <= &schedule.blocks.back() && schedule.use_counts[mask] == 1; ++next) {
-    if (starts_with_test(*next, mask)) {
-      pending_condition_ = condition;
-      return;
-    }
-    if (next->kind != Block::Kind::kUniform || next->step->opcode != kCopy) break;
+  const ValueId mask = block.step->result;
+  if (schedule.use_counts[mask] != 1) return false;
+  for (const Block* next = &block + 1; next <= &schedule.blocks.back(); ++next) {
+    if (next->kind != Block::Kind::kUniform && next->kind != Block::Kind::kControl) break;
+    const Step& step = *next->step;
+    if (step.opcode == kCopy) continue;
+    if (step.opcode == kLoad || is_effect(step.opcode)) return step.mask == mask;
+    return step.operands[0] == mask &&
+           (next->kind == Block::Kind::kControl || step.opcode == kCheck ||
+            step.opcode == kSelect ||
+            (step.opcode == kXor && code_.get_constant(step.operands[1]) == -1));
   }
+  return false;
+}
+
+void UniformEmitter::define_mask(const Block& block, CondCode condition) {
+  if (is_tested_next(block)) {
+    pending_condition_ = condition;
+    return;
+  }
+  const ValueId mask = block.step->result;
   const x86::Gpq result = choose_register(mask, rax);
   code_.mov(result.r32(), 0);
   code_.set(condition, result.r8());
@@ -215,7 +219,44 @@ void UniformEmitter::emit_comparison(const Block& block) {
   move_word(get_home(mask), result);
 }
 
+/// Granlund and Montgomery, "Division by invariant integers using multiplication". The floor of
+/// n / d is the complement of that of ~n / d, so the dividend has 63 bits and the multiplier 64.
+void UniformEmitter::emit_constant_division(const Step& step, uint64_t divisor) {
+  const int bit_count = std::bit_width(divisor - 1);
+  const auto emit_floor = [this, divisor, bit_count] {  // Of rax, in rdx.
+    if (std::has_single_bit(divisor)) {
+      code_.mov(rdx, rax);
+      code_.shr(rdx, bit_count);
+    } else {
+      code_.mul(code_.intern_constant((__uint128_t{1} << (63 + bit_count)) / divisor + 1));
+      code_.shr(rdx, bit_count - 1);
+    }
+  };
+  const asmjit::Label done = code_.newLabel();
+  const x86::Gpq dividend = load_register(step.operands[0], rcx);
+  code_.mov(rax, dividend);
+  code_.test(rax, rax);
+  code_.js(code_.defer_code([this, &step, emit_floor, done] {
+    const asmjit::InstId reflection =
+        step.opcode == kModulo ? x86::Inst::kIdNot : x86::Inst::kIdNeg;
+    code_.emit(reflection, rax);
+    emit_floor();
+    code_.emit(reflection, rdx);
+    code_.jmp(done);
+  }));
+  emit_floor();
+  code_.bind(done);
+  if (step.opcode != kQuotient) {
+    code_.imul(rdx, code_.intern_constant(-divisor));
+    code_.add(rdx, dividend);
+  }
+  move_word(get_home(step.result), rdx);
+}
+
 void UniformEmitter::emit_division(const Step& step) {
+  if (const int64_t constant = code_.get_constant(step.operands[1]).value_or(0); constant > 0) {
+    return emit_constant_division(step, constant);
+  }
   const asmjit::Label done = code_.newLabel();
   const x86::Gpq divisor = load_register(step.operands[1], rcx);
   move_word(rax, get_home(step.operands[0]));

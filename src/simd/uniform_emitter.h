@@ -39,9 +39,12 @@ class UniformEmitter {
   void emit_select(const Step& step);
   void emit_check(const Step& step);
   void emit_access(const Step& step);
-  void emit_comparison(const Block& block);
+  /// Whether the only use of the result of `block` is a test_mask that finds the flags unchanged.
+  bool is_tested_next(const Block& block) const;
+  void define_mask(const Block& block, x86::CondCode condition);
   x86::CondCode compare_operands(const Step& step);
   void emit_integer_operation(const Step& step);
+  void emit_constant_division(const Step& step, uint64_t divisor);
   void emit_division(const Step& step);
   void emit_float_operation(const Step& step);
 

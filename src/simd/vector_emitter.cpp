@@ -38,7 +38,7 @@ bool has_vector_instructions(const Step& step) {
 }
 
 x86::KReg VectorEmitter::convert_mask(const x86::Vec& mask) {
-  code_.vpmovq2m(k1, mask);
+  if (expansion_ != std::pair(code_.offset(), mask.id())) code_.vpmovq2m(k1, mask);
   return k1;
 }
 
@@ -50,7 +50,7 @@ void VectorEmitter::select_lanes(const x86::Vec& result, const x86::Vec& mask,
                                  const x86::Vec& selected, const x86::Vec& otherwise) {
   if (has_avx512_) {
     constexpr int kSecondSelectsThird = 0xB8;
-    code_.vmovapd(result, otherwise);
+    if (result != otherwise) code_.vmovapd(result, otherwise);
     code_.vpternlogq(result, mask, selected, kSecondSelectsThird);
   } else {
     code_.vblendvpd(result, otherwise, selected, mask);
@@ -80,15 +80,18 @@ void VectorEmitter::store_lanes(const x86::Mem& destination, const x86::Vec& val
   }
 }
 
-void VectorEmitter::gather_lanes(const x86::Vec& result, const x86::Mem& source, const Mask& mask) {
-  const x86::Vec scratch = get_scratch();
-  code_.vxorpd(result, result, result);
-  if (has_avx512_) {
-    mask ? code_.vpmovq2m(k1, *mask) : code_.kxnorw(k1, x86::k0, x86::k0);
-    code_.k(k1).vgatherqpd(result, source);
-  } else {
-    mask ? code_.vmovapd(scratch, *mask) : code_.vpcmpeqq(scratch, scratch, scratch);
-    code_.vgatherqpd(result, source, scratch);
+void VectorEmitter::gather_lanes(const x86::Vec& result, const x86::Vec& addresses,
+                                 int32_t offset) {
+  store_lanes(x86::ptr(kFrameRegister, offsetof(Frame, lanes)), addresses);
+  for (size_t index = 0; index < static_cast<size_t>(get_register_size()) / 16; ++index) {
+    const x86::Xmm pair = (index == 0 ? result : get_scratch()).xmm();
+    code_.mov(x86::rax, address_frame(offsetof(Frame, lanes) + 16 * index));
+    code_.vmovsd(pair, x86::qword_ptr(x86::rax, offset));
+    code_.mov(x86::rax, address_frame(offsetof(Frame, lanes) + 16 * index + 8));
+    code_.vmovhpd(pair, pair, x86::qword_ptr(x86::rax, offset));
+    if (index == 0) continue;
+    has_avx512_ ? code_.vinsertf64x2(result, result, pair, index)
+                : code_.vinsertf128(result, result, pair, index);
   }
 }
 
@@ -124,6 +127,7 @@ bool VectorEmitter::emit_avx512_sequence(const Step& step, const x86::Vec& resul
     case kFloatLessEqual:
       code_.emit(encoding.vector, k1, a, b, encoding.immediate);
       code_.vpmovm2q(result, k1);
+      expansion_ = {code_.offset(), result.id()};
       return true;
     case kFitsFixnum: {
       constexpr int kFirstEqualsSecond = 0xC3;

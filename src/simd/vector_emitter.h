@@ -35,8 +35,8 @@ class VectorEmitter {
   void broadcast_constant(const x86::Vec& result, uint64_t word);
   void load_lanes(const x86::Vec& result, const x86::Mem& source, const Mask& mask = {});
   void store_lanes(const x86::Mem& destination, const x86::Vec& value, const Mask& mask = {});
-  /// The index of `source` is a vector register.
-  void gather_lanes(const x86::Vec& result, const x86::Mem& source, const Mask& mask);
+  /// Uses scalar loads, which are as fast as a gather instruction. `result` may be `addresses`.
+  void gather_lanes(const x86::Vec& result, const x86::Vec& addresses, int32_t offset);
   /// Sets a bit of eax for each true lane of `mask`.
   void extract_mask_bits(const x86::Vec& mask);
 
@@ -48,6 +48,8 @@ class VectorEmitter {
 
   Emitter& code_;
   bool has_avx512_;
+  /// The end of the last instruction that expanded k1, and its destination.
+  std::pair<size_t, uint32_t> expansion_;
 };
 
 }  // namespace alate::simd

@@ -197,6 +197,42 @@ TEST(KernelTest, AttributesFailedUniformCheckToItsBatch) {
   }
 }
 
+/// Divides by a constant, both in scalar code and in the lanes.
+void check_division(Opcode opcode, int64_t dividend, int64_t divisor) {
+  Program program;
+  const ValueId uniform = program.append(kArgument);
+  const ValueId constant = program.append({.opcode = kConstant, .immediate = divisor});
+  program.append(
+      {kReduce, {program.append(opcode, uniform, constant), kNoValue, kNoValue}, kNoValue, 1});
+  program.append(kBody);
+  const ValueId varying = program.append(kAdd, uniform, program.append(kIteration));
+  program.append(kReduce, program.append(opcode, varying, constant));
+  const std::vector expected(2, evaluate_arithmetic(opcode, dividend, divisor, 0, 0));
+  for (const auto& kernel : create_kernels(program)) {
+    std::vector<uint64_t> arguments(2, dividend);
+    Invocation invocation = {.arguments = arguments.data(), .end = 1};
+    ASSERT_EQ(kernel->run(invocation), Outcome::kFinished);
+    ASSERT_EQ(arguments, expected) << get_opcode_name(opcode) << " " << dividend << " " << divisor;
+  }
+}
+
+TEST(KernelTest, DividesAtBoundariesOfEachMethod) {
+  std::vector<int64_t> operands;
+  for (const int exponent : {0, 3, 50, 62, 63}) {
+    for (const int offset : {-1, 0, 1}) {
+      const uint64_t magnitude = (uint64_t{1} << exponent) + offset;
+      operands.insert(operands.end(),
+                      {static_cast<int64_t>(magnitude), static_cast<int64_t>(-magnitude)});
+    }
+  }
+  for (const Opcode opcode : {kQuotient, kRemainder, kModulo}) {
+    for (const int64_t dividend : operands) {
+      for (const int64_t divisor : operands)
+        ASSERT_NO_FATAL_FAILURE(check_division(opcode, dividend, divisor));
+    }
+  }
+}
+
 TEST(KernelTest, RejectsOversizedProgram) {
   Program program;
   program.append(kBody);

@@ -137,7 +137,7 @@ class ProgramGenerator {
       if (kind == 0 && max_depth > 0) {
         add_if(max_depth - 1);
       } else if (kind == 1 && max_depth > 0) {
-        add_loop(max_depth - 1);
+        draw_index(2) == 0 ? add_loop(max_depth - 1) : add_while_loop(max_depth - 1);
       } else if (kind < 4 && has_calls_) {
         add_function_call();
       } else if (kind < 9) {
@@ -286,6 +286,27 @@ class ProgramGenerator {
     define(kInteger, updates[4]);
     define(kFloat, updates[5]);
     if (iteration_ == kNoValue) define(kInteger, phis[4]);
+  }
+
+  void add_while_loop(int max_depth) {
+    const Scope outer = scope_;
+    const std::array initial_values = {add_constant(0), choose_value(kInteger),
+                                       choose_value(kFloat)};
+    const ValueId pass = program_.append(kLoop) + 1;
+    for (const ValueId initial : initial_values) program_.append(kPhi, initial);
+    const ValueId repeats = program_.append(kLess, pass, add_constant(draw_index(4)));
+    program_.append(kIf, repeats);
+    for (const Type type : {kInteger, kFloat}) define(type, pass + 1 + type);
+    add_statements(draw_index(10), max_depth);
+    const ValueId next_pass = program_.append(kAdd, pass, add_constant(1));
+    program_.instructions[pass].operands[1] = next_pass;
+    for (const Type type : {kInteger, kFloat}) {
+      program_.instructions[pass + 1 + type].operands[1] = choose_value(type);
+    }
+    program_.append(kEndIf);
+    program_.append(kEndLoop, repeats);
+    scope_ = outer;
+    for (const Type type : {kInteger, kFloat}) define(type, pass + 1 + type);
   }
 
   /// It keeps all values live at once, which forces spills.
