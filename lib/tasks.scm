@@ -67,16 +67,25 @@
                          (cons 'returned (%call-at-task-home task operation)))))
           (('down . _) #f))))
 
-;; Runs one task per position of `lists`, up to the end of the shortest. (add-task! group elements)
-;; adds the task for the elements at one position.
-(define (%map-tasks caller proc lists add-task!)
+;; Returns a group with one task per position of `lists`, up to the end of the shortest.
+;; (add-task! group elements) adds the task for the elements at one position.
+(define (%make-map-group caller proc lists add-task!)
   (for-each (lambda (elements)
               (unless (list? elements) (%raise-argument-error caller "a list" elements)))
             lists)
-  (let ((group (%make-checked-task-group caller proc #f))
-        (task-count (apply min (map length lists))))
+  (let ((group (%make-checked-task-group caller proc #f)))
     (apply for-each (lambda elements (add-task! group elements)) lists)
-    (%run-task-group! group)
+    group))
+
+(define (%sum-tasks caller proc lists add-task!)
+  (let ((group (%make-map-group caller proc lists add-task!)))
+    (%run-task-group! group #t)
+    (%complete-sum (%take-task-sum! group))))
+
+(define (%map-tasks caller proc lists add-task!)
+  (let* ((group (%make-map-group caller proc lists add-task!))
+         (task-count (apply min (map length lists))))
+    (%run-task-group! group #f)
     (do ((count task-count (- count 1))
          (results '() (cons (%take-last-task-result! group) results)))
         ((zero? count) results))))
@@ -95,11 +104,11 @@
 ;; one length, by position; hash tables, by key; and nestings of those. Exact 0 is the identity of
 ;; every shape. A sum of floats is rounded once, so it does not depend on placement or timing.
 (define (parallel-sum proc elements . other-lists)
-  (%sum-values (%map-tasks 'parallel-sum proc (cons elements other-lists) %add-task!)))
+  (%sum-tasks 'parallel-sum proc (cons elements other-lists) %add-task!))
 
 ;; As `dataset-map`, but adds the results as `parallel-sum` does.
 (define (dataset-sum proc names . other-lists)
-  (%sum-values (%map-tasks 'dataset-sum proc (cons names other-lists) %add-dataset-task!)))
+  (%sum-tasks 'dataset-sum proc (cons names other-lists) %add-dataset-task!))
 
 (define (%add-dataset-task! group elements)
   (%add-task! group (cdr elements) (car elements)))

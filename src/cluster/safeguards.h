@@ -142,6 +142,19 @@ enum class Safeguard : uint8_t {
   kJobRunnerProbe,      ///< A runner is asked directly before its job is taken over.
   kJobResultRetention,  ///< A result waits in memory while the disks are full.
 
+  // Relays and sums.
+  kTaskEntry,              ///< A client sends a map to one server.
+  kRelayTree,              ///< A node sends a map to a bounded number of others.
+  kRelayLossReport,        ///< A relay reports the attempts that it lost with an epoch.
+  kAdoptionWait,           ///< The relays keep an attempt until the caller has adopted it.
+  kDirectAttemptSurvival,  ///< The failure of a relay does not end a direct attempt.
+  kLongAttemptAdoption,    ///< An attempt that runs long becomes direct.
+  kHedgeBudget,            ///< Hedges are a bounded fraction of a node's attempts.
+  kPartialSums,            ///< Relays add the results of a sum.
+  kFirstAttemptSums,       ///< They add only those of first attempts.
+  kSummandReplacement,     ///< A partial sum replaces the results of its tasks' hedges.
+  kPartialSumCheck,        ///< It is discarded if one of its tasks is bound to another attempt.
+
   kCount,
 };
 

@@ -33,6 +33,7 @@ enum class ServiceId : uint8_t {
   kGroups,
   kPayloadRequests,
   kDatasets,
+  kTaskRelay,
   kTaskDispatcher,
   kTaskExecutor,
   kJobs,

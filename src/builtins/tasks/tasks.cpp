@@ -5,6 +5,7 @@
 #include "builtins/data/random.h"
 #include "builtins/tasks/task_support.h"
 #include "bytecode/closure.h"
+#include "codec/sums/partial_sum.h"
 #include "codec/wire/deferred_message.h"
 #include "codec/wire/node_blob.h"
 #include "codec/wire/wire.h"
@@ -26,7 +27,8 @@ constexpr size_t kTaskOverheadBytes = 2048;
 struct AwaitedGroup : TaskGroup {
   /// Charges the caller for a result that has arrived.
   void charge_result(const Task& task) {
-    *held_bytes += task.result.bytes.size() - task.argument.bytes.size();
+    // The dispatcher merges the parts of a sum, so they do not accumulate.
+    *held_bytes += (is_sum ? 0 : task.result.bytes.size()) - task.argument.bytes.size();
     uncharged_bytes += task.result.bytes.size();
     for (const BlobPtr& blob : task.result.dependencies.blobs) {
       if (NodeBlob::from_pointer(blob).get_owner().replace_payer(kNoPayer, share->get_payer())) {
@@ -96,7 +98,7 @@ class TaskHandle final : public BoundObject {
 
 Value wait_for_task_room(CallContext& call) {
   const TaskLevel level = get_task_level(get_current_owner().get_id());
-  TaskPacer& pacer = get_task_component().get_dispatcher().get_pacer();
+  TaskPacer& pacer = get_task_component().get_pacer();
   if (const NodeLock lock;
       !has_started_request() && (is_in_critical_section() || !pacer.is_congested(level))) {
     return kUnspecified;
@@ -235,11 +237,12 @@ Value get_task_index(CallContext& call, Value raised) {
   return ConditionRef::matches(raised) ? load_slot(raised, ConditionRef::kTaskIndex) : kFalse;
 }
 
-Value run_group(CallContext& call, TaskHandle& handle) {
+Value run_group(CallContext& call, TaskHandle& handle, bool is_sum) {
   if (is_in_critical_section()) set_migration_deferred(false);  // The request raises.
   const auto answer = await_request([&](RequestToken token) {
     // The tasks of a map end with their caller.
     set_request_state({nullptr, [group = handle.group](void*) { cancel_group(group); }});
+    handle.group->is_sum = is_sum;
     add_waiter(*handle.group, token);
     submit_group(handle);
   });
@@ -274,6 +277,20 @@ Value take_last_result(Heap& heap, TaskHandle& handle) {
     handle.release_group();
   }
   return result;
+}
+
+Value take_sum(Heap& heap, TaskHandle& handle) {
+  set_migration_deferred(false);
+  std::vector<Task> tasks = std::move(handle.group->tasks);
+  {
+    const NodeLock lock;
+    handle.release_group();
+  }
+  std::vector<Payload> parts;
+  for (Task& task : tasks) {
+    if (!task.result.bytes.empty()) parts.push_back(std::move(task.result));
+  }
+  return finish_sum(heap, parts);
 }
 
 AttemptRequest& get_current_attempt() {
@@ -356,10 +373,12 @@ constexpr Builtin kTaskBuiltins[] = {
     {"(%add-task! group arguments [dataset-name])", "Adds a task to a group before it is started.",
      invoke_builtin<add_task>},
     {"(%start-task-group! group)", "Starts the tasks.", invoke_builtin<start_group>},
-    {"(%run-task-group! group)", "Starts the tasks, waits for them and raises the first error.",
-     invoke_builtin<run_group>},
+    {"(%run-task-group! group sum?)",
+     "Starts the tasks, waits for them and raises the first error.", invoke_builtin<run_group>},
     {"(%take-last-task-result! group)", "Removes the last task of a group and returns its result.",
      invoke_builtin<take_last_result>},
+    {"(%take-task-sum! group)", "Returns the argument for `%complete-sum`.",
+     invoke_builtin<take_sum>},
     {"(%get-task-procedure)", "Installs the task's parameter bindings and returns its procedure.",
      invoke_builtin<get_task_procedure>},
     {"(%get-task-arguments)", "Returns the task's arguments, preceded by its dataset if any.",

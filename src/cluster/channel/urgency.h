@@ -39,6 +39,7 @@ constexpr UrgencyLimiter make_urgency_limiter(ServiceId service) {
   switch (service) {
     case ServiceId::kTransfer:
     case ServiceId::kDatasets:
+    case ServiceId::kTaskRelay:
     case ServiceId::kTaskDispatcher:
     case ServiceId::kTaskExecutor:
       return {std::chrono::microseconds(500), 4096};

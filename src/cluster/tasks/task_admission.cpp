@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/tasks/task_executor.h"
-
 namespace alate {
 namespace {
 
@@ -22,7 +20,6 @@ struct TaskAdmission::Attempt {
   const AttemptId id;
   const TaskLevel level;
   AttemptRequest request;  // Until the start.
-  uint8_t weight = 0;
   bool is_permitted = false;
   bool is_killed = false;
   bool has_handle = true;
@@ -55,7 +52,7 @@ class TaskAdmission::AttemptHandle final : public AttemptProcesses {
 };
 
 std::unique_ptr<AttemptProcesses> TaskAdmission::add_attempt(AttemptRequest request,
-                                                             bool is_permitted, uint8_t weight) {
+                                                             bool is_permitted) {
   const TaskLevel level = request.batch->account->get_level();
   auto& batches = accounts_[level.account].queues[level.depth].batches;
   if (batches.empty() || batches.back().batch != request.batch) {
@@ -63,8 +60,8 @@ std::unique_ptr<AttemptProcesses> TaskAdmission::add_attempt(AttemptRequest requ
     pending_accounts_.insert(level.account);
     endpoint_.request_flush(ServiceId::kTaskExecutor);
   }
-  auto attempt = std::make_shared<Attempt>(
-      Attempt{request.id, level, std::move(request), weight, is_permitted});
+  auto attempt =
+      std::make_shared<Attempt>(Attempt{request.id, level, std::move(request), is_permitted});
   batches.back().attempts.push_back(attempt);
   return std::make_unique<AttemptHandle>(*this, std::move(attempt));
 }
@@ -98,7 +95,8 @@ std::optional<uint32_t> TaskAdmission::select_depth(Account& account) {
   for (auto& [depth, queue] : account.queues) {
     const QueuedBatch& oldest = queue.batches.front();
     const TaskLevel deeper_level{oldest.batch->account->get_level().account, depth + 1};
-    const Instant deeper_time = std::min(oldest_arrival, pacer_.get_oldest_wait_time(deeper_level));
+    const Instant deeper_time =
+        std::min(oldest_arrival, relay_.get_pacer().get_oldest_wait_time(deeper_level));
     if (deeper_time != Instant::max() && !queue.blocked_since) {
       queue.blocked_since = endpoint_.get_now();
     }
@@ -147,17 +145,7 @@ void TaskAdmission::start_next_attempt(Account& account, uint32_t depth) {
   if (!attempt->has_handle) return;
   account.starting_attempts.push_back(attempt->id);
   ++running_attempts_[attempt->level].count;
-  report_start(attempt->id, attempt->weight);
-}
-
-void TaskAdmission::report_start(const AttemptId& id, uint8_t weight) {
-  StartReport& report = start_reports_[id.task.node];
-  ByteWriter writer(report.frame);
-  if (report.frame.empty()) writer.write_fixed(DispatcherFrame::kStarted);
-  write_attempt_id(writer, id);
-  if ((report.weight += weight) < kStartReportWeight) return;
-  endpoint_.send_frame(id.task.node, ServiceId::kTaskDispatcher, report.frame);
-  start_reports_.erase(id.task.node);
+  relay_.report_start(attempt->id);
 }
 
 void TaskAdmission::release_attempt(const Attempt& attempt) {

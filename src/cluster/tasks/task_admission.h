@@ -8,14 +8,9 @@
 #include <set>
 #include <vector>
 
-#include "cluster/tasks/task_pacer.h"
+#include "cluster/tasks/task_relay.h"
 
 namespace alate {
-
-class AttemptProcesses;
-class TaskHost;
-struct AttemptBatch;
-struct AttemptRequest;
 
 /// A TaskExecutor's queue. It turns an attempt into a process only when a worker is about to run
 /// it, and nested tasks first, so that a tree of tasks is traversed depth first.
@@ -29,22 +24,20 @@ struct AttemptRequest;
 ///    tasks that wait for each other cannot deadlock.
 class TaskAdmission {
  public:
-  TaskAdmission(Endpoint& endpoint, const TaskPacer& pacer, TaskHost& host, size_t thread_count)
+  TaskAdmission(Endpoint& endpoint, TaskRelay& relay, TaskHost& host, size_t thread_count)
       : endpoint_(endpoint),
-        pacer_(pacer),
+        relay_(relay),
         host_(host),
         max_starting_count_(8 * thread_count),
         min_running_count_(2 * thread_count) {}
 
-  /// As TaskHost::start_attempt, which a later `start_attempts` calls. `weight` is the attempt's
-  /// part of its caller's window. Keep the result until the attempt ends.
-  std::unique_ptr<AttemptProcesses> add_attempt(AttemptRequest request, bool is_permitted,
-                                                uint8_t weight);
+  /// As TaskHost::start_attempt, which a later `start_attempts` calls. Keep the result until the
+  /// attempt ends.
+  std::unique_ptr<AttemptProcesses> add_attempt(AttemptRequest request, bool is_permitted);
   /// Call in each flush of the executor.
   void start_attempts();
   /// The attempt's process has begun to run. May start other attempts.
   void report_running(const TaskLevel& level, const AttemptId& id);
-  void handle_epoch_end(NodeId caller) { start_reports_.erase(caller); }
 
  private:
   struct Attempt;
@@ -68,21 +61,16 @@ class TaskAdmission {
     std::optional<double> initial_pressure;
     std::optional<Instant> blocked_since;  // By memory, with no attempt ending meanwhile.
   };
-  struct StartReport {
-    Bytes frame;
-    size_t weight = 0;
-  };
 
   void start_account_attempts(uint64_t account_key);
   std::optional<uint32_t> select_depth(Account& account);
   bool is_short_of_memory(const AttemptBatch& batch);
   void start_next_attempt(Account& account, uint32_t depth);
-  void report_start(const AttemptId& id, uint8_t weight);
   void release_attempt(const Attempt& attempt);
   void schedule_retry();
 
   Endpoint& endpoint_;
-  const TaskPacer& pacer_;
+  TaskRelay& relay_;
   TaskHost& host_;
   const size_t max_starting_count_;
   const size_t min_running_count_;  // Of a level, however short of memory its account is.
@@ -90,7 +78,6 @@ class TaskAdmission {
   /// Those with a queued attempt that may have room for another starting one.
   std::set<uint64_t> pending_accounts_;
   boost::unordered_flat_map<TaskLevel, RunningAttempts> running_attempts_;
-  std::map<NodeId, StartReport> start_reports_;
   bool is_retry_scheduled_ = false;
 };
 

@@ -12,6 +12,22 @@ constexpr std::chrono::hours kCancellationLifetime{1};
 
 }  // namespace
 
+void TaskDispatcher::adopt_attempt(const AttemptId& id, NodeId executor, bool is_permitted) {
+  const AttemptLocation location = find_attempt(id);
+  const auto send = [&](ExecutorFrame type) {
+    send_attempt_frame(services_.endpoint, executor, type, id);
+  };
+  if (location.attempt == nullptr) return send(ExecutorFrame::kCancel);
+  location.attempt->node = executor;
+  if (!relay_.make_route_direct(id, executor))
+    return handle_lost_attempt(location, ResultKind::kAbandoned, kNoNode);
+  // A process on another node may have obtained a decision first.
+  Task& task = location.group->tasks[location.index];
+  if (task.exclusivity != Exclusivity::kNone) send(ExecutorFrame::kExclusive);
+  if (task.is_claimed && !location.group->request_parent_claim) send(ExecutorFrame::kPermit);
+  task.is_claimed |= is_permitted;
+}
+
 void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_claim) {
   Endpoint& endpoint = services_.endpoint;
   const AttemptLocation location = find_attempt(id);
@@ -39,7 +55,7 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
     const TaskAttempt& claimant = is_enabled(Safeguard::kClaimCancellation)
                                       ? cancel_other_attempts(location)
                                       : *location.attempt;
-    task.is_claimed = true;
+    task.is_claimed = task.is_bound = true;
     if (group.request_parent_claim && is_enabled(Safeguard::kParentClaim))
       return std::function(group.request_parent_claim)();
     send_decision(id, claimant, ExecutorFrame::kPermit);
@@ -57,10 +73,12 @@ std::optional<AttemptId> TaskDispatcher::make_exclusive(const AttemptId& id, Exc
   }
   const TaskGroupPtr& group = location.group;
   group->may_have_caused_effects |= reason == Exclusivity::kDatasetPut;
+  group->tasks[location.index].is_bound = true;
   Exclusivity& exclusivity = group->tasks[location.index].exclusivity;
   if (std::exchange(exclusivity, std::max(exclusivity, reason)) == Exclusivity::kNone) {
     const NodeId executor = cancel_other_attempts(location).node;
-    send_attempt_frame(services_.endpoint, executor, ExecutorFrame::kExclusive, id);
+    if (executor != kNoNode)
+      send_attempt_frame(services_.endpoint, executor, ExecutorFrame::kExclusive, id);
   }
   return group->request_parent_claim ? group->parent : std::nullopt;
 }
@@ -72,15 +90,14 @@ void TaskDispatcher::send_decision(const AttemptId& id, const TaskAttempt& attem
       send_attempt_frame(services_.endpoint, node, decision, id);
     }
   };
-  send(attempt.node);
+  if (attempt.is_direct()) send(attempt.node);
   std::ranges::for_each(attempt.joined_nodes, send);
 }
 
 void TaskDispatcher::cancel_attempt(TaskGroup& group, size_t index, const TaskAttempt& attempt) {
-  release_attempt(group, attempt);
   unwatch_joined_nodes(attempt);
-  if (!attempt.is_sent) return;
   const AttemptId id = get_attempt_id(group, index, attempt);
+  relay_.remove_attempt(id);
   const bool is_claimed = group.tasks[index].is_claimed;
   send_decision(id, attempt, is_claimed ? ExecutorFrame::kCancelPermitted : ExecutorFrame::kCancel);
   record_cancellation(id);

@@ -1,10 +1,9 @@
-// The life cycle of task groups, and the frames that carry attempts and their results.
+// The life cycle of task groups and their attempts.
 #include "cluster/tasks/task_dispatcher.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "base/mix_bits.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
@@ -13,27 +12,27 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The executor holds a whole frame before it can refuse any of its tasks.
-constexpr size_t kMaxBatchSize = 4 << 20;
+/// Bounds one hold of the node's lock.
+constexpr size_t kTasksPerStep = 1024;
 // A task that crashes its node must not take the whole cluster down.
 constexpr uint8_t kMaxLossCount = 8;
-constexpr Duration kMinStragglerAge = 30ms;
+// After a pause of the caller, every node seems down for a moment. With the failure timeout, this
+// stays under the 5 s within which a failure must be reported.
+constexpr Duration kPlacementTimeout = 600ms;
+constexpr Duration kPlacementRetryInterval = 50ms;
 constexpr Duration kReconnectionTimeout = 30s;
 
 const Failure kCancellation{FailureKind::kCancelled, "the task was cancelled"};
 
 }  // namespace
 
-TaskDispatcher::TaskDispatcher(const ClusterServices& services)
+TaskDispatcher::TaskDispatcher(const ClusterServices& services, TaskRelay& relay, TaskHost& host)
     : services_(services),
-      executors_(services.endpoint, services.membership),
-      pacer_(services.endpoint, std::bind_front(&TaskDispatcher::place_tasks, this)) {
+      relay_(relay),
+      host_(host),
+      hedger_(services.endpoint, std::bind_front(&TaskDispatcher::start_attempt, this)) {
   services.endpoint.register_service(ServiceId::kTaskDispatcher, *this);
-  services.transfer.add_ready_listener([this](NodeId node) {
-    if (!unsent_attempts_.contains(node)) return;
-    nodes_to_flush_.insert(node);
-    services_.endpoint.request_flush(ServiceId::kTaskDispatcher);
-  });
+  relay.set_caller(*this);
 }
 
 void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
@@ -45,9 +44,46 @@ void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
   if (group->shared_counts) group->shared_counts->total += task_count;
   if (group->parent) dependents_[*group->parent].group_serials.insert(group->first_serial);
   if (task_count == 0) return finish_group(group);
-  place_tasks(group);
-  start_tied_attempts(group);
-  schedule_tick();
+  const bool is_pinned = group->pinned_node != kNoNode;
+  group->batch = std::make_shared<AttemptBatch>(
+      AttemptBatch{.group = {services_.endpoint.get_node_id(), group->first_serial},
+                   .lineage = group->lineage,
+                   .is_pinned = is_pinned,
+                   // A task that is never hedged needs no round trip for its claim.
+                   .is_permitted = is_pinned && !group->request_parent_claim,
+                   .is_sum = group->is_sum,
+                   .context = group->context,
+                   .procedure = std::exchange(group->procedure, {}),
+                   .account = host_.open_account(group->context, 0)});
+  supply_attempts(group->first_serial);
+  relay_.place_group(group->batch->group);
+}
+
+void TaskDispatcher::supply_attempts(uint64_t group_serial) {
+  const auto entry = groups_.find(group_serial);
+  if (entry == groups_.end() || entry->second->is_done) return;
+  TaskGroup& group = *entry->second;
+  for (size_t count = 0; count < kTasksPerStep && group.has_unsubmitted_task(); ++count)
+    start_attempt(group, group.take_unsubmitted_index());
+}
+
+void TaskDispatcher::start_attempt(TaskGroup& group, size_t index, NodeId avoided_node,
+                                   HedgeReason hedge_reason) {
+  Task& task = group.tasks[index];
+  task.live_attempts.push_back({.number = ++task.attempt_count});
+  AttemptRequest request{.id = get_attempt_id(group, index, task.live_attempts.back()),
+                         .batch = group.batch,
+                         .dataset_name = *task.dataset_name,
+                         .argument = task.argument,
+                         .executor = group.pinned_node,
+                         .avoided_node = avoided_node,
+                         .hedge_reason = hedge_reason};
+  if (!request.dataset_name.empty() && services_.servers.is_on_client()) {
+    if (const DatasetRecordPtr record = services_.locator.find_record(request.dataset_name))
+      request.dataset_hash = record->metadata.digest;
+  }
+  if (hedge_reason != HedgeReason::kNone) ++counters_.hedged_count;
+  relay_.add_attempt(std::move(request));
 }
 
 void TaskDispatcher::cancel_group(const TaskGroupPtr& group) {
@@ -64,19 +100,35 @@ void TaskDispatcher::fail_group(const TaskGroupPtr& group, size_t index,
     failure->kind = FailureKind::kNodeDownUnknown;
   }
   group->failure = std::move(failure);
-  for (size_t other_index = 0; other_index < group->tasks.size(); ++other_index) {
-    for (const TaskAttempt& attempt : std::exchange(group->tasks[other_index].live_attempts, {})) {
-      cancel_attempt(*group, other_index, attempt);
-    }
-    group->tasks[other_index].argument = {};
-  }
+  group->is_done = true;
+  cancel_tasks(group, 0);
   finish_group(group);
+}
+
+void TaskDispatcher::cancel_tasks(const TaskGroupPtr& group, size_t first_index) {
+  const size_t end_index = std::min(first_index + kTasksPerStep, group->tasks.size());
+  for (size_t index = first_index; index < end_index; ++index) {
+    cancel_task(*group, index);
+    group->tasks[index].argument = {};
+    if (index != group->failed_index) group->tasks[index].result = {};
+  }
+  if (end_index == group->tasks.size()) {
+    groups_.erase(group->first_serial);
+  } else {
+    // A delay of zero would continue in the same hold of the node's lock.
+    services_.endpoint.start_timer(Duration(1), [=, this] { cancel_tasks(group, end_index); });
+  }
+}
+
+void TaskDispatcher::cancel_task(TaskGroup& group, size_t index) {
+  for (const TaskAttempt& attempt : std::exchange(group.tasks[index].live_attempts, {}))
+    cancel_attempt(group, index, attempt);
 }
 
 void TaskDispatcher::finish_group(const TaskGroupPtr& group) {
   group->is_done = true;
-  group->procedure = {};
-  pacer_.remove_group(*group);
+  group->batch.reset();
+  services_.endpoint.cancel_timer(group->straggler_timer);
   if (const auto entry = dependents_.find(group->parent.value_or(AttemptId()));
       entry != dependents_.end()) {
     Dependents& dependents = entry->second;
@@ -86,7 +138,7 @@ void TaskDispatcher::finish_group(const TaskGroupPtr& group) {
     }
   }
   const std::function<void()> on_done = std::exchange(group->on_done, nullptr);
-  groups_.erase(group->first_serial);
+  if (!group->failed_index) groups_.erase(group->first_serial);
   if (on_done) on_done();
 }
 
@@ -100,7 +152,8 @@ std::vector<TaskGroupPtr> TaskDispatcher::list_groups() const {
 TaskCounts TaskDispatcher::count_map_progress(Duration min_age) const {
   TaskCounts counts;
   for (const auto& [serial, group] : groups_) {
-    if (group->tasks.size() > 1 && services_.endpoint.get_now() - group->start_time >= min_age) {
+    if (!group->is_done && group->tasks.size() > 1 &&
+        services_.endpoint.get_now() - group->start_time >= min_age) {
       counts.total += group->tasks.size();
       counts.completed += group->completed_count;
     }
@@ -108,7 +161,7 @@ TaskCounts TaskDispatcher::count_map_progress(Duration min_age) const {
   return counts;
 }
 
-TaskDispatcher::AttemptLocation TaskDispatcher::find_attempt(const AttemptId& id) {
+TaskDispatcher::AttemptLocation TaskDispatcher::find_attempt(const AttemptId& id) const {
   auto entry = groups_.upper_bound(id.task.serial);
   if (entry == groups_.begin()) return {};
   const TaskGroupPtr& group = (--entry)->second;
@@ -116,8 +169,13 @@ TaskDispatcher::AttemptLocation TaskDispatcher::find_attempt(const AttemptId& id
   if (index >= group->tasks.size()) return {};
   auto& attempts = group->tasks[index].live_attempts;
   const auto attempt = std::ranges::find(attempts, id.number, &TaskAttempt::number);
-  if (attempt == attempts.end()) return {};
-  return {group, index, &*attempt};
+  return {group, index, attempt == attempts.end() || group->is_done ? nullptr : &*attempt};
+}
+
+bool TaskDispatcher::is_cancelled(const AttemptId& id) const {
+  if (cancelled_attempts_.contains(id)) return true;
+  const auto [group, index, attempt] = find_attempt(id);
+  return group && group->is_done && !group->tasks[index].live_attempts.empty();
 }
 
 AttemptId TaskDispatcher::get_attempt_id(const TaskGroup& group, size_t index,
@@ -125,86 +183,48 @@ AttemptId TaskDispatcher::get_attempt_id(const TaskGroup& group, size_t index,
   return {{services_.endpoint.get_node_id(), group.first_serial + index}, attempt.number};
 }
 
-void TaskDispatcher::handle_flush() {
-  for (const NodeId node : std::exchange(nodes_to_flush_, {})) {
-    std::vector<AttemptId>& queue = unsent_attempts_[node];
-    send_attempts(node, queue);
-    if (queue.empty()) unsent_attempts_.erase(node);
-  }
-}
-
-// Consecutive attempts of one group share a frame. Those that wait for a segment stay in `queue`.
-void TaskDispatcher::send_attempts(NodeId node, std::vector<AttemptId>& queue) {
-  Transfer& transfer = services_.transfer;
-  Bytes frame;
-  ByteWriter writer(frame);
-  const auto send_frame = [&] {
-    if (!frame.empty()) services_.endpoint.send_frame(node, ServiceId::kTaskExecutor, frame);
-    frame.clear();
-  };
-  const TaskGroup* current_group = nullptr;
-  bool is_procedure_ready = false;
-  std::erase_if(queue, [&](const AttemptId& id) {
-    const auto [group, index, attempt] = find_attempt(id);
-    if (attempt == nullptr) return true;
-    if (std::exchange(current_group, group.get()) != group.get() ||
-        !is_enabled(Safeguard::kTaskBatching)) {
-      send_frame();
-      is_procedure_ready = transfer.prepare_dependencies(node, group->procedure.dependencies);
-    }
-    Task& task = group->tasks[index];
-    if (!is_procedure_ready || !transfer.prepare_dependencies(node, task.argument.dependencies)) {
-      return false;
-    }
-    // A task that is never hedged needs no round trip for its claim.
-    const bool is_permitted = group->pinned_node != kNoNode && !group->request_parent_claim;
-    if (frame.empty()) {
-      writer.write_fixed(ExecutorFrame::kRun);
-      writer.write_byte(is_permitted);
-      writer.write_byte(group->pinned_node != kNoNode);
-      writer.write_bytes(group->context);
-      transfer.write_payload(writer, node, group->procedure);
-    }
-    write_attempt_id(writer, id);
-    writer.write_fixed(mix_bits(group->lineage + mix_bits(index + 1)));
-    writer.write_bytes(task.target->first);
-    if (!task.target->first.empty()) writer.write_fixed(task.target->second.dataset_hash);
-    transfer.write_payload(writer, node, task.argument);
-    writer.write_byte(attempt->window_weight);
-    task.is_claimed = is_permitted;
-    attempt->is_sent = true;
-    if (frame.size() > kMaxBatchSize) send_frame();
-    return true;
-  });
-  send_frame();
-}
-
 void TaskDispatcher::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
   const DispatcherFrame type = read_enum(reader, DispatcherFrame::kClaim);
   if (type == DispatcherFrame::kResults) return handle_results(source, reader);
-  if (type == DispatcherFrame::kStarted) return handle_start_report(reader);
   handle_join(source, read_attempt_id(reader, services_.endpoint.get_node_id()),
               type == DispatcherFrame::kClaim);
 }
 
 void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
-  executors_.record_load(source, reader.read_byte());
   while (!reader.is_at_end()) {
     const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
-    const ResultKind kind = read_enum(reader, ResultKind::kMisplaced);
+    const ResultKind kind = read_enum(reader, ResultKind::kLost);
     const bool has_survivors = reader.read_byte() != 0;
     Payload result = services_.transfer.read_payload(reader, source);
     const AttemptLocation location = find_attempt(id);
     if (location.attempt == nullptr) continue;  // Its cancellation is on the way.
-    if (kind == ResultKind::kMisplaced) {
-      handle_misplaced_attempt(location);
-    } else if (kind >= ResultKind::kAbandoned) {
-      handle_lost_attempt(location, kind);
-      place_tasks(location.group);
+    if (kind >= ResultKind::kAbandoned) {
+      handle_lost_attempt(location, kind, source);
     } else {
       complete_task(location, kind, std::move(result), has_survivors);
     }
+  }
+}
+
+void TaskDispatcher::handle_report(AttemptReport report) {
+  if (report.ids.size() > 1) return handle_partial_sum(std::move(report));
+  const AttemptLocation location = find_attempt(report.ids.front());
+  if (location.attempt == nullptr) return;
+  TaskGroup& group = *location.group;
+  if (report.kind < ResultKind::kAbandoned) {
+    complete_task(location, report.kind, {std::move(report.value)}, false);
+  } else if (report.kind == ResultKind::kMisplaced) {
+    remove_attempt(location);
+    if (group.tasks[location.index].live_attempts.empty()) start_attempt(group, location.index);
+  } else if (report.kind == ResultKind::kUnplaced) {
+    handle_unplaced_attempt(location, std::move(*report.failure));
+  } else if (report.kind == ResultKind::kSilent) {
+    hedger_.handle_silence(group, location.index, *location.attempt, report.node);
+  } else if (report.kind == ResultKind::kRecovered) {
+    cancel_other_attempts(location).is_silent = false;
+  } else {
+    handle_lost_attempt(location, report.kind, report.node);
   }
 }
 
@@ -215,27 +235,48 @@ void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind k
     return fail_group(group, location.index,
                       Failure{FailureKind::kCancelled, "the task was killed"});
   }
+  accept_attempt(location, has_survivors);
+  store_result(*group, location.index, std::move(result));
+  if (kind == ResultKind::kReturned) return handle_progress(group);
+  if (group->shared_counts) --group->shared_counts->completed;
+  fail_group(group, location.index, std::nullopt);
+}
+
+void TaskDispatcher::accept_attempt(const AttemptLocation& location, bool has_survivors) {
+  TaskGroup& group = *location.group;
   const TaskAttempt& winner = cancel_other_attempts(location);
   std::set<NodeId> nodes(winner.joined_nodes.begin(), winner.joined_nodes.end());
   if (has_survivors) nodes.insert(winner.node);
-  group->may_have_caused_effects |= !nodes.empty();
+  Task& task = group.tasks[location.index];
+  task.is_bound |= !nodes.empty();
+  group.may_have_caused_effects |= !nodes.empty();
   unwatch_joined_nodes(winner);
-  permit_survivors(*group, get_attempt_id(*group, location.index, winner), std::move(nodes));
-  release_attempt(*group, winner);
-
-  Task& task = group->tasks[location.index];
+  const AttemptId id = get_attempt_id(group, location.index, winner);
+  permit_survivors(group, id, std::move(nodes));
+  relay_.remove_attempt(id);
   task.live_attempts.clear();
+}
+
+void TaskDispatcher::store_result(TaskGroup& group, size_t index, Payload result) {
+  Task& task = group.tasks[index];
   task.result = std::move(result);
-  if (group->on_result) group->on_result(task);
+  if (group.on_result) group.on_result(task);
   task.argument = {};
-  if (kind == ResultKind::kRaised) return fail_group(group, location.index, std::nullopt);
-  if (group->shared_counts) ++group->shared_counts->completed;
-  if (++group->completed_count == group->tasks.size()) return finish_group(group);
-  if (group->completed_count == (group->tasks.size() + 1) / 2) {
-    const Duration median_age = services_.endpoint.get_now() - group->start_time;
-    group->next_straggler_check =
-        group->start_time + std::max(median_age * 3 / 2, kMinStragglerAge);
-    schedule_tick(group->next_straggler_check);
+  if (group.is_sum && !task.result.bytes.empty() && task.result.dependencies.is_empty()) {
+    group.unmerged_indexes.push_back(index);
+    group.unmerged_size += task.result.bytes.size();
+  }
+  if (std::exchange(task.is_complete, true)) return;
+  ++group.completed_count;
+  if (group.shared_counts) ++group.shared_counts->completed;
+}
+
+void TaskDispatcher::handle_progress(const TaskGroupPtr& group) {
+  if (group->completed_count < group->tasks.size()) {
+    hedger_.handle_progress(group);
+    merge_results(group);
+  } else if (!group->is_merging) {
+    finish_group(group);
   }
 }
 
@@ -243,23 +284,39 @@ TaskAttempt TaskDispatcher::remove_attempt(const AttemptLocation& location) {
   auto& attempts = location.group->tasks[location.index].live_attempts;
   TaskAttempt removed = *location.attempt;
   attempts.erase(std::ranges::find(attempts, removed.number, &TaskAttempt::number));
-  cancel_attempt(*location.group, location.index, removed);
   return removed;
 }
 
-void TaskDispatcher::handle_misplaced_attempt(const AttemptLocation& location) {
+void TaskDispatcher::handle_unplaced_attempt(const AttemptLocation& location, Failure failure) {
+  remove_attempt(location);
   Task& task = location.group->tasks[location.index];
-  services_.locator.remove_holder(task.target->first, remove_attempt(location).node);
   if (!task.live_attempts.empty()) return;
-  task.target->second.unplaced_indexes.push_back(location.index);
-  place_tasks(location.group);
+  const Instant now = services_.endpoint.get_now();
+  task.blocked_since = std::min(task.blocked_since, now);
+  const bool is_transient = task.dataset_name->empty() ? location.group->pinned_node == kNoNode
+                                                       : failure.kind == FailureKind::kHoldersLost;
+  if (is_transient && (now - task.blocked_since < kPlacementTimeout || is_reconnecting())) {
+    services_.endpoint.start_timer(kPlacementRetryInterval,
+                                   [this, group = location.group, index = location.index] {
+                                     if (!group->is_done && !group->tasks[index].is_complete)
+                                       start_attempt(*group, index, group->tasks[index].lost_node);
+                                   });
+    return;
+  }
+  if (is_transient && task.lost_node != kNoNode) failure.node = task.lost_node;
+  fail_group(location.group, location.index, std::move(failure));
 }
 
-void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, ResultKind cause) {
+void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, ResultKind cause,
+                                         NodeId node) {
   const TaskGroupPtr& group = location.group;
   Task& task = group->tasks[location.index];
   const TaskAttempt lost = remove_attempt(location);
-  task.target->second.lost_node = lost.node;
+  cancel_attempt(*group, location.index, lost);
+  if (group->pinned_node != kNoNode && !lost.is_direct() && may_resume_attempts(node))
+    cause = ResultKind::kNotFound;  // It was never sent.
+  task.lost_node = node;
+  task.blocked_since = Instant::max();
   task.exclusivity = Exclusivity::kNone;
   // The executor never got the permit, and no other node was sent one.
   if (cause == ResultKind::kNotFound && lost.joined_nodes.empty()) task.is_claimed = false;
@@ -267,9 +324,9 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   const auto fail = [&](const std::string& reason) {
     const FailureKind kind =
         task.is_claimed ? FailureKind::kNodeDownUnknown : FailureKind::kNodeDownNotApplied;
-    const std::string name = services_.membership.get_name(lost.node);
+    const std::string name = services_.membership.get_name(node);
     fail_group(group, location.index,
-               Failure{kind, "node " + name + " is down, and the task " + reason, lost.node});
+               Failure{kind, "node " + name + " is down, and the task " + reason, node});
   };
   if (group->pinned_node != kNoNode && cause != ResultKind::kNotFound)
     return fail("was pinned to it");
@@ -280,7 +337,7 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   if (cause != ResultKind::kAbandoned && !is_reconnecting() && ++task.loss_count >= kMaxLossCount)
     return fail("was lost too often to be rerun");
   group->may_have_caused_effects |= std::exchange(task.is_claimed, false);
-  task.target->second.unplaced_indexes.push_back(location.index);
+  start_attempt(*group, location.index, node);
   ++counters_.rerun_count;
 }
 
@@ -298,12 +355,11 @@ bool TaskDispatcher::may_resume_attempts(NodeId executor) const {
 }
 
 void TaskDispatcher::handle_epoch_end(NodeId peer) {
-  unsent_attempts_.erase(peer);
   const bool may_resume = may_resume_attempts(peer);
   Bytes resumed_ids;
   ByteWriter writer(resumed_ids);
   for (const TaskGroupPtr& group : list_groups()) {
-    for (size_t index = 0; index < group->tasks.size(); ++index) {
+    for (size_t index = 0; !group->is_done && index < group->tasks.size(); ++index) {
       Task& task = group->tasks[index];
       if (may_resume && (task.is_claimed || group->pinned_node != kNoNode)) {
         if (!task.live_attempts.empty() && task.live_attempts.front().node == peer)
@@ -316,12 +372,11 @@ void TaskDispatcher::handle_epoch_end(NodeId peer) {
                                         std::ranges::count(attempt.joined_nodes, peer) > 0);
       };
       for (auto attempt = std::ranges::find_if(task.live_attempts, is_lost);
-           attempt != task.live_attempts.end();
+           !group->is_done && attempt != task.live_attempts.end();
            attempt = std::ranges::find_if(task.live_attempts, is_lost)) {
-        handle_lost_attempt({group, index, &*attempt}, ResultKind::kLost);
+        handle_lost_attempt({group, index, &*attempt}, ResultKind::kLost, peer);
       }
     }
-    place_tasks(group);
   }
   if (resumed_ids.empty()) return;
   services_.endpoint.send_frame(peer, ServiceId::kTaskExecutor,

@@ -8,9 +8,8 @@
 #include <vector>
 
 #include "cluster/directory/cluster_services.h"
-#include "cluster/tasks/executor_table.h"
-#include "cluster/tasks/task_group.h"
-#include "cluster/tasks/task_pacer.h"
+#include "cluster/tasks/task_hedger.h"
+#include "cluster/tasks/task_relay.h"
 
 namespace alate {
 
@@ -20,8 +19,8 @@ struct DispatcherCounters {
   uint64_t rerun_count = 0;
 };
 
-/// The caller's side of tasks: it places them, collects their results and decides which attempt of
-/// each may cause outside effects.
+/// The caller's side of tasks: it makes their attempts, collects their results and decides which
+/// attempt of each may cause outside effects. A TaskRelay takes the attempts to their executors.
 ///
 /// Invariants:
 /// 1. An attempt is permitted only if it is its task's only live attempt, or its result was taken,
@@ -29,9 +28,10 @@ struct DispatcherCounters {
 /// 2. A claimed task gets another attempt only if it is idempotent and its node has failed.
 /// 3. An exclusive attempt is its task's only live attempt until its node fails.
 /// 4. A client does not fail a claimed or pinned task for an epoch that ended while it slept.
-class TaskDispatcher final : public Service {
+/// 5. The results of a sum cover each task exactly once.
+class TaskDispatcher final : public Service, private TaskRelay::Caller {
  public:
-  explicit TaskDispatcher(const ClusterServices& services);
+  TaskDispatcher(const ClusterServices& services, TaskRelay& relay, TaskHost& host);
 
   /// `group->on_done` runs exactly once, possibly during this call.
   void submit_group(const TaskGroupPtr& group);
@@ -45,20 +45,18 @@ class TaskDispatcher final : public Service {
   /// Cancels the other attempts of the task of `id`, and stops hedging it. Returns the attempt that
   /// the task belongs to, unless that is known to be exclusive too.
   std::optional<AttemptId> make_exclusive(const AttemptId& id, Exclusivity reason);
-  bool is_cancelled(const AttemptId& id) const { return cancelled_attempts_.contains(id); }
+  bool is_cancelled(const AttemptId& id) const;
 
   /// The progress of the groups with several tasks that have run for at least `min_age`.
   TaskCounts count_map_progress(Duration min_age) const;
   const DispatcherCounters& get_counters() const { return counters_; }
-  TaskPacer& get_pacer() { return pacer_; }
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
-  void handle_flush() override;
 
  private:
   struct AttemptLocation {
-    TaskGroupPtr group;
+    TaskGroupPtr group;  // Null if the task is no longer known.
     size_t index = 0;
     TaskAttempt* attempt = nullptr;  // Null unless the attempt is live.
   };
@@ -73,21 +71,32 @@ class TaskDispatcher final : public Service {
     std::vector<AttemptId> undecided_attempts;
   };
 
-  AttemptLocation find_attempt(const AttemptId& id);
+  void supply_attempts(uint64_t group_serial) override;
+  void handle_report(AttemptReport report) override;
+  void adopt_attempt(const AttemptId& id, NodeId executor, bool is_permitted) override;
+
+  AttemptLocation find_attempt(const AttemptId& id) const;
   AttemptId get_attempt_id(const TaskGroup& group, size_t index, const TaskAttempt& attempt) const;
-  void send_attempts(NodeId node, std::vector<AttemptId>& queue);
+  void start_attempt(TaskGroup& group, size_t index, NodeId avoided_node = kNoNode,
+                     HedgeReason hedge_reason = HedgeReason::kNone);
   void handle_results(NodeId source, ByteReader& reader);
   void complete_task(const AttemptLocation& location, ResultKind kind, Payload result,
                      bool has_survivors);
-  /// Cancels a live attempt and returns it.
-  TaskAttempt remove_attempt(const AttemptLocation& location);
-  void handle_misplaced_attempt(const AttemptLocation& location);
-  void handle_lost_attempt(const AttemptLocation& location, ResultKind cause);
+  /// Ends the attempt as the one that counts, and cancels the others.
+  void accept_attempt(const AttemptLocation& location, bool has_survivors);
+  static void store_result(TaskGroup& group, size_t index, Payload result);
+  void handle_progress(const TaskGroupPtr& group);
+  /// Returns a live attempt, which no longer is.
+  static TaskAttempt remove_attempt(const AttemptLocation& location);
+  void handle_unplaced_attempt(const AttemptLocation& location, Failure failure);
+  void handle_lost_attempt(const AttemptLocation& location, ResultKind cause, NodeId node);
   /// After a sleep, a node learns in one burst of the epochs that live peers have ended, and its
   /// network may take a while to return. Neither is evidence against a peer or a task.
   bool is_reconnecting() const;
   bool may_resume_attempts(NodeId executor) const;
   void fail_group(const TaskGroupPtr& group, size_t index, std::optional<Failure> failure);
+  void cancel_tasks(const TaskGroupPtr& group, size_t first_index);
+  void cancel_task(TaskGroup& group, size_t index);
   void finish_group(const TaskGroupPtr& group);
   std::vector<TaskGroupPtr> list_groups() const;
 
@@ -100,35 +109,21 @@ class TaskDispatcher final : public Service {
   TaskAttempt& cancel_other_attempts(const AttemptLocation& location);
   void permit_survivors(const TaskGroup& group, const AttemptId& id, std::set<NodeId> nodes);
 
-  // In task_placement.cpp.
-  std::vector<NodeId> list_candidates(TaskGroup& group, const std::string& dataset_name);
-  void start_attempt(TaskGroup& group, size_t index, NodeId node);
-  void release_attempt(const TaskGroup& group, TaskAttempt attempt);
-  void handle_start_report(ByteReader& reader);
-  void place_tasks(const TaskGroupPtr& group);
-  bool place_target_tasks(const TaskGroupPtr& group, const std::string& dataset_name);
-  void look_up_holders(const TaskGroupPtr& group, const std::string& dataset_name);
-  void handle_blocked_target(const TaskGroupPtr& group, TaskTarget& target, Failure failure);
-  void schedule_tick(Instant latest_time = Instant::max());
-  void handle_tick();
-  void continue_tick(uint64_t first_serial, bool has_suspect);
-  void start_tied_attempts(const TaskGroupPtr& group);
-  void cancel_tied_attempts(const TaskGroupPtr& group);
-  void hedge_tasks(TaskGroup& group, bool checks_stragglers);
+  // In task_sums.cpp.
+  void handle_partial_sum(AttemptReport report);
+  void merge_results(const TaskGroupPtr& group);
 
   ClusterServices services_;
-  ExecutorTable executors_;
-  TaskPacer pacer_;
-  std::map<uint64_t, TaskGroupPtr> groups_;  // Those not done, by the serial of their first task.
+  TaskRelay& relay_;
+  TaskHost& host_;
+  TaskHedger hedger_;
+  /// By the serial of their first task. One that has failed stays until its tasks are cancelled.
+  std::map<uint64_t, TaskGroupPtr> groups_;
   uint64_t next_serial_ = 1;
-  std::map<NodeId, std::vector<AttemptId>> unsent_attempts_;
-  std::set<NodeId> nodes_to_flush_;
   std::map<AttemptId, Dependents> dependents_;
   std::map<AttemptId, UndecidedAttempt> undecided_attempts_;
   boost::unordered_flat_set<AttemptId> cancelled_attempts_;
   std::deque<std::pair<Instant, AttemptId>> cancellation_times_;
-  std::optional<TimerId> tick_timer_;
-  Instant next_tie_time_;
   DispatcherCounters counters_;
 };
 

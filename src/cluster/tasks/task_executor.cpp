@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 // The caller of a map needs all results, so one waits this long for the rest of its batch.
 constexpr Duration kResultBatchDelay = 5ms;
+// A larger result of a map goes straight to the caller, because a relay would only copy it.
+constexpr size_t kMaxRelayedResultSize = 1024;
 // A draining node lets younger attempts finish.
 constexpr Duration kAbandonAge = 1s;
 // A later attempt fetches its dataset, so that a directory that stays stale cannot stop the task.
@@ -21,15 +23,17 @@ constexpr std::string_view kExclusiveRunMethod = "exclusive_run";
 
 }  // namespace
 
-TaskExecutor::TaskExecutor(const ClusterServices& services, TaskDispatcher& dispatcher,
-                           DatasetStore& datasets, TaskHost& host)
+TaskExecutor::TaskExecutor(const ClusterServices& services, TaskRelay& relay,
+                           TaskDispatcher& dispatcher, DatasetStore& datasets, TaskHost& host)
     : services_(services),
+      relay_(relay),
       dispatcher_(dispatcher),
       datasets_(datasets),
       host_(host),
-      admission_(services.endpoint, dispatcher.get_pacer(), host,
+      admission_(services.endpoint, relay, host,
                  std::max(services.membership.get_self().thread_count, 1U)) {
   services.endpoint.register_service(ServiceId::kTaskExecutor, *this);
+  relay.set_executor(*this);
   services.requests.register_method(
       Bytes(kExclusiveRunMethod),
       std::bind_front(&TaskExecutor::handle_exclusive_run_request, this));
@@ -41,7 +45,6 @@ TaskExecutor::TaskExecutor(const ClusterServices& services, TaskDispatcher& disp
 void TaskExecutor::handle_frame(NodeId source, ByteView payload) {
   ByteReader reader(payload);
   const ExecutorFrame type = read_enum(reader, ExecutorFrame::kCancelPermitted);
-  if (type == ExecutorFrame::kRun) return handle_run(source, reader);
   if (type == ExecutorFrame::kResume) return handle_resume(source, reader);
   const AttemptId id = read_attempt_id(reader, source);
   if (type == ExecutorFrame::kExclusive) return mark_exclusive(id);
@@ -52,35 +55,45 @@ void TaskExecutor::handle_frame(NodeId source, ByteView payload) {
   cancel_attempt(id);
 }
 
-void TaskExecutor::handle_run(NodeId caller, ByteReader& reader) {
-  const bool is_permitted = reader.read_byte() != 0 || !is_enabled(Safeguard::kClaim);
-  const bool is_pinned = reader.read_byte() != 0;
-  const auto batch = std::make_shared<AttemptBatch>(
-      AttemptBatch{Bytes(reader.read_bytes()), services_.transfer.read_payload(reader, caller)});
-  batch->account = host_.open_account(
-      batch->context, batch->procedure.bytes.size() + reader.get_remaining().size());
-  while (!reader.is_at_end()) {
-    AttemptRequest request{read_attempt_id(reader, caller), batch, reader.read_fixed<uint64_t>(),
-                           std::string(reader.read_bytes())};
-    if (!request.dataset_name.empty()) request.dataset_hash = reader.read_fixed<ContentHash>();
-    request.argument = services_.transfer.read_payload(reader, caller);
-    const uint8_t weight = reader.read_byte();
+void TaskExecutor::start_attempt(AttemptRequest request) {
+  const NodeId self = services_.endpoint.get_node_id();
+  const AttemptId id = request.id;
+  if (is_misplaced(request))
+    return relay_.report_attempt({{id}, ResultKind::kMisplaced, self, request.dataset_name});
+  if (attempts_.contains(id) ||
+      (request.hedge_reason == HedgeReason::kStraggler && host_.get_load() == kFullLoad))
+    return relay_.report_attempt({{id}, ResultKind::kAbandoned});
+  AttemptBatch& batch = *request.batch;
+  if (batch.is_pinned) services_.endpoint.watch_peer(id.task.node);
+  ++batch.running_count;
+  Attempt& attempt =
+      attempts_[id] = {.batch = request.batch,
+                       .dataset_name = request.dataset_name,
+                       .start_time = services_.endpoint.get_now(),
+                       .is_pinned = batch.is_pinned,
+                       .is_direct = batch.is_pinned,
+                       .is_permitted = batch.is_permitted || !is_enabled(Safeguard::kClaim)};
+  attempt.processes = admission_.add_attempt(std::move(request), attempt.is_permitted);
+}
 
-    if (is_misplaced(request)) {
-      queue_result({request.id, ResultKind::kMisplaced});
-      continue;
-    }
-    const auto [entry, is_new] = attempts_.try_emplace(request.id);
-    if (!is_new) throw DecodeError("task attempt is already running");
-    services_.endpoint.watch_peer(caller);
-    ++batch->running_count;
-    entry->second = {.batch = batch,
-                     .dataset_name = request.dataset_name,
-                     .start_time = services_.endpoint.get_now(),
-                     .is_pinned = is_pinned,
-                     .is_permitted = is_permitted};
-    entry->second.processes = admission_.add_attempt(std::move(request), is_permitted, weight);
-  }
+void TaskExecutor::cancel_relayed_attempt(const AttemptId& id) {
+  const auto entry = attempts_.find(id);
+  if (entry != attempts_.end() &&
+      (!entry->second.is_direct || !is_enabled(Safeguard::kDirectAttemptSurvival)))
+    cancel_attempt(id);
+}
+
+void TaskExecutor::make_direct(const AttemptId& id) {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end() || std::exchange(entry->second.is_direct, true)) return;
+  services_.endpoint.watch_peer(id.task.node);
+  relay_.detach_attempt(id);
+}
+
+std::set<NodeId> TaskExecutor::list_callers() const {
+  std::set<NodeId> callers;
+  for (const auto& entry : attempts_) callers.insert(entry.first.task.node);
+  return callers;
 }
 
 bool TaskExecutor::is_misplaced(const AttemptRequest& request) const {
@@ -93,24 +106,29 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end() || !entry->second.batch) return;
   Attempt& attempt = entry->second;
+  const bool is_summand = attempt.batch->is_sum && kind == ResultKind::kReturned;
   const bool is_batch_done = --std::exchange(attempt.batch, nullptr)->running_count == 0;
   datasets_.record_task(attempt.dataset_name, services_.endpoint.get_now() - attempt.start_time);
   const bool awaits_decision = !attempt.is_permitted && (has_survivors || attempt.has_dependents ||
                                                          dispatcher_.has_dependents(id));
-  unsent_results_[id.task.node].push_back({id, kind, awaits_decision, std::move(result),
-                                           std::move(charge),
-                                           attempt.is_permitted || awaits_decision});
-  if (is_batch_done || kind != ResultKind::kReturned) {
-    flush_results(id.task.node);
+  if (awaits_decision) make_direct(id);
+  if (!attempt.is_direct && result.dependencies.is_empty() &&
+      (is_summand || result.bytes.size() <= kMaxRelayedResultSize)) {
+    relay_.report_attempt({.ids = {id}, .kind = kind, .value = std::move(result.bytes)});
   } else {
-    flush_results_later();
+    unsent_results_[id.task.node].push_back(
+        {id, kind, awaits_decision, std::move(result), std::move(charge),
+         attempt.is_permitted || awaits_decision, !attempt.is_direct});
+    if (!is_batch_done) flush_results_later();
   }
+  if (is_batch_done || kind != ResultKind::kReturned) flush_results(id.task.node);
   if (!awaits_decision) forget_attempt(id);
 }
 
 void TaskExecutor::join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
   track_attempt(id, std::move(processes));
   attempts_.at(id).has_dependents = true;
+  make_direct(id);
 }
 
 void TaskExecutor::track_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
@@ -129,11 +147,13 @@ void TaskExecutor::report_permitted_arrival(const AttemptId& id) {
 void TaskExecutor::request_claim(const AttemptId& id) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end() || std::exchange(entry->second.has_requested_claim, true)) return;
+  make_direct(id);
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kClaim, id);
 }
 
 void TaskExecutor::request_exclusive_run(const AttemptId& id, Exclusivity reason,
                                          std::function<void(bool)> on_done) {
+  make_direct(id);
   mark_exclusive(id);
   Bytes request;
   ByteWriter writer(request);
@@ -185,7 +205,9 @@ void TaskExecutor::cancel_attempt(const AttemptId& id) {
 }
 
 void TaskExecutor::forget_attempt(const AttemptId& id) {
-  services_.endpoint.unwatch_peer(id.task.node);
+  const Attempt& attempt = attempts_.at(id);
+  if (attempt.is_direct) services_.endpoint.unwatch_peer(id.task.node);
+  if (attempt.is_pinned) relay_.report_attempt({{id}, ResultKind::kAdopted});
   attempts_.erase(id);
 }
 
@@ -214,8 +236,10 @@ void TaskExecutor::handle_flush() {
     Bytes frame;
     ByteWriter writer(frame);
     writer.write_fixed(DispatcherFrame::kResults);
-    writer.write_byte(host_.get_load());
     std::vector<Result>& results = unsent_results_[caller];
+    for (Result& result : results) {
+      if (std::exchange(result.needs_adoption, false)) relay_.detach_attempt(result.id);
+    }
     std::vector<Result> retained;
     const size_t sent_count = std::erase_if(results, [&](const Result& result) {
       if (!services_.transfer.prepare_dependencies(caller, result.value.dependencies)) return false;
@@ -257,6 +281,7 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
     }
   }
   for (const AttemptId& id : abandoned) {
+    make_direct(id);
     cancel_attempt(id);
     queue_result({id, ResultKind::kAbandoned});
   }

@@ -14,60 +14,6 @@
 
 namespace alate {
 
-/// The processes of one attempt on this node.
-class AttemptProcesses {
- public:
-  virtual ~AttemptProcesses() = default;
-  virtual void permit_effects() = 0;
-  /// Must not call the executor before it returns.
-  virtual void kill_processes() = 0;
-};
-
-/// The account that pays for the attempts of one frame.
-class BatchAccount {
- public:
-  virtual ~BatchAccount() = default;
-  virtual TaskLevel get_level() const = 0;
-  /// The fraction of its share of this node's memory that is in use.
-  virtual double get_memory_pressure() const = 0;
-  /// Ends the charge for the frame, none of whose attempts is still queued.
-  virtual void release_queue_memory() = 0;
-};
-
-/// What the attempts of one frame have in common.
-struct AttemptBatch {
-  Bytes context;
-  Payload procedure;
-  std::unique_ptr<BatchAccount> account;
-  size_t running_count = 0;
-};
-
-struct AttemptRequest {
-  AttemptId id;
-  std::shared_ptr<AttemptBatch> batch;
-  uint64_t lineage = 0;  ///< The same for every attempt of the task.
-  std::string dataset_name;
-  ContentHash dataset_hash{};
-  Payload argument;
-  std::optional<Payload> dataset_value;  ///< The host may set it as the attempt starts.
-};
-
-/// Runs attempts as processes.
-class TaskHost {
- public:
-  virtual ~TaskHost() = default;
-  /// Charges the account in `context` for a frame of `byte_count` bytes. Throws DecodeError.
-  virtual std::unique_ptr<BatchAccount> open_account(ByteView context, size_t byte_count) = 0;
-  /// After this call returns, the host calls TaskAdmission::report_running if the process runs, and
-  /// then TaskExecutor::complete_attempt once.
-  virtual std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
-                                                          bool is_permitted) = 0;
-  /// Kills any processes of an attempt that the executor no longer tracks. May be slow.
-  virtual void kill_untracked_attempt(const AttemptId& id) = 0;
-  /// From zero to kFullLoad.
-  virtual uint8_t get_load() = 0;
-};
-
 /// Runs the attempts that callers send to this node and returns their results. It tracks each
 /// attempt that has processes here until its caller permits or cancels it.
 ///
@@ -75,10 +21,11 @@ class TaskHost {
 /// 1. While the caller may return, only the node of an attempt's first process kills the attempt
 ///    without a cancellation. So no process waits for a child that was killed alone.
 /// 2. ResultKind::kNotFound is answered only for an attempt that was never permitted here.
-class TaskExecutor final : public Service {
+/// 3. An attempt is direct before it asks its caller for anything, or has a remote process.
+class TaskExecutor final : public Service, private TaskRelay::Executor {
  public:
-  TaskExecutor(const ClusterServices& services, TaskDispatcher& dispatcher, DatasetStore& datasets,
-               TaskHost& host);
+  TaskExecutor(const ClusterServices& services, TaskRelay& relay, TaskDispatcher& dispatcher,
+               DatasetStore& datasets, TaskHost& host);
 
   /// The attempt's first process has exited. `has_survivors` is whether it has others here.
   /// `charge` is kept until the caller has the result.
@@ -98,6 +45,7 @@ class TaskExecutor final : public Service {
   void report_permitted_arrival(const AttemptId& id);
 
   size_t get_attempt_count() const { return attempts_.size(); }
+  std::set<NodeId> list_callers() const;
   TaskAdmission& get_admission() { return admission_; }
 
   void handle_frame(NodeId source, ByteView payload) override;
@@ -113,6 +61,7 @@ class TaskExecutor final : public Service {
     std::string dataset_name;
     Instant start_time;
     bool is_pinned = false;
+    bool is_direct = true;  // If so, its caller is watched. See TaskRelay.
     bool is_permitted = false;
     bool is_exclusive = false;
     bool has_requested_claim = false;
@@ -125,6 +74,7 @@ class TaskExecutor final : public Service {
     Payload value;
     std::shared_ptr<void> charge;
     bool is_irreplaceable = false;  // The attempt may have caused an effect.
+    bool needs_adoption = false;
   };
   /// An irreplaceable result for a client whose epoch ended before it was acknowledged.
   struct KeptResult {
@@ -132,7 +82,10 @@ class TaskExecutor final : public Service {
     TimerId expiry_timer;
   };
 
-  void handle_run(NodeId caller, ByteReader& reader);
+  void start_attempt(AttemptRequest request) override;
+  void cancel_relayed_attempt(const AttemptId& id) override;
+  void make_direct(const AttemptId& id) override;
+
   bool is_misplaced(const AttemptRequest& request) const;
   void mark_exclusive(const AttemptId& id);
   void permit_attempt(const AttemptId& id);
@@ -149,6 +102,7 @@ class TaskExecutor final : public Service {
   void handle_resume(NodeId client, ByteReader& reader);
 
   ClusterServices services_;
+  TaskRelay& relay_;
   TaskDispatcher& dispatcher_;
   DatasetStore& datasets_;
   TaskHost& host_;

@@ -20,7 +20,6 @@ struct AttemptId {
 
 /// Frames from the caller's TaskDispatcher to a TaskExecutor.
 enum class ExecutorFrame : uint8_t {
-  kRun,              ///< A procedure, and any number of attempts that apply it.
   kPermit,           ///< The attempt may cause outside effects.
   kExclusive,        ///< Only a failure may cause another attempt of the task.
   kResume,           ///< A client still needs the results of these attempts, of ended epochs.
@@ -30,8 +29,7 @@ enum class ExecutorFrame : uint8_t {
 
 /// Frames from a TaskExecutor to the caller's TaskDispatcher.
 enum class DispatcherFrame : uint8_t {
-  kResults,  ///< The node's load, and the results of any number of attempts.
-  kStarted,  ///< Attempts that have left the sender's queue; see TaskPacer.
+  kResults,  ///< The results of any number of direct attempts.
   kJoin,     ///< The sender has processes of the attempt, and needs kPermit or kCancel in the end.
   kClaim,    ///< As kJoin, and one of those processes waits to cause an outside effect.
 };
@@ -40,10 +38,15 @@ enum class ResultKind : uint8_t {
   kReturned,
   kRaised,
   kKilled,
-  kAbandoned,  ///< A draining node gave the attempt up before any effect.
+  kAbandoned,  ///< Given up before any effect: by a draining node, or as a hedge with no room.
   kNotFound,   ///< Answers kResume: the attempt never started, or was killed before any effect.
-  kLost,       ///< Answers kResume: the attempt may have ended, and its result is no longer kept.
-  kMisplaced,  ///< The node does not hold the dataset, and has not started the attempt.
+  kLost,       ///< An epoch has ended. The attempt may have too, and its result is not kept.
+  // Only in an AttemptReport.
+  kMisplaced,  ///< The node does not hold the dataset, whose name is the value.
+  kUnplaced,   ///< No node can run the attempt.
+  kAdopted,    ///< The attempt is direct, and the caller knows that.
+  kSilent,     ///< The node that has the attempt does not answer. The attempt goes on.
+  kRecovered,  ///< That node answers again.
 };
 
 /// The load of a node whose every worker has a runnable process. An idle node reports zero.

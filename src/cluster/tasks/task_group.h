@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -14,8 +15,7 @@
 #include "base/exclusivity.h"
 #include "base/payload.h"
 #include "cluster/directory/failure.h"
-#include "cluster/tasks/task_frames.h"
-#include "cluster/tasks/task_level.h"
+#include "cluster/tasks/task_host.h"
 
 namespace alate {
 
@@ -26,32 +26,29 @@ struct TaskCounts {
   friend bool operator==(const TaskCounts&, const TaskCounts&) = default;
 };
 
-/// The tasks of one group that may run on the same nodes.
-struct TaskTarget {
-  ContentHash dataset_hash{};
-  boost::container::devector<size_t> unplaced_indexes;  ///< The last is placed first.
-  std::optional<Instant> blocked_since;  ///< Set while none of its nodes is reachable.
-  NodeId lost_node = kNoNode;
-  bool is_lookup_in_flight = false;
-};
-
 struct TaskAttempt {
+  bool is_direct() const { return node != kNoNode; }
+
   uint32_t number = 0;
-  bool is_sent = false;
-  uint8_t window_weight = 0;  ///< Zero once it is known to have started; see TaskPacer.
-  NodeId node = kNoNode;
+  bool is_silent = false;
+  NodeId node = kNoNode;             ///< Its executor, once the caller has adopted it.
   std::vector<NodeId> joined_nodes;  ///< Other nodes on which it has processes. Watched.
 };
 
 struct Task {
   Payload argument;
-  /// The entry of TaskGroup::targets.
-  std::pair<const std::string, TaskTarget>* target = nullptr;
+  const std::string* dataset_name = nullptr;
+  /// In a sum: a part that covers any number of tasks, or empty.
   Payload result;
+  Instant blocked_since = Instant::max();  ///< Set while no node can run it.
+  NodeId lost_node = kNoNode;
   boost::container::small_vector<TaskAttempt, 1> live_attempts;
   uint32_t attempt_count = 0;
   uint8_t loss_count = 0;
   bool is_claimed = false;  ///< Its one live attempt may have caused an outside effect.
+  bool is_complete = false;
+  /// Only a live attempt may supply its result, because one had effects or output, or was merged.
+  bool is_bound = false;
   Exclusivity exclusivity = Exclusivity::kNone;  ///< Unless none, it is not hedged.
 };
 
@@ -61,17 +58,18 @@ struct TaskGroup {
 
   /// `dataset_name` is empty for a task that may run on any server.
   void add_task(Payload argument, const std::string& dataset_name) {
-    auto& target = *targets.try_emplace(dataset_name).first;
-    target.second.unplaced_indexes.push_front(tasks.size());
-    tasks.push_back({std::move(argument), &target});
+    auto& [name, indexes] = *unsubmitted_indexes.try_emplace(dataset_name).first;
+    if (indexes.empty()) submission_order.push_back(&indexes);
+    indexes.push_back(tasks.size());
+    tasks.push_back({std::move(argument), &name});
   }
 
   Bytes context;  ///< Passed on to TaskHost::start_attempt.
-  TaskLevel level;
   Payload procedure;
   uint64_t lineage = 0;  ///< Must be the same when the caller itself is rerun.
   NodeId pinned_node = kNoNode;
   bool is_idempotent = false;
+  bool is_sum = false;  ///< Results are parts for TaskHost::merge_sums.
   /// The attempt or job that the caller belongs to. Cancelling that cancels the group.
   std::optional<AttemptId> parent;
   /// Set until the parent may cause outside effects, which the group's tasks then may too.
@@ -93,11 +91,30 @@ struct TaskGroup {
   std::optional<Failure> failure;
 
   std::vector<Task> tasks;
-  std::map<std::string, TaskTarget> targets;
   uint64_t first_serial = 0;
   Instant start_time;
-  bool is_deferred = false;  ///< It waits in the TaskPacer.
-  Instant next_straggler_check = Instant::max();
+  std::shared_ptr<AttemptBatch> batch;
+  TimerId straggler_timer;
+
+  bool has_unsubmitted_task() const { return !submission_order.empty(); }
+  /// Alternates between the datasets, so that all holders of a large map have work.
+  size_t take_unsubmitted_index() {
+    IndexQueue& indexes = *submission_order.front();
+    submission_order.pop_front();
+    const size_t index = indexes.front();
+    indexes.pop_front();
+    if (!indexes.empty()) submission_order.push_back(&indexes);
+    return index;
+  }
+
+  using IndexQueue = boost::container::devector<size_t>;
+  std::map<std::string, IndexQueue> unsubmitted_indexes;  ///< By dataset name.
+  std::list<IndexQueue*> submission_order;
+
+  /// In a sum, the tasks whose results the dispatcher may still merge, and the size of those.
+  std::vector<size_t> unmerged_indexes;
+  size_t unmerged_size = 0;
+  bool is_merging = false;
 };
 
 using TaskGroupPtr = std::shared_ptr<TaskGroup>;

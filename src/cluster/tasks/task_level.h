@@ -17,8 +17,4 @@ struct TaskLevel {
   friend size_t hash_value(const TaskLevel& level) { return level.account + level.depth; }
 };
 
-/// An executor reports the attempts that it has started when their weights add up to this. See
-/// TaskPacer.
-inline constexpr uint8_t kStartReportWeight = 64;
-
 }  // namespace alate

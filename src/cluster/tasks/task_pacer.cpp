@@ -8,66 +8,77 @@
 namespace alate {
 namespace {
 
-constexpr size_t kWindowWeight = 256;
-/// An attempt weighs 1, plus 1 for each this many bytes of its argument.
-constexpr size_t kBytesPerWeight = 16 << 10;
-constexpr size_t kMaxWaitingGroupCount = 1024;
-/// A level's windows count as full once this many of its groups have found no room.
-constexpr size_t kMaxBlockedGroupCount = 16;
+constexpr size_t kExecutorWindowWeight = 256;
+constexpr size_t kEntryWindowWeight = 2048;
+constexpr size_t kBytesPerWeight = 4 << 10;
+constexpr size_t kMaxAttemptWeight = 64;
+// A start report passes through at most two nodes.
+static_assert(kExecutorWindowWeight / 2 + kMaxAttemptWeight + 2 * kStartReportWeight <=
+              kExecutorWindowWeight);
+constexpr size_t kMaxWaitingFlowCount = 1024;
+/// A level's windows count as full once this many of its flows have found no room.
+constexpr size_t kMaxBlockedFlowCount = 16;
+
+size_t get_capacity(const TaskWindow& window) {
+  return window.is_entry ? kEntryWindowWeight : kExecutorWindowWeight;
+}
 
 }  // namespace
 
-TaskGroupPtr TaskPacer::Backlog::select_next_group() {
-  auto next = groups.upper_bound(selected_serial);
-  if (next == groups.end() || next->first > round_end_serial) {
-    next = groups.begin();
-    round_end_serial = groups.rbegin()->first;
+uint8_t compute_window_weight(const AttemptRequest& request) {
+  return std::min(1 + compute_payload_size(request.argument) / kBytesPerWeight, kMaxAttemptWeight);
+}
+
+TaskFlowPtr TaskPacer::Backlog::select_next_flow() {
+  auto next = flows.upper_bound(selected_serial);
+  if (next == flows.end() || next->first > round_end_serial) {
+    next = flows.begin();
+    round_end_serial = flows.rbegin()->first;
   }
   selected_serial = next->first;
   return next->second;
 }
 
-bool TaskPacer::has_room(const TaskLevel& level, NodeId node) const {
-  const auto window = window_weights_.find({level, node});
-  return window == window_weights_.end() || window->second < kWindowWeight;
-}
-
-void TaskPacer::add_attempt(const TaskLevel& level, const Task& task, TaskAttempt& attempt) {
-  attempt.window_weight = std::min<size_t>(
-      1 + compute_payload_size(task.argument) / kBytesPerWeight, kStartReportWeight);
-  window_weights_[{level, attempt.node}] += attempt.window_weight;
+void TaskPacer::count_step_task() {
   if (++step_task_count_ > kMaxStepTaskCount / 4) schedule_step();
 }
 
-void TaskPacer::remove_attempt(const TaskLevel& level, TaskAttempt& attempt) {
-  if (attempt.window_weight == 0) return;
-  const auto window = window_weights_.find({level, attempt.node});
-  if ((window->second -= std::exchange(attempt.window_weight, 0)) == 0) {
-    window_weights_.erase(window);
-  }
-  schedule_resumption(level);
+bool TaskPacer::has_room(const TaskWindow& window) const {
+  const auto entry = window_weights_.find(window);
+  return entry == window_weights_.end() || entry->second < get_capacity(window);
 }
 
-void TaskPacer::defer_group(const TaskGroupPtr& group) {
-  group->is_deferred = true;
-  backlogs_[group->level].groups.emplace(group->first_serial, group);
-  if (is_step_full()) schedule_resumption(group->level);
+bool TaskPacer::add_attempt(const TaskWindow& window, uint8_t weight) {
+  size_t& total_weight = window_weights_[window];
+  return std::exchange(total_weight, total_weight + weight) >= get_capacity(window) / 2;
 }
 
-void TaskPacer::remove_group(const TaskGroup& group) {
-  const auto entry = backlogs_.find(group.level);
+void TaskPacer::remove_attempt(const TaskWindow& window, uint8_t weight) {
+  const auto entry = window_weights_.find(window);
+  if ((entry->second -= weight) == 0) window_weights_.erase(entry);
+  schedule_resumption(window.level);
+}
+
+void TaskPacer::defer_flow(const TaskFlowPtr& flow) {
+  flow->is_deferred = true;
+  backlogs_[flow->level].flows.emplace(flow->serial, flow);
+  if (is_step_full()) schedule_resumption(flow->level);
+}
+
+void TaskPacer::remove_flow(const TaskFlow& flow) {
+  const auto entry = backlogs_.find(flow.level);
   if (entry == backlogs_.end()) return;
   Backlog& backlog = entry->second;
-  if (backlog.groups.erase(group.first_serial) == 0) return;
+  if (backlog.flows.erase(flow.serial) == 0) return;
   endpoint_.request_flush(ServiceId::kTaskExecutor);  // TaskAdmission may start a shallower task.
-  const size_t group_count = backlog.groups.size();
-  if (group_count > kMaxWaitingGroupCount / 2) return;
+  const size_t flow_count = backlog.flows.size();
+  if (flow_count > kMaxWaitingFlowCount / 2) return;
   const auto callers = std::exchange(backlog.blocked_callers, {});
-  if (group_count == 0) backlogs_.erase(entry);
+  if (flow_count == 0) backlogs_.erase(entry);
   for (const auto& resume_caller : callers) resume_caller();
 }
 
-void TaskPacer::retry_groups() {
+void TaskPacer::retry_flows() {
   for (const auto& [level, backlog] : backlogs_) schedule_resumption(level);
 }
 
@@ -75,14 +86,14 @@ Instant TaskPacer::get_oldest_wait_time(const TaskLevel& level) const {
   Instant time = Instant::max();
   for (auto entry = backlogs_.lower_bound(level);
        entry != backlogs_.end() && entry->first.account == level.account; ++entry) {
-    time = std::min(time, entry->second.groups.begin()->second->start_time);
+    time = std::min(time, entry->second.flows.begin()->second->start_time);
   }
   return time;
 }
 
 bool TaskPacer::is_congested(const TaskLevel& level) const {
   const auto entry = backlogs_.find(level);
-  return entry != backlogs_.end() && entry->second.groups.size() >= kMaxWaitingGroupCount;
+  return entry != backlogs_.end() && entry->second.flows.size() >= kMaxWaitingFlowCount;
 }
 
 void TaskPacer::call_when_uncongested(const TaskLevel& level, std::function<void()> callback) {
@@ -109,19 +120,19 @@ void TaskPacer::run_step() {
   while (!levels_to_resume_.empty() && !is_step_full()) {
     const TaskLevel level = levels_to_resume_.front();
     levels_to_resume_.pop_front();
-    resume_groups(level);
+    resume_flows(level);
   }
 }
 
-void TaskPacer::resume_groups(const TaskLevel& level) {
+void TaskPacer::resume_flows(const TaskLevel& level) {
   for (size_t blocked_count = 0; !is_step_full();) {
     const auto entry = backlogs_.find(level);
     if (entry == backlogs_.end()) return;
     Backlog& backlog = entry->second;
     backlog.is_resumption_due = false;
-    if (blocked_count >= std::min(backlog.groups.size(), kMaxBlockedGroupCount)) return;
+    if (blocked_count >= std::min(backlog.flows.size(), kMaxBlockedFlowCount)) return;
     const size_t previous_count = step_task_count_;
-    place_tasks_(backlog.select_next_group());
+    place_tasks_(backlog.select_next_flow());
     blocked_count = step_task_count_ == previous_count ? blocked_count + 1 : 0;
   }
   schedule_resumption(level);

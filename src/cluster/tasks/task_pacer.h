@@ -5,39 +5,60 @@
 #include <functional>
 #include <map>
 
-#include "cluster/tasks/task_group.h"
+#include "cluster/tasks/task_flow.h"
 
 namespace alate {
 
-/// Flow control for a TaskDispatcher. Each TaskLevel has a window for each executor, which holds
-/// the attempts that are not known to have started. A task beyond the window stays an index in its
-/// group, which waits here until an executor has room.
+/// The attempts of one level that this node has sent to `node`, and that may still be queued there.
+struct TaskWindow {
+  TaskLevel level;
+  NodeId node = kNoNode;
+  bool is_entry = false;  ///< They wait there to be placed, and not to be started.
+
+  friend bool operator==(const TaskWindow&, const TaskWindow&) = default;
+  friend size_t hash_value(const TaskWindow& window) {
+    return hash_value(window.level) + window.node + window.is_entry;
+  }
+};
+
+/// A node reports the attempts that have left its queue when their weights add up to this.
+inline constexpr size_t kStartReportWeight = 32;
+
+/// An attempt's part of a window: 1, plus 1 for each 4 KiB of its argument, and at most 64.
+uint8_t compute_window_weight(const AttemptRequest& request);
+
+/// Flow control for a TaskRelay. An attempt beyond the windows stays in its flow, which waits here
+/// until a node has room. So executors pull the tasks of a large map as they start earlier ones.
 ///
 /// Invariants:
-/// 1. Started attempts take less than kStartReportWeight of a window, so tasks that wait for each
-///    other cannot fill it.
-/// 2. One step places a bounded number of tasks, so no group holds the node's lock for long.
+/// 1. Only the attempts in the second half of a window need start reports, so a small map causes
+///    none. Started attempts never fill a window, so tasks that wait for each other cannot block
+///    it.
+/// 2. One step places a bounded number of tasks, so no flow holds the node's lock for long.
 class TaskPacer {
  public:
-  /// `place_tasks` places what it can of a waiting group, and calls `defer_group` for the rest.
-  TaskPacer(Endpoint& endpoint, std::function<void(const TaskGroupPtr&)> place_tasks)
+  /// `place_tasks` places what it can of a waiting flow, and calls `defer_flow` for the rest.
+  TaskPacer(Endpoint& endpoint, std::function<void(const TaskFlowPtr&)> place_tasks)
       : endpoint_(endpoint), place_tasks_(std::move(place_tasks)) {}
 
   bool is_step_full() const { return step_task_count_ >= kMaxStepTaskCount; }
-  bool has_room(const TaskLevel& level, NodeId node) const;
-  void add_attempt(const TaskLevel& level, const Task& task, TaskAttempt& attempt);
-  /// Call when `attempt` has started or ended. Idempotent.
-  void remove_attempt(const TaskLevel& level, TaskAttempt& attempt);
+  /// Counts an attempt that has left its flow's queue, also if it could not be placed.
+  void count_step_task();
+  bool has_room(const TaskWindow& window) const;
+  /// Returns whether the attempt needs a start report.
+  bool add_attempt(const TaskWindow& window, uint8_t weight);
+  /// Call when the attempt has started or ended.
+  void remove_attempt(const TaskWindow& window, uint8_t weight);
 
-  void defer_group(const TaskGroupPtr& group);
-  void remove_group(const TaskGroup& group);
-  /// Retries some groups of every level, for which a node may have joined or stopped being suspect.
-  void retry_groups();
+  void defer_flow(const TaskFlowPtr& flow);
+  void remove_flow(const TaskFlow& flow);
+  /// Retries some flows of every level, for which a node may have joined or stopped being suspect.
+  void retry_flows();
 
-  /// When the oldest waiting group of that account, at `level` or deeper, was submitted, or
+  /// When the oldest waiting flow of that account, at `level` or deeper, was submitted, or
   /// Instant::max().
   Instant get_oldest_wait_time(const TaskLevel& level) const;
-  /// Whether so many groups of `level` wait that a caller should not submit another.
+  /// Whether so many flows of `level` wait that a caller should not submit another.
   bool is_congested(const TaskLevel& level) const;
   /// Calls `callback` once, at the latest when `level` is no longer congested.
   void call_when_uncongested(const TaskLevel& level, std::function<void()> callback);
@@ -46,10 +67,10 @@ class TaskPacer {
   static constexpr size_t kMaxStepTaskCount = 1024;
 
   struct Backlog {
-    /// Rotates through the groups. One that arrives during a round waits for the next.
-    TaskGroupPtr select_next_group();
+    /// Rotates through the flows. One that arrives during a round waits for the next.
+    TaskFlowPtr select_next_flow();
 
-    std::map<uint64_t, TaskGroupPtr> groups;  // By first serial, so the first is the oldest.
+    std::map<uint64_t, TaskFlowPtr> flows;  // By serial, so the first is the oldest.
     uint64_t selected_serial = 0;
     uint64_t round_end_serial = 0;
     std::vector<std::function<void()>> blocked_callers;
@@ -59,12 +80,12 @@ class TaskPacer {
   void schedule_resumption(const TaskLevel& level);
   void schedule_step();
   void run_step();
-  void resume_groups(const TaskLevel& level);
+  void resume_flows(const TaskLevel& level);
 
   Endpoint& endpoint_;
-  std::function<void(const TaskGroupPtr&)> place_tasks_;
-  boost::unordered_flat_map<std::pair<TaskLevel, NodeId>, size_t> window_weights_;
-  std::map<TaskLevel, Backlog> backlogs_;  // Each has a group.
+  std::function<void(const TaskFlowPtr&)> place_tasks_;
+  boost::unordered_flat_map<TaskWindow, size_t> window_weights_;
+  std::map<TaskLevel, Backlog> backlogs_;  // Each has a flow.
   std::deque<TaskLevel> levels_to_resume_;
   size_t step_task_count_ = 0;
   bool is_step_scheduled_ = false;

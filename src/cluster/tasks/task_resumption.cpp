@@ -7,15 +7,18 @@ namespace alate {
 
 void TaskExecutor::handle_epoch_end(NodeId peer) {
   Endpoint& endpoint = services_.endpoint;
-  admission_.handle_epoch_end(peer);
   const bool may_resume =
       services_.membership.get_clients().contains(peer) && !endpoint.has_exited(peer);
   if (may_resume) keep_unacknowledged_results(peer);
+  for (const Result& result : unsent_results_[peer]) {
+    if (result.needs_adoption)
+      relay_.report_attempt({{result.id}, ResultKind::kLost, endpoint.get_node_id()});
+  }
   unsent_results_.erase(peer);
 
   std::set<AttemptId> ids;
   for (const auto& [id, attempt] : attempts_) {
-    if (id.task.node == peer) ids.insert(id);
+    if (id.task.node == peer && attempt.is_direct) ids.insert(id);
   }
   for (const AttemptId& id : ids) {
     const Attempt& attempt = attempts_.at(id);

@@ -226,9 +226,11 @@ void Transfer::schedule_sweep() {
 
 void Transfer::release_idle_blobs() {
   sender_.release_blobs([this](const ContentHash& hash, uint32_t idle_sweep_count) {
-    const uint32_t limit = receiver_.is_pinned(hash) || store_.may_be_in_cycle(hash)
-                               ? kMaxIdleSweepCountInCycle
-                               : kMaxIdleSweepCount;
+    // A client breaks its own cycles, so the code that its entry forwards stays at the executors.
+    const bool is_pinned = membership_.get_self().is_client ? receiver_.is_pinned(hash)
+                                                            : receiver_.is_pinned_by_server(hash);
+    const uint32_t limit =
+        is_pinned || store_.may_be_in_cycle(hash) ? kMaxIdleSweepCountInCycle : kMaxIdleSweepCount;
     return idle_sweep_count >= limit || !store_.contains_blob(hash);
   });
 }

@@ -58,6 +58,13 @@ void TransferReceiver::pin_blob(NodeId sender, const ContentHash& hash, const Bl
   if (pinned_sizes_[sender] > kMinReclaimedSize) request_releases();
 }
 
+bool TransferReceiver::is_pinned_by_server(const ContentHash& hash) const {
+  const auto pin = pins_.find(hash);
+  return pin != pins_.end() && std::ranges::any_of(pin->second.senders, [this](NodeId sender) {
+           return host_.can_serve_chunks(sender);
+         });
+}
+
 void TransferReceiver::request_releases() {
   if (host_.get_time() < next_reclaim_time_) return;
   next_reclaim_time_ = host_.get_time() + kAdmissionRetryInterval;

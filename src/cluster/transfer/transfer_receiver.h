@@ -42,6 +42,7 @@ class TransferReceiver {
   void request_releases();
 
   bool is_pinned(const ContentHash& hash) const { return pins_.contains(hash); }
+  bool is_pinned_by_server(const ContentHash& hash) const;
   /// Whether there was no memory for the blob, and its sender has not released it since.
   bool is_refused(const ContentHash& hash) const {
     const auto pin = pins_.find(hash);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "bytecode/named_procedure.h"
+#include "codec/sums/partial_sum.h"
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/components/transfer_component.h"
@@ -54,7 +55,11 @@ class ChargedAccount final : public BatchAccount {
   std::optional<MemoryCharge> charge_;
 };
 
-std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value value) {
+std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value value,
+                                             std::optional<size_t> summand_index) {
+  if (kind == ExitKind::kReturned && summand_index) {
+    return {ResultKind::kReturned, encode_summand(heap, value, *summand_index)};
+  }
   if (kind == ExitKind::kKilled) return {ResultKind::kKilled, {}};
   if (kind == ExitKind::kMemoryLimit) {
     value = make_condition(
@@ -106,8 +111,9 @@ TaskComponent::TaskComponent(Node& node)
                 storage_.get_service().get_files(),
                 storage_.get_quota(),
                 storage_.get_service().get_locator()},
-      dispatcher_(services_),
-      executor_(services_, dispatcher_, storage_.get_service().get_datasets(), *this) {
+      relay_(services_, *this),
+      dispatcher_(services_, relay_, *this),
+      executor_(services_, relay_, dispatcher_, storage_.get_service().get_datasets(), *this) {
   scheduler_.set_claim_handler([this](const OwnerPtr& owner) {
     const NodeLock lock;
     join_attempt(owner);
@@ -121,7 +127,6 @@ void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& call
   group->context = encode_task_context(owner, services_.servers.is_on_client()
                                                   ? Duration::zero()
                                                   : caller->get_account().get_service().get_time());
-  group->level = get_task_level(owner);
   if (!owner.job.empty()) group->shared_counts = find_job_progress_(owner.job);
   if (owner.is_task()) group->parent = get_attempt_id(owner);
   if (!caller->may_cause_effects()) {
@@ -170,9 +175,11 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
     return std::make_unique<OwnedProcesses>(std::move(owner));
   }
   if (is_permitted) scheduler_.permit_effects(*owner);
-  SpawnOptions options{.owner = owner, .lineage = request.lineage};
-  options.on_exit = [this, owner](ExitKind kind, Value value) {
-    handle_attempt_exit(*owner, kind, value);
+  SpawnOptions options{.owner = owner, .lineage = request.get_lineage()};
+  const auto summand_index =
+      request.batch->is_sum ? std::optional(request.get_task_index()) : std::nullopt;
+  options.on_exit = [this, owner, summand_index](ExitKind kind, Value value) {
+    handle_attempt_exit(*owner, kind, value, summand_index);
   };
   if (const Payload* value = storage_.get_service().get_datasets().find_held_value(
           request.dataset_name, request.dataset_hash)) {
@@ -184,8 +191,10 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   return std::make_unique<OwnedProcesses>(std::move(owner));
 }
 
-void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value value) {
-  auto [result_kind, result] = encode_result(Worker::get_current().get_heap(), kind, value);
+void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value value,
+                                        std::optional<size_t> summand_index) {
+  auto [result_kind, result] =
+      encode_result(Worker::get_current().get_heap(), kind, value, summand_index);
   std::shared_ptr<void> charge;
   if (const size_t size = compute_payload_size(result); size > kMaxUnchargedResultBytes) {
     charge = add_to_result_backlog(get_runtime(), owner.get_account().get_share(), size);
@@ -211,6 +220,18 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
 
 void TaskComponent::kill_untracked_attempt(const AttemptId& id) {
   scheduler_.kill_owners([&](const OwnerId& owner) { return get_attempt_id(owner) == id; });
+}
+
+void TaskComponent::merge_sums(SumParts parts, SumCallback on_done) {
+  const void* key = parts.get();
+  get_runtime().background.submit_work(
+      key, [parts = std::move(parts), on_done = std::move(on_done)]() mutable {
+        std::optional<Bytes> sum =
+            alate::merge_sums(std::vector<ByteView>(parts->begin(), parts->end()));
+        if (sum) parts->clear();
+        const NodeLock lock;
+        std::exchange(on_done, nullptr)(std::move(sum));
+      });
 }
 
 uint8_t TaskComponent::get_load() {

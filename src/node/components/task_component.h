@@ -19,6 +19,7 @@ class TaskComponent final : private TaskHost {
   explicit TaskComponent(Node& node);
 
   TaskExecutor& get_executor() { return executor_; }
+  TaskPacer& get_pacer() { return relay_.get_pacer(); }
   TaskDispatcher& get_dispatcher() { return dispatcher_; }
   const ClusterServices& get_services() const { return services_; }
 
@@ -37,12 +38,15 @@ class TaskComponent final : private TaskHost {
                                                   bool is_permitted) override;
   void kill_untracked_attempt(const AttemptId& id) override;
   uint8_t get_load() override;
+  void merge_sums(SumParts parts, SumCallback on_done) override;
   void join_attempt(const OwnerPtr& owner);
-  void handle_attempt_exit(const Owner& owner, ExitKind kind, Value value);
+  void handle_attempt_exit(const Owner& owner, ExitKind kind, Value value,
+                           std::optional<size_t> summand_index);
 
   Scheduler& scheduler_;
   StorageComponent& storage_;
   ClusterServices services_;
+  TaskRelay relay_;
   TaskDispatcher dispatcher_;
   TaskExecutor executor_;
   JobProgressLookup find_job_progress_;

@@ -164,6 +164,22 @@ constexpr SafeguardCase kCases[] = {
      "Jobs.AreNotTakenOverWhenAQuorumReturnsJustBeforeTheirRunner"},
     {"JobResultRetention", kJobResultRetention, "Jobs.KeepTheirResultUntilTheDisksHaveSpace"},
     {"JobClaim", kJobClaim, "Jobs.CauseTheirEffectOnceWhenBothSidesOfAPartitionRunThem"},
+    {"TaskEntry", kTaskEntry, "TaskRelay.LocatesDatasetsForAClientThatKnowsNone"},
+    {"RelayTree", kRelayTree,
+     "TaskRelay.SendsAProcedureOnceFromAClientAndBoundedlyOftenFromAServer"},
+    {"RelayLossReport", kRelayLossReport},
+    {"AdoptionWait", kAdoptionWait, "TaskRelay.RerunsATaskWhoseExecutorCannotReachTheCaller"},
+    {"DirectAttemptSurvival", kDirectAttemptSurvival,
+     "TaskRelay.ThatFailsDuringAnAdoptionDoesNotEndTheTask"},
+    {"LongAttemptAdoption", kLongAttemptAdoption, "TaskRelay.ThatFailsDoesNotRestartALongTask"},
+    {"HedgeBudget", kHedgeBudget, "TaskHedger.StaysWithinItsBudget"},
+    {"PartialSums", kPartialSums, "TaskSums.ReachTheClientAsOnePart"},
+    {"FirstAttemptSums", kFirstAttemptSums,
+     "TaskSums.CountEachTaskOnceWhenHedgesRaceWithPartialSums"},
+    {"SummandReplacement", kSummandReplacement,
+     "TaskSums.CountEachTaskOnceWhenHedgesRaceWithPartialSums"},
+    {"PartialSumCheck", kPartialSumCheck,
+     "TaskSums.CountEachTaskOnceWhenHedgesRaceWithPartialSums"},
 };
 static_assert(std::size(kCases) + 1 == static_cast<size_t>(kCount), "a safeguard has no case");
 

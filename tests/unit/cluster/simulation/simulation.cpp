@@ -267,12 +267,16 @@ void Simulation::check_cleanup() {
   for (const auto& [node, violation] : world_.pending_operations) {
     world_.history.check(node->get_node().is_crashed, violation);
   }
-  // A task's remote process waits for its caller, since a crash looks like a partition.
-  const auto has_attempts = [](const auto& node) {
-    return !node->get_node().is_crashed && node->get_tasks().executor.get_attempt_count() > 0;
+  // A task's remote process waits for its caller, since a crash looks like a partition. The tasks
+  // that it started wait with it.
+  const auto is_crashed = [this](NodeId id) { return world_.nodes.at(id)->get_node().is_crashed; };
+  const auto has_crashed_caller = [&](const auto& node) {
+    return !node->get_node().is_crashed &&
+           std::ranges::any_of(node->get_tasks().executor.list_callers(), is_crashed);
   };
-  if (crash_count > 0 && std::ranges::any_of(nodes_, has_attempts))
+  if (std::ranges::any_of(nodes_, has_crashed_caller)) {
     get_network().run_for(kAbandonmentTimeout);
+  }
   for (const auto& node : nodes_) {
     if (node->get_node().is_crashed) continue;
     SignalService& signal_service = node->get_signal_service();
@@ -287,6 +291,8 @@ void Simulation::check_cleanup() {
                          "leak: a migration remains");
     world_.history.check(node->get_tasks().executor.get_attempt_count() == 0,
                          "leak: a task attempt remains");
+    world_.history.check(node->get_tasks().relay.get_entry_count() == 0,
+                         "leak: a relayed attempt remains");
   }
   // The snapshot from a source that has crashed is kept, and so is whatever it refers to.
   const auto has_snapshot = [](const auto& node) {

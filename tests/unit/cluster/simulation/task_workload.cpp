@@ -41,12 +41,16 @@ class TaskWorkload final : public Workload {
     const auto group = std::make_shared<TaskGroup>();
     group->procedure = world_.draw_payload(node.get_memory(), submission.script.encode().bytes);
     group->is_idempotent = submission.is_idempotent;
+    group->is_sum = network_.draw_boolean(0.4);
     if (network_.draw_boolean(0.1))
       group->pinned_node = simulation_.draw_node().get_node().get_id();
-    for (size_t count = network_.draw_boolean(0.5) ? 1 : 2 + network_.draw_integer(5); count > 0;
-         --count) {
-      group->add_task(world_.draw_payload(node.get_memory(), encode_fields(++world_.task_count)),
-                      "");
+    for (size_t count = network_.draw_boolean(0.5) && !group->is_sum
+                            ? 1
+                            : 2 + network_.draw_integer(group->is_sum ? 12 : 5);
+         count > 0; --count) {
+      const Bytes argument = encode_fields(mix_bits(++world_.task_count));
+      group->add_task(
+          group->is_sum ? Payload{argument} : world_.draw_payload(node.get_memory(), argument), "");
       submission.arguments.push_back(group->tasks.back().argument.bytes);
     }
     const auto finish = world_.begin_operation(node, "progress: a task never ended");
@@ -66,11 +70,21 @@ class TaskWorkload final : public Workload {
   void check_result(Submission& submission, const TaskGroup& group) {
     if (group.failed_index) return check_failure(submission, group);
     submission.outcome = Outcome::kReturned;
+    if (group.is_sum) return check_sum(submission, group);
     for (size_t index = 0; index < group.tasks.size(); ++index) {
       const Payload& result = group.tasks[index].result;
       history_.check(result.bytes == submission.arguments[index], "tasks: a result is wrong");
       check_payload(history_, result.bytes, result.dependencies);
     }
+  }
+
+  void check_sum(const Submission& submission, const TaskGroup& group) {
+    const TaskScript& script = submission.script;
+    const Bytes sum = add_terms(submission.arguments);
+    const bool doubles_terms =
+        script.has_effect != 0 && script.nesting_depth == 0 && script.child_node == kNoNode;
+    history_.check(add_results(group) == (doubles_terms ? add_terms({sum, sum}) : sum),
+                   "tasks: a sum is wrong");
   }
 
   void check_failure(Submission& submission, const TaskGroup& group) {

@@ -15,8 +15,17 @@ void run_tasks(TaskCluster& cluster, const TaskScript& script, size_t task_count
 TEST(TaskPacer, PlacesOnlyAWindowOfALargeMap) {
   TaskCluster cluster(2);
   const TaskGroupPtr group = cluster.submit_tasks({}, 20'000);
-  EXPECT_EQ(group->targets[""].unplaced_indexes.size(), 20'000 - 2 * 256);
-  ASSERT_TRUE(cluster.wait_for_group(group));
+  size_t max_attempt_count = 0;
+  size_t max_route_count = 0;
+  ASSERT_TRUE(cluster.network.run_until([&] {
+    for (const TaskNode* server : cluster.servers) {
+      max_attempt_count = std::max(max_attempt_count, server->executor.get_attempt_count());
+      max_route_count = std::max(max_route_count, server->relay.get_entry_count());
+    }
+    return group->is_done;
+  }));
+  EXPECT_LE(max_attempt_count, 2 * 256);
+  EXPECT_LE(max_route_count, 2048 + 4 * 256);
   EXPECT_EQ(group->completed_count, 20'000);
 }
 
@@ -34,8 +43,9 @@ TEST(TaskPacer, LetsASmallMapPassALargeOne) {
 
 TEST(TaskPacer, BlocksCallersWhileManyGroupsWait) {
   TaskCluster cluster(1);
-  TaskPacer& pacer = cluster.client->dispatcher.get_pacer();
-  for (int count = 0; count < 2000; ++count) cluster.submit_tasks({1h}, 1);
+  TaskPacer& pacer = cluster.client->relay.get_pacer();
+  for (int count = 0; count < 4000; ++count) cluster.submit_tasks({1h}, 1);
+  cluster.network.run_for(1us);
   bool has_resumed = false;
   pacer.call_when_uncongested({}, [&] { has_resumed = true; });
   EXPECT_FALSE(has_resumed);

@@ -71,4 +71,17 @@ std::vector<TaskNode*> TaskCluster::list_holders(const std::string& name) {
   return holders;
 }
 
+TaskNode& TaskCluster::find_busy_server() {
+  return *servers.at(std::ranges::find_if(servers,
+                                          [](const TaskNode* server) {
+                                            return server->executor.get_attempt_count() > 0;
+                                          }) -
+                     servers.begin());
+}
+
+void expect_success(TaskCluster& cluster, const TaskGroupPtr& group, Duration timeout) {
+  ASSERT_TRUE(cluster.wait_for_group(group, timeout));
+  EXPECT_FALSE(group->failed_index) << group->failure.value_or(Failure()).message;
+}
+
 }  // namespace alate

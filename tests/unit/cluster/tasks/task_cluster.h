@@ -44,6 +44,8 @@ class TaskCluster {
   /// Returns the value, or the message of the failure.
   std::string fetch_dataset(TaskNode& caller, const std::string& name);
   std::vector<TaskNode*> list_holders(const std::string& name);
+  /// The first server that has an attempt. There must be one.
+  TaskNode& find_busy_server();
 
   SimulatedNetwork network;
   SimulatedStorage storage{network};
@@ -58,5 +60,8 @@ class TaskCluster {
   std::map<NodeId, std::unique_ptr<TaskNode>> nodes_;
   size_t task_count_ = 0;
 };
+
+void expect_success(TaskCluster& cluster, const TaskGroupPtr& group,
+                    Duration timeout = std::chrono::seconds(60));
 
 }  // namespace alate

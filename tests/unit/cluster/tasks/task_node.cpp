@@ -10,6 +10,20 @@ Payload TaskScript::encode() const {
   return payload;
 }
 
+Bytes add_terms(const std::vector<Bytes>& terms) {
+  uint64_t sum = 0;
+  for (const Bytes& term : terms) sum += ByteReader(term).read_fixed<uint64_t>();
+  return encode_fields(sum) + terms.front().substr(sizeof(sum));
+}
+
+Bytes add_results(const TaskGroup& group) {
+  std::vector<Bytes> parts;
+  for (const Task& task : group.tasks) {
+    if (!task.result.bytes.empty()) parts.push_back(task.result.bytes);
+  }
+  return add_terms(parts);
+}
+
 struct TaskNode::Process {
   AttemptRequest request;
   TaskScript script;
@@ -82,14 +96,23 @@ std::unique_ptr<AttemptProcesses> TaskNode::start_attempt(AttemptRequest request
                             });
   const auto script = ByteReader(request.batch->procedure.bytes).read_fixed<TaskScript>();
   const auto process = std::make_shared<Process>(Process{std::move(request), script, is_permitted});
+  if (omits_effects) process->script.has_effect = 0;
   if (script.job_number != 0) process->request.argument = process->request.batch->procedure;
-  node.endpoint.start_timer(script.time_before_effect, [=, this] { run_process(process); });
+  const Duration extra_time(node.endpoint.generate_random() % (max_extra_time.count() + 1));
+  node.endpoint.start_timer(script.time_before_effect + extra_time,
+                            [=, this] { run_process(process); });
   return std::make_unique<ProcessHandle>(*this, process);
+}
+
+void TaskNode::merge_sums(SumParts parts, SumCallback on_done) {
+  node.endpoint.start_timer(
+      std::chrono::microseconds(200),
+      [parts = std::move(parts), on_done = std::move(on_done)] { on_done(add_terms(*parts)); });
 }
 
 void TaskNode::run_process(const std::shared_ptr<Process>& process) {
   const TaskScript& script = process->script;
-  if (process->is_killed) return;
+  if (process->is_killed) return finish_process(process, ResultKind::kKilled);
   if (script.returns_dataset != 0) return read_dataset(process);
   if (script.nesting_depth > 0) return run_nested_task(process);
   if (script.child_node != kNoNode && script.child_node != get_id()) return spawn_child(process);
@@ -140,7 +163,12 @@ void TaskNode::cause_effect(const std::shared_ptr<Process>& process) {
     process->awaits_permission = true;
     return executor.request_claim(process->request.id);
   }
-  if (process->script.has_effect != 0) ++effect_counts_[process->request.argument.bytes];
+  if (process->script.has_effect != 0) {
+    Bytes& argument = process->request.argument.bytes;
+    ++effect_counts_[argument];
+    if (process->script.child_node == kNoNode && process->request.batch->is_sum)
+      argument = add_terms({argument, argument});
+  }
   finish_process(process, ResultKind::kReturned);
 }
 
@@ -152,7 +180,6 @@ void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
   const auto group = std::make_shared<TaskGroup>();
   group->procedure = script.encode();
   group->context = process->request.batch->context + '+';
-  group->level.depth = group->context.size();
   for (size_t count = 0; count < script.nested_count; ++count) {
     group->add_task(process->request.argument, "");
   }

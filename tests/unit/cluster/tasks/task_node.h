@@ -14,7 +14,8 @@
 
 namespace alate {
 
-/// What a simulated task does, in this order. It then returns its argument.
+/// What a simulated task does, in this order. It then returns its argument. A task of a sum that
+/// has caused an effect and has no `child_node` returns twice that.
 struct TaskScript {
   Duration time_before_effect{};
   /// Runs this script, one level less deep, as a nested task instead of causing the effect itself.
@@ -32,6 +33,10 @@ struct TaskScript {
 
   Payload encode() const;
 };
+
+/// A simulated term is a 64-bit integer, followed by padding.
+Bytes add_terms(const std::vector<Bytes>& terms);
+Bytes add_results(const TaskGroup& group);
 
 /// The production task, dataset and job services of one node, with scripts in place of processes.
 class TaskNode final : private TaskHost {
@@ -60,8 +65,9 @@ class TaskNode final : private TaskHost {
                            transfer,      payload_requests,    storage.get_server_view(),
                            catalog,       storage.get_files(), quota,
                            locator};
-  TaskDispatcher dispatcher{services};
-  TaskExecutor executor{services, dispatcher, datasets, *this};
+  TaskRelay relay{services, *this};
+  TaskDispatcher dispatcher{services, relay, *this};
+  TaskExecutor executor{services, relay, dispatcher, datasets, *this};
   FakeJobHost job_host{node.endpoint};
   JobProtocol jobs{services, storage.get_cluster_quota(), dispatcher, job_host};
   size_t started_count = 0;
@@ -69,6 +75,10 @@ class TaskNode final : private TaskHost {
   size_t max_running_count = 0;
   /// The memory pressure that each running task adds.
   double pressure_per_task = 0;
+  bool is_fully_loaded = false;
+  /// These make the attempts of one task differ.
+  bool omits_effects = false;
+  Duration max_extra_time{};
 
  private:
   struct Process;
@@ -79,7 +89,8 @@ class TaskNode final : private TaskHost {
   std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
                                                   bool is_permitted) override;
   void kill_untracked_attempt(const AttemptId& /*id*/) override {}
-  uint8_t get_load() override { return 0; }
+  uint8_t get_load() override { return is_fully_loaded ? kFullLoad : 0; }
+  void merge_sums(SumParts parts, SumCallback on_done) override;
   void run_process(const std::shared_ptr<Process>& process);
   void read_dataset(const std::shared_ptr<Process>& process);
   void spawn_child(const std::shared_ptr<Process>& process);

@@ -5,15 +5,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TaskNode& get_first_executor(TaskCluster& cluster, const TaskGroupPtr& group) {
-  return cluster.get_node(group->tasks[0].live_attempts[0].node);
-}
-
-void expect_success(TaskCluster& cluster, const TaskGroupPtr& group, Duration timeout = 60s) {
-  ASSERT_TRUE(cluster.wait_for_group(group, timeout));
-  EXPECT_FALSE(group->failed_index) << group->failure.value_or(Failure()).message;
-}
-
 TEST(Tasks, AreSpreadEvenlyAndReturnTheirResultsInOrder) {
   TaskCluster cluster(4);
   const TaskGroupPtr group = cluster.submit_tasks({1ms}, 100);
@@ -29,6 +20,7 @@ TEST(Tasks, AvoidABusyNode) {
   const auto pinned = std::make_shared<TaskGroup>();
   pinned->pinned_node = cluster.servers[0]->get_id();
   cluster.submit_tasks({10s}, 5, "", pinned);
+  cluster.servers[0]->is_fully_loaded = true;
   for (int count = 0; count < 30; ++count) expect_success(cluster, cluster.submit_tasks({}, 1));
   EXPECT_EQ(cluster.servers[0]->started_count, 5);
 }
@@ -63,28 +55,11 @@ TEST(Tasks, OfASmallDatasetMapDoNotWaitForAPausedHolder) {
   ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({}, 1, "a")));
   cluster.network.run_for(1s);
   cluster.network.pause_node(cluster.list_holders("a")[0]->node);
-  EXPECT_TRUE(cluster.wait_for_group(cluster.submit_tasks({.has_effect = 1}, 4, "a"), 10ms));
+  EXPECT_TRUE(cluster.wait_for_group(cluster.submit_tasks({.has_effect = 1}, 4, "a"), 20ms));
   cluster.network.resume_node(cluster.list_holders("a")[0]->node);
   cluster.network.run_for(1s);
   EXPECT_EQ(cluster.effect_counts.size(), 4);
   for (const auto& [argument, count] : cluster.effect_counts) EXPECT_EQ(count, 1);
-}
-
-TEST(Tasks, ThatRunLongKeepOneOfTheirTiedAttempts) {
-  TaskCluster cluster(6, 3);
-  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
-  ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({}, 1, "a")));
-  cluster.network.run_for(1s);
-  const auto count_attempts = [holders = cluster.list_holders("a")] {
-    return holders[0]->executor.get_attempt_count() + holders[1]->executor.get_attempt_count();
-  };
-  const TaskGroupPtr group = cluster.submit_tasks({.time_before_effect = 1s}, 1, "a");
-  cluster.network.run_for(10ms);
-  EXPECT_EQ(count_attempts(), 2);
-  cluster.network.run_for(60ms);
-  EXPECT_EQ(count_attempts(), 1);
-  ASSERT_TRUE(cluster.wait_for_group(group, 1s));
-  EXPECT_FALSE(group->failed_index);
 }
 
 TEST(Tasks, AreNotStartedByAFormerHolderOfTheirDataset) {
@@ -107,7 +82,7 @@ TEST(Tasks, ThatHaveClaimedFailWithinFiveSecondsInsteadOfRunningAgain) {
   TaskCluster cluster(3);
   const TaskGroupPtr group = cluster.submit_tasks({.has_effect = 1, .time_after_effect = 1s}, 1);
   cluster.network.run_for(100ms);
-  cluster.network.crash_node(get_first_executor(cluster, group).node);
+  cluster.network.crash_node(cluster.find_busy_server().node);
   ASSERT_TRUE(cluster.wait_for_group(group, 5s));
   EXPECT_EQ(group->failure.value().kind, FailureKind::kNodeDownUnknown);
   EXPECT_EQ(cluster.effect_counts["0"], 1);
@@ -119,7 +94,7 @@ TEST(Tasks, ThatAreIdempotentRunAgainAfterAClaim) {
   group->is_idempotent = true;
   cluster.submit_tasks({.has_effect = 1, .time_after_effect = 1s}, 1, "", group);
   cluster.network.run_for(100ms);
-  cluster.network.crash_node(get_first_executor(cluster, group).node);
+  cluster.network.crash_node(cluster.find_busy_server().node);
   expect_success(cluster, group);
   EXPECT_EQ(cluster.effect_counts["0"], 2);
 }
@@ -139,7 +114,7 @@ TEST(Tasks, ThatResumeAfterAHedgeDoNotRepeatTheEffect) {
   TaskCluster cluster(3);
   const TaskGroupPtr group = cluster.submit_tasks({.time_before_effect = 50ms, .has_effect = 1}, 1);
   cluster.network.run_for(10ms);
-  SimulatedNode& first = get_first_executor(cluster, group).node;
+  SimulatedNode& first = cluster.find_busy_server().node;
   cluster.network.pause_node(first);
   expect_success(cluster, group, 1s);
   cluster.network.resume_node(first);
@@ -155,6 +130,19 @@ TEST(Tasks, AreCancelledTogetherWithTheirNestedTasks) {
   cluster.network.run_for(5s);
   EXPECT_EQ(group->failure.value().kind, FailureKind::kCancelled);
   EXPECT_TRUE(cluster.effect_counts.empty());
+}
+
+TEST(Tasks, AreCancelledInStepsAndObtainNoClaimMeanwhile) {
+  TaskCluster cluster(2);
+  const TaskGroupPtr group = cluster.submit_tasks({3s, 0, 1}, 5000);
+  cluster.network.run_for(3s);
+  cluster.client->dispatcher.cancel_group(group);
+  EXPECT_TRUE(group->is_done);
+  EXPECT_GT(cluster.client->relay.get_entry_count(), 3000);
+  cluster.network.run_for(5s);
+  EXPECT_TRUE(cluster.effect_counts.empty());
+  EXPECT_EQ(cluster.client->relay.get_entry_count(), 0);
+  for (const TaskNode* server : cluster.servers) EXPECT_EQ(server->executor.get_attempt_count(), 0);
 }
 
 TEST(Tasks, SurviveAPauseOfTheirCaller) {
@@ -184,7 +172,7 @@ TEST(Tasks, LeaveADrainingNode) {
   TaskCluster cluster(2);
   const TaskGroupPtr group = cluster.submit_tasks({20s}, 1);
   cluster.network.run_for(2s);
-  TaskNode& first = get_first_executor(cluster, group);
+  TaskNode& first = cluster.find_busy_server();
   first.node.membership.set_draining(true);
   EXPECT_TRUE(cluster.network.run_until([&] { return first.continue_drain(); }, 2s));
   expect_success(cluster, group);

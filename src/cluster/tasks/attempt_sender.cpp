@@ -1,0 +1,122 @@
+#include "cluster/tasks/attempt_sender.h"
+
+#include <cmath>
+#include <utility>
+
+#include "cluster/tasks/task_pacer.h"
+#include "cluster/transfer/transfer.h"
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+/// The receiver holds a whole frame before it can refuse any of its tasks.
+constexpr size_t kMaxFrameSize = 4 << 20;
+constexpr size_t kMaxFanOut = 16;
+
+}  // namespace
+
+AttemptSender::AttemptSender(Endpoint& endpoint, Transfer& transfer, Callbacks callbacks)
+    : endpoint_(endpoint), transfer_(transfer), callbacks_(std::move(callbacks)) {
+  transfer.add_ready_listener([this](NodeId node) {
+    if (!unsent_requests_.contains(node)) return;
+    nodes_to_flush_.insert(node);
+    endpoint_.request_flush(ServiceId::kTaskRelay);
+  });
+}
+
+void AttemptSender::add_request(NodeId destination, AttemptRequest request) {
+  unsent_requests_[destination].push_back(std::move(request));
+  nodes_to_flush_.insert(destination);
+}
+
+void AttemptSender::add_id(NodeId destination, RelayFrame type, const AttemptId& id,
+                           size_t weight) {
+  IdFrame& frame = id_frames_[{destination, type}];
+  ByteWriter writer(frame.bytes);
+  writer.write_fixed(id.task.node);
+  write_attempt_id(writer, id);
+  if ((frame.weight += weight) < kStartReportWeight) return;
+  due_id_frames_.emplace(destination, type);
+  endpoint_.request_flush(ServiceId::kTaskRelay);
+}
+
+void AttemptSender::add_id(NodeId destination, RelayFrame type, const AttemptId& id) {
+  add_id(destination, type, id, kStartReportWeight);
+}
+
+void AttemptSender::send_ids(NodeId destination, RelayFrame type) {
+  if (const auto frame = id_frames_.extract({destination, type})) {
+    endpoint_.send_frame(destination, ServiceId::kTaskRelay, encode_fields(type), Lane::kNormal,
+                         frame.mapped().bytes);
+  }
+}
+
+std::vector<NodeId> AttemptSender::flush_frames() {
+  for (const auto& [node, type] : std::exchange(due_id_frames_, {})) send_ids(node, type);
+  std::vector<NodeId> destinations;
+  for (const NodeId node : std::exchange(nodes_to_flush_, {})) {
+    std::vector<AttemptRequest>& requests = unsent_requests_[node];
+    if (send_requests(node, requests)) destinations.push_back(node);
+    if (requests.empty()) unsent_requests_.erase(node);
+  }
+  return destinations;
+}
+
+// Consecutive attempts of one group share a frame. Those that wait for a segment stay in
+// `requests`.
+bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requests) {
+  Bytes frame;
+  ByteWriter writer(frame);
+  std::string previous_name;
+  bool has_sent = false;
+  const auto send_frame = [&] {
+    if (frame.empty()) return;
+    endpoint_.send_frame(node, ServiceId::kTaskRelay, frame);
+    frame.clear();
+    previous_name.clear();
+    has_sent = true;
+  };
+  GlobalId current_group;
+  bool is_procedure_ready = false;
+  std::erase_if(requests, [&](const AttemptRequest& request) {
+    if (callbacks_.is_cancelled(request.id)) return true;
+    const AttemptBatch& batch = *request.batch;
+    if (std::exchange(current_group, batch.group) != batch.group ||
+        !is_enabled(Safeguard::kTaskBatching)) {
+      send_frame();
+      is_procedure_ready = transfer_.prepare_dependencies(node, batch.procedure.dependencies);
+    }
+    if (!is_procedure_ready || !transfer_.prepare_dependencies(node, request.argument.dependencies))
+      return false;
+    if (frame.empty()) {
+      writer.write_fixed(RelayFrame::kRun);
+      write_attempt_batch(writer, transfer_, node, batch);
+    }
+    write_attempt_request(writer, transfer_, node, request, previous_name);
+    callbacks_.on_send(request);
+    if (frame.size() > kMaxFrameSize) send_frame();
+    return true;
+  });
+  send_frame();
+  return has_sent;
+}
+
+void AttemptSender::handle_epoch_end(NodeId peer) {
+  unsent_requests_.erase(peer);
+  std::erase_if(id_frames_, [&](const auto& entry) { return entry.first.first == peer; });
+}
+
+std::map<NodeId, NodeId> plan_relay_tree(const std::set<NodeId>& executors) {
+  const bool is_flat = executors.size() <= kMaxFanOut || !is_enabled(Safeguard::kRelayTree);
+  const size_t subtree_size = is_flat ? 1 : std::lround(std::sqrt(executors.size()));
+  std::map<NodeId, NodeId> relays;
+  NodeId relay = kNoNode;
+  for (const NodeId executor : executors) {
+    if (relays.size() % subtree_size == 0) relay = executor;
+    relays.emplace(executor, relay);
+  }
+  return relays;
+}
+
+}  // namespace alate

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "cluster/safeguards.h"
+
+namespace alate {
+
+/// Limits the hedges that one node places to a quarter of its other attempts, apart from one burst.
+class HedgeBudget {
+ public:
+  void record_attempt() { credit_ = std::min(credit_ + 1, kMaxCredit); }
+  bool admit_hedge() {
+    if (credit_ < kHedgeCost) return !is_enabled(Safeguard::kHedgeBudget);
+    credit_ -= kHedgeCost;
+    return true;
+  }
+
+ private:
+  static constexpr size_t kHedgeCost = 4;
+  /// Enough for a full window at a silent entry.
+  static constexpr size_t kMaxCredit = 2048 * kHedgeCost;
+
+  size_t credit_ = kMaxCredit;
+};
+
+}  // namespace alate

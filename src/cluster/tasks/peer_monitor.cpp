@@ -1,0 +1,115 @@
+#include "cluster/tasks/peer_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinProbeInterval = 8ms;
+constexpr Duration kMaxProbeInterval = 1s;
+constexpr Duration kProbeTimeout = 10ms;  // Plus two round trips.
+constexpr Duration kInitialClientRoundTripTime = 25ms;
+constexpr Duration kRoundTripSampleLifetime = 1s;
+// A probe waits for the frames before it: at 80 Mbit/s from a client, and 1 Gbit/s from a server.
+constexpr Duration kClientTimePerByte = 100ns;
+constexpr Duration kServerTimePerByte = 8ns;
+constexpr Seconds kLateAnswerHalfLife = 10s;
+constexpr double kMinLateAnswerCount = 2.5;
+constexpr Duration kDegradationDuration = 15s;
+
+}  // namespace
+
+PeerMonitor::PeerMonitor(Endpoint& endpoint, const Membership& membership)
+    : endpoint_(endpoint),
+      membership_(membership),
+      round_trip_time_(membership.get_self().is_client ? kInitialClientRoundTripTime : 0ms) {}
+
+PeerMonitor::Peer& PeerMonitor::get_peer(NodeId node) {
+  Peer& peer = peers_[node];
+  if (peer.machine == nullptr) {
+    const Member* member = membership_.find_member(node);
+    peer.machine = &machines_[member != nullptr ? member->machine : ""];
+  }
+  return peer;
+}
+
+void PeerMonitor::add_attempt(NodeId node) {
+  if (node == endpoint_.get_node_id()) return;
+  Peer& peer = get_peer(node);
+  peer.attempt_time = endpoint_.get_now();
+  if (peer.attempt_count++ == 0) endpoint_.watch_peer(node);
+}
+
+void PeerMonitor::remove_attempt(NodeId node) {
+  if (node != endpoint_.get_node_id() && --get_peer(node).attempt_count == 0)
+    endpoint_.unwatch_peer(node);
+}
+
+void PeerMonitor::probe_peer(NodeId node) {
+  const Instant now = endpoint_.get_now();
+  Peer& peer = get_peer(node);
+  if (peer.probe_deadline || now - peer.answer_time < kMinProbeInterval) return;
+  const Duration time_per_byte =
+      membership_.get_self().is_client ? kClientTimePerByte : kServerTimePerByte;
+  const Instant deadline = now + get_probe_timeout() +
+                           time_per_byte * static_cast<int64_t>(endpoint_.get_retained_size(node));
+  peer.probe_deadline = deadline;
+  endpoint_.call_when_acknowledged(node, [=, this, &peer](bool is_acknowledged) {
+    peer.probe_deadline.reset();
+    peer.answer_time = endpoint_.get_now();
+    if (!is_acknowledged) return;
+    record_round_trip(node, peer.answer_time - now);
+    if (peer.answer_time > deadline) record_late_answer(*peer.machine);
+  });
+}
+
+bool PeerMonitor::probe_busy_peers() {
+  const Instant now = endpoint_.get_now();
+  bool has_silent_peer = false;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.attempt_count == 0) continue;
+    has_silent_peer |= is_silent(node);
+    if (now - peer.answer_time >= std::min((now - peer.attempt_time) / 4, kMaxProbeInterval))
+      probe_peer(node);
+  }
+  return has_silent_peer;
+}
+
+void PeerMonitor::record_round_trip(NodeId node, Duration sample) {
+  const Instant now = endpoint_.get_now();
+  if (sample > round_trip_time_ && node != fastest_peer_ &&
+      now - round_trip_sample_time_ < kRoundTripSampleLifetime)
+    return;
+  round_trip_time_ = std::min(sample, 2 * round_trip_time_ + 1ms);
+  fastest_peer_ = node;
+  round_trip_sample_time_ = now;
+}
+
+void PeerMonitor::record_late_answer(Machine& machine) {
+  const Instant now = endpoint_.get_now();
+  const double decay = std::exp2((std::exchange(decay_time_, now) - now) / kLateAnswerHalfLife);
+  double total_count = 1;
+  for (auto& entry : machines_) total_count += entry.second.late_answer_count *= decay;
+  const double count = ++machine.late_answer_count;
+  // A client sends few probes, and loses nothing by using another relay.
+  if (2 * count > total_count && (count >= kMinLateAnswerCount || membership_.get_self().is_client))
+    machine.degradation_end_time = now + kDegradationDuration;
+}
+
+Duration PeerMonitor::get_probe_timeout() const { return kProbeTimeout + 2 * round_trip_time_; }
+
+Duration PeerMonitor::get_overdue_duration(NodeId node) const {
+  const auto peer = peers_.find(node);
+  if (peer == peers_.end() || !peer->second.probe_deadline) return {};
+  return std::max(endpoint_.get_now() - *peer->second.probe_deadline, Duration::zero());
+}
+
+bool PeerMonitor::is_degraded(NodeId node) const {
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() && endpoint_.get_now() < peer->second.machine->degradation_end_time;
+}
+
+}  // namespace alate

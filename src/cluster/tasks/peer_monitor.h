@@ -1,0 +1,63 @@
+#pragma once
+
+#include <boost/unordered_map.hpp>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/membership/membership.h"
+
+namespace alate {
+
+/// Watches and probes the peers that have attempts from this node. Its findings are reasons to
+/// hedge and to place elsewhere, and never a failure.
+class PeerMonitor {
+ public:
+  PeerMonitor(Endpoint& endpoint, const Membership& membership);
+
+  void add_attempt(NodeId node);
+  void remove_attempt(NodeId node);
+
+  /// Does nothing if a probe is outstanding, or if `node` has just answered one.
+  void probe_peer(NodeId node);
+  /// Probes the peers that have attempts, less often as those age. Returns whether any is silent.
+  bool probe_busy_peers();
+
+  /// How long a probe may take.
+  Duration get_probe_timeout() const;
+  /// How long a probe of `node` has been overdue, or zero.
+  Duration get_overdue_duration(NodeId node) const;
+  bool is_silent(NodeId node) const { return get_overdue_duration(node) > Duration::zero(); }
+  /// Whether most recent late answers came from the machine of `node`. An overload delays the
+  /// answers of all machines, so it makes none degraded.
+  bool is_degraded(NodeId node) const;
+
+ private:
+  struct Machine {
+    double late_answer_count = 0;  // Decays exponentially.
+    Instant degradation_end_time;
+  };
+  struct Peer {
+    Machine* machine = nullptr;
+    size_t attempt_count = 0;
+    Instant attempt_time;
+    Instant answer_time;
+    std::optional<Instant> probe_deadline;
+  };
+
+  Peer& get_peer(NodeId node);
+  void record_round_trip(NodeId node, Duration sample);
+  void record_late_answer(Machine& machine);
+
+  Endpoint& endpoint_;
+  const Membership& membership_;
+  boost::unordered_map<NodeId, Peer> peers_;
+  std::map<std::string, Machine> machines_;
+  Instant decay_time_;
+  // The latest round trip to the fastest peer.
+  Duration round_trip_time_;
+  NodeId fastest_peer_ = kNoNode;
+  Instant round_trip_sample_time_;
+};
+
+}  // namespace alate

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "cluster/tasks/report_buffer.h"
+
+namespace alate {
+
+/// The attempts of one group that have reached a TaskRelay from one node.
+struct TaskFlow {
+  GlobalId group;
+  NodeId upstream = kNoNode;  ///< This node, if it is the caller.
+  TaskLevel level;
+  uint64_t serial = 0;  ///< Orders the flows of one relay by age.
+  Instant start_time;
+  ReportBuffer reports;
+
+  std::list<AttemptRequest> unplaced_requests;
+  size_t route_count = 0;        ///< Its attempts without a final report, placed or not.
+  size_t local_route_count = 0;  ///< Those of them that this node executes.
+  Instant progress_time;         ///< When an attempt last ended.
+  TimerId report_timer;
+  bool are_reports_due = false;
+  bool is_deferred = false;  ///< It waits in the TaskPacer.
+  bool needs_flush = false;
+};
+
+using TaskFlowPtr = std::shared_ptr<TaskFlow>;
+
+}  // namespace alate

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/unordered_map.hpp>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/directory/cluster_services.h"
+#include "cluster/tasks/peer_monitor.h"
+#include "cluster/tasks/task_pacer.h"
+
+namespace alate {
+
+/// Chooses where an attempt goes next. A server chooses its executor. A client leaves that to one
+/// server, its *entry*, so it sends a procedure once and needs no dataset locations.
+class TaskPlacement {
+ public:
+  enum class Outcome : uint8_t {
+    kExecutor,     ///< `node` runs the attempt.
+    kEntry,        ///< `node` places it.
+    kNoRoom,       ///< The windows of the candidates are full.
+    kNoCandidate,  ///< No node is known that could run it, or that would help a hedge.
+  };
+  struct Decision {
+    Outcome outcome;
+    NodeId node = kNoNode;
+  };
+
+  TaskPlacement(const ClusterServices& services, const PeerMonitor& peers, const TaskPacer& pacer)
+      : services_(services), peers_(peers), pacer_(pacer) {}
+
+  Decision place_attempt(const AttemptRequest& request, const TaskLevel& level);
+
+  void add_attempt(NodeId executor);
+  void remove_attempt(NodeId executor);
+  void record_load(NodeId executor, uint8_t load);
+
+ private:
+  struct Executor {
+    size_t attempt_count = 0;
+    size_t* machine_attempt_count = nullptr;
+    uint32_t thread_count = 1;
+    uint8_t load = 0;
+    Instant load_time;
+  };
+
+  bool needs_entry(const AttemptRequest& request) const;
+  NodeId select_entry(NodeId avoided_node);
+  std::span<const NodeId> list_candidates(const AttemptRequest& request);
+  Decision select_executor(const AttemptRequest& request, const TaskLevel& level);
+  /// A node is used only if no candidate has a lower penalty.
+  int compute_penalty(NodeId node, NodeId avoided_node) const;
+  bool has_less_work(NodeId node, NodeId other);
+  double estimate_cost(NodeId node);
+  Executor& get_executor(NodeId node);
+
+  ClusterServices services_;
+  const PeerMonitor& peers_;
+  const TaskPacer& pacer_;
+  boost::unordered_map<NodeId, Executor> executors_;
+  std::map<std::string, size_t> machine_attempt_counts_;
+  std::vector<NodeId> executor_ids_;
+  size_t rotation_ = 0;
+  NodeId entry_ = kNoNode;
+  Instant entry_expiry_time_;
+};
+
+}  // namespace alate

@@ -1,0 +1,306 @@
+// The part of TaskRelay that takes attempts and cancellations towards the executors.
+#include "cluster/tasks/task_relay.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+/// A flow waits for room once this many of its attempts in a row have found none.
+constexpr size_t kMaxBlockedAttemptCount = 64;
+/// The caller supplies further attempts to a shorter queue.
+constexpr size_t kMinQueueLength = 512;
+
+}  // namespace
+
+TaskRelay::TaskRelay(const ClusterServices& services, TaskHost& host)
+    : services_(services),
+      host_(host),
+      peers_(services.endpoint, services.membership),
+      pacer_(services.endpoint, std::bind_front(&TaskRelay::place_attempts, this)),
+      placement_(services, peers_, pacer_),
+      sender_(services.endpoint, services.transfer,
+              {[this](const AttemptId& id) { return !routes_.contains(id); },
+               std::bind_front(&TaskRelay::adopt_if_pinned, this)}) {
+  services.endpoint.register_service(ServiceId::kTaskRelay, *this);
+}
+
+void TaskRelay::handle_frame(NodeId source, ByteView payload) {
+  ByteReader reader(payload);
+  const RelayFrame type = read_enum(reader, RelayFrame::kReports);
+  if (type == RelayFrame::kRun) return handle_run(source, reader);
+  if (type == RelayFrame::kReports) return handle_reports(source, reader);
+  while (!reader.is_at_end()) {
+    const AttemptId id = read_full_attempt_id(reader);
+    if (type == RelayFrame::kStarted) {
+      handle_start(id);
+    } else if (type == RelayFrame::kAdopt) {
+      caller_->adopt_attempt(id, source, false);
+    } else if (const auto entry = routes_.find(id);
+               entry != routes_.end() && entry->second.flow->upstream == source) {
+      cancel_route(entry);
+    }
+  }
+}
+
+void TaskRelay::handle_run(NodeId source, ByteReader& reader) {
+  const auto batch = read_attempt_batch(reader, services_.transfer, source);
+  batch->account = host_.open_account(
+      batch->context, batch->procedure.bytes.size() + reader.get_remaining().size());
+  placement_.record_load(get_self(), host_.get_load());
+  for (std::string name; !reader.is_at_end();)
+    accept_attempt(source, read_attempt_request(reader, services_.transfer, source, batch, name));
+}
+
+void TaskRelay::accept_attempt(NodeId source, AttemptRequest request) {
+  const auto [entry, is_new] = routes_.try_emplace(request.id);
+  if (!is_new) throw DecodeError("task attempt is already running");
+  const TaskFlowPtr& flow = obtain_flow(source, *request.batch);
+  Route& route = entry->second = {flow, services_.endpoint.get_now(),
+                                  compute_window_weight(request), request.needs_start_report};
+  ++flow->route_count;
+  request_flush(flow);
+  if (source == get_self() || request.executor == kNoNode) {
+    // Other tasks may be waiting for a later attempt of an earlier one.
+    auto& queue = flow->unplaced_requests;
+    request.id.number > 1 ? queue.push_front(std::move(request))
+                          : queue.push_back(std::move(request));
+  } else if (request.executor != get_self()) {
+    placed_requests_.push_back(std::move(request));
+  } else {
+    // At once, because the next frame may cancel or resume a pinned attempt.
+    set_next_hop(route, get_self());
+    executor_->start_attempt(std::move(request));
+  }
+}
+
+const TaskFlowPtr& TaskRelay::obtain_flow(NodeId upstream, const AttemptBatch& batch) {
+  TaskFlowPtr& flow = flows_[{batch.group, upstream}];
+  if (flow) return flow;
+  if (upstream != get_self()) services_.endpoint.watch_peer(upstream);
+  return flow = std::make_shared<TaskFlow>(
+             TaskFlow{batch.group, upstream, batch.account->get_level(), ++flow_count_,
+                      services_.endpoint.get_now(),
+                      ReportBuffer(batch.is_sum && upstream != get_self() &&
+                                   is_enabled(Safeguard::kPartialSums))});
+}
+
+void TaskRelay::request_flush(const TaskFlowPtr& flow) {
+  if (std::exchange(flow->needs_flush, true)) return;
+  flows_to_flush_.push_back(flow);
+  services_.endpoint.request_flush(ServiceId::kTaskRelay);
+}
+
+void TaskRelay::handle_flush() {
+  for (const TaskFlowPtr& flow : std::exchange(flows_to_flush_, {})) {
+    if (!flow->is_deferred && !flow->unplaced_requests.empty()) place_attempts(flow);
+    flow->needs_flush = false;
+    flush_reports(flow);
+    if (flow->route_count > 0 || flow->needs_flush || !flow->reports.is_empty() ||
+        !flow->unplaced_requests.empty())
+      continue;
+    if (flow->upstream != get_self()) services_.endpoint.unwatch_peer(flow->upstream);
+    flows_.erase({flow->group, flow->upstream});
+  }
+  forward_placed_attempts();
+  for (const NodeId node : sender_.flush_frames()) {
+    peers_.probe_peer(node);
+    send_time_ = services_.endpoint.get_now();
+    schedule_tick();
+  }
+  confirm_adoptions();
+}
+
+void TaskRelay::place_attempts(const TaskFlowPtr& flow) {
+  request_flush(flow);
+  auto& queue = flow->unplaced_requests;
+  for (size_t blocked_count = 0;
+       blocked_count < std::min(queue.size(), kMaxBlockedAttemptCount) && !pacer_.is_step_full();) {
+    AttemptRequest request = std::move(queue.front());
+    queue.pop_front();
+    const auto entry = routes_.find(request.id);
+    if (entry == routes_.end() || try_place_attempt(entry->second, request)) {
+      pacer_.count_step_task();
+      blocked_count = 0;
+      if (flow->upstream == get_self() && queue.size() % kMinQueueLength == 0 &&
+          queue.size() <= kMinQueueLength)
+        caller_->supply_attempts(flow->group.serial);
+    } else if (request.dataset_name.empty()) {
+      queue.push_front(std::move(request));
+      break;
+    } else {
+      queue.push_back(std::move(request));  // Another dataset's holders may have room.
+      ++blocked_count;
+    }
+  }
+  if (!queue.empty()) return pacer_.defer_flow(flow);
+  if (std::exchange(flow->is_deferred, false)) pacer_.remove_flow(*flow);
+}
+
+// Returns false, and leaves `request` unchanged, if the attempt must wait for room.
+bool TaskRelay::try_place_attempt(Route& route, AttemptRequest& request) {
+  using enum TaskPlacement::Outcome;
+  if (request.hedge_reason == HedgeReason::kStraggler && request.avoided_node == kNoNode)
+    request.avoided_node = routes_.lower_bound({request.id.task})->second.executor;
+  const auto [outcome, node] = placement_.place_attempt(request, route.flow->level);
+  if (request.hedge_reason != HedgeReason::kNone) {
+    if (outcome == kNoRoom || outcome == kNoCandidate || !hedge_budget_.admit_hedge()) {
+      accept_report(kNoNode, {{request.id}, ResultKind::kAbandoned});
+      return true;
+    }
+  } else if (outcome == kNoRoom) {
+    return false;
+  } else if (outcome == kNoCandidate) {
+    handle_missing_candidate(TaskFlowPtr(route.flow), std::move(request));
+    return true;
+  } else {
+    hedge_budget_.record_attempt();
+  }
+  send_start_report(request.id, route);
+  route.window = {route.flow->level, node, outcome == kEntry};
+  request.needs_start_report = pacer_.add_attempt(*route.window, route.weight);
+  if (outcome == kEntry) {
+    set_next_hop(route, node);
+    sender_.add_request(node, std::move(request));
+  } else {
+    set_route_executor(route, request.executor = node);
+    placed_requests_.push_back(std::move(request));
+  }
+  return true;
+}
+
+void TaskRelay::handle_missing_candidate(const TaskFlowPtr& flow, AttemptRequest request) {
+  const auto report_failure = [this, id = request.id](const Failure& failure) {
+    accept_report(kNoNode, {.ids = {id}, .kind = ResultKind::kUnplaced, .failure = failure});
+  };
+  const std::string name = request.dataset_name;
+  if (const NodeId node = request.executor; node != kNoNode) {
+    return report_failure({FailureKind::kNodeDownNotApplied,
+                           "node " + services_.membership.get_name(node) + " is down", node});
+  }
+  if (name.empty())
+    return report_failure({FailureKind::kNodeDownNotApplied, "no server is reachable"});
+  if (std::exchange(request.is_location_fresh, true))
+    return report_failure(make_holders_lost_failure(name, kNoNode));
+  // The lookup can wait for a node that has failed, so a loss does not wait for the lookup.
+  if (request.avoided_node != kNoNode && services_.locator.find_record(name))
+    report_failure(make_holders_lost_failure(name, kNoNode));
+  services_.locator.refresh_location(
+      name, [=, this, request = std::move(request)](const std::optional<Failure>& failure) {
+        if (failure) return report_failure(*failure);
+        if (!routes_.contains(request.id)) return;
+        flow->unplaced_requests.push_back(request);
+        request_flush(flow);
+      });
+}
+
+void TaskRelay::forward_placed_attempts() {
+  std::vector<AttemptRequest> requests = std::exchange(placed_requests_, {});
+  // Only the node that has placed an attempt, and so has a window for it, plans its path.
+  const auto may_use_relay = [&](const AttemptRequest& request, const Route& route) {
+    return route.window && !request.batch->is_pinned && request.executor != get_self() &&
+           request.id.number == 1 && !services_.servers.is_on_client();
+  };
+  std::set<NodeId> executors;
+  for (const AttemptRequest& request : requests) {
+    if (executors.contains(request.executor)) continue;
+    const auto entry = routes_.find(request.id);
+    if (entry != routes_.end() && may_use_relay(request, entry->second) &&
+        !peers_.is_silent(request.executor) && !peers_.is_degraded(request.executor))
+      executors.insert(request.executor);
+  }
+  const std::map<NodeId, NodeId> relays = plan_relay_tree(executors);
+  for (AttemptRequest& request : requests) {
+    const auto entry = routes_.find(request.id);
+    if (entry == routes_.end()) continue;
+    const auto relay = relays.find(request.executor);
+    const NodeId next_hop = relay != relays.end() && may_use_relay(request, entry->second)
+                                ? relay->second
+                                : request.executor;
+    set_next_hop(entry->second, next_hop);
+    if (next_hop == get_self()) {
+      adopt_if_pinned(request);
+      executor_->start_attempt(std::move(request));
+    } else {
+      sender_.add_request(next_hop, std::move(request));
+    }
+  }
+}
+
+void TaskRelay::set_route_executor(Route& route, NodeId executor) {
+  if (route.executor != kNoNode) placement_.remove_attempt(route.executor);
+  route.executor = executor;
+  if (executor != kNoNode) placement_.add_attempt(executor);
+}
+
+void TaskRelay::set_next_hop(Route& route, NodeId next_hop) {
+  if (next_hop != kNoNode) peers_.add_attempt(next_hop);
+  if (route.next_hop != kNoNode) peers_.remove_attempt(route.next_hop);
+  if (next_hop == get_self()) ++route.flow->local_route_count;
+  if (route.next_hop == get_self()) --route.flow->local_route_count;
+  route.next_hop = next_hop;
+}
+
+void TaskRelay::adopt_if_pinned(const AttemptRequest& request) {
+  if (request.batch->is_pinned)
+    caller_->adopt_attempt(request.id, request.executor, request.batch->is_permitted);
+}
+
+bool TaskRelay::make_route_direct(const AttemptId& id, NodeId executor) {
+  const auto entry = routes_.find(id);
+  if (entry == routes_.end()) return false;
+  Route& route = entry->second;
+  route.is_direct = true;
+  if (route.next_hop != executor) release_window(route);  // Its start report may be lost.
+  set_route_executor(route, executor);
+  set_next_hop(route, executor);
+  return true;
+}
+
+void TaskRelay::remove_attempt(const AttemptId& id) {
+  if (const auto entry = routes_.find(id); entry != routes_.end()) cancel_route(entry);
+}
+
+void TaskRelay::cancel_route(RouteMap::iterator entry) {
+  const AttemptId id = entry->first;
+  const NodeId next_hop = entry->second.is_direct ? kNoNode : entry->second.next_hop;
+  erase_route(entry);
+  if (next_hop == get_self()) {
+    executor_->cancel_relayed_attempt(id);
+  } else if (next_hop != kNoNode) {
+    sender_.add_id(next_hop, RelayFrame::kCancel, id);
+  }
+}
+
+void TaskRelay::erase_route(RouteMap::iterator entry) {
+  Route& route = entry->second;
+  release_window(route);
+  set_route_executor(route, kNoNode);
+  set_next_hop(route, kNoNode);
+  --route.flow->route_count;
+  route.flow->progress_time = services_.endpoint.get_now();
+  request_flush(route.flow);
+  routes_.erase(entry);
+}
+
+void TaskRelay::handle_epoch_end(NodeId peer) {
+  sender_.handle_epoch_end(peer);
+  if (const auto ids = detached_ids_.extract(peer)) report_adoptions(ids.mapped(), false);
+  std::vector<AttemptId> orphaned_ids;
+  std::vector<AttemptId> lost_ids;
+  for (auto& [id, route] : routes_) {
+    if (route.flow->upstream == peer) {
+      orphaned_ids.push_back(id);
+    } else if (route.next_hop == peer) {
+      release_window(route);
+      if (is_enabled(Safeguard::kRelayLossReport)) lost_ids.push_back(id);
+    }
+  }
+  for (const AttemptId& id : orphaned_ids) remove_attempt(id);
+  for (const AttemptId& id : lost_ids) accept_report(peer, {{id}, ResultKind::kLost, peer});
+}
+
+}  // namespace alate

@@ -1,0 +1,103 @@
+// The part of TaskRelay that acts on silent nodes, on attempts that run long, and on a drain.
+#include <algorithm>
+#include <utility>
+
+#include "base/format_count.h"
+#include "cluster/tasks/task_relay.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinTickInterval = 4ms;
+constexpr Duration kMaxTickInterval = 100ms;
+constexpr Duration kTickTimePerRoute = 500ns;
+/// By then, a short hedge has finished. A longer one is cancelled.
+constexpr Duration kRecoveryDelay = 50ms;
+/// The failure of a relay loses at most this much of each attempt's work.
+constexpr Duration kDetachmentAge = 2s;
+constexpr size_t kMaxDetachmentsPerStep = 1024;
+
+}  // namespace
+
+// A tick may visit every route, so its interval grows with their number.
+void TaskRelay::schedule_tick() {
+  Endpoint& endpoint = services_.endpoint;
+  const Instant now = endpoint.get_now();
+  const Duration delay = std::clamp((now - send_time_) / 16, kMinTickInterval, kMaxTickInterval) +
+                         std::ssize(routes_) * kTickTimePerRoute;
+  if (routes_.empty() || (tick_timer_ != TimerId() && tick_timer_.first <= now + delay)) return;
+  endpoint.cancel_timer(tick_timer_);
+  tick_timer_ = endpoint.start_timer(delay, [this] { handle_tick(); });
+}
+
+void TaskRelay::handle_tick() {
+  tick_timer_ = {};
+  if (peers_.probe_busy_peers() || has_reported_silence_) report_silent_hops();
+  schedule_tick();
+}
+
+void TaskRelay::report_silent_hops() {
+  const Instant now = services_.endpoint.get_now();
+  // On a client's slow link, an answer can wait behind the results of other nodes.
+  const Instant latest_progress_time =
+      services_.servers.is_on_client() ? now - peers_.get_probe_timeout() : now;
+  has_reported_silence_ = false;
+  for (auto& [id, route] : routes_) {
+    const Duration silence = peers_.get_overdue_duration(route.next_hop);
+    const bool was_reported = route.reported_silence > Duration::zero();
+    // The longer a task has run, the longer a silence it takes to start it again. The report is
+    // repeated, because a hedge may be refused.
+    const Duration min_silence = was_reported ? 2 * route.reported_silence + kRecoveryDelay
+                                              : (now - route.start_time - 500ms) / 8;
+    if (silence > Duration::zero()) {
+      route.silence_time = now;
+      if (silence >= min_silence && route.flow->progress_time <= latest_progress_time) {
+        route.reported_silence = silence;
+        queue_report(route.flow, {{id}, ResultKind::kSilent, route.next_hop}, false);
+      }
+    } else if (was_reported && now - route.silence_time >= kRecoveryDelay) {
+      route.reported_silence = {};
+      queue_report(route.flow, {{id}, ResultKind::kRecovered, route.next_hop}, false);
+    }
+    has_reported_silence_ |= route.reported_silence > Duration::zero();
+  }
+}
+
+void TaskRelay::schedule_detachment() {
+  if (local_starts_.empty() || std::exchange(is_detachment_scheduled_, true)) return;
+  Endpoint& endpoint = services_.endpoint;
+  const Duration delay = local_starts_.front().first + kDetachmentAge - endpoint.get_now();
+  endpoint.start_timer(std::max(delay, kMinTickInterval), [this, &endpoint] {
+    is_detachment_scheduled_ = false;
+    for (size_t count = 0; count < kMaxDetachmentsPerStep && !local_starts_.empty() &&
+                           endpoint.get_now() - local_starts_.front().first >= kDetachmentAge;
+         ++count, local_starts_.pop_front()) {
+      if (is_enabled(Safeguard::kLongAttemptAdoption))
+        executor_->make_direct(local_starts_.front().second);
+    }
+    schedule_detachment();
+  });
+}
+
+// Attempts that have started become direct by themselves. The caller places the others again.
+void TaskRelay::continue_drain(std::vector<std::string>& remaining) {
+  const bool has_other_relay = !services_.servers.is_executor(get_self());
+  std::vector<AttemptId> abandoned_ids;
+  size_t relayed_count = 0;
+  for (const auto& [id, route] : routes_) {
+    if (route.flow->upstream == get_self() || route.next_hop == get_self()) continue;
+    ++relayed_count;
+    if (has_other_relay && services_.endpoint.get_now() - route.start_time > 2 * kDetachmentAge)
+      abandoned_ids.push_back(id);
+  }
+  for (const AttemptId& id : abandoned_ids) {
+    queue_report(routes_.at(id).flow, {{id}, ResultKind::kAbandoned, get_self()}, false);
+    remove_attempt(id);
+  }
+  for (const auto& [key, flow] : flows_) relayed_count += flow->reports.is_empty() ? 0 : 1;
+  if (relayed_count > 0) remaining.push_back(format_count(relayed_count, "relayed task"));
+}
+
+}  // namespace alate

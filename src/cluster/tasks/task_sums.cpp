@@ -1,0 +1,70 @@
+// The part of TaskDispatcher that counts each task exactly once in a sum.
+#include <algorithm>
+#include <utility>
+
+#include "cluster/tasks/task_dispatcher.h"
+
+namespace alate {
+namespace {
+
+constexpr size_t kMaxUnmergedSize = 4 << 20;
+
+}  // namespace
+
+// A partial sum cannot be split. So it replaces the results of hedges, which are never summed on
+// the way, and is discarded only if one of its tasks is bound to another attempt.
+void TaskDispatcher::handle_partial_sum(AttemptReport report) {
+  const TaskGroupPtr group = find_attempt(report.ids.front()).group;
+  if (!group || group->is_done) return;
+  const auto is_acceptable = [&](const AttemptId& id) {
+    const AttemptLocation location = find_attempt(id);
+    return location.group == group &&
+           (location.attempt != nullptr || !group->tasks[location.index].is_bound ||
+            !is_enabled(Safeguard::kPartialSumCheck));
+  };
+  if (!std::ranges::all_of(report.ids, is_acceptable)) {
+    for (const AttemptId& id : report.ids) handle_report({{id}, ResultKind::kAbandoned});
+    return;
+  }
+  for (const AttemptId& id : report.ids) {
+    const AttemptLocation location = find_attempt(id);
+    if (location.attempt != nullptr) {
+      accept_attempt(location, false);
+    } else {
+      cancel_task(*group, location.index);
+    }
+    if (group->tasks[location.index].is_complete && !is_enabled(Safeguard::kSummandReplacement))
+      continue;
+    store_result(*group, location.index, {std::exchange(report.value, {})});
+  }
+  handle_progress(group);
+}
+
+// Bounds the memory of a long sum.
+void TaskDispatcher::merge_results(const TaskGroupPtr& group) {
+  if (group->unmerged_size <= kMaxUnmergedSize || std::exchange(group->is_merging, true)) return;
+  const auto parts = std::make_shared<std::vector<Bytes>>();
+  std::vector<size_t> indexes;
+  group->unmerged_size = 0;
+  for (const size_t index : std::exchange(group->unmerged_indexes, {})) {
+    Task& task = group->tasks[index];
+    if (task.result.bytes.empty()) continue;
+    task.is_bound = true;
+    parts->push_back(std::exchange(task.result.bytes, {}));
+    indexes.push_back(index);
+  }
+  host_.merge_sums(parts, [=, this](std::optional<Bytes> sum) {
+    group->is_merging = false;
+    if (group->is_done) return;
+    if (sum && !indexes.empty()) {
+      parts->clear();
+      parts->push_back(std::move(*sum));
+      group->unmerged_indexes.push_back(indexes.front());
+    }
+    for (size_t position = 0; position < parts->size(); ++position)
+      group->tasks[indexes[position]].result.bytes = std::move((*parts)[position]);
+    handle_progress(group);
+  });
+}
+
+}  // namespace alate

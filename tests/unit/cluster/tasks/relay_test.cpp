@@ -1,0 +1,217 @@
+// The tree of relays, hedging through it, and partial sums.
+#include "cluster/wire_format.h"
+#include "unit/cluster/tasks/task_cluster.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The server that the client sends its maps to.
+TaskNode& find_entry(TaskCluster& cluster) {
+  const TaskGroupPtr group = cluster.submit_tasks({5ms}, 1);
+  cluster.network.run_for(3ms);
+  TaskNode& entry = cluster.find_busy_server();
+  expect_success(cluster, group);
+  cluster.network.run_for(20ms);
+  return entry;
+}
+
+TaskNode& find_other_server(TaskCluster& cluster, const TaskNode& excluded) {
+  return *cluster.servers[cluster.servers[0] == &excluded ? 1 : 0];
+}
+
+size_t count_starts(const TaskCluster& cluster) {
+  size_t count = 0;
+  for (const TaskNode* server : cluster.servers) count += server->started_count;
+  return count;
+}
+
+uint64_t get_sent_size(const TaskNode& node) {
+  return node.node.endpoint.get_counters().sent_byte_count;
+}
+
+struct Sum {
+  TaskGroupPtr group = std::make_shared<TaskGroup>();
+  std::vector<Bytes> terms;
+};
+
+Sum submit_sum(TaskCluster& cluster, const TaskScript& script, size_t task_count,
+               size_t term_size = 8) {
+  Sum sum;
+  sum.group->is_sum = true;
+  sum.group->procedure = script.encode();
+  while (sum.terms.size() < task_count) {
+    Bytes& term = sum.terms.emplace_back(encode_fields(mix_bits(sum.terms.size() + 1)));
+    term.resize(term_size);
+    sum.group->add_task({term}, "");
+  }
+  cluster.client->dispatcher.submit_group(sum.group);
+  return sum;
+}
+
+void expect_correct_sum(TaskCluster& cluster, const Sum& sum, Duration timeout = 60s) {
+  expect_success(cluster, sum.group, timeout);
+  std::vector<Bytes> terms = sum.terms;
+  for (const auto& [term, count] : cluster.effect_counts) terms.push_back(term);
+  EXPECT_TRUE(add_results(*sum.group) == add_terms(terms));
+}
+
+TEST(TaskRelay, SendsAProcedureOnceFromAClientAndBoundedlyOftenFromAServer) {
+  TaskCluster cluster(36);
+  std::map<TaskNode*, uint64_t> initial_sizes{{cluster.client, get_sent_size(*cluster.client)}};
+  for (TaskNode* server : cluster.servers) initial_sizes[server] = get_sent_size(*server);
+  const auto group = std::make_shared<TaskGroup>();
+  group->context = Bytes(100'000, 'x');
+  expect_success(cluster, cluster.submit_tasks({1ms}, 360, "", group));
+  for (const auto& [node, initial_size] : initial_sizes) {
+    EXPECT_LT(get_sent_size(*node) - initial_size, node == cluster.client ? 110'000 : 700'000);
+    EXPECT_EQ(node->started_count > 0, node != cluster.client);
+  }
+}
+
+TEST(TaskRelay, LocatesDatasetsForAClientThatKnowsNone) {
+  TaskCluster cluster(5);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  cluster.client = &cluster.add_client();
+  const TaskGroupPtr group = cluster.submit_tasks({.returns_dataset = 1}, 4, "a");
+  expect_success(cluster, group);
+  EXPECT_EQ(group->tasks[3].result.bytes, "value");
+  EXPECT_EQ(cluster.client->locator.find_record("a"), nullptr);
+}
+
+TEST(TaskRelay, ThatIsSilentIsBypassedWithinMilliseconds) {
+  TaskCluster cluster(5);
+  cluster.network.pause_node(find_entry(cluster).node);
+  expect_correct_sum(cluster, submit_sum(cluster, {2ms}, 100), 25ms);
+  expect_correct_sum(cluster, submit_sum(cluster, {2ms}, 100), 25ms);
+  expect_correct_sum(cluster, submit_sum(cluster, {2ms}, 100), 6ms);
+}
+
+TEST(TaskRelay, AvoidsAMachineThatOftenAnswersLate) {
+  TaskCluster cluster(5);
+  TaskNode& slow_server = find_other_server(cluster, find_entry(cluster));
+  for (int round = 0; round < 8; ++round) {
+    cluster.network.pause_node(slow_server.node);
+    expect_correct_sum(cluster, submit_sum(cluster, {2ms}, 100), round < 3 ? 25ms : 6ms);
+    cluster.network.resume_node(slow_server.node);
+    cluster.network.run_for(100ms);
+  }
+}
+
+/// Runs one task on another server than the entry, which crashes after `crash_delay`.
+void expect_task_to_outlive_its_entry(const TaskScript& script, Duration crash_delay) {
+  TaskCluster cluster(3);
+  TaskNode& entry = find_entry(cluster);
+  TaskNode& holder = find_other_server(cluster, entry);
+  ASSERT_FALSE(cluster.put_dataset(holder, "a", "value", {holder.get_id()}));
+  const TaskGroupPtr group = cluster.submit_tasks(script, 1, "a");
+  cluster.network.run_for(crash_delay);
+  cluster.network.crash_node(entry.node);
+  expect_success(cluster, group);
+  EXPECT_EQ(holder.started_count, 1);
+}
+
+TEST(TaskRelay, ThatFailsDoesNotEndAClaimedTask) {
+  for (Duration delay = 5ms; delay < 20ms; delay += 5ms)
+    expect_task_to_outlive_its_entry({10ms, 0, 1, 20s}, delay);
+}
+
+TEST(TaskRelay, ThatFailsDoesNotRestartALongTask) { expect_task_to_outlive_its_entry({30s}, 5s); }
+
+TEST(TaskRelay, ThatFailsDuringAnAdoptionDoesNotEndTheTask) {
+  TaskCluster cluster(3);
+  TaskNode& entry = find_entry(cluster);
+  TaskNode& holder = find_other_server(cluster, entry);
+  ASSERT_FALSE(cluster.put_dataset(holder, "a", "value", {holder.get_id()}));
+  const TaskGroupPtr group = cluster.submit_tasks({50ms, 0, 1}, 1, "a");
+  cluster.network.run_for(40ms);
+  cluster.network.pause_node(cluster.client->node);
+  cluster.network.run_for(40ms);
+  Endpoint& endpoint = holder.node.endpoint;
+  cluster.network.run_on_node(holder.node, [&] {
+    endpoint.fence_epoch(entry.get_id(), endpoint.get_epoch(entry.get_id()));
+  });
+  cluster.network.resume_node(cluster.client->node);
+  expect_success(cluster, group);
+  EXPECT_EQ(cluster.effect_counts.size(), 1);
+}
+
+TEST(TaskRelay, RerunsATaskWhoseExecutorCannotReachTheCaller) {
+  TaskCluster cluster(3);
+  TaskNode& server = find_other_server(cluster, find_entry(cluster));
+  cluster.network.partition_pair(cluster.client->get_id(), server.get_id());
+  for (TaskNode* node : cluster.servers) node->is_fully_loaded = true;
+  expect_success(cluster, cluster.submit_tasks({.has_effect = 1}, 9));
+  EXPECT_EQ(cluster.effect_counts.size(), 9);
+}
+
+TEST(TaskHedger, CancelsTheHedgesOfLongTasksWhenTheirNodeRecovers) {
+  TaskCluster cluster(3);
+  TaskNode& server = find_other_server(cluster, find_entry(cluster));
+  cluster.network.pause_node(server.node);
+  cluster.submit_tasks({10s}, 3);
+  const auto count_attempts = [&] {
+    size_t count = 0;
+    for (const TaskNode* node : cluster.servers) count += node->executor.get_attempt_count();
+    return count;
+  };
+  cluster.network.run_for(30ms);
+  cluster.network.resume_node(server.node);
+  cluster.network.run_for(10ms);
+  EXPECT_EQ(count_attempts(), 4);
+  cluster.network.run_for(100ms);
+  EXPECT_EQ(count_attempts(), 3);
+}
+
+TEST(TaskHedger, StaysWithinItsBudget) {
+  HedgeBudget budget;
+  size_t hedge_count = 0;
+  for (int count = 0; count < 100'000; ++count) {
+    budget.record_attempt();
+    hedge_count += budget.admit_hedge() ? 1 : 0;
+  }
+  EXPECT_NEAR(hedge_count, 25'000 + 2048, 1);
+}
+
+TEST(TaskSums, ReachTheClientAsOnePart) {
+  TaskCluster cluster(8);
+  const EndpointCounters& counters = cluster.client->node.endpoint.get_counters();
+  const uint64_t initial_size = counters.received_byte_count;
+  expect_correct_sum(cluster, submit_sum(cluster, {1ms}, 640, 1000));
+  EXPECT_LT(counters.received_byte_count - initial_size, 5000);
+}
+
+TEST(TaskSums, AreMergedByTheCallerAsTheyArrive) {
+  TaskCluster cluster(2);
+  const Sum sum = submit_sum(cluster, {.time_before_effect = 5ms, .has_effect = 1}, 1000, 40'000);
+  expect_correct_sum(cluster, sum);
+  const auto has_result = [](const Task& task) { return !task.result.bytes.empty(); };
+  EXPECT_LT(std::ranges::count_if(sum.group->tasks, has_result), 300);
+}
+
+TEST(TaskSums, CountEachTaskOnceWhenHedgesRaceWithPartialSums) {
+  size_t hedged_run_count = 0;
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    SCOPED_TRACE(seed);
+    TaskCluster cluster(3, 0, seed);
+    SimulatedNetwork& network = cluster.network;
+    find_entry(cluster);
+    for (TaskNode* server : cluster.servers) {
+      server->max_extra_time = 30ms;
+      server->omits_effects = network.draw_boolean(0.7);
+    }
+    SimulatedNode& paused = cluster.servers[network.draw_integer(3)]->node;
+    const Sum sum = submit_sum(cluster, {.has_effect = 1}, 30);
+    network.run_for(network.draw_duration(0ms, 20ms));
+    network.pause_node(paused);
+    network.run_for(network.draw_duration(15ms, 50ms));
+    network.resume_node(paused);
+    expect_correct_sum(cluster, sum);
+    hedged_run_count += count_starts(cluster) > 31 ? 1 : 0;
+  }
+  EXPECT_GT(hedged_run_count, 100);
+}
+
+}  // namespace
+}  // namespace alate
