@@ -35,6 +35,9 @@ class Fiber {
   /// In bytes, excluding sizeof(Fiber).
   size_t get_memory_size() const { return heap_.get_size() + capacity_ * sizeof(Value); }
 
+  /// Since the last CallContext::count_interactions.
+  bool has_interacted() const { return has_interacted_; }
+
   void prefetch_frames() const { prefetch_bytes(words_, 3 * kCacheLineSize); }
 
   /// Calls `visit(Value)` on each pointer into the shared space, including those in garbage. To

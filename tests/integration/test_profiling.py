@@ -50,6 +50,7 @@ def test_profile_reports_procedures_lines_and_waits(cluster):
     assert re.search(r"CPU time by line\n.*% +count-symbols at .*:[56]\n", report)
     assert re.search(r" 7x +the variable total", report)
     assert "the dataset curve" in report
+    assert re.search(r"stayed scalar.*\n.*% +count-symbols at .*: it \w+", report)
 
 
 def test_tasks_read_a_setting_without_waiting_for_its_home(cluster):

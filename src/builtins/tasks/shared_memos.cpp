@@ -74,11 +74,12 @@ Bytes compute_key(CallContext& call, Value state, PairRef owner, Value arguments
   return std::move(key.bytes);
 }
 
-/// Waiting only for a runnable producer cannot deadlock.
+/// A producer that is blocked in an interaction may be waiting for the caller.
 bool is_worth_waiting_for(Value producer) {
   if (!producer.is_pid() || producer == get_current_pid() || is_in_critical_section()) return false;
   const LockedProcess process = get_runtime().processes.find_process(producer);
-  return process && (process->flags.is_claimed || process->flags.is_queued);
+  return process && (process->flags.is_claimed || process->flags.is_queued ||
+                     !process->fiber.has_interacted());
 }
 
 Value begin_call(CallContext& call, PairRef owner, Value arguments) {

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "bytecode/code.h"
+#include "loops/loop_site.h"
 #include "process/accounting/account.h"
 #include "process/messaging/request.h"
 #include "process/scheduler.h"
@@ -99,6 +100,10 @@ Profile Sampler::compute_profile() const {
       procedure_time += time;
     }
     profile.add_row(kProcedure, format_location(*code, 0), {procedure_time});
+    for (const auto& [instruction_index, reason] : loops::list_scalar_loops(*code)) {
+      profile.add_row(kScalarLoop, format_location(*code, instruction_index) + ": it " + reason,
+                      {procedure_time});
+    }
   }
   return profile;
 }
