@@ -328,7 +328,7 @@ void HashTableRef::index_placed_entries() const {
     if (get_equivalence() == KeyEquivalence::kCustom) {
       hash = Link::decode_word(link).hash;
     } else if (is_hashed_by_address(key)) {
-      hash = hash_address(key);
+      hash = entry;                                                 // Lookups use the side index.
       initialize_slot(value_, kOwnAddress, Value::from_fixnum(1));  // So that a copy rehashes.
     } else {
       hash = key.is_fixnum() ? hash_fixnum(key) : compute_equal_hash(key);
