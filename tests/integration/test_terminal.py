@@ -63,7 +63,7 @@ def test_history_outlives_the_session(alate, terminal):
 def test_completion_knows_built_ins_and_definitions(terminal):
     terminal.type_keys("(define volatility-scale 2) 0\r", "0\n>")
     terminal.type_keys("(list volat\t", "> (list volatility-scale")
-    terminal.type_keys(" dataset-\t", "dataset-ref\n> (list volatility-scale dataset-")
+    terminal.type_keys(" dataset-\t", "dataset-sum\n> (list volatility-scale dataset-")
 
 
 def test_completion_lists_names_that_differ_within_a_multibyte_character(terminal):
