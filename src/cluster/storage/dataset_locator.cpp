@@ -21,11 +21,8 @@ constexpr Duration kQueryHedgeDelay = 50ms;
 constexpr size_t kMaxQueriedServerCount = 3;
 constexpr Duration kQueryTimeout = kCatalogTimeout + 300ms;
 
-// A refresh and a prefetch wait until the current map is probably done.
+// A refresh waits until the current map is probably done.
 constexpr Duration kRefreshDelay = 100ms;
-constexpr size_t kLookupCountBeforePrefetch = 3;
-constexpr Duration kPrefetchDelay = 500ms;
-constexpr size_t kMaxPrefetchBytes = 512 << 10;
 
 }  // namespace
 
@@ -50,8 +47,6 @@ DatasetLocator::DatasetLocator(const StorageContext& context, FileStore& files)
     : context_(context), files_(files) {
   context.requests.register_method("dataset.look_up",
                                    std::bind_front(&DatasetLocator::handle_lookup, this));
-  context.requests.register_method("dataset.prefetch",
-                                   std::bind_front(&DatasetLocator::handle_prefetch, this));
 }
 
 void DatasetLocator::start_watching(std::function<void(const std::string& name)> on_change,
@@ -235,8 +230,6 @@ void DatasetLocator::start_lookup(const std::string& name) {
         });
   }
   Endpoint& endpoint = context_.endpoint;
-  if (++lookup_count_ == kLookupCountBeforePrefetch)
-    endpoint.start_timer(kPrefetchDelay, [this] { prefetch_records(); });
   const auto query = std::make_shared<ServerQuery>(
       ServerQuery{.name = name,
                   .on_done = finish_lookup,
@@ -319,27 +312,6 @@ void DatasetLocator::handle_lookup(ReplyAddress address, ByteView request) {
   look_up_record(std::string(request), [=, this](const LookupResult& result) {
     context_.requests.send_reply(address, encode_lookup_result(result));
   });
-}
-
-void DatasetLocator::prefetch_records() {
-  const NodeId server = context_.membership.select_random_server();
-  if (server == kNoNode) return;
-  context_.requests.send_request(
-      server, "dataset.prefetch", {}, [this](std::optional<ByteView> reply) {
-        for (ByteReader reader(reply.value_or(ByteView())); !reader.is_at_end();) {
-          add_record(DatasetRecord::read(reader), false);
-        }
-      });
-}
-
-void DatasetLocator::handle_prefetch(ReplyAddress address, ByteView /*request*/) {
-  Bytes reply;
-  ByteWriter writer(reply);
-  for (auto entry = entries_.begin(); entry != entries_.end() && reply.size() < kMaxPrefetchBytes;
-       ++entry) {
-    entry->second.record->write(writer);
-  }
-  context_.requests.send_reply(address, reply, Lane::kBulk);
 }
 
 Bytes encode_lookup_result(const DatasetLocator::LookupResult& result) {

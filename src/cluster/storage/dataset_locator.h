@@ -80,8 +80,6 @@ class DatasetLocator {
   void query_server(const std::shared_ptr<ServerQuery>& query);
   void accept_record(const DatasetRecordPtr& record, const LookupCallback& on_done);
   void handle_lookup(ReplyAddress address, ByteView request);
-  void prefetch_records();
-  void handle_prefetch(ReplyAddress address, ByteView request);
 
   StorageContext context_;
   FileStore& files_;
@@ -95,7 +93,6 @@ class DatasetLocator {
   std::map<std::string, Revision> recent_removals_;
   std::deque<std::tuple<Instant, std::string, Revision>> removal_times_;
   std::map<std::string, std::vector<LookupCallback>> lookups_;
-  size_t lookup_count_ = 0;
 };
 
 /// An encode_completion(), followed by the record if there is one.

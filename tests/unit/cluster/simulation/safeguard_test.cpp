@@ -131,7 +131,7 @@ constexpr SafeguardCase kCases[] = {
     {"GroupForwarding", kGroupForwarding, "GroupScenario.MemberIsListedBeforeTheCommitArrives"},
     {"GroupLeaveVersion", kGroupLeaveVersion, "GroupScenario.LeaveOverridesAFormerNodesRecord"},
     {"DistinctMachines", kDistinctMachines, "Datasets.HaveHoldersOnTwoMachinesAlsoAfterOneIsLost"},
-    {"StaleHintRetry", kStaleHintRetry, "Datasets.AreLocatedInAdvanceByAClientThatUsesSeveral"},
+    {"StaleHintRetry", kStaleHintRetry, "Datasets.AreReportedAsDroppedToAClientThatHasLocatedThem"},
     {"Majority", kMajority,
      "Datasets.AreNotCopiedWithinAMinorityAndLoseSurplusHoldersAfterAPartition"},
     {"WriteOnceCommit", kWriteOnceCommit, "Datasets.HaveOneWinnerWhenPutsRace"},

@@ -207,13 +207,12 @@ TEST(Datasets, RunALongTaskWhileTheirOnlyHolderWaitsToCopyThemInADrain) {
   EXPECT_FALSE(group->failed_index) << group->failure->message;
 }
 
-TEST(Datasets, AreLocatedInAdvanceByAClientThatUsesSeveral) {
+TEST(Datasets, AreReportedAsDroppedToAClientThatHasLocatedThem) {
   TaskCluster cluster(5);
-  for (const char* name : {"a", "b", "c", "d"})
-    ASSERT_FALSE(cluster.put_dataset(*cluster.client, name, name));
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "a"));
   TaskNode& analyst = cluster.add_client();
-  for (const char* name : {"b", "c", "d"}) EXPECT_EQ(cluster.fetch_dataset(analyst, name), name);
-  cluster.network.run_for(1s);
+  ASSERT_FALSE(cluster.wait_for_result<std::optional<Failure>>(
+      [&](auto on_done) { analyst.locator.refresh_location("a", on_done); }));
   ASSERT_NE(analyst.locator.find_location("a"), nullptr);
   EXPECT_EQ(analyst.locator.find_location("a")->holders.size(), 2);
   ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
