@@ -35,6 +35,8 @@
 
 (define current-spot 100.0)
 (define historical-day-count 500)
+;; Shards share this many histories, which lets reference.py net their positions.
+(define history-count 42)
 (define hash-modulus 2147483647)
 
 (define (hash-integers seed index)
@@ -71,15 +73,16 @@
 
 ;; The second half of a shard's positions mixes instrument types.
 (define (generate-shard index position-count)
-  (let ((positions (make-vector position-count #f)))
+  (let ((positions (make-vector position-count #f))
+        (history (remainder index history-count)))
     (do ((offset 0 (+ offset 1)))
         ((= offset position-count))
       (vector-set! positions offset
                    (generate-position index offset (>= offset (quotient position-count 2)))))
     (make-shard index
                 positions
-                (f64vector-tabulate (lambda (day) (draw-spot index day)) historical-day-count)
-                (f64vector-tabulate (lambda (day) (draw-volatility-scale index day))
+                (f64vector-tabulate (lambda (day) (draw-spot history day)) historical-day-count)
+                (f64vector-tabulate (lambda (day) (draw-volatility-scale history day))
                                     historical-day-count))))
 
 ;; Abramowitz and Stegun, formula 26.2.17.

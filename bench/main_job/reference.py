@@ -4,6 +4,8 @@ The Scheme program revalues every position. This one nets the quantities per lis
 prices puts directly instead of by parity, which makes it fast enough to check every batch job.
 """
 
+from collections import defaultdict
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -14,6 +16,7 @@ Floats = NDArray[np.float64]
 
 HASH_MODULUS = 2**31 - 1
 CONTRACT_COUNT = 128
+HISTORY_COUNT = 42  # A multiple of the period of the volatilities.
 CURRENT_SPOT = 100.0
 RATE = 0.03
 DIGITAL_PAYOUT = 10
@@ -39,7 +42,7 @@ def compute_normal_cdf(x: Floats) -> Floats:
     return np.where(x < 0, tail, 1 - tail)
 
 
-def price_contracts(job: Job, shard: int, contracts: Integers, spots: Floats,
+def price_contracts(job: Job, market: int, contracts: Integers, spots: Floats,
                     scales: Floats) -> Floats:
     """Returns a matrix with a row per element of `contracts` and a column per one of `spots`."""
     contracts = contracts[:, np.newaxis]
@@ -48,7 +51,7 @@ def price_contracts(job: Job, shard: int, contracts: Integers, spots: Floats,
     expiries = (1 + contracts // 2 % 4) / 4
     moneyness = np.log(spots) - np.log(strikes)
     skews = 1 - job.skew_slope * moneyness
-    volatilities = (0.15 + (contracts + shard) % 21 / 100) * skews * scales
+    volatilities = (0.15 + (contracts + market) % 21 / 100) * skews * scales
     deviations = volatilities * np.sqrt(expiries)
     d1 = (moneyness + (RATE + volatilities**2 / 2) * expiries) / deviations
     asset_leg = spots * compute_normal_cdf(signs * d1)
@@ -63,16 +66,19 @@ def price_contracts(job: Job, shard: int, contracts: Integers, spots: Floats,
 
 def compute_pnl(job: Job) -> Floats:
     pnl = np.zeros(job.job_class.scenario_count)
+    books: dict[int, Floats] = defaultdict(lambda: np.zeros(CONTRACT_COUNT))
     for shard, start, end in job.slices:
         bits = hash_integers(shard + 500000, np.arange(start, end))
         quantities = bits // CONTRACT_COUNT % 200 - 79.5
-        net_quantities = np.bincount(bits % CONTRACT_COUNT, quantities, CONTRACT_COUNT)
-        seed = shard + job.seed if job.job_class == MONTE_CARLO else shard
+        market = shard if job.job_class == MONTE_CARLO else shard % HISTORY_COUNT
+        books[market] += np.bincount(bits % CONTRACT_COUNT, quantities, CONTRACT_COUNT)
+    for market, net_quantities in books.items():
+        seed = market + job.seed if job.job_class == MONTE_CARLO else market
         # Two leading zeros make column 0 the current market.
         normals = np.concatenate((np.zeros(2), draw_normals(seed, 2 * len(pnl))))
         spots = CURRENT_SPOT * np.exp(0.02 * normals[::2])
         contracts = np.flatnonzero(net_quantities)
-        prices = price_contracts(job, shard, contracts, spots, np.exp(0.05 * normals[1::2]))
+        prices = price_contracts(job, market, contracts, spots, np.exp(0.05 * normals[1::2]))
         values = np.einsum("c,cs->s", net_quantities[contracts], prices)
         pnl += values[1:] - values[0]
     return pnl * job.fx_rate
