@@ -93,6 +93,18 @@ class Committer {
     return array;
   }
 
+  Value make_list(const CommitPlan::Object& object) {
+    const size_t first = read_word(object.fields[2].words[0]);
+    const size_t step = read_word(object.fields[3].words[0]);
+    Value list = kNull;
+    for (size_t index = read_word(object.fields[1].words[0]); index-- > 0;) {
+      const uint64_t word =
+          memory_.private_words[(first + index * step) * memory_.lane_count + iteration_];
+      list = make_pair_unchecked(heap_, make_float(std::bit_cast<double>(word)), list);
+    }
+    return list;
+  }
+
   Value make_object(uint32_t object_index) {
     auto& [iteration, value] = objects_[object_index];
     if (iteration == iteration_) return value;
@@ -102,6 +114,7 @@ class Committer {
     }
     iteration = iteration_;
     if (object.layout == VirtualObject::Layout::kPrivateArray) return value = make_array(object);
+    if (object.layout == VirtualObject::Layout::kPrivateList) return value = make_list(object);
     const bool is_pair = object.type == kPairType;
     value = is_pair ? make_pair_unchecked(heap_, kFalse, kFalse)
                     : allocate_object_unchecked(heap_, object.type, object.fields.size());

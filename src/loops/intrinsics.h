@@ -10,8 +10,8 @@ namespace alate::loops {
 enum class Effect : uint8_t {
   kNone,
   kAllocatesArray,  ///< The argument is the length.
-  kCopiesArray,
-  kReadsCell,  ///< This is a request to another process if the cell is shared.
+  kReadsSequences,  ///< It reads all elements of its one or two arguments.
+  kReadsCell,       ///< This is a request to another process if the cell is shared.
   kWritesObject,
   kWritesElement,  ///< The second argument is the index.
 };
@@ -36,5 +36,11 @@ struct Intrinsic {
 const Intrinsic* find_intrinsic(const Builtin& builtin);
 
 std::span<const Intrinsic> get_number_intrinsics();
+std::span<const Intrinsic> get_sequence_intrinsics();
+
+/// For a procedure of one or two arguments that returns no new mutable object.
+Term add_builtin_callback(IntrinsicCall& call, simd::Callback callback);
+/// Generic +, -, *, /, min or max. `operation` is the one that applies to floats.
+Term combine_numbers(Graph& graph, Operation operation, const Term& first, const Term& second);
 
 }  // namespace alate::loops

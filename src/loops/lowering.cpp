@@ -133,7 +133,10 @@ class CommitPlanner {
     if (std::cmp_greater_equal(term.index, fields.size()) || fields[term.index] == nullptr) {
       throw Unsupported{"stores a new object on a path that it cannot finish"};
     }
-    plan_.reads_private_memory |= object.layout == VirtualObject::Layout::kPrivateArray;
+    const bool is_list = object.layout == VirtualObject::Layout::kPrivateList;
+    if (is_list && object.structure[0].representation != Representation::kFloat)
+      throw Unsupported{"keeps a long list of values other than floats"};
+    plan_.reads_private_memory |= is_list || object.layout == VirtualObject::Layout::kPrivateArray;
     plan_.objects.push_back({object.layout, object.type});
     for (const Term& field : *fields[term.index]) {
       const CommitPlan::Recipe recipe = make_recipe(field);

@@ -47,16 +47,10 @@ Merger::Widening Merger::widen_part(Shape& shape, const State& first_state, cons
   const VirtualObject& object = model_.objects[term.index];
   const State::Fields& fields = state.get_fields(term);
   if (first.layout != object.layout || first.type != object.type ||
-      object.layout == VirtualObject::Layout::kChoice || fields.size() != shape.fields.size()) {
+      first.structure != object.structure || object.layout == VirtualObject::Layout::kChoice ||
+      fields.size() != shape.fields.size()) {
     return Widening::kImpossible;
   }
-  // Whether an array may hold kFillMarker depends on the representation of its fill value.
-  if (object.layout == VirtualObject::Layout::kPrivateArray && object.type == ObjectType::kVector &&
-      fields[2] != shape.fields[2].first &&
-      (fields[2].is_tagged() || shape.fields[2].first.is_tagged())) {
-    return Widening::kImpossible;
-  }
-
   for (size_t index = 0; index < fields.size(); ++index) {
     result = std::max(result, widen_part(shape.fields[index], first_state, state, fields[index]));
   }

@@ -130,25 +130,6 @@ Term combine_fixnums(Graph& graph, Operation operation, NodeId left, NodeId righ
   return Term::make_fixnum(graph.add_select(is_less, left, right));
 }
 
-/// `operation` is the one that applies to floats.
-Term combine_numbers(Graph& graph, Operation operation, const Term& first, const Term& second) {
-  const auto [left, right] = untag_operands(graph, first, second);
-  if (operation == kFloatDivide && !right.is_float()) {
-    const Term divisor = convert_to_number_term(graph, right);
-    graph.add_check(graph.add_not(
-        graph.add_and(divisor.get_exactness(),
-                      graph.add_node(kFloatEqual, divisor.get_node(), graph.add_float(0)))));
-  }
-  if (left.is_float() || right.is_float()) {
-    return Term::make_float(combine_as_floats(graph, operation, left, right));
-  }
-  if (left.is_fixnum() && right.is_fixnum() && operation != kFloatDivide) {
-    return combine_fixnums(graph, operation, left.get_node(), right.get_node());
-  }
-  return combine_fractions(graph, operation, convert_to_number_term(graph, left),
-                           convert_to_number_term(graph, right));
-}
-
 Term negate_number(Graph& graph, const Term& operand) {
   const Term number = untag_number(graph, operand);
   if (number.is_fixnum()) return combine_numbers(graph, kFloatSubtract, Term{}, number);
@@ -417,6 +398,24 @@ constexpr Intrinsic kNumberIntrinsics[] = {
 };
 
 }  // namespace
+
+Term combine_numbers(Graph& graph, Operation operation, const Term& first, const Term& second) {
+  const auto [left, right] = untag_operands(graph, first, second);
+  if (operation == kFloatDivide && !right.is_float()) {
+    const Term divisor = convert_to_number_term(graph, right);
+    graph.add_check(graph.add_not(
+        graph.add_and(divisor.get_exactness(),
+                      graph.add_node(kFloatEqual, divisor.get_node(), graph.add_float(0)))));
+  }
+  if (left.is_float() || right.is_float()) {
+    return Term::make_float(combine_as_floats(graph, operation, left, right));
+  }
+  if (left.is_fixnum() && right.is_fixnum() && operation != kFloatDivide) {
+    return combine_fixnums(graph, operation, left.get_node(), right.get_node());
+  }
+  return combine_fractions(graph, operation, convert_to_number_term(graph, left),
+                           convert_to_number_term(graph, right));
+}
 
 std::span<const Intrinsic> get_number_intrinsics() { return kNumberIntrinsics; }
 

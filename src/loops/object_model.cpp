@@ -26,7 +26,7 @@ void State::set_field(size_t object_index, size_t field, const Term& content) {
 }
 
 Term ObjectModel::make_object(State& state, VirtualObject object, State::Fields fields) {
-  objects.push_back(object);
+  objects.push_back(std::move(object));
   state.fields.resize(objects.size());
   state.fields.back() = std::make_shared<State::Fields>(std::move(fields));
   return {.representation = Representation::kVirtual,
@@ -44,8 +44,7 @@ Term ObjectModel::make_list(State& state, std::span<const Term> elements) {
 
 std::vector<Term> ObjectModel::get_elements(const State& state, Term list) {
   std::vector<Term> elements;
-  while (list.is_virtual() && objects[list.index].layout == kSlots &&
-         objects[list.index].type == kPairType && elements.size() < kMaxVirtualListLength) {
+  while (is_virtual_pair(list) && elements.size() < kMaxVirtualListLength) {
     elements.push_back(state.get_fields(list)[0]);
     list = state.get_fields(list)[1];
   }
@@ -65,6 +64,10 @@ NodeId ObjectModel::test_choices(const State& state, const Term& term, const aut
 
 NodeId ObjectModel::test_type(const State& state, const Term& term, ObjectType type) {
   return test_choices(state, term, [&](const Term& choice) {
+    if (type == kPairType && has_layout(choice, kPrivateList)) {
+      return graph_.add_node(kLessUnsigned, Graph::kFalseNode,
+                             state.get_fields(choice)[1].get_node());
+    }
     if (!choice.is_tagged()) {
       return convert_to_mask(choice.is_virtual() && objects[choice.index].type == type);
     }
@@ -102,6 +105,13 @@ NodeId ObjectModel::test_identity(const State& state, const Term& left, const Te
           objects[first.index].family >= 0 && objects[second.index].family >= 0) {
         throw Unsupported{"compares objects that it allocated on different paths"};
       }
+      if (first.is_tagged() && has_layout(second, kPrivateList))
+        return test_identity(state, second, first);
+      if (has_layout(first, kPrivateList) && second.is_tagged()) {
+        return graph_.add_and(
+            graph_.add_not(test_type(state, first, kPairType)),
+            graph_.add_with_constant(kEqual, second.get_node(), kNull.get_bits()));
+      }
       if (first.is_virtual() || second.is_virtual()) return convert_to_mask(first == second);
       if (are_disjoint(first, second) || are_disjoint(second, first)) return Graph::kFalseNode;
       if (first.is_fixnum() && second.is_fixnum()) {
@@ -130,6 +140,7 @@ NodeId ObjectModel::get_length(const State& state, const Term& object, ObjectTyp
 
 NodeId ObjectModel::check_access(const State& state, const Term& object, ObjectType type,
                                  NodeId index) {
+  if (has_layout(object, kPrivateList)) throw Unsupported{"changes a list that it builds"};
   NodeId is_valid = test_type(state, object, type);
   if (object.is_virtual() || type == ObjectType::kVector || type == ObjectType::kF64Vector ||
       type == ObjectType::kRecord || type == ObjectType::kEnvironment) {

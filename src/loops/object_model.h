@@ -16,10 +16,22 @@ inline constexpr int64_t kFillMarker = 0x7FF0'0000'0F11'ED01;
 /// Pairs have no header, and so no ObjectType of their own.
 inline constexpr auto kPairType = static_cast<ObjectType>(0xFF);
 
+/// The structure of a list's elements is a tree of these, in preorder.
+struct ElementPart {
+  friend bool operator==(const ElementPart&, const ElementPart&) = default;
+
+  Representation representation;
+  TypeSet types;
+  ObjectType type = kPairType;  ///< For Representation::kVirtual, as is the next.
+  size_t field_count = 0;
+};
+using ElementStructure = std::vector<ElementPart>;
+
 struct VirtualObject {
   enum class Layout : uint8_t {
     kSlots,         ///< The fields are the slots. A generator has its seed, stream and position.
     kPrivateArray,  ///< Floats in the lane's private memory: offset, length and fill value.
+    kPrivateList,   ///< See private_lists.h.
     kChoice,        ///< A boolean, and the two values that it selects between.
   };
 
@@ -28,6 +40,8 @@ struct VirtualObject {
   /// Merging different objects copies them. From then on none may be changed or compared, and only
   /// one of a family may escape. This is the index of the family's parent, or -1 before any copy.
   int family = -1;
+  ElementStructure structure;  ///< For a private list, as is the next.
+  int64_t capacity = 0;
 };
 
 /// The values on one path.
@@ -88,11 +102,24 @@ class ObjectModel {
   Term make_private_array(State& state, ObjectType type, NodeId length, int64_t max_length,
                           const Term& fill);
   void store_private_word(NodeId offset, NodeId index, NodeId word);
-  /// Calls `add_pass` with the index, inside a new loop. It must not change a State.
-  void add_element_loop(NodeId length, const std::function<void(NodeId)>& add_pass);
+  /// Returns the offset of `count` words, which must be invariant, that no live object uses.
+  NodeId allocate_private_words(NodeId count);
+  /// Calls `add_pass` with the index, inside a new loop. It may change `accumulators`, but no
+  /// existing part of a State.
+  void add_element_loop(NodeId length, std::span<NodeId> accumulators,
+                        const std::function<void(NodeId)>& add_pass);
+  void add_element_loop(NodeId length, const std::function<void(NodeId)>& add_pass) {
+    add_element_loop(length, {}, add_pass);
+  }
   /// The elements of a list whose pairs are all virtual.
   std::vector<Term> get_elements(const State& state, Term list);
 
+  bool has_layout(const Term& term, VirtualObject::Layout layout) const {
+    return term.is_virtual() && objects[term.index].layout == layout;
+  }
+  bool is_virtual_pair(const Term& term) const {
+    return has_layout(term, VirtualObject::Layout::kSlots) && objects[term.index].type == kPairType;
+  }
   NodeId test_type(const State& state, const Term& term, ObjectType type);
   NodeId test_truth(const State& state, const Term& term);
   /// Tests the type of a record or the code of a closure. `expected` is not 0.
@@ -117,6 +144,8 @@ class ObjectModel {
 
   /// Records that virtual object `copy` may stand for `original`.
   void record_copy(int original, int copy);
+  /// The elements of all private lists are one family, which the log's object stands for.
+  void record_list_element(int index) { record_copy(static_cast<int>(promoted_count), index); }
   int find_family(int index) const;
 
   /// In words. It is the field of the virtual object that follows those of the promotions.
@@ -136,7 +165,7 @@ class ObjectModel {
   /// To keep their order, all stores to varying addresses of these types go to the store log.
   std::vector<ObjectType> logged_types;
   int64_t log_capacity = 0;  ///< In words.
-  /// Of the private arrays in the variables of the enclosing inner loops.
+  /// Of the private arrays and lists in the variables of the enclosing inner loops.
   std::vector<NodeId> carried_array_offsets;
   NodeId private_word_count = Graph::kFalseNode;
 

@@ -8,7 +8,8 @@ namespace alate::loops {
 
 using enum Operation;
 
-void ObjectModel::add_element_loop(NodeId length, const std::function<void(NodeId)>& add_pass) {
+void ObjectModel::add_element_loop(NodeId length, std::span<NodeId> accumulators,
+                                   const std::function<void(NodeId)>& add_pass) {
   constexpr double kAssumedLength = 16;
   const double frequency = graph_.get_predicate(graph_.current).frequency;
   const PredicateId entry = graph_.current;
@@ -18,6 +19,9 @@ void ObjectModel::add_element_loop(NodeId length, const std::function<void(NodeI
   const size_t root_count = graph_.roots.size();
   const LoopId loop = graph_.begin_loop(frequency * kAssumedLength);
   const NodeId index = graph_.add_phi(Graph::kFalseNode);
+  const std::vector<NodeId> initial_values(accumulators.begin(), accumulators.end());
+  for (NodeId& accumulator : accumulators) accumulator = graph_.add_phi(accumulator);
+  const std::vector<NodeId> phis(accumulators.begin(), accumulators.end());
   try {
     add_pass(index);
   } catch (const Unsupported&) {
@@ -26,8 +30,15 @@ void ObjectModel::add_element_loop(NodeId length, const std::function<void(NodeI
   }
   const NodeId next_index = graph_.add_with_constant(kAdd, index, 1);
   graph_[index].operands[1] = next_index;
+  for (size_t part = 0; part < phis.size(); ++part) {
+    graph_[phis[part]].operands[1] = accumulators[part];
+    accumulators[part] = graph_.add_final_value(loop, accumulators[part]);
+  }
   graph_.end_loop(loop, graph_.add_node(kLess, next_index, length));
   graph_.current = entry;
+  for (size_t part = 0; part < phis.size(); ++part) {
+    accumulators[part] = graph_.add_select(has_elements, accumulators[part], initial_values[part]);
+  }
 }
 
 NodeId ObjectModel::reserve_private_words(NodeId count) {
@@ -43,13 +54,7 @@ NodeId ObjectModel::reserve_private_words(NodeId count) {
   return offset;
 }
 
-Term ObjectModel::make_private_array(State& state, ObjectType type, NodeId length,
-                                     int64_t max_length, const Term& fill) {
-  NodeId capacity = length;
-  if (!graph_.is_invariant(length)) {
-    capacity = graph_.add_constant(max_length);
-    graph_.add_check(graph_.add_with_constant(kLessUnsigned, length, max_length + 1));
-  }
+NodeId ObjectModel::allocate_private_words(NodeId count) {
   // An earlier pass of an enclosing loop may have made an array here that is still in use.
   const auto test_in_use = [&](NodeId offset) {
     NodeId is_in_use = Graph::kFalseNode;
@@ -59,12 +64,23 @@ Term ObjectModel::make_private_array(State& state, ObjectType type, NodeId lengt
     return is_in_use;
   };
   constexpr size_t kMaxSpareCount = 2;
-  NodeId offset = reserve_private_words(capacity);
+  NodeId offset = reserve_private_words(count);
   for (size_t spare = 0; spare < std::min(carried_array_offsets.size(), kMaxSpareCount); ++spare) {
     const NodeId is_in_use = test_in_use(offset);
-    offset = graph_.add_select(is_in_use, reserve_private_words(capacity), offset);
+    offset = graph_.add_select(is_in_use, reserve_private_words(count), offset);
   }
   graph_.add_check(graph_.add_not(test_in_use(offset)));
+  return offset;
+}
+
+Term ObjectModel::make_private_array(State& state, ObjectType type, NodeId length,
+                                     int64_t max_length, const Term& fill) {
+  NodeId capacity = length;
+  if (!graph_.is_invariant(length)) {
+    capacity = graph_.add_constant(max_length);
+    graph_.add_check(graph_.add_with_constant(kLessUnsigned, length, max_length + 1));
+  }
+  const NodeId offset = allocate_private_words(capacity);
   return make_object(state, {VirtualObject::Layout::kPrivateArray, type},
                      {Term::make_fixnum(offset), Term::make_fixnum(length), fill});
 }

@@ -78,8 +78,9 @@ class Profiler {
 
   void record_type(TypeSet& types, Value value) { record_bits(types, classify_type(value)); }
 
-  static void record_pass_count(Profile::Site& head) {
+  void record_pass_count(Profile::Site& head) {
     const uint32_t count = std::exchange(head.current_pass_count, 0);
+    record_length(head, std::min<int64_t>(count, kMaxPrivateWordCount));
     if (count > 0) head.pass_counts |= uint32_t{1} << (count < 32 ? count : 0);
   }
 
@@ -104,8 +105,23 @@ class Profiler {
   void record_length(Profile::Site& site, int64_t length) {
     require(length <= kMaxPrivateWordCount, "allocates long vectors in each iteration");
     if (length <= site.max_length) return;
-    site.max_length = length + length / 4;
+    constexpr int64_t kLengthMargin = 64;
+    site.max_length = length + length / 2 + kLengthMargin;
     result_.has_grown = true;
+  }
+
+  void record_sequences(Profile::Site& site, std::span<const Value> arguments) {
+    for (size_t position = 0; position < std::min(arguments.size(), site.sequence_types.size());
+         ++position) {
+      Value sequence = arguments[position];
+      site.sequence_types[position] =
+          sequence.is_object() ? get_header(sequence).get_type() : kPairType;
+      int64_t length =
+          sequence.is_object() ? static_cast<int64_t>(get_header(sequence).get_word_count()) : 0;
+      for (; sequence.is_pair() && length <= kMaxPrivateWordCount; ++length)
+        sequence = get_cdr(sequence);
+      record_length(site, length);
+    }
   }
 
   Value call_builtin(Profile::Site& site, const Builtin& builtin,
@@ -119,9 +135,8 @@ class Profiler {
         require(arguments[0].is_fixnum());
         record_length(site, arguments[0].get_fixnum());
         break;
-      case Effect::kCopiesArray:
-        require(arguments[0].is_object());
-        record_length(site, static_cast<int64_t>(get_header(arguments[0]).get_word_count()));
+      case Effect::kReadsSequences:
+        record_sequences(site, arguments);
         break;
       case Effect::kReadsCell:
         if (is_shared_cell(arguments[0])) return read_shared_cell(site, arguments[0]);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <string>
 #include <vector>
@@ -43,7 +44,9 @@ struct Profile {
     /// At a loop head: bit n is set if the loop has ended after n passes. Bit 0 stands for more.
     uint32_t pass_counts = 0;
     uint32_t current_pass_count = 0;
-    uint32_t max_length = 0;  ///< A bound on the lengths of the vectors that it has allocated.
+    /// A bound on the lengths of the sequences that it has allocated, or on the passes of a loop.
+    uint32_t max_length = 0;
+    std::array<ObjectType, 2> sequence_types{};  ///< For Effect::kReadsSequences.
     std::vector<Callee> callees;
   };
 

@@ -9,6 +9,7 @@
 #include "loops/intrinsics.h"
 #include "loops/merging.h"
 #include "loops/natural_loops.h"
+#include "loops/private_lists.h"
 #include "loops/workspace.h"
 #include "value/record_type.h"
 #include "vm/procedure_call.h"
@@ -62,7 +63,8 @@ class Translator {
         translation_(translation),
         graph_(translation.graph),
         model_(translation.model),
-        merger_(graph_, model_) {}
+        merger_(graph_, model_),
+        lists_(graph_, model_) {}
 
   void translate_outer_loop(int head) {
     const Profile::Scope& scope = profile_.scopes[0];
@@ -173,6 +175,11 @@ class Translator {
     std::string obstacle;
   };
 
+  Checkpoint make_checkpoint() const {
+    return {graph_.roots.size(), model_.accesses.size(), model_.private_word_count,
+            model_.carried_array_offsets.size(), obstacle_};
+  }
+
   void restore_checkpoint(const Checkpoint& checkpoint) {
     graph_.roots.resize(checkpoint.root_count);
     model_.accesses.resize(checkpoint.access_count);
@@ -252,36 +259,75 @@ class Translator {
   void record_carried_arrays(const Shape& shape, const State& header, const Term& term) {
     if (!shape.is_variable || !term.is_virtual()) return;
     const State::Fields& fields = header.get_fields(term);
-    if (model_.objects[term.index].layout == VirtualObject::Layout::kPrivateArray) {
+    if (!model_.has_layout(term, VirtualObject::Layout::kSlots) && shape.fields[0].is_variable) {
       model_.carried_array_offsets.push_back(fields[0].get_node());
     }
     for (size_t index = 0; index < fields.size(); ++index)
       record_carried_arrays(shape.fields[index], header, fields[index]);
   }
 
+  /// What the attempts at an inner loop have found so far.
+  struct LoopAssumptions {
+    Shapes shapes;
+    /// The variables that start as the empty list and grow. They become private lists.
+    std::map<Variable, ElementStructure> lists;
+    int attempt_count = 0;
+  };
+
   Edges translate_inner_loop(const Frame& frame, int head, const State& entry) {
     const std::vector<bool> members = find_loop_members(frame.code, head);
     const Region region{head, &members};
-    const Checkpoint checkpoint{graph_.roots.size(), model_.accesses.size(),
-                                model_.private_word_count, model_.carried_array_offsets.size(),
-                                obstacle_};
-    Shapes shapes = predict_shapes(frame, region, entry);
+    const Checkpoint checkpoint = make_checkpoint();
+    LoopAssumptions assumptions{predict_shapes(frame, region, entry)};
     try {
       for (Widening widening = Widening::kChanged; widening == Widening::kChanged;) {
         Edges exits;
-        widening = try_inner_loop(frame, region, entry, shapes, exits);
+        widening = try_inner_loop(frame, region, entry, assumptions, exits);
         if (widening == Widening::kUnchanged) return exits;
         restore_checkpoint(checkpoint);
       }
     } catch (const Unsupported&) {
       restore_checkpoint(checkpoint);
-      throw;
+      if ((frame.scope.sites[head].pass_counts & 1) != 0) throw;
     }
     return unroll_loop(frame, region, entry);
   }
 
-  Widening try_inner_loop(const Frame& frame, const Region& region, const State& entry,
-                          Shapes& shapes, Edges& exits) {
+  Widening revise_assumptions(const Profile::Site& head, LoopAssumptions& assumptions,
+                              const State& entry, const State& header, const State& last) {
+    constexpr uint32_t kMaxUnrolledPassCount = 6;
+    const bool prefers_unrolling = std::has_single_bit(head.pass_counts) && head.pass_counts > 1 &&
+                                   head.pass_counts <= 1U << kMaxUnrolledPassCount;
+    Widening result = Widening::kUnchanged;
+    for (const Variable variable : find_changed_variables(header, last)) {
+      const bool is_list = assumptions.lists.contains(variable);
+      Widening widening = is_list ? Widening::kImpossible
+                                  : widen_variable(assumptions.shapes, variable, entry, last);
+      if (is_list || (widening == Widening::kImpossible && !prefers_unrolling &&
+                      variable.read_term(entry) == make_constant_term(graph_, kNull))) {
+        if (const auto structure = lists_.find_pushed_structure(last, variable.read_term(last),
+                                                                variable.read_term(header))) {
+          const bool is_new = std::exchange(assumptions.lists[variable], *structure) != *structure;
+
+          widening = is_new ? Widening::kChanged : Widening::kUnchanged;
+        }
+      }
+      result = std::max(result, widening);
+    }
+    constexpr int kMaxAttemptCount = 16;
+    return ++assumptions.attempt_count > kMaxAttemptCount ? Widening::kImpossible : result;
+  }
+
+  Widening try_inner_loop(const Frame& frame, const Region& region, State entry,
+                          LoopAssumptions& assumptions, Edges& exits) {
+    const Profile::Site& head = frame.scope.sites[region.start];
+    Shapes& shapes = assumptions.shapes;
+    graph_.current = entry.predicate;
+    for (const auto& [variable, structure] : assumptions.lists) {
+      variable.write_term(entry, lists_.make_list(entry, structure, head.max_length));
+      shapes.insert_or_assign(variable,
+                              lists_.make_growing_shape(entry, variable.read_term(entry)));
+    }
     const std::vector<NodeId> initial_nodes = flatten_variables(shapes, entry);
     const auto first_object = static_cast<int>(model_.objects.size());
     const auto count_copied_objects = [&] {
@@ -299,12 +345,13 @@ class Translator {
     model_.carried_array_offsets.resize(array_count);
     NodeId repeats = Graph::kFalseNode;
     if (auto back_edges = exits.extract(region.start)) {
-      const State last = merger_.merge_states(std::move(back_edges.mapped()));
-      Widening widening = Widening::kUnchanged;
-      for (const Variable variable : find_changed_variables(header, last)) {
-        widening = std::max(widening, widen_variable(shapes, variable, entry, last));
-      }
+      State last = merger_.merge_states(std::move(back_edges.mapped()));
+      const Widening widening = revise_assumptions(head, assumptions, entry, header, last);
       if (widening != Widening::kUnchanged) return widening;
+      for (const auto& [variable, structure] : assumptions.lists) {
+        variable.write_term(
+            last, lists_.push_elements(last, variable.read_term(last), variable.read_term(header)));
+      }
       close_phis(shapes, last, phis);
       // The next pass must not change an object that this one has copied.
       if (count_copied_objects() != copied_count) return Widening::kChanged;
@@ -458,11 +505,14 @@ class Translator {
               is_viable(frame, get_jump_target(frame.code, index), --branch_count))
             return true;
           break;
-        case Opcode::kCallBuiltin:
-          if (find_intrinsic(
-                  get_called_builtin(frame.code, BuiltinOperand::decode(instruction.get_c()))))
-            break;
-          return false;
+        case Opcode::kCallBuiltin: {
+          const Intrinsic* intrinsic = find_intrinsic(
+              get_called_builtin(frame.code, BuiltinOperand::decode(instruction.get_c())));
+          if (!intrinsic || intrinsic->effect == Effect::kAllocatesArray ||
+              intrinsic->effect == Effect::kReadsSequences)
+            return false;
+          break;
+        }
         case Opcode::kLoop:
         case Opcode::kCall:
           return false;
@@ -779,6 +829,7 @@ class Translator {
   Graph& graph_;
   ObjectModel& model_;
   Merger merger_;
+  PrivateLists lists_;
   bool loads_read_clock_ = false;
   std::string obstacle_;  ///< Why a profiled path cannot be translated, if one cannot.
 };

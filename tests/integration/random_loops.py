@@ -116,6 +116,14 @@ FLOAT_FORMS = [
     "(let* ((a (f64vector-copy knots)) (b (f64vector-copy a))) (f64vector-fill! a F)"
     " (when B (f64vector-copy! b 0 a)) (f64vector-ref b 2))",
     "(f64vector-fold + 0 (make-f64vector (modulo I 6) F))",
+    "(apply + 0.0 (list (apply + (map (lambda ($) | F) (iota (+ 2 (modulo I 9)))))))",
+    "(mean (map (lambda (@) | F) (iota 9 F 0.5)))", "(last (list-tabulate 8 (lambda ($) | F)))",
+    "(fold (lambda (p sum) (+ sum (* (car p) (cdr p)))) 0.0 (map (lambda ($) | (cons N F)) (iota 7)))",
+    "(fold - 1.0 (filter (lambda (@) | B) (f64vector->list (f64vector F F F))))",
+    "(let ((a (f64vector-tabulate (lambda ($) | F) (modulo I 20)))) (dot-product a a))",
+    "(do ((j 0 (+ j 1)) (a (iota 8 1.0) (map (lambda (@) | (+ @ F)) (reverse a))))"
+    " ((= j 3) (list-ref a (modulo I 8))))",
+    "(vector-ref (list->vector (map point-x (map (lambda (j) (vector-ref points j)) (iota 8)))) 5)",
     "(let ((grid (make-f64vector 4 F))) (when B (f64vector-set! grid (modulo I 4) F))"
     " (+ (f64vector-ref grid 1) (f64vector-ref grid (modulo I 4))))",
 ]
@@ -135,6 +143,7 @@ TEST_FORMS = [
 ]
 VALUE_FORMS = ["F", "F", "N", "I", "B", "(list F N)", "(and B F)", "(vector I (cons F 'a))",
                "(if B (list F) '())", "(f64vector-tabulate (lambda ($) | F) 3)", "(f64vector F N)",
+               "(list-tabulate (modulo I 12) (lambda ($) | F))",
                "(let ((shared (list F))) (list (eq? shared shared) shared))"]
 STATEMENT_FORMS = [
     "(f64vector-set! ys i F)", "(f64vector-set! ys i N)", "(f64vector-set! xs i F)",
