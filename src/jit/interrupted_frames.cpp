@@ -25,8 +25,9 @@ Samples InterruptedFrames::read_samples() const {
 }
 
 void InterruptedFrames::publish(Machine& machine) {
-  for (size_t index = 0; index < context_.slots.size(); ++index) {
-    if (context_.slots[index].is_live()) slots_[index] = read_value(index, machine.get_heap());
+  const std::span slots(context_.slots);  // The stores below might alias the vector.
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (slots[index].is_live()) slots_[index] = read_value(index, machine.get_heap());
   }
   machine.get_stack().frame = slots_ + context_.scope->base;
   machine.get_stack().pc = context_.scope->get_code().instructions + context_.index;

@@ -80,17 +80,12 @@ class CodeGenerator {
     }
   }
 
-  /// Leaves the number of remaining iterations in rax.
-  void exit_if_finished() {
+  void begin_batch() {
+    code_.mov(kBeginRegister, address_invocation(offsetof(Invocation, begin)));
+    code_.bind(push_label());
     code_.mov(rax, address_invocation(offsetof(Invocation, end)));
     code_.sub(rax, kBeginRegister);
     code_.jle(code_.get_exit(Outcome::kFinished));
-  }
-
-  void begin_batch() {
-    code_.mov(kBeginRegister, address_invocation(offsetof(Invocation, begin)));
-    exit_if_finished();
-    code_.bind(push_label());
     code_.mov(address_invocation(offsetof(Invocation, failed_iteration)), kBeginRegister);
     code_.mov(rcx, is_unbuffered(code_.get_schedule()) ? kUnbufferedLaneCount
                                                        : code_.get_plan().lane_count);
@@ -103,10 +98,8 @@ class CodeGenerator {
   void end_batch() {
     code_.add(kBeginRegister, address_frame(offsetof(Frame, lane_count)));
     code_.mov(address_invocation(offsetof(Invocation, begin)), kBeginRegister);
-    exit_if_finished();
-    code_.cmp(address_invocation(offsetof(Invocation, fuel)), 0);
-    code_.jg(pop_label());
-    code_.jmp(code_.get_exit(Outcome::kOutOfFuel));
+    code_.cmp(kBeginRegister, address_invocation(offsetof(Invocation, end)));
+    code_.jl(pop_label());
   }
 
   void begin_if(const Step& step) {
@@ -128,17 +121,13 @@ class CodeGenerator {
     const asmjit::Label done = pop_label();
     if (step.immediate == 0) {
       code_.j(uniforms_.test_mask(step.operands[0]), head);
-      code_.bind(done);
-      return;
+    } else {
+      uniforms_.jump_unless(step.operands[0], done);
+      code_.sub(address_invocation(offsetof(Invocation, fuel)),
+                static_cast<int32_t>(step.immediate));
+      code_.jge(head);
+      code_.jmp(code_.get_exit(Outcome::kAbandoned));
     }
-    const x86::Mem fuel = address_invocation(offsetof(Invocation, fuel));
-    uniforms_.jump_unless(step.operands[0], done);
-    code_.mov(rax, -step.immediate);
-    code_.add(rax, fuel);
-    code_.mov(fuel, rax);
-    code_.cmp(rax, address_invocation(offsetof(Invocation, min_fuel)));
-    code_.jge(head);
-    code_.jmp(code_.get_exit(Outcome::kAbandoned));
     code_.bind(done);
   }
 

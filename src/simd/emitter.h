@@ -83,7 +83,7 @@ class Emitter : public x86::Assembler, private asmjit::ErrorHandler {
   asmjit::Label pool_label_;
   std::vector<uint64_t> pool_;
   boost::unordered_flat_map<uint64_t, int32_t> pool_offsets_;
-  std::array<asmjit::Label, 4> exits_;
+  std::array<asmjit::Label, 3> exits_;
   std::vector<std::pair<asmjit::Label, std::function<void()>>> deferred_code_;
 };
 

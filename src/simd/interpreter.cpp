@@ -24,8 +24,7 @@ Outcome run_steps(const std::vector<Step>& steps, size_t& index, Frame& frame) {
       case Opcode::kEndLoop:
         if (frame.words[step.sources[0].index] == 0) break;
         invocation.fuel -= step.immediate;
-        if (step.immediate != 0 && invocation.fuel < invocation.min_fuel)
-          return Outcome::kAbandoned;
+        if (invocation.fuel < 0) return Outcome::kAbandoned;
         index = step.partner;
         break;
       case Opcode::kEndIf:
@@ -50,7 +49,6 @@ Outcome interpret_plan(const Plan& plan, Frame& frame) {
     outcome = run_steps(plan.steps, index, frame);
     if (outcome != Outcome::kFinished) break;
     invocation.begin += frame.lane_count;
-    if (invocation.begin < invocation.end && invocation.fuel <= 0) return Outcome::kOutOfFuel;
   }
   return outcome;
 }

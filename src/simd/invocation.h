@@ -13,11 +13,8 @@ struct Invocation {
   /// The iterations to run. On return, those before `begin` have taken effect, and no others.
   int64_t begin = 0;
   int64_t end = 0;
-  /// Each repetition of an inner loop subtracts the immediate of its kEndLoop. After a batch, the
-  /// run stops unless the fuel is positive.
+  /// Each repetition of an inner loop subtracts the 32-bit immediate of its kEndLoop.
   int64_t fuel = INT64_MAX;
-  /// An inner loop abandons its batch when `fuel` falls below this.
-  int64_t min_fuel = 0;
   /// 64-byte aligned, with Kernel::get_lane_count() words for each index that the program uses.
   uint64_t* private_memory = nullptr;
   void* context = nullptr;  ///< For kCall
@@ -28,9 +25,8 @@ struct Invocation {
 
 enum class Outcome : uint8_t {
   kFinished,     ///< `begin` has reached `end`.
-  kOutOfFuel,    ///< Stopped between two batches.
   kCheckFailed,  ///< Before kBody, or in one of the get_lane_count() iterations from `begin` on.
-  kAbandoned,    ///< An inner loop reached `min_fuel`.
+  kAbandoned,    ///< An inner loop has made `fuel` negative.
 };
 
 }  // namespace alate::simd

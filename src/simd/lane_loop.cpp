@@ -147,9 +147,23 @@ class LaneLoop {
     code_.bind(done);
   }
 
+  bool emit_with_memory_operand(const Step& step) {
+    if (step.opcode < kFloatAdd || step.opcode > kFloatDivide) return false;
+    const bool is_commutative = step.opcode == kFloatAdd || step.opcode == kFloatMultiply;
+    const size_t index = is_commutative && registers_.find_memory_use(0) ? 0 : 1;
+    const std::optional<x86::Mem> memory = registers_.find_memory_use(index);
+    if (!memory) return false;
+    const x86::Vec other = registers_.load_use(1 - index);
+    code_.emit(get_encoding(step.opcode).vector, registers_.allocate_result(step.result), other,
+               *memory);
+    registers_.finish_step(step.result);
+    return true;
+  }
+
   void emit_body() {
     registers_.begin_body();
     for (const Step* step : steps_) {
+      if (emit_with_memory_operand(*step)) continue;
       const auto [a, b, c, mask] = registers_.load_uses();
       const ValueId value = step->destination.is_varying ? step->result : kNoValue;
       const x86::Vec result = value == kNoValue ? x86::Vec() : registers_.allocate_result(value);

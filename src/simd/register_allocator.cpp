@@ -98,23 +98,26 @@ void RegisterAllocator::begin_body() {
   }
 }
 
-std::array<x86::Vec, 4> RegisterAllocator::load_uses() {
-  std::array<x86::Vec, 4> operands;
-  for (size_t index = 0; index < operands.size(); ++index) {
-    const ValueId value = uses_[position_][index];
-    if (value == kNoValue) continue;
-    if (const Register* entry = find_register(value)) {
-      operands[index] = get_operand(*entry);
-      continue;
-    }
-    operands[index] = get_operand(evict_register() = {value, position_});
-    if (code_.is_varying(value)) {
-      vectors_.load_lanes(operands[index], address_varying(value));
-    } else {
-      code_.vbroadcastsd(operands[index], code_.address_uniform(value));
-    }
+std::optional<x86::Mem> RegisterAllocator::find_memory_use(size_t index) {
+  const ValueId value = uses_[position_][index];
+  if (!code_.is_varying(value) || next_uses_[position_][index] != kNever ||
+      find_register(value) != nullptr) {
+    return std::nullopt;
   }
-  return operands;
+  return address_varying(value);
+}
+
+x86::Vec RegisterAllocator::load_use(size_t index) {
+  const ValueId value = uses_[position_][index];
+  if (value == kNoValue) return {};
+  if (const Register* entry = find_register(value)) return get_operand(*entry);
+  x86::Vec operand = get_operand(evict_register() = {value, position_});
+  if (code_.is_varying(value)) {
+    vectors_.load_lanes(operand, address_varying(value));
+  } else {
+    code_.vbroadcastsd(operand, code_.address_uniform(value));
+  }
+  return operand;
 }
 
 x86::Vec RegisterAllocator::allocate_result(ValueId value) {
@@ -133,7 +136,8 @@ void RegisterAllocator::finish_step(ValueId result) {
   }
   for (size_t index = 0; index < uses_[position_].size(); ++index) {
     const ValueId value = uses_[position_][index];
-    if (value != kNoValue) find_register(value)->next_use = next_uses_[position_][index];
+    Register* entry = value == kNoValue ? nullptr : find_register(value);
+    if (entry != nullptr) entry->next_use = next_uses_[position_][index];
   }
   ++position_;
 }

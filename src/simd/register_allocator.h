@@ -20,8 +20,14 @@ class RegisterAllocator {
 
   /// Starts a copy of the body.
   void begin_body();
+  /// The memory of use `index` of the current step, if it is the last use of a varying value that
+  /// is in no register.
+  std::optional<x86::Mem> find_memory_use(size_t index);
+  x86::Vec load_use(size_t index);
   /// The registers of the Uses of the current step.
-  std::array<x86::Vec, 4> load_uses();
+  std::array<x86::Vec, 4> load_uses() {
+    return {load_use(0), load_use(1), load_use(2), load_use(3)};
+  }
   /// A register for the result of the current step. It differs from those of load_uses.
   x86::Vec allocate_result(ValueId value);
   /// A further register for the current step.

@@ -152,11 +152,9 @@ TEST(KernelTest, StopsWhenFuelIsExhausted) {
   program.append(kReduce, program.append(kIteration));
   for (const auto& kernel : create_kernels(program, 16)) {
     uint64_t last_iteration = 0;
-    Invocation invocation = {
-        .arguments = &last_iteration, .end = 1000, .fuel = 90, .min_fuel = -30};
-    EXPECT_EQ(kernel->run(invocation), Outcome::kOutOfFuel);
-    EXPECT_EQ(invocation.fuel, -10);
+    Invocation invocation = {.arguments = &last_iteration, .end = 1000, .fuel = 120};
     EXPECT_EQ(kernel->run(invocation), Outcome::kAbandoned);
+    EXPECT_EQ(invocation.fuel, -10);
     EXPECT_EQ(invocation.begin, 32);
     EXPECT_EQ(last_iteration, 31);
   }
