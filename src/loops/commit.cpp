@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <numeric>
 
+#include "loops/object_block.h"
 #include "loops/store_log.h"
 #include "math/random_generator.h"
 #include "vm/instruction_semantics.h"
@@ -22,7 +23,10 @@ class Committer {
     const auto variables = std::span(plan_.variables).first(plan_.opaque_count);
     for (const auto& variable : variables) opaque_values_.push_back(read_value(variable.initial));
     Values next_values(variables.size());
-    for (iteration_ = 0; iteration_ < iteration_count; ++iteration_) {
+    if (ObjectBlock::supports_plan(plan_))
+      block_.emplace(plan_, memory_.words, iteration_count, heap_);
+    const int64_t first_iteration = block_ && plan_.stores.empty() ? iteration_count - 1 : 0;
+    for (iteration_ = first_iteration; iteration_ < iteration_count; ++iteration_) {
       for (const CommitPlan::Store& store : plan_.stores) {
         if (read_word(store.mask) != 0) store_value(store.destination, store.content);
       }
@@ -106,6 +110,7 @@ class Committer {
   }
 
   Value make_object(uint32_t object_index) {
+    if (block_) return block_->get_object(object_index, iteration_);
     auto& [iteration, value] = objects_[object_index];
     if (iteration == iteration_) return value;
     const CommitPlan::Object& object = plan_.objects[object_index];
@@ -161,6 +166,7 @@ class Committer {
   Heap& heap_;
   int64_t iteration_ = 0;
   boost::container::small_vector<AllocatedObject, 16> objects_;
+  std::optional<ObjectBlock> block_;
   Values opaque_values_;
 };
 

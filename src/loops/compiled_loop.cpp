@@ -34,6 +34,17 @@ int choose_lane_count(const LoweredLoop& loop) {
   return lane_count;
 }
 
+/// The setup is often the largest program. It is not worth compiling if a batch takes much longer
+/// than interpreting it.
+simd::Executor choose_executor(const LoweredLoop& loop, Stage stage) {
+  constexpr double kMinBodyToSetupRatio = 10;
+  const Costs& costs = loop.costs;
+  const bool has_long_body =
+      costs.lane * kMinOuterIterationCount > kMinBodyToSetupRatio * costs.entry;
+  return stage == Stage::kSetup && has_long_body ? simd::Executor::kInterpreter
+                                                 : get_settings().executor;
+}
+
 }  // namespace
 
 const CompiledLoop& CompiledLoop::create(Profile profile, int head) {
@@ -51,8 +62,8 @@ const CompiledLoop& CompiledLoop::create(Profile profile, int head) {
   for (size_t stage = 0; stage < kProgramCount; ++stage) {
     if (loop.programs[stage].instructions.empty()) continue;
     kernels[stage] =
-        simd::Kernel::create(loop.programs[stage], settings.executor, settings.instruction_set,
-                             static_cast<int>(costs.lane_count));
+        simd::Kernel::create(loop.programs[stage], choose_executor(loop, static_cast<Stage>(stage)),
+                             settings.instruction_set, static_cast<int>(costs.lane_count));
     if (kernels[stage] == nullptr) throw Unsupported{"is too large after inlining"};
   }
   if (const auto& body = kernels[static_cast<size_t>(Stage::kBody)])

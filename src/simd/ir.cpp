@@ -90,15 +90,22 @@ uint64_t evaluate_arithmetic(Opcode opcode, uint64_t a, uint64_t b, uint64_t c, 
 std::vector<bool> find_varying_values(const Program& program) {
   std::vector<bool> is_varying(program.instructions.size());
   const auto is_varying_value = [&](ValueId id) { return id != kNoValue && is_varying[id]; };
-  for (bool has_changed = true; std::exchange(has_changed, false);) {
+  // Only a phi can have an operand that becomes varying later in a pass.
+  for (bool needs_pass = true; std::exchange(needs_pass, false);) {
     bool is_in_body = false;
-    for (size_t index = 0; index < is_varying.size(); ++index) {
+    bool has_uniform_phi = false;
+    bool has_varying = false;
+    for (size_t index = 0; index < program.instructions.size(); ++index) {
       const Instruction& instruction = program.instructions[index];
-      is_in_body |= instruction.opcode == kBody;
-      if (!is_varying[index] &&
-          (is_always_varying(instruction.opcode) || (is_in_body && is_effect(instruction.opcode)) ||
+      const Opcode opcode = instruction.opcode;
+      is_in_body |= opcode == kBody;
+      if (is_always_varying(opcode) || (is_in_body && is_effect(opcode)) ||
+          ((has_varying || opcode == kPhi) &&
            std::ranges::any_of(instruction.operands, is_varying_value))) {
-        is_varying[index] = has_changed = true;
+        needs_pass |= has_uniform_phi && !is_varying[index];
+        is_varying[index] = has_varying = true;
+      } else {
+        has_uniform_phi |= opcode == kPhi;
       }
     }
   }

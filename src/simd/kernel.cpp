@@ -34,7 +34,9 @@ std::unique_ptr<Kernel> Kernel::create(const Program& program, Executor executor
     fail_check(("the validity of a loop (" + violation + ")").c_str(), __FILE__, __LINE__);
   }
   auto plan = std::make_unique<Plan>(
-      lower_program(sink_comparisons(form_while_loops(propagate_conditions(program)))));
+      executor == Executor::kInterpreter
+          ? lower_program(program)
+          : lower_program(sink_comparisons(form_while_loops(propagate_conditions(program)))));
   plan->lane_count =
       static_cast<int>(pad_lane_count(std::min(max_lane_count, choose_lane_count(program))));
   if (!assign_locations(*plan)) return nullptr;
