@@ -33,9 +33,10 @@ runs, and the range is over two or three invocations on a 32-core machine at a l
 | --- | --- | --- | --- |
 | Replica, and a hashed lookup in native code | 2.15-2.30 | 1.20-1.48 | 1.00-1.66 |
 | A fixed index for the cell that a site first saw; constants are now vectorized | 1.88-2.07 | 3.28-3.34 | 1.05-1.29 |
-| The loop compiler reads the cell once per batch | 1.03-1.08 | 0.88-1.05 | 0.95-1.19 |
+| The loop compiler reads the cell once per batch | 1.58-1.76 | 1.02-1.03 | 1.07-1.18 |
+| The same through a generic callback; written at the same time, and not kept | 1.03-1.08 | 0.88-1.05 | 0.95-1.19 |
 
-The Monte Carlo task went from 27.6 to 1.18, 1.60 and 0.92 over the same steps. A scalar loop that does nothing but add the setting still takes twice as long.
+The Monte Carlo task went from 27.6 to 1.18, 1.60 and 0.92-1.07 over the first three steps. A loop that does nothing but add the setting misses the target of 1.5.
 
 A cached read is not logged, but advances the read clock, and every advance then counts as a read of that cell. A batch advances it once, so a loop that also
 loads the clock for a checked store stays scalar.

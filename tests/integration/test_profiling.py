@@ -23,8 +23,8 @@ def count_setting_waits(report):
 
 def test_time_reports_the_cpu_time_of_all_nodes(cluster):
     result = cluster.run_program(
-        PROGRAM + "(write (call-with-values (lambda () (time (begin (spin-everywhere) (values 1 2))))"
-        " list))")
+        PROGRAM + "(write (call-with-values (lambda () "
+        "(time (begin (spin-everywhere) (values 1 2)))) list))")
     assert result.stdout == "(1 2)"
     assert "of CPU on 4 nodes" in result.stderr
     assert get_cpu_milliseconds(result.stderr) > 120

@@ -97,8 +97,8 @@ Value capture_cell_states(CallContext& call, Value frozen_procedure) {
   if (!CellAccessLog::has_used_cells(call)) return kNull;
   std::vector<Value> cells = list_bound_objects(encode_frozen(frozen_procedure).dependencies);
   std::erase_if(cells, std::not_fn(is_shared_cell));
-  std::ranges::stable_partition(
-      cells, [](Value cell) { return has_type(cell, ObjectType::kSharedVariable); });
+  std::stable_partition(cells.begin(), cells.end(),
+                        [](Value cell) { return has_type(cell, ObjectType::kSharedVariable); });
   cells.resize(std::min(cells.size(), kMaxCapturedCellCount));
   if (cells.empty()) return kNull;
   const bool has_proxy = std::ranges::any_of(
