@@ -13,7 +13,7 @@ shared, loaded Zen 5 virtual machine.
 - Fractions with a denominator below 1,024 are reduced by a lazily filled table, and allocated inline.
   With both changes, the loop took 1.9-2.4x.
 - If the next operation combines the quotient with a float and nothing else reads it, no ratio is made:
-  1.04-1.12x in three runs, and 1.72x in a fourth.
+  0.94-1.12x in five runs, and 1.56-1.97x in three others.
 
 An unreduced fraction in registers was not built. It may be an integer, so it has no single type to
 specialize on, and every spill, merge and exit would have to materialize it. Arithmetic between two

@@ -26,7 +26,8 @@ patterns. The unit test compares each instruction set with them on 500,000.
 - Philox on AVX2 lost to scalar code: a 64-bit product takes four vector multiplications. The AVX2
   table now instantiates it on scalars.
 - An inner loop without calls, on 1, 2 or 4 interleaved vectors, with and without
-  `-fschedule-insns`, gained only on `tan` (18%). `exp` on AVX-512 took 0.56-0.64 ns against 0.56,
+  `-fschedule-insns`, gained 18-28% on `tan` and 0-20% on `log`, `sin` and `cos`.
+  `exp` on AVX-512 took 0.56-0.64 ns against 0.56,
   and `normal-cdf` 1.27-1.39 against 1.24. It was dropped. The load on sibling threads may have
   hidden a gain, so this is worth repeating on an idle core.
 - Table rows are loaded whole and transposed. A prototype with gather instructions took 9.5 ns per
