@@ -10,6 +10,8 @@ constexpr size_t kWokenIndex = static_cast<size_t>(RunClass::kWoken);
 // Bounds the time for which a thief walks a list while it holds the victim's lock.
 constexpr size_t kMaxStolenCount = 64;
 constexpr uint32_t kPopsPerLockWait = 16;
+constexpr size_t kCandidateCount = 32;
+constexpr size_t kSelectionsPerSort = 256;
 
 bool is_excluded(const Account& account, std::span<const MemoryShare* const> shares) {
   return !shares.empty() && std::ranges::count(shares, &account.get_share()) != 0;
@@ -38,6 +40,7 @@ inline size_t RunQueue::append_list(const List& list, Account& account, size_t c
     if (active_count_++ == queues_.size()) [[unlikely]]
       queues_.emplace_back();
     queues_[index].account = &account;
+    ++change_count_;
   }
   queues_[index].lists[class_index].append_list(list);
   queues_[index].length += list.length;
@@ -54,8 +57,25 @@ inline RunQueue::List RunQueue::remove_prefix(AccountQueue& queue, size_t class_
   if (queue.length == 0) {
     AccountQueue& last = queues_[--active_count_];
     if (&last != &queue) std::swap(queue, last);
+    ++change_count_;
   }
   return prefix;
+}
+
+[[gnu::noinline]] size_t RunQueue::update_candidates() {
+  if (active_count_ <= kCandidateCount) return 0;
+  if (change_count_ >= kCandidateCount / 2 || ++selection_count_ >= kSelectionsPerSort) {
+    change_count_ = selection_count_ = 0;
+    const std::span queues = std::span(queues_).first(active_count_);
+    for (AccountQueue& queue : queues) {
+      const ServiceRank rank = queue.account->get_rank();
+      // Rounded, because other workers add to a user's service during this loop.
+      queue.sort_key = {rank.user_service / std::chrono::milliseconds(8), rank.account_service};
+    }
+    std::ranges::partial_sort(queues.rbegin(), queues.rbegin() + kCandidateCount, queues.rend(), {},
+                              &AccountQueue::sort_key);
+  }
+  return active_count_ - kCandidateCount;
 }
 
 inline RunQueue::AccountQueue* RunQueue::find_least_served(
@@ -64,7 +84,7 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
     return queues_.data();
   AccountQueue* best = nullptr;
   ServiceRank best_rank;
-  for (size_t index = 0; index < active_count_; ++index) {
+  for (size_t index = update_candidates(); index < active_count_; ++index) {
     AccountQueue& queue = queues_[index];
     const ServiceRank rank = queue.account->get_rank();
     if (rank.precedes(best_rank) && !is_excluded(*queue.account, excluded) &&

@@ -21,7 +21,9 @@ enum class RunClass : uint8_t { kWoken, kPreempted, kUnstarted };
 inline constexpr size_t kRunClassCount = 3;
 
 /// One worker's runnable processes: a FIFO list for each account and RunClass. Thread-safe.
-/// Operations are linear in the number of accounts that have a process here.
+///
+/// Of many accounts, a selection compares only the candidates: those that ranked first in the last
+/// sort, and those that have arrived since.
 class RunQueue {
  public:
   struct Policy {
@@ -66,10 +68,14 @@ class RunQueue {
     Account* account = nullptr;
     size_t length = 0;
     std::array<List, kRunClassCount> lists;
+    std::pair<int64_t, Duration> sort_key;
   };
 
   size_t append_list(const List& list, Account& account, size_t class_index);
   List remove_prefix(AccountQueue& queue, size_t class_index, size_t prefix_length);
+  /// Moves the first-ranked accounts to the end if a sort is due, and returns the index of the
+  /// first candidate.
+  size_t update_candidates();
   AccountQueue* find_least_served(Duration service_limit,
                                   std::span<const MemoryShare* const> excluded);
 
@@ -77,6 +83,9 @@ class RunQueue {
   std::atomic<uint32_t> pop_count_ = 0;
   std::atomic<size_t> size_ = 0;
   size_t active_count_ = 0;
+  // Since the last sort.
+  size_t change_count_ = 0;
+  size_t selection_count_ = 0;
   std::vector<AccountQueue> queues_;  // Exactly the first `active_count_` are nonempty.
 };
 

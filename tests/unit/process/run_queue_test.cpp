@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 namespace alate {
 namespace {
 
@@ -34,6 +36,20 @@ TEST_F(RunQueueTest, ServesTheLeastServedUserAndThenItsLeastServedAccount) {
   queue_.push_node(nodes_[1], new_job, RunClass::kWoken);
   queue_.push_node(nodes_[2], batch_, RunClass::kWoken);
   for (const int index : {2, 1, 0}) EXPECT_EQ(queue_.pop_node({}), &nodes_[index]);
+}
+
+TEST_F(RunQueueTest, ServesAnotherUserBeforeThousandsOfEarlierAndLaterJobs) {
+  const auto user_total = std::make_shared<AttainedService::UserTotal>();
+  std::deque<Account> jobs;
+  std::vector<RunQueueNode> job_nodes(2000);
+  interactive_.get_service().add_time(50ms);
+  for (RunQueueNode& node : job_nodes) {
+    jobs.emplace_back(nullptr, false, user_total).get_service().add_time(1ms);
+    queue_.push_node(node, jobs.back(), RunClass::kWoken);
+    if (jobs.size() == 1000) queue_.push_node(nodes_[0], interactive_, RunClass::kWoken);
+  }
+  EXPECT_EQ(queue_.pop_node({}), &nodes_[0]);
+  for (size_t count = 0; count < jobs.size(); ++count) ASSERT_NE(queue_.pop_node({}), nullptr);
 }
 
 TEST_F(RunQueueTest, ServesThePreferredClassAndThenTheDefaultOrder) {
