@@ -106,10 +106,11 @@ class ObjectModel {
   NodeId allocate_private_words(NodeId count);
   /// Calls `add_pass` with the index, inside a new loop. It may change `accumulators`, but no
   /// existing part of a State.
-  void add_element_loop(NodeId length, std::span<NodeId> accumulators,
+  void add_element_loop(NodeId length, uint32_t expected_length, std::span<NodeId> accumulators,
                         const std::function<void(NodeId)>& add_pass);
-  void add_element_loop(NodeId length, const std::function<void(NodeId)>& add_pass) {
-    add_element_loop(length, {}, add_pass);
+  void add_element_loop(NodeId length, uint32_t expected_length,
+                        const std::function<void(NodeId)>& add_pass) {
+    add_element_loop(length, expected_length, {}, add_pass);
   }
   /// The elements of a list whose pairs are all virtual.
   std::vector<Term> get_elements(const State& state, Term list);

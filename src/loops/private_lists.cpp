@@ -156,14 +156,14 @@ Term PrivateLists::push_elements(State& state, const Term& list, const Term& tai
   return make_view(state, tail, view);
 }
 
-Term PrivateLists::tabulate_list(State& state, NodeId count, int64_t capacity,
+Term PrivateLists::tabulate_list(State& state, NodeId count, const Profile::Site& site,
                                  const std::function<Term(NodeId)>& get_element) {
-  graph_.add_check(graph_.add_with_constant(kLessUnsigned, count, capacity + 1));
+  graph_.add_check(graph_.add_with_constant(kLessUnsigned, count, site.max_length + 1));
   Term list;
   View view{};
-  model_.add_element_loop(count, [&](NodeId index) {
+  model_.add_element_loop(count, site.last_length, [&](NodeId index) {
     const Term element = get_element(index);
-    list = make_list(state, get_structure(state, element), capacity);
+    list = make_list(state, get_structure(state, element), site.max_length);
     const NodeId buffer = get_view(state, list).buffer;
     view = {buffer, count, buffer,
             graph_.add_constant(count_words(model_.objects[list.index].structure))};

@@ -27,7 +27,7 @@ class PrivateLists {
   /// same list as a view.
   Term push_elements(State& state, const Term& list, const Term& tail);
   /// The list of `get_element(index)` for `count` indexes. The elements must be no new objects.
-  Term tabulate_list(State& state, NodeId count, int64_t capacity,
+  Term tabulate_list(State& state, NodeId count, const Profile::Site& site,
                      const std::function<Term(NodeId)>& get_element);
 
   Term load_element(State& state, const Term& list, NodeId index);

@@ -8,16 +8,16 @@ namespace alate::loops {
 
 using enum Operation;
 
-void ObjectModel::add_element_loop(NodeId length, std::span<NodeId> accumulators,
+void ObjectModel::add_element_loop(NodeId length, uint32_t expected_length,
+                                   std::span<NodeId> accumulators,
                                    const std::function<void(NodeId)>& add_pass) {
-  constexpr double kAssumedLength = 16;
   const double frequency = graph_.get_predicate(graph_.current).frequency;
   const PredicateId entry = graph_.current;
   const NodeId has_elements = graph_.add_node(kLess, Graph::kFalseNode, length);
   const Graph::Branch branches[] = {{has_elements, frequency}, {graph_.add_not(has_elements), 0}};
   graph_.current = graph_.split_predicate(branches);
   const size_t root_count = graph_.roots.size();
-  const LoopId loop = graph_.begin_loop(frequency * kAssumedLength);
+  const LoopId loop = graph_.begin_loop(frequency * expected_length);
   const NodeId index = graph_.add_phi(Graph::kFalseNode);
   const std::vector<NodeId> initial_values(accumulators.begin(), accumulators.end());
   for (NodeId& accumulator : accumulators) accumulator = graph_.add_phi(accumulator);

@@ -104,6 +104,7 @@ class Profiler {
 
   void record_length(Profile::Site& site, int64_t length) {
     require(length <= kMaxPrivateWordCount, "allocates long vectors in each iteration");
+    site.last_length = length;
     if (length <= site.max_length) return;
     constexpr int64_t kLengthMargin = 64;
     site.max_length = length + length / 2 + kLengthMargin;
@@ -116,8 +117,9 @@ class Profiler {
       Value sequence = arguments[position];
       site.sequence_types[position] =
           sequence.is_object() ? get_header(sequence).get_type() : kPairType;
-      int64_t length =
-          sequence.is_object() ? static_cast<int64_t>(get_header(sequence).get_word_count()) : 0;
+      int64_t length = sequence.is_object()
+                           ? static_cast<int64_t>(get_header(sequence).get_word_count() - 1)
+                           : 0;
       for (; sequence.is_pair() && length <= kMaxPrivateWordCount; ++length)
         sequence = get_cdr(sequence);
       record_length(site, length);

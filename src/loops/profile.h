@@ -46,6 +46,7 @@ struct Profile {
     uint32_t current_pass_count = 0;
     /// A bound on the lengths of the sequences that it has allocated, or on the passes of a loop.
     uint32_t max_length = 0;
+    uint32_t last_length = 0;
     std::array<ObjectType, 2> sequence_types{};  ///< For Effect::kReadsSequences.
     std::vector<Callee> callees;
   };

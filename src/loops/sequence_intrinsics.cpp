@@ -44,7 +44,7 @@ Term make_filled_array(IntrinsicCall& call) {
   const NodeId length = convert_to_fixnum_node(graph, call.arguments[0]);
   const Term array =
       call.model.make_private_array(call.state, kType, length, call.site.max_length, fill);
-  call.model.add_element_loop(length, [&](NodeId index) {
+  call.model.add_element_loop(length, call.site.last_length, [&](NodeId index) {
     call.model.store_private_word(
         call.state.get_fields(array)[0].get_node(), index,
         fill.is_float() ? fill.get_node() : graph.add_constant(kFillMarker));
@@ -86,7 +86,7 @@ void store_elements(IntrinsicCall& call, const Term& array, ObjectType type, Nod
     throw Unsupported{"calls " + std::string(call.builtin.get_name()) + " on an existing vector"};
   }
   call.model.get_length(call.state, array, type);
-  call.model.add_element_loop(count, [&](NodeId index) {
+  call.model.add_element_loop(count, call.site.last_length, [&](NodeId index) {
     call.model.store_field(call.state, array, type, index, get_element(index));
   });
 }
@@ -139,7 +139,7 @@ Term make_progression(IntrinsicCall& call) {
                                      : term;
   };
   return get_lists(call).tabulate_list(call.state, convert_to_fixnum_node(graph, call.arguments[0]),
-                                       call.site.max_length, get_element);
+                                       call.site, get_element);
 }
 
 Term reverse_list(IntrinsicCall& call) {
@@ -212,8 +212,7 @@ Term convert_sequence(IntrinsicCall& call) {
   const Sequence source(call, call.arguments[0], kSource);
   const auto get_element = [&](NodeId index) { return source.load_element(index); };
   if (kDestination == kPairType)
-    return get_lists(call).tabulate_list(call.state, source.length, call.site.max_length,
-                                         get_element);
+    return get_lists(call).tabulate_list(call.state, source.length, call.site, get_element);
   const Term array = make_float_array(call, kDestination, source.length);
   store_elements(call, array, kDestination, source.length, get_element);
   return array;
@@ -244,7 +243,7 @@ Term compute_mean(IntrinsicCall& call) {
   std::array<NodeId, 2> sums{};
   NodeId& sum = sums[0];
   NodeId& error = sums[1];
-  call.model.add_element_loop(sample.length, sums, [&](NodeId index) {
+  call.model.add_element_loop(sample.length, call.site.last_length, sums, [&](NodeId index) {
     const NodeId term = convert_to_float_node(graph, sample.load_element(index));
     const NodeId previous = std::exchange(sum, add(sum, term));
     const NodeId rounded = subtract(sum, previous);
@@ -269,17 +268,18 @@ Term compute_dot_product(IntrinsicCall& call) {
   };
   const NodeId block_count = graph.add_with_constant(kShiftRight, left.length, kBlockBits);
   std::array<NodeId, 1 << kBlockBits> sums{};
-  call.model.add_element_loop(block_count, sums, [&](NodeId block) {
-    const NodeId first = graph.add_with_constant(kShiftLeft, block, kBlockBits);
-    for (size_t lane = 0; lane < sums.size(); ++lane)
-      add_product(sums[lane], graph.add_with_constant(kAdd, first, lane));
-  });
+  call.model.add_element_loop(
+      block_count, call.site.last_length / sums.size(), sums, [&](NodeId block) {
+        const NodeId first = graph.add_with_constant(kShiftLeft, block, kBlockBits);
+        for (size_t lane = 0; lane < sums.size(); ++lane)
+          add_product(sums[lane], graph.add_with_constant(kAdd, first, lane));
+      });
   NodeId total = Graph::kFalseNode;
   for (const NodeId sum : sums) total = graph.add_node(kFloatAdd, total, sum);
   const NodeId first = graph.add_with_constant(kShiftLeft, block_count, kBlockBits);
   call.model.add_element_loop(
-      graph.add_node(kSubtract, left.length, first), {&total, 1},
-      [&](NodeId index) { add_product(total, graph.add_node(kAdd, first, index)); });
+      graph.add_node(kSubtract, left.length, first), call.site.last_length % sums.size(),
+      {&total, 1}, [&](NodeId index) { add_product(total, graph.add_node(kAdd, first, index)); });
   return check_finite(graph, total);
 }
 
