@@ -7,7 +7,7 @@
 namespace alate::loops {
 namespace {
 
-using enum Operation;
+using enum simd::Opcode;
 
 /// A dependence over fewer iterations is left to the tail, rather than shortening the batch.
 constexpr int64_t kMinDependenceDistance = 64;

@@ -2,7 +2,7 @@
 
 namespace alate::loops {
 
-using enum Operation;
+using enum simd::Opcode;
 
 double Costs::estimate_gain(int64_t iteration_count) const {
   const int64_t padded_count = (iteration_count + 7) & ~7;

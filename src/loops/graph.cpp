@@ -7,7 +7,7 @@
 namespace alate::loops {
 namespace {
 
-using enum Operation;
+using enum simd::Opcode;
 
 constexpr size_t kMaxNodeCount = 60'000;
 

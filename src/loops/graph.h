@@ -28,7 +28,7 @@ struct Node : simd::Instruction {
 
 /// Whether the node runs only in the lanes of its predicate.
 inline bool needs_predicate(const Node& node) {
-  using enum Operation;
+  using enum simd::Opcode;
   return node.opcode == kCheck || node.opcode == kLoadPrivate || node.opcode == kStorePrivate ||
          node.opcode == kCall;
 }

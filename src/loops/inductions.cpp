@@ -4,7 +4,7 @@
 namespace alate::loops {
 namespace {
 
-using enum Operation;
+using enum simd::Opcode;
 
 /// With these bounds, no affine value leaves the fixnum range within a batch.
 constexpr int64_t kMaxStride = int64_t{1} << 40;

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <boost/container/small_vector.hpp>
 #include <chrono>
 #include <list>
+#include <ranges>
 
 #include "loops/callbacks.h"
 #include "loops/compiled_loop.h"
@@ -20,7 +22,9 @@ using Outcome = CompiledLoop::Outcome;
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
 constexpr std::chrono::microseconds kSampleInterval(50);
+constexpr std::chrono::milliseconds kMaxUnpolledDuration(1);
 constexpr int kMaxSampledFrameCount = 16;
+constexpr int64_t kMaxWaitingSampleCount = 12;
 
 // A profiled iteration costs as much as about 20 native ones, so a loop must first show that it
 // runs long enough: the more so if its iterations are long.
@@ -38,6 +42,8 @@ constexpr double kSlowFactor = 1.25;
 constexpr int64_t kInitialCredit = 5'000;
 constexpr int64_t kMaxCredit = 1'000'000;
 constexpr int64_t kMaxDebt = 2'000'000;
+/// A new loop may need several compilations before it has seen all of its paths.
+constexpr int64_t kMaxInitialDebt = 10'000'000;
 /// The cost model understates the gain of a batch by about this factor.
 constexpr int64_t kGainFactor = 2;
 /// So fruitless compilation takes at most 1% of a loop's time.
@@ -112,11 +118,13 @@ LoopSite::LoopSite(const Code& code, int head)
       head_(head),
       members_(find_loop_members(code, head)) {}
 
-void LoopSite::record_sample(size_t index) {
-  if (!members_[index]) return;
+bool LoopSite::record_sample(bool is_waiting) {
   const int64_t sample_count = add_approximately(sample_count_, 1);
-  if (debt_.load(kRelaxed) > 0 && add_approximately(debt_, -kRepaymentPerSample) > kMaxDebt) return;
-  if (is_armed() || sample_count < arming_sample_count_.load(kRelaxed)) return;
+  if (debt_.load(kRelaxed) > 0 && add_approximately(debt_, -kRepaymentPerSample) > kMaxDebt)
+    return false;
+  const int64_t armed_sample_count = sample_count - arming_sample_count_.load(kRelaxed);
+  if (is_armed()) return armed_sample_count < kMaxWaitingSampleCount;
+  if (is_waiting || armed_sample_count < 0) return false;
   arming_sample_count_.store(sample_count, kRelaxed);
   warm_up_count_.store(0, kRelaxed);
   slow_count_.store(1, kRelaxed);
@@ -125,6 +133,7 @@ void LoopSite::record_sample(size_t index) {
   fuel_threshold_.store(INT64_MAX, kRelaxed);
   // An outer loop is hot long before its own count says so.
   code_.entry_count.store(INT32_MAX, kRelaxed);
+  return true;
 }
 
 LoopSite::Progress LoopSite::run_batches(Machine& machine) {
@@ -194,10 +203,10 @@ bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_varia
   constexpr int64_t kAlwaysProfiledCount = 4;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return false;
+  const int64_t max_debt = compilation_count_ > kAlwaysProfiledCount ? kMaxDebt : kMaxInitialDebt;
   const int64_t failure_count = add_approximately(failure_count_, 1);
   if ((failure_count > kAlwaysProfiledCount && !std::has_single_bit<uint64_t>(failure_count)) ||
-      (debt_.load(kRelaxed) > kMaxDebt && !get_settings().is_eager &&
-       compilation_count_ > kAlwaysProfiledCount)) {
+      (debt_.load(kRelaxed) > max_debt && !get_settings().is_eager)) {
     return false;
   }
   const Clock::time_point start = Clock::now();
@@ -216,7 +225,7 @@ bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_varia
   const std::chrono::nanoseconds duration = Clock::now() - start;
   add_approximately(debt_, duration.count());
   if (has_compiled) log_decision(fmt::format("compiled in {} us", duration.count() / 1000));
-  machine.request_poll();
+  if (duration > kMaxUnpolledDuration) machine.request_poll();
   return has_compiled;
 }
 
@@ -288,11 +297,19 @@ void sample_loops(Machine& machine) {
   const Clock::time_point now = Clock::now();
   if (now < next_sample_time || !get_settings().is_enabled) return;
   next_sample_time = now + kSampleInterval;
-  int frame_count = 0;
-  machine.get_stack().visit_frames([&frame_count](const Code& code, size_t index) {
-    for (LoopSite& site : LoopSites::ensure_sites(code)) site.record_sample(index);
-    return ++frame_count < kMaxSampledFrameCount;
+  struct {
+    boost::container::small_vector<LoopSite*, kMaxSampledFrameCount> sites;  // Innermost first.
+    int frame_count = 0;
+  } stack;
+  machine.get_stack().visit_frames([&stack](const Code& code, size_t index) {
+    for (LoopSite& site : std::views::reverse(LoopSites::ensure_sites(code))) {
+      if (site.contains_instruction(index)) stack.sites.push_back(&site);
+    }
+    return ++stack.frame_count < kMaxSampledFrameCount;
   });
+  bool is_waiting = false;
+  for (LoopSite* site : std::views::reverse(stack.sites))
+    is_waiting |= site->record_sample(is_waiting);
 }
 
 std::vector<ScalarLoop> list_scalar_loops(const Code& code) {

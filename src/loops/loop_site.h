@@ -39,8 +39,10 @@ class LoopSite {
   /// The machine's current frame must be at this loop head.
   Progress run_batches(Machine& machine);
 
-  /// Records that a poll found a frame of the Code at instruction `index`.
-  void record_sample(size_t index);
+  bool contains_instruction(size_t index) const { return members_[index]; }
+  /// Records that a poll found the loop running. Returns whether the loops inside it should wait
+  /// for it to be compiled, which they then pass as `is_waiting`.
+  bool record_sample(bool is_waiting);
 
   int get_head() const { return head_; }
   /// Completes "the loop stayed scalar because it ...". Empty unless it is hot and did.

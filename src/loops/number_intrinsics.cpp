@@ -4,7 +4,7 @@
 namespace alate::loops {
 namespace {
 
-using enum Operation;
+using enum simd::Opcode;
 
 Term check_fixnum(Graph& graph, NodeId integer) {
   graph.add_check(graph.add_node(kFitsFixnum, integer));

@@ -7,7 +7,7 @@
 namespace alate::loops {
 namespace {
 
-using enum Operation;
+using enum simd::Opcode;
 using enum VirtualObject::Layout;
 
 uint64_t get_tag(ObjectType type) {

@@ -5,7 +5,7 @@
 namespace alate::loops {
 namespace {
 
-using enum Operation;
+using enum simd::Opcode;
 using Layout = VirtualObject::Layout;
 
 [[noreturn]] void throw_irregular_list() {
@@ -28,13 +28,15 @@ int64_t count_words(const ElementStructure& structure) {
 
 PrivateLists::View PrivateLists::get_view(const State& state, const Term& list) {
   const State::Fields& fields = state.get_fields(list);
-  return {fields[0].get_node(), fields[1].get_node(), fields[2].get_node(), fields[3].get_node()};
+  return {fields[0].get_node(), fields[1].get_node(), fields[2].get_node(), fields[3].get_node(),
+          fields[4].get_node()};
 }
 
 Term PrivateLists::make_view(State& state, const Term& source, const View& view) {
-  return model_.make_object(state, model_.objects[source.index],
-                            {Term::make_fixnum(view.buffer), Term::make_fixnum(view.length),
-                             Term::make_fixnum(view.first), Term::make_fixnum(view.step)});
+  return model_.make_object(
+      state, model_.objects[source.index],
+      {Term::make_fixnum(view.buffer), Term::make_fixnum(view.length),
+       Term::make_fixnum(view.first), Term::make_fixnum(view.step), Term::make_fixnum(view.last)});
 }
 
 NodeId PrivateLists::locate_element(const View& view, NodeId index) {
@@ -81,7 +83,7 @@ Term PrivateLists::make_list(State& state, ElementStructure structure, int64_t c
   model_.record_copy(list.index, list.index);
   return make_view(state, list,
                    {buffer, Graph::kFalseNode, graph_.add_with_constant(kSubtract, buffer, size),
-                    graph_.add_constant(-size)});
+                    graph_.add_constant(-size), buffer});
 }
 
 Shape PrivateLists::make_growing_shape(State& state, const Term& list) {
@@ -169,6 +171,7 @@ Term PrivateLists::tabulate_list(State& state, NodeId count, const Profile::Site
             graph_.add_constant(count_words(model_.objects[list.index].structure))};
     store_element(state, list, locate_element(view, index), element);
   });
+  view.last = locate_element(view, graph_.add_with_constant(kSubtract, count, 1));
   return make_view(state, list, view);
 }
 
@@ -208,15 +211,14 @@ Term PrivateLists::drop_elements(State& state, const Term& list, NodeId count) {
   graph_.add_check(graph_.add_not(graph_.add_node(kLessUnsigned, view.length, count)));
   return make_view(state, list,
                    {view.buffer, graph_.add_node(kSubtract, view.length, count),
-                    locate_element(view, count), view.step});
+                    locate_element(view, count), view.step, view.last});
 }
 
 Term PrivateLists::reverse_list(State& state, const Term& list) {
   const View view = get_view(state, list);
   return make_view(state, list,
-                   {view.buffer, view.length,
-                    locate_element(view, graph_.add_with_constant(kSubtract, view.length, 1)),
-                    graph_.add_node(kSubtract, Graph::kFalseNode, view.step)});
+                   {view.buffer, view.length, view.last,
+                    graph_.add_node(kSubtract, Graph::kFalseNode, view.step), view.first});
 }
 
 }  // namespace alate::loops

@@ -5,8 +5,9 @@
 namespace alate::loops {
 
 /// A list whose length is unknown until the iteration runs is a view of a buffer in private memory:
-/// its fields are the buffer's offset, the length, the offset of the first element, and the signed
-/// distance to the next. `cdr`, `reverse` and `length` therefore take constant time.
+/// its fields are the buffer's offset, the length, the offset of the first element, the signed
+/// distance to the next, and the offset of the last. `cdr`, `reverse` and `length` therefore take
+/// constant time.
 ///
 /// A buffer is only appended to, by the one loop that creates it. Elements that are new objects are
 /// copied into it field by field, so they must all have one structure.
@@ -40,6 +41,7 @@ class PrivateLists {
     NodeId length;
     NodeId first;
     NodeId step;
+    NodeId last;
   };
 
   static View get_view(const State& state, const Term& list);

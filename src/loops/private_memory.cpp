@@ -6,7 +6,7 @@
 
 namespace alate::loops {
 
-using enum Operation;
+using enum simd::Opcode;
 
 void ObjectModel::add_element_loop(NodeId length, uint32_t expected_length,
                                    std::span<NodeId> accumulators,

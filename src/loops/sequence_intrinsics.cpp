@@ -7,7 +7,7 @@ namespace alate::loops {
 namespace {
 
 using enum ObjectType;
-using enum Operation;
+using enum simd::Opcode;
 
 // Vectors.
 

@@ -6,7 +6,7 @@
 namespace alate::loops {
 namespace {
 
-using enum Operation;
+using enum simd::Opcode;
 
 bool is_carried_phi(const Node& node) {
   return node.opcode == kPhi && node.predicate == Graph::kEachIteration;

@@ -5,7 +5,7 @@
 namespace alate::loops {
 namespace {
 
-using enum Operation;
+using enum simd::Opcode;
 
 constexpr uint64_t kFloatTag = 3;
 

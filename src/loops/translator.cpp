@@ -6,12 +6,12 @@
 #include <map>
 
 #include "loops/callbacks.h"
+#include "loops/instruction_translator.h"
 #include "loops/intrinsics.h"
 #include "loops/merging.h"
 #include "loops/natural_loops.h"
 #include "loops/private_lists.h"
 #include "loops/workspace.h"
-#include "value/record_type.h"
 #include "vm/procedure_call.h"
 
 namespace alate::loops {
@@ -64,7 +64,8 @@ class Translator {
         graph_(translation.graph),
         model_(translation.model),
         merger_(graph_, model_),
-        lists_(graph_, model_) {}
+        lists_(graph_, model_),
+        instructions_(profile, graph_, model_) {}
 
   void translate_outer_loop(int head) {
     const Profile::Scope& scope = profile_.scopes[0];
@@ -100,7 +101,7 @@ class Translator {
       if (has_changed) continue;
       if (!obstacle_.empty()) throw Unsupported{obstacle_};
       // The clock would not advance between its loads, which would hide a lost update.
-      if (loads_read_clock_ && model_.has_shared_read)
+      if (model_.loads_read_clock && model_.has_shared_read)
         throw Unsupported{"both reads a shared variable and assigns a variable"};
       close_phis(shapes, last, phis);
       const auto add_variable = [&](Variable variable, bool is_opaque) {
@@ -576,7 +577,12 @@ class Translator {
         case Opcode::kTailApply:
           return translate_tail_call(site, instruction, std::move(state));
         default: {
-          const Term result = translate_instruction(frame, site, instruction, state);
+          const Term result =
+              instruction.get_opcode() == Opcode::kCall
+                  ? translate_call(
+                        site, state,
+                        read_registers(state, instruction.get_b(), instruction.get_c() + 1))
+                  : instructions_.translate_instruction(frame.scope, site, instruction, state);
           if (get_opcode_info(instruction.get_opcode()).operands[0] == Operand::kWrite) {
             state.registers[instruction.get_a()] = untag_if_monomorphic(result);
           }
@@ -594,137 +600,7 @@ class Translator {
                : term;
   }
 
-  // Instructions.
-
-  NodeId add_tagged_integer(int64_t number) {
-    return graph_.add_constant(Value::from_fixnum(number).get_bits());
-  }
-
-  static std::vector<Term> read_registers(const State& state, size_t first, size_t count) {
-    return {state.registers.begin() + first, state.registers.begin() + first + count};
-  }
-
-  Term load_environment_slot(const State& state, size_t slot, TypeSet types) {
-    const Term environment = model_.load_slot(state, state.registers[0], ObjectType::kClosure,
-                                              ClosureRef::kEnvironmentSlot);
-    return model_.load_slot(state, environment, ObjectType::kEnvironment, slot, types);
-  }
-
-  Term load_global(const Profile::Site& site, Instruction instruction, const State& state) {
-    Term content = load_environment_slot(
-        state, EnvironmentRef::kFirstGlobalSlot + instruction.get_c(), site.types);
-    if (site.reads_cell) return model_.load_cell(state, content, ObjectType::kVariable, site);
-    if (instruction.get_opcode() == Opcode::kLoadGlobal) {
-      if (site.types == kFixnumType || site.types == kImmediateFloatType)
-        return untag_number(graph_, content);
-      for (const ObjectType type : {ObjectType::kVariable, ObjectType::kSharedVariable}) {
-        graph_.add_check(graph_.add_not(model_.test_type(state, content, type)));
-      }
-    }
-    check_different(graph_, content.get_node(), kUnbound);
-    return content;
-  }
-
-  Term make_closure(const Code& parent, Instruction instruction, State& state) {
-    const Code& code = *parent.get_definition().children[instruction.get_c()];
-    const Term environment =
-        code.needs_environment()
-            ? load_environment_slot(
-                  state, EnvironmentRef::get_child_slot(parent, instruction.get_c()), kOtherType)
-            : make_constant_term(graph_, kFalse);
-    State::Fields fields =
-        read_registers(state, instruction.get_b(), code.get_definition().free_count);
-    fields.insert(fields.begin(), {make_constant_term(graph_, code.get_value()), environment});
-    return model_.make_object(state, ObjectType::kClosure, std::move(fields));
-  }
-
-  Term translate_instruction(const Frame& frame, const Profile::Site& site, Instruction instruction,
-                             State& state) {
-    const Opcode opcode = instruction.get_opcode();
-    const int64_t c = instruction.get_c();
-    std::vector<Term> operands;
-    for (int position = 0; position < 3; ++position) {
-      const Operand kind = get_opcode_info(opcode).operands[position];
-      if (kind == Operand::kRead)
-        operands.push_back(state.registers[instruction.get_operand(position)]);
-      if (kind == Operand::kInteger) operands.push_back(Term::make_fixnum(graph_.add_constant(c)));
-      if (kind == Operand::kConstant)
-        operands.push_back(make_constant_term(graph_, frame.code.constants[c]));
-    }
-    switch (opcode) {
-      case Opcode::kLoadConstant:
-        if (!frame.scope.has_variable_floats || !frame.code.constants[c].is_immediate_float())
-          return operands[0];
-        return untag_number(graph_,
-                            add_callback(graph_, callbacks::kGetCodeConstant, kImmediateFloatType,
-                                         convert_to_tagged_node(graph_, state.registers[0]),
-                                         add_tagged_integer(c)));
-      case Opcode::kMove:
-      case Opcode::kLoadInteger:
-        return operands[0];
-      case Opcode::kLoadFree:
-        return model_.load_slot(state, state.registers[0], ObjectType::kClosure,
-                                ClosureRef::kFirstFreeSlot + c, site.types);
-      case Opcode::kLoadGlobal:
-      case Opcode::kLoadGlobalCell:
-        return load_global(site, instruction, state);
-      case Opcode::kLoadDynamic:
-        loads_read_clock_ |= static_cast<DynamicRegister>(c) == DynamicRegister::kReadClock;
-        return add_callback(graph_, callbacks::kGetDynamicRegister, site.types,
-                            add_tagged_integer(c));
-      case Opcode::kMakeClosure:
-        return make_closure(frame.code, instruction, state);
-      case Opcode::kSetFree:
-        if (!operands[0].is_virtual()) break;
-        model_.store_field(state, operands[0], ObjectType::kClosure,
-                           graph_.add_constant(ClosureRef::kFirstFreeSlot + c), operands[1]);
-        return {};
-      case Opcode::kMakeVariable:
-        return model_.make_object(state, ObjectType::kVariable, operands);
-      case Opcode::kMakeRecord:
-        std::ranges::copy(
-            read_registers(
-                state, instruction.get_b(),
-                RecordType::from_value(frame.code.constants[c]).get_field_names().size()),
-            std::back_inserter(operands));
-        return model_.make_object(state, ObjectType::kRecord, operands);
-      case Opcode::kIsRecord:
-        return Term::make_boolean(model_.test_first_slot(state, operands[0], ObjectType::kRecord,
-                                                         operands[1].get_node()));
-      case Opcode::kRecordRef:
-        return model_.load_slot(state, operands[0], ObjectType::kRecord, 1 + c, site.types);
-      case Opcode::kRecordSet:
-        model_.store_field(state, operands[0], ObjectType::kRecord, graph_.add_constant(1 + c),
-                           operands[1]);
-        return {};
-      case Opcode::kCall:
-        return translate_call(site, state, read_registers(state, instruction.get_b(), c + 1));
-      case Opcode::kCallBuiltin: {
-        const auto operand = BuiltinOperand::decode(c);
-        return call_builtin(site, state, get_called_builtin(frame.code, operand),
-                            read_registers(state, instruction.get_b(), operand.argument_count));
-      }
-      case Opcode::kStoreDynamic:
-      case Opcode::kCaptureFrames:
-      case Opcode::kReturnToFrames:
-        break;
-      default:
-        return call_builtin(site, state, get_primitive_builtin(opcode), operands);
-    }
-    throw Unsupported{"takes a path that has not been profiled"};
-  }
-
   // Calls. `operands` are the procedure and its arguments.
-
-  Term call_builtin(const Profile::Site& site, State& state, const Builtin& builtin,
-                    std::span<const Term> arguments) {
-    const Intrinsic* intrinsic = find_intrinsic(builtin);
-    if (!intrinsic || !builtin.accepts(arguments.size())) {
-      throw Unsupported{"calls " + std::string(builtin.get_name())};
-    }
-    IntrinsicCall call{graph_, model_, state, builtin, arguments, site};
-    return intrinsic->translate(call);
-  }
 
   Edges translate_tail_call(const Profile::Site& site, Instruction instruction, State state) {
     std::vector<Term> operands;
@@ -743,21 +619,6 @@ class Translator {
     return make_return(std::move(state), result);
   }
 
-  NodeId test_callee(const State& state, const Term& procedure, const Profile::Callee& callee) {
-    if (callee.code == nullptr) return model_.test_type(state, procedure, ObjectType::kParameter);
-    if (callee.scope_index < 0 || !profile_.scopes[callee.scope_index].has_variable_floats)
-      return test_code(state, procedure, callee.code);
-    return test_truth(graph_,
-                      add_callback(graph_, callbacks::kTestCodeStructure, kOtherType,
-                                   convert_to_tagged_node(graph_, procedure),
-                                   graph_.add_constant(callee.code->get_value().get_bits())));
-  }
-
-  NodeId test_code(const State& state, const Term& procedure, const Code* code) {
-    return model_.test_first_slot(state, procedure, ObjectType::kClosure,
-                                  graph_.add_constant(code->get_value().get_bits()));
-  }
-
   /// Returns the paths that return from `callee`.
   Edges inline_callee(const Profile::Site& site, const Profile::Callee& callee, State state,
                       std::vector<Term> operands) {
@@ -768,32 +629,13 @@ class Translator {
                                       convert_to_tagged_node(graph_, operands[0])));
     }
     if (callee.code->builtin != nullptr) {
-      const Term result =
-          call_builtin(site, state, *callee.code->builtin, std::span(operands).subspan(1));
+      const Term result = instructions_.call_builtin(site, state, *callee.code->builtin,
+                                                     std::span(operands).subspan(1));
       return make_return(std::move(state), result);
     }
     const Profile::Scope& scope = profile_.scopes[callee.scope_index];
     const Code& code = *scope.code;
-    if (!code.accepts(operands.size() - 1)) throw Unsupported{"raises an error"};
-    if (!callee.clauses.empty()) {
-      const Term dispatcher = operands[0];
-      for (size_t index = 0; index < callee.clauses.size(); ++index) {
-        const Code* clause = callee.clauses[index];
-        if (clause != &code && clause->accepts(operands.size() - 1))
-          throw Unsupported{"applies a case-lambda"};
-        operands[0] = model_.load_slot(state, dispatcher, ObjectType::kClosure,
-                                       ClosureRef::kFirstFreeSlot + index);
-        graph_.add_check(test_code(state, operands[0], clause));
-      }
-    }
-    if (code.get_definition().has_rest) {
-      const size_t rest_index = 1 + code.get_definition().required_count;
-      const Term rest = model_.make_list(state, std::span(operands).subspan(rest_index));
-      operands.resize(rest_index);
-      operands.push_back(rest);
-    }
-    state.registers = std::move(operands);
-    state.registers.resize(code.register_count);
+    instructions_.bind_arguments(callee, state, std::move(operands));
     return translate_region({scope, code}, {}, std::move(state));
   }
 
@@ -802,7 +644,7 @@ class Translator {
     Edges returns;
     for (const Profile::Callee& callee : site.callees) {
       graph_.current = state.predicate;
-      const NodeId is_callee = test_callee(state, operands[0], callee);
+      const NodeId is_callee = instructions_.test_callee(state, operands[0], callee);
       const bool is_last = is_callee == Graph::kTrueNode || &callee == &site.callees.back();
       if (is_callee == Graph::kFalseNode && !is_last) continue;
       State entry = state;
@@ -830,7 +672,8 @@ class Translator {
   ObjectModel& model_;
   Merger merger_;
   PrivateLists lists_;
-  bool loads_read_clock_ = false;
+  InstructionTranslator instructions_;
+
   std::string obstacle_;  ///< Why a profiled path cannot be translated, if one cannot.
 };
 

@@ -1,6 +1,7 @@
 """Compares vectorized loops with the interpreter, and checks which loops are vectorized."""
 
 import os
+import re
 
 import pytest
 
@@ -40,3 +41,173 @@ def test_random_loops_print_the_same_in_every_mode(alate, seed):
             vectorized_loops = {line.split(":")[0] for line in result.stderr.splitlines()
                                 if line.startswith("loop in lambda") and ": vectorized" in line}
             assert len(vectorized_loops) >= 20
+
+
+DEFINITIONS = """
+(define xs (f64vector-tabulate inexact 300))
+(define ys (make-f64vector 300 1.0))
+(define generator (make-rng 1))
+(define total 0.0)
+"""
+# Each computes an address, and accesses the element of the iteration.
+LOAD = "iteration add shift_left add load_consecutive"
+STORE = "shift_left add store_consecutive"
+
+
+def compile_kernel(alate, body):
+    """Returns the decision on the first loop in `body`, and the text of each of its programs."""
+    source = f"{DEFINITIONS} (define (kernel rate) {body}) (write (list (kernel 0.5) total ys))"
+    result = run_source(alate, source, {**EAGER, "ALATE_LOOP_LOG": "programs"})
+    assert result.stdout == run_source(alate, source, INTERPRETER).stdout
+    record = re.split(r"loop in kernel at line \d+: ", result.stderr)[1].split("\nloop in ")[0]
+    decision, *sections = re.split(r"\n\[(\w+)\]\n", record)
+    return decision.strip(), dict(zip(sections[::2], sections[1::2]))
+
+
+def list_operations(program):
+    """The opcodes that run for each iteration."""
+    lines = re.split(r"^body\n(?=.)|^  loop\n", program, maxsplit=1, flags=re.M)[-1].splitlines()
+    return " ".join(line.split(" = ")[-1].split()[0] for line in lines if line)
+
+
+@pytest.mark.parametrize("body, stages, operations", [
+    pytest.param("(do ((i 0 (+ i 1))) ((= i 300))"
+                 " (f64vector-set! ys i (* (exp rate) (f64vector-ref xs i))))", "setup body",
+                 f"{LOAD} float_multiply {STORE}",
+                 id="invariants and bounds checks are hoisted"),
+    pytest.param("(f64vector-map (lambda (x) (if (< x 9.0) (* x rate) x)) xs)", "setup body",
+                 f"{LOAD} float_less float_multiply select {STORE}",
+                 id="a branch becomes a select"),
+    pytest.param("(f64vector-map (lambda (x) (apply - (map (lambda (y) (* x y)) (list rate x))))"
+                 " xs)", "setup body",
+                 f"{LOAD} float_multiply float_multiply float_subtract {STORE}",
+                 id="closures and short lists are not allocated"),
+    pytest.param("(f64vector-map (lambda (x) (do ((j 0 (+ j 1)) (y x (* y rate))) ((= j 40) y)))"
+                 " xs)", "setup body",
+                 f"{LOAD} loop phi phi equal xor add fits_fixnum check float_multiply end_loop"
+                 f" {STORE}",
+                 id="a uniform inner loop has no mask"),
+    pytest.param("(f64vector-map (lambda (x) (do ((y (+ x 9.0) (* y rate))) ((< y 1.0) y))) xs)",
+                 "setup body",
+                 f"{LOAD} float_add loop phi phi phi float_less xor and float_multiply select"
+                 f" end_loop {STORE}",
+                 id="a divergent inner loop keeps each lane's result"),
+    pytest.param("(f64vector-for-each (lambda (x) (set! total (+ total (exp x)))) xs)",
+                 "setup body tail", f"{LOAD} exp store_consecutive",
+                 id="a sum is in the tail"),
+    pytest.param("(do ((i 1 (+ i 1))) ((= i 300))"
+                 " (f64vector-set! ys i (* (f64vector-ref ys (- i 1)) (cos i))))",
+                 "setup body tail", "iteration add add integer_to_float cos"
+                 " store_consecutive store_consecutive",
+                 id="a recurrence through memory is in the tail"),
+    pytest.param("(do ((i 0 (+ i 1)) (t 0.0 (+ t rate))) ((= i 300)) (f64vector-set! ys i (exp t)))",
+                 "setup head body", f"iteration load_consecutive add exp {STORE}",
+                 id="a cheap recurrence is in the head"),
+])
+def test_passes_give_the_expected_body(alate, body, stages, operations):
+    decision, programs = compile_kernel(alate, body)
+    assert " ".join(programs) == stages, decision
+    assert list_operations(programs["body"]) == operations
+
+
+@pytest.mark.parametrize("body", [
+    "(do ((i 0 (+ i 1))) ((= i 99)) (do ((j 0 (+ j 1))) ((= j 40))"
+    " (f64vector-set! ys j (+ (f64vector-ref ys j) (rng-normal! generator)))))",
+    "(vector-tabulate (lambda (i) (vector-tabulate (lambda (j) (* i j rate)) 40)) 99)",
+    "(map (lambda (i) (mean (map (lambda (j) (* j rate)) (iota (+ i 40))))) (iota 99))",
+    "(map (lambda (i) (do ((j 0 (+ j 1)) (grid (f64vector-copy xs)"
+    " (f64vector-map (lambda (x) (* x i rate)) grid))) ((= j 40) (mean grid)))) (iota 99))",
+])
+def test_outer_loop_is_vectorized(alate, body):
+    decision, programs = compile_kernel(alate, body)
+    assert decision.startswith("vectorized")
+    assert "end_loop" in programs["body"]
+
+
+@pytest.mark.parametrize("body, reason", [
+    ("(f64vector-for-each (lambda (x) (number->string x)) xs)", "calls number->string"),
+    ("(do ((i 0 (+ i 1)) (pair '(1.0) (list (+ (car pair) rate)))) ((= i 99) pair))",
+     "reads an object that the previous iteration allocated"),
+])
+def test_scalar_loop_has_a_reason(alate, body, reason):
+    assert compile_kernel(alate, body)[0] == f"scalar: it {reason}"
+
+
+def assert_same_as_interpreter(alate, source, *options):
+    expected = run_source(alate, source, INTERPRETER, *options).stdout
+    assert run_source(alate, source, {}, *options).stdout == expected
+    result = run_source(alate, source, EAGER, *options)
+    assert result.stdout == expected
+    return result
+
+
+def test_redefinition_takes_effect_at_once(alate):
+    bodies = [f"(* x {index}.5)" for index in range(40)] + ["(+ x 1.5)", "(* x 2)", "(exp (- x))"]
+    source = "(define (kernel) (mean (f64vector-map (lambda (x) (adjust x)) xs)))" + "".join(
+        f"(define (adjust x) {body}) (write (kernel)) (newline)" for body in bodies)
+    result = assert_same_as_interpreter(alate, DEFINITIONS + source)
+    assert len(set(result.stdout.splitlines())) == len(bodies)
+    # The definitions that differ only in a float share one compiled loop.
+    assert 1 < len(re.findall(r"loop in kernel .*: vectorized", result.stderr)) < 10
+
+
+def test_stores_respect_read_only_and_copy_on_write_data(alate):
+    result = assert_same_as_interpreter(alate, """
+        (define (double! v)
+          (do ((i 0 (+ i 1))) ((= i (f64vector-length v)) (mean v))
+            (f64vector-set! v i (* 2.0 (f64vector-ref v i)))))
+        (define data (make-f64vector 400000 1.0))
+        (write (double! data))
+        (define parent (self))
+        (send (spawn (lambda () (recv (copy (send parent (double! copy)))))) data)
+        (write (list (recv (result result))))
+        (write (double! data))
+        (define shared (box data))
+        (await (async (lambda () (unbox shared) #t)))
+        (write (guard (error ((read-only-error? error) 'read-only)) (double! (unbox shared))))
+        (write (mean (unbox shared)))""")
+    assert result.stdout == "2.0(4.0)4.0read-only4.0"
+
+
+def test_loops_see_and_update_shared_cells(alate):
+    result = assert_same_as_interpreter(alate, """
+        (define rate 1.0)
+        (define total 0.0)
+        (define (kernel) (mean (f64vector-tabulate (lambda (i) (* rate (+ (* 2 i) 1))) 50000)))
+        (define (add-all! index) (do ((i 0 (+ i 1))) ((= i 500)) (set! total (+ total rate))))
+        (do ((round 0 (+ round 1))) ((= round 3))
+          (await (async (lambda () (set! rate (* rate 2)))))
+          (write (list (kernel))))
+        (parallel-map add-all! (iota 4))
+        (write total)""")
+    assert result.stdout == "(100000.0)(200000.0)(400000.0)16000.0"
+    assert re.search(r"loop in kernel .*: vectorized", result.stderr)
+
+
+def test_iteration_after_an_exit_may_never_end(alate):
+    result = assert_same_as_interpreter(alate, """
+        (define (count-steps step) (do ((x 1.0 (- x step)) (count 0 (+ count 1))) ((< x 0.0) count)))
+        (write (let loop ((i 70)) (if (> (count-steps (/ i 64.0)) 40) i (loop (- i 1)))))""")
+    assert result.stdout == "1"
+
+
+def test_vectorized_loop_is_preempted_and_migrates(alate):
+    result = run_source(alate, """
+        (define stop? (box #f))
+        (define (kernel)
+          (do ((i 0 (+ i 1)) (sum 0.0 (+ sum (floor (+ 2.0 (* 0.5 (normal-cdf i)))))))
+              ((unbox stop?) (= sum (* 2 i)))))
+        (define parent (self))
+        (define worker (spawn (lambda () (send parent 'started) (send parent (kernel)))))
+        (recv ('started #t))
+        (for-each (lambda (node) (sleep 0.02) (migrate! worker node)) (append (nodes) (nodes)))
+        (set-box! stop? #t)
+        (write (recv (result result)))""", EAGER, "--nodes", 2, "--threads", 1)
+    assert result.stdout == "#t"
+
+
+def test_invalid_setting_is_reported(alate):
+    alate.environment["ALATE_LOOPS"] = "fast"
+    result = alate.run_command("eval", "1", check=False)
+    assert result.returncode != 0
+    assert "ALATE_LOOPS must be one of on, eager, off" in result.stderr

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "loops/object_model.h"
+
+namespace alate::loops {
+
+std::vector<Term> read_registers(const State& state, size_t first, size_t count);
+
+/// The part of translation that involves no control flow.
+class InstructionTranslator {
+ public:
+  InstructionTranslator(const Profile& profile, Graph& graph, ObjectModel& model)
+      : profile_(profile), graph_(graph), model_(model) {}
+
+  /// Returns the result of an instruction that is no jump, call or return.
+  Term translate_instruction(const Profile::Scope& scope, const Profile::Site& site,
+                             Instruction instruction, State& state);
+  Term call_builtin(const Profile::Site& site, State& state, const Builtin& builtin,
+                    std::span<const Term> arguments);
+
+  NodeId test_callee(const State& state, const Term& procedure, const Profile::Callee& callee);
+  /// Sets the registers of `state` to the frame of `callee`, from the procedure and its arguments.
+  void bind_arguments(const Profile::Callee& callee, State& state, std::vector<Term> operands);
+
+ private:
+  NodeId add_tagged_integer(int64_t number);
+  Term load_environment_slot(const State& state, size_t slot, TypeSet types);
+  Term load_global(const Profile::Site& site, Instruction instruction, const State& state);
+  Term make_closure(const Code& parent, Instruction instruction, State& state);
+  NodeId test_code(const State& state, const Term& procedure, const Code* code);
+
+  const Profile& profile_;
+  Graph& graph_;
+  ObjectModel& model_;
+};
+
+}  // namespace alate::loops
