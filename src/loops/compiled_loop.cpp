@@ -3,6 +3,7 @@
 #include <boost/align/aligned_allocator.hpp>
 #include <cstring>
 
+#include "loops/object_block.h"
 #include "loops/settings.h"
 #include "vm/call_context.h"
 
@@ -24,6 +25,15 @@ using Words = std::vector<uint64_t, boost::alignment::aligned_allocator<uint64_t
 uint64_t* reserve_words(Words& words, size_t count) {
   if (words.size() < count) words = Words(count);
   return words.data();
+}
+
+/// Per iteration, beyond what the scalar tier spends on allocation and write barriers.
+double estimate_commit_cost(const CommitPlan& plan) {
+  const double field_cost = ObjectBlock::supports_plan(plan) ? 0.2 : 1;
+  auto cost = static_cast<double>(plan.stores.size());
+  for (const CommitPlan::Object& object : plan.objects)
+    cost += field_cost * static_cast<double>(object.fields.size());
+  return cost;
 }
 
 int choose_lane_count(const LoweredLoop& loop) {
@@ -51,6 +61,7 @@ const CompiledLoop& CompiledLoop::create(Profile profile, int head) {
   const Settings& settings = get_settings();
   LoweredLoop loop = lower_loop(profile, head, simd::get_vector_width(settings.instruction_set));
   Costs& costs = loop.costs;
+  costs.lane += estimate_commit_cost(loop.commit);
   costs.lane_count = choose_lane_count(loop);
   constexpr double kMinRelativeGain = 0.15;
   if (!settings.is_eager &&

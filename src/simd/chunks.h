@@ -27,6 +27,10 @@ class ChunkReader {
   int64_t lane_mask_;
 };
 
+inline void fill_padding(uint64_t* lanes, int64_t count) {
+  std::fill(lanes + count, lanes + pad_lane_count(count), lanes[count - 1]);
+}
+
 /// `count` is at most kMaxLaneCount.
 inline bool are_all_zero(const uint64_t* lanes, int64_t count) {
   static constexpr std::array<uint64_t, kMaxLaneCount> kZeros{};

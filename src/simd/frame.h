@@ -19,7 +19,7 @@ constexpr int64_t pad_lane_count(int64_t lane_count) {
 struct RandomBlocks {
   using Lanes = std::array<uint64_t, kMaxLaneCount>;
 
-  alignas(64) std::array<Lanes, 3> keys;  ///< Seeds, streams and counters
+  alignas(64) std::array<Lanes, 3> keys{};  ///< Seeds, streams and counters
   std::array<Lanes, 4> words;
   int64_t lane_count = 0;
 };
@@ -37,7 +37,8 @@ struct Frame {
   uint64_t spills[kMaxVaryingSlotCount][kChunkLaneCount];
   /// A register whose lanes machine code processes one at a time.
   uint64_t lanes[kChunkLaneCount];
-  std::array<RandomBlocks, 4> random_blocks;
+  std::array<RandomBlocks, 4> random_blocks;  ///< One block for each lane
+  RandomBlocks consecutive_blocks;            ///< Of one generator
 };
 
 }  // namespace alate::simd

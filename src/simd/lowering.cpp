@@ -1,6 +1,7 @@
 #include <algorithm>
+#include <bit>
 
-#include "simd/plan.h"
+#include "simd/math_calls.h"
 
 namespace alate::simd {
 namespace {
@@ -116,7 +117,7 @@ class Lowering {
     const auto summary = std::ranges::find(summaries_, mask, &MaskSummary::mask);
     if (summary != summaries_.end()) return summary->any;
     const ValueId any = add_summary(mask);
-    summaries_.push_back({mask, any});
+    if (any != kNoValue) summaries_.push_back({mask, any});
     return any;
   }
 
@@ -190,13 +191,53 @@ class Lowering {
     return number;
   }
 
+  /// The innermost varying mask that the current instruction needs a true lane of. The other lanes
+  /// cannot use its result, because a batch of only those would not have computed it.
+  ValueId find_region_mask() const {
+    const auto summary = std::find_if(
+        summaries_.rbegin(), summaries_.rend(),
+        [&](MaskSummary entry) { return entry.any == kNoValue && is_varying(entry.mask); });
+    return summary == summaries_.rend() ? kNoValue : summary->mask;
+  }
+
+  /// Turns a varying division by a constant power of two into shifts, which can be fused.
+  bool lower_division(ValueId id) {
+    const Opcode opcode = instructions_[id].opcode;
+    const ValueId dividend = instructions_[id].operands[0];
+    const Instruction& divisor = instructions_[instructions_[id].operands[1]];
+    if (!is_varying(id) || divisor.opcode != kConstant || divisor.immediate < 2 ||
+        !std::has_single_bit<uint64_t>(divisor.immediate)) {
+      return false;
+    }
+    const auto add_operation = [&](Opcode operation, ValueId a, ValueId b, int64_t immediate) {
+      add_step({operation, {a, b, kNoValue}, kNoValue, immediate}, add_value(true), true);
+      return plan_.steps.back().result;
+    };
+    const int exponent = std::countr_zero<uint64_t>(divisor.immediate);
+    ValueId value = dividend;
+    if (opcode != kModulo) {
+      const ValueId sign = add_operation(kShiftRightArithmetic, value, kNoValue, 63);
+      value =
+          add_operation(kAdd, value, add_operation(kShiftRight, sign, kNoValue, 64 - exponent), 0);
+    }
+    value = add_operation(kShiftRightArithmetic, value, kNoValue, exponent);
+    if (opcode != kQuotient)
+      add_operation(kSubtract, dividend, add_operation(kShiftLeft, value, kNoValue, exponent), 0);
+    plan_.steps.back().result = id;
+    return true;
+  }
+
   void lower_operation(ValueId id) {
     Instruction instruction = instructions_[id];
+    if (instruction.opcode >= kQuotient && instruction.opcode <= kModulo && lower_division(id))
+      return;
     const ValueId mask = instruction.mask;
     if (mask != kNoValue && !(is_varying(id) && is_varying(mask))) {
       instruction.mask = summarize_mask(mask);
       if (instruction.opcode == kCheck && is_varying(mask)) instruction.operands[1] = mask;
     }
+    if (is_math_function(instruction.opcode) && is_varying(id))
+      instruction.mask = find_region_mask();
     if (instruction.opcode == kRandomWord)
       instruction.immediate = get_generator_number(instruction);
     add_step(instruction, has_result(instruction.opcode) ? id : kNoValue, is_varying(id));

@@ -2,10 +2,10 @@
 
 #include <utility>
 
-#include "math/array_functions.h"
 #include "simd/arithmetic.h"
 #include "simd/chunks.h"
 #include "simd/division.h"
+#include "simd/math_calls.h"
 #include "simd/random_words.h"
 
 namespace alate::simd {
@@ -36,10 +36,6 @@ class LaneReader {
   std::array<const uint64_t*, 4> words_;
   std::array<int64_t, 4> lane_masks_;
 };
-
-void fill_padding(uint64_t* lanes, int64_t count) {
-  std::fill(lanes + count, lanes + pad_lane_count(count), lanes[count - 1]);
-}
 
 uint64_t& get_word(uint64_t address, uint64_t index, int64_t offset) {
   return *reinterpret_cast<uint64_t*>(address + 8 * index + offset);
@@ -93,6 +89,23 @@ bool copy_consecutive_words(const Step& step, Frame& frame) {
   } else {
     std::copy_n(memory, count, frame.words + step.destination.index);
     fill_padding(frame.words + step.destination.index, count);
+  }
+  return true;
+}
+
+/// A store of a varying value at a varying index of one array, without a mask.
+bool scatter_words(const Step& step, Frame& frame) {
+  uint64_t* array = &get_word(frame.words[step.sources[0].index], 0, step.immediate);
+  const uint64_t* indexes = frame.words + step.sources[1].index;
+  const uint64_t* values = frame.words + step.sources[2].index;
+  for (int64_t lane = 0, count = frame.lane_count; lane < count; lane += 4) {
+    // Loading ahead of the stores matters if speculative store bypass is disabled. The padding
+    // lanes repeat the last store.
+    const uint64_t words[] = {indexes[lane], indexes[lane + 1], indexes[lane + 2],
+                              indexes[lane + 3]};
+#pragma GCC unroll 4
+    for (int index = 0; index < 4; ++index)
+      array[static_cast<int64_t>(words[index])] = values[lane + index];
   }
   return true;
 }
@@ -155,26 +168,6 @@ bool run_reduction(const Step& step, Frame& frame) {
   return true;
 }
 
-template <auto kFunction>
-bool run_array_function(const Step& step, Frame& frame) {
-  const auto function = math::get_array_functions(step.instruction_set).*kFunction;
-  const int64_t count = pad_lane_count(frame.lane_count);
-  auto* numbers = reinterpret_cast<double*>(frame.words);
-  double* results = numbers + step.destination.index;
-  // At most one operand is uniform, so `results` can hold its copies.
-  const auto get_array = [&](Location source) {
-    if (source.is_varying) return numbers + source.index;
-    std::fill_n(results, count, numbers[source.index]);
-    return results;
-  };
-  if constexpr (std::is_invocable_v<decltype(function), double*, double*, size_t>) {
-    function(get_array(step.sources[0]), results, count);
-  } else {
-    function(get_array(step.sources[0]), get_array(step.sources[1]), results, count);
-  }
-  return true;
-}
-
 template <Opcode kOpcode>
 [[gnu::always_inline]] inline bool run_arithmetic(const Step& step, Frame& frame) {
   visit_lanes(step, frame,
@@ -183,18 +176,6 @@ template <Opcode kOpcode>
                 results[lane] = compute_lane(kOpcode, a, b, c, immediate);
               });
   return true;
-}
-
-Primitive select_array_function(Opcode opcode) {
-  using Functions = math::ArrayFunctions;
-  constexpr Primitive kPrimitives[] = {
-      run_array_function<&Functions::exp>,        run_array_function<&Functions::log>,
-      run_array_function<&Functions::sin>,        run_array_function<&Functions::cos>,
-      run_array_function<&Functions::tan>,        run_array_function<&Functions::asin>,
-      run_array_function<&Functions::acos>,       run_array_function<&Functions::atan>,
-      run_array_function<&Functions::normal_cdf>, run_array_function<&Functions::normal_quantile>,
-      run_array_function<&Functions::pow>,        run_array_function<&Functions::atan2>};
-  return kPrimitives[static_cast<int>(opcode) - static_cast<int>(kExp)];
 }
 
 Primitive select_reduction(Opcode reducer) {
@@ -221,8 +202,8 @@ Primitive select_variant(const Step& step) {
     return kOpcode == kAny ? run_any : clear_skipped_values;
   } else if (!step.is_varying) {
     return run_uniform<kOpcode>;
-  } else if constexpr (kOpcode >= kExp && kOpcode <= kAtan2) {
-    return select_array_function(kOpcode);
+  } else if constexpr (is_math_function(kOpcode)) {
+    return select_math_primitive(kOpcode);
   } else if constexpr (kOpcode >= kQuotient && kOpcode <= kModulo) {
     return select_division_primitive(step);
   } else if constexpr (kOpcode == kRandomWord) {
@@ -230,6 +211,10 @@ Primitive select_variant(const Step& step) {
   } else if constexpr (is_arithmetic(kOpcode)) {
     return select_target<run_arithmetic<kOpcode>>(step.instruction_set);
   } else {
+    if (kOpcode == kStore && step.mask == kNoValue && !step.sources[0].is_varying &&
+        step.sources[1].is_varying && step.sources[2].is_varying) {
+      return scatter_words;
+    }
     const bool is_copy =
         kOpcode == kLoadConsecutive || (kOpcode == kStoreConsecutive && step.sources[1].is_varying);
     return is_copy && step.mask == kNoValue ? copy_consecutive_words : run_varying_access<kOpcode>;

@@ -1,6 +1,7 @@
 #include "simd/random_words.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "math/array_functions.h"
@@ -86,26 +87,40 @@ void generate_blocks(const Step& step, RandomBlocks& blocks, int64_t count) {
   });
 }
 
-/// Handles a shared generator from which each lane draws the word after the previous lane's.
+/// Handles a shared generator from which each iteration draws a few words. The first draw of a
+/// batch generates the blocks for all of them.
 [[gnu::always_inline]] inline bool draw_consecutive_words(const Step& step, Frame& frame) {
+  const uint64_t seed = frame.words[step.sources[0].index];
+  const uint64_t stream = frame.words[step.sources[1].index];
   const uint64_t* positions = frame.words + step.sources[2].index;
-  const uint64_t first = positions[0] & -4;
-  const uint64_t block_count = (positions[0] % 4 + frame.lane_count + 3) / 4;
-  const int64_t count = pad_lane_count(frame.lane_count);
-  if (positions[frame.lane_count - 1] - first >= 4 * block_count) return false;
-  RandomBlocks blocks;
-  for (uint64_t block = 0; block < block_count; ++block) {
-    blocks.keys[0][block] = frame.words[step.sources[0].index];
-    blocks.keys[1][block] = frame.words[step.sources[1].index];
-    blocks.keys[2][block] = (first + 4 * block) / 4;
+  const uint64_t first_counter = positions[0] / 4;
+  const uint64_t last_counter = positions[frame.lane_count - 1] / 4;
+  constexpr uint64_t kSpareBlockCount = 2;  // For the later draws of the last iteration.
+  if (last_counter - first_counter >= kMaxLaneCount - kSpareBlockCount) return false;
+  RandomBlocks& blocks = frame.consecutive_blocks;
+  const auto contains_block = [&](uint64_t counter) {
+    return counter - blocks.keys[2][0] < static_cast<uint64_t>(blocks.lane_count);
+  };
+  if (!contains_block(first_counter) || !contains_block(last_counter) ||
+      blocks.keys[0][0] != seed || blocks.keys[1][0] != stream) {
+    const bool has_later_draws = positions[1] - positions[0] > 1;
+    const auto block_count = static_cast<int64_t>(last_counter - first_counter + 1 +
+                                                  (has_later_draws ? kSpareBlockCount : 0));
+    std::fill_n(blocks.keys[0].begin(), block_count, seed);
+    std::fill_n(blocks.keys[1].begin(), block_count, stream);
+    std::iota(blocks.keys[2].begin(), blocks.keys[2].begin() + block_count, first_counter);
+    generate_blocks(step, blocks, block_count);
   }
-  generate_blocks(step, blocks, static_cast<int64_t>(block_count));
+  const uint64_t first_position = 4 * blocks.keys[2][0];
+  const uint64_t word_count =
+      4 * std::min<uint64_t>(blocks.lane_count, last_counter + 1 - blocks.keys[2][0]);
   uint64_t* results = frame.words + step.destination.index;
-  for (int64_t lane = 0; lane < count; ++lane) {
-    const uint64_t offset = positions[lane] - first;
-    if (offset >= 4 * block_count) return false;
+  for (int64_t lane = 0, count = frame.lane_count; lane < count; ++lane) {
+    const uint64_t offset = positions[lane] - first_position;
+    if (offset >= word_count) return false;
     results[lane] = blocks.words[offset % 4][offset / 4];
   }
+  fill_padding(results, frame.lane_count);
   return true;
 }
 
