@@ -36,10 +36,25 @@ double get_scalar_cost(Operation operation) {
 }
 
 double get_vector_cost(Operation operation, int vector_width) {
-  constexpr double kGatherCost = 0.45;
-  if (operation == kLoad || operation == kStore) return kGatherCost;
-  if (operation == kCall) return get_scalar_cost(operation);
-  return get_scalar_cost(operation) * 2 / vector_width;
+  switch (operation) {
+    case kLoad:
+    case kStore:
+      return 0.4;
+    case kMultiply:
+    case kFloatToInteger:
+      return vector_width == 8 ? 0.1 : 0.5;  // AVX2 has no instruction for these.
+    case kQuotient:
+    case kRemainder:
+    case kModulo:
+      return 0.8;
+    case kRandomWord:
+      return 1 + 10.0 / vector_width;
+    case kCall:
+      return get_scalar_cost(operation);
+    default:
+      // A math function also passes its lanes through memory, and reads tables.
+      return get_scalar_cost(operation) * (operation >= kExp ? 2 : 1.2) / vector_width;
+  }
 }
 
 double estimate_scalar_iteration(const Profile& profile) {

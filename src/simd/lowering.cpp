@@ -63,6 +63,7 @@ class Lowering {
   struct MaskSummary {
     ValueId mask;
     ValueId any;
+    bool is_branch = false;  ///< A kIf or kWhile has tested `mask`.
   };
   struct Region {
     ValueId start;
@@ -117,7 +118,7 @@ class Lowering {
     const auto summary = std::ranges::find(summaries_, mask, &MaskSummary::mask);
     if (summary != summaries_.end()) return summary->any;
     const ValueId any = add_summary(mask);
-    if (any != kNoValue) summaries_.push_back({mask, any});
+    summaries_.push_back({mask, any});
     return any;
   }
 
@@ -194,9 +195,9 @@ class Lowering {
   /// The innermost varying mask that the current instruction needs a true lane of. The other lanes
   /// cannot use its result, because a batch of only those would not have computed it.
   ValueId find_region_mask() const {
-    const auto summary = std::find_if(
-        summaries_.rbegin(), summaries_.rend(),
-        [&](MaskSummary entry) { return entry.any == kNoValue && is_varying(entry.mask); });
+    const auto summary =
+        std::find_if(summaries_.rbegin(), summaries_.rend(),
+                     [&](MaskSummary entry) { return entry.is_branch && is_varying(entry.mask); });
     return summary == summaries_.rend() ? kNoValue : summary->mask;
   }
 
@@ -249,10 +250,10 @@ class Lowering {
       case kIf:
         add_branch(instruction);
         regions_.push_back({id, summaries_.size()});
-        return summaries_.push_back({instruction.operands[0], kNoValue});
+        return summaries_.push_back({instruction.operands[0], kNoValue, true});
       case kWhile:
         add_branch(instruction);
-        return summaries_.push_back({instruction.operands[0], kNoValue});
+        return summaries_.push_back({instruction.operands[0], kNoValue, true});
       case kEndIf:
         std::fill(may_be_skipped_.begin() + regions_.back().start, may_be_skipped_.begin() + id,
                   true);

@@ -18,7 +18,7 @@ bool call_on_active_lanes(const Step& step, Frame& frame,
   LaneSet lanes;
   const int64_t active_count =
       packer->find_lanes(numbers + step.sources.back().index, count, lanes);
-  if (4 * active_count > 3 * count) return false;
+  if (2 * active_count > count) return false;
   alignas(64) double buffers[kArity][kMaxLaneCount];
   for (size_t index = 0; index < kArity; ++index)
     packer->pack_lanes(arguments[index], count, lanes, buffers[index]);
