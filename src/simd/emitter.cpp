@@ -1,6 +1,7 @@
 #include "simd/emitter.h"
 
 #include "base/check.h"
+#include "simd/uniform_registers.h"
 
 namespace alate::simd {
 namespace {
@@ -19,6 +20,7 @@ constexpr std::array kSavedRegisters = {kFrameRegister,
 Emitter::Emitter(const Plan& plan)
     : plan_(plan),
       schedule_(fuse_steps(plan)),
+      registers_(assign_uniform_registers(plan, schedule_)),
       constants_(plan.locations.size()),
       argument_indexes_(plan.locations.size()) {
   std::vector<int64_t> updated_arguments;
@@ -53,7 +55,8 @@ x86::Mem Emitter::intern_constant(uint64_t word) {
   return x86::qword_ptr(pool_label_, entry->second);
 }
 
-x86::Mem Emitter::address_uniform(ValueId value) {
+asmjit::Operand Emitter::get_home(ValueId value) {
+  if (get_register(value).isValid()) return get_register(value);
   if (const std::optional<int64_t> constant = get_constant(value))
     return intern_constant(*constant);
   const std::optional<int64_t> argument = argument_indexes_[value];

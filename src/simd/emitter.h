@@ -13,8 +13,7 @@ namespace alate::simd {
 
 namespace x86 = asmjit::x86;
 
-// These registers are preserved by primitives. rax, rcx and rdx are scratch registers, and no other
-// register holds a value across a lane loop, a call or a label.
+// These registers are preserved by primitives. rax, rcx and rdx are scratch registers.
 inline constexpr x86::Gpq kFrameRegister = x86::rbx;
 inline constexpr x86::Gpq kInvocationRegister = x86::r12;
 inline constexpr x86::Gpq kArgumentsRegister = x86::rbp;
@@ -57,8 +56,12 @@ class Emitter : public x86::Assembler, private asmjit::ErrorHandler {
   }
 
   x86::Mem intern_constant(uint64_t word);
-  /// The memory of a uniform `value` that has no register.
-  x86::Mem address_uniform(ValueId value);
+  /// The register of a uniform `value`, or an invalid one.
+  const x86::Reg& get_register(ValueId value) const {
+    return registers_[value == kNoValue ? plan_.zero : value];
+  }
+  /// The register or memory of a uniform `value`.
+  asmjit::Operand get_home(ValueId value);
 
   /// Overwrites all vector registers, and the other registers that the C++ ABI allows.
   void call_primitive(const Step& step);
@@ -76,6 +79,7 @@ class Emitter : public x86::Assembler, private asmjit::ErrorHandler {
 
   const Plan& plan_;
   const Schedule schedule_;
+  const std::vector<x86::Reg> registers_;
   asmjit::CodeHolder holder_;
   std::vector<std::optional<int64_t>> constants_;
   /// By ValueId, the index of an argument that the program never updates.

@@ -58,6 +58,36 @@ std::vector<RegisterAllocator::Uses> list_uses(const std::vector<const Step*>& s
   return uses;
 }
 
+/// The register of the address that `step` and similar accesses use.
+struct Pointer {
+  const Step* step;
+  x86::Gpq gpr;
+};
+
+const Pointer* find_pointer(const std::vector<Pointer>& pointers, const Step& step) {
+  const auto found = std::ranges::find_if(pointers, [&](const Pointer& pointer) {
+    const Step& other = *pointer.step;
+    return other.operands[0] == step.operands[0] && other.immediate == step.immediate &&
+           is_private_access(other.opcode) == is_private_access(step.opcode);
+  });
+  return found == pointers.end() ? nullptr : &*found;
+}
+
+std::vector<Pointer> assign_pointers(const std::vector<const Step*>& steps) {
+  std::vector<x86::Gpq> gprs(kAllocatableGprs.begin(), kAllocatableGprs.end());
+  if (std::ranges::none_of(steps, needs_lane_pattern))
+    gprs.insert(gprs.end(), {kPatternRegister, kEndOffsetRegister});
+  std::vector<Pointer> pointers;
+  for (const Step* step : steps) {
+    if ((is_private_access(step->opcode) || is_consecutive(step->opcode)) && !gprs.empty() &&
+        find_pointer(pointers, *step) == nullptr) {
+      pointers.push_back({step, gprs.back()});
+      gprs.pop_back();
+    }
+  }
+  return pointers;
+}
+
 class LaneLoop {
  public:
   LaneLoop(Emitter& code, const Block& block)
@@ -69,6 +99,7 @@ class LaneLoop {
 
   void emit_loop() {
     for (const Step* step : steps_) prepare_step(*step);
+    for (const Pointer& pointer : pointers_) compute_pointer(*pointer.step, pointer.gpr);
     registers_.pin_uniform_values();
     code_.xor_(kLaneOffsetRegister.r32(), kLaneOffsetRegister.r32());
     if (std::ranges::any_of(steps_, needs_lane_pattern)) {
@@ -95,10 +126,6 @@ class LaneLoop {
           accumulators_.emplace_back(&step, registers_.reserve_register()).second;
       step.opcode == kAny ? code_.vxorpd(total, total, total)
                           : code_.vmovsd(total.xmm(), address_argument(step.immediate));
-    } else if ((is_private_access(step.opcode) || is_consecutive(step.opcode)) &&
-               !find_pointer(step) && pointer_steps_.size() < kAllocatableGprs.size()) {
-      compute_pointer(step, kAllocatableGprs[pointer_steps_.size()]);
-      pointer_steps_.push_back(&step);
     } else if (step.opcode == kCheck && !failure_.isValid()) {
       defer_failure();
     }
@@ -221,30 +248,20 @@ class LaneLoop {
   /// The address of the first lane of the batch, for a consecutive or private access.
   void compute_pointer(const Step& step, const x86::Gpq& pointer) {
     const auto immediate = static_cast<int32_t>(step.immediate);
-    code_.mov(pointer, code_.address_uniform(step.operands[0]));
+    const asmjit::Operand home = code_.get_home(step.operands[0]);
     if (is_private_access(step.opcode)) {
-      code_.imul(pointer, pointer, 8 * immediate);
+      code_.emit(x86::Inst::kIdImul, pointer, home, 8 * immediate);
       code_.add(pointer, address_invocation(offsetof(Invocation, private_memory)));
     } else {
+      code_.emit(x86::Inst::kIdMov, pointer, home);
       code_.lea(pointer, x86::ptr(pointer, kBeginRegister, 3, immediate));
     }
   }
 
-  std::optional<x86::Gpq> find_pointer(const Step& step) const {
-    for (size_t index = 0; index < pointer_steps_.size(); ++index) {
-      const Step& other = *pointer_steps_[index];
-      if (other.operands[0] == step.operands[0] && other.immediate == step.immediate &&
-          is_private_access(other.opcode) == is_private_access(step.opcode)) {
-        return kAllocatableGprs[index];
-      }
-    }
-    return std::nullopt;
-  }
-
   x86::Mem address_lanes(const Step& step) {
-    const std::optional<x86::Gpq> pointer = find_pointer(step);
-    if (!pointer) compute_pointer(step, rax);
-    return x86::ptr(pointer.value_or(rax), kLaneOffsetRegister);
+    const Pointer* pointer = find_pointer(pointers_, step);
+    if (pointer == nullptr) compute_pointer(step, rax);
+    return x86::ptr(pointer == nullptr ? rax : pointer->gpr, kLaneOffsetRegister);
   }
 
   void emit_iteration(const x86::Vec& result) {
@@ -312,12 +329,18 @@ class LaneLoop {
   VectorEmitter vectors_;
   RegisterAllocator registers_;
   std::vector<Accumulator> accumulators_;
-  std::vector<const Step*> pointer_steps_;  // Their pointers are in kAllocatableGprs.
+  const std::vector<Pointer> pointers_ = assign_pointers(steps_);
   asmjit::Label failure_;
   bool is_tail_ = false;
 };
 
 }  // namespace
+
+std::vector<x86::Gpq> list_pointer_registers(const Block& block) {
+  std::vector<x86::Gpq> gprs;
+  for (const Pointer& pointer : assign_pointers(block.fused_steps)) gprs.push_back(pointer.gpr);
+  return gprs;
+}
 
 void emit_lane_loop(Emitter& code, const Block& block) { LaneLoop(code, block).emit_loop(); }
 

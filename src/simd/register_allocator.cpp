@@ -86,7 +86,7 @@ void RegisterAllocator::pin_uniform_values() {
       if (value == kNoValue || code_.is_varying(value) || find_register(value) != nullptr) continue;
       if (spare_count-- <= 0) return;
       const Register& entry = evict_register() = {.value = value, .is_reserved = true};
-      code_.vbroadcastsd(get_operand(entry), code_.address_uniform(value));
+      vectors_.broadcast_uniform(get_operand(entry), value);
     }
   }
 }
@@ -115,7 +115,7 @@ x86::Vec RegisterAllocator::load_use(size_t index) {
   if (code_.is_varying(value)) {
     vectors_.load_lanes(operand, address_varying(value));
   } else {
-    code_.vbroadcastsd(operand, code_.address_uniform(value));
+    vectors_.broadcast_uniform(operand, value);
   }
   return operand;
 }

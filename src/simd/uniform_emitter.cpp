@@ -27,11 +27,6 @@ bool has_uniform_instructions(const Step& step) {
   return step.opcode < kExp || step.opcode == kCheck;
 }
 
-Operand UniformEmitter::get_home(ValueId value) {
-  if (value != kNoValue && registers_[value].isValid()) return registers_[value];
-  return code_.address_uniform(value);
-}
-
 void UniformEmitter::move_word(const Operand& destination, const Operand& source) {
   if (destination == source) return;
   if (destination.isMem() && source.isMem()) {
@@ -46,20 +41,20 @@ void UniformEmitter::move_word(const Operand& destination, const Operand& source
 
 template <typename Register>
 Register UniformEmitter::choose_register(ValueId value, const Register& scratch) const {
-  const bool has_register = value != kNoValue && registers_[value].isType(scratch.type());
-  return has_register ? registers_[value].as<Register>() : scratch;
+  const bool has_register = code_.get_register(value).isType(scratch.type());
+  return has_register ? code_.get_register(value).as<Register>() : scratch;
 }
 
 template <typename Register>
 Register UniformEmitter::load_register(ValueId value, const Register& scratch) {
   Register result = choose_register(value, scratch);
-  move_word(result, get_home(value));
+  move_word(result, code_.get_home(value));
   return result;
 }
 
 template <typename Register>
 Operand UniformEmitter::load_operand(ValueId value, const Register& scratch) {
-  const Operand home = get_home(value);
+  const Operand home = code_.get_home(value);
   return home.isMem() ? home : load_register(value, scratch);
 }
 
@@ -80,14 +75,15 @@ void UniformEmitter::jump_unless(ValueId mask, const asmjit::Label& target) {
 }
 
 void UniformEmitter::clear_value(ValueId value) {
-  move_word(get_home(value), code_.intern_constant(0));
+  move_word(code_.get_home(value), code_.intern_constant(0));
 }
 
 void UniformEmitter::emit_block(const Block& block) {
   const Step& step = *block.step;
   const Opcode opcode = step.opcode;
   if (opcode <= kArgument) return emit_source(step);
-  if (opcode == kCopy) return move_word(get_home(step.result), get_home(step.operands[0]));
+  if (opcode == kCopy)
+    return move_word(code_.get_home(step.result), code_.get_home(step.operands[0]));
   if (opcode == kSelect) return emit_select(step);
   if (opcode == kCheck) return emit_check(step);
   if (!is_arithmetic(opcode)) return emit_access(step);
@@ -100,26 +96,27 @@ void UniformEmitter::emit_block(const Block& block) {
 }
 
 void UniformEmitter::emit_source(const Step& step) {
-  if (step.opcode == kArgument) move_word(get_home(step.result), address_argument(step.immediate));
+  if (step.opcode == kArgument)
+    move_word(code_.get_home(step.result), address_argument(step.immediate));
   if (code_.get_schedule().is_stored[step.result]) {
-    move_word(address_location(step.destination), get_home(step.result));
+    move_word(address_location(step.destination), code_.get_home(step.result));
   }
 }
 
 void UniformEmitter::emit_select(const Step& step) {
   const auto [a, b, c] = step.operands;
   const CondCode condition = test_mask(a);
-  if (registers_[step.result].isXmm()) {
+  if (code_.get_register(step.result).isXmm()) {
     code_.set(condition, x86::al);
     code_.shl(rax, 63);
     code_.vmovq(xmm0, rax);
-    code_.vblendvpd(registers_[step.result].as<x86::Xmm>(), load_register(c, xmm1),
+    code_.vblendvpd(code_.get_register(step.result).as<x86::Xmm>(), load_register(c, xmm1),
                     load_register(b, xmm2), xmm0);
   } else {
     const x86::Gpq result = choose_register(step.result, rax);
-    move_word(result, get_home(c));
+    move_word(result, code_.get_home(c));
     code_.emit(x86::Inst::cmovccFromCond(condition), result, load_operand(b, rcx));
-    move_word(get_home(step.result), result);
+    move_word(code_.get_home(step.result), result);
   }
 }
 
@@ -162,9 +159,9 @@ void UniformEmitter::emit_access(const Step& step) {
     }
   }
   if (step.opcode == kLoad) {
-    move_word(get_home(step.result), word);
+    move_word(code_.get_home(step.result), word);
   } else {
-    move_word(word, get_home(step.opcode == kStore ? c : a));
+    move_word(word, code_.get_home(step.opcode == kStore ? c : a));
   }
   if (done.isValid()) code_.bind(done);
 }
@@ -180,7 +177,7 @@ CondCode UniformEmitter::compare_operands(const Step& step) {
     return CondCode::kNZ;
   }
   if (step.opcode == kFitsFixnum) {
-    move_word(rax, get_home(a));
+    move_word(rax, code_.get_home(a));
     code_.add(rax, rax);
     return CondCode::kNO;
   }
@@ -216,7 +213,7 @@ void UniformEmitter::define_mask(const Block& block, CondCode condition) {
   code_.mov(result.r32(), 0);
   code_.set(condition, result.r8());
   code_.neg(result);
-  move_word(get_home(mask), result);
+  move_word(code_.get_home(mask), result);
 }
 
 /// Granlund and Montgomery, "Division by invariant integers using multiplication". The floor of
@@ -250,7 +247,7 @@ void UniformEmitter::emit_constant_division(const Step& step, uint64_t divisor) 
     code_.imul(rdx, code_.intern_constant(-divisor));
     code_.add(rdx, dividend);
   }
-  move_word(get_home(step.result), rdx);
+  move_word(code_.get_home(step.result), rdx);
 }
 
 void UniformEmitter::emit_division(const Step& step) {
@@ -259,7 +256,7 @@ void UniformEmitter::emit_division(const Step& step) {
   }
   const asmjit::Label done = code_.newLabel();
   const x86::Gpq divisor = load_register(step.operands[1], rcx);
-  move_word(rax, get_home(step.operands[0]));
+  move_word(rax, code_.get_home(step.operands[0]));
   // idiv traps on the divisors 0 and -1.
   code_.lea(rdx, x86::ptr(divisor, 1));
   code_.cmp(rdx, 1);
@@ -279,13 +276,13 @@ void UniformEmitter::emit_division(const Step& step) {
     code_.cmovs(rdx, rax);
   }
   code_.bind(done);
-  move_word(get_home(step.result), step.opcode == kQuotient ? rax : rdx);
+  move_word(code_.get_home(step.result), step.opcode == kQuotient ? rax : rdx);
 }
 
 void UniformEmitter::emit_integer_operation(const Step& step) {
   const auto [a, b, c] = step.operands;
   const x86::Gpq result = choose_register(step.result, rax);
-  move_word(result, get_home(step.opcode == kAndNot ? b : a));
+  move_word(result, code_.get_home(step.opcode == kAndNot ? b : a));
   if (step.opcode == kAndNot) {
     code_.not_(result);
     code_.emit(x86::Inst::kIdAnd, result, load_integer_operand(a));
@@ -296,7 +293,7 @@ void UniformEmitter::emit_integer_operation(const Step& step) {
     code_.emit(get_encoding(step.opcode).scalar, result,
                b == kNoValue ? asmjit::Imm(step.immediate) : load_integer_operand(b));
   }
-  move_word(get_home(step.result), result);
+  move_word(code_.get_home(step.result), result);
 }
 
 void UniformEmitter::emit_float_operation(const Step& step) {
@@ -305,7 +302,7 @@ void UniformEmitter::emit_float_operation(const Step& step) {
   if (opcode == kFloatToInteger) {
     const x86::Gpq integer = choose_register(step.result, rax);
     code_.vcvttsd2si(integer, load_register(a, xmm0));
-    return move_word(get_home(step.result), integer);
+    return move_word(code_.get_home(step.result), integer);
   }
   const Encoding encoding = get_encoding(opcode);
   const x86::Xmm result = choose_register(step.result, xmm0);
@@ -322,7 +319,7 @@ void UniformEmitter::emit_float_operation(const Step& step) {
     code_.emit(encoding.scalar, result, left, b == kNoValue ? Operand(left) : load_operand(b, xmm2),
                encoding.immediate);
   }
-  move_word(get_home(step.result), result);
+  move_word(code_.get_home(step.result), result);
 }
 
 }  // namespace alate::simd

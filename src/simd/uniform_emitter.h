@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simd/uniform_registers.h"
+#include "simd/emitter.h"
 
 namespace alate::simd {
 
@@ -9,8 +9,7 @@ bool has_uniform_instructions(const Step& step);
 /// Emits scalar code for uniform steps.
 class UniformEmitter {
  public:
-  explicit UniformEmitter(Emitter& code)
-      : code_(code), registers_(assign_uniform_registers(code.get_plan(), code.get_schedule())) {}
+  explicit UniformEmitter(Emitter& code) : code_(code) {}
 
   /// `block` must be an element of the Schedule.
   void emit_block(const Block& block);
@@ -20,8 +19,6 @@ class UniformEmitter {
   void clear_value(ValueId value);
 
  private:
-  /// The register or memory of `value`.
-  asmjit::Operand get_home(ValueId value);
   /// Moves a word between any two of registers and memory. Preserves the flags, but not rax.
   void move_word(const asmjit::Operand& destination, const asmjit::Operand& source);
   /// The register of `value` if it has the kind of `scratch`, and otherwise `scratch`.
@@ -49,7 +46,6 @@ class UniformEmitter {
   void emit_float_operation(const Step& step);
 
   Emitter& code_;
-  const std::vector<x86::Reg> registers_;
   /// The condition of a comparison that is only in the flags, because its only use is next.
   std::optional<x86::CondCode> pending_condition_;
 };

@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "simd/lane_loop.h"
+
 namespace alate::simd {
 namespace {
 
@@ -116,16 +118,20 @@ std::vector<RegisterSet> find_reserved_registers(const Schedule& schedule) {
   std::vector<bool> skips_with_primitive;  // For each open kIf.
   bool is_in_body = false;
   for (const Block& block : schedule.blocks) {
-    bool overwrites_all =
-        block.kind == Block::Kind::kLaneLoop || block.kind == Block::Kind::kPrimitive;
-    const Opcode opcode = overwrites_all ? kCall : block.step->opcode;
-    is_in_body |= opcode == kBody;
-    if (opcode == kIf) skips_with_primitive.push_back(block.step->skips_varying_values());
-    if (opcode == kEndIf) {
-      overwrites_all = skips_with_primitive.back();
+    RegisterSet overwritten = 0;
+    if (block.kind == Block::Kind::kLaneLoop) {
+      overwritten = kXmms | make_set(list_pointer_registers(block));
+    } else if (block.kind == Block::Kind::kPrimitive) {
+      overwritten = kAllRegisters;
+    } else if (block.step->opcode == kIf) {
+      skips_with_primitive.push_back(block.step->skips_varying_values());
+    } else if (block.step->opcode == kEndIf) {
+      overwritten = skips_with_primitive.back() ? kAllRegisters : 0;
       skips_with_primitive.pop_back();
+    } else {
+      is_in_body |= block.step->opcode == kBody;
     }
-    reserved.push_back((overwrites_all ? kAllRegisters : 0) | (is_in_body ? kBatchRegisters : 0));
+    reserved.push_back(overwritten | (is_in_body ? kBatchRegisters : 0));
   }
   return reserved;
 }

@@ -46,6 +46,13 @@ void VectorEmitter::broadcast_constant(const x86::Vec& result, uint64_t word) {
   code_.vbroadcastsd(result, code_.intern_constant(word));
 }
 
+void VectorEmitter::broadcast_uniform(const x86::Vec& result, ValueId value) {
+  const asmjit::Operand home = code_.get_home(value);
+  const bool needs_move = home.isReg() && !has_avx512_;
+  if (needs_move) code_.vmovq(result.xmm(), home.as<x86::Gpq>());
+  code_.emit(x86::Inst::kIdVpbroadcastq, result, needs_move ? asmjit::Operand(result.xmm()) : home);
+}
+
 void VectorEmitter::select_lanes(const x86::Vec& result, const x86::Vec& mask,
                                  const x86::Vec& selected, const x86::Vec& otherwise) {
   if (has_avx512_) {

@@ -33,6 +33,7 @@ class VectorEmitter {
   void select_lanes(const x86::Vec& result, const x86::Vec& mask, const x86::Vec& selected,
                     const x86::Vec& otherwise);
   void broadcast_constant(const x86::Vec& result, uint64_t word);
+  void broadcast_uniform(const x86::Vec& result, ValueId value);
   void load_lanes(const x86::Vec& result, const x86::Mem& source, const Mask& mask = {});
   void store_lanes(const x86::Mem& destination, const x86::Vec& value, const Mask& mask = {});
   /// Uses scalar loads, which are as fast as a gather instruction. `result` may be `addresses`.
