@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster/directory/completion_barrier.h"
+#include "base/completion_barrier.h"
 #include "cluster/wire_format.h"
 
 namespace alate {

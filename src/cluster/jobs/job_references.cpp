@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/completion_barrier.h"
 #include "base/format_count.h"
-#include "cluster/directory/completion_barrier.h"
 #include "cluster/wire_format.h"
 
 namespace alate {

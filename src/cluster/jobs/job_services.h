@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/directory/cluster_services.h"
+#include "cluster/cluster_services.h"
 #include "cluster/jobs/job_store.h"
 #include "cluster/storage/cluster_quota.h"
 

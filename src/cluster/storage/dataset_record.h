@@ -5,7 +5,7 @@
 #include <variant>
 #include <vector>
 
-#include "cluster/directory/failure.h"
+#include "cluster/failure.h"
 #include "cluster/storage/file_record.h"
 
 namespace alate {

@@ -4,7 +4,7 @@
 #include <set>
 #include <utility>
 
-#include "cluster/directory/completion_barrier.h"
+#include "base/completion_barrier.h"
 #include "cluster/storage/failure_encoding.h"
 
 namespace alate {

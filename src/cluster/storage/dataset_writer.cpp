@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "base/completion_barrier.h"
 #include "base/format_count.h"
-#include "cluster/directory/completion_barrier.h"
 #include "cluster/storage/failure_encoding.h"
 
 namespace alate {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/directory/failure.h"
+#include "cluster/failure.h"
 #include "cluster/wire_format.h"
 
 namespace alate {

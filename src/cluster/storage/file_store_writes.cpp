@@ -6,8 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "base/completion_barrier.h"
 #include "base/format_count.h"
-#include "cluster/directory/completion_barrier.h"
 #include "cluster/storage/file_store.h"
 #include "cluster/wire_format.h"
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/directory/server_view.h"
+#include "cluster/membership/server_view.h"
 #include "cluster/storage/dataset_record.h"
 
 namespace alate {

@@ -5,11 +5,11 @@
 
 #include "base/payload.h"
 #include "cluster/catalog/catalog.h"
-#include "cluster/directory/failure.h"
-#include "cluster/directory/payload_requests.h"
+#include "cluster/failure.h"
 #include "cluster/storage/disk.h"
 #include "cluster/storage/placement.h"
 #include "cluster/storage/storage_quota.h"
+#include "cluster/transfer/payload_requests.h"
 
 namespace alate {
 

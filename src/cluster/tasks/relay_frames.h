@@ -2,7 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "cluster/directory/failure.h"
+#include "cluster/failure.h"
 #include "cluster/tasks/task_host.h"
 
 namespace alate {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/directory/cluster_services.h"
+#include "cluster/cluster_services.h"
 #include "cluster/tasks/task_hedger.h"
 #include "cluster/tasks/task_relay.h"
 

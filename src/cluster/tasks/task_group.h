@@ -14,7 +14,7 @@
 
 #include "base/exclusivity.h"
 #include "base/payload.h"
-#include "cluster/directory/failure.h"
+#include "cluster/failure.h"
 #include "cluster/tasks/task_host.h"
 
 namespace alate {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/directory/payload_requests.h"
+#include "cluster/transfer/payload_requests.h"
 
 namespace alate {
 namespace {

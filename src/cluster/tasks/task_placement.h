@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/directory/cluster_services.h"
+#include "cluster/cluster_services.h"
 #include "cluster/tasks/peer_monitor.h"
 #include "cluster/tasks/task_pacer.h"
 

@@ -1,4 +1,4 @@
-#include "cluster/directory/server_view.h"
+#include "cluster/membership/server_view.h"
 
 #include <algorithm>
 #include <string_view>

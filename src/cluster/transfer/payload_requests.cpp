@@ -1,4 +1,4 @@
-#include "cluster/directory/payload_requests.h"
+#include "cluster/transfer/payload_requests.h"
 
 #include <utility>
 

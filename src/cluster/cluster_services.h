@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/directory/payload_requests.h"
 #include "cluster/storage/dataset_locator.h"
+#include "cluster/transfer/payload_requests.h"
 
 namespace alate {
 

@@ -11,7 +11,7 @@
 
 namespace alate {
 
-/// Says where tasks, datasets, jobs and directory records may be placed. A client that has never
+/// Says where tasks, datasets, jobs and group records may be placed. A client that has never
 /// seen a server is the whole cluster.
 class ServerView {
  public:
