@@ -36,14 +36,6 @@ double estimate_commit_cost(const CommitPlan& plan) {
   return cost;
 }
 
-int choose_lane_count(const LoweredLoop& loop) {
-  if (loop.private_word_count) return kMinLaneCount;
-  int lane_count = simd::kMaxLaneCount;
-  while (lane_count > kMinLaneCount && lane_count * loop.costs.lane > kMaxLaneGroupTime)
-    lane_count /= 2;
-  return lane_count;
-}
-
 /// The setup is often the largest program. It is not worth compiling if a batch takes much longer
 /// than interpreting it.
 simd::Executor choose_executor(const LoweredLoop& loop, Stage stage) {
@@ -62,7 +54,7 @@ const CompiledLoop& CompiledLoop::create(Profile profile, int head) {
   LoweredLoop loop = lower_loop(profile, head, simd::get_vector_width(settings.instruction_set));
   Costs& costs = loop.costs;
   costs.lane += estimate_commit_cost(loop.commit);
-  costs.lane_count = choose_lane_count(loop);
+  costs.lane_count = loop.private_word_count ? kMinLaneCount : simd::kMaxLaneCount;
   constexpr double kMinRelativeGain = 0.15;
   if (!settings.is_eager &&
       costs.estimate_gain(workspace::kColumnCapacity) <
@@ -89,12 +81,7 @@ CompiledLoop::CompiledLoop(Profile profile, LoweredLoop loop, Kernels kernels)
       loop_(std::move(loop)),
       kernels_(std::move(kernels)) {
   const Costs& costs = loop_.costs;
-  int64_t capacity = loop_.has_columns ? workspace::kColumnCapacity : 1 << 14;
-  if (loop_.commit.reads_private_memory) capacity = costs.lane_count;
-  const auto target_count = static_cast<int64_t>(kTargetBatchTime / (costs.lane + 1));
-  max_iteration_count_ =
-      std::clamp(target_count - target_count % costs.lane_count, costs.lane_count, capacity);
-  fuel_ = kMaxBatchTime * kFuelPerNanosecond / costs.lane_count;
+  adapt_batch_size(costs);
   if (!get_settings().is_eager) {
     if (loop_.has_inner_loops) min_iteration_count_ = kMinOuterIterationCount;
     // Each iteration that is left to the scalar tier pays for another entry.
@@ -106,6 +93,29 @@ CompiledLoop::CompiledLoop(Profile profile, LoweredLoop loop, Kernels kernels)
   }
   count_external_allocation(CompiledLoop::get_memory_size());
   CompiledLoop::trace();
+}
+
+Costs CompiledLoop::measure_costs(const uint64_t* words, int64_t iteration_count) const {
+  uint64_t pass_count = iteration_count;
+  for (int64_t iteration = 0; iteration < iteration_count; ++iteration)
+    pass_count += loop_.pass_count.read_word(words, iteration);
+  const double scale = static_cast<double>(pass_count) / static_cast<double>(iteration_count) /
+                       (1 + loop_.profiled_pass_count);
+  Costs costs = loop_.costs;
+  for (double* cost : {&costs.scalar_iteration, &costs.lane, &costs.lane_group}) *cost *= scale;
+  return costs;
+}
+
+void CompiledLoop::adapt_batch_size(const Costs& costs) const {
+  int64_t capacity = loop_.has_columns ? workspace::kColumnCapacity : 1 << 14;
+  if (loop_.commit.reads_private_memory) capacity = costs.lane_count;
+  const auto target_count = static_cast<int64_t>(kTargetBatchTime / (costs.lane + 1));
+  int64_t count =
+      std::clamp(target_count - target_count % costs.lane_count, costs.lane_count, capacity);
+  while (count > kMinLaneCount && static_cast<double>(count) * costs.lane > kMaxLaneGroupTime)
+    count /= 2;
+  if (count != max_iteration_count_.load(std::memory_order_relaxed))
+    max_iteration_count_.store(count, std::memory_order_relaxed);
 }
 
 void CompiledLoop::trace() const {
@@ -140,7 +150,10 @@ void CompiledLoop::run_body(simd::Invocation invocation, Batch& batch) const {
   const simd::Kernel* body = get_kernel(Stage::kBody);
   while (body != nullptr && invocation.begin < batch.iteration_count) {
     invocation.end = batch.iteration_count;
-    invocation.fuel = fuel_;
+    invocation.fuel =
+        kMaxBatchTime * kFuelPerNanosecond >>
+        std::bit_width<uint64_t>(
+            std::clamp<int64_t>(batch.iteration_count, kMinLaneCount, loop_.costs.lane_count) - 1);
     const simd::Outcome outcome = body->run(invocation);
     // Another run would overwrite the private memory of the iterations that have completed.
     const bool can_run_again = invocation.begin == 0 || !loop_.commit.reads_private_memory;
@@ -152,7 +165,9 @@ void CompiledLoop::run_body(simd::Invocation invocation, Batch& batch) const {
     } else if (outcome != simd::Outcome::kFinished) {
       batch.outcome = Outcome::kContinues;
       batch.iteration_count = invocation.begin;
-      if (invocation.begin == 0) batch = {Outcome::kAbandoned, 0, -kMaxBatchTime};
+      if (invocation.begin > 0) return;
+      if (invocation.end <= kMinLaneCount) batch = {Outcome::kAbandoned, 0, -kMaxBatchTime};
+      max_iteration_count_.store(kMinLaneCount, std::memory_order_relaxed);
     }
   }
 }
@@ -161,7 +176,7 @@ uint64_t* CompiledLoop::run_setup(CallContext& call, const Value* frame) const {
   thread_local Words buffer;
   uint64_t* const words = reserve_words(buffer, loop_.workspace_size);
   words[workspace::kAddress] = reinterpret_cast<uint64_t>(words);
-  words[workspace::kMaxIterationCount] = max_iteration_count_;
+  words[workspace::kMaxIterationCount] = max_iteration_count_.load(std::memory_order_relaxed);
   for (size_t index = 0; index < loop_.draw_counts.size(); ++index) {
     words[workspace::kFirstDrawCount + index] = draw_counts_[index].load(std::memory_order_relaxed);
   }
@@ -173,12 +188,13 @@ uint64_t* CompiledLoop::run_setup(CallContext& call, const Value* frame) const {
 }
 
 CompiledLoop::Batch CompiledLoop::run_batch(CallContext& call, Value* frame) const {
-  const Costs& costs = loop_.costs;
+  Costs costs = loop_.costs;
   uint64_t* const words = run_setup(call, frame);
   if (words == nullptr) return {Outcome::kMismatch, 0, -costs.entry};
   simd::Invocation invocation{.arguments = words, .context = &call};
   Batch batch{Outcome::kStopped, static_cast<int64_t>(loop_.iteration_limit.read_word(words, 0))};
-  if (batch.iteration_count == max_iteration_count_) batch.outcome = Outcome::kContinues;
+  if (std::cmp_equal(batch.iteration_count, words[workspace::kMaxIterationCount]))
+    batch.outcome = Outcome::kContinues;
   run_sequence(Stage::kHead, invocation, batch);
   if (batch.iteration_count < min_iteration_count_) return {Outcome::kStopped, 0, -costs.entry};
 
@@ -190,6 +206,11 @@ CompiledLoop::Batch CompiledLoop::run_batch(CallContext& call, Value* frame) con
   run_body(invocation, batch);
   const int64_t body_count = batch.iteration_count;
   run_sequence(Stage::kTail, invocation, batch);
+  if (loop_.has_inner_loops && batch.iteration_count > 0) {
+    costs = measure_costs(words, batch.iteration_count);
+    adapt_batch_size(costs);
+  }
+  batch.scalar_time = costs.scalar_iteration * static_cast<double>(batch.iteration_count);
   batch.gain += costs.estimate_gain(batch.iteration_count) -
                 costs.lane * static_cast<double>(body_count - batch.iteration_count);
   for (size_t index = 0; body_count > 0 && index < loop_.draw_counts.size(); ++index) {
@@ -208,7 +229,7 @@ CompiledLoop::Batch CompiledLoop::run_batch(CallContext& call, Value* frame) con
   heap.charge_fuel(
       1 + static_cast<size_t>((costs.lane * static_cast<double>(body_count) + costs.entry) /
                               kNanosecondsPerFuel));
-  if (loop_.has_inner_loops || heap.needs_collection()) call.request_poll();
+  if (heap.needs_collection() || (loop_.has_inner_loops && body_count == 0)) call.request_poll();
   return batch;
 }
 

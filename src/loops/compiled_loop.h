@@ -19,7 +19,8 @@ class CompiledLoop final : public NodeObject {
   struct Batch {
     Outcome outcome;
     int64_t iteration_count = 0;
-    double gain = 0;  ///< By the cost model.
+    double gain = 0;  ///< By the cost model, as is the next.
+    double scalar_time = 0;
   };
 
   /// Throws Unsupported, also if the loop would be no faster than in the scalar tier.
@@ -45,6 +46,9 @@ class CompiledLoop final : public NodeObject {
   }
   /// Returns the workspace, or nullptr if a check fails.
   uint64_t* run_setup(CallContext& call, const Value* frame) const;
+  /// Scales the profile's costs to the passes that the inner loops have actually made.
+  Costs measure_costs(const uint64_t* words, int64_t iteration_count) const;
+  void adapt_batch_size(const Costs& costs) const;
   /// Each of these shortens `batch` to the iterations before the first that fails.
   void run_sequence(Stage stage, const simd::Invocation& invocation, Batch& batch) const;
   void run_body(simd::Invocation invocation, Batch& batch) const;
@@ -53,8 +57,8 @@ class CompiledLoop final : public NodeObject {
   const LoweredLoop loop_;
   const Kernels kernels_;
   int64_t min_iteration_count_ = 1;
-  int64_t max_iteration_count_;
-  int64_t fuel_;  ///< For the inner loops of a batch.
+  /// It follows the length of the last batch's inner loops.
+  mutable std::atomic<int64_t> max_iteration_count_ = 0;
   /// The last that were seen; see workspace::kFirstDrawCount.
   mutable std::atomic<uint64_t> draw_counts_[workspace::kMaxGeneratorCount] = {};
 };

@@ -174,9 +174,7 @@ CompiledLoop::Batch LoopSite::run_variant(Machine& machine, const CompiledLoop& 
   const std::chrono::duration<double, std::nano> duration = Clock::now() - start;
   const Costs& costs = variant.get_lowered_loop().costs;
   if (batch.iteration_count == 0) return batch;
-  if (duration.count() <
-      costs.scalar_iteration * static_cast<double>(batch.iteration_count) * kSlowFactor +
-          2 * costs.entry) {
+  if (duration.count() < batch.scalar_time * kSlowFactor + 2 * costs.entry) {
     slow_count_.store(0, kRelaxed);
   } else if (add_approximately(slow_count_, 1) > kMaxSlowCount) {
     batch.gain = -kMaxCredit - 1;

@@ -43,6 +43,9 @@ LoweredLoop lower_loop(const Profile& profile, int head, int vector_width) {
   if (translation.model.private_word_count != Graph::kFalseNode) {
     loop.private_word_count = exports.locate_node(translation.model.private_word_count);
   }
+  if (translation.pass_count != Graph::kFalseNode)
+    loop.pass_count = exports.locate_node(translation.pass_count);
+  loop.profiled_pass_count = translation.profiled_pass_count;
   loop.iteration_limit = exports.locate_node(schedule.iteration_limit);
   for (const Stage stage : {Stage::kTail, Stage::kBody, Stage::kHead, Stage::kSetup}) {
     emit_stage(translation, schedule, exports, stage, loop, vector_width);

@@ -15,6 +15,8 @@ struct LoweredLoop {
   CommitPlan commit;
   std::vector<Location> draw_counts;  ///< See Schedule::draw_counts.
   std::optional<Location> private_word_count;
+  Location pass_count;  ///< See Translation, as for the next.
+  double profiled_pass_count = 0;
   size_t workspace_size = 0;
   bool has_columns = false;
   bool has_inner_loops = false;

@@ -108,6 +108,9 @@ class Translator {
         translation_.variables.push_back({variable.owner, variable.index, is_opaque,
                                           variable.read_term(entry), variable.read_term(last)});
       };
+      translation_.pass_count = get_pass_counter().read_term(last).get_node();
+      for (const auto& [site, frequency] : loop_frequencies_)
+        translation_.profiled_pass_count += frequency;
       for (const Variable variable : opaque_variables) add_variable(variable, true);
       for (const auto& [variable, shape] : shapes) add_variable(variable, false);
     }
@@ -136,11 +139,12 @@ class Translator {
       if (is_generator) promotion.first_position = graph_.add_phi(promotion.initial.get_node());
       model_.make_object(state, ObjectType::kBox, {is_generator ? Term{} : promotion.initial});
     }
-    model_.make_object(state, ObjectType::kBox, {Term{}});  // The size of the store log.
+    // The size of the store log, and the count of passes.
+    model_.make_object(state, ObjectType::kBox, {Term{}, Term{}});
     return state;
   }
 
-  /// Whether `variable` starts at 0 in each iteration: a count of draws, or the size of the log.
+  /// Whether `variable` starts at 0 in each iteration: a count of draws, log words or passes.
   bool is_counter(Variable variable) const {
     if (variable.owner == kRegisterOwner) return false;
     return std::cmp_equal(variable.owner, model_.promoted_count) ||
@@ -189,6 +193,14 @@ class Translator {
     obstacle_ = checkpoint.obstacle;
   }
 
+  void assume_variable(Shapes& shapes, Variable variable, const State& entry) {
+    Term term = variable.read_term(entry);
+    if (!term.has_nodes()) return;
+    Shape& shape = shapes.try_emplace(variable, term).first->second;
+    term.nodes[0] = kNoNode;
+    merger_.widen_shape(shape, entry, entry, term);
+  }
+
   /// Saves an attempt, by assuming that each register that the profile wrote is a loop variable.
   Shapes predict_shapes(const Frame& frame, const Region& region, const State& entry) {
     Shapes shapes;
@@ -199,11 +211,7 @@ class Translator {
           !frame.code.is_register_live(region.start, instruction.get_a())) {
         continue;
       }
-      Term term = entry.registers[instruction.get_a()];
-      if (!term.has_nodes()) continue;
-      Shape& shape = shapes.try_emplace({kRegisterOwner, instruction.get_a()}, term).first->second;
-      term.nodes[0] = kNoNode;
-      merger_.widen_shape(shape, entry, entry, term);
+      assume_variable(shapes, {kRegisterOwner, instruction.get_a()}, entry);
     }
     return shapes;
   }
@@ -257,6 +265,8 @@ class Translator {
 
   // Inner loops.
 
+  Variable get_pass_counter() const { return {static_cast<int>(model_.promoted_count), 1}; }
+
   void record_carried_arrays(const Shape& shape, const State& header, const Term& term) {
     if (!shape.is_variable || !term.is_virtual()) return;
     const State::Fields& fields = header.get_fields(term);
@@ -280,6 +290,7 @@ class Translator {
     const Region region{head, &members};
     const Checkpoint checkpoint = make_checkpoint();
     LoopAssumptions assumptions{predict_shapes(frame, region, entry)};
+    assume_variable(assumptions.shapes, get_pass_counter(), entry);
     try {
       for (Widening widening = Widening::kChanged; widening == Widening::kChanged;) {
         Edges exits;
@@ -342,7 +353,11 @@ class Translator {
     const size_t array_count = model_.carried_array_offsets.size();
     for (const auto& [variable, shape] : shapes)
       record_carried_arrays(shape, header, variable.read_term(header));
-    exits = translate_region(frame, region, header);
+    State counted = header;
+    const Variable counter = get_pass_counter();
+    counter.write_term(counted, Term::make_fixnum(graph_.add_with_constant(
+                                    Operation::kAdd, counter.read_term(header).get_node(), 1)));
+    exits = translate_region(frame, region, std::move(counted));
     model_.carried_array_offsets.resize(array_count);
     NodeId repeats = Graph::kFalseNode;
     if (auto back_edges = exits.extract(region.start)) {
@@ -360,6 +375,7 @@ class Translator {
       repeats = graph_.add_relative_condition(last.predicate, header.predicate);
     }
     finish_inner_loop(loop, repeats, exits);
+    loop_frequencies_[&head] = get_frequency(frame, region.start);
     return Widening::kUnchanged;
   }
 
@@ -672,6 +688,7 @@ class Translator {
   ObjectModel& model_;
   Merger merger_;
   PrivateLists lists_;
+  std::map<const Profile::Site*, double> loop_frequencies_;
   InstructionTranslator instructions_;
 
   std::string obstacle_;  ///< Why a profiled path cannot be translated, if one cannot.

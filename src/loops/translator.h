@@ -19,6 +19,9 @@ struct Translation {
   ObjectModel model{graph};
   std::vector<CarriedVariable> variables;
   State final_state;
+  /// The passes of inner loops in an iteration, and their mean number in the profile.
+  NodeId pass_count = Graph::kFalseNode;
+  double profiled_pass_count = 0;
 };
 
 /// Translates the loop at `head` of the profile's first scope, inlining its calls. Throws

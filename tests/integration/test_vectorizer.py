@@ -84,13 +84,13 @@ def list_operations(program):
                  id="closures and short lists are not allocated"),
     pytest.param("(f64vector-map (lambda (x) (do ((j 0 (+ j 1)) (y x (* y rate))) ((= j 40) y)))"
                  " xs)", "setup body",
-                 f"{LOAD} loop phi phi equal xor add fits_fixnum check float_multiply end_loop"
-                 f" {STORE}",
+                 f"{LOAD} loop phi phi phi add equal xor add fits_fixnum check"
+                 f" float_multiply end_loop {STORE} store_consecutive",
                  id="a uniform inner loop has no mask"),
     pytest.param("(f64vector-map (lambda (x) (do ((y (+ x 9.0) (* y rate))) ((< y 1.0) y))) xs)",
                  "setup body",
-                 f"{LOAD} float_add loop phi phi phi float_less xor and float_multiply select"
-                 f" end_loop {STORE}",
+                 f"{LOAD} float_add loop phi phi phi phi phi add float_less xor and"
+                 f" float_multiply select select end_loop {STORE} store_consecutive",
                  id="a divergent inner loop keeps each lane's result"),
     pytest.param("(f64vector-for-each (lambda (x) (set! total (+ total (exp x)))) xs)",
                  "setup body tail", f"{LOAD} exp store_consecutive",
