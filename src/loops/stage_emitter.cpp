@@ -70,7 +70,6 @@ class StageEmitter {
 
   void emit_body() {
     import_invariants();
-    ordinary_float_ = emit_constant(std::bit_cast<int64_t>(0.5));
     program_.append(kBody);
     iteration_ = program_.append(kIteration);
     emit_nodes(Graph::kEachIteration);
@@ -81,7 +80,7 @@ class StageEmitter {
  private:
   static constexpr double kSequenceCost = 0.3;
   /// Cheaper varying code runs even if no lane needs it, because a kIf ends a fused sequence.
-  static constexpr double kMinSkippedCost = 8;
+  static constexpr double kMinSkippedCost = 4;
 
   bool is_local(NodeId id) const {
     return schedule_.stages[id] == stage_ || graph_[id].opcode == kIteration ||
@@ -270,17 +269,6 @@ class StageEmitter {
     }
   }
 
-  /// A math function takes a slow path for each lane with an unusual operand, even an inactive one.
-  void replace_inactive_operands(NodeId id, simd::Instruction& instruction) {
-    const NodeId mask = get_mask(get_region(id));
-    for (size_t position = 0; position < 2 && is_varying(mask); ++position) {
-      const NodeId operand = graph_[id].operands[position];
-      if (operand == kNoNode || !is_varying(operand)) continue;
-      instruction.operands[position] =
-          program_.append(kSelect, get_value(mask), get_value(operand), ordinary_float_);
-    }
-  }
-
   /// `is_reached` says that some lane satisfies the node's predicate.
   void emit_node(NodeId id, bool is_reached) {
     const Node& node = graph_[id];
@@ -297,8 +285,6 @@ class StageEmitter {
       if (!is_checked(node.mask, is_reached ? node.predicate : Graph::kInvariant))
         instruction.mask = get_value(node.mask);
       select_addressing(instruction, a, b);
-    } else if (node.opcode >= kExp && node.opcode <= kAtan2 && is_varying(id)) {
-      replace_inactive_operands(id, instruction);
     } else if (needs_predicate(node)) {
       const NodeId mask = get_mask(node.predicate);
       // A failure must name a lane, and a private store must leave the other lanes unchanged.
@@ -383,7 +369,6 @@ class StageEmitter {
   std::vector<const Access*> stores_;
   std::map<NodeId, PredicateId> checked_conditions_;
   ValueId workspace_ = simd::kNoValue;
-  ValueId ordinary_float_ = simd::kNoValue;
   ValueId iteration_ = simd::kNoValue;
 };
 
