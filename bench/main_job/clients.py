@@ -64,7 +64,7 @@ class ClientPool:
         self.startup_requests: list[Request] = []
         self.selector = selectors.DefaultSelector()
 
-    def start_client(self, user: str) -> Client:
+    def start_client(self, user: str, library: str = "") -> Client:
         process = subprocess.Popen(
             [*self.command, "--user", self.shared_user or user],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE
@@ -73,7 +73,7 @@ class ClientPool:
         client = Client(process)
         self.clients.append(client)
         self.selector.register(process.stdout, selectors.EVENT_READ, client)
-        client.write_source(self.prelude)
+        client.write_source(f"{self.prelude}\n{library}")
         self.startup_requests.append(self.start_request(client, "(list)"))
         self.wait_for_clients(MAX_STARTING_CLIENT_COUNT)
         return client

@@ -26,7 +26,7 @@ from clients import Client, ClientPool, Request
 from local_cluster import LocalCluster
 from reference import check_answer
 from report import Report
-from shapes import DIMENSIONS
+from shapes import DIMENSIONS, REVALUER_DEFINITIONS
 from workload import BATCH, Job, Workload
 
 BYTES_PER_POSITION = 72
@@ -147,7 +147,8 @@ class Benchmark:
     def start_own_clients(self, user_prefix: str, total_count: int) -> list[Client]:
         """Starts this driver's share of `total_count` clients."""
         indexes = range(self.options.driver_index, total_count, self.options.driver_count)
-        return [self.pool.start_client(f"{user_prefix}{index}") for index in indexes]
+        library = "\n".join(REVALUER_DEFINITIONS.values())
+        return [self.pool.start_client(f"{user_prefix}{index}", library) for index in indexes]
 
     def submit_job(self, client: Client, job: Job) -> None:
         if job.new_skew_slope is not None:

@@ -14,6 +14,23 @@ DIMENSIONS = {
 SHARD_COUNT_RANGES = ((1, 3), (4, 30), (31, 300), (301, 1000))
 SUB_BOOK_COUNT = 12
 STORED_FX_RATE = 0.875
+PRICERS = {"options": "price-option-position", "mixed": "price-any-position"}
+# The `fx-rate` and `scenario-fx-rate` arguments of make-revaluer.
+FX_RATE_READS = {
+    "constant": "fx-rate 1.0",
+    "dataset": "(get-stored-fx-rate) 1.0",
+    "parameter": "1.0 (fx-rate-parameter)",
+    "setting": "1.0 fx-rate-setting",
+    "setting-once": "fx-rate-setting 1.0",
+}
+# By name, the definition of each (name fx-rate seed) that returns a revaluer.
+REVALUER_DEFINITIONS = {
+    (name := f"make-{scenarios}-{instruments}-{read}-revaluer"):
+    f"(define ({name} fx-rate seed) (make-revaluer {pricer} {rates} {seed}))"
+    for scenarios, seed in (("historical", "#f"), ("simulated", "seed"))
+    for instruments, pricer in PRICERS.items()
+    for read, rates in FX_RATE_READS.items()
+}
 
 
 @dataclass(frozen=True)
@@ -43,20 +60,17 @@ class Shape:
             return block_count
         return self.shard_count
 
-    def format_call(self, arguments: str, fx_rate: float, seed: int | None) -> str:
-        """Returns a call of compute-var that ends in `arguments`. A `seed` selects Monte Carlo."""
-        pricer = "price-any-position" if self.instruments == "mixed" else "price-option-position"
-        rates = {
-            "constant": "fx-rate 1.0",
-            "dataset": "(get-stored-fx-rate) 1.0",
-            "parameter": "1.0 (fx-rate-parameter)",
-            "setting": "fx-rate-setting 1.0" if self.fan_out == "spawn" else "1.0 fx-rate-setting",
-        }[self.input]
-        call = (f"(compute-var fan-out-{self.fan_out}"
-                f" (make-revaluer {pricer} {rates} {'seed' if seed else '#f'})"
+    def get_revaluer_name(self, is_simulated: bool) -> str:
+        reads_once = self.input == "setting" and self.fan_out == "spawn"
+        return (f"make-{'simulated' if is_simulated else 'historical'}-{self.instruments}"
+                f"-{'setting-once' if reads_once else self.input}-revaluer")
+
+    def format_call(self, revaluer: str, arguments: str, fx_rate: float) -> str:
+        """Returns a call of compute-var that ends in `arguments`."""
+        call = (f"(compute-var fan-out-{self.fan_out} {revaluer}"
                 f" '{self.book} '{self.split} '{self.result} {arguments})")
         if self.input == "parameter":
-            call = f"(parameterize ((fx-rate-parameter fx-rate)) {call})"
+            call = f"(parameterize ((fx-rate-parameter {fx_rate!r})) {call})"
         if self.launch == "detached":
             call = f"(run-detached (lambda () {call}))"
-        return f"(apply (lambda (fx-rate seed) {call}) '({fx_rate!r} {seed or 0}))"
+        return call

@@ -74,11 +74,15 @@ class Job:
         bytes_per_number = 16 if self.shape.result == "hash-table" else 8
         return number_count * bytes_per_number < MAX_COMPACT_RESULT_BYTES
 
+    def get_revaluer_name(self) -> str:
+        return self.shape.get_revaluer_name(self.job_class == MONTE_CARLO)
+
     def format_expression(self) -> str:
         slices = " ".join(f"({shard} {start} {end})" for shard, start, end in self.slices)
         return self.shape.format_call(
+            f"({self.get_revaluer_name()} {self.fx_rate!r} {self.seed})",
             f"{self.count_blocks_per_slice()} {self.job_class.scenario_count} '({slices})",
-            self.fx_rate, self.seed if self.job_class == MONTE_CARLO else None)
+            self.fx_rate)
 
 
 class Workload:
