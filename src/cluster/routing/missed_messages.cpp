@@ -22,7 +22,7 @@ MissedMessages::MissedMessages(Endpoint& endpoint, const Membership& membership,
                              for (ByteReader reader(request); !reader.is_at_end();) {
                                const auto notice = reader.read_fixed<Notice>();
                                if (!undelivered.was_applied_here(address.node, notice.position))
-                                 on_missed(notice.target, notice.sender, address.node);
+                                 on_missed(notice);
                              }
                              requests_.send_reply(address, {});
                            });
@@ -34,7 +34,15 @@ void MissedMessages::record_failure(NodeId node, const LostSignal& message) {
     return;
   const Member* member = membership_.find_member(node);
   if (member == nullptr || member->is_client)
-    add_notice(node, {signal.target, signal.sender, message.position.value_or(kUnsentPosition)});
+    add_notice(node, {signal.target, signal.sender, endpoint_.get_node_id(),
+                      message.position.value_or(kUnsentPosition)});
+}
+
+void MissedMessages::forward_notice(NodeId node, Notice notice) {
+  // Stale routes to a process that has exited can form a cycle.
+  if (++notice.forward_count > kRedeliveryTimeout / kCheckInterval) return;
+  notice.position = kUnsentPosition;
+  add_notice(node, notice);
 }
 
 void MissedMessages::add_notice(NodeId node, const Notice& notice) {

@@ -11,30 +11,34 @@ namespace alate {
 /// The senders have been told, but a `recv` that expects one of those messages would never end.
 ///
 /// Invariants:
-/// 1. Only a client's processes are told, so no sender can end the receive loop of a daemon.
+/// 1. Only a process that was on a client is told, so no sender can end the receive loop of a
+/// daemon.
 /// 2. A process is not told if the message arrived after all, or if its sender has sent again.
 class MissedMessages {
  public:
-  /// Called on the client, with the node of `sender`.
-  using Callback = std::function<void(GlobalId target, GlobalId sender, NodeId node)>;
+  struct Notice {
+    GlobalId target;
+    GlobalId sender;  ///< Its serial is zero if there are several.
+    NodeId sender_node;
+    LostSignal::Position position;
+    uint64_t forward_count = 0;
+  };
+  /// Gets each notice that arrives, unless its message has arrived too.
+  using Callback = std::function<void(const Notice&)>;
 
   MissedMessages(Endpoint& endpoint, const Membership& membership, RequestService& requests,
                  const UndeliveredMessages& undelivered, Callback on_missed);
 
   /// `message`, for a process on `node`, has been given up.
   void record_failure(NodeId node, const LostSignal& message);
+  /// Repeats `notice` at `node`, which may be this one, for a target that migrates.
+  void forward_notice(NodeId node, Notice notice);
   void record_send(NodeId node, const RoutedSignal& message) {
     if (has_notices(node)) remove_notice(node, message);
   }
   bool has_notices(NodeId node) const { return !notices_.empty() && notices_.contains(node); }
 
  private:
-  struct Notice {
-    GlobalId target;
-    GlobalId sender;  ///< Its serial is zero if there are several.
-    LostSignal::Position position;
-  };
-
   void remove_notice(NodeId node, const RoutedSignal& message);
   void schedule_check(NodeId node, bool was_reachable);
   void send_notices(NodeId node);

@@ -45,8 +45,13 @@ void SignalService::handle_lookup_end() {
   holds_.handle_lookup_end();
 }
 
-void SignalService::report_missed_message(GlobalId pid, GlobalId peer, NodeId node) {
-  if (context_.host.has_process(pid)) context_.host.report_loss(pid, peer, node);
+void SignalService::report_missed_message(const MissedMessages::Notice& notice) {
+  const GlobalId pid = notice.target;
+  if (const NodeId node = get_route(pid).node; node != context_.self || resolver_.is_frozen(pid)) {
+    context_.missed.forward_notice(node, notice);
+  } else if (context_.host.has_process(pid)) {
+    context_.host.report_loss(pid, notice.sender, notice.sender_node);
+  }
 }
 
 void SignalService::handle_peer_exit(NodeId peer) {

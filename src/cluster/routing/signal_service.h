@@ -52,7 +52,7 @@ class SignalService final : public Service {
   void fail_unconfirmed_watch(const RoutedSignal& watch, NodeId node);
   void abandon_early_signal(const RoutedSignal& signal);
   void handle_lookup_end();
-  void report_missed_message(GlobalId pid, GlobalId peer, NodeId node);
+  void report_missed_message(const MissedMessages::Notice& notice);
 
   RoutingContext context_;
   RouteResolver resolver_{context_};

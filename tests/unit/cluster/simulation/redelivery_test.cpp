@@ -96,6 +96,18 @@ TEST_F(MissedMessage, IsReportedToTheClientsProcess) {
   EXPECT_EQ(get_process(receiver_).unraised_losses, std::set{sender_});
 }
 
+TEST_F(MissedMessage, FollowsAProcessThatIsFrozenWhenItArrives) {
+  fail_send();
+  network_.heal_partitions();
+  network_.run_for(1500ms);
+  prepare_migration(receiver_, get_server(1));
+  network_.partition_pair(first_client_, get_server(1));
+  heal_after(2500ms);
+  network_.run_for(10s);
+  EXPECT_EQ(world_.last_nodes.at(receiver_), get_server(1));
+  EXPECT_EQ(get_process(receiver_).unraised_losses, std::set{sender_});
+}
+
 TEST_F(MissedMessage, IsNotReportedIfTheSenderSendsAgain) {
   fail_send();
   network_.heal_partitions();
