@@ -10,8 +10,6 @@
 namespace alate {
 namespace {
 
-/// The receiver holds a whole frame before it can refuse any of its tasks.
-constexpr size_t kMaxFrameSize = 4 << 20;
 constexpr size_t kMaxFanOut = 16;
 
 }  // namespace
@@ -68,13 +66,13 @@ std::vector<NodeId> AttemptSender::flush_frames() {
 bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requests) {
   Bytes frame;
   ByteWriter writer(frame);
-  std::string previous_name;
+  RequestCodec codec(transfer_, node);
   bool has_sent = false;
   const auto send_frame = [&] {
     if (frame.empty()) return;
     endpoint_.send_frame(node, ServiceId::kTaskRelay, frame);
     frame.clear();
-    previous_name.clear();
+    codec = {transfer_, node};
     has_sent = true;
   };
   GlobalId current_group;
@@ -93,9 +91,9 @@ bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requ
       writer.write_fixed(RelayFrame::kRun);
       write_attempt_batch(writer, transfer_, node, batch);
     }
-    write_attempt_request(writer, transfer_, node, request, previous_name);
+    codec.write_request(writer, request);
     callbacks_.on_send(request);
-    if (frame.size() > kMaxFrameSize) send_frame();
+    if (codec.is_frame_full()) send_frame();
     return true;
   });
   send_frame();

@@ -36,16 +36,17 @@ PeerMonitor::Peer& PeerMonitor::get_peer(NodeId node) {
   return peer;
 }
 
-void PeerMonitor::add_attempt(NodeId node) {
-  if (node == endpoint_.get_node_id()) return;
+void PeerMonitor::add_attempt(NodeId node, bool is_hedgeable) {
+  endpoint_.watch_peer(node);
+  if (!is_hedgeable) return;
   Peer& peer = get_peer(node);
   peer.attempt_time = endpoint_.get_now();
-  if (peer.attempt_count++ == 0) endpoint_.watch_peer(node);
+  ++peer.attempt_count;
 }
 
-void PeerMonitor::remove_attempt(NodeId node) {
-  if (node != endpoint_.get_node_id() && --get_peer(node).attempt_count == 0)
-    endpoint_.unwatch_peer(node);
+void PeerMonitor::remove_attempt(NodeId node, bool is_hedgeable) {
+  endpoint_.unwatch_peer(node);
+  if (is_hedgeable) --get_peer(node).attempt_count;
 }
 
 void PeerMonitor::probe_peer(NodeId node) {
@@ -64,6 +65,7 @@ void PeerMonitor::probe_peer(NodeId node) {
     record_round_trip(node, peer.answer_time - now);
     if (peer.answer_time > deadline) record_late_answer(*peer.machine);
   });
+  endpoint_.request_urgency(node, urgency_limiter_);
 }
 
 bool PeerMonitor::probe_busy_peers() {

@@ -15,8 +15,9 @@ class PeerMonitor {
  public:
   PeerMonitor(Endpoint& endpoint, const Membership& membership);
 
-  void add_attempt(NodeId node);
-  void remove_attempt(NodeId node);
+  void add_attempt(NodeId node, bool is_hedgeable);
+  void remove_attempt(NodeId node, bool is_hedgeable);
+  bool has_hedgeable_attempt(NodeId node) { return get_peer(node).attempt_count > 0; }
 
   /// Does nothing if a probe is outstanding, or if `node` has just answered one.
   void probe_peer(NodeId node);
@@ -39,7 +40,7 @@ class PeerMonitor {
   };
   struct Peer {
     Machine* machine = nullptr;
-    size_t attempt_count = 0;
+    size_t attempt_count = 0;  // Of those that may be hedged.
     Instant attempt_time;
     Instant answer_time;
     std::optional<Instant> probe_deadline;
@@ -53,6 +54,7 @@ class PeerMonitor {
   const Membership& membership_;
   boost::unordered_map<NodeId, Peer> peers_;
   std::map<std::string, Machine> machines_;
+  UrgencyLimiter urgency_limiter_ = make_urgency_limiter(ServiceId::kTaskRelay);
   Instant decay_time_;
   // The latest round trip to the fastest peer.
   Duration round_trip_time_;

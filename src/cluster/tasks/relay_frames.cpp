@@ -10,13 +10,40 @@
 namespace alate {
 namespace {
 
-/// The bits of a request's flag byte. All but the first announce a field.
+/// The bits of a request's flag byte.
 enum RequestFlag : uint8_t {
   kNeedsStartReport = 1,
   kHasDatasetHash = 2,
   kHasExecutor = 4,
   kHasEarlierAttempt = 8,
+  kHasLargeArgument = 16,
 };
+
+constexpr size_t kMinLargeArgumentSize = 256;
+
+/// Omits the prefix and suffix that `bytes` shares with `previous`, and assigns it to that.
+void write_difference(ByteWriter& writer, ByteView bytes, Bytes& previous) {
+  const size_t prefix_size = std::ranges::mismatch(bytes, previous).in1 - bytes.begin();
+  const ByteView rest = bytes.substr(prefix_size);
+  const ByteView previous_rest = ByteView(previous).substr(prefix_size);
+  const size_t suffix_size =
+      std::mismatch(rest.rbegin(), rest.rend(), previous_rest.rbegin(), previous_rest.rend())
+          .first -
+      rest.rbegin();
+  writer.write_varint(prefix_size);
+  writer.write_varint(suffix_size);
+  writer.write_bytes(rest.substr(0, rest.size() - suffix_size));
+  previous = bytes;
+}
+
+const Bytes& read_difference(ByteReader& reader, Bytes& previous) {
+  const size_t prefix_size = reader.read_varint();
+  const size_t suffix_size = reader.read_varint();
+  if (prefix_size > previous.size() || suffix_size > previous.size() - prefix_size)
+    throw DecodeError("a difference refers to more bytes than the previous value has");
+  return previous.replace(prefix_size, previous.size() - prefix_size - suffix_size,
+                          reader.read_bytes());
+}
 
 }  // namespace
 
@@ -40,12 +67,13 @@ std::shared_ptr<AttemptBatch> read_attempt_batch(ByteReader& reader, Transfer& t
                    .procedure = transfer.read_payload(reader, source)});
 }
 
-void write_attempt_request(ByteWriter& writer, Transfer& transfer, NodeId destination,
-                           const AttemptRequest& request, std::string& previous_name) {
+void RequestCodec::write_request(ByteWriter& writer, const AttemptRequest& request) {
+  const Bytes& argument = request.argument.bytes;
   const uint8_t flags = (request.needs_start_report ? kNeedsStartReport : 0) |
                         (request.dataset_hash ? kHasDatasetHash : 0) |
                         (request.executor != kNoNode ? kHasExecutor : 0) |
-                        (request.id.number > 1 ? kHasEarlierAttempt : 0);
+                        (request.id.number > 1 ? kHasEarlierAttempt : 0) |
+                        (argument.size() >= kMinLargeArgumentSize ? kHasLargeArgument : 0);
   write_attempt_id(writer, request.id);
   writer.write_byte(flags);
   if (request.dataset_hash) writer.write_fixed(*request.dataset_hash);
@@ -53,17 +81,18 @@ void write_attempt_request(ByteWriter& writer, Transfer& transfer, NodeId destin
   if ((flags & kHasEarlierAttempt) != 0)
     writer.write_raw(encode_fields(request.avoided_node, request.hedge_reason));
 
-  const std::string& name = request.dataset_name;
-  const size_t prefix_size = std::ranges::mismatch(name, previous_name).in1 - name.begin();
-  writer.write_varint(prefix_size);
-  writer.write_bytes(ByteView(name).substr(prefix_size));
-  previous_name = name;
-  transfer.write_payload(writer, destination, request.argument);
+  write_difference(writer, request.dataset_name, previous_name_);
+  if ((flags & kHasLargeArgument) != 0) {
+    write_difference(writer, argument, previous_arguments_[request.dataset_name]);
+  } else {
+    writer.write_bytes(argument);
+  }
+  transfer_->write_dependencies(writer, peer_, request.argument.dependencies);
+  argument_size_ += argument.size();
 }
 
-AttemptRequest read_attempt_request(ByteReader& reader, Transfer& transfer, NodeId source,
-                                    std::shared_ptr<AttemptBatch> batch,
-                                    std::string& previous_name) {
+AttemptRequest RequestCodec::read_request(ByteReader& reader, std::shared_ptr<AttemptBatch> batch) {
+  if (is_frame_full()) throw DecodeError("the arguments of a frame are too large");
   AttemptRequest request{read_attempt_id(reader, batch->group.node), std::move(batch)};
   const uint8_t flags = reader.read_byte();
   request.needs_start_report = (flags & kNeedsStartReport) != 0;
@@ -74,11 +103,12 @@ AttemptRequest read_attempt_request(ByteReader& reader, Transfer& transfer, Node
     request.hedge_reason = read_enum(reader, HedgeReason::kStraggler);
   }
 
-  const size_t prefix_size = reader.read_varint();
-  if (prefix_size > previous_name.size()) throw DecodeError("a dataset name's prefix is too long");
-  previous_name.resize(prefix_size);
-  request.dataset_name = previous_name += reader.read_bytes();
-  request.argument = transfer.read_payload(reader, source);
+  request.dataset_name = read_difference(reader, previous_name_);
+  request.argument = {(flags & kHasLargeArgument) != 0
+                          ? read_difference(reader, previous_arguments_[request.dataset_name])
+                          : Bytes(reader.read_bytes()),
+                      transfer_->read_dependencies(reader, peer_)};
+  argument_size_ += request.argument.bytes.size();
   return request;
 }
 

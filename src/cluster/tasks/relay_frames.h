@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster/failure.h"
 #include "cluster/tasks/task_host.h"
@@ -37,13 +38,28 @@ void write_attempt_batch(ByteWriter& writer, Transfer& transfer, NodeId destinat
 std::shared_ptr<AttemptBatch> read_attempt_batch(ByteReader& reader, Transfer& transfer,
                                                  NodeId source);
 
-/// A dataset name is written without the prefix that it shares with `previous_name`, the one before
-/// it in the frame. Both functions update that.
-void write_attempt_request(ByteWriter& writer, Transfer& transfer, NodeId destination,
-                           const AttemptRequest& request, std::string& previous_name);
-AttemptRequest read_attempt_request(ByteReader& reader, Transfer& transfer, NodeId source,
-                                    std::shared_ptr<AttemptBatch> batch,
-                                    std::string& previous_name);
+/// Writes or reads the requests of one frame. A dataset name is written as its difference from the
+/// previous one, and a large argument as its difference from the previous one for that dataset. So
+/// data that the arguments of a map share crosses the network once.
+class RequestCodec {
+ public:
+  /// A frame ends once its arguments exceed this, because the receiver holds all of them before it
+  /// can refuse any.
+  static constexpr size_t kMaxArgumentSize = 4 << 20;
+
+  RequestCodec(Transfer& transfer, NodeId peer) : transfer_(&transfer), peer_(peer) {}
+
+  bool is_frame_full() const { return argument_size_ > kMaxArgumentSize; }
+  void write_request(ByteWriter& writer, const AttemptRequest& request);
+  AttemptRequest read_request(ByteReader& reader, std::shared_ptr<AttemptBatch> batch);
+
+ private:
+  Transfer* transfer_;
+  NodeId peer_;
+  std::string previous_name_;
+  boost::unordered_flat_map<std::string, Bytes> previous_arguments_;
+  size_t argument_size_ = 0;
+};
 
 void write_attempt_report(ByteWriter& writer, const AttemptReport& report);
 AttemptReport read_attempt_report(ByteReader& reader, NodeId caller);

@@ -15,6 +15,7 @@ struct TaskFlow {
   uint64_t serial = 0;  ///< Orders the flows of one relay by age.
   Instant start_time;
   ReportBuffer reports;
+  bool is_pinned = false;
 
   std::list<AttemptRequest> unplaced_requests;
   size_t route_count = 0;        ///< Its attempts without a final report, placed or not.

@@ -17,6 +17,8 @@ constexpr size_t kFullComparisonLimit = 16;
 constexpr size_t kSampleSize = 4;
 // Nodes on one machine share its cores, so attempts on a node's neighbors count a little.
 constexpr double kMachineWeight = 1.0 / 32;
+constexpr double kTransferCost = 0.25;
+constexpr double kSaturatedTransferCost = 1e6;
 /// A degraded node gets only the attempts for which no other has room.
 constexpr double kDegradedNodeCost = 1e9;
 /// With fewer executors, doing without one costs more than its delays do.
@@ -79,6 +81,7 @@ TaskPlacement::Decision TaskPlacement::select_executor(const AttemptRequest& req
                                                        const TaskLevel& level) {
   const std::span<const NodeId> candidates = list_candidates(request);
   constexpr double kFullWindowCost = std::numeric_limits<double>::infinity();
+  const double transfer_cost = estimate_transfer_cost(request, level);
   std::pair best_rank(kDownPenalty, 0.0);
   NodeId best_node = kNoNode;
   size_t sample_size = candidates.size() <= kFullComparisonLimit ? candidates.size() : kSampleSize;
@@ -87,7 +90,7 @@ TaskPlacement::Decision TaskPlacement::select_executor(const AttemptRequest& req
     const NodeId node = candidates[(start_index + offset) % candidates.size()];
     const bool has_room = pacer_.has_room({level, node});
     const std::pair rank(compute_penalty(node, request.avoided_node),
-                         has_room ? estimate_cost(node) : kFullWindowCost);
+                         has_room ? estimate_cost(node, transfer_cost) : kFullWindowCost);
     if (rank.first == 0 && has_room) --sample_size;
     if (rank < best_rank) std::tie(best_rank, best_node) = std::pair(rank, node);
   }
@@ -112,15 +115,27 @@ int TaskPlacement::compute_penalty(NodeId node, NodeId avoided_node) const {
          (peers_.is_silent(node) ? kSilentPenalty : 0);
 }
 
+// In attempts per thread. If this node has more parents than threads, then so do the other holders,
+// and exchanging their nested tasks would only add traffic.
+double TaskPlacement::estimate_transfer_cost(const AttemptRequest& request,
+                                             const TaskLevel& level) const {
+  if (request.dataset_name.empty() || level.depth == 0) return kTransferCost;
+  const auto parents = local_attempt_counts_.find({level.account, level.depth - 1});
+  return parents != local_attempt_counts_.end() &&
+                 parents->second > services_.membership.get_self().thread_count
+             ? kSaturatedTransferCost
+             : 1;
+}
+
 // CPU is shared per user, so the length of another user's queue does not matter. Only whether the
 // node has other work at all does.
-double TaskPlacement::estimate_cost(NodeId node) {
+double TaskPlacement::estimate_cost(NodeId node, double transfer_cost) {
   if (!is_enabled(Safeguard::kLoadBalancing)) return 0;
   const Executor& executor = get_executor(node);
   const Endpoint& endpoint = services_.endpoint;
   const bool has_recent_load = endpoint.get_now() - executor.load_time < kLoadLifetime;
   const double foreign_load = has_recent_load ? 0.5 * executor.load / kFullLoad : 0;
-  const double transfer_cost = node == endpoint.get_node_id() ? 0 : 0.25;
+  if (node == endpoint.get_node_id()) transfer_cost = 0;
   const bool is_avoided = peers_.is_degraded(node) && services_.servers.list_executors().size() >=
                                                           kMinExecutorCountForAvoidance;
   return (executor.attempt_count + kMachineWeight * *executor.machine_attempt_count) /
@@ -148,6 +163,10 @@ void TaskPlacement::remove_attempt(NodeId executor) {
   Executor& entry = get_executor(executor);
   --entry.attempt_count;
   --*entry.machine_attempt_count;
+}
+
+void TaskPlacement::remove_local_attempt(const TaskLevel& level) {
+  if (--local_attempt_counts_[level] == 0) local_attempt_counts_.erase(level);
 }
 
 void TaskPlacement::record_load(NodeId executor, uint8_t load) {

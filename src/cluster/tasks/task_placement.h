@@ -34,6 +34,9 @@ class TaskPlacement {
 
   void add_attempt(NodeId executor);
   void remove_attempt(NodeId executor);
+  /// For the attempts that this node executes, whoever placed them.
+  void add_local_attempt(const TaskLevel& level) { ++local_attempt_counts_[level]; }
+  void remove_local_attempt(const TaskLevel& level);
   void record_load(NodeId executor, uint8_t load);
 
  private:
@@ -52,7 +55,8 @@ class TaskPlacement {
   /// A node is used only if no candidate has a lower penalty.
   int compute_penalty(NodeId node, NodeId avoided_node) const;
   bool has_less_work(NodeId node, NodeId other);
-  double estimate_cost(NodeId node);
+  double estimate_transfer_cost(const AttemptRequest& request, const TaskLevel& level) const;
+  double estimate_cost(NodeId node, double transfer_cost);
   Executor& get_executor(NodeId node);
 
   ClusterServices services_;
@@ -60,6 +64,7 @@ class TaskPlacement {
   const TaskPacer& pacer_;
   boost::unordered_map<NodeId, Executor> executors_;
   std::map<std::string, size_t> machine_attempt_counts_;
+  boost::unordered_flat_map<TaskLevel, size_t> local_attempt_counts_;
   std::vector<NodeId> executor_ids_;
   size_t rotation_ = 0;
   NodeId entry_ = kNoNode;

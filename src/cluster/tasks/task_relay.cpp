@@ -48,11 +48,13 @@ void TaskRelay::handle_frame(NodeId source, ByteView payload) {
 
 void TaskRelay::handle_run(NodeId source, ByteReader& reader) {
   const auto batch = read_attempt_batch(reader, services_.transfer, source);
-  batch->account = host_.open_account(
-      batch->context, batch->procedure.bytes.size() + reader.get_remaining().size());
+  std::vector<AttemptRequest> requests;
+  size_t byte_count = batch->procedure.bytes.size();
+  for (RequestCodec codec(services_.transfer, source); !reader.is_at_end();)
+    byte_count += requests.emplace_back(codec.read_request(reader, batch)).argument.bytes.size();
+  batch->account = host_.open_account(batch->context, byte_count);
   placement_.record_load(get_self(), host_.get_load());
-  for (std::string name; !reader.is_at_end();)
-    accept_attempt(source, read_attempt_request(reader, services_.transfer, source, batch, name));
+  for (AttemptRequest& request : requests) accept_attempt(source, std::move(request));
 }
 
 void TaskRelay::accept_attempt(NodeId source, AttemptRequest request) {
@@ -85,7 +87,8 @@ const TaskFlowPtr& TaskRelay::obtain_flow(NodeId upstream, const AttemptBatch& b
              TaskFlow{batch.group, upstream, batch.account->get_level(), ++flow_count_,
                       services_.endpoint.get_now(),
                       ReportBuffer(batch.is_sum && upstream != get_self() &&
-                                   is_enabled(Safeguard::kPartialSums))});
+                                   is_enabled(Safeguard::kPartialSums)),
+                      batch.is_pinned});
 }
 
 void TaskRelay::request_flush(const TaskFlowPtr& flow) {
@@ -107,6 +110,7 @@ void TaskRelay::handle_flush() {
   }
   forward_placed_attempts();
   for (const NodeId node : sender_.flush_frames()) {
+    if (!peers_.has_hedgeable_attempt(node)) continue;
     peers_.probe_peer(node);
     send_time_ = services_.endpoint.get_now();
     schedule_tick();
@@ -237,10 +241,19 @@ void TaskRelay::set_route_executor(Route& route, NodeId executor) {
 }
 
 void TaskRelay::set_next_hop(Route& route, NodeId next_hop) {
-  if (next_hop != kNoNode) peers_.add_attempt(next_hop);
-  if (route.next_hop != kNoNode) peers_.remove_attempt(route.next_hop);
-  if (next_hop == get_self()) ++route.flow->local_route_count;
-  if (route.next_hop == get_self()) --route.flow->local_route_count;
+  TaskFlow& flow = *route.flow;
+  if (next_hop == get_self()) {
+    ++flow.local_route_count;
+    placement_.add_local_attempt(flow.level);
+  } else if (next_hop != kNoNode) {
+    peers_.add_attempt(next_hop, !flow.is_pinned);
+  }
+  if (route.next_hop == get_self()) {
+    --flow.local_route_count;
+    placement_.remove_local_attempt(flow.level);
+  } else if (route.next_hop != kNoNode) {
+    peers_.remove_attempt(route.next_hop, !flow.is_pinned);
+  }
   route.next_hop = next_hop;
 }
 

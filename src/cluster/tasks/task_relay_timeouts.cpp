@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMinTickInterval = 4ms;
 constexpr Duration kMaxTickInterval = 100ms;
+constexpr Duration kMaxTickDelay = 6ms;
 constexpr Duration kTickTimePerRoute = 500ns;
 /// By then, a short hedge has finished. A longer one is cancelled.
 constexpr Duration kRecoveryDelay = 50ms;
@@ -33,8 +34,10 @@ void TaskRelay::schedule_tick() {
 }
 
 void TaskRelay::handle_tick() {
-  tick_timer_ = {};
-  if (peers_.probe_busy_peers() || has_reported_silence_) report_silent_hops();
+  // After a stall of this node, the answers may be among the packets that it has not read yet.
+  const bool is_on_time =
+      services_.endpoint.get_now() - std::exchange(tick_timer_, {}).first < kMaxTickDelay;
+  if ((peers_.probe_busy_peers() || has_reported_silence_) && is_on_time) report_silent_hops();
   schedule_tick();
 }
 
@@ -49,8 +52,9 @@ void TaskRelay::report_silent_hops() {
     const bool was_reported = route.reported_silence > Duration::zero();
     // The longer a task has run, the longer a silence it takes to start it again. The report is
     // repeated, because a hedge may be refused.
-    const Duration min_silence = was_reported ? 2 * route.reported_silence + kRecoveryDelay
-                                              : (now - route.start_time - 500ms) / 8;
+    const Duration min_silence =
+        was_reported ? 2 * route.reported_silence + kRecoveryDelay
+                     : (now - route.start_time - 2 * peers_.get_probe_timeout()) / 4;
     if (silence > Duration::zero()) {
       route.silence_time = now;
       if (silence >= min_silence && route.flow->progress_time <= latest_progress_time) {

@@ -70,6 +70,20 @@ TEST(TaskRelay, SendsAProcedureOnceFromAClientAndBoundedlyOftenFromAServer) {
   }
 }
 
+TEST(TaskRelay, SendsTheBytesThatArgumentsShareOnce) {
+  TaskCluster cluster(3);
+  const uint64_t initial_size = get_sent_size(*cluster.client);
+  const auto group = std::make_shared<TaskGroup>();
+  const auto make_argument = [](size_t index) {
+    return Bytes(5000, 'a') + std::to_string(index * index) + Bytes(5000 + index % 3, '1');
+  };
+  for (size_t index = 0; index < 100; ++index) group->add_task({make_argument(index)}, "");
+  expect_success(cluster, cluster.submit_tasks({}, 0, "", group));
+  for (size_t index = 0; index < 100; ++index)
+    EXPECT_TRUE(group->tasks[index].result.bytes == make_argument(index));
+  EXPECT_LT(get_sent_size(*cluster.client) - initial_size, 15'000);
+}
+
 TEST(TaskRelay, LocatesDatasetsForAClientThatKnowsNone) {
   TaskCluster cluster(5);
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
