@@ -6,8 +6,8 @@
 namespace alate::jit {
 
 template <typename FloatAllocator>
-Value InterruptedFrames::read_value(size_t index, FloatAllocator& allocator) const {
-  const Slot& slot = context_.slots[index];
+[[gnu::always_inline]] inline Value InterruptedFrames::read_value(const Slot& slot, size_t index,
+                                                                  FloatAllocator& allocator) const {
   if (slot.is_constant()) return slot.constant;
   if (slot.has_gpr()) return registers_.gprs[slot.gpr];
   if (slot.storage == Storage::kTagged) return slots_[index];
@@ -19,15 +19,20 @@ Samples InterruptedFrames::read_samples() const {
   Samples samples;
   samples.resize(context_.slots.size());
   for (int index = 0; index < std::ssize(context_.slots); ++index) {
-    if (context_.slots[index].is_live()) samples[index] = read_value(index, samples);
+    const Slot& slot = context_.slots[index];
+    if (slot.is_live()) samples[index] = read_value(slot, index, samples);
   }
   return samples;
 }
 
 void InterruptedFrames::publish(Machine& machine) {
-  const std::span slots(context_.slots);  // The stores below might alias the vector.
+  // Local copies need no reload after each store.
+  const InterruptedFrames frames = *this;
+  const std::span slots(context_.slots);
   for (size_t index = 0; index < slots.size(); ++index) {
-    if (slots[index].is_live()) slots_[index] = read_value(index, machine.get_heap());
+    if (slots[index].is_live()) {
+      frames.slots_[index] = frames.read_value(slots[index], index, machine.get_heap());
+    }
   }
   machine.get_stack().frame = slots_ + context_.scope->base;
   machine.get_stack().pc = context_.scope->get_code().instructions + context_.index;

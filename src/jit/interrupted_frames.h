@@ -24,7 +24,7 @@ class InterruptedFrames {
 
  private:
   template <typename FloatAllocator>
-  Value read_value(size_t index, FloatAllocator& allocator) const;
+  Value read_value(const Slot& slot, size_t index, FloatAllocator& allocator) const;
 
   const Context& context_;
   Value* slots_;

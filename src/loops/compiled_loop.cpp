@@ -139,14 +139,16 @@ size_t CompiledLoop::get_memory_size() const {
 void CompiledLoop::run_sequence(Stage stage, const simd::Invocation& invocation,
                                 Batch& batch) const {
   if (get_kernel(stage) == nullptr) return;
-  simd::Invocation copy = invocation;
+  simd::Invocation copy{.arguments = invocation.arguments,
+                        .private_memory = invocation.private_memory,
+                        .context = invocation.context};
   copy.arguments[workspace::kIterationCount] = batch.iteration_count;
   if (get_kernel(stage)->run(copy) == simd::Outcome::kFinished) return;
   batch.iteration_count = static_cast<int64_t>(copy.arguments[workspace::kCompletedCount]);
   batch.outcome = stage == Stage::kHead ? Outcome::kStopped : Outcome::kFailed;
 }
 
-void CompiledLoop::run_body(simd::Invocation invocation, Batch& batch) const {
+void CompiledLoop::run_body(simd::Invocation& invocation, Batch& batch) const {
   const simd::Kernel* body = get_kernel(Stage::kBody);
   while (body != nullptr && invocation.begin < batch.iteration_count) {
     invocation.end = batch.iteration_count;

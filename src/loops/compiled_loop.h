@@ -51,7 +51,7 @@ class CompiledLoop final : public NodeObject {
   void adapt_batch_size(const Costs& costs) const;
   /// Each of these shortens `batch` to the iterations before the first that fails.
   void run_sequence(Stage stage, const simd::Invocation& invocation, Batch& batch) const;
-  void run_body(simd::Invocation invocation, Batch& batch) const;
+  void run_body(simd::Invocation& invocation, Batch& batch) const;
 
   const Profile profile_;
   const LoweredLoop loop_;
