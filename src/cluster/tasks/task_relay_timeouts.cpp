@@ -34,6 +34,7 @@ void TaskRelay::schedule_tick() {
 }
 
 void TaskRelay::handle_tick() {
+  pacer_.retry_flows();
   // After a stall of this node, the answers may be among the packets that it has not read yet.
   const bool is_on_time =
       services_.endpoint.get_now() - std::exchange(tick_timer_, {}).first < kMaxTickDelay;
