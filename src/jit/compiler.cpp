@@ -6,7 +6,7 @@
 #include "jit/operations.h"
 #include "jit/perf_map.h"
 #include "jit/versions.h"
-#include "loops/loop_site.h"
+#include "loops/site_table.h"
 #include "vm/machine_layout.h"
 
 namespace alate::jit {
@@ -172,15 +172,22 @@ void Compiler::compile_loop_head() {
   // iteration, in which its variables have known types and are in registers.
   needs_merge_ = false;
   Block& block = scope_->loop_heads[index_];
-  if (std::exchange(block.is_peeled, true)) merge_paths(block, kPreciseLoopVersions);
+  const bool is_peeled = std::exchange(block.is_peeled, true);
+  if (is_peeled) merge_paths(block, kPreciseLoopVersions);
   if (is_finished_) return;
   code.dec(kFuel);
-  loops::LoopSite* loop = loops::LoopSite::find_site(scope_->get_code(), index_);
+  loops::LoopSite* loop = loops::find_site(scope_->get_code(), index_);
   if (loop != nullptr) {
     code.load_address(rax, &loop->get_fuel_threshold());
     code.cmp(kFuel, x86::qword_ptr(rax));
   }
   emit_poll(Condition::kL).loop = loop;
+  if (!is_peeled && loop != nullptr && loop->is_armed() &&
+      get_instruction().get_opcode() == Opcode::kLoop) {
+    // A vectorized loop may never need its scalar body.
+    emit_stub(Stub::Kind::kBranch, std::nullopt, index_ + 1);
+    finish_fragment();
+  }
 }
 
 Stub& Compiler::emit_stub(Stub::Kind kind, std::optional<Condition> condition, int index,

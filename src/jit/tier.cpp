@@ -9,8 +9,8 @@
 #include "jit/compiler.h"
 #include "jit/interrupted_frames.h"
 #include "jit/runtime.h"
-#include "loops/loop_site.h"
 #include "loops/settings.h"
+#include "loops/site_table.h"
 #include "value/shared_space.h"
 #include "vm/machine.h"
 

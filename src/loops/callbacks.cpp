@@ -66,16 +66,22 @@ Value read_shared_cell(CallContext& call, const Operands& operands) {
 
 Value test_code_structure(CallContext& /*call*/, const Operands& operands) {
   return Value::from_boolean(
-      operands[0].is_closure() &&
-      has_same_structure(ClosureRef(operands[0]).get_code(), Code::from_value(operands[1])));
+      Code::matches(operands[0]) &&
+      has_same_structure(Code::from_value(operands[0]), Code::from_value(operands[1])));
 }
 
 Value get_code_constant(CallContext& /*call*/, const Operands& operands) {
-  if (!operands[0].is_closure()) return kSignal;
-  const std::vector<Value>& constants =
-      ClosureRef(operands[0]).get_code().get_definition().constants;
-  return operands[1].get_fixnum() < std::ssize(constants) ? constants[operands[1].get_fixnum()]
-                                                          : kSignal;
+  if (!Code::matches(operands[0])) return kSignal;
+  const auto& constants = Code::from_value(operands[0]).get_definition().constants;
+  const int64_t index = operands[1].get_fixnum();
+  return index < std::ssize(constants) ? constants[index] : kSignal;
+}
+
+Value get_code_child(CallContext& /*call*/, const Operands& operands) {
+  if (!Code::matches(operands[0])) return kSignal;
+  const auto& children = Code::from_value(operands[0]).get_definition().children;
+  const int64_t index = operands[1].get_fixnum();
+  return index < std::ssize(children) ? children[index]->get_value() : kSignal;
 }
 
 }  // namespace
@@ -97,14 +103,24 @@ Value read_cached_cell(CallContext& call, Value cell) {
   return content == kAbsent ? kSignal : content;
 }
 
+bool is_variable_literal(Value constant) {
+  return constant.is_immediate_float() || constant.is_pair() ||
+         (constant.is_object() && !is_node_object(constant));
+}
+
 bool has_same_structure(const Code& left, const Code& right) {
+  if (&left == &right) return true;
   const CodeDefinition& first = left.get_definition();
   const CodeDefinition& second = right.get_definition();
   const auto are_interchangeable = [](Value a, Value b) {
-    return a == b || (a.is_immediate_float() && b.is_immediate_float());
+    return a == b || (is_variable_literal(a) && is_variable_literal(b));
   };
   return left.fixed_arity != Code::kVariableArity && left.fixed_arity == right.fixed_arity &&
-         left.register_count == right.register_count && first.children == second.children &&
+         left.register_count == right.register_count && first.free_count == second.free_count &&
+         first.global_names.size() == second.global_names.size() &&
+         std::ranges::equal(
+             first.children, second.children,
+             [](const Code* a, const Code* b) { return has_same_structure(*a, *b); }) &&
          first.instructions == second.instructions &&
          std::ranges::equal(first.constants, second.constants, are_interchangeable);
 }
@@ -120,6 +136,7 @@ const simd::Callback kFindProcessLocal = adapt_function<find_process_local>;
 const simd::Callback kGetDynamicRegister = adapt_function<get_dynamic_register>;
 const simd::Callback kReadSharedCell = adapt_function<read_shared_cell>;
 const simd::Callback kTestCodeStructure = adapt_function<test_code_structure>;
+const simd::Callback kGetCodeChild = adapt_function<get_code_child>;
 const simd::Callback kGetCodeConstant = adapt_function<get_code_constant>;
 
 }  // namespace callbacks

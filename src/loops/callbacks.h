@@ -16,7 +16,9 @@ bool take_cache_miss();
 /// The content of a shared cell, or kSignal after a cache miss.
 Value read_cached_cell(CallContext& call, Value cell);
 
-/// Whether the two differ at most in their float constants, as after a change of a parameter.
+/// Whether the constant is a float, a string, a list or the like.
+bool is_variable_literal(Value constant);
+/// Whether the two differ at most in names, source positions and such literals.
 bool has_same_structure(const Code& left, const Code& right);
 
 namespace callbacks {
@@ -30,8 +32,9 @@ extern const simd::Callback kFindParameterValue;  ///< parameter
 extern const simd::Callback kFindProcessLocal;    ///< key
 extern const simd::Callback kGetDynamicRegister;  ///< fixnum index
 extern const simd::Callback kReadSharedCell;      ///< cell
-extern const simd::Callback kTestCodeStructure;   ///< procedure, the Value of a Code
-extern const simd::Callback kGetCodeConstant;     ///< procedure, fixnum index
+extern const simd::Callback kTestCodeStructure;   ///< code, code
+extern const simd::Callback kGetCodeConstant;     ///< code, fixnum index
+extern const simd::Callback kGetCodeChild;        ///< code, fixnum index
 
 }  // namespace callbacks
 }  // namespace alate::loops

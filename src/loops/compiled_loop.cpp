@@ -120,6 +120,7 @@ void CompiledLoop::adapt_batch_size(const Costs& costs) const {
 
 void CompiledLoop::trace() const {
   for (const Profile::Scope& scope : profile_.scopes) {
+    scope.code->mark();
     for (const Profile::Site& site : scope.sites) {
       for (const Profile::Callee& callee : site.callees) {
         if (callee.code != nullptr) callee.code->mark();

@@ -15,6 +15,10 @@ std::vector<Term> read_registers(const State& state, size_t first, size_t count)
   return {state.registers.begin() + first, state.registers.begin() + first + count};
 }
 
+NodeId InstructionTranslator::load_code(const State& state, const Term& closure) {
+  return model_.load_slot(state, closure, ObjectType::kClosure, ClosureRef::kCodeSlot).get_node();
+}
+
 Term InstructionTranslator::load_environment_slot(const State& state, size_t slot, TypeSet types) {
   const Term environment = model_.load_slot(state, state.registers[0], ObjectType::kClosure,
                                             ClosureRef::kEnvironmentSlot);
@@ -37,8 +41,9 @@ Term InstructionTranslator::load_global(const Profile::Site& site, Instruction i
   return content;
 }
 
-Term InstructionTranslator::make_closure(const Code& parent, Instruction instruction,
+Term InstructionTranslator::make_closure(const Profile::Scope& scope, Instruction instruction,
                                          State& state) {
+  const Code& parent = *scope.code;
   const Code& code = *parent.get_definition().children[instruction.get_c()];
   const Term environment =
       code.needs_environment()
@@ -47,7 +52,12 @@ Term InstructionTranslator::make_closure(const Code& parent, Instruction instruc
           : make_constant_term(graph_, kFalse);
   State::Fields fields =
       read_registers(state, instruction.get_b(), code.get_definition().free_count);
-  fields.insert(fields.begin(), {make_constant_term(graph_, code.get_value()), environment});
+  const Term child = scope.has_variable_literals
+                         ? add_callback(graph_, callbacks::kGetCodeChild, kOtherType,
+                                        load_code(state, state.registers[0]),
+                                        add_tagged_integer(instruction.get_c()))
+                         : make_constant_term(graph_, code.get_value());
+  fields.insert(fields.begin(), {child, environment});
   return model_.make_object(state, ObjectType::kClosure, std::move(fields));
 }
 
@@ -68,11 +78,11 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
   }
   switch (opcode) {
     case Opcode::kLoadConstant:
-      if (!scope.has_variable_floats || !code.constants[c].is_immediate_float()) return operands[0];
-      return untag_number(
-          graph_,
-          add_callback(graph_, callbacks::kGetCodeConstant, kImmediateFloatType,
-                       convert_to_tagged_node(graph_, state.registers[0]), add_tagged_integer(c)));
+      if (!scope.has_variable_literals || !is_variable_literal(code.constants[c]))
+        return operands[0];
+      return add_callback(graph_, callbacks::kGetCodeConstant,
+                          site.types | classify_type(code.constants[c]),
+                          load_code(state, state.registers[0]), add_tagged_integer(c));
     case Opcode::kMove:
     case Opcode::kLoadInteger:
       return operands[0];
@@ -87,7 +97,7 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
       return add_callback(graph_, callbacks::kGetDynamicRegister, site.types,
                           add_tagged_integer(c));
     case Opcode::kMakeClosure:
-      return make_closure(code, instruction, state);
+      return make_closure(scope, instruction, state);
     case Opcode::kSetFree:
       if (!operands[0].is_virtual()) break;
       model_.store_field(state, operands[0], ObjectType::kClosure,
@@ -138,11 +148,17 @@ Term InstructionTranslator::call_builtin(const Profile::Site& site, State& state
 NodeId InstructionTranslator::test_callee(const State& state, const Term& procedure,
                                           const Profile::Callee& callee) {
   if (callee.code == nullptr) return model_.test_type(state, procedure, ObjectType::kParameter);
-  if (callee.scope_index < 0 || !profile_.scopes[callee.scope_index].has_variable_floats)
+  if (callee.scope_index < 0 || !callee.clauses.empty())
     return test_code(state, procedure, callee.code);
+  return test_scope(state, procedure, profile_.scopes[callee.scope_index]);
+}
+
+NodeId InstructionTranslator::test_scope(const State& state, const Term& procedure,
+                                         const Profile::Scope& scope) {
+  if (!scope.has_variable_literals) return test_code(state, procedure, scope.code);
   return test_truth(graph_, add_callback(graph_, callbacks::kTestCodeStructure, kOtherType,
-                                         convert_to_tagged_node(graph_, procedure),
-                                         graph_.add_constant(callee.code->get_value().get_bits())));
+                                         load_code(state, procedure),
+                                         graph_.add_constant(scope.code->get_value().get_bits())));
 }
 
 NodeId InstructionTranslator::test_code(const State& state, const Term& procedure,

@@ -19,14 +19,17 @@ class InstructionTranslator {
                     std::span<const Term> arguments);
 
   NodeId test_callee(const State& state, const Term& procedure, const Profile::Callee& callee);
+  /// Whether `procedure` has code that `scope` stands for.
+  NodeId test_scope(const State& state, const Term& procedure, const Profile::Scope& scope);
   /// Sets the registers of `state` to the frame of `callee`, from the procedure and its arguments.
   void bind_arguments(const Profile::Callee& callee, State& state, std::vector<Term> operands);
 
  private:
   NodeId add_tagged_integer(int64_t number);
+  NodeId load_code(const State& state, const Term& closure);
   Term load_environment_slot(const State& state, size_t slot, TypeSet types);
   Term load_global(const Profile::Site& site, Instruction instruction, const State& state);
-  Term make_closure(const Code& parent, Instruction instruction, State& state);
+  Term make_closure(const Profile::Scope& scope, Instruction instruction, State& state);
   NodeId test_code(const State& state, const Term& procedure, const Code* code);
 
   const Profile& profile_;

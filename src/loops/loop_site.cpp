@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <boost/container/small_vector.hpp>
 #include <chrono>
-#include <list>
-#include <ranges>
 
 #include "loops/callbacks.h"
 #include "loops/compiled_loop.h"
@@ -21,9 +18,8 @@ using Clock = std::chrono::steady_clock;
 using Outcome = CompiledLoop::Outcome;
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
-constexpr std::chrono::microseconds kSampleInterval(50);
 constexpr std::chrono::milliseconds kMaxUnpolledDuration(1);
-constexpr int kMaxSampledFrameCount = 16;
+
 constexpr int64_t kMaxWaitingSampleCount = 12;
 
 // A profiled iteration costs as much as about 20 native ones, so a loop must first show that it
@@ -56,6 +52,12 @@ int64_t add_approximately(std::atomic<int64_t>& counter, int64_t amount) {
   return sum;
 }
 
+std::string describe_site(const CodeDefinition& definition, int head) {
+  return fmt::format("loop in {} at line {}",
+                     definition.name.is_false() ? "lambda" : get_symbol_name(definition.name),
+                     definition.lines.empty() ? 0 : definition.lines[head]);
+}
+
 const char* describe_loss(Outcome outcome) {
   switch (outcome) {
     case Outcome::kMismatch:
@@ -73,48 +75,9 @@ const char* describe_loss(Outcome outcome) {
 
 }  // namespace
 
-class LoopSites final : public CodeAttachment {
- public:
-  explicit LoopSites(const Code& code) {
-    bool has_recursive_call = false;
-    for (int index = static_cast<int>(code.get_definition().instructions.size()) - 1; index >= 0;
-         --index) {
-      has_recursive_call |= is_recursive_tail_call(code, index);
-      if (code.instructions[index].get_opcode() == Opcode::kLoop ||
-          (index == 0 && has_recursive_call)) {
-        sites.emplace_front(code, index);
-      }
-    }
-  }
-
-  static std::list<LoopSite>& ensure_sites(const Code& code) {
-    CodeAttachment* attachment = code.get_attachment(Code::AttachmentKind::kLoops);
-    if (attachment == nullptr)
-      attachment = &code.attach(Code::AttachmentKind::kLoops, std::make_unique<LoopSites>(code));
-    return static_cast<LoopSites*>(attachment)->sites;
-  }
-
-  void trace() const override {
-    for (const LoopSite& site : sites) {
-      for (const auto& slot : site.variants_) {
-        if (const CompiledLoop* variant = slot.load()) variant->mark();
-      }
-    }
-  }
-
-  std::list<LoopSite> sites;
-};
-
-LoopSite* LoopSite::find_site(const Code& code, int head) {
-  if (!get_settings().is_enabled) return nullptr;
-  std::list<LoopSite>& sites = LoopSites::ensure_sites(code);
-  const auto site = std::ranges::find(sites, head, &LoopSite::get_head);
-  return site == sites.end() ? nullptr : &*site;
-}
-
 LoopSite::LoopSite(const Code& code, int head)
     : fuel_threshold_(get_settings().is_eager ? INT64_MAX : 0),
-      code_(code),
+      description_(get_settings().logs_decisions ? describe_site(code.get_definition(), head) : ""),
       head_(head),
       members_(find_loop_members(code, head)) {}
 
@@ -131,8 +94,7 @@ bool LoopSite::record_sample(bool is_waiting) {
   failure_count_.store(0, kRelaxed);
   credit_.store(kInitialCredit, kRelaxed);
   fuel_threshold_.store(INT64_MAX, kRelaxed);
-  // An outer loop is hot long before its own count says so.
-  code_.entry_count.store(INT32_MAX, kRelaxed);
+
   return true;
 }
 
@@ -284,39 +246,13 @@ std::string LoopSite::get_obstacle() const {
 
 void LoopSite::log_decision(std::string_view text) const {
   if (!get_settings().logs_decisions) return;
-  const CodeDefinition& definition = code_.get_definition();
-  fmt::print(stderr, "loop in {} at line {}: {}\n",
-             definition.name.is_false() ? "lambda" : get_symbol_name(definition.name),
-             definition.lines.empty() ? 0 : definition.lines[head_], text);
+  fmt::print(stderr, "{}: {}\n", description_, text);
 }
 
-void sample_loops(Machine& machine) {
-  thread_local Clock::time_point next_sample_time;
-  const Clock::time_point now = Clock::now();
-  if (now < next_sample_time || !get_settings().is_enabled) return;
-  next_sample_time = now + kSampleInterval;
-  struct {
-    boost::container::small_vector<LoopSite*, kMaxSampledFrameCount> sites;  // Innermost first.
-    int frame_count = 0;
-  } stack;
-  machine.get_stack().visit_frames([&stack](const Code& code, size_t index) {
-    for (LoopSite& site : std::views::reverse(LoopSites::ensure_sites(code))) {
-      if (site.contains_instruction(index)) stack.sites.push_back(&site);
-    }
-    return ++stack.frame_count < kMaxSampledFrameCount;
-  });
-  bool is_waiting = false;
-  for (LoopSite* site : std::views::reverse(stack.sites))
-    is_waiting |= site->record_sample(is_waiting);
-}
-
-std::vector<ScalarLoop> list_scalar_loops(const Code& code) {
-  std::vector<ScalarLoop> loops;
-  for (const LoopSite& site : LoopSites::ensure_sites(code)) {
-    std::string reason = site.get_obstacle();
-    if (!reason.empty()) loops.push_back({static_cast<size_t>(site.get_head()), std::move(reason)});
+void LoopSite::mark_variants() const {
+  for (const auto& slot : variants_) {
+    if (const CompiledLoop* variant = slot.load()) variant->mark();
   }
-  return loops;
 }
 
 }  // namespace alate::loops

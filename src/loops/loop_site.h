@@ -15,16 +15,13 @@ class Machine;
 namespace alate::loops {
 
 /// Decides when one loop of a Code is compiled and run in batches. All processes of the node share
-/// it, and it lives as long as the Code. Thread-safe; its counters are approximate.
+/// it; see site_table.h. Thread-safe; its counters are approximate.
 ///
 /// A loop is *armed* once polls have found it on the stack. Native code then calls run_batches at
 /// its head. It is disarmed, for an exponentially growing time, if it cannot be compiled or if its
 /// batches cost more than they save.
 class LoopSite {
  public:
-  /// Returns nullptr if instruction `head` starts no loop, or the loop compiler is off.
-  static LoopSite* find_site(const Code& code, int head);
-
   LoopSite(const Code& code, int head);
 
   /// Native code leaves the loop head for its poll stub when the fuel is below this word.
@@ -43,6 +40,9 @@ class LoopSite {
   /// Records that a poll found the loop running. Returns whether the loops inside it should wait
   /// for it to be compiled, which they then pass as `is_waiting`.
   bool record_sample(bool is_waiting);
+
+  /// For the node collector.
+  void mark_variants() const;
 
   int get_head() const { return head_; }
   /// Completes "the loop stayed scalar because it ...". Empty unless it is hot and did.
@@ -75,25 +75,13 @@ class LoopSite {
   /// The newest is first.
   std::array<std::atomic<const CompiledLoop*>, kMaxVariantCount> variants_ = {};
 
-  const Code& code_;
+  const std::string description_;  ///< For the log.
   const int head_;
   const std::vector<bool> members_;
 
   mutable std::mutex mutex_;  ///< Serializes compilation, and protects the following.
   int64_t compilation_count_ = 0;
   std::string obstacle_;
-
-  friend class LoopSites;
 };
-
-/// Records which loops the running process is in. Call it at polls.
-void sample_loops(Machine& machine);
-
-struct ScalarLoop {
-  size_t instruction_index;
-  std::string reason;  ///< Completes "the loop stayed scalar because it ...".
-};
-/// The hot loops of `code` that are not vectorized.
-std::vector<ScalarLoop> list_scalar_loops(const Code& code);
 
 }  // namespace alate::loops

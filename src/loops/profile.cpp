@@ -33,6 +33,10 @@ class Profiler {
   ProfileResult run_iteration(const Value* frame, int head) {
     const Code& code = ClosureRef(frame[0]).get_code();
     if (profile_.scopes.empty()) add_scope(code);
+    if (Profile::Scope& scope = profile_.scopes[0]; scope.code != &code) {
+      if (!has_same_structure(code, *scope.code)) return {};
+      record_bits(scope.has_variable_literals, true);
+    }
     profile_.register_types.resize(code.register_count);
     ++profile_.iteration_count;
     frames_[0].resize(code.register_count);
@@ -174,11 +178,12 @@ class Profiler {
       if (callee.code == code && (!body || profile_.scopes[callee.scope_index].code == body)) {
         return callee.scope_index;
       }
-      if (body == nullptr || callee.scope_index < 0 || !has_same_structure(*code, *callee.code))
+      if (body == nullptr || body != code || callee.scope_index < 0 ||
+          !has_same_structure(*code, *callee.code))
         continue;
-      bool& has_variable_floats = profile_.scopes[callee.scope_index].has_variable_floats;
-      if (!allows_new_callees_) record_bits(has_variable_floats, true);
-      if (has_variable_floats) return callee.scope_index;
+      bool& has_variable_literals = profile_.scopes[callee.scope_index].has_variable_literals;
+      if (!allows_new_callees_) record_bits(has_variable_literals, true);
+      if (has_variable_literals) return callee.scope_index;
     }
     constexpr size_t kMaxCalleeCount = 8;
     require(site.callees.size() < (allows_new_callees_ ? kMaxCalleeCount : 1),

@@ -55,7 +55,7 @@ struct Profile {
     const Code* code;
     std::vector<Site> sites;  ///< One per instruction.
     /// It also stands for any Code for which has_same_structure holds.
-    bool has_variable_floats = false;
+    bool has_variable_literals = false;
   };
 
   std::deque<Scope> scopes;  ///< The first is that of the loop's own frame.

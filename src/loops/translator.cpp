@@ -132,6 +132,7 @@ class Translator {
           graph_.add_argument(workspace::kFirstRegister + index), profile_.register_types[index]));
     }
     clear_dead_registers(frame, head, state);
+    graph_.add_check(instructions_.test_scope(state, state.registers[0], frame.scope));
     for (Promotion& promotion : model_.promotions) {
       promotion.is_written = false;
       graph_.add_check(promotion.is_writable);

@@ -151,6 +151,18 @@ def test_redefinition_takes_effect_at_once(alate):
     assert 1 < len(re.findall(r"loop in kernel .*: vectorized", result.stderr)) < 10
 
 
+def test_retyped_procedure_shares_compiled_loops(alate):
+    source = "".join(f"""
+        (define (kernel)
+          (let ((scale (lambda (x) (* x {index}.5))))
+            (map (lambda (x) (let ((y (scale (scale x)))) (lambda () (+ y {index}.25)))) (iota 99))))
+        (write (mean (map (lambda (thunk) (thunk)) (kernel))))
+        (newline)""" for index in range(30))
+    result = assert_same_as_interpreter(alate, source)
+    assert len(set(result.stdout.splitlines())) == 30
+    assert 1 < len(re.findall(r"loop in kernel .*: vectorized", result.stderr)) < 10
+
+
 def test_stores_respect_read_only_and_copy_on_write_data(alate):
     result = assert_same_as_interpreter(alate, """
         (define (double! v)

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "bytecode/code.h"
-#include "loops/loop_site.h"
+#include "loops/site_table.h"
 #include "process/accounting/account.h"
 #include "process/messaging/request.h"
 #include "process/scheduler.h"
