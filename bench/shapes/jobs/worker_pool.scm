@@ -1,0 +1,22 @@
+;; Two spawned workers per node request underlyings from the caller until none remains.
+
+(define (run-worker coordinator volatility)
+  (let loop ((profits '()))
+    (match (call coordinator 'next)
+      ((name positions)
+       (loop (cons (revalue-positions (dataset-ref name) positions volatility) profits)))
+      (#f (send coordinator (list 'total (sum-vectors profits)))))))
+
+(define (compute-profits volatility)
+  (let* ((coordinator (self))
+         (workers (map (lambda (node)
+                         (spawn-link node (lambda () (run-worker coordinator volatility))))
+                       (append (nodes) (nodes)))))
+    (let loop ((pending (zip dataset-names sub-books)) (totals '()))
+      (if (= (length totals) (length workers))
+          (sum-vectors totals)
+          (recv (('call from 'next) (where (pair? pending))
+                 (reply from (car pending))
+                 (loop (cdr pending) totals))
+                (('call from 'next) (reply from #f) (loop pending totals))
+                (('total total) (loop pending (cons total totals))))))))
