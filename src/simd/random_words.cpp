@@ -17,43 +17,39 @@ bool has_shared_generator(const Step& step) {
   return !step.sources[0].is_varying && !step.sources[1].is_varying;
 }
 
-void generate_blocks(const Step& step, RandomBlocks& blocks, int64_t count) {
-  uint64_t* const words[] = {blocks.words[0].data(), blocks.words[1].data(), blocks.words[2].data(),
-                             blocks.words[3].data()};
+/// Takes the seeds and streams from `blocks`.
+void generate_words(const Step& step, const RandomBlocks& blocks,
+                    const RandomBlocks::Lanes& counters, std::array<RandomBlocks::Lanes, 4>& words,
+                    int64_t count) {
+  uint64_t* const outputs[] = {words[0].data(), words[1].data(), words[2].data(), words[3].data()};
   math::get_array_functions(step.instruction_set)
-      .generate_blocks(blocks.keys[0].data(), blocks.keys[1].data(), blocks.keys[2].data(), words,
+      .generate_blocks(blocks.keys[0].data(), blocks.keys[1].data(), counters.data(), outputs,
                        count);
+}
+
+void generate_blocks(const Step& step, RandomBlocks& blocks, int64_t count) {
+  generate_words(step, blocks, blocks.keys[2], blocks.words, count);
   blocks.lane_count = count;
 }
 
-/// For lanes that are at different positions of one generator. Generates the blocks of only those
-/// with a nonzero word in `changes`, and only one for adjacent lanes with the same counter.
+/// For lanes that are at different offsets in their blocks of one generator. Generates the blocks
+/// of only those with a nonzero word in `changes`.
 [[gnu::noinline]] void update_shared_blocks(const Step& step, RandomBlocks& blocks,
                                             const uint64_t* changes, int64_t count) {
-  RandomBlocks new_blocks;
   std::array<uint16_t, kMaxLaneCount> changed_lanes;
-  std::array<uint16_t, kMaxLaneCount> sources;
+  RandomBlocks::Lanes counters;
   int64_t changed_count = 0;
   for (int64_t lane = 0; lane < count; ++lane) {
-    changed_lanes[changed_count] = lane;
-    changed_count += changes[lane] != 0 ? 1 : 0;
+    if (changes[lane] == 0) continue;
+    counters[changed_count] = blocks.keys[2][lane];
+    changed_lanes[changed_count++] = lane;
   }
-  int64_t last_block = -1;
-  uint64_t last_counter = UINT64_MAX;
+  std::array<RandomBlocks::Lanes, 4> words;
+  generate_words(step, blocks, counters, words, changed_count);
   for (int64_t index = 0; index < changed_count; ++index) {
-    const uint64_t counter = blocks.keys[2][changed_lanes[index]];
-    last_block += std::exchange(last_counter, counter) != counter ? 1 : 0;
-    new_blocks.keys[2][last_block] = counter;
-    sources[index] = last_block;
-  }
-  std::fill_n(new_blocks.keys[0].begin(), last_block + 1, blocks.keys[0][0]);
-  std::fill_n(new_blocks.keys[1].begin(), last_block + 1, blocks.keys[1][0]);
-  generate_blocks(step, new_blocks, last_block + 1);
-  for (int64_t index = 0; index < changed_count; ++index) {
+    const size_t lane = changed_lanes[index];
 #pragma GCC unroll 4
-    for (size_t word = 0; word < 4; ++word) {
-      blocks.words[word][changed_lanes[index]] = new_blocks.words[word][sources[index]];
-    }
+    for (size_t word = 0; word < 4; ++word) blocks.words[word][lane] = words[word][index];
   }
 }
 
@@ -72,7 +68,9 @@ void generate_blocks(const Step& step, RandomBlocks& blocks, int64_t count) {
     counters[lane] = position / 4;
   });
   if (count > blocks.lane_count || !are_all_zero(results, count)) {
-    if (count > blocks.lane_count || !has_shared_generator(step)) {
+    // With a stride that is a multiple of 4, all lanes change together.
+    if (count > blocks.lane_count || !has_shared_generator(step) ||
+        (results[0] != 0 && results[1] != 0)) {
       generate_blocks(step, blocks, count);
     } else {
       update_shared_blocks(step, blocks, results, count);
