@@ -38,11 +38,28 @@ compilation, which maps the executable memory, and 55-78 us for the second.
 
 This interpreter is slower than the prototype's, which had no masks and did not interpret uniform instructions.
 
+Then the same comparison on Scheme programs (`ALATE_LOOP_EXECUTOR`, `ALATE_LOOP_ISA`), in ms, as the range of three alternating
+runs at a load of 40:
+
+| | AVX2 interpreter | AVX2 fused | AVX-512 interpreter | AVX-512 fused |
+| --- | --- | --- | --- | --- |
+| american_tree | 53-60 | 5.2-5.8 | 26-44 | 3.7-5.7 |
+| asian_barrier | 29-47 | 21-37 | 21-30 | 13-14 |
+| bumped_greeks | 17-18 | 9.6-17 | 8.7-16 | 6.7-12 |
+| delta_gamma | 27-33 | 3.4-4.9 | 26-27 | 2.8-3.1 |
+| historical_var | 18-23 | 9.4-11 | 14-20 | 5.6-8.4 |
+| implied_volatility | 11 | 3.5-5.9 | 6.6-11 | 2.5-3.6 |
+| swap_book | 38-69 | 4.9-6.6 | 37-59 | 3.8-4.4 |
+
+A cold task is a newly evaluated lambda that makes 25,000 valuations with `bench/main_job/model.scm`. The median first run of 60
+such tasks, in three processes, took 2.1-2.5 ms without the loop compiler, 2.3-2.4 with the interpreter and 1.8-2.4 with fused code. The
+second run took 1.6-1.9, 0.36-0.43 and 0.14-0.15. Profiling and translation dominate a cold run, so the interpreter does not win even there.
+
 ## Decision
 
-Always compile; there are no tiers. Compiling book_value costs 20-30 us more than preparing it, which 3,000 valuations repay:
+Always compile the body; there are no tiers. Compiling book_value costs 20-30 us more than preparing it, which 3,000 valuations repay:
 a seventh of what the scalar tier does in 1 ms. The interpreter remains for CPUs without AVX2, for an OS that refuses executable
-memory, and as the primitives of fused code.
+memory, as the primitives of fused code, and for the setup stage of a loop whose batches are long.
 
 ## Details, and what each gained
 
@@ -60,10 +77,35 @@ memory, and as the primitives of fused code.
 - **Division by a uniform divisor** multiplies by its reciprocal: integer_hash from 8.2 ns to 5.2.
 - **Random words.** Each lane keeps its Philox block for four draws. For lanes that share a generator, generating
   only the changed blocks took 5.4 ns per draw, of which half was scalar bookkeeping. A separate path for
-  consecutive positions takes 2.6-3.1.
+  consecutive positions takes 2.6-3.1. Skipping the bookkeeping when all lanes change took heston_monte_carlo from 5.4 ms to 3.5,
+  in a build that had other changes too; the profile had attributed 15% to it.
+- **Packing the active lanes** of a math call under a branch, once at most half are active. At a threshold of three quarters,
+  asian_barrier was about 7% slower than without packing, which is within the noise. Its gain alone was not measured. Packing by a loop's
+  own mask gained nothing on implied_volatility, and is unsound if a finished lane uses the values of its last pass.
+
+The following figures are the best of five to seven alternating runs of the Scheme kernels. The worst runs were up to twice as long.
+
+| Change | Effect, ms |
+| --- | --- |
+| Branching on flags, and gathers by scalar loads | None: swap_book 4.4 to 4.6, and 5.0 to 4.7 in another series. Both are kept: the code is shorter, and microcode makes gathers slow on some Intel CPUs (not measured here). |
+| While loops, and dropping masks that a check implies | swap_book 4.7 to 4.0; american_tree 4.1 to 4.0 |
+| Memory operands, and one instruction for fuel | None |
+| Integer registers that survive a lane loop | american_tree 4.1 to 3.7; swap_book 4.0 to 3.8 |
+| Allocating a batch's objects as one block | bumped_greeks 6.3 to 5.7 |
+| No reloads in `InterruptedFrames::publish`, and no copy of the `Invocation` | delta_gamma 2.67 to 2.59 |
+
+## What limits the in-place kernels
+
+Numba runs delta_gamma in 1.6 ms and american_tree in 1.4. Neither reaches 0.7 of that.
+
+- **delta_gamma** takes 2.6 ms. The same loop in C, with rows aligned like f64vectors, takes 2.07, because the rows are in L2. Aligning the output
+  gave 1.97, so peeling was not built. The other 60-90 ns per entry are spread over publishing the frames, the setup, the commit and the exit through the interpreter.
+- **american_tree** takes 3.7 ms with one option in each lane. In C that order takes 2.1 ms at 32 lanes, whose 256 KB are in L2, and 1.64 at 8 lanes. Generated
+  code had a fixed 2.5 ns per node for its indexes and checks, and took 6.8, 4.9, 4.0, 3.6 and 3.6 ms at 8 to 128 lanes. Numba's order, along a level, would pay 50,000 entries.
+  Closing the gap needs an outer loop that stays in generated code around a vectorized inner one.
 
 ## Testing
 
 `tests/unit/simd` compares every executor and instruction set with a direct evaluator on seeded random programs. It found that a value from
-before the body lost its register in the second batch. It missed that a uniform check reported an iteration of the first batch,
+before the body lost its register in the second batch, and a missing multiplication in constant division. It missed that a uniform check reported an iteration of the first batch,
 because generated checks in a region always had a mask; reading the caller found that.
