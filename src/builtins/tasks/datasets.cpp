@@ -149,7 +149,7 @@ Value list_dataset_names(CallContext& call, Value prefix) {
       [&](auto on_done) { get_datasets().list_datasets(text, on_done); }, {.is_restartable = true});
   if (!result) return call.suspend();
   if (const auto* failure = std::get_if<Failure>(&*result)) throw make_failure_error(*failure);
-  std::deque<ListedDataset>& datasets = *std::get<0>(*result);
+  std::deque<ListedDataset> datasets = *std::get<0>(*result);
   std::ranges::stable_sort(datasets, {}, &ListedDataset::first_revision);
   ListBuilder list(call.get_heap());
   for (const auto& [revision, name] : datasets) {

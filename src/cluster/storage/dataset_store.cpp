@@ -19,6 +19,8 @@ constexpr Duration kAvoidanceDuration = 10s;
 constexpr Duration kQuorumCheckDelay = 500ms;
 /// Holders learn of a drop from their watches too, so a silent one is not awaited.
 constexpr Duration kReleaseTimeout = 500ms;
+/// Each task of a map may ask for the latest version of a dataset.
+constexpr Duration kMinListingInterval = 3ms;
 
 }  // namespace
 
@@ -217,8 +219,20 @@ void DatasetStore::list_holders(const std::string& name,
   });
 }
 
-void DatasetStore::list_datasets(const std::string& prefix,
-                                 const std::function<void(const ListResult&)>& on_done) {
+void DatasetStore::list_datasets(const std::string& prefix, const ListCallback& on_done) {
+  const auto [entry, is_new] = waiting_listings_.try_emplace(prefix);
+  if (!is_new) return entry->second.push_back(on_done);
+  context_.endpoint.start_timer(kMinListingInterval, [this, prefix] {
+    std::vector<ListCallback> callbacks = std::move(waiting_listings_.extract(prefix).mapped());
+    if (callbacks.empty()) return;
+    list_datasets(prefix, [callbacks = std::move(callbacks)](const ListResult& result) {
+      for (const ListCallback& callback : callbacks) callback(result);
+    });
+  });
+  read_listing(prefix, on_done);
+}
+
+void DatasetStore::read_listing(const std::string& prefix, const ListCallback& on_done) {
   const auto datasets = std::make_shared<std::deque<ListedDataset>>();
   const auto add_dataset = [datasets,
                             name_offset = get_dataset_key("").size()](const CatalogEntry& entry) {

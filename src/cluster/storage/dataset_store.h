@@ -25,7 +25,8 @@ class DatasetStore {
   using FetchResult = ValueResult;
   using FetchCallback = ValueCallback;
   using HolderListResult = std::variant<std::vector<NodeId>, Failure>;
-  using ListResult = std::variant<std::shared_ptr<std::deque<ListedDataset>>, Failure>;
+  using ListResult = std::variant<std::shared_ptr<const std::deque<ListedDataset>>, Failure>;
+  using ListCallback = std::function<void(const ListResult&)>;
 
   DatasetStore(const StorageContext& context, DatasetLocator& locator, DatasetLoader& loader,
                DatasetHolder& holder, ExtraHolders& extra_holders)
@@ -55,9 +56,9 @@ class DatasetStore {
   /// The nodes that have the value in memory. It waits for those that are loading it.
   void list_holders(const std::string& name,
                     const std::function<void(const HolderListResult&)>& on_done);
-  /// The datasets whose names start with `prefix`, sorted by name.
-  void list_datasets(const std::string& prefix,
-                     const std::function<void(const ListResult&)>& on_done);
+  /// The datasets whose names start with `prefix`, sorted by name. Concurrent calls share a read of
+  /// the catalog that starts after all of them.
+  void list_datasets(const std::string& prefix, const ListCallback& on_done);
 
   /// The value if it is in this node's memory as a holder, else null.
   const Payload* find_held_value(const std::string& name) const { return holder_.find_value(name); }
@@ -82,6 +83,7 @@ class DatasetStore {
   void drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done);
   void release_holders(const DatasetRecord& record, Revision revision,
                        const CompletionCallback& on_done);
+  void read_listing(const std::string& prefix, const ListCallback& on_done);
   void read_and_drop(const std::string& name, const std::string& user,
                      const CompletionCallback& on_done);
 
@@ -91,6 +93,7 @@ class DatasetStore {
   ExtraHolders& extra_holders_;
   DatasetCache cache_;
   std::atomic<uint64_t> removal_count_ = 0;
+  std::map<std::string, std::vector<ListCallback>> waiting_listings_;
   std::map<NodeId, PlacementHistory> placement_history_;
 };
 

@@ -232,6 +232,17 @@ TEST(Datasets, AreListedByPrefixWithTheRevisionOfTheirFirstPut) {
   EXPECT_LT(listed[1].first_revision, listed[0].first_revision);
 }
 
+TEST(Datasets, ShareAListingOnlyIfItStartsAfterTheCall) {
+  TaskCluster cluster(3);
+  std::vector<DatasetStore::ListResult> results;
+  for (int count = 0; count < 3; ++count)
+    cluster.client->datasets.list_datasets("",
+                                           [&](const auto& result) { results.push_back(result); });
+  ASSERT_TRUE(cluster.network.run_until([&] { return results.size() == 3; }));
+  EXPECT_NE(std::get<0>(results[0]), std::get<0>(results[1]));
+  EXPECT_EQ(std::get<0>(results[1]), std::get<0>(results[2]));
+}
+
 TEST(Datasets, GainNoHolderOnABusyNode) {
   TaskCluster cluster(6);
   for (TaskNode* server : cluster.servers) server->storage_host.is_idle = false;
