@@ -298,7 +298,7 @@ AttemptRequest& get_current_attempt() {
 }
 
 Value get_task_procedure(CallContext& call) {
-  if (wait_for_result_backlog(get_process(call).get_account().get_share(), get_current_pid())) {
+  if (wait_for_result_backlog(get_process(call).get_account(), get_current_pid())) {
     return call.suspend();
   }
   const AttemptRequest& attempt = get_current_attempt();

@@ -256,8 +256,12 @@ void TaskExecutor::handle_flush() {
     });
     if (sent_count > 0) services_.endpoint.send_frame(caller, ServiceId::kTaskDispatcher, frame);
     if (!retained.empty()) {
+      const bool has_charge = std::ranges::any_of(
+          retained, [](const Result& result) { return result.charge != nullptr; });
       services_.endpoint.retain_until_acknowledged(
           caller, std::make_shared<std::vector<Result>>(std::move(retained)));
+      // Further tasks may wait for the charges, so the acknowledgement must not be delayed.
+      if (has_charge) services_.endpoint.call_when_acknowledged(caller, [](bool) {});
     }
     if (results.empty()) unsent_results_.erase(caller);
   }

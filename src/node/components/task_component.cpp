@@ -22,6 +22,8 @@ namespace {
 constexpr size_t kAttemptBytes = 3072;
 /// About what the task was charged while it ran.
 constexpr size_t kMaxUnchargedResultBytes = 6 << 10;
+/// A smaller result is no part of the result backlog, because the windows of its tasks bound it.
+constexpr size_t kMaxUncountedResultBytes = 1 << 10;
 /// Of the attained service in a task context.
 constexpr Duration kServiceUnit = std::chrono::milliseconds(1);
 
@@ -196,8 +198,11 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
   auto [result_kind, result] =
       encode_result(Worker::get_current().get_heap(), kind, value, summand_index);
   std::shared_ptr<void> charge;
-  if (const size_t size = compute_payload_size(result); size > kMaxUnchargedResultBytes) {
+  const size_t size = compute_payload_size(result);
+  if (size > kMaxUncountedResultBytes) {
     charge = add_to_result_backlog(get_runtime(), owner.get_account().get_share(), size);
+  }
+  if (size > kMaxUnchargedResultBytes) {
     // Tasks that are already running are held back by a review, if many finish at once.
     uncharged_shared_bytes += result.bytes.size();
   }

@@ -97,11 +97,12 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
   // The state of memory_review.cpp and result_backlog.cpp.
   std::atomic<size_t> result_backlog_bytes = 0;
   std::atomic<bool> is_under_review = false;
-  std::mutex mutex;  ///< Guards the end of a review, and the next three members.
+  std::mutex mutex;  ///< Guards the end of a review, and the next four members.
   /// By the bits of a pid, roughly what the process has lately added to the shared space.
   boost::unordered_flat_map<uint64_t, size_t> recent_bytes_by_pid;
   std::vector<Value> suspended_pids;
   std::vector<Value> unstarted_task_pids;
+  size_t awaited_backlog_bytes = 0;  ///< Those are woken once the backlog is no larger.
 
  private:
   static constexpr std::memory_order kOrder = std::memory_order_relaxed;

@@ -3,11 +3,22 @@
 namespace alate {
 namespace {
 
-size_t get_max_backlog(const MemoryShare& share) { return share.get_limit() / 8; }
+/// An account with more service is batch work, whose results must not queue ahead of others'
+/// frames.
+constexpr std::chrono::milliseconds kMaxInteractiveService{50};
+constexpr size_t kMaxInteractiveBacklog = 8 << 20;
+constexpr size_t kMaxBatchBacklog = 256 << 10;
+
+size_t get_max_backlog(Account& account) {
+  const bool is_batch = account.get_service().get_time() > kMaxInteractiveService;
+  return std::min(account.get_memory_limit() / 8,
+                  is_batch ? kMaxBatchBacklog : kMaxInteractiveBacklog);
+}
 
 void remove_from_backlog(Runtime& runtime, MemoryShare& share, size_t byte_count) {
   std::unique_lock guard(share.mutex);
-  if ((share.result_backlog_bytes -= byte_count) > get_max_backlog(share) / 2) return;
+  if ((share.result_backlog_bytes -= byte_count) > share.awaited_backlog_bytes) return;
+  share.awaited_backlog_bytes = 0;
   const std::vector<Value> pids = std::exchange(share.unstarted_task_pids, {});
   guard.unlock();
   for (const Value pid : pids) runtime.wake_process(pid);
@@ -25,10 +36,13 @@ std::shared_ptr<void> add_to_result_backlog(Runtime& runtime, MemoryShare& share
           }};
 }
 
-bool wait_for_result_backlog(MemoryShare& share, Value pid) {
+bool wait_for_result_backlog(Account& account, Value pid) {
+  MemoryShare& share = account.get_share();
   if (share.result_backlog_bytes == 0) return false;
   const std::lock_guard guard(share.mutex);
-  if (share.result_backlog_bytes <= get_max_backlog(share)) return false;
+  const size_t max_bytes = get_max_backlog(account);
+  if (share.result_backlog_bytes <= max_bytes) return false;
+  share.awaited_backlog_bytes = std::max(share.awaited_backlog_bytes, max_bytes / 4 * 3);
   share.unstarted_task_pids.push_back(pid);
   return true;
 }

@@ -11,7 +11,8 @@ namespace alate {
 std::shared_ptr<void> add_to_result_backlog(Runtime& runtime, MemoryShare& share,
                                             size_t byte_count);
 
-/// If the backlog of `share` is full, arranges for `pid` to be woken later and returns true.
-bool wait_for_result_backlog(MemoryShare& share, Value pid);
+/// If the backlog of the account's share is full, arranges for `pid` to be woken later and returns
+/// true.
+bool wait_for_result_backlog(Account& account, Value pid);
 
 }  // namespace alate
