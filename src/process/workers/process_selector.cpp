@@ -10,11 +10,12 @@ constexpr size_t kLongQueueSize = 256;
 constexpr RunClass kClassRotation[] = {RunClass::kWoken, RunClass::kPreempted, RunClass::kWoken,
                                        RunClass::kUnstarted};
 
+/// An account with less service, such as a feed, takes no core token from another.
+constexpr Duration kFeedService = 2ms;
 /// An account with less service runs even without a core token.
 constexpr Duration kInteractiveService = 20ms;
 /// An account with more runs in the OS's idle class.
 constexpr Duration kBatchService = 40ms;
-constexpr Duration kBriefWorkDuration = 700us;
 /// An account waits for its own stall for this long, so that ordinary collections do not give it
 /// more threads than `--threads`.
 constexpr Duration kOwnStallTimeout = 10ms;
@@ -45,14 +46,13 @@ void ProcessSelector::rebalance_work(const Account* running, Instant now) {
   }
 
   const Duration service = rank.account_service;
-  // Brief work ends before a displaced holder would notice, and would leave the token unused.
-  const bool is_long_work =
-      service > kInteractiveService || now - busy_since_ >= kBriefWorkDuration;
+  const bool is_long_work = service > kFeedService;
   const bool has_token = core_lease_.acquire_token(service, now, is_long_work);
   if (is_long_work) core_lease_.move_to_unshared_cpu(now);
   // Linux wakes threads on a CPU in the idle class even if another is free, which delays them.
-  priority_.set_idle_class(core_lease_.is_machine_busy() && has_token && service > kBatchService,
-                           now);
+  // A starved worker may also hold a lock that the node's other workers need.
+  const bool may_be_idle = core_lease_.is_machine_busy() && pool_.get_slots().size() == 1;
+  priority_.set_idle_class(may_be_idle && has_token && service > kBatchService, now);
   policy_.service_limit = has_token ? Duration::max() : kInteractiveService;
 }
 
@@ -80,10 +80,7 @@ void ProcessSelector::begin_idle_period(Instant now) {
   priority_.set_idle_class(false, now);
 }
 
-void ProcessSelector::end_idle_period(Instant now) {
-  slice_end_ = now + kTimeSlice;
-  busy_since_ = now;
-}
+void ProcessSelector::end_idle_period(Instant now) { slice_end_ = now + kTimeSlice; }
 
 bool ProcessSelector::acquire_queued_work(Instant now) {
   if (status_.is_spare && !get_first_rank(nullptr).has_account()) {

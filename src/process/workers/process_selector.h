@@ -49,7 +49,6 @@ class ProcessSelector {
   CoreLease core_lease_;
   ThreadPriority priority_;
   Instant slice_end_;
-  Instant busy_since_;
   uint64_t slice_count_ = 0;
   bool has_slice_ended_ = false;
 };
