@@ -149,7 +149,8 @@ class TaskRelay final : public Service {
   std::deque<std::pair<Instant, AttemptId>> local_starts_;
   bool is_detachment_scheduled_ = false;
   TimerId tick_timer_;
-  Instant send_time_;  // Of the latest attempt.
+  Instant send_time_;            // Of the latest attempt.
+  AttemptId next_checked_id_{};  // Where report_silent_hops continues.
   bool has_reported_silence_ = false;
 };
 

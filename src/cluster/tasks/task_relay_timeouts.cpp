@@ -13,7 +13,8 @@ using namespace std::chrono_literals;
 constexpr Duration kMinTickInterval = 4ms;
 constexpr Duration kMaxTickInterval = 100ms;
 constexpr Duration kMaxTickDelay = 6ms;
-constexpr Duration kTickTimePerRoute = 500ns;
+/// A longer hold of the node's lock would make this node seem silent to others.
+constexpr size_t kMaxRoutesPerTick = 2048;
 /// By then, a short hedge has finished. A longer one is cancelled.
 constexpr Duration kRecoveryDelay = 50ms;
 /// The failure of a relay loses at most this much of each attempt's work.
@@ -22,12 +23,10 @@ constexpr size_t kMaxDetachmentsPerStep = 1024;
 
 }  // namespace
 
-// A tick may visit every route, so its interval grows with their number.
 void TaskRelay::schedule_tick() {
   Endpoint& endpoint = services_.endpoint;
   const Instant now = endpoint.get_now();
-  const Duration delay = std::clamp((now - send_time_) / 16, kMinTickInterval, kMaxTickInterval) +
-                         std::ssize(routes_) * kTickTimePerRoute;
+  const Duration delay = std::clamp((now - send_time_) / 16, kMinTickInterval, kMaxTickInterval);
   if (routes_.empty() || (tick_timer_ != TimerId() && tick_timer_.first <= now + delay)) return;
   endpoint.cancel_timer(tick_timer_);
   tick_timer_ = endpoint.start_timer(delay, [this] { handle_tick(); });
@@ -38,7 +37,9 @@ void TaskRelay::handle_tick() {
   // After a stall of this node, the answers may be among the packets that it has not read yet.
   const bool is_on_time =
       services_.endpoint.get_now() - std::exchange(tick_timer_, {}).first < kMaxTickDelay;
-  if ((peers_.probe_busy_peers() || has_reported_silence_) && is_on_time) report_silent_hops();
+  if ((peers_.probe_busy_peers() || has_reported_silence_ || next_checked_id_ != AttemptId()) &&
+      is_on_time)
+    report_silent_hops();
   schedule_tick();
 }
 
@@ -47,8 +48,10 @@ void TaskRelay::report_silent_hops() {
   // On a client's slow link, an answer can wait behind the results of other nodes.
   const Instant latest_progress_time =
       services_.servers.is_on_client() ? now - peers_.get_probe_timeout() : now;
-  has_reported_silence_ = false;
-  for (auto& [id, route] : routes_) {
+  if (next_checked_id_ == AttemptId()) has_reported_silence_ = false;
+  auto entry = routes_.lower_bound(next_checked_id_);
+  for (size_t count = 0; entry != routes_.end() && count < kMaxRoutesPerTick; ++entry, ++count) {
+    auto& [id, route] = *entry;
     const Duration silence = peers_.get_overdue_duration(route.next_hop);
     const bool was_reported = route.reported_silence > Duration::zero();
     // The longer a task has run, the longer a silence it takes to start it again. The report is
@@ -68,6 +71,7 @@ void TaskRelay::report_silent_hops() {
     }
     has_reported_silence_ |= route.reported_silence > Duration::zero();
   }
+  next_checked_id_ = entry != routes_.end() ? entry->first : AttemptId();
 }
 
 void TaskRelay::schedule_detachment() {
