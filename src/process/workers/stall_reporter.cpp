@@ -28,7 +28,7 @@ bool StallReporter::report_progress(Instant service_time) {
 }
 
 void StallReporter::update_timer(UsageMeter& meter, Instant now) {
-  const bool is_watched = meter.get_account()->is_watched(now);
+  const bool is_watched = watches_accounts_ && meter.get_account()->is_watched(now);
   const auto [timeout, step] = is_watched ? kWatchedSetting : kDefaultSetting;
   const Duration remaining = deadline_ - now;
   if (remaining >= timeout && remaining <= timeout + step) return;

@@ -10,7 +10,8 @@ namespace alate {
 /// where noted.
 class StallReporter {
  public:
-  StallReporter(WorkerPool& pool, WorkerStatus& status) : pool_(pool), status_(status) {}
+  StallReporter(WorkerPool& pool, const WorkerSlot& slot, WorkerStatus& status)
+      : pool_(pool), status_(status), watches_accounts_(&slot == pool.get_slots().data()) {}
 
   /// Expires when the worker is late. Thread-safe.
   const DeadlineTimer& get_timer() const { return timer_; }
@@ -26,6 +27,9 @@ class StallReporter {
  private:
   WorkerPool& pool_;
   WorkerStatus& status_;
+  // One run queue that is relieved promptly keeps the node responsive. On the others, a short timer
+  // would only add a spare thread whenever the OS preempts a worker.
+  const bool watches_accounts_;
   DeadlineTimer timer_;
   Instant deadline_ = Instant::max();
 };

@@ -99,7 +99,8 @@ void Watchdog::adjust_priority(Worker& worker, const Sample& previous, const Sam
   const Duration cpu_time = current.cpu_time - previous.cpu_time;
   const bool is_starved = cpu_time < elapsed / 16;
   const bool shares_cpu = cpu_time < elapsed * 7 / 8 && !runtime_.core_tokens.get_tokens().empty();
-  if (!is_starved && shares_cpu && current.time - current.last_service > kMaxInteractiveStall)
+  if (!is_starved && shares_cpu && runtime_.pool.get_slots().size() == 1 &&
+      current.time - current.last_service > kMaxInteractiveStall)
     priority.impose_idle_class(current.time);
   if (is_starved || !worker.get_status().is_stalled()) priority.restore_normal_class(current.time);
 }

@@ -9,8 +9,8 @@ namespace alate {
 /// and makes spare workers serve their run queues, the timers and the network meanwhile.
 ///
 /// Each busy worker keeps a DeadlineTimer ahead of itself, so the thread sleeps until one is late.
-/// That takes 5 to 20 ms, or about 1 ms for a *watched* account: one that has lately computed for a
-/// millisecond without a safepoint. See journal/long-builtins.md.
+/// That takes 5 to 20 ms, or about 1 ms for a *watched* account on the first run queue: one that
+/// has lately computed for a millisecond without a safepoint. See journal/long-builtins.md.
 class Watchdog {
  public:
   /// A worker that has not reached a safepoint for this long may be marked as stalled.
@@ -40,8 +40,8 @@ class Watchdog {
   void adjust_priority(Worker& worker, const Sample& previous, const Sample& current);
   void relieve_worker(Worker& worker);
   void add_spare_worker(WorkerSlot& slot);
-  /// Returns whether it has polled.
   void trim_if_over_budget(Instant now);
+  /// Returns whether it has polled.
   bool poll_if_overdue(Instant now);
 
   Runtime& runtime_;

@@ -21,7 +21,7 @@ Worker::Worker(Runtime& runtime, WorkerSlot& slot, WorkerStatus& status)
       status_(status),
       machine_(*this),
       selector_(runtime, slot, status),
-      stall_reporter_(runtime.pool, status),
+      stall_reporter_(runtime.pool, slot, status),
       idle_waiter_(runtime, slot, status, selector_, stall_reporter_) {}
 
 void Worker::run_until_stopped() {
