@@ -26,12 +26,12 @@
     ((procedure first . rest) (%tail-apply procedure (cons first (apply cons* rest))))))
 
 ;; Applies `operator` by a loop, which the native tier compiles to inline arithmetic. A list that is
-;; short, improper or possibly circular takes the general path.
+;; empty, improper or possibly circular takes the general path.
 (define-syntax %apply-associative
   (syntax-rules ()
     ((_ operator arguments)
-     (if (and (pair? arguments) (pair? (cdr arguments)))
-         (let loop ((result (car arguments)) (rest (cdr arguments)) (remaining 30000000))
+     (if (pair? arguments)
+         (let loop ((result (operator (car arguments))) (rest (cdr arguments)) (remaining 30000000))
            (cond ((null? rest) result)
                  ((and (pair? rest) (> remaining 0))
                   (loop (operator result (car rest)) (cdr rest) (- remaining 1)))

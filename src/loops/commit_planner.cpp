@@ -58,7 +58,8 @@ class CommitPlanner {
     if (!is_new) return index;
     const VirtualObject& object = translation_.model.objects[term.index];
     if (object.type == ObjectType::kRng) throw Unsupported{"keeps a generator that it creates"};
-    if (!families_.insert(translation_.model.find_family(term.index)).second) {
+    if (object.is_heap_copy ||
+        !families_.insert(translation_.model.find_family(term.index)).second) {
       throw Unsupported{"keeps objects that may be identical on some paths"};
     }
     const auto& fields = translation_.final_state.fields;

@@ -213,6 +213,10 @@ CompiledLoop::Batch CompiledLoop::run_batch(CallContext& call, Value* frame) con
     costs = measure_costs(words, batch.iteration_count);
     adapt_batch_size(costs);
   }
+  // The interpreter runs the iteration that has failed, and the next one enters again.
+  constexpr double kInterpreterFactor = 10;
+  if (batch.outcome == Outcome::kFailed)
+    batch.gain -= 2 * costs.entry + std::min(kInterpreterFactor * costs.scalar_iteration, 1e3);
   batch.scalar_time = costs.scalar_iteration * static_cast<double>(batch.iteration_count);
   batch.gain += costs.estimate_gain(batch.iteration_count) -
                 costs.lane * static_cast<double>(body_count - batch.iteration_count);

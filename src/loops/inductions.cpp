@@ -72,6 +72,8 @@ class LimitFinder {
       return graph_.add_or(count_while_at_least(*right, *left, 1),
                            count_while_at_least(*left, *right, 1));
     }
+    if (node.opcode == kEqual && left->stride == right->stride)
+      return graph_.add_and(unlimited_, graph_.add_node(kEqual, left->base, right->base));
     if (node.opcode != kLessUnsigned || !expected) return kNoNode;
     lower_limit(graph_, schedule_,
                 count_while_at_least(*left, {Graph::kFalseNode, Graph::kFalseNode}, 0));
@@ -114,6 +116,18 @@ void find_inductions(Translation& translation, Schedule& schedule) {
     schedule.inductions[graph[id].operands[1]] = id;
     graph[id].opcode = kIteration;
     graph[id].operands[1] = step;
+  }
+  // A variable that is assigned the next value of an induction equals it, once that has happened.
+  for (NodeId id = 0; id < graph.get_node_count(); ++id) {
+    const auto [initial, next, unused] = graph[id].operands;
+    if (graph[id].opcode != kPhi || graph[id].predicate != Graph::kEachIteration ||
+        !schedule.inductions.contains(next))
+      continue;
+    const auto [base, step, none] = graph[schedule.inductions[next]].operands;
+    lower_limit(graph, schedule,
+                graph.add_and(schedule.iteration_limit, graph.add_node(kEqual, initial, base)));
+    graph[id].opcode = kIteration;
+    graph[id].operands = {base, step, kNoNode};
   }
 }
 

@@ -15,6 +15,26 @@ std::vector<Term> read_registers(const State& state, size_t first, size_t count)
   return {state.registers.begin() + first, state.registers.begin() + first + count};
 }
 
+Term InstructionTranslator::load_dynamic_register(int64_t index, TypeSet types) {
+  return add_callback(graph_, callbacks::kGetDynamicRegister, types, add_tagged_integer(index));
+}
+
+Term InstructionTranslator::read_parameter(const Profile::Site& site, const State& state,
+                                           const Term& parameter) {
+  if (Term bindings = model_.get_iteration_field(state, ObjectModel::kParameters);
+      bindings != Term{}) {
+    const Term key = model_.load_slot(state, parameter, ObjectType::kParameter, 0);
+    if (const auto binding = model_.find_association(state, bindings, key, site.last_length)) {
+      return model_.load_slot(state, *binding, kPairType, 1, site.types);
+    }
+    graph_.add_check(model_.test_identity(
+        state, bindings,
+        load_dynamic_register(static_cast<int64_t>(DynamicRegister::kParameters), 0)));
+  }
+  return add_callback(graph_, callbacks::kFindParameterValue, site.types,
+                      convert_to_tagged_node(graph_, parameter));
+}
+
 NodeId InstructionTranslator::load_code(const State& state, const Term& closure) {
   return model_.load_slot(state, closure, ObjectType::kClosure, ClosureRef::kCodeSlot).get_node();
 }
@@ -92,10 +112,18 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
     case Opcode::kLoadGlobal:
     case Opcode::kLoadGlobalCell:
       return load_global(site, instruction, state);
+    case Opcode::kStoreDynamic:
+      if (static_cast<DynamicRegister>(c) != DynamicRegister::kParameters) break;
+      state.set_field(model_.promoted_count, ObjectModel::kParameters,
+                      operands[0] == load_dynamic_register(c, 0) ? Term{} : operands[0]);
+      return {};
     case Opcode::kLoadDynamic:
+      if (const Term& parameters = model_.get_iteration_field(state, ObjectModel::kParameters);
+          parameters != Term{} && static_cast<DynamicRegister>(c) == DynamicRegister::kParameters) {
+        return parameters;
+      }
       model_.loads_read_clock |= static_cast<DynamicRegister>(c) == DynamicRegister::kReadClock;
-      return add_callback(graph_, callbacks::kGetDynamicRegister, site.types,
-                          add_tagged_integer(c));
+      return load_dynamic_register(c, site.types);
     case Opcode::kMakeClosure:
       return make_closure(scope, instruction, state);
     case Opcode::kSetFree:
@@ -125,7 +153,6 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
       return call_builtin(site, state, get_called_builtin(code, operand),
                           read_registers(state, instruction.get_b(), operand.argument_count));
     }
-    case Opcode::kStoreDynamic:
     case Opcode::kCaptureFrames:
     case Opcode::kReturnToFrames:
       break;

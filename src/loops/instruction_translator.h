@@ -18,6 +18,8 @@ class InstructionTranslator {
   Term call_builtin(const Profile::Site& site, State& state, const Builtin& builtin,
                     std::span<const Term> arguments);
 
+  Term read_parameter(const Profile::Site& site, const State& state, const Term& parameter);
+
   NodeId test_callee(const State& state, const Term& procedure, const Profile::Callee& callee);
   /// Whether `procedure` has code that `scope` stands for.
   NodeId test_scope(const State& state, const Term& procedure, const Profile::Scope& scope);
@@ -26,6 +28,7 @@ class InstructionTranslator {
 
  private:
   NodeId add_tagged_integer(int64_t number);
+  Term load_dynamic_register(int64_t index, TypeSet types);
   NodeId load_code(const State& state, const Term& closure);
   Term load_environment_slot(const State& state, size_t slot, TypeSet types);
   Term load_global(const Profile::Site& site, Instruction instruction, const State& state);

@@ -136,6 +136,11 @@ Term select_value(IntrinsicCall& call) {
                                call.site.types);
 }
 
+template <size_t kIndex>
+Term load_parameter_field(IntrinsicCall& call) {
+  return call.model.load_slot(call.state, call.arguments[0], kParameter, kIndex);
+}
+
 Term require_cell(IntrinsicCall& call) {
   call.graph.add_check(test_type<kVariable>(call).get_node());
   return make_constant_term(call.graph, kUnspecified);
@@ -180,6 +185,8 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"set-box!", store_field<kBox, 0>, Effect::kWritesObject},
     {"%variable-ref", load_cell<kVariable>, Effect::kReadsCell},
     {"%variable-set!", store_field<kVariable, 0>, Effect::kWritesObject},
+    {"%parameter-key", load_parameter_field<0>},
+    {"%parameter-converter", load_parameter_field<2>},
     {"%require-cell", require_cell},
     {"%holder-ref", read_holder},
     {"%join-reads", join_read_sets},

@@ -11,6 +11,7 @@ enum class Effect : uint8_t {
   kNone,
   kAllocatesArray,  ///< The argument is the length.
   kReadsSequences,  ///< It reads all elements of its one or two arguments.
+  kSearchesList,    ///< It is a key, for the association list in the second.
   kReadsCell,       ///< This is a request to another process if the cell is shared.
   kWritesObject,
   kWritesElement,  ///< The second argument is the index.

@@ -57,6 +57,17 @@ Merger::Widening Merger::widen_part(Shape& shape, const State& first_state, cons
   return result;
 }
 
+Shape Merger::make_variable_shape(const State& state, const Term& term) const {
+  Shape shape(term);
+  shape.is_variable = true;
+  shape.representation = term.representation;
+  shape.types = term.types;
+  if (!term.is_virtual()) return shape;
+  for (const Term& field : state.get_fields(term))
+    shape.fields.push_back(make_variable_shape(state, field));
+  return shape;
+}
+
 void Merger::flatten_term(const Shape& shape, const State& state, const Term& term,
                           std::vector<NodeId>& nodes) {
   if (!shape.is_variable) return;
@@ -77,6 +88,7 @@ void Merger::flatten_term(const Shape& shape, const State& state, const Term& te
     }
     default:
       model_.record_copy(shape.first.index, term.index);
+      model_.objects[shape.first.index].is_heap_copy |= model_.objects[term.index].is_heap_copy;
       for (size_t index = 0; index < shape.fields.size(); ++index) {
         flatten_term(shape.fields[index], state, state.get_fields(term)[index], nodes);
       }

@@ -25,6 +25,8 @@ class Merger {
   /// Makes `shape`, whose first value is in `first_state`, also cover `term`.
   Widening widen_shape(Shape& shape, const State& first_state, const State& state,
                        const Term& term);
+  /// A shape in which each part of `term` varies.
+  Shape make_variable_shape(const State& state, const Term& term) const;
   /// Converts `term` to `shape` on its own path, and appends the nodes that vary.
   void flatten_term(const Shape& shape, const State& state, const Term& term,
                     std::vector<NodeId>& nodes);

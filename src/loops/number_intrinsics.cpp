@@ -256,6 +256,23 @@ Term divide_integers(IntrinsicCall& call) {
   return kOperation == kQuotient ? check_fixnum(graph, result) : Term::make_fixnum(result);
 }
 
+Term compute_floored_quotient(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  const NodeId is_rounded_up =
+      graph.add_not(graph.add_node(kEqual, divide_integers<kModulo>(call).get_node(),
+                                   divide_integers<kRemainder>(call).get_node()));
+  return Term::make_fixnum(
+      graph.add_node(kSubtract, divide_integers<kQuotient>(call).get_node(),
+                     graph.add_select(is_rounded_up, graph.add_constant(1), Graph::kFalseNode)));
+}
+
+template <auto kComputeQuotient, Operation kRemainderOperation>
+Term divide_with_remainder(IntrinsicCall& call) {
+  return call.model.make_object(
+      call.state, ObjectType::kMultipleValues,
+      {kComputeQuotient(call), divide_integers<kRemainderOperation>(call)});
+}
+
 template <Operation kOperation>
 Term combine_bits(IntrinsicCall& call) {
   NodeId result = kOperation == kAnd ? Graph::kTrueNode : Graph::kFalseNode;
@@ -378,6 +395,9 @@ constexpr Intrinsic kNumberIntrinsics[] = {
     {"truncate-quotient", divide_integers<kQuotient>},
     {"remainder", divide_integers<kRemainder>},
     {"truncate-remainder", divide_integers<kRemainder>},
+    {"floor-quotient", compute_floored_quotient},
+    {"floor/", divide_with_remainder<compute_floored_quotient, kModulo>},
+    {"truncate/", divide_with_remainder<divide_integers<kQuotient>, kRemainder>},
     {"modulo", divide_integers<kModulo>},
     {"floor-remainder", divide_integers<kModulo>},
     {"bitwise-and", combine_bits<kAnd>},

@@ -105,8 +105,11 @@ NodeId ObjectModel::test_identity(const State& state, const Term& left, const Te
           objects[first.index].family >= 0 && objects[second.index].family >= 0) {
         throw Unsupported{"compares objects that it allocated on different paths"};
       }
-      if (first.is_tagged() && has_layout(second, kPrivateList))
-        return test_identity(state, second, first);
+      if (first.is_tagged() && second.is_virtual()) return test_identity(state, second, first);
+      if (first.is_virtual() && objects[first.index].family >= 0 && second.is_tagged()) {
+        // It may be a copy of an existing object.
+        graph_.add_check(graph_.add_not(test_type(state, second, objects[first.index].type)));
+      }
       if (has_layout(first, kPrivateList) && second.is_tagged()) {
         return graph_.add_and(
             graph_.add_not(test_type(state, first, kPairType)),
@@ -121,6 +124,18 @@ NodeId ObjectModel::test_identity(const State& state, const Term& left, const Te
                              convert_to_tagged_node(graph_, second));
     });
   });
+}
+
+std::optional<Term> ObjectModel::find_association(const State& state, Term& list, const Term& key,
+                                                  size_t position) {
+  for (size_t index = 0; is_virtual_pair(list) && index < kMaxVirtualListLength; ++index) {
+    const Term entry = state.get_fields(list)[0];
+    const NodeId is_match = test_identity(state, key, load_slot(state, entry, kPairType, 0));
+    graph_.add_check(index == position ? is_match : graph_.add_not(is_match));
+    if (index == position) return entry;
+    list = state.get_fields(list)[1];
+  }
+  return std::nullopt;
 }
 
 NodeId ObjectModel::get_length(const State& state, const Term& object, ObjectType type) {

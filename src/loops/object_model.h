@@ -40,6 +40,7 @@ struct VirtualObject {
   /// Merging different objects copies them. From then on none may be changed or compared, and only
   /// one of a family may escape. This is the index of the family's parent, or -1 before any copy.
   int family = -1;
+  bool is_heap_copy = false;   ///< It may stand for an existing object, and so must not escape.
   ElementStructure structure;  ///< For a private list, as is the next.
   int64_t capacity = 0;
 };
@@ -125,6 +126,10 @@ class ObjectModel {
   NodeId test_truth(const State& state, const Term& term);
   /// Tests the type of a record or the code of a closure. `expected` is not 0.
   NodeId test_first_slot(const State& state, const Term& term, ObjectType type, NodeId expected);
+  /// Searches the virtual pairs at the start of the association list `list`, expecting `key` at
+  /// `position`. Returns the entry, or else nothing, with `list` advanced past those pairs.
+  std::optional<Term> find_association(const State& state, Term& list, const Term& key,
+                                       size_t position);
   /// As `eq?`.
   NodeId test_identity(const State& state, const Term& left, const Term& right);
 
@@ -149,9 +154,18 @@ class ObjectModel {
   void record_list_element(int index) { record_copy(static_cast<int>(promoted_count), index); }
   int find_family(int index) const;
 
-  /// In words. It is the field of the virtual object that follows those of the promotions.
+  /// The fields of the virtual object that follows those of the promotions. Each starts as Term{}.
+  enum IterationField : uint8_t {
+    kLogSize,     ///< In words.
+    kPassCount,   ///< Of all inner loops.
+    kParameters,  ///< DynamicRegister::kParameters, while the iteration has changed it.
+    kIterationFieldCount,
+  };
+  const Term& get_iteration_field(const State& state, IterationField field) const {
+    return (*state.fields[promoted_count])[field];
+  }
   NodeId get_log_size(const State& state) const {
-    return state.fields[promoted_count]->front().get_node();
+    return get_iteration_field(state, kLogSize).get_node();
   }
   /// Adapts the store log to the last attempt, and returns whether that must be repeated.
   bool update_log();
@@ -161,7 +175,8 @@ class ObjectModel {
   std::vector<Promotion> promotions;
   /// The promotions from here on were found in this attempt, which must therefore be repeated.
   size_t promoted_count = 0;
-  bool has_list_search = false;  ///< A kCall reads pairs.
+  bool has_list_search = false;          ///< A kCall reads pairs.
+  std::vector<ObjectType> copied_types;  ///< A store to an existing object would miss its copy.
   bool has_shared_read = false;
   bool loads_read_clock = false;
   /// To keep their order, all stores to varying addresses of these types go to the store log.

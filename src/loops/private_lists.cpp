@@ -2,6 +2,9 @@
 
 #include <ranges>
 
+#include "bytecode/builtin.h"
+#include "loops/callbacks.h"
+
 namespace alate::loops {
 namespace {
 
@@ -175,6 +178,114 @@ Term PrivateLists::tabulate_list(State& state, NodeId count, const Profile::Site
   return make_view(state, list, view);
 }
 
+Term PrivateLists::copy_part(State& state, const Term& term, const ElementPart*& part) {
+  const ElementPart& own = *part++;
+  if (own.representation != Representation::kVirtual) {
+    Shape shape(term);
+    shape.is_variable = true;
+    shape.representation = own.representation;
+    shape.types = own.types;
+    Term source = term;
+    if (source.is_tagged()) source.types = own.types;
+    if (source.is_tagged() && own.representation == Representation::kBoolean) {
+      source = Term::make_boolean(test_truth(graph_, source));
+      graph_.add_check(model_.test_identity(state, source, term));
+    }
+    if ((source.types & ~own.types) != 0 || !source.has_nodes()) throw_irregular_list();
+    Merger merger(graph_, model_);
+    std::vector<NodeId> nodes;
+    merger.flatten_term(shape, State{graph_.current}, source, nodes);
+    const NodeId* first_node = nodes.data();
+    return merger.build_term(shape, state, first_node);
+  }
+  if (own.type == ObjectType::kRecord || own.type == ObjectType::kVector) {
+    graph_.add_check(graph_.add_with_constant(kEqual, model_.get_length(state, term, own.type),
+                                              own.field_count));
+  } else if (own.type != kPairType) {
+    throw_irregular_list();
+  }
+  State::Fields fields;
+  for (size_t index = 0; index < own.field_count; ++index) {
+    fields.push_back(copy_part(state, model_.load_slot(state, term, own.type, index), part));
+  }
+  const Term copy =
+      model_.make_object(state, {.type = own.type, .is_heap_copy = true}, std::move(fields));
+  model_.record_copy(term.is_virtual() ? term.index : copy.index, copy.index);
+  model_.copied_types.push_back(own.type);
+  return copy;
+}
+
+Term PrivateLists::copy_object(State& state, const Term& term, const ElementStructure& structure) {
+  const ElementPart* part = structure.data();
+  return copy_part(state, term, part);
+}
+
+Term PrivateLists::concatenate_lists(State& state, std::span<const Term> lists,
+                                     const ElementStructure& structure, int64_t capacity) {
+  const Term result = make_list(state, structure, capacity);
+  model_.objects[result.index].is_heap_copy = true;
+  model_.has_list_search = true;
+  const NodeId buffer = get_view(state, result).buffer;
+  View view{buffer, Graph::kFalseNode, buffer, graph_.add_constant(count_words(structure))};
+  // Each returns the index of the first new element, or stores one.
+  const auto extend_result = [&](NodeId count) {
+    const NodeId first = std::exchange(view.length, graph_.add_node(kAdd, view.length, count));
+    graph_.add_check(graph_.add_with_constant(kLessUnsigned, view.length, capacity + 1));
+    return first;
+  };
+  const auto store_copy = [&](NodeId index, const Term& element) {
+    store_element(state, result, locate_element(view, index),
+                  copy_object(state, element, structure));
+  };
+  for (Term list : lists) {
+    for (; model_.is_virtual_pair(list); list = state.get_fields(list)[1]) {
+      model_.record_copy(list.index, result.index);
+      store_copy(extend_result(graph_.add_constant(1)), Term(state.get_fields(list)[0]));
+    }
+    if (model_.has_layout(list, Layout::kPrivateList)) {
+      const NodeId count = get_view(state, list).length;
+      const NodeId first = extend_result(count);
+      model_.add_element_loop(count, capacity / 4, [&](NodeId index) {
+        store_copy(graph_.add_node(kAdd, first, index), load_element(state, list, index));
+      });
+    } else if (list != make_constant_term(graph_, kNull)) {
+      NodeId cursor = convert_to_tagged_node(graph_, list);
+      const NodeId count = convert_to_fixnum_node(
+          graph_,
+          add_callback(graph_, callbacks::kCallUnaryBuiltin, kFixnumType, cursor, cursor,
+                       graph_.add_constant(reinterpret_cast<int64_t>(find_builtin("length")))));
+      const NodeId first = extend_result(count);
+      model_.add_element_loop(count, 1, {&cursor, 1}, [&](NodeId index) {
+        const Term pair = Term::make_tagged(cursor, kOtherType);
+        store_copy(graph_.add_node(kAdd, first, index),
+                   model_.load_slot(state, pair, kPairType, 0));
+        cursor = convert_to_tagged_node(graph_, model_.load_slot(state, pair, kPairType, 1));
+      });
+    }
+  }
+  view.last = locate_element(view, graph_.add_with_constant(kSubtract, view.length, 1));
+  return make_view(state, result, view);
+}
+
+std::vector<Term> PrivateLists::spread_list(State& state, Term list, size_t count,
+                                            std::span<const TypeSet> types) {
+  const Term empty_list = make_constant_term(graph_, kNull);
+  std::vector<Term> elements;
+  while (elements.size() < (model_.is_virtual_pair(list) ? kMaxVirtualListLength : count) &&
+         list != empty_list) {
+    if (model_.has_layout(list, Layout::kPrivateList)) {
+      elements.push_back(load_element(state, list, Graph::kFalseNode));
+      list = drop_elements(state, list, graph_.add_constant(1));
+    } else {
+      elements.push_back(model_.load_slot(
+          state, list, kPairType, 0, elements.size() < types.size() ? types[elements.size()] : 0));
+      list = model_.load_slot(state, list, kPairType, 1);
+    }
+  }
+  graph_.add_check(model_.test_identity(state, list, empty_list));
+  return elements;
+}
+
 Term PrivateLists::build_element(State& state, NodeId offset, const ElementPart*& part,
                                  int64_t& word_index) {
   const ElementPart& own = *part++;
@@ -183,6 +294,7 @@ Term PrivateLists::build_element(State& state, NodeId offset, const ElementPart*
     for (Term& field : fields) field = build_element(state, offset, part, word_index);
     const Term object = model_.make_object(state, own.type, std::move(fields));
     model_.record_list_element(object.index);
+    model_.objects[object.index].is_heap_copy = true;  // As it may be.
     return object;
   }
   Term term{own.representation, own.types};

@@ -31,6 +31,15 @@ class PrivateLists {
   Term tabulate_list(State& state, NodeId count, const Profile::Site& site,
                      const std::function<Term(NodeId)>& get_element);
 
+  /// A copy of `term`, which may be in the heap, that has `structure`.
+  Term copy_object(State& state, const Term& term, const ElementStructure& structure);
+  /// A private copy of the elements of `lists`, which may be of any kind.
+  Term concatenate_lists(State& state, std::span<const Term> lists,
+                         const ElementStructure& structure, int64_t capacity);
+  /// The elements of any `list`. Unless its pairs are virtual, it must have `count` of `types`.
+  std::vector<Term> spread_list(State& state, Term list, size_t count,
+                                std::span<const TypeSet> types);
+
   Term load_element(State& state, const Term& list, NodeId index);
   Term drop_elements(State& state, const Term& list, NodeId count);
   Term reverse_list(State& state, const Term& list);
@@ -47,6 +56,7 @@ class PrivateLists {
   static View get_view(const State& state, const Term& list);
   Term make_view(State& state, const Term& source, const View& view);
   NodeId locate_element(const View& view, NodeId index);
+  Term copy_part(State& state, const Term& term, const ElementPart*& part);
   /// Returns the new length.
   NodeId store_pushed_elements(const State& state, const Term& list, const Term& tail);
   void store_element(const State& state, const Term& list, NodeId offset, const Term& element);

@@ -167,7 +167,7 @@ bool ObjectModel::try_log_store(State& state, const Address& address, const Term
     for (const NodeId word : {address.object, position, number})
       store_private_word(offset, graph_.add_constant(index++), word);
   }
-  state.set_field(promoted_count, 0, Term::make_fixnum(end));
+  state.set_field(promoted_count, kLogSize, Term::make_fixnum(end));
   return true;
 }
 

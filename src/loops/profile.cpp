@@ -45,6 +45,7 @@ class Profiler {
       record_type(profile_.register_types[index], frames_[0][index] = frame[index]);
     }
     members_ = find_loop_members(code, head);
+    const Value parameters = call_.get_dynamic(DynamicRegister::kParameters);
     try {
       result_.is_complete = run_frame(profile_.scopes[0], 0, head) == kTrue;
     } catch (Unsupported& unsupported) {
@@ -53,6 +54,7 @@ class Profiler {
       result_.obstacle = "raises an error";
     }
     for (const auto& [word, content] : std::views::reverse(undo_log_)) *word = content;
+    call_.set_dynamic(DynamicRegister::kParameters, parameters);
     for (Profile::Scope& scope : profile_.scopes) {
       for (Profile::Site& site : scope.sites) record_pass_count(site);
     }
@@ -84,8 +86,9 @@ class Profiler {
 
   void record_pass_count(Profile::Site& head) {
     const uint32_t count = std::exchange(head.current_pass_count, 0);
+    if (count == 0) return;
     record_length(head, std::min<int64_t>(count, kMaxPrivateWordCount));
-    if (count > 0) head.pass_counts |= uint32_t{1} << (count < 32 ? count : 0);
+    head.pass_counts |= uint32_t{1} << (count < 32 ? count : 0);
   }
 
   /// Saves words [begin, end) of `object`, counting any header.
@@ -115,6 +118,14 @@ class Profiler {
     result_.has_grown = true;
   }
 
+  /// Records where the association list has `key`, if that is near its start.
+  static void record_position(Profile::Site& site, Value list, Value key) {
+    for (site.last_length = 0; list.is_pair() && site.last_length < kMaxVirtualListLength;
+         ++site.last_length, list = get_cdr(list)) {
+      if (get_car(list).is_pair() && get_car(get_car(list)) == key) return;
+    }
+  }
+
   void record_sequences(Profile::Site& site, std::span<const Value> arguments) {
     for (size_t position = 0; position < std::min(arguments.size(), site.sequence_types.size());
          ++position) {
@@ -124,8 +135,11 @@ class Profiler {
       int64_t length = sequence.is_object()
                            ? static_cast<int64_t>(get_header(sequence).get_word_count() - 1)
                            : 0;
-      for (; sequence.is_pair() && length <= kMaxPrivateWordCount; ++length)
+      for (; sequence.is_pair() && length <= kMaxPrivateWordCount; ++length) {
+        if (site.argument_types.empty()) site.argument_types.resize(1);
+        record_type(site.argument_types[0], get_car(sequence));
         sequence = get_cdr(sequence);
+      }
       record_length(site, length);
     }
   }
@@ -143,6 +157,9 @@ class Profiler {
         break;
       case Effect::kReadsSequences:
         record_sequences(site, arguments);
+        break;
+      case Effect::kSearchesList:
+        record_position(site, arguments[1], arguments[0]);
         break;
       case Effect::kReadsCell:
         if (is_shared_cell(arguments[0])) return read_shared_cell(site, arguments[0]);
@@ -203,6 +220,7 @@ class Profiler {
                        std::span<const Value> arguments) {
     if (ParameterRef::matches(callee) && arguments.empty()) {
       record_callee(site, callee, nullptr);
+      record_position(site, call_.get_dynamic(DynamicRegister::kParameters), load_slot(callee, 0));
       return get_parameter_value(call_, ParameterRef(callee));
     }
     require(callee.is_closure());
@@ -231,9 +249,12 @@ class Profiler {
   Value apply_procedure(Profile::Site& site, int depth, Value callee, Value list) {
     std::vector<Value> arguments;
     for (; list.is_pair() && arguments.size() < kMaxVirtualListLength; list = get_cdr(list)) {
+      site.argument_types.resize(std::max(site.argument_types.size(), arguments.size() + 1));
+      record_type(site.argument_types[arguments.size()], get_car(list));
       arguments.push_back(get_car(list));
     }
     require(list.is_null(), "applies a procedure to a long list");
+    site.last_length = arguments.size();
     return call_procedure(site, depth, callee, arguments);
   }
 
@@ -304,9 +325,14 @@ class Profiler {
         return call_builtin(site, get_called_builtin(code, operand), {b, operand.argument_count});
       }
       case Opcode::kStoreDynamic:
+        if (static_cast<DynamicRegister>(c) == DynamicRegister::kParameters) {
+          call_.set_dynamic(DynamicRegister::kParameters, *a);
+          return kUnspecified;
+        }
+        [[fallthrough]];
       case Opcode::kCaptureFrames:
       case Opcode::kReturnToFrames:
-        throw Unsupported{"uses a continuation, guard, parameterize or dynamic-wind"};
+        throw Unsupported{"uses a continuation, guard or dynamic-wind"};
       default:
         return kSignal;
     }

@@ -46,7 +46,10 @@ struct Profile {
     uint32_t current_pass_count = 0;
     /// A bound on the lengths of the sequences that it has allocated, or on the passes of a loop.
     uint32_t max_length = 0;
+    /// The latest such length, count of applied arguments, or position in an association list.
     uint32_t last_length = 0;
+    /// Of the arguments of kTailApply, or of all list elements for Effect::kReadsSequences.
+    std::vector<TypeSet> argument_types;
     std::array<ObjectType, 2> sequence_types{};  ///< For Effect::kReadsSequences.
     std::vector<Callee> callees;
   };

@@ -1,4 +1,6 @@
 // The intrinsics for vectors and lists.
+#include <ranges>
+
 #include "loops/callbacks.h"
 #include "loops/intrinsics.h"
 #include "loops/private_lists.h"
@@ -168,6 +170,62 @@ Term get_list_element(IntrinsicCall& call) {
   return call.model.load_field(call.state, vector, kVector, index, call.site.types);
 }
 
+Term append_lists(IntrinsicCall& call) {
+  if (call.arguments.empty()) return make_list(call);
+  for (const Term& list : call.arguments) {
+    if (!is_private_list(call, list)) continue;
+    const VirtualObject object = call.model.objects[list.index];
+    return get_lists(call).concatenate_lists(call.state, call.arguments, object.structure,
+                                             object.capacity * std::ssize(call.arguments));
+  }
+  if (const TypeSet types =
+          call.site.argument_types.empty() ? kOtherType : call.site.argument_types[0];
+      call.arguments[0].is_tagged() && (types & kOtherType) == 0) {
+    return get_lists(call).concatenate_lists(call.state, call.arguments,
+                                             {{select_representation(types), types}},
+                                             call.site.max_length * std::ssize(call.arguments));
+  }
+  Term result = call.arguments.back();
+  for (const Term& list : std::views::reverse(call.arguments.first(call.arguments.size() - 1))) {
+    const std::vector<Term> elements = call.model.get_elements(call.state, list);
+    for (const Term& element : std::views::reverse(elements))
+      result = call.model.make_object(call.state, kPairType, {element, result});
+  }
+  return result;
+}
+
+template <const simd::Callback& kCallback>
+Term find_association(IntrinsicCall& call) {
+  Graph& graph = call.graph;
+  Term arguments[] = {call.arguments[0], call.arguments[1]};
+  const Term& key = arguments[0];
+  Term& list = arguments[1];
+  if (!list.is_virtual()) return search_list<kCallback>(call);
+  // All equivalences agree on an immediate value or a symbol.
+  const NodeId bits = convert_to_tagged_node(graph, key);
+  graph.add_check(
+      graph.add_or(graph.add_not(graph.add_or(test_tag(graph, bits, Value::kPairTag),
+                                              test_tag(graph, bits, Value::kObjectTag))),
+                   test_object_type(graph, bits, kSymbol)));
+  if (const auto entry = call.model.find_association(call.state, list, key, call.site.last_length))
+    return *entry;
+  if (!is_private_list(call, list)) {
+    IntrinsicCall rest = call;
+    rest.arguments = arguments;
+    return search_list<kCallback>(rest);
+  }
+  NodeId position = graph.add_constant(-1);
+  call.model.add_element_loop(
+      get_private_length(call, list), call.site.last_length, {&position, 1}, [&](NodeId index) {
+        const Term entry = get_lists(call).load_element(call.state, list, index);
+        const NodeId is_match = call.model.test_identity(
+            call.state, key, call.model.load_slot(call.state, entry, kPairType, 0));
+        position = graph.add_select(
+            graph.add_and(is_match, graph.add_with_constant(kLess, position, 0)), index, position);
+      });
+  return get_lists(call).load_element(call.state, list, position);
+}
+
 Term get_last_pair(IntrinsicCall& call) {
   const Term& list = call.arguments[0];
   if (!is_private_list(call, list)) return search_list<callbacks::kCallUnaryBuiltin>(call);
@@ -287,6 +345,7 @@ constexpr Intrinsic kSequenceIntrinsics[] = {
     {"car", load_pair_field<0>},
     {"cdr", load_pair_field<1>},
     {"iota", make_progression, Effect::kAllocatesArray},
+    {"append", append_lists, Effect::kReadsSequences},
     {"last-pair", get_last_pair},
     {"list", make_list},
     {"reverse", reverse_list},
@@ -294,10 +353,10 @@ constexpr Intrinsic kSequenceIntrinsics[] = {
     {"list-ref", get_list_element},
     {"memq", search_list<callbacks::kCallBinaryBuiltin>},
     {"memv", search_list<callbacks::kCallBinaryBuiltin>},
-    {"assq", search_list<callbacks::kCallBinaryBuiltin>},
-    {"assv", search_list<callbacks::kCallBinaryBuiltin>},
+    {"assq", find_association<callbacks::kCallBinaryBuiltin>, Effect::kSearchesList},
+    {"assv", find_association<callbacks::kCallBinaryBuiltin>, Effect::kSearchesList},
     {"%member", search_list<callbacks::kCallWithAtomicKey>},
-    {"%assoc", search_list<callbacks::kCallWithAtomicKey>},
+    {"%assoc", find_association<callbacks::kCallWithAtomicKey>, Effect::kSearchesList},
     {"vector", make_array_of_arguments<kVector>},
     {"make-vector", make_filled_array<kVector>, Effect::kAllocatesArray},
     {"vector-length", get_length<kVector>},

@@ -5,7 +5,6 @@
 #include <bit>
 #include <map>
 
-#include "loops/callbacks.h"
 #include "loops/instruction_translator.h"
 #include "loops/intrinsics.h"
 #include "loops/merging.h"
@@ -56,6 +55,13 @@ struct Variable {
 };
 using Shapes = std::map<Variable, Shape>;
 
+/// A loop variable that becomes a new object or a private list starts as a copy in that form.
+struct Copy {
+  ElementStructure structure;  ///< Of the object, or of the list's elements.
+  int64_t list_capacity = 0;
+};
+using Copies = std::map<Variable, Copy>;
+
 class Translator {
  public:
   Translator(const Profile& profile, Translation& translation)
@@ -74,8 +80,10 @@ class Translator {
     const Region region{head, &members};
     Shapes shapes = predict_shapes(frame, region, make_initial_state(frame, head));
     std::vector<Variable> opaque_variables;
+    Copies copies;
     for (bool has_changed = true; has_changed;) {
-      const State entry = make_initial_state(frame, head);
+      State entry = make_initial_state(frame, head);
+      copy_initial_values(copies, shapes, entry);
       std::vector<NodeId> phis;
       State header = add_phis(shapes, entry, flatten_variables(shapes, entry), phis);
       for (int index = 0; index < std::ssize(opaque_variables); ++index) {
@@ -89,17 +97,33 @@ class Translator {
       fail_paths(exits);
 
       has_changed = update_promotions(shapes, opaque_variables) || model_.update_log();
-      if (has_changed) continue;
+      if (has_changed) {
+        for (const auto& [variable, copy] : std::exchange(copies, {})) shapes.erase(variable);
+        continue;
+      }
       for (const Variable variable : find_changed_variables(header, last)) {
         if (std::ranges::count(opaque_variables, variable) > 0 || is_counter(variable)) continue;
-        const Widening widening = widen_variable(shapes, variable, entry, last);
+        Widening widening = widen_variable(shapes, variable, entry, last);
+        // The shape of a copy is fixed.
+        if (widening == Widening::kChanged && copies.contains(variable))
+          widening = Widening::kImpossible;
         has_changed |= widening != Widening::kUnchanged;
         if (widening != Widening::kImpossible) continue;
         shapes.erase(variable);
+        const bool is_read = std::ranges::any_of(model_.accesses, [&](const Access& access) {
+          return access.address.object == variable.read_term(header).get_node();
+        });
+        if (is_read && model_.has_layout(variable.read_term(last), VirtualObject::Layout::kSlots) &&
+            try_add_copy(scope.sites[head], copies, variable, entry, last))
+          continue;
+        copies.erase(variable);
         opaque_variables.push_back(variable);
       }
       if (has_changed) continue;
       if (!obstacle_.empty()) throw Unsupported{obstacle_};
+      if (model_.get_iteration_field(last, ObjectModel::kParameters) != Term{})
+        throw Unsupported{"continues inside a parameterize"};
+      require_unchanged_originals();
       // The clock would not advance between its loads, which would hide a lost update.
       if (model_.loads_read_clock && model_.has_shared_read)
         throw Unsupported{"both reads a shared variable and assigns a variable"};
@@ -125,6 +149,7 @@ class Translator {
 
     graph_.current = Graph::kEachIteration;
     model_.objects.clear();
+    model_.copied_types.clear();
     model_.promoted_count = model_.promotions.size();
     State state;
     for (size_t index = 0; index < frame.code.register_count; ++index) {
@@ -140,8 +165,7 @@ class Translator {
       if (is_generator) promotion.first_position = graph_.add_phi(promotion.initial.get_node());
       model_.make_object(state, ObjectType::kBox, {is_generator ? Term{} : promotion.initial});
     }
-    // The size of the store log, and the count of passes.
-    model_.make_object(state, ObjectType::kBox, {Term{}, Term{}});
+    model_.make_object(state, ObjectType::kBox, State::Fields(ObjectModel::kIterationFieldCount));
     return state;
   }
 
@@ -150,6 +174,18 @@ class Translator {
     if (variable.owner == kRegisterOwner) return false;
     return std::cmp_equal(variable.owner, model_.promoted_count) ||
            model_.promotions[variable.owner].address.type == ObjectType::kRng;
+  }
+
+  void require_unchanged_originals() const {
+    const auto is_copied = [&](const Address& address) {
+      return std::ranges::count(model_.copied_types, address.type) > 0;
+    };
+    if (std::ranges::any_of(model_.promotions, is_copied, &Promotion::address) ||
+        std::ranges::any_of(model_.accesses, [&](const Access& access) {
+          return access.is_store() && is_copied(access.address);
+        })) {
+      throw Unsupported{"both passes on and changes objects of one type"};
+    }
   }
 
   /// Keeps the promotions that the last attempt wrote. Returns whether they have changed.
@@ -192,6 +228,38 @@ class Translator {
     model_.private_word_count = checkpoint.private_word_count;
     model_.carried_array_offsets.resize(checkpoint.array_count);
     obstacle_ = checkpoint.obstacle;
+  }
+
+  bool try_add_copy(const Profile::Site& head, Copies& copies, Variable variable,
+                    const State& entry, const State& last) {
+    const Term& next = variable.read_term(last);
+    if (model_.has_layout(next, VirtualObject::Layout::kPrivateList)) {
+      const VirtualObject& list = model_.objects[next.index];
+      return copies.try_emplace(variable, Copy{list.structure, list.capacity}).second;
+    }
+    const Term& initial = variable.read_term(entry);
+    if (model_.is_virtual_pair(initial) && next.is_tagged() &&
+        next == entry.get_fields(initial)[1]) {
+      return copies
+          .try_emplace(variable, Copy{lists_.get_structure(entry, entry.get_fields(initial)[0]),
+                                      head.max_length})
+          .second;
+    }
+    return initial.is_tagged() && initial != make_constant_term(graph_, kNull) &&
+           model_.has_layout(next, VirtualObject::Layout::kSlots) &&
+           copies.try_emplace(variable, Copy{lists_.get_structure(last, next)}).second;
+  }
+
+  void copy_initial_values(const Copies& copies, Shapes& shapes, State& entry) {
+    for (const auto& [variable, copy] : copies) {
+      const Term initial = variable.read_term(entry);
+      variable.write_term(entry, copy.list_capacity > 0
+                                     ? lists_.concatenate_lists(entry, {&initial, 1},
+                                                                copy.structure, copy.list_capacity)
+                                     : lists_.copy_object(entry, initial, copy.structure));
+      shapes.insert_or_assign(variable,
+                              merger_.make_variable_shape(entry, variable.read_term(entry)));
+    }
   }
 
   void assume_variable(Shapes& shapes, Variable variable, const State& entry) {
@@ -266,7 +334,9 @@ class Translator {
 
   // Inner loops.
 
-  Variable get_pass_counter() const { return {static_cast<int>(model_.promoted_count), 1}; }
+  Variable get_pass_counter() const {
+    return {static_cast<int>(model_.promoted_count), ObjectModel::kPassCount};
+  }
 
   void record_carried_arrays(const Shape& shape, const State& header, const Term& term) {
     if (!shape.is_variable || !term.is_virtual()) return;
@@ -283,6 +353,7 @@ class Translator {
     Shapes shapes;
     /// The variables that start as the empty list and grow. They become private lists.
     std::map<Variable, ElementStructure> lists;
+    Copies copies;
     int attempt_count = 0;
   };
 
@@ -308,7 +379,7 @@ class Translator {
 
   Widening revise_assumptions(const Profile::Site& head, LoopAssumptions& assumptions,
                               const State& entry, const State& header, const State& last) {
-    constexpr uint32_t kMaxUnrolledPassCount = 6;
+    constexpr uint32_t kMaxUnrolledPassCount = 7;
     const bool prefers_unrolling = std::has_single_bit(head.pass_counts) && head.pass_counts > 1 &&
                                    head.pass_counts <= 1U << kMaxUnrolledPassCount;
     Widening result = Widening::kUnchanged;
@@ -324,6 +395,10 @@ class Translator {
 
           widening = is_new ? Widening::kChanged : Widening::kUnchanged;
         }
+      }
+      if (widening == Widening::kImpossible && !is_list && !prefers_unrolling &&
+          try_add_copy(head, assumptions.copies, variable, entry, last)) {
+        widening = Widening::kChanged;
       }
       result = std::max(result, widening);
     }
@@ -341,6 +416,7 @@ class Translator {
       shapes.insert_or_assign(variable,
                               lists_.make_growing_shape(entry, variable.read_term(entry)));
     }
+    copy_initial_values(assumptions.copies, shapes, entry);
     const std::vector<NodeId> initial_nodes = flatten_variables(shapes, entry);
     const auto first_object = static_cast<int>(model_.objects.size());
     const auto count_copied_objects = [&] {
@@ -624,7 +700,8 @@ class Translator {
     if (instruction.get_opcode() == Opcode::kTailCall) {
       operands = read_registers(state, instruction.get_b(), instruction.get_c() + 1);
     } else {
-      operands = model_.get_elements(state, state.registers[instruction.get_b()]);
+      operands = lists_.spread_list(state, state.registers[instruction.get_b()], site.last_length,
+                                    site.argument_types);
       operands.insert(operands.begin(), state.registers[instruction.get_a()]);
     }
     if (site.is_self_call) {
@@ -641,9 +718,8 @@ class Translator {
                       std::vector<Term> operands) {
     if (callee.code == nullptr) {
       if (operands.size() != 1) throw Unsupported{"raises an error"};
-      return make_return(std::move(state),
-                         add_callback(graph_, callbacks::kFindParameterValue, site.types,
-                                      convert_to_tagged_node(graph_, operands[0])));
+      const Term result = instructions_.read_parameter(site, state, operands[0]);
+      return make_return(std::move(state), result);
     }
     if (callee.code->builtin != nullptr) {
       const Term result = instructions_.call_builtin(site, state, *callee.code->builtin,

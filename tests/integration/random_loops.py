@@ -124,6 +124,11 @@ FLOAT_FORMS = [
     "(do ((j 0 (+ j 1)) (a (iota 8 1.0) (map (lambda (@) | (+ @ F)) (reverse a))))"
     " ((= j 3) (list-ref a (modulo I 8))))",
     "(vector-ref (list->vector (map point-x (map (lambda (j) (vector-ref points j)) (iota 8)))) 5)",
+    "(parameterize ((scale F)) (+ (scale) F))", "(apply sum-all '(1.5 2 -0.5))",
+    "(cdr (assv (modulo I 9) (map (lambda ($) | (cons (modulo $ 8) F)) (iota 12))))",
+    "(mean (fold (lambda (x a) (map - (append a '(0.5)) (cons x a))) '(1.0) (iota 9 F)))",
+    "(do ((j (modulo I 9) (- j 1)) (p (vector-ref points i) (make-point (+ (point-x p) F) j)))"
+    " ((<= j 0) (if (eq? p state) 0.5 (point-x p))))",
     "(let ((grid (make-f64vector 4 F))) (when B (f64vector-set! grid (modulo I 4) F))"
     " (+ (f64vector-ref grid 1) (f64vector-ref grid (modulo I 4))))",
 ]
@@ -131,6 +136,7 @@ INTEGER_FORMS = [
     "(+ I I)", "(- I I)", "(* I I)", "(- I)", "(quotient I 3)", "(remainder I 7)", "(modulo I 5)",
     "(modulo I (- k 9))", "(quotient I (+ k 1))", "(abs I)", "(min I I)", "(max I I)", "(if B I I)",
     "(exact (floor F))", "(bitwise-and I 12)", "(bitwise-xor I I)", "(arithmetic-shift I 3)",
+    "(call-with-values (lambda () (floor/ I (- k 9))) -)", "(floor-quotient I 4)",
     "(arithmetic-shift I -2)", "(remainder (* I 40000000000000000) 1009)", "(square I)",
 ]
 NUMBER_FORMS = ["F", "F", "I", "(/ I 365)", "(/ I I)", "(if B 0 F)", "(* I third)", "(+ N N)",
@@ -172,6 +178,9 @@ LOOP_FORMS = [
     "(let loop ((i 0) (@ 1.0) ($ 0)) | (cond ((or (= i size) (> @ 1e6)) (list i @ $))"
     " (B (loop (+ i 1) (+ @ F) $)) (else S (loop (+ i 1) @ (+ $ 1)))))",
     "(let loop ((i 0) (a '()) (b '(end))) (if (= i size) (list a b) (loop (+ i 1) (cons V b) a)))",
+    "(fold (lambda (i sums) (map + sums (list F N))) '(0 0) (iota size))",
+    "(fold (lambda (i p) S (if B p (make-point (+ (point-x p) F) i))) state (iota size))",
+    "(eq? state (fold (lambda (i p) (if B p (make-point (point-x p) i))) state (iota size)))",
     "(do ((pass 0 (+ pass 1))) ((= pass 3)) (do ((i pass (+ i 1))) ((= i size)) S))",
 ]
 FORMS = {"F": FLOAT_FORMS, "I": INTEGER_FORMS, "N": NUMBER_FORMS, "B": TEST_FORMS,
