@@ -18,7 +18,7 @@ constexpr double kNanosecondsPerFuel = 8;
 
 constexpr int kMinLaneCount = 32;
 /// With fewer iterations, it is better to vectorize the inner loops.
-constexpr int64_t kMinOuterIterationCount = 12;
+constexpr int64_t kMinOuterIterationCount = 7;
 
 using Words = std::vector<uint64_t, boost::alignment::aligned_allocator<uint64_t, 64>>;
 

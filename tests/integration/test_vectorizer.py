@@ -126,7 +126,7 @@ def test_outer_loop_is_vectorized(alate, body):
 
 @pytest.mark.parametrize("body, reason", [
     ("(f64vector-for-each (lambda (x) (number->string x)) xs)", "calls number->string"),
-    ("(do ((i 0 (+ i 1)) (pair '(1.0) (list (+ (car pair) rate)))) ((= i 99) pair))",
+    ("(do ((i 0 (+ i 1)) (pair '(1.0) (cons (+ (car pair) rate) pair))) ((= i 99) pair))",
      "reads an object that the previous iteration allocated"),
 ])
 def test_scalar_loop_has_a_reason(alate, body, reason):
