@@ -38,13 +38,14 @@ MemoTable::Entry MemoTable::ensure_entry(const Bytes& key, Value pid) {
   return entry;
 }
 
-void MemoTable::complete_entry(const Bytes& key, std::shared_ptr<const Payload> result) {
+void MemoTable::complete_entry(const Bytes& key, std::shared_ptr<const Payload> result,
+                               uint64_t observed_revision) {
   ensure_entry(key, kFalse);  // It may have expired during a long call.
   const std::lock_guard lock(mutex_);
   const auto position = entries_.find(key);
   if (position == entries_.end() || position->second.result) return;
   if (result) byte_count_ += result->bytes.size();
-  position->second = {std::move(result), kFalse, Clock::now()};
+  position->second = {std::move(result), kFalse, Clock::now(), observed_revision};
 }
 
 void MemoTable::schedule_expiry() {

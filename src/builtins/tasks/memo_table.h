@@ -18,6 +18,7 @@ class MemoTable {
     std::shared_ptr<const Payload> result;
     Value producer = kFalse;  ///< The pid of the process that is making the call, or #f.
     Instant last_use_time;
+    uint64_t observed_revision = 0;  ///< Of the newest dataset that the result may depend on.
   };
 
   static MemoTable& get_instance();
@@ -25,7 +26,8 @@ class MemoTable {
   /// Returns the entry for `key`. A new one has `pid` as its producer.
   Entry ensure_entry(const Bytes& key, Value pid);
   /// Ends the call for `key`. `result` is null if it cannot be shared.
-  void complete_entry(const Bytes& key, std::shared_ptr<const Payload> result);
+  void complete_entry(const Bytes& key, std::shared_ptr<const Payload> result,
+                      uint64_t observed_revision);
 
  private:
   void schedule_expiry();

@@ -8,6 +8,7 @@
 #include "builtins/tasks/memo_table.h"
 #include "codec/wire/wire.h"
 #include "data/hashing.h"
+#include "node/proxy/cell_reads.h"
 #include "process/messaging/request.h"
 #include "process/runtime.h"
 #include "value/symbol.h"
@@ -95,7 +96,10 @@ Value begin_call(CallContext& call, PairRef owner, Value arguments) {
                         : "";
   if (!key.empty()) {
     const MemoTable::Entry entry = MemoTable::get_instance().ensure_entry(key, get_current_pid());
-    if (entry.result) return heap.make_pair(decode_value(heap, *entry.result), kNull);
+    if (entry.result) {
+      observe_revision(call, entry.observed_revision);
+      return heap.make_pair(decode_value(heap, *entry.result), kNull);
+    }
     if (is_worth_waiting_for(entry.producer)) {
       begin_request({.timeout = kProducerPollInterval, .is_restartable = true});
       return take_answer() ? call.yield_and_retry() : call.suspend();
@@ -114,11 +118,15 @@ bool has_impure_state(const CallContext& call, Value state, Value fingerprint) {
           fingerprint != load_slot(state, kInitialFingerprint));
 }
 
+void stop_sharing(CallContext& call) {
+  const Value state = call.get_process_local(get_state_key());
+  if (!state.is_false()) call.get_heap().store_slot(state, kHasImpureEntry, kTrue);
+}
+
 void end_call(CallContext& call, PairRef owner, Value arguments, Value fingerprint,
               BytevectorRef key_bytes, Value result) {
   const auto state = convert_argument<VectorRef>(call.get_process_local(get_state_key()));
-  if (fingerprint != compute_fingerprint(call))
-    call.get_heap().store_slot(state, kHasImpureEntry, kTrue);
+  if (fingerprint != compute_fingerprint(call)) stop_sharing(call);
   const Bytes key(get_bytes(key_bytes));
   if (key.empty()) return;
   // A different key means that the call has mutated an argument or the value of a parameter.
@@ -127,13 +135,16 @@ void end_call(CallContext& call, PairRef owner, Value arguments, Value fingerpri
   auto payload =
       is_pure ? encode_plain_data(call.get_heap(), result, kMaxResultWordCount) : std::nullopt;
   MemoTable::get_instance().complete_entry(
-      key, payload ? std::make_shared<Payload>(std::move(*payload)) : nullptr);
+      key, payload ? std::make_shared<Payload>(std::move(*payload)) : nullptr,
+      get_process_revision(call));
 }
 
 constexpr Builtin kSharedMemoBuiltins[] = {
     {"(%begin-memoized-call owner arguments)",
      "Returns a list of another task's result, or #(fingerprint key), or #f outside a task.",
      invoke_builtin<begin_call>},
+    {"(%stop-sharing-memos!)", "Keeps this task's later results from other tasks.",
+     invoke_builtin<stop_sharing>},
     {"(%end-memoized-call owner arguments fingerprint key result)",
      "Offers `result` to other tasks.", invoke_builtin<end_call>},
 };

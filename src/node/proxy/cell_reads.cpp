@@ -23,11 +23,6 @@ Value get_revision_key() {
   return key;
 }
 
-uint64_t get_process_revision(const CallContext& call) {
-  const Value revision = call.get_process_local(get_revision_key());
-  return revision.is_fixnum() ? revision.get_fixnum() : 0;
-}
-
 /// Returns kAbsent as the content unless invariant 2 allows a read of the replica.
 CellState find_replica(const CellAccessLog& log, BoundObject& cell) {
   BoundObject& target = cell.resolve_moves();
@@ -76,6 +71,11 @@ Value read_shared_cell(CallContext& call, BoundObject& cell) {
   if (state.content != kUnbound && log.try_begin_unlogged_reads())
     call.cache_read(cell.get_value(), state.content);
   return state.content;
+}
+
+uint64_t get_process_revision(const CallContext& call) {
+  const Value revision = call.get_process_local(get_revision_key());
+  return revision.is_fixnum() ? revision.get_fixnum() : 0;
 }
 
 void observe_revision(CallContext& call, uint64_t revision) {

@@ -27,6 +27,7 @@ Value read_shared_cell(CallContext& call, BoundObject& cell);
 
 /// The running process has read a dataset that was put at `revision` of the catalog.
 void observe_revision(CallContext& call, uint64_t revision);
+uint64_t get_process_revision(const CallContext& call);
 /// The highest such revision that this node knows of. Each request passes it on to a cell's home,
 /// so that the tasks which that node starts later need no request.
 uint64_t get_observed_revision();

@@ -43,3 +43,28 @@
 (let* ((draw (memoize (lambda (_) (random-real)))) (negate (memoize (lambda (key) (- (draw key))))))
   (check-equal (parallel-sum (lambda (_) (let ((number (draw 1))) (abs (+ number (negate 1))))) indexes)
                0.0))
+
+;; A result that depends on a task's handler is not reused.
+(let ((ask-handler (memoize (lambda (name) (raise-continuable name)))))
+  (check-equal (parallel-map (lambda (index)
+                               (with-exception-handler (lambda (raised) index)
+                                                       (lambda () (ask-handler 'rate))))
+                             (iota 40))
+               (iota 40)))
+
+;; A task that reuses a dataset's value sees the writes that preceded its put.
+(define published-version 0)
+(let ((get-version (memoize (lambda (version) (dataset-ref (list 'memoized version))))))
+  (define (is-setting-current? version)
+    (if (guard (raised ((dataset-error? raised) #f)) (get-version version))
+        (let ((setting published-version))
+          (fold (lambda (index number) (cos number)) 1.0 (iota 400000))
+          (>= setting version))
+        (is-setting-current? version)))
+  (spawn-link (lambda ()
+                (do ((version 1 (+ version 1))) ((> version 8))
+                  (sleep 0.01)
+                  (set! published-version version)
+                  (dataset-put! (list 'memoized version) version))))
+  (check-equal (parallel-map (lambda (index) (every is-setting-current? (iota 8 1))) (iota 40))
+               (make-list 40 #t)))
