@@ -47,6 +47,10 @@ instructions would reject inlined `vector-map`; the retry runs on a read-only co
 A wrong guess: library procedures would pass that search. Nearly all failed, because their argument errors called `format`,
 which can write to a port. Exempting the error procedure by name changed nothing, since it is inlined. It now uses `%format`.
 
+The repetition first ran at the caller, with exponential backoff. With 640 tasks that each add a vector to one variable
+(`bench/shapes`, `shared_accumulator`, six nodes on a loaded machine) a job took 1,855-2,085 ms in three runs. Code that has passed the search can run
+anywhere, so it now runs at the home as a `box-update!`: 75-99 ms.
+
 ## Cost
 
 `bench/cell_updates.scm` with 2 million iterations, in ns per iteration, before and after. Each figure is the minimum of 20

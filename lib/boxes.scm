@@ -56,17 +56,12 @@
             "after the read that this store depends on; use box-update! on a box, or return the "
             "values and add them with parallel-sum"))))
 
-;;; `recompute` is read-only, so it raises where it would repeat a mutation; this then returns #f.
+;;; `recompute` has no effect, so nobody can tell that it runs at the home, where it meets no conflict.
+;;; It is read-only, so it raises where it would repeat a mutation; this then returns #f.
 (define (%retry-update! cell recompute)
-  (guard (raised ((read-only-error? raised) #f))
-    (let retry ((attempt 0))
-      (let* ((start (%get-read-clock))
-             (content (%variable-ref cell))
-             (reads (list (cons start (%get-read-clock)))))
-        (cond ((%may-have-effects? content) #f)
-              ((%store-unless-stale! cell (recompute content) reads '()))
-              (else (%back-off attempt) (retry (+ attempt 1))))))))
-
-;;; Randomized exponential backoff, from 20 microseconds to a third of a second.
-(define (%back-off attempt)
-  (sleep (* 2e-5 (expt 2 (min attempt 14)) (rng-uniform! (make-rng (current-jiffy))))))
+  (guard (raised ((or (read-only-error? raised) (eq? raised %retry-update!)) #f))
+    (%update-box-without-result!
+     cell
+     (lambda (content)
+       (if (%may-have-effects? content) (raise %retry-update!) (recompute content))))
+    #t))

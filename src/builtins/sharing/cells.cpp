@@ -113,7 +113,8 @@ bool is_proxy_box(BoxRef box) {
   return is_shared_cell(box) && BoundObject::from_value(box).resolve_moves().is_proxy();
 }
 
-Value update_proxy_box(CallContext& call, BoxRef box, ProcedureRef procedure, ProcedureRef update) {
+Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
+                       ProcedureRef update) {
   CellAccessLog log(call, get_shared_cell(box));
   const Value result = update_remote_box(call, get_shared_cell(box), procedure, update);
   if (result != kSignal) log.record_write();
@@ -126,7 +127,7 @@ SharedCell& get_home_cell(BoxRef box) {
 }
 
 /// Returns #f if `box` is not, or after a migration no longer, a shared box at its home.
-Value begin_update(CallContext& call, BoxRef box) {
+Value begin_update(CallContext& call, CellRef box) {
   if (!is_shared_cell(box)) return kFalse;
   call.record_interaction();
   BoundObject& target = BoundObject::from_value(box).resolve_moves();
@@ -141,9 +142,9 @@ Value begin_update(CallContext& call, BoxRef box) {
   return kTrue;
 }
 
-Value get_updated_content(BoxRef box) { return get_home_cell(box).get_content(); }
+Value get_updated_content(CellRef box) { return get_home_cell(box).get_content(); }
 
-Value commit_update(CallContext& call, BoxRef box, Value content) {
+Value commit_update(CallContext& call, CellRef box, Value content) {
   SharedCell& cell = get_home_cell(box);
   if (!is_in_critical_section())
     throw SchemeError("box-update!: the procedure was resumed after it had exited");
