@@ -5,6 +5,7 @@
 (load "../measurement.scm")
 (define get-monotonic-seconds get-seconds)
 (define tick-order 'sorted)
+(define map-in-processes map)
 (load "../main_job/ticks.scm")
 
 (define-values (process-count tick-rate duration)

@@ -84,13 +84,11 @@ ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, Request
 
 void ProcessGroups::add_member(const std::string& name, GlobalId pid,
                                std::function<void()> on_done) {
-  if (on_done && membership_.get_self().is_client) {
-    on_done = make_completion_barrier(2, std::move(on_done));
-  }
+  if (on_done) on_done = make_completion_barrier(2, std::move(on_done));
   cache_.publish_record(
       name, {pid, {endpoint_.get_node_id(), signal_service_.get_route(pid).version}}, on_done);
   is_client_with_members_ = membership_.get_self().is_client;
-  if (is_client_with_members_) announce_client(on_done ? std::move(on_done) : [] {});
+  if (is_client_with_members_ || on_done) announce_self(on_done ? std::move(on_done) : [] {});
 }
 
 void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
@@ -119,16 +117,17 @@ void ProcessGroups::publish_tombstone(const std::string& name, const Location& r
   });
 }
 
-/// Clients are not gossiped, so lookups know only of those that have announced themselves.
-void ProcessGroups::announce_client(std::function<void()> on_done) {
+/// Gossip never lists a client, and lists a new server late. The greeting of a channel announces
+/// the latter.
+void ProcessGroups::announce_self(std::function<void()> on_done) {
   std::vector<NodeId> servers = list_sources();
   std::erase_if(servers, [this](NodeId server) { return informed_servers_.contains(server); });
   const auto arrive = make_completion_barrier(servers.size(), std::move(on_done));
   for (const NodeId server : servers) {
-    endpoint_.send_frame(server, ServiceId::kGroups, {});
+    if (is_client_with_members_) endpoint_.send_frame(server, ServiceId::kGroups, {});
     endpoint_.call_when_acknowledged(server, [this, server, arrive](bool is_acknowledged) {
       if (is_acknowledged) informed_servers_.insert(server);
-      is_acknowledged || membership_.is_down(server) ? arrive() : announce_client(arrive);
+      is_acknowledged || membership_.is_down(server) ? arrive() : announce_self(arrive);
     });
   }
 }

@@ -47,7 +47,7 @@ class ProcessGroups final : public Service {
   void handle_peer_reachable(NodeId peer) override;
   void handle_member_change(const Member& member) override;
   void handle_flush() override {
-    announce_client([] {});
+    announce_self([] {});
   }
 
  private:
@@ -56,7 +56,7 @@ class ProcessGroups final : public Service {
 
   void publish_tombstone(const std::string& name, const Location& record,
                          std::function<void()> on_done);
-  void announce_client(std::function<void()> on_done);
+  void announce_self(std::function<void()> on_done);
   void add_client(NodeId client);
   /// False on a server that has just joined. Its cache would hide the clients that others know.
   bool has_heard_from_clients() const;
@@ -77,7 +77,7 @@ class ProcessGroups final : public Service {
   SignalService& signal_service_;
   GroupCache cache_;
   std::set<NodeId> clients_;           // On a server: those with members. They are watched.
-  std::set<NodeId> informed_servers_;  // On a client: those that have it in `clients_`.
+  std::set<NodeId> informed_servers_;  // Those that list this node as a source.
   Instant last_change_time_ = endpoint_.get_now();  // Of this node's own membership record.
   bool is_client_with_members_ = false;
   bool has_seen_server_ = false;

@@ -50,6 +50,17 @@ class GroupScenario : public ScriptedScenario {
   }
 };
 
+TEST_F(GroupScenario, JoinOnANewServerReturnsOnceEveryServerKnowsIt) {
+  for (size_t index = 0; index < 4; ++index) stall_links_to_servers(get_server(index));
+  simulation_.add_server();
+  SimulatedNode& server = simulation_.get_nodes().back()->get_node();
+  ASSERT_TRUE(network_.run_until([&] { return server.membership.get_servers().size() == 5; }));
+  const GlobalId member = create_member(server.get_id());
+  for (size_t index = 0; index < 4; ++index)
+    EXPECT_NE(get_node(get_server(index)).get_node().membership.find_member(member.node), nullptr);
+  EXPECT_EQ(list_members(get_server(3)), Members{member});
+}
+
 TEST_F(GroupScenario, MembersOnLiveNodesAreListed) {
   Members expected{create_member(get_server(0)), create_member(get_server(1))};
   Members all_members = expected;
