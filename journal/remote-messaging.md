@@ -38,7 +38,9 @@ A message now takes about 210 ns on an idle machine. Of the samples, 27% are the
 A cost: an encoded backlog is charged at its wire size and grows when it is examined. A flood then sometimes stopped the
 receiver instead of the sender, until flow control began to throttle such a backlog earlier.
 
-### Not built: an outbox across activations
+### Not built at first: an outbox across activations
+
+journal/node-lock.md describes the one that was built later.
 
 In `many_pairs` every process sends one message and blocks, so each takes the lock, and 3 workers are slower than one (1.4-1.7
 against 1.6-2.4 million/s). 18% of the samples spin on the lock, and about 25% are cache misses on processes that the polling
