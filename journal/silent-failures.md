@@ -62,7 +62,7 @@ drains after each exit of a holder. The home instead probes every node that it k
 | 8003407, 8003889 | 9a24cdd | After such a restart, the new servers did not know that a pid's home was down, so a first send timed out. |
 | 63 | ece5981 | The notice of a missed message reached a process that was frozen for a migration. It now follows the process. |
 | 1105014 | 904389b | A process joined a group on a server that gossip had not yet announced, so a lookup omitted it. The join now waits until the other servers know that one. |
-| 3101641 | 904389b | The check is wrong, and has not been changed: the operations had followed their cell off the isolated node, and waited for the model's delays at its live successor. |
+| 3101641 | 904389b | The check was wrong: the operations had followed their cell off the isolated node, and waited for the model's delays at its live successor. |
 | 6037091 | 109281e | A job keeper that had left the cluster never handed over a job that it was not running. No other service listed anything. Not traced further, because keepers were being replaced. |
 
 Any change alters what a seed does, so the fixes of the first two rows were confirmed on a copy of 3b9b738.

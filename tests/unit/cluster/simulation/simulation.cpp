@@ -162,7 +162,13 @@ bool Simulation::wait_until(const std::function<bool()>& condition, Duration tim
 void Simulation::check_failure_reports(NodeId node) {
   const Instant failure_time = get_network().get_now() - 5s;
   ModelNode& failed = *world_.nodes.at(node);
-  world_.cell_history.check_failure_reports(node, failure_time);
+  world_.cell_history.check_failure_reports(
+      node, failure_time, [this](NodeId caller, GlobalId cell) {
+        for (BoundReference reference = world_.nodes.at(caller)->get_memory().find_reference(cell);
+             reference; reference = get_handle(reference).get_successor())
+          cell = get_handle(reference).get_id();
+        return cell.node;
+      });
   for_each_process([&](ModelNode& host, ModelProcess& process) {
     // A paused watcher could not see a report, and gets it just after it resumes.
     if (&host == &failed || process.is_paused || process.resume_time > failure_time + 4s) return;
