@@ -41,7 +41,7 @@ Value find_table_value(CallContext& call, const Operands& operands) {
   }
   try {
     return table.find_value(call.get_heap(), operands[1]);
-  } catch (const SchemeError&) {
+  } catch (...) {  // The scalar tier raises it again, also if the process has been killed.
     return kSignal;
   }
 }

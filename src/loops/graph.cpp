@@ -119,6 +119,7 @@ NodeId Graph::add_node(simd::Instruction instruction) {
     instruction.operands = {get_negated_operand(a), c, b};
   }
   if (const NodeId folded = fold_instruction(instruction); folded != kNoNode) return folded;
+  if (instruction.opcode == kSelect && b == kFalseNode && c == kTrueNode) return add_not(a);
   if (const int64_t divisor = get_constant(b).value_or(0);
       instruction.opcode == kFloatDivide && is_power_of_two(divisor)) {
     return add_node(kFloatMultiply, a, add_float(1 / std::bit_cast<double>(divisor)));

@@ -140,8 +140,8 @@ Term Merger::merge_terms(std::span<const State> states, std::span<const NodeId> 
 }
 
 State Merger::merge_states(std::vector<State> states) {
-  std::vector<PredicateId> predicates;
-  for (const State& state : states) predicates.push_back(state.predicate);
+  std::vector<PredicateId> predicates(states.size());
+  std::ranges::transform(states, predicates.begin(), &State::predicate);
   const PredicateId united = graph_.current = graph_.unite_predicates(predicates);
   if (states.size() == 1) {
     states[0].predicate = united;
@@ -149,6 +149,7 @@ State Merger::merge_states(std::vector<State> states) {
   }
   const PredicateId ancestor = graph_.find_common_ancestor(predicates);
   std::vector<NodeId> conditions;
+  conditions.reserve(predicates.size());
   for (const PredicateId predicate : predicates) {
     conditions.push_back(graph_.add_relative_condition(predicate, ancestor));
   }

@@ -1,6 +1,6 @@
 #include "loops/object_model.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "loops/callbacks.h"
 
@@ -36,8 +36,8 @@ Term ObjectModel::make_object(State& state, VirtualObject object, State::Fields 
 
 Term ObjectModel::make_list(State& state, std::span<const Term> elements) {
   Term list = make_constant_term(graph_, kNull);
-  for (const Term& element : std::views::reverse(elements)) {
-    list = make_object(state, kPairType, {element, list});
+  for (size_t index = elements.size(); index-- > 0;) {
+    list = make_object(state, kPairType, {elements[index], list});
   }
   return list;
 }

@@ -1,6 +1,6 @@
 #include "loops/private_lists.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "bytecode/builtin.h"
 #include "loops/callbacks.h"

@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "loops/callbacks.h"
 #include "loops/intrinsics.h"
@@ -50,10 +50,10 @@ class Profiler {
       result_.is_complete = run_frame(profile_.scopes[0], 0, head) == kTrue;
     } catch (Unsupported& unsupported) {
       result_.obstacle = std::move(unsupported.reason);
-    } catch (const SchemeError&) {
+    } catch (...) {
       result_.obstacle = "raises an error";
     }
-    for (const auto& [word, content] : std::views::reverse(undo_log_)) *word = content;
+    for (const auto& [word, content] : boost::adaptors::reverse(undo_log_)) *word = content;
     call_.set_dynamic(DynamicRegister::kParameters, parameters);
     for (Profile::Scope& scope : profile_.scopes) {
       for (Profile::Site& site : scope.sites) record_pass_count(site);
@@ -97,6 +97,7 @@ class Profiler {
     Value* const words = object.get_address();
     if (words >= initial_registers_.top && words < heap_.registers.top) return;
     end = std::min(end, object.is_pair() ? 2 : get_header(object).get_word_count());
+    require(end <= begin + kMaxPrivateWordCount, "overwrites a long vector in each iteration");
     for (size_t index = begin; index < end; ++index)
       undo_log_.emplace_back(words + index, words[index]);
   }

@@ -1,5 +1,5 @@
 // The intrinsics for vectors and lists.
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "loops/callbacks.h"
 #include "loops/intrinsics.h"
@@ -186,9 +186,9 @@ Term append_lists(IntrinsicCall& call) {
                                              call.site.max_length * std::ssize(call.arguments));
   }
   Term result = call.arguments.back();
-  for (const Term& list : std::views::reverse(call.arguments.first(call.arguments.size() - 1))) {
-    const std::vector<Term> elements = call.model.get_elements(call.state, list);
-    for (const Term& element : std::views::reverse(elements))
+  for (size_t index = call.arguments.size() - 1; index-- > 0;) {
+    const std::vector<Term> elements = call.model.get_elements(call.state, call.arguments[index]);
+    for (const Term& element : boost::adaptors::reverse(elements))
       result = call.model.make_object(call.state, kPairType, {element, result});
   }
   return result;

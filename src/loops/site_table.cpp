@@ -1,9 +1,9 @@
 #include "loops/site_table.h"
 
 #include <boost/container/small_vector.hpp>
+#include <boost/range/adaptor/reversed.hpp>
 #include <chrono>
 #include <list>
-#include <ranges>
 
 #include "loops/callbacks.h"
 #include "loops/natural_loops.h"
@@ -109,7 +109,7 @@ void sample_loops(Machine& machine) {
     int frame_count = 0;
   } stack;
   machine.get_stack().visit_frames([&stack](const Code& code, size_t index) {
-    for (LoopSite& site : std::views::reverse(LoopSites::ensure_sites(code))) {
+    for (LoopSite& site : boost::adaptors::reverse(LoopSites::ensure_sites(code))) {
       if (!site.contains_instruction(index)) continue;
       stack.sites.push_back(&site);
       // Only native code enters batches, and an outer loop is hot long before its count says so.
@@ -119,7 +119,7 @@ void sample_loops(Machine& machine) {
     return ++stack.frame_count < kMaxSampledFrameCount;
   });
   bool is_waiting = false;
-  for (LoopSite* site : std::views::reverse(stack.sites))
+  for (LoopSite* site : boost::adaptors::reverse(stack.sites))
     is_waiting |= site->record_sample(is_waiting);
 }
 

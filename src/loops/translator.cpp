@@ -21,6 +21,7 @@ using Widening = Merger::Widening;
 /// The target of a return. The only register of its state is the result.
 constexpr int kReturnTarget = -1;
 constexpr int kRegisterOwner = -1;
+constexpr int kMaxAttemptCount = 16;
 
 /// The paths that are waiting at each instruction.
 using Edges = std::map<int, std::vector<State>>;
@@ -40,7 +41,10 @@ struct Region {
 
 /// A field of a virtual object, or a register if `owner` is kRegisterOwner.
 struct Variable {
-  friend auto operator<=>(const Variable&, const Variable&) = default;
+  friend bool operator==(const Variable&, const Variable&) = default;
+  bool operator<(const Variable& other) const {
+    return owner != other.owner ? owner < other.owner : index < other.index;
+  }
 
   const Term& read_term(const State& state) const {
     return owner == kRegisterOwner ? state.registers[index] : (*state.fields[owner])[index];
@@ -81,7 +85,10 @@ class Translator {
     Shapes shapes = predict_shapes(frame, region, make_initial_state(frame, head));
     std::vector<Variable> opaque_variables;
     Copies copies;
+    int attempt_count = 0;
     for (bool has_changed = true; has_changed;) {
+      if (++attempt_count > 2 * kMaxAttemptCount)
+        throw Unsupported{"has variables whose structure keeps changing"};
       State entry = make_initial_state(frame, head);
       copy_initial_values(copies, shapes, entry);
       std::vector<NodeId> phis;
@@ -402,7 +409,7 @@ class Translator {
       }
       result = std::max(result, widening);
     }
-    constexpr int kMaxAttemptCount = 16;
+
     return ++assumptions.attempt_count > kMaxAttemptCount ? Widening::kImpossible : result;
   }
 
@@ -529,7 +536,7 @@ class Translator {
     }
   }
 
-  static void append_edges(Edges& edges, Edges added) {
+  static void append_edges(Edges& edges, Edges&& added) {
     for (auto& [target, states] : added)
       std::ranges::move(states, std::back_inserter(edges[target]));
   }

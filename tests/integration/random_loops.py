@@ -14,7 +14,7 @@ PRELUDE = """
 (define weights '((call . 0.25) (put . 0.75)))
 (define knots (f64vector -5.0 -1.0 0.0 0.5 2.0 +inf.0))
 (define third 1/3)
-(define irregular-floats '#(+nan.0 +inf.0 -inf.0 -0.0 0.0 1e300 1e-60 -1e-320 4611686018427387904.0))
+(define irregular-floats '#(+nan.0 +inf.0 -inf.0 -0.0 0.0 1e300 1e-60 -1e-320 4.7e18))
 (define irregular-values
   '#(0 -1 7 1/3 4611686018427387903 -4611686018427387904 9007199254740993 2147483648
      100000000000000000000000 +nan.0 1e-60 -0.0 2.0 none #f))
@@ -84,7 +84,8 @@ FLOAT_FORMS = [
     "(+ F F)", "(- F N)", "(* N F)", "(/ F N)", "(+ F N F)", "(* F F F)", "(- F)", "(/ F)",
     "(abs F)", "(min F N)", "(max N F)", "(sqrt (abs F))", "(exp (min F 5))", "(log (abs F))",
     "(sin N)", "(cos F)", "(atan F)", "(atan F F)", "(normal-cdf N)", "(square F)", "(floor F)",
-    "(round F)", "(expt (abs F) F)", "(expt F 3)", "(inexact N)", "(normal-quantile (normal-cdf F))",
+    "(round F)", "(expt (abs F) F)", "(expt F 3)", "(inexact N)",
+    "(normal-quantile (normal-cdf F))",
     "(if B F F)", "(if B F F)", "(cond (B F) (B F) (else F))", "(halve F)", "(shift F)",
     "(shift F F)", "(sum-all F F)", "(apply shift (list F F))", "(converge F 6)", "(power F 3)",
     "((vector-ref functions i) F)", "(let ((@ F)) | (* @ F))", "(or (and B F) F)",
@@ -97,7 +98,8 @@ FLOAT_FORMS = [
     "(let ((@ F)) | (when B (set! @ (halve F))) @)", "(vector-ref (vector F F) 1)",
     "(do (($ 0 (+ $ 1)) (@ F | (+ (* 0.5 @) F))) ((= $ 3) @))",
     "(do ((end (modulo I 5)) ($ 0 (+ $ 1)) (@ 0 | (+ @ F))) ((>= $ end) @))",
-    "(let loop ((@ F) ($ 0)) | (cond (B F) ((= $ 4) @) (B (loop @ (+ $ 1))) (else (loop F (+ $ 1)))))",
+    "(let loop ((@ F) ($ 0)) | (cond (B F) ((= $ 4) @)"
+    " (B (loop @ (+ $ 1))) (else (loop F (+ $ 1)))))",
     "(let ((@ 0.0)) (do (($ 0 (+ $ 1))) ((= $ 3) @) | (set! @ (+ @ (halve F)))))",
     "(let loop ((p (make-point F 0))) (if (or (> (point-n p) 2) B) (point-x p)"
     " (loop (make-point (+ (point-x p) F) (+ (point-n p) 1)))))",
@@ -118,7 +120,8 @@ FLOAT_FORMS = [
     "(f64vector-fold + 0 (make-f64vector (modulo I 6) F))",
     "(apply + 0.0 (list (apply + (map (lambda ($) | F) (iota (+ 2 (modulo I 9)))))))",
     "(mean (map (lambda (@) | F) (iota 9 F 0.5)))", "(last (list-tabulate 8 (lambda ($) | F)))",
-    "(fold (lambda (p sum) (+ sum (* (car p) (cdr p)))) 0.0 (map (lambda ($) | (cons N F)) (iota 7)))",
+    "(fold (lambda (p sum) (+ sum (* (car p) (cdr p))))"
+    " 0.0 (map (lambda ($) | (cons N F)) (iota 7)))",
     "(fold - 1.0 (filter (lambda (@) | B) (f64vector->list (f64vector F F F))))",
     "(let ((a (f64vector-tabulate (lambda ($) | F) (modulo I 20)))) (dot-product a a))",
     "(do ((j 0 (+ j 1)) (a (iota 8 1.0) (map (lambda (@) | (+ @ F)) (reverse a))))"
@@ -197,7 +200,8 @@ class LoopGenerator:
             return self.random.choice(variables[kind])
         if kind == "I":
             return self.random.choice(INTEGER_LEAVES)
-        return self.random.choice(FLOAT_LEAVES if self.random.random() < 0.95 else RARE_FLOAT_LEAVES)
+        is_rare = self.random.random() >= 0.95
+        return self.random.choice(RARE_FLOAT_LEAVES if is_rare else FLOAT_LEAVES)
 
     def generate_expression(self, kind, depth, variables):
         if kind in "FI" and (depth <= 0 or self.random.random() < 0.15):

@@ -100,7 +100,8 @@ def list_operations(program):
                  "setup body tail", "iteration add add integer_to_float cos"
                  " store_consecutive store_consecutive",
                  id="a recurrence through memory is in the tail"),
-    pytest.param("(do ((i 0 (+ i 1)) (t 0.0 (+ t rate))) ((= i 300)) (f64vector-set! ys i (exp t)))",
+    pytest.param("(do ((i 0 (+ i 1)) (t 0.0 (+ t rate))) ((= i 300))"
+                 " (f64vector-set! ys i (exp t)))",
                  "setup head body", f"iteration load_consecutive add exp {STORE}",
                  id="a cheap recurrence is in the head"),
 ])
@@ -155,7 +156,8 @@ def test_retyped_procedure_shares_compiled_loops(alate):
     source = "".join(f"""
         (define (kernel)
           (let ((scale (lambda (x) (* x {index}.5))))
-            (map (lambda (x) (let ((y (scale (scale x)))) (lambda () (+ y {index}.25)))) (iota 99))))
+            (map (lambda (x) (let ((y (scale (scale x)))) (lambda () (+ y {index}.25))))
+                 (iota 99))))
         (write (mean (map (lambda (thunk) (thunk)) (kernel))))
         (newline)""" for index in range(30))
     result = assert_same_as_interpreter(alate, source)
@@ -198,7 +200,8 @@ def test_loops_see_and_update_shared_cells(alate):
 
 def test_iteration_after_an_exit_may_never_end(alate):
     result = assert_same_as_interpreter(alate, """
-        (define (count-steps step) (do ((x 1.0 (- x step)) (count 0 (+ count 1))) ((< x 0.0) count)))
+        (define (count-steps step)
+          (do ((x 1.0 (- x step)) (count 0 (+ count 1))) ((< x 0.0) count)))
         (write (let loop ((i 70)) (if (> (count-steps (/ i 64.0)) 40) i (loop (- i 1)))))""")
     assert result.stdout == "1"
 
