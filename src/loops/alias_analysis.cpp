@@ -48,6 +48,9 @@ class AliasAnalysis {
         }
       }
     }
+    for (size_t index = 0, count = accesses_.size(); index < count; ++index) {
+      if (can_split_store(index)) split_store(index);
+    }
   }
 
  private:
@@ -71,6 +74,43 @@ class AliasAnalysis {
     }
     graph_.current = store.predicate;
     store.content = Term::make_tagged(convert_to_tagged_node(graph_, store.content), kOtherType);
+  }
+
+  /// Whether only boxed floats keep a store out of the body, and no other store has its address.
+  bool can_split_store(size_t index) {
+    const Access& store = accesses_[index];
+    const auto is_related = [&](const auto& pair) {
+      return pair.first == index || pair.second == index;
+    };
+    if (!store.is_store() || store.log_entry_count > 0 ||
+        schedule_.store_stages[index] != Stage::kCommit || !store.content.is_untagged_number() ||
+        store.content.is_fixnum() || (store.content.types & kRatioType) != 0 ||
+        std::ranges::any_of(schedule_.related_stores, is_related) ||
+        std::ranges::count(schedule_.observed_stores, index) > 0) {
+      return false;
+    }
+    const std::optional<AffineForm> form = find_index_form(store.address);
+    return form && graph_.get_constant(form->stride).value_or(0) != 0;
+  }
+
+  /// The body stores 0.0 for a float that may need a box, and the commit overwrites that.
+  void split_store(size_t index) {
+    Access rare_store = accesses_[index];
+    graph_.current = rare_store.predicate;
+    const NodeId number = rare_store.content.get_node();
+    const NodeId is_rare =
+        graph_.add_select(test_magnitude(graph_, number, 0x1p-127),
+                          graph_.add_not(graph_.add_node(kFloatEqual, number, Graph::kFalseNode)),
+                          graph_.add_not(test_magnitude(graph_, number, 0x1p129)));
+    Term common = rare_store.content;
+    common.nodes[0] = graph_.add_select(is_rare, Graph::kFalseNode, number);
+    accesses_[index].content =
+        Term::make_tagged(convert_to_tagged_node(graph_, common), kOtherType);
+    schedule_.store_stages[index] = Stage::kBody;
+    const Graph::Branch branch = {is_rare, 0};
+    rare_store.predicate = graph_.split_predicate({&branch, 1});
+    accesses_.push_back(rare_store);
+    schedule_.store_stages.push_back(Stage::kCommit);
   }
 
   bool may_alias(const Address& left, const Address& right) const {

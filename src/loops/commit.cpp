@@ -19,7 +19,21 @@ class Committer {
   Committer(const CommitPlan& plan, const BatchMemory& memory, Heap& heap)
       : plan_(plan), memory_(memory), heap_(heap), objects_(plan.objects.size()) {}
 
+  /// For a plan whose iterations have no other work.
+  void commit_only_store(int64_t iteration_count) {
+    const CommitPlan::Store& store = plan_.stores.front();
+    const Location mask = store.mask;
+    for (int64_t iteration = 0; iteration < iteration_count; ++iteration) {
+      if (mask.read_word(memory_.words, iteration) == 0) continue;
+      iteration_ = iteration;
+      store_value(store.destination, store.content);
+    }
+  }
+
   void commit_iterations(int64_t iteration_count) {
+    if (plan_.opaque_count == 0 && plan_.objects.empty() && plan_.stores.size() == 1) {
+      return commit_only_store(iteration_count);
+    }
     const auto variables = std::span(plan_.variables).first(plan_.opaque_count);
     for (const auto& variable : variables) opaque_values_.push_back(read_value(variable.initial));
     Values next_values(variables.size());

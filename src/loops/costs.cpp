@@ -52,6 +52,7 @@ double get_vector_cost(Operation operation, int vector_width) {
     case kCall:
       return get_scalar_cost(operation);
     default:
+      if (operation < kFloatAdd) return 0.12 / vector_width;
       // A math function also passes its lanes through memory, and reads tables.
       return get_scalar_cost(operation) * (operation >= kExp ? 2 : 1.2) / vector_width;
   }

@@ -23,6 +23,8 @@ class StageEmitter {
         loop_nodes_(graph_.get_loops().size()) {
     for (size_t index = 0; index < schedule.store_stages.size(); ++index) {
       const Access& access = translation.model.accesses[index];
+      if (!access.is_store() && (access.content.types & kBoxedFloatType) != 0)
+        float_loads_.push_back(access.load);
       if (access.is_store() && schedule.store_stages[index] == stage) stores_.push_back(&access);
     }
     for (const NodeId root : graph_.roots) {
@@ -248,6 +250,9 @@ class StageEmitter {
 
   void add_cost(NodeId id, Operation operation) {
     Costs& costs = loop_.costs;
+    // Few floats are boxed, and a gather without an active lane is skipped.
+    if (operation == kLoad && std::ranges::count(float_loads_, graph_[id].operands[0]) > 0)
+      operation = kCheck;
     const double cost = get_scalar_cost(operation);
     const Predicate& predicate = graph_.get_predicate(graph_[id].predicate);
     // The scalar tier has inline code for most invariant callbacks.
@@ -366,6 +371,7 @@ class StageEmitter {
   std::vector<std::vector<NodeId>> loop_nodes_;
   std::vector<NodeId> imported_columns_;
   std::vector<NodeId> outputs_;
+  std::vector<NodeId> float_loads_;
   std::vector<const Access*> stores_;
   std::map<NodeId, PredicateId> checked_conditions_;
   ValueId workspace_ = simd::kNoValue;

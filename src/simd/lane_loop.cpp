@@ -289,6 +289,13 @@ class LaneLoop {
   void emit_gather(const Step& step, const x86::Vec& result,
                    const VectorEmitter::Operands& operands, const Mask& mask) {
     static constexpr uint64_t kZeroWord = 0;
+    const asmjit::Label done = code_.newLabel();
+    if (mask) {
+      code_.vxorpd(result, result, result);
+      vectors_.extract_mask_bits(*mask);
+      code_.test(eax, eax);
+      code_.jz(done);
+    }
     x86::Vec addresses = operands[0];
     if (step.operands[1] != kNoValue) {
       addresses = vectors_.get_scratch();
@@ -300,6 +307,7 @@ class LaneLoop {
       vectors_.select_lanes(result, *mask, addresses, result);
     }
     vectors_.gather_lanes(result, mask ? result : addresses, static_cast<int32_t>(step.immediate));
+    code_.bind(done);
   }
 
   /// An inactive lane contributes the operand that leaves every total unchanged, also -0.0.
