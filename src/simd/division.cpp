@@ -50,15 +50,18 @@ template <Opcode kOpcode>
 [[gnu::always_inline]] inline bool run_division(const Step& step, Frame& frame) {
   uint64_t* results = frame.words + step.destination.index;
   visit_lanes(step, frame, [=](int64_t lane, uint64_t dividend, uint64_t divisor, uint64_t) {
-    results[lane] = (apply_sign(dividend, get_sign_mask(dividend)) | (divisor - 1)) >> 50;
+    // Doubles suffice if the divisor and the quotient are both at most 2^50.
+    const uint64_t is_small_divisor = get_sign_mask(divisor - (1 << 14));
+    results[lane] =
+        ((apply_sign(dividend, get_sign_mask(dividend)) & is_small_divisor) | (divisor - 1)) >> 50;
   });
   const uint64_t first_divisor = frame.words[step.sources[1].index];
   if (are_all_zero(results, frame.lane_count)) {
     divide_lanes<kOpcode>(step, frame, [](uint64_t magnitude, uint64_t divisor) {
-      const double x = convert_to_double(magnitude);
-      const double y = convert_to_double(divisor);
-      const uint64_t quotient = round_to_integer(x / y);
-      return Division{quotient, round_to_integer(x - convert_to_double(quotient) * y)};
+      const double x =
+          convert_to_double(magnitude >> 32) * 0x1p32 + convert_to_double(magnitude & UINT32_MAX);
+      const uint64_t quotient = round_to_integer(x / convert_to_double(divisor));
+      return Division{quotient, magnitude - quotient * divisor};
     });
   } else if (!step.sources[1].is_varying && static_cast<int64_t>(first_divisor) > 0) {
     divide_lanes<kOpcode>(

@@ -142,6 +142,16 @@ def assert_same_as_interpreter(alate, source, *options):
     return result
 
 
+def test_boxed_floats_are_stored_among_immediate_ones(alate):
+    assert_same_as_interpreter(alate, """
+      (define (scale grid factor) (vector-map (lambda (x) (* factor x)) grid))
+      (do ((step 0 (+ step 1))
+           (grid (vector-tabulate (lambda (i) (if (< i 5) 0.0 (expt 2.0 (- i 150)))) 300)
+                 (scale grid (if (< step 10) -0.5 3.0))))
+          ((= step 20))
+        (write grid))""")
+
+
 def test_redefinition_takes_effect_at_once(alate):
     bodies = [f"(* x {index}.5)" for index in range(40)] + ["(+ x 1.5)", "(* x 2)", "(exp (- x))"]
     source = "(define (kernel) (mean (f64vector-map (lambda (x) (adjust x)) xs)))" + "".join(

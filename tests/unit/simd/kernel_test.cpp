@@ -216,7 +216,7 @@ void check_division(Opcode opcode, int64_t dividend, int64_t divisor) {
 
 TEST(KernelTest, DividesAtBoundariesOfEachMethod) {
   std::vector<int64_t> operands;
-  for (const int exponent : {0, 3, 50, 62, 63}) {
+  for (const int exponent : {0, 3, 14, 50, 62, 63}) {
     for (const int offset : {-1, 0, 1}) {
       const uint64_t magnitude = (uint64_t{1} << exponent) + offset;
       operands.insert(operands.end(),
