@@ -2,12 +2,11 @@
 // merged. A loop is translated repeatedly, until the shapes of its variables stop changing.
 #include "loops/translator.h"
 
-#include <bit>
 #include <map>
 
 #include "loops/instruction_translator.h"
 #include "loops/intrinsics.h"
-#include "loops/merging.h"
+#include "loops/loop_variables.h"
 #include "loops/natural_loops.h"
 #include "loops/private_lists.h"
 #include "loops/workspace.h"
@@ -16,12 +15,8 @@
 namespace alate::loops {
 namespace {
 
-using Widening = Merger::Widening;
-
 /// The target of a return. The only register of its state is the result.
 constexpr int kReturnTarget = -1;
-constexpr int kRegisterOwner = -1;
-constexpr int kMaxAttemptCount = 16;
 
 /// The paths that are waiting at each instruction.
 using Edges = std::map<int, std::vector<State>>;
@@ -39,33 +34,6 @@ struct Region {
   const std::vector<bool>* members = nullptr;
 };
 
-/// A field of a virtual object, or a register if `owner` is kRegisterOwner.
-struct Variable {
-  friend bool operator==(const Variable&, const Variable&) = default;
-  bool operator<(const Variable& other) const {
-    return owner != other.owner ? owner < other.owner : index < other.index;
-  }
-
-  const Term& read_term(const State& state) const {
-    return owner == kRegisterOwner ? state.registers[index] : (*state.fields[owner])[index];
-  }
-  void write_term(State& state, const Term& term) const {
-    if (owner != kRegisterOwner) return state.set_field(owner, index, term);
-    state.registers[index] = term;
-  }
-
-  int owner;
-  int index;
-};
-using Shapes = std::map<Variable, Shape>;
-
-/// A loop variable that becomes a new object or a private list starts as a copy in that form.
-struct Copy {
-  ElementStructure structure;  ///< Of the object, or of the list's elements.
-  int64_t list_capacity = 0;
-};
-using Copies = std::map<Variable, Copy>;
-
 class Translator {
  public:
   Translator(const Profile& profile, Translation& translation)
@@ -82,49 +50,29 @@ class Translator {
     const std::vector<bool> members = find_loop_members(*scope.code, head);
     const Frame frame{scope, *scope.code, &members};
     const Region region{head, &members};
-    Shapes shapes = predict_shapes(frame, region, make_initial_state(frame, head));
-    std::vector<Variable> opaque_variables;
-    Copies copies;
+    LoopVariables variables = predict_variables(frame, region, make_initial_state(frame, head));
     int attempt_count = 0;
     for (bool has_changed = true; has_changed;) {
       if (++attempt_count > 2 * kMaxAttemptCount)
         throw Unsupported{"has variables whose structure keeps changing"};
       State entry = make_initial_state(frame, head);
-      copy_initial_values(copies, shapes, entry);
+      variables.convert_initial_values(entry);
       std::vector<NodeId> phis;
-      State header = add_phis(shapes, entry, flatten_variables(shapes, entry), phis);
-      for (int index = 0; index < std::ssize(opaque_variables); ++index) {
-        opaque_variables[index].write_term(header,
-                                           {Representation::kOpaque, kOtherType, {}, index});
-      }
+      State header = variables.add_phis(entry, variables.flatten_variables(entry), phis);
       Edges exits = translate_region(frame, region, header);
       if (!exits.contains(head)) throw Unsupported{obstacle_};
       const State& last = translation_.final_state = merger_.merge_states(std::move(exits[head]));
       exits.erase(head);
       fail_paths(exits);
 
-      has_changed = update_promotions(shapes, opaque_variables) || model_.update_log();
+      has_changed = update_promotions() || model_.update_log();
       if (has_changed) {
-        for (const auto& [variable, copy] : std::exchange(copies, {})) shapes.erase(variable);
+        variables.forget_objects();
         continue;
       }
       for (const Variable variable : find_changed_variables(header, last)) {
-        if (std::ranges::count(opaque_variables, variable) > 0 || is_counter(variable)) continue;
-        Widening widening = widen_variable(shapes, variable, entry, last);
-        // The shape of a copy is fixed.
-        if (widening == Widening::kChanged && copies.contains(variable))
-          widening = Widening::kImpossible;
-        has_changed |= widening != Widening::kUnchanged;
-        if (widening != Widening::kImpossible) continue;
-        shapes.erase(variable);
-        const bool is_read = std::ranges::any_of(model_.accesses, [&](const Access& access) {
-          return access.address.object == variable.read_term(header).get_node();
-        });
-        if (is_read && model_.has_layout(variable.read_term(last), VirtualObject::Layout::kSlots) &&
-            try_add_copy(scope.sites[head], copies, variable, entry, last))
-          continue;
-        copies.erase(variable);
-        opaque_variables.push_back(variable);
+        has_changed |=
+            !is_counter(variable) && variables.revise_outer_variable(variable, entry, header, last);
       }
       if (has_changed) continue;
       if (!obstacle_.empty()) throw Unsupported{obstacle_};
@@ -134,16 +82,11 @@ class Translator {
       // The clock would not advance between its loads, which would hide a lost update.
       if (model_.loads_read_clock && model_.has_shared_read)
         throw Unsupported{"both reads a shared variable and assigns a variable"};
-      close_phis(shapes, last, phis);
-      const auto add_variable = [&](Variable variable, bool is_opaque) {
-        translation_.variables.push_back({variable.owner, variable.index, is_opaque,
-                                          variable.read_term(entry), variable.read_term(last)});
-      };
+      variables.close_phis(last, phis);
       translation_.pass_count = get_pass_counter().read_term(last).get_node();
       for (const auto& [site, frequency] : loop_frequencies_)
         translation_.profiled_pass_count += frequency;
-      for (const Variable variable : opaque_variables) add_variable(variable, true);
-      for (const auto& [variable, shape] : shapes) add_variable(variable, false);
+      translation_.variables = variables.list_variables(entry, last);
     }
   }
 
@@ -196,7 +139,7 @@ class Translator {
   }
 
   /// Keeps the promotions that the last attempt wrote. Returns whether they have changed.
-  bool update_promotions(Shapes& shapes, std::vector<Variable>& opaque_variables) {
+  bool update_promotions() {
     std::vector<Promotion>& promotions = model_.promotions;
     const bool has_new_promotions = promotions.size() > model_.promoted_count;
     for (Promotion& promotion : std::span(promotions).subspan(model_.promoted_count)) {
@@ -205,13 +148,7 @@ class Translator {
       }
       if (promotion.initial.types == 0) promotion.initial.types = kOtherType;
     }
-    if (std::erase_if(promotions, std::not_fn(&Promotion::is_written)) == 0 &&
-        !has_new_promotions) {
-      return false;
-    }
-    shapes.erase(shapes.lower_bound({0, 0}), shapes.end());
-    opaque_variables.clear();
-    return true;
+    return std::erase_if(promotions, std::not_fn(&Promotion::is_written)) > 0 || has_new_promotions;
   }
 
   // Loops in general.
@@ -237,49 +174,9 @@ class Translator {
     obstacle_ = checkpoint.obstacle;
   }
 
-  bool try_add_copy(const Profile::Site& head, Copies& copies, Variable variable,
-                    const State& entry, const State& last) {
-    const Term& next = variable.read_term(last);
-    if (model_.has_layout(next, VirtualObject::Layout::kPrivateList)) {
-      const VirtualObject& list = model_.objects[next.index];
-      return copies.try_emplace(variable, Copy{list.structure, list.capacity}).second;
-    }
-    const Term& initial = variable.read_term(entry);
-    if (model_.is_virtual_pair(initial) && next.is_tagged() &&
-        next == entry.get_fields(initial)[1]) {
-      return copies
-          .try_emplace(variable, Copy{lists_.get_structure(entry, entry.get_fields(initial)[0]),
-                                      head.max_length})
-          .second;
-    }
-    return initial.is_tagged() && initial != make_constant_term(graph_, kNull) &&
-           model_.has_layout(next, VirtualObject::Layout::kSlots) &&
-           copies.try_emplace(variable, Copy{lists_.get_structure(last, next)}).second;
-  }
-
-  void copy_initial_values(const Copies& copies, Shapes& shapes, State& entry) {
-    for (const auto& [variable, copy] : copies) {
-      const Term initial = variable.read_term(entry);
-      variable.write_term(entry, copy.list_capacity > 0
-                                     ? lists_.concatenate_lists(entry, {&initial, 1},
-                                                                copy.structure, copy.list_capacity)
-                                     : lists_.copy_object(entry, initial, copy.structure));
-      shapes.insert_or_assign(variable,
-                              merger_.make_variable_shape(entry, variable.read_term(entry)));
-    }
-  }
-
-  void assume_variable(Shapes& shapes, Variable variable, const State& entry) {
-    Term term = variable.read_term(entry);
-    if (!term.has_nodes()) return;
-    Shape& shape = shapes.try_emplace(variable, term).first->second;
-    term.nodes[0] = kNoNode;
-    merger_.widen_shape(shape, entry, entry, term);
-  }
-
   /// Saves an attempt, by assuming that each register that the profile wrote is a loop variable.
-  Shapes predict_shapes(const Frame& frame, const Region& region, const State& entry) {
-    Shapes shapes;
+  LoopVariables predict_variables(const Frame& frame, const Region& region, const State& entry) {
+    LoopVariables variables(graph_, model_, frame.scope.sites[region.start]);
     for (size_t index = region.start; index < region.members->size(); ++index) {
       const Instruction instruction = frame.code.instructions[index];
       if (!(*region.members)[index] || frame.scope.sites[index].count == 0 ||
@@ -287,56 +184,9 @@ class Translator {
           !frame.code.is_register_live(region.start, instruction.get_a())) {
         continue;
       }
-      assume_variable(shapes, {kRegisterOwner, instruction.get_a()}, entry);
-    }
-    return shapes;
-  }
-
-  static std::vector<Variable> find_changed_variables(const State& header, const State& last) {
-    std::vector<Variable> variables;
-    for (int owner = kRegisterOwner; owner < std::ssize(header.fields); ++owner) {
-      if (owner != kRegisterOwner &&
-          (!header.fields[owner] || header.fields[owner] == last.fields[owner])) {
-        continue;
-      }
-      const auto& terms = owner == kRegisterOwner ? header.registers : *header.fields[owner];
-      for (Variable variable{owner, 0}; variable.index < std::ssize(terms); ++variable.index) {
-        if (variable.read_term(last) != terms[variable.index]) variables.push_back(variable);
-      }
+      variables.assume_variable({kRegisterOwner, instruction.get_a()}, entry);
     }
     return variables;
-  }
-
-  Widening widen_variable(Shapes& shapes, Variable variable, const State& entry,
-                          const State& last) {
-    Shape& shape = shapes.try_emplace(variable, variable.read_term(entry)).first->second;
-    return merger_.widen_shape(shape, entry, last, variable.read_term(last));
-  }
-
-  std::vector<NodeId> flatten_variables(const Shapes& shapes, const State& state) {
-    std::vector<NodeId> nodes;
-    for (const auto& [variable, shape] : shapes) {
-      merger_.flatten_term(shape, state, variable.read_term(state), nodes);
-    }
-    graph_.current = state.predicate;
-    return nodes;
-  }
-
-  State add_phis(const Shapes& shapes, State state, std::span<const NodeId> initial_nodes,
-                 std::vector<NodeId>& phis) {
-    state.predicate = graph_.current;
-    for (const NodeId initial : initial_nodes) phis.push_back(graph_.add_phi(initial));
-    const NodeId* nodes = phis.data();
-    for (const auto& [variable, shape] : shapes) {
-      variable.write_term(state, merger_.build_term(shape, state, nodes));
-    }
-    return state;
-  }
-
-  void close_phis(const Shapes& shapes, const State& last, std::span<const NodeId> phis) {
-    const std::vector<NodeId> nodes = flatten_variables(shapes, last);
-    for (size_t index = 0; index < phis.size(); ++index)
-      graph_[phis[index]].operands[1] = nodes[index];
   }
 
   // Inner loops.
@@ -345,35 +195,16 @@ class Translator {
     return {static_cast<int>(model_.promoted_count), ObjectModel::kPassCount};
   }
 
-  void record_carried_arrays(const Shape& shape, const State& header, const Term& term) {
-    if (!shape.is_variable || !term.is_virtual()) return;
-    const State::Fields& fields = header.get_fields(term);
-    if (!model_.has_layout(term, VirtualObject::Layout::kSlots) && shape.fields[0].is_variable) {
-      model_.carried_array_offsets.push_back(fields[0].get_node());
-    }
-    for (size_t index = 0; index < fields.size(); ++index)
-      record_carried_arrays(shape.fields[index], header, fields[index]);
-  }
-
-  /// What the attempts at an inner loop have found so far.
-  struct LoopAssumptions {
-    Shapes shapes;
-    /// The variables that start as the empty list and grow. They become private lists.
-    std::map<Variable, ElementStructure> lists;
-    Copies copies;
-    int attempt_count = 0;
-  };
-
   Edges translate_inner_loop(const Frame& frame, int head, const State& entry) {
     const std::vector<bool> members = find_loop_members(frame.code, head);
     const Region region{head, &members};
     const Checkpoint checkpoint = make_checkpoint();
-    LoopAssumptions assumptions{predict_shapes(frame, region, entry)};
-    assume_variable(assumptions.shapes, get_pass_counter(), entry);
+    LoopVariables variables = predict_variables(frame, region, entry);
+    variables.assume_variable(get_pass_counter(), entry);
     try {
       for (Widening widening = Widening::kChanged; widening == Widening::kChanged;) {
         Edges exits;
-        widening = try_inner_loop(frame, region, entry, assumptions, exits);
+        widening = try_inner_loop(frame, region, entry, variables, exits);
         if (widening == Widening::kUnchanged) return exits;
         restore_checkpoint(checkpoint);
       }
@@ -384,59 +215,25 @@ class Translator {
     return unroll_loop(frame, region, entry);
   }
 
-  Widening revise_assumptions(const Profile::Site& head, LoopAssumptions& assumptions,
-                              const State& entry, const State& header, const State& last) {
-    constexpr uint32_t kMaxUnrolledPassCount = 7;
-    const bool prefers_unrolling = std::has_single_bit(head.pass_counts) && head.pass_counts > 1 &&
-                                   head.pass_counts <= 1U << kMaxUnrolledPassCount;
-    Widening result = Widening::kUnchanged;
-    for (const Variable variable : find_changed_variables(header, last)) {
-      const bool is_list = assumptions.lists.contains(variable);
-      Widening widening = is_list ? Widening::kImpossible
-                                  : widen_variable(assumptions.shapes, variable, entry, last);
-      if (is_list || (widening == Widening::kImpossible && !prefers_unrolling &&
-                      variable.read_term(entry) == make_constant_term(graph_, kNull))) {
-        if (const auto structure = lists_.find_pushed_structure(last, variable.read_term(last),
-                                                                variable.read_term(header))) {
-          const bool is_new = std::exchange(assumptions.lists[variable], *structure) != *structure;
-
-          widening = is_new ? Widening::kChanged : Widening::kUnchanged;
-        }
-      }
-      if (widening == Widening::kImpossible && !is_list && !prefers_unrolling &&
-          try_add_copy(head, assumptions.copies, variable, entry, last)) {
-        widening = Widening::kChanged;
-      }
-      result = std::max(result, widening);
-    }
-
-    return ++assumptions.attempt_count > kMaxAttemptCount ? Widening::kImpossible : result;
-  }
-
   Widening try_inner_loop(const Frame& frame, const Region& region, State entry,
-                          LoopAssumptions& assumptions, Edges& exits) {
+                          LoopVariables& variables, Edges& exits) {
     const Profile::Site& head = frame.scope.sites[region.start];
-    Shapes& shapes = assumptions.shapes;
     graph_.current = entry.predicate;
-    for (const auto& [variable, structure] : assumptions.lists) {
-      variable.write_term(entry, lists_.make_list(entry, structure, head.max_length));
-      shapes.insert_or_assign(variable,
-                              lists_.make_growing_shape(entry, variable.read_term(entry)));
-    }
-    copy_initial_values(assumptions.copies, shapes, entry);
-    const std::vector<NodeId> initial_nodes = flatten_variables(shapes, entry);
+    variables.convert_initial_values(entry);
+    const std::vector<NodeId> initial_nodes = variables.flatten_variables(entry);
     const auto first_object = static_cast<int>(model_.objects.size());
     const auto count_copied_objects = [&] {
-      return std::ranges::count_if(std::span(model_.objects).first(first_object),
-                                   [](const VirtualObject& object) { return object.family >= 0; });
+      int count = 0;
+      for (const VirtualObject& object : std::span(model_.objects).first(first_object))
+        count += (object.family >= 0) + object.is_heap_copy;
+      return count;
     };
     const auto copied_count = count_copied_objects();
     const LoopId loop = graph_.begin_loop(get_frequency(frame, region.start));
     std::vector<NodeId> phis;
-    const State header = add_phis(shapes, entry, initial_nodes, phis);
+    const State header = variables.add_phis(entry, initial_nodes, phis);
     const size_t array_count = model_.carried_array_offsets.size();
-    for (const auto& [variable, shape] : shapes)
-      record_carried_arrays(shape, header, variable.read_term(header));
+    variables.record_carried_arrays(header);
     State counted = header;
     const Variable counter = get_pass_counter();
     counter.write_term(counted, Term::make_fixnum(graph_.add_with_constant(
@@ -446,13 +243,10 @@ class Translator {
     NodeId repeats = Graph::kFalseNode;
     if (auto back_edges = exits.extract(region.start)) {
       State last = merger_.merge_states(std::move(back_edges.mapped()));
-      const Widening widening = revise_assumptions(head, assumptions, entry, header, last);
+      const Widening widening = variables.revise_inner_loop(entry, header, last);
       if (widening != Widening::kUnchanged) return widening;
-      for (const auto& [variable, structure] : assumptions.lists) {
-        variable.write_term(
-            last, lists_.push_elements(last, variable.read_term(last), variable.read_term(header)));
-      }
-      close_phis(shapes, last, phis);
+      variables.push_list_elements(header, last);
+      variables.close_phis(last, phis);
       // The next pass must not change an object that this one has copied.
       if (count_copied_objects() != copied_count) return Widening::kChanged;
       graph_.current = header.predicate;

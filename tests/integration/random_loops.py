@@ -184,6 +184,8 @@ LOOP_FORMS = [
     "(fold (lambda (i sums) (map + sums (list F N))) '(0 0) (iota size))",
     "(fold (lambda (i p) S (if B p (make-point (+ (point-x p) F) i))) state (iota size))",
     "(eq? state (fold (lambda (i p) (if B p (make-point (point-x p) i))) state (iota size)))",
+    "(let ((p (fold (lambda (i p) (let ((q (list (+ (car p) F)))) (vector-set! out i q) q))"
+    " (list 0.0) (iota size)))) (eq? p (vector-ref out (- size 1))))",
     "(do ((pass 0 (+ pass 1))) ((= pass 3)) (do ((i pass (+ i 1))) ((= i size)) S))",
 ]
 FORMS = {"F": FLOAT_FORMS, "I": INTEGER_FORMS, "N": NUMBER_FORMS, "B": TEST_FORMS,
