@@ -13,6 +13,7 @@ namespace {
 // Times in nanoseconds, by the cost model. A process cannot be preempted within a batch.
 constexpr double kTargetBatchTime = 40'000;
 constexpr double kMaxLaneGroupTime = 250'000;
+constexpr double kMaxAmortizingTime = 2'500'000;
 constexpr int64_t kMaxBatchTime = 8'000'000;
 constexpr double kNanosecondsPerFuel = 8;
 
@@ -112,8 +113,11 @@ void CompiledLoop::adapt_batch_size(const Costs& costs) const {
   const auto target_count = static_cast<int64_t>(kTargetBatchTime / (costs.lane + 1));
   int64_t count =
       std::clamp(target_count - target_count % costs.lane_count, costs.lane_count, capacity);
-  while (count > kMinLaneCount && static_cast<double>(count) * costs.lane > kMaxLaneGroupTime)
-    count /= 2;
+  for (; count > kMinLaneCount; count /= 2) {
+    // Fewer lanes repeat the uniform work more often.
+    const double time = static_cast<double>(count) * costs.lane;
+    if (time <= (costs.lane_group > time / 16 ? kMaxAmortizingTime : kMaxLaneGroupTime)) break;
+  }
   if (count != max_iteration_count_.load(std::memory_order_relaxed))
     max_iteration_count_.store(count, std::memory_order_relaxed);
 }
