@@ -43,7 +43,8 @@ SIZE_OPTIONS = (
     ("shard-mb", float, 1, 20, "size of each dataset"),
     ("duration", float, 20, 600, "seconds of load"),
     ("rate-scale", float, 1, 1, "multiplies the arrival rates of 16, 3.6 and 0.4 jobs/s"),
-    ("burst-duration", float, 2, 10, "seconds at three times the arrival rates"),
+    ("burst-duration", float, 2, 10, "seconds of each burst"),
+    ("burst-factor", float, 3, 3, "multiplies the arrival rates in a burst"),
     ("batch-jobs", int, 1, 2, "batch jobs that are always running"),
     ("batch-lead", float, 0, 10, "seconds by which the batch jobs start before the other load"),
     ("batch-scale", float, 0.02, 1, "multiplies the 2,000,000 positions of a batch job"),
@@ -181,7 +182,8 @@ class Benchmark:
         analysts = self.start_own_clients("analyst", options.clients)
         bursts = [(start, start + options.burst_duration)
                   for start in options.burst_at or [options.duration / 4]]
-        for job in self.workload.draw_arrivals(options.rate_scale / options.driver_count, bursts):
+        rate_scale = options.rate_scale / options.driver_count
+        for job in self.workload.draw_arrivals(rate_scale, bursts, options.burst_factor):
             client = analysts[job.seed % len(analysts)]
             events.enterabs(job.scheduled_time, 0, self.submit_job, (client, job))
         if self.cluster and self.failure_start < self.failure_end:

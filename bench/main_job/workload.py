@@ -13,7 +13,6 @@ INITIAL_SKEW_SLOPE = 0.1
 SIZE_SIGMA = 0.5
 ZIPF_EXPONENT = 0.9
 REDEFINITION_PROBABILITY = 0.2
-BURST_FACTOR = 3
 MAX_RESULT_NUMBER_COUNT = 500_000
 MAX_COMPACT_RESULT_BYTES = 100_000
 MIN_BLOCK_SCENARIO_COUNT = 10
@@ -141,14 +140,15 @@ class Workload:
             new_skew_slope=self.rng.uniform(0.05, 0.5) if redefines else None,
         )
 
-    def draw_arrivals(self, rate_scale: float, bursts: list[tuple[float, float]]) -> list[Job]:
+    def draw_arrivals(self, rate_scale: float, bursts: list[tuple[float, float]],
+                      burst_factor: float) -> list[Job]:
         """Returns Poisson arrivals in time order, thinned from the rate of the burst."""
         jobs = []
         for job_class in INTERACTIVE_CLASSES:
-            peak_rate = job_class.arrivals_per_second * rate_scale * BURST_FACTOR
+            peak_rate = job_class.arrivals_per_second * rate_scale * burst_factor
             count = self.rng.poisson(peak_rate * self.duration)
             for time in self.rng.uniform(0, self.duration, count):
                 is_in_burst = any(start <= time < end for start, end in bursts)
-                if is_in_burst or self.rng.random() < 1 / BURST_FACTOR:
+                if is_in_burst or self.rng.random() < 1 / burst_factor:
                     jobs.append(self.draw_job(job_class, float(time)))
         return sorted(jobs, key=lambda job: job.scheduled_time)
