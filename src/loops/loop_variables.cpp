@@ -91,7 +91,7 @@ State LoopVariables::add_phis(State state, std::span<const NodeId> initial_nodes
 }
 
 void LoopVariables::close_phis(const State& last, std::span<const NodeId> phis) {
-  const std::vector<NodeId> nodes = flatten_variables(shapes_, last);
+  const std::vector<NodeId> nodes = flatten_variables(last);
   for (size_t index = 0; index < phis.size(); ++index)
     graph_[phis[index]].operands[1] = nodes[index];
 }
