@@ -1,6 +1,6 @@
 // A batch loads before it stores, and keeps promoted words out of memory. This pass finds each pair
 // of accesses for which that could show, and rules it out in the cheapest way that applies.
-#include <ranges>
+#include <algorithm>
 
 #include "loops/schedule.h"
 
@@ -252,14 +252,14 @@ class AliasAnalysis {
                                         accesses_[load].address, &Access::address);
     if (accesses_[load].is_store() || next == accesses_.end() || next->augend == kNoNode)
       return false;
-    // A kAnd tests the tag, and the content remains a float.
-    const auto reads_content = [&](NodeId id) {
-      return is_used_[id] && (graph_[id].opcode != kAnd || !accesses_[load].content.is_tagged()) &&
-             std::ranges::count(graph_[id].operands, accesses_[load].load) > 0;
-    };
-    return !is_used_[next->augend] && std::ranges::count(kept_nodes_, accesses_[load].load) == 0 &&
-           std::ranges::none_of(std::views::iota(0, static_cast<NodeId>(is_used_.size())),
-                                reads_content);
+    const Access& access = accesses_[load];
+    for (NodeId id = 0; id < std::ssize(is_used_); ++id) {
+      // A kAnd tests the tag, and the content remains a float.
+      const bool is_tag_test = graph_[id].opcode == kAnd && access.content.is_tagged();
+      if (is_used_[id] && !is_tag_test && std::ranges::count(graph_[id].operands, access.load) > 0)
+        return false;
+    }
+    return !is_used_[next->augend] && std::ranges::count(kept_nodes_, access.load) == 0;
   }
 
   /// The log is replayed last, so nothing else in the batch may access its objects.

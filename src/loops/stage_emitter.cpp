@@ -319,16 +319,16 @@ class StageEmitter {
 
   void emit_nodes(LoopId loop) {
     std::vector<NodeId>& nodes = loop_nodes_[loop];
-    const auto others =
-        std::ranges::stable_partition(nodes, [&](NodeId id) { return graph_[id].opcode == kPhi; });
-    const std::span phis(nodes.begin(), others.begin());
+    const auto others = std::stable_partition(nodes.begin(), nodes.end(),
+                                              [&](NodeId id) { return graph_[id].opcode == kPhi; });
+    const std::span phis(nodes.begin(), others);
     for (const NodeId phi : phis)
       values_[phi] = program_.append(kPhi, get_value(graph_[phi].operands[0]));
     for (const NodeId id : std::exchange(imported_columns_, {})) import_column(id);
     const auto get_region_mask = [&](NodeId id) {
       return get_mask(stage_ == Stage::kBody ? get_region(id) : graph_[id].predicate);
     };
-    for (auto begin = others.begin(); begin != nodes.end();) {
+    for (auto begin = others; begin != nodes.end();) {
       const NodeId mask = get_region_mask(*begin);
       const auto end =
           std::find_if(begin, nodes.end(), [&](NodeId id) { return get_region_mask(id) != mask; });
