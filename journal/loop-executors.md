@@ -93,6 +93,8 @@ The following figures are the best of five to seven alternating runs of the Sche
 | Integer registers that survive a lane loop | american_tree 4.1 to 3.7; swap_book 4.0 to 3.8 |
 | Allocating a batch's objects as one block | bumped_greeks 6.3 to 5.7 |
 | No reloads in `InterruptedFrames::publish`, and no copy of the `Invocation` | delta_gamma 2.67 to 2.59 |
+| Committing only the boxed floats of a store, skipping gathers without an active lane, and costing both | explicit_pde 16.6 (scalar) to 8.2, best of three |
+| Remainders of 62-bit integers through doubles | A Monte Carlo scenario of the main job from 39-44 ns to 29-35; with AVX2 from 98-107 to 90-96 (one run each) |
 
 ## What limits the in-place kernels
 
@@ -103,6 +105,14 @@ Numba runs delta_gamma in 1.6 ms and american_tree in 1.4. Neither reaches 0.7 o
 - **american_tree** takes 3.7 ms with one option in each lane. In C that order takes 2.1 ms at 32 lanes, whose 256 KB are in L2, and 1.64 at 8 lanes. Generated
   code had a fixed 2.5 ns per node for its indexes and checks, and took 6.8, 4.9, 4.0, 3.6 and 3.6 ms at 8 to 128 lanes. Numba's order, along a level, would pay 50,000 entries.
   Closing the gap needs an outer loop that stays in generated code around a vectorized inner one.
+
+## The cost to programs that gain nothing
+
+Timing `bench/compute` with and without the loop compiler did not resolve 5%: on both a shared and a separate virtual machine, runs of one
+binary differ by up to 1.8 times. Profiles do. The loop compiler, its sampling and all polls take under 2.6% of the user time of 17 of the
+20 programs that run in the scalar tier. They take 3.9% of n_body, 6.5% of queens and 7.5% of record_fold; the last two last 30-40 ms. A profile
+does not show the extra comparison at each loop head. early_exit is vectorized and 14% slower, because the cost model estimates 31 ns for a scalar
+iteration, and the check of measured batch times compares them with that estimate. The remedy, not built, is to measure the scalar rate.
 
 ## Testing
 
