@@ -151,7 +151,7 @@ enum class Safeguard : uint8_t {
   kLongAttemptAdoption,    ///< An attempt that runs long becomes direct.
   kHedgeBudget,            ///< Hedges are a bounded fraction of a node's attempts.
   kPartialSums,            ///< Relays add the results of a sum.
-  kFirstAttemptSums,       ///< They add only those of first attempts.
+  kDisjointSummands,       ///< They add only those of attempts with one number.
   kSummandReplacement,     ///< A partial sum replaces the results of its tasks' hedges.
   kPartialSumCheck,        ///< It is discarded if one of its tasks is bound to another attempt.
 

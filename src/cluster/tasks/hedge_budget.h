@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 
-#include "cluster/safeguards.h"
+#include "cluster/tasks/task_host.h"
 
 namespace alate {
 
@@ -11,8 +11,10 @@ namespace alate {
 class HedgeBudget {
  public:
   void record_attempt() { credit_ = std::min(credit_ + 1, kMaxCredit); }
-  bool admit_hedge() {
-    if (credit_ < kHedgeCost) return !is_enabled(Safeguard::kHedgeBudget);
+  /// Half of the burst is reserved for silent nodes.
+  bool admit_hedge(HedgeReason reason) {
+    if (credit_ < (reason == HedgeReason::kStraggler ? kMaxCredit / 2 : kHedgeCost))
+      return !is_enabled(Safeguard::kHedgeBudget);
     credit_ -= kHedgeCost;
     return true;
   }

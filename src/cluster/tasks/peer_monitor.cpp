@@ -109,6 +109,16 @@ Duration PeerMonitor::get_overdue_duration(NodeId node) const {
   return std::max(endpoint_.get_now() - *peer->second.probe_deadline, Duration::zero());
 }
 
+bool PeerMonitor::are_several_machines_silent() const {
+  const Machine* silent_machine = nullptr;
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.probe_deadline || !is_silent(node)) continue;
+    if (silent_machine != nullptr && silent_machine != peer.machine) return true;
+    silent_machine = peer.machine;
+  }
+  return false;
+}
+
 bool PeerMonitor::is_degraded(NodeId node) const {
   const auto peer = peers_.find(node);
   return peer != peers_.end() && endpoint_.get_now() < peer->second.machine->degradation_end_time;

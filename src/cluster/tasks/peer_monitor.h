@@ -29,6 +29,8 @@ class PeerMonitor {
   /// How long a probe of `node` has been overdue, or zero.
   Duration get_overdue_duration(NodeId node) const;
   bool is_silent(NodeId node) const { return get_overdue_duration(node) > Duration::zero(); }
+  /// If so, the cause is probably an overload, or this node's own link.
+  bool are_several_machines_silent() const;
   /// Whether most recent late answers came from the machine of `node`. An overload delays the
   /// answers of all machines, so it makes none degraded.
   bool is_degraded(NodeId node) const;

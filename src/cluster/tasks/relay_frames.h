@@ -29,6 +29,8 @@ struct AttemptReport {
   NodeId node = kNoNode;  ///< The node that the report is about, from ResultKind::kAbandoned on.
   Bytes value;
   std::optional<Failure> failure;  ///< Set exactly for ResultKind::kUnplaced.
+  bool is_summable = false;  ///< Not sent. False for the hedge of a straggler, which would often
+                             ///< make the caller discard a partial sum.
 };
 
 // The readers throw DecodeError. A writer's payloads must have been prepared for `destination`.

@@ -12,7 +12,7 @@ namespace alate {
 ///
 /// Invariants:
 /// 1. An attempt's result is in exactly one report.
-/// 2. Only first attempts are summed, so no task is in two partial sums, or twice in one.
+/// 2. Only attempts with the same number are summed, so no task is twice in a partial sum.
 class ReportBuffer {
  public:
   explicit ReportBuffer(bool is_sum) : is_sum_(is_sum) {}
@@ -26,8 +26,8 @@ class ReportBuffer {
   size_t get_added_size() const { return added_size_; }
 
   void add_report(AttemptReport report);
-  /// Starts to replace the summable reports by their sum, and returns false if there are not two.
-  /// `on_done` must keep this object alive.
+  /// Starts to replace the summable reports of one attempt number by their sum, and returns false
+  /// if there are not two. `on_done` must keep this object alive.
   bool start_merge(TaskHost& host, std::function<void()> on_done);
   std::vector<AttemptReport> take_reports();
 

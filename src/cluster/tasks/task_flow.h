@@ -9,6 +9,8 @@ namespace alate {
 
 /// The attempts of one group that have reached a TaskRelay from one node.
 struct TaskFlow {
+  bool awaits_summand() const { return route_count > silent_route_count; }
+
   GlobalId group;
   NodeId upstream = kNoNode;  ///< This node, if it is the caller.
   TaskLevel level;
@@ -18,9 +20,10 @@ struct TaskFlow {
   bool is_pinned = false;
 
   std::list<AttemptRequest> unplaced_requests;
-  size_t route_count = 0;        ///< Its attempts without a final report, placed or not.
-  size_t local_route_count = 0;  ///< Those of them that this node executes.
-  Instant progress_time;         ///< When an attempt last ended.
+  size_t route_count = 0;         ///< Its attempts without a final report, placed or not.
+  size_t local_route_count = 0;   ///< Those of them that this node executes.
+  size_t silent_route_count = 0;  ///< Those that a partial sum does not wait for.
+  Instant progress_time;          ///< When an attempt last ended.
   TimerId report_timer;
   bool are_reports_due = false;
   bool is_deferred = false;  ///< It waits in the TaskPacer.

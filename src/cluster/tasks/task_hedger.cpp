@@ -1,6 +1,7 @@
 #include "cluster/tasks/task_hedger.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace alate {
 namespace {
@@ -21,10 +22,11 @@ bool may_hedge(const TaskGroup& group, const Task& task) {
 }  // namespace
 
 void TaskHedger::handle_silence(TaskGroup& group, size_t index, TaskAttempt& attempt, NodeId node) {
-  attempt.is_silent = true;
+  const bool was_silent = std::exchange(attempt.is_silent, true);
   const Task& task = group.tasks[index];
   if (may_hedge(group, task) && std::ranges::all_of(task.live_attempts, &TaskAttempt::is_silent))
-    start_hedge_(group, index, node, HedgeReason::kSilence);
+    start_hedge_(group, index, node,
+                 was_silent ? HedgeReason::kLongSilence : HedgeReason::kSilence);
 }
 
 void TaskHedger::handle_progress(const TaskGroupPtr& group) {

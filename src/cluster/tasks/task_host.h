@@ -47,7 +47,7 @@ struct AttemptBatch {
 };
 
 /// Why an attempt runs beside another of its task.
-enum class HedgeReason : uint8_t { kNone, kSilence, kStraggler };
+enum class HedgeReason : uint8_t { kNone, kSilence, kLongSilence, kStraggler };
 
 struct AttemptRequest {
   size_t get_task_index() const { return id.task.serial - batch->group.serial; }

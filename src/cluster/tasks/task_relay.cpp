@@ -63,6 +63,7 @@ void TaskRelay::accept_attempt(NodeId source, AttemptRequest request) {
   const TaskFlowPtr& flow = obtain_flow(source, *request.batch);
   Route& route = entry->second = {flow, services_.endpoint.get_now(),
                                   compute_window_weight(request), request.needs_start_report};
+  route.is_summable = request.hedge_reason != HedgeReason::kStraggler;
   ++flow->route_count;
   request_flush(flow);
   if (source == get_self() || request.executor == kNoNode) {
@@ -151,7 +152,7 @@ bool TaskRelay::try_place_attempt(Route& route, AttemptRequest& request) {
     request.avoided_node = routes_.lower_bound({request.id.task})->second.executor;
   const auto [outcome, node] = placement_.place_attempt(request, route.flow->level);
   if (request.hedge_reason != HedgeReason::kNone) {
-    if (outcome == kNoRoom || outcome == kNoCandidate || !hedge_budget_.admit_hedge()) {
+    if (outcome == kNoRoom || outcome == kNoCandidate || !admit_hedge(request.hedge_reason)) {
       accept_report(kNoNode, {{request.id}, ResultKind::kAbandoned});
       return true;
     }
@@ -174,6 +175,12 @@ bool TaskRelay::try_place_attempt(Route& route, AttemptRequest& request) {
     placed_requests_.push_back(std::move(request));
   }
   return true;
+}
+
+// The tasks of one machine that stays silent are moved rather than duplicated.
+bool TaskRelay::admit_hedge(HedgeReason reason) {
+  return hedge_budget_.admit_hedge(reason) ||
+         (reason == HedgeReason::kLongSilence && !peers_.are_several_machines_silent());
 }
 
 void TaskRelay::handle_missing_candidate(const TaskFlowPtr& flow, AttemptRequest request) {
@@ -293,6 +300,7 @@ void TaskRelay::erase_route(RouteMap::iterator entry) {
   release_window(route);
   set_route_executor(route, kNoNode);
   set_next_hop(route, kNoNode);
+  set_silent(route, false);
   --route.flow->route_count;
   route.flow->progress_time = services_.endpoint.get_now();
   request_flush(route.flow);

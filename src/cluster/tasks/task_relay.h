@@ -85,9 +85,11 @@ class TaskRelay final : public Service {
     Instant start_time;
     uint8_t weight = 0;
     bool needs_start_report = false;  // For the upstream node.
-    bool is_direct = false;           // Only at the caller.
-    NodeId executor = kNoNode;        // If this node knows it. Counted by the TaskPlacement.
-    NodeId next_hop = kNoNode;        // Watched by the PeerMonitor. May be this node.
+    bool is_summable = false;
+    bool is_silent = false;     // Reported by this node or a later one.
+    bool is_direct = false;     // Only at the caller.
+    NodeId executor = kNoNode;  // If this node knows it. Counted by the TaskPlacement.
+    NodeId next_hop = kNoNode;  // Watched by the PeerMonitor. May be this node.
     std::optional<TaskWindow> window;
     Duration reported_silence{};
     Instant silence_time;  // When `next_hop` was last found silent.
@@ -104,6 +106,7 @@ class TaskRelay final : public Service {
   void place_attempts(const TaskFlowPtr& flow);
   bool try_place_attempt(Route& route, AttemptRequest& request);
   void handle_missing_candidate(const TaskFlowPtr& flow, AttemptRequest request);
+  bool admit_hedge(HedgeReason reason);
   void forward_placed_attempts();
   void set_route_executor(Route& route, NodeId executor);
   void set_next_hop(Route& route, NodeId next_hop);
@@ -128,6 +131,7 @@ class TaskRelay final : public Service {
   void schedule_tick();
   void handle_tick();
   void report_silent_hops();
+  static void set_silent(Route& route, bool is_silent);
   void schedule_detachment();
 
   ClusterServices services_;

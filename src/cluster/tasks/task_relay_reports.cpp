@@ -55,6 +55,8 @@ void TaskRelay::accept_report(NodeId source, AttemptReport report) {
     if (entry == routes_.end() || entry->second.is_direct || entry->second.next_hop != source)
       continue;
     flow = entry->second.flow;
+    report.is_summable = entry->second.is_summable;
+    set_silent(entry->second, report.kind == ResultKind::kSilent);
     if (report.is_final()) erase_route(entry);
   }
   if (!flow) return;
@@ -80,12 +82,12 @@ void TaskRelay::queue_report(const TaskFlowPtr& flow, AttemptReport report, bool
 void TaskRelay::flush_reports(const TaskFlowPtr& flow) {
   ReportBuffer& reports = flow->reports;
   if (reports.is_empty() || reports.is_merging()) return;
-  flow->are_reports_due |= reports.is_sum() ? flow->route_count == 0
+  flow->are_reports_due |= reports.is_sum() ? !flow->awaits_summand()
                                             : flow->local_route_count == 0 ||
                                                   reports.get_added_size() > kMaxDelayedResultSize;
   // The last parts may have arrived during the merge. Others must not delay a sum that is due.
   const auto finish_merge = [this, flow] {
-    if (flow->are_reports_due && flow->route_count > 0) send_reports(*flow);
+    if (flow->are_reports_due && flow->awaits_summand()) send_reports(*flow);
     request_flush(flow);
   };
   if ((flow->are_reports_due || reports.get_added_size() > kMaxUnmergedSize) &&

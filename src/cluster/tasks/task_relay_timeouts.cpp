@@ -63,15 +63,22 @@ void TaskRelay::report_silent_hops() {
       route.silence_time = now;
       if (silence >= min_silence && route.flow->progress_time <= latest_progress_time) {
         route.reported_silence = silence;
+        set_silent(route, true);
         queue_report(route.flow, {{id}, ResultKind::kSilent, route.next_hop}, false);
       }
     } else if (was_reported && now - route.silence_time >= kRecoveryDelay) {
       route.reported_silence = {};
+      set_silent(route, false);
       queue_report(route.flow, {{id}, ResultKind::kRecovered, route.next_hop}, false);
     }
     has_reported_silence_ |= route.reported_silence > Duration::zero();
   }
   next_checked_id_ = entry != routes_.end() ? entry->first : AttemptId();
+}
+
+void TaskRelay::set_silent(Route& route, bool is_silent) {
+  if (std::exchange(route.is_silent, is_silent) == is_silent) return;
+  is_silent ? ++route.flow->silent_route_count : --route.flow->silent_route_count;
 }
 
 void TaskRelay::schedule_detachment() {

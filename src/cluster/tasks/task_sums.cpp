@@ -11,8 +11,8 @@ constexpr size_t kMaxUnmergedSize = 4 << 20;
 
 }  // namespace
 
-// A partial sum cannot be split. So it replaces the results of hedges, which are never summed on
-// the way, and is discarded only if one of its tasks is bound to another attempt.
+// A partial sum cannot be split. So it replaces the single terms of other attempts, and is
+// discarded if one of its tasks is bound to another attempt.
 void TaskDispatcher::handle_partial_sum(AttemptReport report) {
   const TaskGroupPtr group = find_attempt(report.ids.front()).group;
   if (!group || group->is_done) return;
@@ -33,6 +33,7 @@ void TaskDispatcher::handle_partial_sum(AttemptReport report) {
     } else {
       cancel_task(*group, location.index);
     }
+    group->tasks[location.index].is_bound = true;
     if (group->tasks[location.index].is_complete && !is_enabled(Safeguard::kSummandReplacement))
       continue;
     store_result(*group, location.index, {std::exchange(report.value, {})});

@@ -174,7 +174,7 @@ constexpr SafeguardCase kCases[] = {
     {"LongAttemptAdoption", kLongAttemptAdoption, "TaskRelay.ThatFailsDoesNotRestartALongTask"},
     {"HedgeBudget", kHedgeBudget, "TaskHedger.StaysWithinItsBudget"},
     {"PartialSums", kPartialSums, "TaskSums.ReachTheClientAsOnePart"},
-    {"FirstAttemptSums", kFirstAttemptSums,
+    {"DisjointSummands", kDisjointSummands,
      "TaskSums.CountEachTaskOnceWhenHedgesRaceWithPartialSums"},
     {"SummandReplacement", kSummandReplacement,
      "TaskSums.CountEachTaskOnceWhenHedgesRaceWithPartialSums"},

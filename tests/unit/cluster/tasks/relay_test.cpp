@@ -183,7 +183,7 @@ TEST(TaskHedger, StaysWithinItsBudget) {
   size_t hedge_count = 0;
   for (int count = 0; count < 100'000; ++count) {
     budget.record_attempt();
-    hedge_count += budget.admit_hedge() ? 1 : 0;
+    hedge_count += budget.admit_hedge(HedgeReason::kSilence) ? 1 : 0;
   }
   EXPECT_NEAR(hedge_count, 25'000 + 2048, 1);
 }
@@ -196,6 +196,29 @@ TEST(TaskSums, ReachTheClientAsOnePart) {
   EXPECT_LT(counters.received_byte_count - initial_size, 5000);
 }
 
+TEST(TaskSums, OfHedgesAreAddedInTheClusterToo) {
+  for (const bool pauses_entry : {false, true}) {
+    TaskCluster cluster(8);
+    TaskNode& entry = find_entry(cluster);
+    cluster.network.pause_node((pauses_entry ? entry : find_other_server(cluster, entry)).node);
+    const EndpointCounters& counters = cluster.client->node.endpoint.get_counters();
+    const uint64_t initial_size = counters.received_byte_count;
+    expect_correct_sum(cluster, submit_sum(cluster, {1ms}, 640, 1000), 30ms);
+    EXPECT_LT(counters.received_byte_count - initial_size, 10'000);
+  }
+}
+
+TEST(TaskHedger, BypassesOneSilentMachineAfterItsBudgetIsSpent) {
+  TaskCluster cluster(8);
+  for (int round = 0; round < 12; ++round) {
+    SimulatedNode& entry = find_entry(cluster).node;
+    cluster.network.pause_node(entry);
+    expect_correct_sum(cluster, submit_sum(cluster, {1ms}, 640), 150ms);
+    cluster.network.resume_node(entry);
+    cluster.network.run_for(1s);
+  }
+}
+
 TEST(TaskSums, AreMergedByTheCallerAsTheyArrive) {
   TaskCluster cluster(2);
   const Sum sum = submit_sum(cluster, {.time_before_effect = 5ms, .has_effect = 1}, 1000, 40'000);
@@ -206,23 +229,23 @@ TEST(TaskSums, AreMergedByTheCallerAsTheyArrive) {
 
 TEST(TaskSums, CountEachTaskOnceWhenHedgesRaceWithPartialSums) {
   size_t hedged_run_count = 0;
-  for (uint64_t seed = 1; seed <= 300; ++seed) {
+  for (uint64_t seed = 1; seed <= 1200; ++seed) {
     SCOPED_TRACE(seed);
     TaskCluster cluster(3, 0, seed);
     SimulatedNetwork& network = cluster.network;
     find_entry(cluster);
     for (TaskNode* server : cluster.servers) {
-      server->max_extra_time = 30ms;
+      server->max_extra_time = seed % 4 < 2 ? 30ms : 120ms;
       server->omits_effects = network.draw_boolean(0.7);
     }
     SimulatedNode& paused = cluster.servers[network.draw_integer(3)]->node;
-    const Sum sum = submit_sum(cluster, {.has_effect = 1}, 30);
+    const Sum sum = submit_sum(cluster, {.has_effect = 1}, seed % 2 == 0 ? 30 : 6);
     network.run_for(network.draw_duration(0ms, 20ms));
     network.pause_node(paused);
     network.run_for(network.draw_duration(15ms, 50ms));
     network.resume_node(paused);
     expect_correct_sum(cluster, sum);
-    hedged_run_count += count_starts(cluster) > 31 ? 1 : 0;
+    hedged_run_count += count_starts(cluster) > sum.terms.size() + 1 ? 1 : 0;
   }
   EXPECT_GT(hedged_run_count, 100);
 }

@@ -13,7 +13,7 @@ Payload TaskScript::encode() const {
 Bytes add_terms(const std::vector<Bytes>& terms) {
   uint64_t sum = 0;
   for (const Bytes& term : terms) sum += ByteReader(term).read_fixed<uint64_t>();
-  return encode_fields(sum) + terms.front().substr(sizeof(sum));
+  return encode_fields(sum) + terms.at(0).substr(sizeof(sum));
 }
 
 Bytes add_results(const TaskGroup& group) {
