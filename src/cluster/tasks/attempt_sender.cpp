@@ -68,9 +68,11 @@ bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requ
   ByteWriter writer(frame);
   RequestCodec codec(transfer_, node);
   bool has_sent = false;
+  bool is_interactive = false;
   const auto send_frame = [&] {
     if (frame.empty()) return;
     endpoint_.send_frame(node, ServiceId::kTaskRelay, frame);
+    if (is_interactive) request_urgency(node);
     frame.clear();
     codec = {transfer_, node};
     has_sent = true;
@@ -88,6 +90,7 @@ bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requ
     if (!is_procedure_ready || !transfer_.prepare_dependencies(node, request.argument.dependencies))
       return false;
     if (frame.empty()) {
+      is_interactive = batch.account->is_interactive();
       writer.write_fixed(RelayFrame::kRun);
       write_attempt_batch(writer, transfer_, node, batch);
     }

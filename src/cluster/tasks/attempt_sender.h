@@ -27,6 +27,8 @@ class AttemptSender {
   void add_id(NodeId destination, RelayFrame type, const AttemptId& id);
   /// Sends the waiting ids of `type` now.
   void send_ids(NodeId destination, RelayFrame type);
+  /// Call after sending a frame of an interactive account to `node`.
+  void request_urgency(NodeId node) { endpoint_.request_urgency(node, interactive_urgency_); }
   /// Returns the nodes to which it sent attempts.
   std::vector<NodeId> flush_frames();
   void handle_epoch_end(NodeId peer);
@@ -45,6 +47,7 @@ class AttemptSender {
   Callbacks callbacks_;
   std::map<NodeId, std::vector<AttemptRequest>> unsent_requests_;
   std::set<NodeId> nodes_to_flush_;
+  UrgencyLimiter interactive_urgency_ = make_urgency_limiter(ServiceId::kTaskRelay);
   std::map<IdFrameKey, IdFrame> id_frames_;
   std::set<IdFrameKey> due_id_frames_;
 };

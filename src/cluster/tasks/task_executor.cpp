@@ -107,6 +107,7 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
   if (entry == attempts_.end() || !entry->second.batch) return;
   Attempt& attempt = entry->second;
   const bool is_summand = attempt.batch->is_sum && kind == ResultKind::kReturned;
+  const bool is_interactive = attempt.batch->account->is_interactive();
   const bool is_batch_done = --std::exchange(attempt.batch, nullptr)->running_count == 0;
   datasets_.record_task(attempt.dataset_name, services_.endpoint.get_now() - attempt.start_time);
   const bool awaits_decision = !attempt.is_permitted && (has_survivors || attempt.has_dependents ||
@@ -118,7 +119,7 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
   } else {
     unsent_results_[id.task.node].push_back(
         {id, kind, awaits_decision, std::move(result), std::move(charge),
-         attempt.is_permitted || awaits_decision, !attempt.is_direct});
+         attempt.is_permitted || awaits_decision, !attempt.is_direct, is_interactive});
     if (!is_batch_done) flush_results_later();
   }
   if (is_batch_done || kind != ResultKind::kReturned) flush_results(id.task.node);
@@ -240,6 +241,7 @@ void TaskExecutor::handle_flush() {
     for (Result& result : results) {
       if (std::exchange(result.needs_adoption, false)) relay_.detach_attempt(result.id);
     }
+    const bool is_interactive = std::ranges::any_of(results, &Result::is_interactive);
     std::vector<Result> retained;
     const size_t sent_count = std::erase_if(results, [&](const Result& result) {
       if (!services_.transfer.prepare_dependencies(caller, result.value.dependencies)) return false;
@@ -255,6 +257,7 @@ void TaskExecutor::handle_flush() {
       return true;
     });
     if (sent_count > 0) services_.endpoint.send_frame(caller, ServiceId::kTaskDispatcher, frame);
+    if (sent_count > 0 && is_interactive) relay_.request_urgency(caller);
     if (!retained.empty()) {
       const bool has_charge = std::ranges::any_of(
           retained, [](const Result& result) { return result.charge != nullptr; });

@@ -75,6 +75,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
     std::shared_ptr<void> charge;
     bool is_irreplaceable = false;  // The attempt may have caused an effect.
     bool needs_adoption = false;
+    bool is_interactive = false;
   };
   /// An irreplaceable result for a client whose epoch ended before it was acknowledged.
   struct KeptResult {

@@ -18,6 +18,7 @@ struct TaskFlow {
   Instant start_time;
   ReportBuffer reports;
   bool is_pinned = false;
+  bool is_interactive = false;
 
   std::list<AttemptRequest> unplaced_requests;
   size_t route_count = 0;         ///< Its attempts without a final report, placed or not.

@@ -29,6 +29,8 @@ class BatchAccount {
   virtual TaskLevel get_level() const = 0;
   /// The fraction of its share of this node's memory that is in use.
   virtual double get_memory_pressure() const = 0;
+  /// If so, its frames have their own UrgencyLimiter, which batch work cannot exhaust.
+  virtual bool is_interactive() const = 0;
   /// Ends the charge for the frame, none of whose attempts is still queued.
   virtual void release_queue_memory() = 0;
 };

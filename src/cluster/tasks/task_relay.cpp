@@ -89,7 +89,7 @@ const TaskFlowPtr& TaskRelay::obtain_flow(NodeId upstream, const AttemptBatch& b
                       services_.endpoint.get_now(),
                       ReportBuffer(batch.is_sum && upstream != get_self() &&
                                    is_enabled(Safeguard::kPartialSums)),
-                      batch.is_pinned});
+                      batch.is_pinned, batch.account->is_interactive()});
 }
 
 void TaskRelay::request_flush(const TaskFlowPtr& flow) {

@@ -68,6 +68,7 @@ class TaskRelay final : public Service {
   void report_attempt(AttemptReport report) { accept_report(get_self(), std::move(report)); }
   /// Asks the caller to adopt the attempt, ahead of any later frame to the caller.
   void detach_attempt(const AttemptId& id);
+  void request_urgency(NodeId node) { sender_.request_urgency(node); }
 
   TaskPacer& get_pacer() { return pacer_; }
   /// The number of attempts and flows that this node tracks.

@@ -114,6 +114,7 @@ void TaskRelay::send_reports(TaskFlow& flow) {
   ByteWriter writer(frame);
   for (const AttemptReport& report : reports) write_attempt_report(writer, report);
   services_.endpoint.send_frame(flow.upstream, ServiceId::kTaskRelay, frame);
+  if (flow.is_interactive) request_urgency(flow.upstream);
 }
 
 void TaskRelay::detach_attempt(const AttemptId& id) {

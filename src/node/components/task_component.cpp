@@ -26,6 +26,8 @@ constexpr size_t kMaxUnchargedResultBytes = 6 << 10;
 constexpr size_t kMaxUncountedResultBytes = 1 << 10;
 /// Of the attained service in a task context.
 constexpr Duration kServiceUnit = std::chrono::milliseconds(1);
+/// Beyond this attained service, a few milliseconds of batching no longer matter to an account.
+constexpr Duration kMaxUrgentService = std::chrono::milliseconds(200);
 
 AttemptId get_attempt_id(const OwnerId& owner) { return {owner.task, owner.attempt}; }
 
@@ -49,6 +51,9 @@ class ChargedAccount final : public BatchAccount {
 
   TaskLevel get_level() const override { return level_; }
   double get_memory_pressure() const override { return account_->get_memory_pressure(); }
+  bool is_interactive() const override {
+    return account_->get_service().get_time() < kMaxUrgentService;
+  }
   void release_queue_memory() override { charge_.reset(); }
 
  private:

@@ -58,6 +58,7 @@ class TaskNode::SoleAccount final : public BatchAccount {
   double get_memory_pressure() const override {
     return node_.running_count * node_.pressure_per_task;
   }
+  bool is_interactive() const override { return true; }
   void release_queue_memory() override {}
 
  private:
