@@ -7,6 +7,14 @@
 
 namespace alate {
 
+struct UnplacedAttempt {
+  AttemptRequest request;
+  /// The holders whose windows were full at `block_time`. Checking those is far cheaper than
+  /// placing.
+  boost::container::small_vector<NodeId, 2> full_nodes;
+  Instant block_time;
+};
+
 /// The attempts of one group that have reached a TaskRelay from one node.
 struct TaskFlow {
   bool awaits_summand() const { return route_count > silent_route_count; }
@@ -20,7 +28,7 @@ struct TaskFlow {
   bool is_pinned = false;
   bool is_interactive = false;
 
-  std::list<AttemptRequest> unplaced_requests;
+  std::list<UnplacedAttempt> unplaced_requests;
   size_t route_count = 0;         ///< Its attempts without a final report, placed or not.
   size_t local_route_count = 0;   ///< Those of them that this node executes.
   size_t silent_route_count = 0;  ///< Those that a partial sum does not wait for.

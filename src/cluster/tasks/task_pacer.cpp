@@ -55,8 +55,12 @@ bool TaskPacer::add_attempt(const TaskWindow& window, uint8_t weight) {
 
 void TaskPacer::remove_attempt(const TaskWindow& window, uint8_t weight) {
   const auto entry = window_weights_.find(window);
-  if ((entry->second -= weight) == 0) window_weights_.erase(entry);
-  schedule_resumption(window.level);
+  const size_t resumption_weight = get_capacity(window) - kStartReportWeight;
+  if (entry->second > resumption_weight && entry->second - weight <= resumption_weight)
+    schedule_resumption(window.level);
+  if ((entry->second -= weight) > 0) return;
+  window_weights_.erase(entry);
+  schedule_resumption(window.level);  // The first one may have stopped before the right flow.
 }
 
 void TaskPacer::defer_flow(const TaskFlowPtr& flow) {
@@ -79,6 +83,8 @@ void TaskPacer::remove_flow(const TaskFlow& flow) {
 }
 
 void TaskPacer::retry_flows() {
+  if (endpoint_.get_now() < next_retry_time_) return;
+  next_retry_time_ = endpoint_.get_now() + kRetryInterval;
   for (const auto& [level, backlog] : backlogs_) schedule_resumption(level);
 }
 

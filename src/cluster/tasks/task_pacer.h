@@ -37,6 +37,9 @@ uint8_t compute_window_weight(const AttemptRequest& request);
 /// 2. One step places a bounded number of tasks, so no flow holds the node's lock for long.
 class TaskPacer {
  public:
+  /// How often a waiting attempt is considered afresh.
+  static constexpr std::chrono::milliseconds kRetryInterval{50};
+
   /// `place_tasks` places what it can of a waiting flow, and calls `defer_flow` for the rest.
   TaskPacer(Endpoint& endpoint, std::function<void(const TaskFlowPtr&)> place_tasks)
       : endpoint_(endpoint), place_tasks_(std::move(place_tasks)) {}
@@ -87,6 +90,7 @@ class TaskPacer {
   boost::unordered_flat_map<TaskWindow, size_t> window_weights_;
   std::map<TaskLevel, Backlog> backlogs_;  // Each has a flow.
   std::deque<TaskLevel> levels_to_resume_;
+  Instant next_retry_time_;
   size_t step_task_count_ = 0;
   bool is_step_scheduled_ = false;
 };

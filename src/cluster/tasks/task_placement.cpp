@@ -43,6 +43,23 @@ TaskPlacement::Decision TaskPlacement::place_attempt(const AttemptRequest& reque
   return {pacer_.has_room({level, entry, true}) ? Outcome::kEntry : Outcome::kNoRoom, entry};
 }
 
+void TaskPlacement::record_blockage(UnplacedAttempt& attempt, const TaskLevel& level) {
+  attempt.full_nodes.clear();
+  attempt.block_time = services_.endpoint.get_now();
+  if (attempt.request.dataset_name.empty() || needs_entry(attempt.request)) return;
+  for (const NodeId node : list_candidates(attempt.request)) {
+    if (!pacer_.has_room({level, node})) attempt.full_nodes.push_back(node);
+  }
+}
+
+bool TaskPlacement::is_still_blocked(const UnplacedAttempt& attempt, const TaskLevel& level) const {
+  return !attempt.full_nodes.empty() &&
+         services_.endpoint.get_now() - attempt.block_time < TaskPacer::kRetryInterval &&
+         std::ranges::none_of(attempt.full_nodes, [&](NodeId node) {
+           return pacer_.has_room({level, node});
+         });
+}
+
 bool TaskPlacement::needs_entry(const AttemptRequest& request) const {
   return request.executor == kNoNode && services_.servers.is_on_client() &&
          !services_.membership.get_servers().empty() && is_enabled(Safeguard::kTaskEntry) &&

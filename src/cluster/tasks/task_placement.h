@@ -31,6 +31,9 @@ class TaskPlacement {
       : services_(services), peers_(peers), pacer_(pacer) {}
 
   Decision place_attempt(const AttemptRequest& request, const TaskLevel& level);
+  /// Call after Outcome::kNoRoom.
+  void record_blockage(UnplacedAttempt& attempt, const TaskLevel& level);
+  bool is_still_blocked(const UnplacedAttempt& attempt, const TaskLevel& level) const;
 
   void add_attempt(NodeId executor);
   void remove_attempt(NodeId executor);

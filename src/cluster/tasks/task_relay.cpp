@@ -69,8 +69,8 @@ void TaskRelay::accept_attempt(NodeId source, AttemptRequest request) {
   if (source == get_self() || request.executor == kNoNode) {
     // Other tasks may be waiting for a later attempt of an earlier one.
     auto& queue = flow->unplaced_requests;
-    request.id.number > 1 ? queue.push_front(std::move(request))
-                          : queue.push_back(std::move(request));
+    request.id.number > 1 ? queue.push_front({std::move(request)})
+                          : queue.push_back({std::move(request)});
   } else if (request.executor != get_self()) {
     placed_requests_.push_back(std::move(request));
   } else {
@@ -124,20 +124,17 @@ void TaskRelay::place_attempts(const TaskFlowPtr& flow) {
   auto& queue = flow->unplaced_requests;
   for (size_t blocked_count = 0;
        blocked_count < std::min(queue.size(), kMaxBlockedAttemptCount) && !pacer_.is_step_full();) {
-    AttemptRequest request = std::move(queue.front());
-    queue.pop_front();
-    const auto entry = routes_.find(request.id);
-    if (entry == routes_.end() || try_place_attempt(entry->second, request)) {
+    if (try_place_attempt(flow, queue.front())) {
+      queue.pop_front();
       pacer_.count_step_task();
       blocked_count = 0;
       if (flow->upstream == get_self() && queue.size() % kMinQueueLength == 0 &&
           queue.size() <= kMinQueueLength)
         caller_->supply_attempts(flow->group.serial);
-    } else if (request.dataset_name.empty()) {
-      queue.push_front(std::move(request));
+    } else if (queue.front().request.dataset_name.empty()) {
       break;
     } else {
-      queue.push_back(std::move(request));  // Another dataset's holders may have room.
+      queue.splice(queue.end(), queue, queue.begin());  // Another dataset's holders may have room.
       ++blocked_count;
     }
   }
@@ -145,11 +142,18 @@ void TaskRelay::place_attempts(const TaskFlowPtr& flow) {
   if (std::exchange(flow->is_deferred, false)) pacer_.remove_flow(*flow);
 }
 
-// Returns false, and leaves `request` unchanged, if the attempt must wait for room.
-bool TaskRelay::try_place_attempt(Route& route, AttemptRequest& request) {
+// Returns false if the attempt must wait for room.
+bool TaskRelay::try_place_attempt(const TaskFlowPtr& flow, UnplacedAttempt& attempt) {
   using enum TaskPlacement::Outcome;
-  if (request.hedge_reason == HedgeReason::kStraggler && request.avoided_node == kNoNode)
-    request.avoided_node = routes_.lower_bound({request.id.task})->second.executor;
+  if (placement_.is_still_blocked(attempt, flow->level)) return false;
+  AttemptRequest& request = attempt.request;
+  const auto entry = routes_.find(request.id);
+  if (entry == routes_.end()) return true;
+  Route& route = entry->second;
+  if (request.hedge_reason == HedgeReason::kStraggler && request.avoided_node == kNoNode) {
+    if (const auto first = routes_.find({request.id.task, 1}); first != routes_.end())
+      request.avoided_node = first->second.executor;
+  }
   const auto [outcome, node] = placement_.place_attempt(request, route.flow->level);
   if (request.hedge_reason != HedgeReason::kNone) {
     if (outcome == kNoRoom || outcome == kNoCandidate || !admit_hedge(request.hedge_reason)) {
@@ -157,9 +161,10 @@ bool TaskRelay::try_place_attempt(Route& route, AttemptRequest& request) {
       return true;
     }
   } else if (outcome == kNoRoom) {
+    placement_.record_blockage(attempt, flow->level);
     return false;
   } else if (outcome == kNoCandidate) {
-    handle_missing_candidate(TaskFlowPtr(route.flow), std::move(request));
+    handle_missing_candidate(flow, std::move(request));
     return true;
   } else {
     hedge_budget_.record_attempt();
@@ -203,7 +208,7 @@ void TaskRelay::handle_missing_candidate(const TaskFlowPtr& flow, AttemptRequest
       name, [=, this, request = std::move(request)](const std::optional<Failure>& failure) {
         if (failure) return report_failure(*failure);
         if (!routes_.contains(request.id)) return;
-        flow->unplaced_requests.push_back(request);
+        flow->unplaced_requests.push_back({request});
         request_flush(flow);
       });
 }

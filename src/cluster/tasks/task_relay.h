@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered_map.hpp>
 #include <deque>
 #include <map>
 #include <vector>
@@ -95,7 +96,7 @@ class TaskRelay final : public Service {
     Duration reported_silence{};
     Instant silence_time;  // When `next_hop` was last found silent.
   };
-  using RouteMap = std::map<AttemptId, Route>;
+  using RouteMap = boost::unordered_map<AttemptId, Route>;
 
   NodeId get_self() const { return services_.endpoint.get_node_id(); }
 
@@ -105,7 +106,7 @@ class TaskRelay final : public Service {
   const TaskFlowPtr& obtain_flow(NodeId upstream, const AttemptBatch& batch);
   void request_flush(const TaskFlowPtr& flow);
   void place_attempts(const TaskFlowPtr& flow);
-  bool try_place_attempt(Route& route, AttemptRequest& request);
+  bool try_place_attempt(const TaskFlowPtr& flow, UnplacedAttempt& attempt);
   void handle_missing_candidate(const TaskFlowPtr& flow, AttemptRequest request);
   bool admit_hedge(HedgeReason reason);
   void forward_placed_attempts();
@@ -154,8 +155,8 @@ class TaskRelay final : public Service {
   std::deque<std::pair<Instant, AttemptId>> local_starts_;
   bool is_detachment_scheduled_ = false;
   TimerId tick_timer_;
-  Instant send_time_;            // Of the latest attempt.
-  AttemptId next_checked_id_{};  // Where report_silent_hops continues.
+  Instant send_time_;                     // Of the latest attempt.
+  std::vector<AttemptId> unchecked_ids_;  // The rest of report_silent_hops's pass.
   bool has_reported_silence_ = false;
 };
 

@@ -37,8 +37,7 @@ void TaskRelay::handle_tick() {
   // After a stall of this node, the answers may be among the packets that it has not read yet.
   const bool is_on_time =
       services_.endpoint.get_now() - std::exchange(tick_timer_, {}).first < kMaxTickDelay;
-  if ((peers_.probe_busy_peers() || has_reported_silence_ || next_checked_id_ != AttemptId()) &&
-      is_on_time)
+  if ((peers_.probe_busy_peers() || has_reported_silence_ || !unchecked_ids_.empty()) && is_on_time)
     report_silent_hops();
   schedule_tick();
 }
@@ -48,9 +47,16 @@ void TaskRelay::report_silent_hops() {
   // On a client's slow link, an answer can wait behind the results of other nodes.
   const Instant latest_progress_time =
       services_.servers.is_on_client() ? now - peers_.get_probe_timeout() : now;
-  if (next_checked_id_ == AttemptId()) has_reported_silence_ = false;
-  auto entry = routes_.lower_bound(next_checked_id_);
-  for (size_t count = 0; entry != routes_.end() && count < kMaxRoutesPerTick; ++entry, ++count) {
+  if (unchecked_ids_.empty()) {
+    has_reported_silence_ = false;
+    for (const auto& [id, route] : routes_) {
+      if (route.next_hop != kNoNode && route.next_hop != get_self()) unchecked_ids_.push_back(id);
+    }
+  }
+  for (size_t count = 0; !unchecked_ids_.empty() && count < kMaxRoutesPerTick; ++count) {
+    const auto entry = routes_.find(unchecked_ids_.back());
+    unchecked_ids_.pop_back();
+    if (entry == routes_.end()) continue;
     auto& [id, route] = *entry;
     const Duration silence = peers_.get_overdue_duration(route.next_hop);
     const bool was_reported = route.reported_silence > Duration::zero();
@@ -73,7 +79,6 @@ void TaskRelay::report_silent_hops() {
     }
     has_reported_silence_ |= route.reported_silence > Duration::zero();
   }
-  next_checked_id_ = entry != routes_.end() ? entry->first : AttemptId();
 }
 
 void TaskRelay::set_silent(Route& route, bool is_silent) {
