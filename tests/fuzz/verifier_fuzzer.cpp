@@ -29,10 +29,11 @@ void register_failing_builtins() {
         fmt::format("({})", get_opcode_info(static_cast<Opcode>(opcode)).procedure);
     if (std::ranges::count(signatures, signature) == 0) signatures.push_back(signature);
   }
+  static BuiltinTraits traits;
   static std::vector<Builtin> builtins;
   builtins.reserve(signatures.size());
   for (const std::string& signature : signatures) {
-    builtins.push_back({signature, "", {fail_process, 0, BuiltinEntry::kUnlimited}});
+    builtins.push_back({signature, "", {fail_process, 0, BuiltinEntry::kUnlimited, true, &traits}});
   }
   static const BuiltinTopic topic("Fuzzing", builtins);
 }
