@@ -26,10 +26,9 @@ struct MemoryBudget {
   /// can work and the sum over all payers is bounded.
   int64_t compute_limit(int64_t own_bytes, int64_t max_limit, double usable_fraction = 1) const {
     const int64_t available_bytes = own_bytes + get_reserve_bytes();
-    return std::max(
-        std::clamp(available_bytes / 8, max_bytes / 4096, max_bytes / 64),
-        std::min(static_cast<int64_t>((available_bytes - max_bytes / 8) * usable_fraction),
-                 max_limit));
+    const int64_t unreserved_bytes = available_bytes - max_bytes / 8;
+    return std::max(std::clamp(available_bytes / 8, max_bytes / 4096, max_bytes / 64),
+                    std::min(static_cast<int64_t>(unreserved_bytes * usable_fraction), max_limit));
   }
 
   int64_t max_bytes = INT64_MAX;

@@ -115,6 +115,7 @@ struct ProcessFlags {
   bool has_collected_for_spawn : 1 = false;
   bool needs_collection : 1 = false;  ///< Its next activation ends with a major collection.
   bool is_collected : 1 = false;      ///< Its last activation did.
+  bool was_preempted : 1 = false;     ///< In its last activation.
 };
 
 /// The scheduler's record of one process, internal to src/process and its builtins.

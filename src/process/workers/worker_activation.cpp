@@ -183,7 +183,10 @@ void Worker::detach_process(Process& process, bool is_preempted) {
   next_process_ = take_handoff();
   process.flags.wakes_on_message = wakes_on_message_;
   process.flags.is_ready |= is_preempted || (wakes_on_message_ && process.has_incoming_messages());
-  runtime_.release_claim(process, is_preempted ? RunClass::kPreempted : RunClass::kWoken);
+  // A short process that is preempted by chance must not wait behind its account's whole backlog.
+  const bool is_computing = is_preempted && process.flags.was_preempted;
+  process.flags.was_preempted = is_preempted;
+  runtime_.release_claim(process, is_computing ? RunClass::kPreempted : RunClass::kWoken);
 }
 
 bool Worker::should_yield() {
