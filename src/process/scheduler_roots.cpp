@@ -8,9 +8,10 @@ namespace alate {
 namespace {
 
 constexpr std::chrono::microseconds kRetryInterval{100};
-/// The visit sleeps after this many processes. Otherwise the OS would let it keep a worker's core
-/// for several milliseconds.
-constexpr size_t kProcessesPerStep = 1024;
+/// The visit alternately works and sleeps for this long. Otherwise the OS would let it keep a
+/// worker's core for several milliseconds.
+constexpr std::chrono::microseconds kStepDuration{400};
+constexpr size_t kProcessesPerClockRead = 64;
 
 void visit_locked_state(const Process& process, const Scheduler::RootVisitor& visitor) {
   if (process.request && process.request->answer) {
@@ -47,9 +48,13 @@ bool claim_process(Process& process, std::unique_lock<SpinLock>& guard) {
 
 void Scheduler::visit_roots(const RootVisitor& visitor) {
   size_t visit_count = 0;
+  Instant step_end = Clock::now() + kStepDuration;
   for (Process& process : runtime_->processes.get_records()) {
     if (!process.get_pid().is_pid()) continue;
-    if (++visit_count % kProcessesPerStep == 0) std::this_thread::sleep_for(kRetryInterval);
+    if (++visit_count % kProcessesPerClockRead == 0 && Clock::now() >= step_end) {
+      std::this_thread::sleep_for(kStepDuration);
+      step_end = Clock::now() + kStepDuration;
+    }
     std::unique_lock guard(process.lock);
     if (!claim_process(process, guard)) continue;
     const PayerId payer = process.get_account().get_share().get_payer();
