@@ -21,6 +21,8 @@
 namespace alate {
 namespace {
 
+/// Roughly what the protocol costs the caller of a task, and again its executor.
+constexpr size_t kFuelPerTask = 2000;
 /// Roughly what the dispatcher and the executor keep for one group.
 constexpr size_t kTaskOverheadBytes = 2048;
 
@@ -168,6 +170,7 @@ Value start_group(CallContext& call, TaskHandle& handle) {
   handle.group->charge.emplace(get_process(call).get_account(),
                                kTaskOverheadBytes + handle.group->procedure.bytes.size());
   handle.is_async = true;
+  call.get_heap().charge_fuel(kFuelPerTask);
   submit_group(handle);
   return kUnspecified;
 }
@@ -302,6 +305,7 @@ Value get_task_procedure(CallContext& call) {
     return call.suspend();
   }
   const AttemptRequest& attempt = get_current_attempt();
+  call.get_heap().charge_fuel(kFuelPerTask);
   post_to_node([level = attempt.batch->account->get_level(), id = attempt.id] {
     get_task_component().get_executor().get_admission().report_running(level, id);
   });

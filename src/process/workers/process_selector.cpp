@@ -27,6 +27,7 @@ void ProcessSelector::advance_slice(Instant now) {
   if (has_slice_ended_) {
     slice_end_ = now + kTimeSlice;
     ++slice_count_;
+    policy_.max_backlog_for_start = SIZE_MAX;
   }
   policy_.preferred_class = kClassRotation[slice_count_ % std::size(kClassRotation)];
 }
@@ -41,7 +42,7 @@ void ProcessSelector::rebalance_work(const Account* running, Instant now) {
   ServiceRank rank = get_first_rank(running);
   if (!rank.has_account()) return;
   // Accounts with similar service take turns, which is no reason to move processes.
-  if (!status_.is_spare && pool_.steal_work(slot_, rank, rank.account_service / 2 + kTimeSlice)) {
+  if (!status_.is_spare && pool_.steal_work(slot_, rank, rank.account_service / 8 + kTimeSlice)) {
     rank = get_first_rank(running);
   }
 

@@ -17,7 +17,11 @@ class ProcessSelector {
   ThreadPriority& get_priority() { return priority_; }
 
   /// Removes the next process to run from the queue, or returns null.
-  RunQueueNode* pop_process() { return slot_.queue.pop_node(policy_); }
+  RunQueueNode* pop_process() {
+    RunQueueNode* node = slot_.queue.pop_node(policy_);
+    policy_.max_backlog_for_start = kMaxBacklogForStart;
+    return node;
+  }
   /// Applies until the next advance_slice.
   void prefer_class(RunClass run_class) { policy_.preferred_class = run_class; }
 
@@ -40,6 +44,10 @@ class ProcessSelector {
   void update_excluded_shares(Instant now);
 
  private:
+  /// With a longer backlog, a time slice starts only one task. Under overload, later tasks then
+  /// wait in order, instead of adding their children to the backlog.
+  static constexpr size_t kMaxBacklogForStart = 16;
+
   ServiceRank get_first_rank(const Account* running);
 
   WorkerPool& pool_;

@@ -7,6 +7,7 @@ namespace alate {
 namespace {
 
 constexpr size_t kWokenIndex = static_cast<size_t>(RunClass::kWoken);
+constexpr size_t kPreemptedIndex = static_cast<size_t>(RunClass::kPreempted);
 // Bounds the time for which a thief walks a list while it holds the victim's lock.
 constexpr size_t kMaxStolenCount = 64;
 constexpr uint32_t kPopsPerLockWait = 16;
@@ -110,7 +111,10 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
   const bool is_limited = policy.service_limit != Duration::max() &&
                           queue->account->get_service().get_time() > policy.service_limit;
   auto class_index = static_cast<size_t>(policy.preferred_class);
-  if (is_limited || queue->lists[class_index].length == 0) {
+  const bool is_start_deferred =
+      policy.preferred_class == RunClass::kUnstarted &&
+      queue->lists[kPreemptedIndex].length > policy.max_backlog_for_start;
+  if (is_limited || is_start_deferred || queue->lists[class_index].length == 0) {
     class_index = 0;
     while (queue->lists[class_index].length == 0) ++class_index;
   }

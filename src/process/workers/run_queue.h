@@ -29,6 +29,8 @@ class RunQueue {
   struct Policy {
     /// Served first. The worker rotates it, so that no class starves.
     RunClass preferred_class = RunClass::kWoken;
+    /// RunClass::kUnstarted is not preferred in an account with more preempted processes than this.
+    size_t max_backlog_for_start = SIZE_MAX;
     /// Of an account with more service than this, only woken processes are served.
     Duration service_limit = Duration::max();
     /// The accounts of these are not served.
