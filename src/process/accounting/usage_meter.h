@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "process/accounting/account.h"
 
 namespace alate {
@@ -18,6 +20,8 @@ class UsageMeter {
   void record_task_start() { has_started_task_ = true; }
   /// Adds what has accumulated to the account.
   void flush_usage(Instant now);
+  /// Charges no account for the time since the last flush.
+  void exclude_time(Instant now) { exclude_preempted_time(now - std::exchange(last_flush_, now)); }
   /// Forgets the CPU time that the thread has used for no account. Call just after a flush.
   void synchronize_clock();
 

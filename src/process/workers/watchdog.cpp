@@ -79,8 +79,10 @@ Duration Watchdog::check_worker(Worker& worker, Sample& sample, Instant now) {
   status.stall_cpu_time = cpu_time - current.first_cpu_time;
   if (is_first_sample) sample = current;
   const bool is_computing = current.cpu_time - sample.cpu_time >= kConfirmationInterval / 2;
-  const bool is_new_stall =
-      !status.is_stalled() && (status.is_watched || is_computing || delay >= kBlockedTimeout);
+  // Among several workers, a late one is often only waiting for a lock.
+  const bool is_suspected = status.is_watched && runtime_.pool.get_slots().size() == 1;
+  const bool is_new_stall = !status.is_stalled() && !status.is_serving_network &&
+                            (is_suspected || is_computing || delay >= kBlockedTimeout);
   if (is_new_stall) status.mark_stalled(last_service);
 
   const bool is_sample_old = now - sample.time >= kBusyInterval;

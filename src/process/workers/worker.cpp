@@ -78,21 +78,34 @@ void Worker::serve_node(Instant now) {
   stall_reporter_.update_timer(meter_, now);
   runtime_.owners.decay_usage(now);
   runtime_.expire_timers(now);
-  WorkerPool& pool = runtime_.pool;
-  if (has_buffered_signals) runtime_.transport->flush_signals();
-  pool.get_poller().offer_output();
-  pool.get_poller().deliver_input();
-  if (pool.is_poll_overdue(now, kServiceInterval)) pool.poll_once(now);
+  serve_network(now);
 
   update_allocation_limit();
   selector_.rebalance_work(process_ != nullptr ? meter_.get_account() : nullptr, now);
   const bool is_long_activation =
       std::exchange(served_activation_, activation_count_) == activation_count_;
   if (slot_.queue.get_size() > (is_long_activation ? 0 : 1)) {
-    pool.offer_surplus(slot_);
+    runtime_.pool.offer_surplus(slot_);
   } else if (slot_.has_surplus) {
     slot_.has_surplus = false;
   }
+}
+
+void Worker::serve_network(Instant now) {
+  WorkerPool& pool = runtime_.pool;
+  status_.is_serving_network.store(true, std::memory_order_relaxed);
+  if (has_buffered_signals) runtime_.transport->flush_signals();
+  pool.get_poller().offer_output();
+  pool.get_poller().deliver_input();
+  if (pool.is_poll_overdue(now, kServiceInterval)) pool.poll_once(now);
+  // A long poll is no long call of the running account, and the next must not follow at once.
+  if (const Instant end = Clock::now(); end >= next_service_) {
+    next_service_ = end + kServiceInterval;
+    report_progress(end, end);
+    meter_.exclude_time(end);
+    stall_reporter_.update_timer(meter_, end);
+  }
+  status_.is_serving_network.store(false, std::memory_order_relaxed);
 }
 
 void Worker::report_progress(Instant service_time, Instant now) {

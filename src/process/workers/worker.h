@@ -137,6 +137,7 @@ class Worker final : public MachineHost, public CallLimits {
   bool is_preemption_due(Instant now);
   /// The periodic work of a busy worker: accounting, timers, the network and load balancing.
   void serve_node(Instant now);
+  void serve_network(Instant now);
   void change_metered_account(Account* account, Instant now);
   /// Returns the current time.
   Instant begin_idle_period();
