@@ -60,6 +60,8 @@ beside Python. The rows for `assv`, `apply`, `append` and `parameterize` came fr
   looked 100 times too slow, and was disarmed for all jobs. Each lane now counts the passes of its inner loops, which also exposes divergence.
 - Limiting compilation to what it has earned left a loop scalar for good when a callee was redefined before each
   1 ms task. That led to the sharing of variants.
+- That limit first counted elapsed time. In an overload run one executor of eight stayed scalar to the end, probably after a preempted
+  compilation; the cause was not confirmed. It also stopped one run of bond_cash_flows in seven just before its last path. It now counts CPU time, and is repaid within 2 s of the loop's time.
 - Arming all enclosing loops at once compiled the inner one in vain: a cold task took 2.9 ms instead of 2.2.
 - Requiring 12 iterations of an outer loop made 10 scenarios of mixed positions scalar, at 88 ns per valuation, because the inner loop gains nothing there. The minimum is 7.
 - The differential test found one wrong answer before the first commit: after a failed check, running the rest of a batch

@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "base/resource_usage.h"
 #include "loops/callbacks.h"
 #include "loops/compiled_loop.h"
 #include "loops/natural_loops.h"
@@ -39,11 +40,12 @@ constexpr int64_t kInitialCredit = 5'000;
 constexpr int64_t kMaxCredit = 1'000'000;
 constexpr int64_t kMaxDebt = 2'000'000;
 /// A new loop may need several compilations before it has seen all of its paths.
-constexpr int64_t kMaxInitialDebt = 10'000'000;
+constexpr int64_t kMaxInitialDebt = 30'000'000;
+constexpr int64_t kInitialCompilationCount = 10;
 /// The cost model understates the gain of a batch by about this factor.
 constexpr int64_t kGainFactor = 2;
-/// So fruitless compilation takes at most 1% of a loop's time.
-constexpr int64_t kRepaymentPerSample = 500;
+/// So fruitless compilation takes at most 2% of a loop's time.
+constexpr int64_t kRepaymentPerSample = 1'000;
 
 /// Without a locked instruction: a lost update only shifts a heuristic.
 int64_t add_approximately(std::atomic<int64_t>& counter, int64_t amount) {
@@ -161,15 +163,18 @@ bool LoopSite::is_warming_up() {
 bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_variant) {
   // Most failures, such as a loop's early exits, show nothing new.
   constexpr int64_t kAlwaysProfiledCount = 4;
+  constexpr int64_t kRejectedFailureCount = 32;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return false;
-  const int64_t max_debt = compilation_count_ > kAlwaysProfiledCount ? kMaxDebt : kMaxInitialDebt;
+  const int64_t max_debt =
+      compilation_count_ > kInitialCompilationCount ? kMaxDebt : kMaxInitialDebt;
   const int64_t failure_count = add_approximately(failure_count_, 1);
   if ((failure_count > kAlwaysProfiledCount && !std::has_single_bit<uint64_t>(failure_count)) ||
       (debt_.load(kRelaxed) > max_debt && !get_settings().is_eager)) {
     return false;
   }
-  const Clock::time_point start = Clock::now();
+  // On an overloaded machine, elapsed time would be mostly that of other threads.
+  const Duration start = get_thread_cpu_time();
   bool has_compiled = false;
   try {
     const CompiledLoop* base = failed_variant ? failed_variant : variants_[0].load();
@@ -177,13 +182,14 @@ bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_varia
                    (failed_variant == nullptr && compile_variant(machine, nullptr, false));
   } catch (Unsupported& unsupported) {
     obstacle_ = std::move(unsupported.reason);
+    failure_count_.store(std::max(failure_count, kRejectedFailureCount), kRelaxed);
     if (variants_[0].load() == nullptr) disarm_loop(obstacle_);
   } catch (const SchemeError&) {
     disarm_loop("could not be compiled for lack of memory");
   }
   ++compilation_count_;
-  const std::chrono::nanoseconds duration = Clock::now() - start;
-  add_approximately(debt_, duration.count());
+  const std::chrono::nanoseconds duration = get_thread_cpu_time() - start;
+  add_debt(duration.count());
   if (has_compiled) log_decision(fmt::format("compiled in {} us", duration.count() / 1000));
   if (duration > kMaxUnpolledDuration) machine.request_poll();
   return has_compiled;
@@ -214,6 +220,10 @@ bool LoopSite::compile_variant(Machine& machine, const CompiledLoop* base, bool 
   return true;
 }
 
+void LoopSite::add_debt(int64_t amount) {
+  debt_.store(std::min(debt_.load(kRelaxed) + amount, kMaxInitialDebt + kMaxDebt), kRelaxed);
+}
+
 void LoopSite::record_gain(double gain, const char* obstacle) {
   const auto amount = static_cast<int64_t>(gain);
   if (amount > 0 && debt_.load(kRelaxed) > 0) add_approximately(debt_, -kGainFactor * amount);
@@ -225,7 +235,7 @@ void LoopSite::record_gain(double gain, const char* obstacle) {
   if (credit + amount >= 0 || get_settings().is_eager) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return credit_.store(kInitialCredit, kRelaxed);  // Another thread is compiling.
-  add_approximately(debt_, -(credit + amount));
+  add_debt(-(credit + amount));
   disarm_loop(obstacle_.empty() ? obstacle : obstacle_);
 }
 

@@ -57,6 +57,7 @@ class LoopSite {
   /// null if none matched. Returns whether it compiled.
   bool adapt_variants(Machine& machine, const CompiledLoop* failed_variant);
   bool compile_variant(Machine& machine, const CompiledLoop* base, bool is_mismatch);
+  void add_debt(int64_t amount);
   void record_gain(double gain, const char* obstacle);
   void disarm_loop(std::string obstacle);
   void log_decision(std::string_view text) const;
