@@ -12,6 +12,9 @@ constexpr Duration kMaxJoinRetryDelay = 1s;
 constexpr Duration kMergeRetryDelay = 3s;
 /// A node with no seeds, or that is one of them, founds the cluster unless admitted in this time.
 constexpr Duration kFoundingDelay = 1s;
+/// After this time a former member proceeds as if it had no seeds. When every machine restarts, its
+/// seeds may be lost or may themselves be waiting for admission.
+constexpr Duration kRejoinTimeout = 3s;
 
 }  // namespace
 
@@ -30,7 +33,12 @@ Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
 void Joiner::start_join() {
   if (seeds_.empty() && former_peer_addresses_.empty()) return membership_.found_cluster();
   resolve_seeds();
-  if (seeds_.empty()) schedule_founding();
+  if (seeds_.empty()) return schedule_founding();
+  if (former_peer_addresses_.empty()) return;
+  endpoint_.start_timer(kRejoinTimeout, [this] {
+    if (membership_.get_join_state() == JoinState::kJoining && !find_permanent_error())
+      schedule_founding();
+  });
 }
 
 void Joiner::schedule_founding() {

@@ -136,6 +136,19 @@ def test_killed_machines_take_etcd_with_them_and_restart_without_a_quorum(machin
     assert machines.get_catalog("a")["cluster_id"] == cluster_id
 
 
+@pytest.mark.parametrize("seeds", [{"a": "b", "b": "c", "c": "a"}, {"b": "a", "c": "a"}])
+def test_all_machines_restart_although_no_join_address_admits_them(machines, seeds):
+    machines.start_in_turn("abc")
+    machines.evaluate("a", PUT_VALUES)
+    machines.kill_machines("abc")
+    with ThreadPoolExecutor(len(seeds)) as pool:
+        list(pool.map(machines.start_machine, seeds, seeds.values()))
+    for label in seeds:
+        wait_until(lambda: machines.evaluate(label, "(length (nodes))") == str(len(seeds)))
+        wait_until(lambda: machines.get_catalog(label)["quorum"])
+        assert machines.evaluate(label, READ_VALUES) == EXPECTED_VALUES
+
+
 @pytest.mark.slow
 def test_lost_voter_is_replaced_by_a_spare_machine(machines):
     machines.start_in_turn("abcd")
