@@ -190,6 +190,7 @@ TEST(Datasets, SurviveTheDrainOfEveryOriginalNode) {
     EXPECT_FALSE(group->failed_index);
   }
   EXPECT_EQ(cluster.fetch_dataset(cluster.add_client(), "a"), "value");
+  EXPECT_GE(cluster.list_holders("a").size(), 2);
   cluster.network.run_for(1s);  // A holder that the last server displaced frees its copy in a tick.
   expect_two_machines(cluster, "a");
 }

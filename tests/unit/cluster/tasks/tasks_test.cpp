@@ -15,14 +15,18 @@ TEST(Tasks, AreSpreadEvenlyAndReturnTheirResultsInOrder) {
   for (const TaskNode* server : cluster.servers) EXPECT_EQ(server->started_count, 25);
 }
 
+// Each server is the busy one in turn, so that one case has it as the client's first relay.
 TEST(Tasks, AvoidABusyNode) {
-  TaskCluster cluster(3);
-  const auto pinned = std::make_shared<TaskGroup>();
-  pinned->pinned_node = cluster.servers[0]->get_id();
-  cluster.submit_tasks({10s}, 5, "", pinned);
-  cluster.servers[0]->is_fully_loaded = true;
-  for (int count = 0; count < 30; ++count) expect_success(cluster, cluster.submit_tasks({}, 1));
-  EXPECT_EQ(cluster.servers[0]->started_count, 5);
+  for (size_t busy_index = 0; busy_index < 3; ++busy_index) {
+    TaskCluster cluster(3);
+    TaskNode& busy_server = *cluster.servers[busy_index];
+    const auto pinned = std::make_shared<TaskGroup>();
+    pinned->pinned_node = busy_server.get_id();
+    cluster.submit_tasks({10s}, 5, "", pinned);
+    busy_server.is_fully_loaded = true;
+    for (int count = 0; count < 30; ++count) expect_success(cluster, cluster.submit_tasks({}, 1));
+    EXPECT_EQ(busy_server.started_count, 5) << busy_index;
+  }
 }
 
 TEST(Tasks, ShareOneCopyOfTheirProcedurePerNode) {
@@ -49,17 +53,22 @@ TEST(Tasks, OnASilentNodeAreHedgedLongBeforeTheFailureTimeout) {
   }
 }
 
-TEST(Tasks, OfASmallDatasetMapDoNotWaitForAPausedHolder) {
-  TaskCluster cluster(6, 3);
-  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
-  ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({}, 1, "a")));
-  cluster.network.run_for(1s);
-  cluster.network.pause_node(cluster.list_holders("a")[0]->node);
-  EXPECT_TRUE(cluster.wait_for_group(cluster.submit_tasks({.has_effect = 1}, 4, "a"), 20ms));
-  cluster.network.resume_node(cluster.list_holders("a")[0]->node);
-  cluster.network.run_for(1s);
-  EXPECT_EQ(cluster.effect_counts.size(), 4);
-  for (const auto& [argument, count] : cluster.effect_counts) EXPECT_EQ(count, 1);
+// The first map takes the probe timeout of 10 ms plus its round trips.
+TEST(Tasks, OfSmallDatasetMapsWaitOnlyOnceForAPausedHolder) {
+  for (size_t holder_index = 0; holder_index < 2; ++holder_index) {
+    TaskCluster cluster(6, 3);
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+    ASSERT_TRUE(cluster.wait_for_group(cluster.submit_tasks({}, 1, "a")));
+    cluster.network.run_for(1s);
+    TaskNode& holder = *cluster.list_holders("a")[holder_index];
+    cluster.network.pause_node(holder.node);
+    for (const Duration timeout : {15ms, 3ms, 3ms})
+      expect_success(cluster, cluster.submit_tasks({.has_effect = 1}, 4, "a"), timeout);
+    cluster.network.resume_node(holder.node);
+    cluster.network.run_for(1s);
+    EXPECT_EQ(cluster.effect_counts.size(), 12);
+    for (const auto& [argument, count] : cluster.effect_counts) EXPECT_EQ(count, 1);
+  }
 }
 
 TEST(Tasks, AreNotStartedByAFormerHolderOfTheirDataset) {
