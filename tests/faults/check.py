@@ -22,7 +22,7 @@ SAFETY_CHECKERS = (
 # These hold only if the operating system runs each node at least every few seconds.
 TIMING_CHECKERS = (
     messages.check_silent_losses, failures.check_false_failures, failures.check_report_delays,
-    failures.check_task_availability, failures.check_groups,
+    failures.check_task_availability, failures.check_groups, storage.check_catalog_delays,
 )
 CRASH_MARKERS = ("Sanitizer", "runtime error:", "internal error:")
 

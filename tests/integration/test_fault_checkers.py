@@ -221,12 +221,20 @@ def build_kill_after_a_drain(arguments):
     return History(target + watcher, [Fault(kind, 5, 9, ["b"]), Fault("kill", 10, 11, ["b"])])
 
 
-@add_cases(failures.check_task_availability, ("map", ["a"]), ("map", ["b", "c"]))
-@add_cases(failures.check_task_availability, ("dataset-map", ["b", "c"]), ("dataset-map", ["b"]))
+@add_cases(failures.check_task_availability, ("map", "partition", ["a"]),
+           ("map", "pause", ["a"]), ("map", "pause", ["b", "c"]))
+@add_cases(failures.check_task_availability, ("dataset-map", "pause", ["b", "c"]),
+           ("dataset-map", "pause", ["b"]))
 def build_failed_map(arguments):
-    name, paused_nodes = arguments
+    name, fault_kind, nodes = arguments
     return History(make_actor("", make_operation(name, 1, 5, UNKNOWN, holders=["b", "c"])),
-                   [Fault("pause", 1, 9, paused_nodes)])
+                   [Fault(fault_kind, 1, 9, nodes)])
+
+
+@add_cases(tasks.check_effects, UNKNOWN, NOT_APPLIED)
+def build_effect_of_failed_map(completion):
+    return History(make_actor("", make_operation("effect-map", 1, 2, completion, inputs=[2]),
+                              make_event("effect", 3, owner="c/w/0", input=2)))
 
 
 @add_cases(tasks.check_effects, 1, 0, 2)
@@ -268,6 +276,18 @@ def build_durability(completions):
     return History(make_actor("", make_operation("stored-put", 1, 2, put, key="k"),
                               make_operation("stored-drop", 3, 4, drop, key="k"),
                               make_operation("stored-list", 5, 6, listing)))
+
+
+@add_cases(storage.check_durability, [["k"]], [[]])
+def build_listing_before_drop(listing):
+    return History(make_actor("", make_operation("stored-put", 1, 2, 1, key="k"),
+                              make_operation("stored-list", 3, 4, listing),
+                              make_operation("stored-drop", 5, 6, True, key="k")))
+
+
+@add_cases(storage.check_catalog_delays, 5.5, 6.5)
+def build_failed_listing(end_time):
+    return History(make_actor("", make_operation("stored-list", 1, end_time, NOT_APPLIED)))
 
 
 @pytest.mark.parametrize("checker, build_history, valid, invalid", CASES)

@@ -99,6 +99,9 @@ def find_report_deadline(history, operation, fault):
         return None
     if fault.kind == "partial-partition" and set(nodes) & set(history.client_nodes.values()):
         return None  # Another machine relays a client's traffic.
+    own_client = history.client_nodes.get(operation.actor.name.split("/")[0])
+    if "object" in operation.arguments and nodes[1] == own_client:
+        return None  # It waits for its client: see "A client that sleeps" in docs/guarantees.md.
     deadline = max(operation.start, fault.active_start) + REPORT_TIMEOUT + history.clock_error
     is_permanent = fault.kind == "kill" and operation.start + history.clock_error < fault.start
     if not is_permanent and fault.active_end < deadline:
@@ -131,15 +134,15 @@ def check_task_availability(history):
     for operation in history.select_operations("map", "sum", "job", "dataset-map"):
         if not operation.error:
             continue
-        faults = find_recent_faults(history, operation)
+        faults = [fault for fault in find_recent_faults(history, operation)
+                  if fault.kind != "pause" or operation.node not in fault.nodes]
         if any(operation.node in fault.nodes for fault in faults):
             continue
         if operation.name == "job" and any(first.overlaps_interval(second.start, second.end)
                                            for first, second in itertools.combinations(faults, 2)):
             continue  # Two faults at once may leave the catalog without a quorum.
-        if operation.name == "dataset-map" and all(
-                was_peer_unreachable(history, operation, holder)
-                or was_killed_in_round(history, operation, holder)
-                for holder in operation.arguments["holders"] or ()):
+        holders = operation.name == "dataset-map" and operation.arguments["holders"]
+        if holders and all(any(fault.separates_nodes(operation.node, holder) for fault in faults)
+                           for holder in holders):
             continue
         yield f"work without effects failed: {operation}"

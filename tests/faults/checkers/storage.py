@@ -1,5 +1,6 @@
 """What was confirmed as stored is never lost or changed, and what was dropped does not return."""
 
+from checkers.failures import REPORT_TIMEOUT
 from history import group_by
 
 
@@ -27,7 +28,15 @@ def check_durability(history):
                 drop = drops.get(write.arguments["key"])
                 is_dropped = drop and not drop.error and drop.end < listing.start
                 if write.arguments["key"] not in keys:
-                    if not write.error and not drop:
+                    if not write.error and not (drop and drop.start < listing.end):
                         yield f"confirmed, but lost: {write}"
                 elif is_dropped or write.outcome == "not-applied":
                     yield f"dropped or not applied, but listed: {write}"
+
+
+def check_catalog_delays(history):
+    """A listing or a drop needs only the catalog, so it raises node-down in time or not at all."""
+    for operation in history.select_operations("stored-list", "stored-drop"):
+        if (operation.error == "node-down" and operation.end - operation.start > REPORT_TIMEOUT
+                and not history.find_faults(operation.start, operation.end, node=operation.node)):
+            yield f"raised after more than {REPORT_TIMEOUT} s: {operation}"

@@ -27,6 +27,10 @@ def check_effects(history):
         for number in operation.arguments["inputs"]:
             if not counts[operation.actor.name, number]:
                 yield f"the effect for {number} is missing: {operation}"
+    for operation in history.select_operations("effect-map"):
+        if operation.outcome == "not-applied" and any(
+                counts[operation.actor.name, number] for number in operation.arguments["inputs"]):
+            yield f"has an effect although reported as not applied: {operation}"
 
 
 def get_expected_lines(operation):

@@ -1,6 +1,8 @@
 ;;; Rounds of tasks, jobs and datasets. The checkers compute the expected answers independently.
 
 (define task-count 12)
+;; Enough for each relay to add the results of several tasks.
+(define wide-task-count 200)
 
 ;; Sleeps, so that faults and hedges find the task running. One task in 12 is a straggler.
 (define (compute-answer input)
@@ -30,8 +32,9 @@
                 (set! first-input (car inputs))
                 (record-operation!
                  round 'sum (list 'inputs inputs)
-                 (lambda () (hash-table-values (parallel-sum compute-entry (iota task-count))))))
-              (list (draw-inputs round) (draw-inputs round)))))
+                 (lambda ()
+                   (hash-table-values (parallel-sum compute-entry (iota (length inputs)))))))
+              (list (draw-inputs round) (iota wide-task-count (draw-integer round 100000))))))
 
 (define (run-map-round round)
   (record-sums! round)
