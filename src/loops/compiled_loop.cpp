@@ -97,11 +97,15 @@ CompiledLoop::CompiledLoop(Profile profile, LoweredLoop loop, Kernels kernels)
 }
 
 Costs CompiledLoop::measure_costs(const uint64_t* words, int64_t iteration_count) const {
-  uint64_t pass_count = iteration_count;
+  // The work outside the inner loops, in passes.
+  constexpr double kFixedPassCount = 0.25;
+  uint64_t pass_count = 0;
   for (int64_t iteration = 0; iteration < iteration_count; ++iteration)
     pass_count += loop_.pass_count.read_word(words, iteration);
-  const double scale = static_cast<double>(pass_count) / static_cast<double>(iteration_count) /
-                       (1 + loop_.profiled_pass_count);
+  const double mean_pass_count =
+      static_cast<double>(pass_count) / static_cast<double>(iteration_count);
+  const double scale =
+      (mean_pass_count + kFixedPassCount) / (loop_.profiled_pass_count + kFixedPassCount);
   Costs costs = loop_.costs;
   for (double* cost : {&costs.scalar_iteration, &costs.lane, &costs.lane_group}) *cost *= scale;
   return costs;

@@ -142,6 +142,7 @@ CompiledLoop::Batch LoopSite::run_variant(Machine& machine, const CompiledLoop& 
     slow_count_.store(0, kRelaxed);
   } else if (add_approximately(slow_count_, 1) > kMaxSlowCount) {
     batch.gain = -kMaxCredit - 1;
+    batch.outcome = Outcome::kContinues;  // For describe_loss.
   } else {
     batch.gain = 0;
   }

@@ -195,6 +195,12 @@ class Translator {
     return {static_cast<int>(model_.promoted_count), ObjectModel::kPassCount};
   }
 
+  void count_passes(State& state, int64_t count) {
+    const NodeId total = graph_.add_with_constant(
+        Operation::kAdd, get_pass_counter().read_term(state).get_node(), count);
+    get_pass_counter().write_term(state, Term::make_fixnum(total));
+  }
+
   Edges translate_inner_loop(const Frame& frame, int head, const State& entry) {
     const std::vector<bool> members = find_loop_members(frame.code, head);
     const Region region{head, &members};
@@ -220,6 +226,7 @@ class Translator {
     const Profile::Site& head = frame.scope.sites[region.start];
     graph_.current = entry.predicate;
     variables.convert_initial_values(entry);
+    count_passes(entry, -1);  // The last pass usually only tests for the end.
     const std::vector<NodeId> initial_nodes = variables.flatten_variables(entry);
     const auto first_object = static_cast<int>(model_.objects.size());
     const auto count_copied_objects = [&] {
@@ -235,9 +242,7 @@ class Translator {
     const size_t array_count = model_.carried_array_offsets.size();
     variables.record_carried_arrays(header);
     State counted = header;
-    const Variable counter = get_pass_counter();
-    counter.write_term(counted, Term::make_fixnum(graph_.add_with_constant(
-                                    Operation::kAdd, counter.read_term(header).get_node(), 1)));
+    count_passes(counted, 1);
     exits = translate_region(frame, region, std::move(counted));
     model_.carried_array_offsets.resize(array_count);
     NodeId repeats = Graph::kFalseNode;
@@ -253,7 +258,8 @@ class Translator {
       repeats = graph_.add_relative_condition(last.predicate, header.predicate);
     }
     finish_inner_loop(loop, repeats, exits);
-    loop_frequencies_[&head] = get_frequency(frame, region.start);
+    loop_frequencies_[&head] = std::max(
+        0.0, get_frequency(frame, region.start) - graph_.get_predicate(entry.predicate).frequency);
     return Widening::kUnchanged;
   }
 
