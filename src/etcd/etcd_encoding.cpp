@@ -11,6 +11,8 @@ namespace {
 using nlohmann::json;
 using Checksum = uint64_t;
 
+constexpr uint64_t kKeysPerSample = 512;
+
 Checksum compute_checksum(ByteView key, ByteView value) {
   return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
 }
@@ -27,6 +29,14 @@ json make_key_object(ByteView key) {
   json object;
   object["key"] = encode_base64(key);
   return object;
+}
+
+json encode_write(const std::string& key, const std::optional<Bytes>& value) {
+  json operation;
+  json& write = operation[value ? "request_put" : "request_delete_range"];
+  write = make_key_object(key);
+  if (value) write["value"] = encode_record(key, *value);
+  return operation;
 }
 
 }  // namespace
@@ -117,9 +127,10 @@ json encode_transaction(const CatalogTransaction& transaction) {
     comparison["mod_revision"] = revision;
   }
   for (const auto& [key, value] : transaction.writes) {
-    json& write = request["success"].emplace_back()[value ? "request_put" : "request_delete_range"];
-    write = make_key_object(key);
-    if (value) write["value"] = encode_record(key, *value);
+    request["success"].push_back(encode_write(key, value));
+    if (XXH3_64bits(key.data(), key.size()) % kKeysPerSample != 0) continue;
+    request["success"].push_back(
+        encode_write(kSampleKeyPrefix + key, value ? std::optional(Bytes()) : std::nullopt));
   }
   return request;
 }

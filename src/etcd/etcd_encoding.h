@@ -37,7 +37,9 @@ CatalogEntry decode_record(const nlohmann::json& key_value);
 
 /// The operations that read the key of each condition.
 nlohmann::json encode_condition_reads(const CatalogTransaction& transaction);
-/// A TxnRequest with no failure branch.
+/// One key in 512, selected by its hash, also exists with this prefix. See PageReader.
+inline constexpr char kSampleKeyPrefix[] = "sample/";
+/// A TxnRequest with no failure branch. It also maintains the samples of its keys.
 nlohmann::json encode_transaction(const CatalogTransaction& transaction);
 /// Decodes the TxnResponse of encode_condition_reads().
 std::vector<CatalogEntry> decode_condition_reads(const CatalogTransaction& transaction,

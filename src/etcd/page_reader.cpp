@@ -1,16 +1,13 @@
 #include "etcd/page_reader.h"
 
-#include <algorithm>
-
 namespace alate {
 namespace {
 
 using nlohmann::json;
 
 constexpr size_t kMaxScanCount = 4;
-constexpr size_t kMaxHintCount = 1024;
-/// A subrange is narrowed if it has this many pages, and widened if a page needs this many of them.
-constexpr size_t kWidthTolerance = 8;
+/// About 4,000 keys, which etcd visits in a millisecond or two.
+constexpr size_t kSamplesPerSubrange = 8;
 
 }  // namespace
 
@@ -19,72 +16,65 @@ void PageReader::send_requests() {
     discard_completed_requests(queue_);
     if (queue_.empty() || !route_.is_usable || scan_count_ == kMaxScanCount) return;
     const CatalogRange& range = queue_.front()->range;
-    const auto scan =
-        std::make_shared<Scan>(Scan{queue_.front(), range.prefix, range.prefix.size()});
+    const auto scan = std::make_shared<Scan>(Scan{queue_.front(), range.prefix});
     queue_.pop_front();
     if (range.after_key >= range.prefix) scan->start = range.after_key + '\0';
-    if (const auto hint = depth_hints_.find(range.after_key);
-        hint != depth_hints_.end() && range.after_key.starts_with(range.prefix)) {
-      scan->depth = std::max(scan->depth, hint->second);
-    }
     ++scan_count_;
-    read_subrange(scan);
+    find_subrange_end(scan);
   }
 }
 
-void PageReader::read_subrange(const std::shared_ptr<Scan>& scan) {
+void PageReader::find_subrange_end(const ScanPtr& scan) {
+  const std::string& prefix = scan->request->range.prefix;
+  json body = encode_key_range(kSampleKeyPrefix + scan->start,
+                               compute_prefix_end(kSampleKeyPrefix + prefix));
+  body["limit"] = kSamplesPerSubrange;
+  body["serializable"] = true;
+  send_range(scan, body, [this, scan, &prefix](const json& response) {
+    const json& samples = get_field(response, "kvs");
+    read_subrange(scan,
+                  samples.size() < kSamplesPerSubrange
+                      ? compute_prefix_end(prefix)
+                      : decode_record(samples.back()).key.substr(std::strlen(kSampleKeyPrefix)));
+  });
+}
+
+void PageReader::read_subrange(const ScanPtr& scan, const std::string& end) {
   const CatalogRange& range = scan->request->range;
-  const std::string end = compute_prefix_end(
-      scan->depth > range.prefix.size() ? scan->start.substr(0, scan->depth) : range.prefix);
   json body = encode_key_range(scan->start, end);
   body["limit"] = range.limit + 1 - scan->page.entries.size();  // One more reveals `has_more`.
   body["revision"] = scan->page.revision;
   body["serializable"] = scan->page.revision != 0;  // Only the first subrange needs a quorum.
-  // A wide range can be slow, and an earlier retry would only repeat the work.
-  route_.client.send_request(
-      "kv/range", body, kCatalogTimeout, [this, scan, end](const EtcdResponse& response) {
-        bool is_complete = false;
-        PendingRequest& request = *scan->request;
-        request.last_error = route_.decode_response(
-            response, [&] { is_complete = extend_page(*scan, end, response.body); });
-        if (is_complete) {
-          request.complete(scan->page);
-        } else if (request.last_error.empty()) {
-          return read_subrange(scan);
-        } else {
-          queue_.push_front(scan->request);
-        }
-        --scan_count_;
-        send_requests();
-      });
+  send_range(scan, body, [this, scan, end, &range](const json& response) {
+    CatalogResult& page = scan->page;
+    if (page.revision == 0) page.revision = read_response_revision(response);
+    for (const json& record : get_field(response, "kvs"))
+      page.entries.push_back(decode_record(record));
+    page.has_more = page.entries.size() > range.limit;
+    if (page.has_more) {
+      page.entries.pop_back();
+    } else if (end != compute_prefix_end(range.prefix)) {
+      scan->start = end;
+      return find_subrange_end(scan);
+    }
+    scan->request->complete(page);
+    --scan_count_;
+  });
 }
 
-bool PageReader::extend_page(Scan& scan, const std::string& end, const json& response) {
-  const CatalogRange& range = scan.request->range;
-  std::vector<CatalogEntry>& entries = scan.page.entries;
-  const bool is_first_subrange = scan.page.revision == 0;
-  if (is_first_subrange) scan.page.revision = read_response_revision(response);
-  const size_t first_index = entries.size();
-  for (const json& record : get_field(response, "kvs")) entries.push_back(decode_record(record));
-  const size_t key_count = read_integer_field(response, "count");
-
-  if (entries.size() > range.limit) {
-    if (key_count > kWidthTolerance * range.limit && first_index <= range.limit / 2) {
-      const std::string& key = entries[first_index].key;
-      const size_t shared_size = std::ranges::mismatch(key, entries.back().key).in1 - key.begin();
-      scan.depth = std::max(scan.depth, shared_size);
-    }
-    entries.pop_back();
-    scan.page.has_more = true;
-    if (depth_hints_.size() == kMaxHintCount) depth_hints_.clear();
-    depth_hints_[entries.back().key] = scan.depth;
-    return true;
-  }
-  scan.start = end;
-  scan.depth = std::min(scan.depth, end.size());
-  // The first subrange is only the remainder of one that the previous page has read.
-  if (!is_first_subrange && key_count * kWidthTolerance < range.limit) --scan.depth;
-  return end == compute_prefix_end(range.prefix);
+void PageReader::send_range(const ScanPtr& scan, const json& body,
+                            std::function<void(const json&)> on_response) {
+  route_.client.send_request(
+      "kv/range", body, kAttemptTimeout,
+      [this, scan, on_response = std::move(on_response)](const EtcdResponse& response) {
+        std::string& error = scan->request->last_error;
+        error = route_.decode_response(response, [&] { on_response(response.body); });
+        if (!error.empty()) {
+          queue_.push_front(scan->request);
+          --scan_count_;
+        }
+        send_requests();
+      });
 }
 
 }  // namespace alate

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <functional>
 #include <string>
 
 #include "etcd/etcd_route.h"
@@ -9,8 +9,8 @@
 namespace alate {
 
 /// Reads pages of keys. Whatever its limit, an etcd range visits every key up to its end while it
-/// blocks writes, so paging to the end of a prefix would take quadratic time. A later page is
-/// instead assembled, at one revision, from subranges that are about as wide as the previous page.
+/// blocks writes. A page is therefore assembled, at one revision, from subranges that end at
+/// sampled keys (kSampleKeyPrefix). The samples affect only the cost of a page, never its content.
 class PageReader {
  public:
   explicit PageReader(EtcdRoute& route) : route_(route) {}
@@ -22,18 +22,20 @@ class PageReader {
   struct Scan {
     PendingRequestPtr request;
     std::string start;  // Of the next subrange.
-    size_t depth;       // The keys of that subrange share this many bytes with `start`.
     CatalogResult page;
   };
 
-  void read_subrange(const std::shared_ptr<Scan>& scan);
-  /// Returns whether the page is complete.
-  bool extend_page(Scan& scan, const std::string& end, const nlohmann::json& response);
+  using ScanPtr = std::shared_ptr<Scan>;
+
+  void find_subrange_end(const ScanPtr& scan);
+  void read_subrange(const ScanPtr& scan, const std::string& end);
+  /// If the request fails or `on_response` throws, queues the page again.
+  void send_range(const ScanPtr& scan, const nlohmann::json& body,
+                  std::function<void(const nlohmann::json&)> on_response);
 
   EtcdRoute& route_;
   RequestQueue queue_;
   size_t scan_count_ = 0;
-  std::map<std::string, size_t> depth_hints_;  // By the last key of a recent page.
 };
 
 }  // namespace alate

@@ -73,6 +73,30 @@ TEST_F(EtcdCatalogTest, AgreesWithTheInMemoryCatalogThroughATunnel) {
   wait_until([&] { return watched == collect_existing_entries(model.list_entries({"k/"})); });
 }
 
+TEST_F(EtcdCatalogTest, ListsEveryKeyAlsoIfTheSamplesAreMisleading) {
+  start_machines("a");
+  std::vector<std::string> expected_keys;
+  while (expected_keys.size() < 10'000) {
+    CatalogTransaction transaction;
+    while (transaction.writes.size() < 50) {
+      expected_keys.push_back("k/" + std::to_string(10'000 + expected_keys.size()));
+      transaction.writes.push_back({expected_keys.back(), ""});
+    }
+    if (expected_keys.size() < 3000)
+      transaction.writes.push_back({"sample/" + expected_keys.back() + "x", ""});
+    ASSERT_TRUE(commit_transaction('a', transaction).is_committed);
+  }
+  EXPECT_NEAR(list_entries('a', {"sample/k/", "sample/k/13000"}).entries.size(), 14, 8);
+  std::vector<std::string> keys;
+  for (CatalogRange range{"k/"};; range.after_key = keys.back()) {
+    const CatalogResult page = list_entries('a', range);
+    for (const CatalogEntry& entry : page.entries) keys.push_back(entry.key);
+    if (!page.has_more) break;
+    ASSERT_EQ(page.entries.size(), range.limit);
+  }
+  EXPECT_EQ(keys, expected_keys);
+}
+
 TEST_F(EtcdCatalogTest, OneOfConcurrentCreationsOfAKeyCommits) {
   start_machines("ab");
   std::map<std::string, int> commit_counts;
