@@ -2,12 +2,16 @@
 
 import json
 import os
+import re
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from harness import is_process_running, wait_until
+
+TCP_ESTABLISHED, TCP_LISTEN = "01", "0A"
 
 # Every pair of nodes, the client included, exchanges numbered messages with 50 in flight. The
 # links turn a wrong number or a node-down report into an error at the REPL.
@@ -33,11 +37,27 @@ START_STREAMS = """
 (define (check-streams) (for-each await-progress streams) (recv (any any) (after 0 'ok)))"""
 
 
-def count_tcp_connections(pid):
-    """Counts the established TCP sockets that process `pid` holds."""
+def list_tcp_sockets(pid, state=TCP_ESTABLISHED):
+    """Returns the inodes of the TCP sockets in `state` that process `pid` holds."""
     names = {path.resolve().name for path in Path(f"/proc/{pid}/fd").iterdir()}
     rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
-    return len(names & {f"socket:[{row[9]}]" for row in rows if row[3] == "01"})
+    return {int(row[9]) for row in rows if row[3] == state and f"socket:[{row[9]}]" in names}
+
+
+def count_tcp_connections(pid):
+    return len(list_tcp_sockets(pid))
+
+
+def list_catalog_sockets(pid):
+    """Returns the inodes in the supervisor's epoll set: that of the router has TCP listeners."""
+    listeners = list_tcp_sockets(pid, TCP_LISTEN)
+    sockets = set()
+    for path in Path(f"/proc/{pid}/fdinfo").iterdir():
+        with suppress(FileNotFoundError):
+            inodes = {int(text, 16) for text in re.findall(r"tfd:.* ino:(\w+)", path.read_text())}
+            if not inodes & listeners:
+                sockets |= inodes
+    return sockets
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
@@ -66,9 +86,11 @@ def test_connections_are_per_machine(alate):
     assert repl.evaluate("(check-streams)") == "ok", repl.get_errors()
     assert all(count_tcp_connections(node["os_pid"]) == 0 for node in cluster.get_nodes().values())
     wait_until(lambda: count_tcp_connections(repl.process.pid) == 2)
-    # One per lane to the other machine, one to the client, and the catalog's links and tunnels.
-    # There are 64 pairs of nodes.
-    wait_until(lambda: 3 <= count_tcp_connections(cluster.get_router_pid()) <= 32)
+    # One per lane to the other machine, and one to the client.
+    pid = cluster.get_router_pid()
+    wait_until(lambda: len(list_tcp_sockets(pid) - list_catalog_sockets(pid)) == 3)
+    # The catalog has two links, and a tunnel for each connection in etcd's pools.
+    assert 2 <= len(list_tcp_sockets(pid) & list_catalog_sockets(pid)) <= 29
 
 
 def test_clients_reach_each_other_by_relay(cluster):

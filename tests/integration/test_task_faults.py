@@ -112,11 +112,13 @@ def test_a_dataset_outlives_both_of_its_first_holders(alate):
     assert cluster.evaluate("(with-dataset 'prices mean)") == "2.0"
 
 
-def test_a_dataset_is_loaded_from_disk_after_the_loss_of_every_holder(cluster):
+@pytest.mark.parametrize("length", [2, 10000], ids=["inline", "file"])
+def test_a_dataset_is_loaded_from_disk_after_the_loss_of_every_holder(cluster, length):
     repl = cluster.start_repl()
-    repl.evaluate("(dataset-put! 'prices '(1 2) '(n1))")
+    repl.evaluate(f"(dataset-put! 'prices (iota {length}) '(n1))")
     cluster.kill_node("n1")
-    assert repl.evaluate("(list (with-dataset 'prices car) (dataset-ref 'prices))") == "(1 (1 2))"
+    assert repl.evaluate("(with-dataset 'prices length)") == str(length)
+    assert repl.evaluate(f"(equal? (dataset-ref 'prices) (iota {length}))") == "#t"
 
 
 def test_only_the_owner_drops_a_dataset(cluster):

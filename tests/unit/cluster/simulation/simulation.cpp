@@ -268,8 +268,6 @@ void Simulation::check_cleanup() {
     run_process(pid, [](ModelNode& node, ModelProcess& process) { node.exit_process(process); });
   }
   get_network().run_for(6s);
-  const size_t crash_count =
-      std::ranges::count_if(get_network().get_nodes(), &SimulatedNode::is_crashed);
   for (const auto& [node, violation] : world_.pending_operations) {
     world_.history.check(node->get_node().is_crashed, violation);
   }
@@ -300,27 +298,27 @@ void Simulation::check_cleanup() {
     world_.history.check(node->get_tasks().relay.get_entry_count() == 0,
                          "leak: a relayed attempt remains");
   }
-  // The snapshot from a source that has crashed is kept, and so is whatever it refers to.
-  const auto has_snapshot = [](const auto& node) {
-    return !node->get_node().is_crashed && node->get_migration().get_prepared_count() > 0;
-  };
-  if (std::ranges::any_of(nodes_, has_snapshot)) {
-    world_.history.check(crash_count > 0, "leak: a snapshot remains");
-  } else {
-    check_release();
-  }
+  check_release();
 }
 
 void Simulation::check_release() {
+  const auto has_snapshot = [](const auto& node) {
+    return !node->get_node().is_crashed && node->get_migration().get_prepared_count() > 0;
+  };
   // Waiting for the holder timeout takes longer than the rest of a run, so most runs instead report
-  // each crash, as a router does.
-  const bool reports_exits = get_network().draw_boolean(0.9);
+  // each crash, as a router does. Only that releases a snapshot: a silent source may have
+  // committed.
+  const bool reports_exits =
+      get_network().draw_boolean(0.9) || std::ranges::any_of(nodes_, has_snapshot);
   SimulatedNode& reporter = *std::ranges::find_if(get_network().get_nodes(), [](const auto& node) {
                                return node->is_running() && !node->membership.get_self().is_client;
                              })->get();
   for (const auto& node : get_network().get_nodes()) {
     if (node->is_crashed && reports_exits) reporter.endpoint.report_peer_exit(node->get_id());
   }
+  world_.history.check(
+      wait_until([&] { return std::ranges::none_of(nodes_, has_snapshot); }, 11min),
+      "leak: a snapshot remains");
   const auto has_state = [](const auto& node) {
     if (node->get_node().is_crashed) return false;
     ModelMemory& memory = node->get_memory();

@@ -133,6 +133,18 @@ TEST(Durability, ReplicasFollowTheGrowthOfTheCluster) {
   EXPECT_THAT(cluster.list_replicas(), SizeIs(3));
 }
 
+TEST(Durability, TasksOutliveEveryHolder) {
+  DurableCluster cluster(5);
+  ASSERT_FALSE(cluster.put_value());
+  const TaskGroupPtr group =
+      cluster.submit_tasks({.time_before_effect = 1s, .returns_dataset = 1}, 2, "a");
+  cluster.network.run_for(100ms);
+  for (TaskNode* holder : cluster.list_holders("a"))
+    cluster.destroy_machine(holder->node.membership.get_self().machine);
+  ASSERT_TRUE(cluster.wait_for_group(group, 6s));
+  EXPECT_TRUE(group->tasks[1].result.bytes == cluster.value);
+}
+
 TEST(Durability, CorruptReplicasAreNeverServedAndAreRepaired) {
   DurableCluster cluster(3);
   ASSERT_FALSE(cluster.put_value());
