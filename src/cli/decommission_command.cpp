@@ -47,10 +47,17 @@ void visit_prefix(std::string_view prefix, const std::function<void(const Catalo
 std::set<StoreId> find_machine_stores(const std::string& machine) {
   std::set<StoreId> stores;
   std::set<std::string> machines;
-  visit_prefix(kStorePrefix, [&](const CatalogEntry& entry) {
-    machines.insert(entry.value);
-    if (entry.value == machine) stores.insert(parse_store_key(entry.key));
+  const auto add_store = [&](StoreId store, const std::string& label) {
+    machines.insert(label);
+    if (label == machine) stores.insert(store);
+  };
+  visit_prefix(kCapacityPrefix, [&](const CatalogEntry& entry) {
+    add_store(parse_store_key(entry.key), CapacityRecord::decode(entry.value).machine);
   });
+  // A store that has just started has no record yet.
+  const NodeLock lock;
+  for (const Member* server : get_node().get_membership().get_servers())
+    add_store(server->store_id, server->machine);
   if (!stores.empty()) return stores;
   throw std::runtime_error(fmt::format("no machine is named {}; the machines are {}", machine,
                                        fmt::join(machines, ", ")));

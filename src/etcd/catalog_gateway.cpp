@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/mix_bits.h"
-#include "cluster/catalog/store_registry.h"
 #include "etcd/etcd_process.h"
 
 namespace alate {
@@ -54,7 +53,9 @@ void CatalogGateway::select_voter(const SupervisorStatus& own_status) {
                       mix_bits(status->key ^ store_id_));
   };
   const SupervisorStatus* best = nullptr;
+  std::set<std::string> full_disk_machines;
   const auto consider_store = [&](const SupervisorStatus& status) {
+    if (status.is_disk_full) full_disk_machines.insert(status.machine);
     // An overloaded voter may fail its health check and still answer requests.
     const bool is_current = status.key == voter_.key && status.phase == MemberPhase::kRunning;
     if (!status.health.is_serving && !is_current) return;
@@ -69,8 +70,8 @@ void CatalogGateway::select_voter(const SupervisorStatus& own_status) {
   if (selected.key != voter_.key || selected.health.term != voter_.health.term)
     catalog_.restart_attempts();
   voter_ = std::move(selected);
+  catalog_.set_full_disk_machines(std::move(full_disk_machines));
   catalog_.set_full(voter_.health.is_full);
-  if (has_quorum() && registration_ == Registration::kMissing) register_store(own_status.machine);
 }
 
 void CatalogGateway::connect_to_voter(const StreamConnectionPtr& connection) {
@@ -78,16 +79,6 @@ void CatalogGateway::connect_to_voter(const StreamConnectionPtr& connection) {
   if (voter_.identity.store_id != store_id_)
     return peers_.connect_to_client_socket(connection, voter_);
   connection->connect_to_path(directory_.get_sockets_path() / kClientSocketName);
-}
-
-void CatalogGateway::register_store(const std::string& machine) {
-  registration_ = Registration::kPending;
-  catalog_.commit_transaction(
-      {.conditions = {{make_store_key(kDecommissionedPrefix, store_id_), kAbsentRevision}},
-       .writes = {{make_store_key(kStorePrefix, store_id_), machine}}},
-      [this](const CatalogResult& result) {
-        registration_ = result.failure ? Registration::kMissing : Registration::kComplete;
-      });
 }
 
 bool CatalogGateway::handle_tick() {
@@ -101,11 +92,10 @@ bool CatalogGateway::handle_tick() {
 
 void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_settled) {
   using Role = CatalogStatus::Role;
-  CatalogStatus status{
-      .cluster_id = own_status.identity.cluster_id,
-      .has_quorum = has_quorum(),
-      .is_settled = is_settled && (!has_quorum() || registration_ != Registration::kPending),
-      .database_bytes = voter_.health.database_bytes};
+  CatalogStatus status{.cluster_id = own_status.identity.cluster_id,
+                       .has_quorum = has_quorum(),
+                       .is_settled = is_settled,
+                       .database_bytes = voter_.health.database_bytes};
   const std::map<StoreId, SupervisorStatus>& peers = member_.get_live_peers();
   for (const CatalogMember& member : own_status.member_list.members) {
     CatalogStatus::Member& entry = status.members.emplace_back();

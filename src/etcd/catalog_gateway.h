@@ -29,7 +29,6 @@ class CatalogGateway {
  private:
   void accept_node(FileDescriptor socket);
   void connect_to_voter(const StreamConnectionPtr& connection);
-  void register_store(const std::string& machine);
 
   Reactor& reactor_;
   StoreDirectory directory_;
@@ -39,8 +38,6 @@ class CatalogGateway {
   EtcdCatalog catalog_;
   SupervisorStatus voter_;           // Its store id is zero if there is none.
   MemberKey corrupt_voter_key_ = 0;  // Used only if no other voter serves.
-  enum class Registration : uint8_t { kMissing, kPending, kComplete };
-  Registration registration_ = Registration::kMissing;
   CatalogStatus status_;
   std::list<CatalogSession> sessions_;
 };

@@ -72,6 +72,8 @@ void EtcdCatalog::handle_tick() {
     PendingRequest& request = *requests_.front();
     std::string message = "the catalog has no quorum or is overloaded";
     if (!request.last_error.empty()) message += " (" + request.last_error + ")";
+    for (const std::string& machine : full_disk_machines_)
+      message += "; the disk of machine " + machine + " is full";
     request.complete(
         {CatalogFailure{request.may_have_applied ? Kind::kUnknown : Kind::kNotApplied, message}});
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include "cluster/catalog/catalog_status.h"
 #include "cluster/catalog/deferred_watches.h"
 #include "etcd/page_reader.h"
@@ -29,6 +30,10 @@ class EtcdCatalog final : public Catalog {
   void set_full(bool is_full) { is_full_ = is_full; }
   /// Whether a checksum has failed since the last call.
   bool take_corruption_flag() { return std::exchange(route_.has_returned_corrupt_record, false); }
+  /// A request that times out names these as a cause.
+  void set_full_disk_machines(std::set<std::string> machines) {
+    full_disk_machines_ = std::move(machines);
+  }
 
  private:
   PendingRequestPtr register_request(PendingRequest request);
@@ -42,6 +47,7 @@ class EtcdCatalog final : public Catalog {
   DeferredWatches watches_;
   RequestQueue requests_;  // By deadline.
   bool is_send_scheduled_ = false;
+  std::set<std::string> full_disk_machines_;
   bool is_full_ = false;
 };
 

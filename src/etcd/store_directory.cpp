@@ -99,6 +99,12 @@ std::vector<fs::path> StoreDirectory::list_etcd_files() const {
   return paths;
 }
 
+bool StoreDirectory::is_disk_full() const {
+  constexpr uint64_t kLogSegmentBytes = 64'000'000;
+  std::error_code ignored;  // The result is then the maximum.
+  return fs::space(root_, ignored).available < kLogSegmentBytes;
+}
+
 uint64_t StoreDirectory::seal_etcd_files() const {
   uint64_t digest = 0;
   std::vector<char> buffer(size_t{256} << 10);

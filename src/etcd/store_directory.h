@@ -38,6 +38,8 @@ class StoreDirectory {
   /// Durably writes the parts of `state` that differ from `saved_state`.
   void save_state(const SupervisorState& state, const SupervisorState& saved_state) const;
 
+  /// Whether etcd could not allocate another segment of its log.
+  bool is_disk_full() const;
   /// Syncs the files of a stopped etcd, and returns a nonzero digest of their content.
   uint64_t seal_etcd_files() const;
 

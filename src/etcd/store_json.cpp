@@ -17,8 +17,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalMemberState, key, has_log, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdHealth, is_ready, is_serving, is_leader,
                                                 is_full, term, database_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, identity, session_id, sequence,
-                                                machine, address, key, phase, is_draining, health,
-                                                runs, member_list, records, settled_tokens)
+                                                machine, address, key, phase, is_disk_full,
+                                                is_draining, health, runs, member_list, records,
+                                                settled_tokens)
 
 namespace {
 

@@ -90,6 +90,8 @@ class Supervisor final : public CatalogSupervisor {
     reconcile_process(now);
 
     SupervisorStatus status = member_.make_status();
+    status.is_disk_full = status.phase != MemberPhase::kSpare && !status.health.is_serving &&
+                          directory_.is_disk_full();
     const MemberChange change = status.health.is_leader ? plan_change(status, now) : MemberChange{};
     publish_status(std::move(status), now);
     observe_etcd(change, now);

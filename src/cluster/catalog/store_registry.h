@@ -7,15 +7,31 @@
 #include <string_view>
 
 #include "cluster/catalog/catalog_status.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 
-// The catalog's records about data directories. Each value is the store's machine label.
+// The catalog's records about data directories.
 
-/// Every store that has ever joined the cluster.
-inline constexpr std::string_view kStorePrefix = "cluster/stores/";
-/// The stores whose files and vote must move away, and that get none again.
+/// Every store that has ever joined the cluster. Each value is a CapacityRecord.
+inline constexpr std::string_view kCapacityPrefix = "capacity/";
+/// The stores whose files and vote must move away, and that get none again. Each value is the
+/// store's machine label.
 inline constexpr std::string_view kDecommissionedPrefix = "cluster/decommissioned/";
+
+struct CapacityRecord {
+  uint64_t free_bytes = 0;
+  uint64_t total_bytes = 0;  ///< `free_bytes`, and the replicas that the store had at that time.
+  std::string machine;
+
+  Bytes encode() const { return encode_fields(free_bytes, total_bytes) + machine; }
+  static CapacityRecord decode(ByteView bytes) {
+    if (bytes.size() < 2 * sizeof(uint64_t)) return {};
+    ByteReader reader(bytes);
+    return {reader.read_fixed<uint64_t>(), reader.read_fixed<uint64_t>(),
+            std::string(reader.get_remaining())};
+  }
+};
 
 /// For a StoreId or a ClusterId.
 inline std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }

@@ -121,6 +121,7 @@ struct SupervisorStatus {
   std::string address;
   MemberKey key = 0;
   MemberPhase phase = MemberPhase::kSpare;
+  bool is_disk_full = false;  ///< Measured only while its etcd is not serving.
   bool is_draining = false;
   EtcdHealth health;
   std::vector<MemberRun> runs;

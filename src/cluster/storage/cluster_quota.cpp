@@ -60,9 +60,8 @@ void QuotaAccounting::handle_tick() {
   for (const auto& entry : published) usages.try_emplace(entry.first);
 
   int64_t disk_capacity = 0;
-  for (const auto& entry : usages) disk_capacity += entry.second.replica_bytes;
   for (const auto& [id, store] : stores_.get_stores()) {
-    if (stores_.is_lasting(id)) disk_capacity += static_cast<int64_t>(store.free_bytes);
+    if (stores_.is_lasting(id)) disk_capacity += static_cast<int64_t>(store.total_bytes);
   }
   for (const auto& [user, usage] : usages) {
     std::optional<Bytes> excess;

@@ -8,8 +8,8 @@
 
 namespace alate {
 
-/// Knows which users have filled their share of the catalog or of the disks. It lags by about a
-/// second.
+/// Knows which users have filled their share of the catalog or of the disks. It lags by about
+/// 0.1 s.
 class ClusterQuota {
  public:
   explicit ClusterQuota(const StorageContext& context);

@@ -44,7 +44,7 @@ void DatasetHolder::start_holding(std::function<bool(const std::string&)> is_sta
 
 void DatasetHolder::register_methods() {
   RequestService& requests = context_.requests;
-  requests.register_method("dataset.load", [this](ReplyAddress address, ByteView request) {
+  requests.register_method(kLoadDatasetMethod, [this](ReplyAddress address, ByteView request) {
     ByteReader reader(request);
     load_dataset(DatasetRecord::read(reader), [=, this](const std::optional<Failure>& failure) {
       context_.requests.send_reply(address, encode_fields(!failure));
@@ -171,7 +171,7 @@ void DatasetHolder::request_loads(const DatasetRecordPtr& record, const std::vec
   const auto loaded_nodes = std::make_shared<std::vector<NodeId>>();
   const auto arrive = make_completion_barrier(nodes.size(), [=] { on_done(*loaded_nodes); });
   for (const NodeId node : nodes) {
-    context_.requests.send_request(node, "dataset.load", request,
+    context_.requests.send_request(node, kLoadDatasetMethod, request,
                                    [=](std::optional<ByteView> reply) {
                                      if (reply == encode_fields(true))
                                        loaded_nodes->push_back(node);

@@ -21,7 +21,7 @@ struct StagedValue {
 /// The datasets in this node's memory. It reconciles them with Placement::compute_all_holders().
 ///
 /// 1. A value is held under the id of a committed file, so all holders have the same
-/// representation.
+///    representation.
 /// 2. A node that is no longer a holder keeps its copy until the current holders have answered a
 ///    request to load theirs.
 class DatasetHolder {
@@ -90,6 +90,8 @@ class DatasetHolder {
   size_t active_review_count_ = 0;
 };
 
+/// Has a node load the dataset of a DatasetRecord::write(). The reply is whether it has.
+inline constexpr char kLoadDatasetMethod[] = "dataset.load";
 /// Tells a node of datasets that it should hold: any number of DatasetRecord::write().
 inline constexpr char kAssignDatasetsMethod[] = "dataset.assign";
 /// Asks a store leader to assign all datasets of the sender again.

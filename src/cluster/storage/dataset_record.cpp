@@ -40,6 +40,11 @@ DatasetRecordPtr DatasetRecord::decode(const std::string& name, ByteView bytes, 
   return file ? decode(name, *file) : nullptr;
 }
 
+DatasetRecordPtr DatasetRecord::decode_file(const std::string& file_key, const FileRecord& file) {
+  const std::string_view prefix = kDatasetFilePrefix;
+  return file_key.starts_with(prefix) ? decode(file_key.substr(prefix.size()), file) : nullptr;
+}
+
 void DatasetRecord::write(ByteWriter& writer) const {
   writer.write_bytes(name);
   file.write(writer);

@@ -38,6 +38,8 @@ struct DatasetRecord {
   /// These return null if the entry does not exist or cannot be decoded.
   static DatasetRecordPtr decode(const std::string& name, const FileRecord& file);
   static DatasetRecordPtr decode(const std::string& name, ByteView bytes, Revision revision);
+  /// Also returns null if `file_key` is not that of a dataset.
+  static DatasetRecordPtr decode_file(const std::string& file_key, const FileRecord& file);
 
   void write(ByteWriter& writer) const;
   static DatasetRecordPtr read(ByteReader& reader);

@@ -133,13 +133,19 @@ void ReplicaReconciler::start_repairs() {
     const std::string key = std::move(queued_keys_.extract(queued_keys_.begin()).value());
     const std::optional<FileRecord> record = index_.find_record(key);
     const Action action = record ? select_action(key, *record) : Action::kNone;
-    if (action == Action::kNone || !active_keys_.insert(key).second) continue;
-    active_bytes_ += record->size;
-    start_repair({key, *record}, action);
+    if (action != Action::kNone && !active_keys_.contains(key))
+      start_repair({key, *record}, action);
   }
 }
 
+void ReplicaReconciler::move_replica(const std::string& key, const FileRecord& record,
+                                     StoreId source, std::function<void(bool)> on_done) {
+  start_repair({key, record, nullptr, source, std::move(on_done)}, Action::kAddReplica);
+}
+
 void ReplicaReconciler::start_repair(const Repair& repair, Action action) {
+  active_keys_.insert(repair.key);
+  active_bytes_ += repair.record.size;
   if (action == Action::kRemoveReplicas) return commit_repair(repair);
   next_copy_time_ = std::max(next_copy_time_, context_.endpoint.get_now() - kMaxCopyBurst) +
                     kCopyTimePerByte * repair.record.size;
@@ -151,7 +157,9 @@ void ReplicaReconciler::start_repair(const Repair& repair, Action action) {
     return finish_repair(repair, false);
   files_.begin_upload(nullptr, guard_.wrap([=, this](const FileStore::WriteResult& result) {
     if (std::holds_alternative<Failure>(result)) return finish_repair(repair, false);
-    copy_replica({repair.key, repair.record, std::get<UploadPtr>(result)}, 0);
+    Repair addition = repair;
+    addition.upload = std::get<UploadPtr>(result);
+    copy_replica(addition, 0);
   }));
 }
 
@@ -193,12 +201,18 @@ void ReplicaReconciler::copy_replica(const Repair& repair, size_t source_index) 
 void ReplicaReconciler::commit_repair(const Repair& repair) {
   // The metadata or the other replicas may have changed during a long copy.
   std::optional<FileRecord> record = index_.find_record(repair.key);
-  if (!record || record->id != repair.record.id) return finish_repair(repair, false);
+  if (!record || record->id != repair.record.id ||
+      (repair.replaced_store != 0 && record->find_replica(repair.replaced_store) == nullptr))
+    return finish_repair(repair, false);
   const std::string key = kFileKeyPrefix + repair.key;
   CatalogTransaction transaction{{{key, record->revision}}};
   if (repair.upload && record->find_replica(context_.get_store()) == nullptr) {
     const UploadId& id = repair.upload->record.id;
     record->replicas.insert(record->replicas.begin(), {context_.get_store(), id});
+    // Of equally good replicas, the last is surplus.
+    std::ranges::stable_partition(record->replicas, [&](const Replica& replica) {
+      return replica.store != repair.replaced_store;
+    });
     transaction.conditions.push_back({get_upload_key(id), repair.upload->upload_revision});
     transaction.writes.push_back({get_upload_key(id), std::nullopt});
   }
@@ -212,6 +226,7 @@ void ReplicaReconciler::commit_repair(const Repair& repair) {
 void ReplicaReconciler::finish_repair(const Repair& repair, bool has_succeeded) {
   active_keys_.erase(repair.key);
   active_bytes_ -= repair.record.size;
+  if (repair.on_done) repair.on_done(has_succeeded);
   if (has_succeeded) start_repairs();
 }
 

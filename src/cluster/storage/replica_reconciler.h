@@ -13,8 +13,7 @@ namespace alate {
 ///
 /// 1. A replica enters a record only after it is synced and verified.
 /// 2. A replica leaves a record only if the others, on stores that are neither lost nor
-/// decommissioned,
-///    reach the target without it.
+///    decommissioned, reach the target without it.
 class ReplicaReconciler {
  public:
   ReplicaReconciler(const StorageContext& context, FileStore& files, FileIndex& index);
@@ -22,6 +21,11 @@ class ReplicaReconciler {
   void handle_tick();
   /// This store's replica of `key` is missing, or failed verification.
   void record_damaged_replica(const std::string& key);
+  /// Copies the file to this store, and removes the replica in `source` if that is then surplus.
+  /// Requires that is_busy() is false. `on_done` may run during the call.
+  void move_replica(const std::string& key, const FileRecord& record, StoreId source,
+                    std::function<void(bool has_succeeded)> on_done);
+  bool is_busy() const { return !queued_keys_.empty() || !active_keys_.empty(); }
 
   /// The files with too few reachable replicas, or with a damaged one on this store.
   size_t get_under_replicated_count() const { return under_replicated_keys_.size(); }
@@ -35,6 +39,8 @@ class ReplicaReconciler {
     std::string key;
     FileRecord record;
     UploadPtr upload;  // Null when a replica is restored under its existing upload id.
+    StoreId replaced_store = 0;
+    std::function<void(bool)> on_done;
   };
 
   Action select_action(const std::string& key, const FileRecord& record) const;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kAssignmentBatchBytes = 32 << 10;
 constexpr std::chrono::seconds kMeasurementInterval{5};
+constexpr std::chrono::milliseconds kAccountingDelay{50};
 
 }  // namespace
 
@@ -24,15 +25,27 @@ StoreLeader::StoreLeader(const StorageContext& context, FileStore& files,
                  std::bind_front(&ReplicaReconciler::record_damaged_replica, &reconciler_)),
       scrubber_(context, index_,
                 std::bind_front(&ReplicaReconciler::record_damaged_replica, &reconciler_)),
+      rebalancer_(context, index_, stores_, reconciler_),
       assignment_scan_(context.endpoint, index_.get_entries(),
                        std::bind_front(&StoreLeader::assign_dataset, this),
-                       [this] { finish_assignment(); }) {}
+                       [this] { finish_assignment(); }) {
+  // A user can fill a small disk between two ticks.
+  index_.add_listener([this](const std::string&, const FileRecord*, const FileRecord*) {
+    if (!accounting_ || std::exchange(is_accounting_scheduled_, true)) return;
+    context_.endpoint.start_timer(kAccountingDelay, guard_.wrap([this] {
+      is_accounting_scheduled_ = false;
+      stores_.update_states();
+      if (accounting_) accounting_->handle_tick();
+    }));
+  });
+}
 
 void StoreLeader::handle_tick() {
   stores_.refresh_stores([](const std::optional<CatalogFailure>&) {});
   index_.handle_tick();
   reconciler_.handle_tick();
   collector_.handle_tick();
+  rebalancer_.handle_tick();
   measure_free_space();
 
   const Placement::StoreMap& stores = context_.placement.get_stores();
@@ -65,20 +78,21 @@ std::optional<StoreUsage> StoreLeader::get_usage() const {
 }
 
 void StoreLeader::measure_free_space() {
-  if (!context_.host.is_durable() || context_.endpoint.get_now() < next_measurement_time_) return;
+  if (!context_.host.is_durable() || !index_.is_synchronized() ||
+      context_.endpoint.get_now() < next_measurement_time_)
+    return;
   next_measurement_time_ = Instant::max();
   // No file is ever in this directory.
   context_.disk.list_files("none", guard_.wrap([this](const DiskResult& result) {
     next_measurement_time_ = context_.endpoint.get_now() + kMeasurementInterval;
     free_bytes_ = result.failure ? 0 : result.free_bytes;
-    stores_.publish_free_space(reconciler_.is_disk_failing() ? 0 : free_bytes_);
+    stores_.publish_capacity(reconciler_.is_disk_failing() ? 0 : free_bytes_,
+                             free_bytes_ + collector_.get_used_bytes());
   }));
 }
 
 void StoreLeader::assign_dataset(const std::string& key) {
-  if (!key.starts_with(kDatasetFilePrefix)) return;
-  const DatasetRecordPtr record = DatasetRecord::decode(key.substr(std::strlen(kDatasetFilePrefix)),
-                                                        index_.find_record(key).value());
+  const DatasetRecordPtr record = DatasetRecord::decode_file(key, index_.find_record(key).value());
   if (!record) return;
   for (const NodeId node : context_.placement.compute_holders(*record)) {
     const Member& member = *context_.membership.find_member(node);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/storage/cluster_quota.h"
+#include "cluster/storage/rebalancer.h"
 #include "cluster/storage/replica_collector.h"
 #include "cluster/storage/replica_reconciler.h"
 #include "cluster/storage/replica_scrubber.h"
@@ -39,7 +40,9 @@ class StoreLeader {
   ReplicaReconciler reconciler_;
   ReplicaCollector collector_;
   ReplicaScrubber scrubber_;
+  Rebalancer rebalancer_;
   std::optional<QuotaAccounting> accounting_;
+  bool is_accounting_scheduled_ = false;
   IncrementalScan<FileIndex::EntryMap> assignment_scan_;
   std::optional<uint64_t> assigned_version_;
   std::map<NodeId, Bytes> unsent_assignments_;

@@ -4,15 +4,11 @@
 #include <set>
 #include <utility>
 
-#include "cluster/catalog/store_registry.h"
 #include "cluster/storage/catalog_follower.h"
-#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
 
-/// Each value is the free bytes, followed by the machine.
-constexpr std::string_view kCapacityPrefix = "capacity/";
 constexpr std::chrono::seconds kTableLifetime{2};
 
 }  // namespace
@@ -22,11 +18,11 @@ void StoreTable::refresh_stores(Callback on_done) {
   waiting_callbacks_.push_back(std::move(on_done));
   if (waiting_callbacks_.size() > 1) return;
   const auto read_capacity = [this](const CatalogEntry& entry) {
-    if (entry.value.size() < sizeof(uint64_t)) return;
-    ByteReader reader(entry.value);
+    const CapacityRecord record = CapacityRecord::decode(entry.value);
     Store& store = stores_[parse_store_key(entry.key)];
-    store.free_bytes = reader.read_fixed<uint64_t>();
-    store.machine = reader.get_remaining();
+    store.free_bytes = record.free_bytes;
+    store.total_bytes = record.total_bytes;
+    store.machine = record.machine;
   };
   const auto mark_decommissioned = [this](const CatalogEntry& entry) {
     stores_[parse_store_key(entry.key)].is_decommissioned = true;
@@ -100,17 +96,22 @@ StoreId StoreTable::select_repair_target(const FileRecord& record) const {
   return std::get<2>(best);
 }
 
-void StoreTable::publish_free_space(uint64_t free_bytes) {
-  if (published_free_bytes_) {
-    const auto [low, high] = std::minmax({*published_free_bytes_, free_bytes});
-    if (high - low <= high / 16) return;
+void StoreTable::publish_capacity(uint64_t free_bytes, uint64_t total_bytes) {
+  const auto are_similar = [](uint64_t left, uint64_t right) {
+    const auto [low, high] = std::minmax(left, right);
+    return high - low <= high / 16;
+  };
+  if (published_record_ && are_similar(published_record_->free_bytes, free_bytes) &&
+      are_similar(published_record_->total_bytes, total_bytes)) {
+    return;
   }
-  published_free_bytes_ = free_bytes;
+  published_record_ = {free_bytes, total_bytes, context_.membership.get_self().machine};
   context_.catalog.commit_transaction(
       {.writes = {{make_store_key(kCapacityPrefix, context_.get_store()),
-                   encode_fields(free_bytes) + context_.membership.get_self().machine}}},
-      [this](const CatalogResult& result) {
-        if (result.failure) published_free_bytes_.reset();
+                   published_record_->encode()}}},
+      [this, total_bytes](const CatalogResult& result) {
+        if (result.failure) return published_record_.reset();
+        stores_[context_.get_store()].total_bytes = total_bytes;
       });
 }
 

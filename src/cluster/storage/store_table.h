@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/catalog/store_registry.h"
 #include "cluster/storage/storage_context.h"
 
 namespace alate {
@@ -21,6 +22,7 @@ class StoreTable {
   struct Store {
     std::string machine;
     uint64_t free_bytes = uint64_t{1} << 40;  ///< Approximate. Zero while its disk refuses writes.
+    uint64_t total_bytes = free_bytes;        ///< With its replicas.
     bool is_decommissioned = false;
     StoreState state = StoreState::kLost;
     std::optional<Instant> last_contact_time;
@@ -44,8 +46,8 @@ class StoreTable {
   /// The store that should get another replica of `record`, or zero.
   StoreId select_repair_target(const FileRecord& record) const;
 
-  /// Updates the record of this node's store, if `free_bytes` differs much from the last one.
-  void publish_free_space(uint64_t free_bytes);
+  /// Updates the record of this node's store, if it differs much from the last one.
+  void publish_capacity(uint64_t free_bytes, uint64_t total_bytes);
 
  private:
   void finish_refresh(const std::optional<CatalogFailure>& failure);
@@ -55,7 +57,7 @@ class StoreTable {
   uint64_t state_version_ = 0;
   Instant expiry_time_;
   std::vector<Callback> waiting_callbacks_;
-  std::optional<uint64_t> published_free_bytes_;
+  std::optional<CapacityRecord> published_record_;
 };
 
 }  // namespace alate
