@@ -79,6 +79,7 @@ void EtcdCatalog::handle_tick() {
   }
   route_.is_usable = true;
   send_requests();
+  streams_.publish_changes();
   streams_.open_streams();
 }
 

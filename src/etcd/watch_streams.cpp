@@ -37,27 +37,32 @@ void WatchStreams::open_streams() {
 void WatchStreams::apply_message(WatchStream& stream, const json& message) {
   const json& result = get_field(message, "result");
   if (const Revision compacted = read_integer_field(result, "compact_revision"); compacted != 0) {
+    stream.publish_changes();
     stream.revision = compacted;
     stream.feed.reset_history(compacted);
   }
   if (result.is_null() || read_flag_field(result, "canceled")) throw DecodeError("the watch ended");
   if (read_flag_field(result, "created")) return;
 
-  std::vector<CatalogChange> changes;
+  std::vector<CatalogChange>& changes = stream.unpublished_changes;
+  bool has_deletion = false;
   for (const json& event : get_field(result, "events")) {
     const json& record = get_field(event, "kv");
     CatalogChange change{.key = read_bytes_field(record, "key"),
                          .revision = read_integer_field(record, "mod_revision")};
     if (change.revision <= stream.revision) continue;
     if (get_field(event, "type") != "DELETE") change.value = decode_record(record).value;
+    has_deletion |= !change.value;
     changes.push_back(std::move(change));
   }
-  if (!changes.empty()) {
-    stream.revision = changes.back().revision;
-    stream.feed.publish_changes(std::move(changes));
-  } else if (!result.contains("events")) {
+  if (!changes.empty()) stream.revision = std::max(stream.revision, changes.back().revision);
+  if (!result.contains("events"))
     stream.revision = std::max(stream.revision, read_response_revision(result));
-  }
+  if (has_deletion) stream.publish_changes();
+}
+
+void WatchStreams::publish_changes() {
+  for (auto& entry : streams_) entry.second.publish_changes();
 }
 
 }  // namespace alate

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 constexpr Duration kSettlingDelay = 10s;
 constexpr Duration kPauseThreshold = 3s;
 constexpr Duration kRetryDelay = 30s;
-/// 25 MB/s and 100 moves a second per store.
+/// At most 25 MB/s and 100 moves a second per store.
 constexpr Duration kDelayPerByte = 40ns;
 constexpr Duration kMinMoveDelay = 10ms;
 constexpr Duration kRepairPollInterval = 500ms;
@@ -155,6 +155,7 @@ void Rebalancer::schedule_move(Duration delay) {
 void Rebalancer::start_move() {
   if (!is_round_current()) return;
   if (reconciler_.is_busy()) return schedule_move(kRepairPollInterval);
+  if (index_.get_revision() < round_->move_revision) return schedule_move(kMinMoveDelay);
   auto& keys = round_->selected_keys;
   for (size_t count = 0; count < kScanStepSize; ++count) {
     if (keys.empty()) return finish_round();
@@ -196,21 +197,22 @@ void Rebalancer::move_holder(const Move& move) {
       target.id, kLoadDatasetMethod, request,
       round_->guard.wrap([this, finish, update = move.dataset->make_update(metadata)](
                              std::optional<ByteView> reply) {
-        if (reply != encode_fields(true)) return finish(false);
-        context_.catalog.commit_transaction(update, [finish](const CatalogResult& result) {
-          finish(!result.failure && result.is_committed);
-        });
+        if (reply != encode_fields(true)) return finish(kAbsentRevision);
+        context_.catalog.commit_transaction(
+            update, [finish](const CatalogResult& result) { finish(get_commit_revision(result)); });
       }));
 }
 
-void Rebalancer::finish_move(uint64_t size, bool has_succeeded) {
-  (has_succeeded ? round_->has_moved : round_->has_failed) = true;
+void Rebalancer::finish_move(uint64_t size, Revision revision) {
+  round_->move_revision = std::max(round_->move_revision, revision);
+  round_->has_failed |= revision == kAbsentRevision;
   schedule_move(kMinMoveDelay + kDelayPerByte * size);
 }
 
 void Rebalancer::finish_round() {
-  is_filling_ = round_->has_moved || round_->has_failed;
-  const Duration delay = round_->has_moved ? Duration::zero() : kRetryDelay;
+  const bool has_moved = round_->move_revision != kAbsentRevision;
+  is_filling_ = has_moved || round_->has_failed;
+  const Duration delay = has_moved ? Duration::zero() : kRetryDelay;
   next_round_time_ = is_filling_ ? context_.endpoint.get_now() + delay : Instant::max();
   round_.reset();
 }

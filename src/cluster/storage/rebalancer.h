@@ -36,8 +36,8 @@ class Rebalancer {
     uint64_t next_rank = 0;
     // By rank, except that the files which this store holds, or is to hold, are first.
     std::map<std::pair<bool, uint64_t>, std::string> selected_keys;
-    std::string holder_move_key;  // Of the latest attempt to move a holder.
-    bool has_moved = false;
+    std::string holder_move_key;               // Of the latest attempt to move a holder.
+    Revision move_revision = kAbsentRevision;  // Of the latest move.
     bool has_failed = false;
     std::optional<IncrementalScan<FileIndex::EntryMap>> measurement_scan;
     std::optional<IncrementalScan<FileIndex::EntryMap>> selection_scan;
@@ -61,7 +61,7 @@ class Rebalancer {
   void schedule_move(Duration delay);
   void start_move();
   void move_holder(const Move& move);
-  void finish_move(uint64_t size, bool has_succeeded);
+  void finish_move(uint64_t size, Revision revision);
   void finish_round();
   StoreId get_node_store(NodeId node) const;
 

@@ -139,7 +139,7 @@ void ReplicaReconciler::start_repairs() {
 }
 
 void ReplicaReconciler::move_replica(const std::string& key, const FileRecord& record,
-                                     StoreId source, std::function<void(bool)> on_done) {
+                                     StoreId source, std::function<void(Revision)> on_done) {
   start_repair({key, record, nullptr, source, std::move(on_done)}, Action::kAddReplica);
 }
 
@@ -153,10 +153,9 @@ void ReplicaReconciler::start_repair(const Repair& repair, Action action) {
   const auto is_unreachable = [this](const Replica& replica) {
     return context_.placement.find_leader(replica.store) == kNoNode;
   };
-  if (std::ranges::all_of(repair.record.replicas, is_unreachable))
-    return finish_repair(repair, false);
+  if (std::ranges::all_of(repair.record.replicas, is_unreachable)) return finish_repair(repair);
   files_.begin_upload(nullptr, guard_.wrap([=, this](const FileStore::WriteResult& result) {
-    if (std::holds_alternative<Failure>(result)) return finish_repair(repair, false);
+    if (std::holds_alternative<Failure>(result)) return finish_repair(repair);
     Repair addition = repair;
     addition.upload = std::get<UploadPtr>(result);
     copy_replica(addition, 0);
@@ -172,7 +171,7 @@ void ReplicaReconciler::copy_replica(const Repair& repair, size_t source_index) 
   if (source_index == record.replicas.size() || is_disk_failing()) {
     if (repair.upload)
       context_.disk.remove_file(get_replica_path(target_id), [](const DiskResult&) {});
-    return finish_repair(repair, false);
+    return finish_repair(repair);
   }
   const Replica source = record.replicas[(record.id[0] % record.replicas.size() + source_index) %
                                          record.replicas.size()];
@@ -183,7 +182,7 @@ void ReplicaReconciler::copy_replica(const Repair& repair, size_t source_index) 
       if (repair.upload) return commit_repair(repair);
       damaged_keys_.erase(repair.key);
       review_key(repair.key);
-      return finish_repair(repair, true);
+      return finish_repair(repair, repair.record.revision);
     }
     if (failure->kind == TransferFailure::Kind::kSourceDamaged) {
       if (source.store != context_.get_store() && repair.upload)
@@ -203,7 +202,7 @@ void ReplicaReconciler::commit_repair(const Repair& repair) {
   std::optional<FileRecord> record = index_.find_record(repair.key);
   if (!record || record->id != repair.record.id ||
       (repair.replaced_store != 0 && record->find_replica(repair.replaced_store) == nullptr))
-    return finish_repair(repair, false);
+    return finish_repair(repair);
   const std::string key = kFileKeyPrefix + repair.key;
   CatalogTransaction transaction{{{key, record->revision}}};
   if (repair.upload && record->find_replica(context_.get_store()) == nullptr) {
@@ -217,17 +216,17 @@ void ReplicaReconciler::commit_repair(const Repair& repair) {
     transaction.writes.push_back({get_upload_key(id), std::nullopt});
   }
   transaction.writes.push_back({key, remove_surplus_replicas(*record).encode()});
-  context_.catalog.commit_transaction(
-      std::move(transaction), guard_.wrap([=, this](const CatalogResult& result) {
-        finish_repair(repair, !result.failure && result.is_committed);
-      }));
+  context_.catalog.commit_transaction(std::move(transaction),
+                                      guard_.wrap([=, this](const CatalogResult& result) {
+                                        finish_repair(repair, get_commit_revision(result));
+                                      }));
 }
 
-void ReplicaReconciler::finish_repair(const Repair& repair, bool has_succeeded) {
+void ReplicaReconciler::finish_repair(const Repair& repair, Revision revision) {
   active_keys_.erase(repair.key);
   active_bytes_ -= repair.record.size;
-  if (repair.on_done) repair.on_done(has_succeeded);
-  if (has_succeeded) start_repairs();
+  if (repair.on_done) repair.on_done(revision);
+  if (revision != kAbsentRevision) start_repairs();
 }
 
 }  // namespace alate

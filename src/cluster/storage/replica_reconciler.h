@@ -22,9 +22,10 @@ class ReplicaReconciler {
   /// This store's replica of `key` is missing, or failed verification.
   void record_damaged_replica(const std::string& key);
   /// Copies the file to this store, and removes the replica in `source` if that is then surplus.
-  /// Requires that is_busy() is false. `on_done` may run during the call.
+  /// Requires that is_busy() is false. `on_done` gets a get_commit_revision(), and may run during
+  /// the call.
   void move_replica(const std::string& key, const FileRecord& record, StoreId source,
-                    std::function<void(bool has_succeeded)> on_done);
+                    std::function<void(Revision)> on_done);
   bool is_busy() const { return !queued_keys_.empty() || !active_keys_.empty(); }
 
   /// The files with too few reachable replicas, or with a damaged one on this store.
@@ -40,7 +41,7 @@ class ReplicaReconciler {
     FileRecord record;
     UploadPtr upload;  // Null when a replica is restored under its existing upload id.
     StoreId replaced_store = 0;
-    std::function<void(bool)> on_done;
+    std::function<void(Revision)> on_done;
   };
 
   Action select_action(const std::string& key, const FileRecord& record) const;
@@ -52,7 +53,7 @@ class ReplicaReconciler {
   void start_repair(const Repair& repair, Action action);
   void copy_replica(const Repair& repair, size_t source_index);
   void commit_repair(const Repair& repair);
-  void finish_repair(const Repair& repair, bool has_succeeded);
+  void finish_repair(const Repair& repair, Revision revision = kAbsentRevision);
 
   StorageContext context_;
   FileStore& files_;

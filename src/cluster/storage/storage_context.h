@@ -51,6 +51,11 @@ struct StorageContext {
   StoreId get_store() const { return get_member_store(membership.get_self()); }
 };
 
+/// kAbsentRevision unless the transaction is known to have committed.
+inline Revision get_commit_revision(const CatalogResult& result) {
+  return !result.failure && result.is_committed ? result.revision : kAbsentRevision;
+}
+
 /// `action` completes "cannot ...".
 inline Failure make_catalog_failure(const std::string& action, const CatalogFailure& failure) {
   FailureKind kind = FailureKind::kNodeDownNotApplied;
