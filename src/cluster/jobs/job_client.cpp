@@ -89,17 +89,26 @@ void JobClient::send_submission(const std::shared_ptr<Submission>& submission) {
     const std::optional<Failure> failure =
         reply ? read_completion(reader)
               : Failure{FailureKind::kNodeDownUnknown, "no server answers", server};
-    // A server that has waited for the catalog in vain leaves no time for another attempt.
-    const bool is_too_late = reply && failure && failure->kind != FailureKind::kMemoryLimit &&
-                             services_.endpoint.get_now() - send_time > kQuorumCheckDelay;
-    if (!failure || failure->kind == FailureKind::kInvalidName || is_too_late)
+    if (!failure || failure->kind == FailureKind::kInvalidName)
       return submission->finish_submission(failure);
     submission->may_be_applied |= failure->kind == FailureKind::kNodeDownUnknown;
     submission->last_failure = *failure;
-    send_submission(submission);
+    const bool is_late = reply && failure->kind != FailureKind::kMemoryLimit &&
+                         services_.endpoint.get_now() - send_time > kQuorumCheckDelay;
+    is_late ? retry_with_quorum(submission) : send_submission(submission);
   };
   services_.payload_requests.send_request(server, kSubmitJobMethod, submission->thunk,
                                           submission->job.encode(), handle_reply);
+}
+
+void JobClient::retry_with_quorum(const std::shared_ptr<Submission>& submission) {
+  const auto decide = accept_first_call<bool>([=, this](bool has_quorum) {
+    if (has_quorum && submission->on_done) return send_submission(submission);
+    submission->finish_submission(submission->last_failure);
+  });
+  services_.endpoint.start_timer(kQuorumCheckDelay, [decide] { decide(false); });
+  services_.store.look_up_job(submission->job.name,
+                              [decide](const JobEntry& entry) { decide(!entry.failure); });
 }
 
 void JobClient::find_job(const std::string& name, const FailureCallback& on_failure,

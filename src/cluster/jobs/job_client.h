@@ -50,6 +50,9 @@ class JobClient {
   using RunCallback = std::function<void(const std::optional<JobRecord>&)>;
 
   void send_submission(const std::shared_ptr<Submission>& submission);
+  /// A server has waited for the catalog in vain. Another is tried only if the catalog answers this
+  /// node promptly, so that the error is not postponed.
+  void retry_with_quorum(const std::shared_ptr<Submission>& submission);
   /// Calls `on_failure` unless the job is running or has ended.
   void find_job(const std::string& name, const FailureCallback& on_failure,
                 const JobStore::Callback& on_found);

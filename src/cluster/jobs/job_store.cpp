@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/safeguards.h"
+#include "cluster/storage/catalog_follower.h"
 
 namespace alate {
 namespace {
@@ -168,14 +169,11 @@ void JobStore::list_names(const std::function<void(const NameList&)>& on_done) {
   });
 }
 
-void JobStore::visit_entries(CatalogRange range,
+void JobStore::visit_entries(const CatalogRange& range,
                              const std::function<void(const CatalogEntry&)>& visit,
                              const CompletionCallback& on_done) {
-  catalog_.list_entries(range, [=, this](const CatalogResult& page) {
-    if (page.failure) return on_done(convert_failure(*page.failure));
-    for (const CatalogEntry& entry : page.entries) visit(entry);
-    if (!page.has_more) return on_done(std::nullopt);
-    visit_entries({range.prefix, page.entries.back().key}, visit, on_done);
+  visit_catalog_entries(catalog_, range, visit, [on_done](const auto& failure) {
+    on_done(failure ? std::optional(convert_failure(*failure)) : std::nullopt);
   });
 }
 

@@ -63,7 +63,8 @@ class JobStore {
   void list_names(const std::function<void(const NameList&)>& on_done);
 
  private:
-  void visit_entries(CatalogRange range, const std::function<void(const CatalogEntry&)>& visit,
+  void visit_entries(const CatalogRange& range,
+                     const std::function<void(const CatalogEntry&)>& visit,
                      const CompletionCallback& on_done);
 
   Catalog& catalog_;

@@ -38,7 +38,8 @@ QuotaAccounting::QuotaAccounting(const StorageContext& context, const FileIndex&
           {.prefix = kTombstoneKeyPrefix,
            .on_change =
                [this](const CatalogChange& change) {
-                 if (const auto tombstone = Tombstone::decode(change.value.value_or(""))) {
+                 if (const auto tombstone = Tombstone::decode(change.value.value_or(""));
+                     tombstone && (is_listing_ || !tombstone->is_replacement)) {
                    tombstone_bytes_[tombstone->user] +=
                        estimate_catalog_bytes(change.key, *change.value);
                  }

@@ -1,7 +1,6 @@
 #include "cluster/storage/dataset_store.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "base/completion_barrier.h"
@@ -33,6 +32,25 @@ struct DatasetStore::Put {
   std::optional<Failure> quorum_failure;
   TimerId quorum_timer;
 };
+
+DatasetStore::DatasetStore(const StorageContext& context, DatasetLocator& locator,
+                           DatasetLoader& loader, DatasetHolder& holder,
+                           ExtraHolders& extra_holders)
+    : context_(context),
+      locator_(locator),
+      holder_(holder),
+      extra_holders_(extra_holders),
+      cache_(context, loader) {
+  locator.set_removal_listener([this](const DatasetRecord& record) {
+    cache_.erase_value(record.file.id);
+    ++removal_count_;
+  });
+  context.requests.register_method(
+      kConfirmPutMethod, [this](ReplyAddress address, ByteView request) {
+        const auto id = ByteReader(request).read_fixed<uint64_t>();
+        context_.requests.send_reply(address, encode_fields(awaited_attempt_ids_.contains(id)));
+      });
+}
 
 void DatasetStore::put_dataset(const std::string& name, const ContentHash& digest,
                                const Payload& value, const std::string& user,
@@ -76,7 +94,10 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
   const NodeId self = context_.endpoint.get_node_id();
   const NodeId coordinator =
       std::ranges::count(request.holders, self) > 0 ? self : request.holders.front();
+  request.attempt_id = ++attempt_count_;
+  awaited_attempt_ids_.insert(request.attempt_id);
   const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+    awaited_attempt_ids_.erase(put->request.attempt_id);
     if (!reply) {
       return handle_put_failure(put, {FailureKind::kNodeDownUnknown,
                                       "cannot store dataset " + put->request.name + ": node " +
@@ -172,11 +193,9 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
   const FileRecord& file = record->file;
   CatalogTransaction transaction{{{get_dataset_key(name), file.revision}}};
   add_file_removal(transaction, kDatasetFilePrefix + name);
-  if (!record->metadata.has_tombstone) {
-    transaction.writes.push_back(
-        {get_tombstone_key(name),
-         Tombstone{record->metadata.digest, file.first_revision, file.user}.encode()});
-  }
+  const Tombstone tombstone{record->metadata.digest, file.first_revision, file.user,
+                            record->metadata.has_tombstone};
+  transaction.writes.push_back({get_tombstone_key(name), tombstone.encode()});
   context_.catalog.commit_transaction(
       std::move(transaction), [=, this](const CatalogResult& result) {
         if (result.failure)

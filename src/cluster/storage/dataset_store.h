@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -29,17 +30,7 @@ class DatasetStore {
   using ListCallback = std::function<void(const ListResult&)>;
 
   DatasetStore(const StorageContext& context, DatasetLocator& locator, DatasetLoader& loader,
-               DatasetHolder& holder, ExtraHolders& extra_holders)
-      : context_(context),
-        locator_(locator),
-        holder_(holder),
-        extra_holders_(extra_holders),
-        cache_(context, loader) {
-    locator.set_removal_listener([this](const DatasetRecord& record) {
-      cache_.erase_value(record.file.id);
-      ++removal_count_;
-    });
-  }
+               DatasetHolder& holder, ExtraHolders& extra_holders);
 
   /// Stores `value` durably, and in the memory of `holders`, or of two nodes if that is empty.
   /// `digest` identifies the value. A Failure has the kind kInvalidName only if `name` has another.
@@ -94,6 +85,8 @@ class DatasetStore {
   DatasetCache cache_;
   std::atomic<uint64_t> removal_count_ = 0;
   std::map<std::string, std::vector<ListCallback>> waiting_listings_;
+  uint64_t attempt_count_ = 0;
+  std::set<uint64_t> awaited_attempt_ids_;
   std::map<NodeId, PlacementHistory> placement_history_;
 };
 

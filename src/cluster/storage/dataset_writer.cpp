@@ -26,13 +26,14 @@ Bytes PutRequest::encode() const {
   writer.write_fixed(digest);
   writer.write_byte(has_fixed_holders);
   write_fixed_list(writer, holders);
+  writer.write_varint(attempt_id);
   return bytes;
 }
 
 PutRequest PutRequest::read(ByteReader& reader) {
   return {std::string(reader.read_bytes()), std::string(reader.read_bytes()),
           reader.read_fixed<ContentHash>(), reader.read_byte() != 0,
-          read_fixed_list<NodeId>(reader)};
+          read_fixed_list<NodeId>(reader),  reader.read_varint()};
 }
 
 /// One put, on its coordinator. It assumes that the name is free until the catalog says otherwise.
@@ -101,8 +102,8 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
 
   void handle_upload(const FileStore::WriteResult& result) {
     if (const auto* failure = std::get_if<Failure>(&result)) {
-      return finish_put(
-          Failure{failure->kind, "cannot store dataset " + name_ + ": " + failure->message});
+      return finish_put(Failure{
+          failure->kind, "cannot store dataset " + name_ + ": " + failure->message, failure->node});
     }
     upload_ = std::get<UploadPtr>(result);
     commit_upload();
@@ -153,7 +154,18 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     if (tombstone->digest != request_.digest) return finish_put(make_conflict_failure(name_));
     first_revision_ = tombstone->first_revision;
     owner_.reset();
-    upload_ ? commit_upload() : stage_value();
+    confirm_attempt();
+  }
+
+  /// The caller may have completed the put through another node before this drop.
+  void confirm_attempt() {
+    context_.requests.send_request(
+        caller_.node, kConfirmPutMethod, encode_fields(request_.attempt_id),
+        [this, self = shared_from_this()](std::optional<ByteView> reply) {
+          if (reply == encode_fields(true)) return upload_ ? commit_upload() : stage_value();
+          finish_put(
+              make_catalog_failure("put dataset " + name_, {.message = "its caller is down"}));
+        });
   }
 
   void handle_existing_record(const DatasetRecordPtr& record) {
@@ -187,8 +199,11 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     Bytes request = encode_fields(serial_);
     ByteWriter writer(request);
     if (keeps_staged_value) (*record)->write(writer);
+    // A holder that a task reaches first can decode inline content from the record.
+    const bool awaits_holders =
+        keeps_staged_value && !(metadata_.has_content && upload_->record.is_inline());
     const auto arrive = make_completion_barrier(
-        keeps_staged_value ? request_.holders.size() : 0,
+        awaits_holders ? request_.holders.size() : 0,
         [&requests = context_.requests, caller = caller_, reply = encode_lookup_result(result)] {
           requests.send_reply(caller, reply);
         });
@@ -196,7 +211,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     for (const NodeId node : request_.holders) {
       context_.requests.send_request(node, "dataset.unstage", request,
                                      [=](std::optional<ByteView>) {
-                                       if (keeps_staged_value) arrive();
+                                       if (awaits_holders) arrive();
                                      });
     }
   }

@@ -18,6 +18,7 @@ struct PutRequest {
   ContentHash digest{};
   bool has_fixed_holders = false;
   std::vector<NodeId> holders;
+  uint64_t attempt_id = 0;  ///< Unique on the caller's node.
 
   Bytes encode() const;
   static PutRequest read(ByteReader& reader);
@@ -60,5 +61,7 @@ class DatasetWriter {
   uint64_t put_count_ = 0;
   uint64_t finished_put_count_ = 0;
 };
+/// Asks the caller of a put whether it still awaits an attempt id.
+inline constexpr char kConfirmPutMethod[] = "dataset.confirm_put";
 
 }  // namespace alate

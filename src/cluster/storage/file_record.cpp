@@ -81,6 +81,7 @@ Bytes Tombstone::encode() const {
   ByteWriter writer(bytes);
   writer.write_varint(first_revision);
   writer.write_bytes(user);
+  if (is_replacement) writer.write_byte(1);
   return bytes;
 }
 
@@ -88,7 +89,7 @@ std::optional<Tombstone> Tombstone::decode(ByteView bytes) {
   try {
     ByteReader reader(bytes);
     return Tombstone{reader.read_fixed<ContentHash>(), reader.read_varint(),
-                     std::string(reader.read_bytes())};
+                     std::string(reader.read_bytes()), reader.get_remaining() == "\1"};
   } catch (const DecodeError&) {
     return std::nullopt;
   }

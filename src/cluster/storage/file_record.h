@@ -62,11 +62,13 @@ struct FileRecord {
   static FileRecord read(ByteReader& reader);
 };
 
-/// Keeps a name bound after a drop. It stays if an equal value is put again.
+/// Keeps a name bound after a drop. It stays if an equal value is put again. Every drop writes it,
+/// so a put can tell from its revision that no drop has intervened.
 struct Tombstone {
   ContentHash digest{};
   Revision first_revision = kAbsentRevision;
   std::string user;
+  bool is_replacement = false;  ///< Of an earlier tombstone.
 
   Bytes encode() const;
   static std::optional<Tombstone> decode(ByteView bytes);

@@ -70,6 +70,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
       machines.insert(store.machine);
       if (store.state != StoreState::kReachable) {
         reasons_ += "; machine " + store.machine + ": unreachable";
+        suspected_node_ = context_.endpoint.get_node_id();
         continue;
       }
       // Sorting by the last key draws stores in proportion to their free space.
@@ -106,7 +107,8 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
       return finish_write(
           Failure{has_full_disk_ ? FailureKind::kMemoryLimit : FailureKind::kNodeDownNotApplied,
                   fmt::format("cannot write {} bytes to disk on {}{}", record_.size,
-                              format_count(required_count_, "machine"), reasons_)});
+                              format_count(required_count_, "machine"), reasons_),
+                  suspected_node_});
     }
     for (Target& target : targets_) {
       const std::set<std::string_view> used = list_machines(kPending);
@@ -174,6 +176,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   Instant start_time_;
   TimerId grace_timer_;
   std::string reasons_;
+  NodeId suspected_node_ = kNoNode;  // This one, if another writer may reach more stores.
   bool has_full_disk_ = false;
 };
 

@@ -164,6 +164,27 @@ TEST(Datasets, AreFoundByAReadThatJoinsALookupFromBeforeThePut) {
   EXPECT_EQ(cluster.fetch_dataset(reader, "a"), "value");
 }
 
+TEST(Datasets, StayDroppedWhenAnAbandonedPutResumes) {
+  for (int step = 0; step < 40; ++step) {
+    TaskCluster cluster(3, 0, step);
+    cluster.storage.quorum.max_delay = 10ms;
+    cluster.network.run_for(2s);
+    const Bytes value(10'000, 'x');
+    for (const char* generation : {"without a tombstone", "with a tombstone"}) {
+      SimulatedNode& node = cluster.servers[step % 3]->node;
+      cluster.network.schedule_event(step * 500us, [&] { cluster.network.pause_node(node); });
+      ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", value));
+      cluster.network.run_for(6s);
+      ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
+      cluster.network.resume_node(node);
+      cluster.network.run_for(20s);
+      ASSERT_THAT(cluster.fetch_dataset(cluster.add_client(), "a").substr(0, 50),
+                  HasSubstr("was dropped"))
+          << generation << ", step " << step;
+    }
+  }
+}
+
 TEST(Datasets, WithoutDisksReportTheLossOfEveryHolderAndCanBeRestored) {
   TaskCluster cluster(7);
   for (TaskNode* server : cluster.servers) server->storage_host.has_disks = false;

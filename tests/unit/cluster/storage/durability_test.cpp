@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <span>
+
 #include "cluster/catalog/store_registry.h"
 #include "unit/cluster/storage/storage_checks.h"
 #include "unit/cluster/tasks/task_cluster.h"
@@ -209,6 +211,27 @@ TEST(Durability, APutUsesOtherMachinesInsteadOfFullOnes) {
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", cluster.value,
                                    {cluster.servers[0]->get_id(), cluster.servers[1]->get_id()}));
   EXPECT_THAT(cluster.list_replicas(), testing::ElementsAre("m2", "m3", "m4"));
+}
+
+TEST(Durability, WritesLeaveANodeThatRegainsTheCatalogBeforeTheOtherMachines) {
+  DurableCluster cluster(5);
+  for (TaskNode* server : std::span(cluster.servers).subspan(1))
+    cluster.network.partition_pair(cluster.servers[0]->get_id(), server->get_id());
+  cluster.network.run_for(3s);
+  std::vector<std::string> outcomes;
+  const auto record_outcome = [&](const std::optional<Failure>& failure) {
+    outcomes.push_back(failure ? failure->message : "stored");
+  };
+  const Bytes thunk = TaskScript().encode().bytes + Bytes(2 * kMaxInlineFileSize, 'x');
+  for (int index = 0; index < 20; ++index) {
+    const std::string name = std::to_string(index);
+    cluster.client->datasets.put_dataset(name, {}, {thunk}, "owner", {}, record_outcome);
+    cluster.client->jobs.get_client().submit_job({.name = name}, {thunk}, record_outcome);
+  }
+  cluster.network.run_for(2500ms);
+  cluster.network.heal_partitions();
+  cluster.network.run_for(10s);
+  EXPECT_EQ(outcomes, std::vector<std::string>(40, "stored"));
 }
 
 class UploadTest : public testing::Test {
