@@ -87,8 +87,9 @@ void ProcessGroups::add_member(const std::string& name, GlobalId pid,
   if (on_done) on_done = make_completion_barrier(2, std::move(on_done));
   cache_.publish_record(
       name, {pid, {endpoint_.get_node_id(), signal_service_.get_route(pid).version}}, on_done);
-  is_client_with_members_ = membership_.get_self().is_client;
-  if (is_client_with_members_ || on_done) announce_self(on_done ? std::move(on_done) : [] {});
+  const Member& self = membership_.get_self();
+  is_unlisted_with_members_ = self.is_client || self.state == MemberState::kLeaving;
+  if (is_unlisted_with_members_ || on_done) announce_self(on_done ? std::move(on_done) : [] {});
 }
 
 void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
@@ -117,14 +118,14 @@ void ProcessGroups::publish_tombstone(const std::string& name, const Location& r
   });
 }
 
-/// Gossip never lists a client, and lists a new server late. The greeting of a channel announces
-/// the latter.
+/// Gossip lists neither a client nor a leaving server, and lists a new server late. The greeting of
+/// a channel announces the last.
 void ProcessGroups::announce_self(std::function<void()> on_done) {
   std::vector<NodeId> servers = list_sources();
   std::erase_if(servers, [this](NodeId server) { return informed_servers_.contains(server); });
   const auto arrive = make_completion_barrier(servers.size(), std::move(on_done));
   for (const NodeId server : servers) {
-    if (is_client_with_members_) endpoint_.send_frame(server, ServiceId::kGroups, {});
+    if (is_unlisted_with_members_) endpoint_.send_frame(server, ServiceId::kGroups, {});
     endpoint_.call_when_acknowledged(server, [this, server, arrive](bool is_acknowledged) {
       if (is_acknowledged) informed_servers_.insert(server);
       is_acknowledged || membership_.is_down(server) ? arrive() : announce_self(arrive);
@@ -139,7 +140,7 @@ void ProcessGroups::add_client(NodeId client) {
 std::vector<NodeId> ProcessGroups::list_sources() const {
   std::vector<NodeId> sources(clients_.begin(), clients_.end());
   for (const Member* server : membership_.get_servers()) sources.push_back(server->id);
-  std::erase_if(sources, [this](NodeId node) { return membership_.is_down(node); });
+  std::erase_if(sources, [this](NodeId node) { return !membership_.may_answer(node); });
   return sources;
 }
 
@@ -259,7 +260,7 @@ void ProcessGroups::handle_peer_exit(NodeId peer) {
 }
 
 void ProcessGroups::handle_peer_reachable(NodeId /*peer*/) {
-  if (is_client_with_members_) endpoint_.request_flush(ServiceId::kGroups);
+  if (is_unlisted_with_members_) endpoint_.request_flush(ServiceId::kGroups);
 }
 
 void ProcessGroups::handle_member_change(const Member& member) {

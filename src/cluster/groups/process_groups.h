@@ -79,7 +79,7 @@ class ProcessGroups final : public Service {
   std::set<NodeId> clients_;           // On a server: those with members. They are watched.
   std::set<NodeId> informed_servers_;  // Those that list this node as a source.
   Instant last_change_time_ = endpoint_.get_now();  // Of this node's own membership record.
-  bool is_client_with_members_ = false;
+  bool is_unlisted_with_members_ = false;
   bool has_seen_server_ = false;
 };
 

@@ -61,6 +61,17 @@ TEST_F(GroupScenario, JoinOnANewServerReturnsOnceEveryServerKnowsIt) {
   EXPECT_EQ(list_members(get_server(3)), Members{member});
 }
 
+TEST_F(GroupScenario, JoinOnALeavingServerIsListed) {
+  SimulatedNode& server = get_node(get_server(0)).get_node();
+  network_.run_on_node(server, [&] {
+    server.membership.set_draining(true);
+    server.membership.leave_cluster();
+  });
+  network_.run_for(200ms);
+  const GlobalId member = create_member(server.get_id());
+  EXPECT_EQ(list_members(get_server(3)), Members{member});
+}
+
 TEST_F(GroupScenario, MembersOnLiveNodesAreListed) {
   Members expected{create_member(get_server(0)), create_member(get_server(1))};
   Members all_members = expected;

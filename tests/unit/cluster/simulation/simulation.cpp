@@ -314,7 +314,14 @@ void Simulation::check_release() {
                                return node->is_running() && !node->membership.get_self().is_client;
                              })->get();
   for (const auto& node : get_network().get_nodes()) {
-    if (node->is_crashed && reports_exits) reporter.endpoint.report_peer_exit(node->get_id());
+    if (!node->is_crashed || !reports_exits) continue;
+    reporter.endpoint.report_peer_exit(node->get_id());
+    // Gossip reports the exit of a client only to servers.
+    for (const auto& peer : nodes_) {
+      if (node->membership.get_self().is_client && peer->get_member().is_client &&
+          has_snapshot(peer))
+        peer->get_node().endpoint.report_peer_exit(node->get_id());
+    }
   }
   world_.history.check(
       wait_until([&] { return std::ranges::none_of(nodes_, has_snapshot); }, 11min),
