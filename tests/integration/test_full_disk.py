@@ -60,6 +60,9 @@ class SmallDiskCluster(ClientRunner):
             self.machines.append(exit_stack.enter_context(closing(machine)))
         self.start_machines()
 
+    def read_free_bytes(self):
+        return int(self.evaluate("(cdr (assq 'disk-free-bytes (await (async node-stats))))"))
+
     def start_machines(self):
         for index, machine in enumerate(self.machines):
             join_options = [f"--join=127.0.0.1:{self._ports[0]}"] if index else []
@@ -83,8 +86,7 @@ def catch_message(expression, predicate="limit-error?"):
 
 def test_endless_job_results_end_in_a_limit_error_and_another_user_continues(start_cluster):
     cluster = start_cluster(1)
-    wait_until(lambda: int(cluster.evaluate(
-        "(cdr (assq 'disk-free-bytes (await (async node-stats))))")))
+    wait_until(cluster.read_free_bytes)
     assert "disk" in cluster.evaluate(catch_message("""
         (do ((index 0 (+ index 1))) (#f)
           (job-result (job-submit index (lambda () (make-bytevector 500000 1)))))"""))
@@ -102,8 +104,10 @@ def test_endless_job_results_end_in_a_limit_error_and_another_user_continues(sta
 @pytest.mark.parametrize("machine_count", [1, 3])
 def test_full_disks_raise_lose_nothing_and_recover(start_cluster, machine_count):
     cluster = start_cluster(machine_count)
+    wait_until(cluster.read_free_bytes)
     for disk in cluster.disks:
         disk.fill_space()
+    wait_until(lambda: cluster.read_free_bytes() == 0)
     put_file = catch_message("(dataset-put! 'refused (make-f64vector 200000 4.0)) 'stored")
     assert "No space left on device" in cluster.evaluate(put_file)
     repl = cluster.start_repl()
@@ -112,7 +116,7 @@ def test_full_disks_raise_lose_nothing_and_recover(start_cluster, machine_count)
         (do () (#f)
           (dataset-put! put-count (make-f64vector 200 (inexact put-count)))
           (set! put-count (+ put-count 1)))""", "error?"))
-    assert "disk" in message
+    assert "the disk of machine m" in message
     assert cluster.evaluate(READ_VALUES) == EXPECTED_VALUES
 
     for disk in cluster.disks:

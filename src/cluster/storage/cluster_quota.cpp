@@ -61,12 +61,15 @@ void QuotaAccounting::handle_tick() {
   for (const auto& entry : published) usages.try_emplace(entry.first);
 
   int64_t disk_capacity = 0;
+  bool has_free_space = false;  // Otherwise a write fails with an error that names the full disks.
   for (const auto& [id, store] : stores_.get_stores()) {
-    if (stores_.is_lasting(id)) disk_capacity += static_cast<int64_t>(store.total_bytes);
+    if (!stores_.is_lasting(id)) continue;
+    has_free_space |= store.free_bytes > 0;
+    disk_capacity += static_cast<int64_t>(store.total_bytes);
   }
   for (const auto& [user, usage] : usages) {
     std::optional<Bytes> excess;
-    if (usage.replica_bytes > disk_capacity / 8 * 5)
+    if (has_free_space && usage.replica_bytes > disk_capacity / 8 * 5)
       excess = "5/8 of the usable disk space; drop datasets or jobs";
     if (usage.catalog_bytes > host_.get_catalog_share())
       excess = "a user's share of the catalog, which also keeps dropped names";

@@ -65,9 +65,14 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     if (value_.dependencies.is_refused)
       return finish_put(writer_.holder_.make_memory_failure(name_, request_.user));
     is_staged_ = true;
-    const auto arrive =
-        make_completion_barrier(request_.holders.size(), bind_step(&Put::encode_value));
-    for (const NodeId node : request_.holders) {
+    stage_on_nodes({context_.endpoint.get_node_id()}, bind_step(&Put::encode_value));
+  }
+
+  void stage_on_nodes(const std::vector<NodeId>& nodes, const std::function<void()>& on_staged) {
+    const auto arrive = make_completion_barrier(nodes.size(), [=, this, self = shared_from_this()] {
+      stage_failure_ ? finish_put(*stage_failure_) : on_staged();
+    });
+    for (const NodeId node : nodes) {
       const auto handle_reply = [=, this](std::optional<ByteView> reply) {
         ByteReader reader(reply.value_or(ByteView()));
         if (!reply) {
@@ -89,15 +94,30 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   }
 
   void encode_value() {
-    if (stage_failure_) return finish_put(*stage_failure_);
-    if (!metadata_.has_content) return write_file(share_bytes({}));
-    context_.host.encode_dataset(value_, bind_step(&Put::write_file));
+    if (!metadata_.has_content) return stage_on_other_holders(share_bytes({}));
+    context_.host.encode_dataset(value_, bind_step(&Put::stage_on_other_holders));
   }
 
-  void write_file(const std::variant<SharedBytes, Failure>& content) {
-    if (const auto* failure = std::get_if<Failure>(&content)) return finish_put(*failure);
-    writer_.files_.write_file(request_.user, std::get<SharedBytes>(content),
-                              bind_step(&Put::handle_upload), holder_stores_);
+  void stage_on_other_holders(const std::variant<SharedBytes, Failure>& result) {
+    if (const auto* failure = std::get_if<Failure>(&result)) return finish_put(*failure);
+    const auto& content = std::get<SharedBytes>(result);
+    std::vector<NodeId> nodes = request_.holders;
+    std::erase(nodes, context_.endpoint.get_node_id());
+    // Inline content reaches them in the record, which saves two round trips.
+    awaits_holders_ = !metadata_.has_content || request_.has_fixed_holders ||
+                      content->size() > kMaxInlineFileSize;
+    if (awaits_holders_)
+      return stage_on_nodes(nodes, std::bind_front(bind_step(&Put::write_file), content));
+    for (const NodeId node : nodes) {
+      if (const Member* member = context_.membership.find_member(node))
+        metadata_.holder_names.push_back(member->name);
+    }
+    write_file(content);
+  }
+
+  void write_file(const SharedBytes& content) {
+    writer_.files_.write_file(request_.user, content, bind_step(&Put::handle_upload),
+                              holder_stores_);
   }
 
   void handle_upload(const FileStore::WriteResult& result) {
@@ -199,9 +219,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     Bytes request = encode_fields(serial_);
     ByteWriter writer(request);
     if (keeps_staged_value) (*record)->write(writer);
-    // A holder that a task reaches first can decode inline content from the record.
-    const bool awaits_holders =
-        keeps_staged_value && !(metadata_.has_content && upload_->record.is_inline());
+    const bool awaits_holders = keeps_staged_value && awaits_holders_;
     const auto arrive = make_completion_barrier(
         awaits_holders ? request_.holders.size() : 0,
         [&requests = context_.requests, caller = caller_, reply = encode_lookup_result(result)] {
@@ -230,6 +248,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   Revision first_revision_ = kAbsentRevision;
   std::optional<std::string> owner_;  // Of the record that this put replaces.
   bool is_staged_ = false;
+  bool awaits_holders_ = true;
   std::optional<Failure> stage_failure_;
   UploadPtr upload_;
 };

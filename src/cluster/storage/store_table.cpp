@@ -109,9 +109,11 @@ void StoreTable::publish_capacity(uint64_t free_bytes, uint64_t total_bytes) {
   context_.catalog.commit_transaction(
       {.writes = {{make_store_key(kCapacityPrefix, context_.get_store()),
                    published_record_->encode()}}},
-      [this, total_bytes](const CatalogResult& result) {
+      [=, this](const CatalogResult& result) {
         if (result.failure) return published_record_.reset();
-        stores_[context_.get_store()].total_bytes = total_bytes;
+        Store& store = stores_[context_.get_store()];
+        store.free_bytes = free_bytes;
+        store.total_bytes = total_bytes;
       });
 }
 

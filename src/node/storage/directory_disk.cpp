@@ -117,8 +117,6 @@ void DirectoryDisk::commit_file(std::string path, const ContentHash& hash, Callb
       return block;
     };
     if (compute_stream_hash(read_block) != hash) return make_mismatch_result(partial);
-    // The holders have the value in memory, so the next file may as well reuse these pages.
-    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
     fs::rename(partial, target);
     sync_directory(target.parent_path());
     // The directories above the file may be new too.

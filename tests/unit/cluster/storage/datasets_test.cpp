@@ -17,8 +17,9 @@ void expect_two_machines(TaskCluster& cluster, const std::string& name) {
 
 TEST(Datasets, HaveHoldersOnTwoMachinesAlsoAfterOneIsLost) {
   TaskCluster cluster(9, 3);
+  const Bytes value(2 * kMaxInlineFileSize, 'x');
   for (int index = 0; index < 20; ++index) {
-    ASSERT_FALSE(cluster.put_dataset(*cluster.client, std::to_string(index), "value"));
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, std::to_string(index), value));
     expect_two_machines(cluster, std::to_string(index));
   }
   cluster.network.run_for(2s);
@@ -30,7 +31,16 @@ TEST(Datasets, HaveHoldersOnTwoMachinesAlsoAfterOneIsLost) {
   cluster.network.run_for(15s);
   for (int index = 0; index < 20; ++index) {
     expect_two_machines(cluster, std::to_string(index));
-    EXPECT_EQ(cluster.fetch_dataset(*cluster.client, std::to_string(index)), "value");
+    EXPECT_EQ(cluster.fetch_dataset(*cluster.client, std::to_string(index)), value);
+  }
+}
+
+TEST(Datasets, WithInlineContentReachTheirSecondHolderJustAfterThePut) {
+  TaskCluster cluster(9, 3);
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, std::to_string(index), "value"));
+    cluster.network.run_for(10ms);
+    expect_two_machines(cluster, std::to_string(index));
   }
 }
 
@@ -126,8 +136,10 @@ TEST(Datasets, StayReadableAfterAFailedPutOfAnotherValue) {
   ASSERT_FALSE(cluster.put_dataset(isolated, "earlier", "value"));
   cluster.network.isolate_node(isolated.get_id());
   for (const std::string& name : names) {
-    isolated.datasets.put_dataset(name, {}, {"other"}, "owner", {},
-                                  [](const auto& failure) { EXPECT_TRUE(failure); });
+    isolated.datasets.put_dataset(
+        name, {}, {Bytes(2 * kMaxInlineFileSize, 'x')}, "owner", {}, [](const auto& failure) {
+          EXPECT_EQ(failure.value().kind, FailureKind::kNodeDownNotApplied);
+        });
   }
   cluster.network.run_for(20s);
   for (const std::string& name : names) {
