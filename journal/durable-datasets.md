@@ -49,8 +49,3 @@ load average near 55 on 32 cores, so these are lower bounds. Real machines and t
 With 18 clients that put and drop on four machines, six runs gave 2,500 to 4,000 pairs/s at a load average of 63 to 88. Per pair,
 the three etcd members used about 0.95 ms of CPU, the routers 0.45 ms and the nodes 0.3 ms. etcd is the bottleneck, not the dataset protocol.
 `GOGC=400` saved about 7% of its CPU in two runs, and was not adopted. 900,000 pairs and the loss of a machine after them took 270 s.
-
-## Not done
-
-Holders and replicas that are already on distinct machines are not rebalanced onto machines that join later. It needs a policy for
-moving gigabytes under load; hot datasets do gain holders there.

@@ -200,6 +200,9 @@ def test_forced_recovery_admits_only_machines_that_follow_it(machines):
     machines.start_in_turn("abcd")
     machines.evaluate("a", PUT_VALUES)
     wait_until(lambda: len(list(machines.alate.directory.glob("?/data/files/replicas/*"))) >= 3)
+    # A voter syncs that an entry has committed up to 100 ms after the put has returned.
+    database_path = machines.alate.directory / "c/data/etcd/member/snap/db"
+    wait_until(lambda: b"file/dataset/large" in database_path.read_bytes())
     old_id = machines.get_catalog("c")["cluster_id"]
     machines.kill_machines("abcd")
     assert "no replica" in machines.run_cluster_command("d", "recover", check=False).stderr

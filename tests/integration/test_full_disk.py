@@ -1,5 +1,6 @@
 """Stores on small file systems, which their replicas, etcd and the logs share."""
 
+import re
 import subprocess
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -108,8 +109,9 @@ def test_full_disks_raise_lose_nothing_and_recover(start_cluster, machine_count)
     for disk in cluster.disks:
         disk.fill_space()
     wait_until(lambda: cluster.read_free_bytes() == 0)
-    put_file = catch_message("(dataset-put! 'refused (make-f64vector 200000 4.0)) 'stored")
-    assert "No space left on device" in cluster.evaluate(put_file)
+    put_file = catch_message("(dataset-put! 'new (make-f64vector 200000 4.0)) 'stored", "error?")
+    assert re.search("No space left on device|the disk of machine m. is full",
+                     cluster.evaluate(put_file))
     repl = cluster.start_repl()
     # These values are in the catalog's records, so etcd exits once its database has to grow.
     message = repl.evaluate("(define put-count 0)" + catch_message("""
@@ -121,7 +123,7 @@ def test_full_disks_raise_lose_nothing_and_recover(start_cluster, machine_count)
 
     for disk in cluster.disks:
         disk.release_space()
-    wait_until(lambda: cluster.run_client("eval", put_file, check=False).stdout == "stored\n")
+    wait_until(lambda: cluster.evaluate(put_file) == "stored")
     put_count = repl.evaluate("put-count")
     for machine in cluster.machines:
         machine.close()
