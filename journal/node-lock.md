@@ -46,6 +46,28 @@ time and the node's for 40%. Separate locks for reading and writing a connection
 The cost: with four workers, `scatter` does 2.5 million messages per CPU-second instead of 3.5, at 15.3 million/s instead of 15.9. I did not
 find out whether that is spinning or the later start of a burst.
 
+## Ticks with one node per machine
+
+Eight virtual machines of 4 CPUs each ran one `alate node`, with 250,000 processes and one feeder of 75,000 ticks/s. Their network is a
+tunnel in user space, which takes about half a CPU. Runs lasted 14 to 30 s, and no tick was lost. The p99 was 3,357 ms before, under an earlier version of the load.
+
+| Beside the ticks | p50, ms | p99, ms (target 20) |
+| --- | --- | --- |
+| Nothing | 1.5 | 4.6 |
+| The jobs of 400 clients | 1.7 | 14.2 |
+| The batch, with 20 clients | 2.7 | 28.2 |
+| The full load, with 1 MB shards, on successive commits | 3.0-8.7 | 91, 1,697, 900, 71, and 609 with timing probes |
+| The same with every thread at nice 19 | 3.3 | 171 |
+| The same with an OS time slice of 300 µs | 4.9 | 455 |
+
+**The target is missed under the full load.** I first blamed the tunnel's share of the CPU, and then the preemption of a lock's holder; the
+last two rows helped with neither. The sockets' queues were nearly empty when sampled. The probes found 64 to 612 polls of 8 ms or more per machine in 27 s, but under 40 service
+calls of that length. Most slow polls were slow in `Reactor::dispatch_events` and the flush after it, which run under the transport's lock, and few waited for the node's lock.
+Their number rose with the time that the hypervisor stole, from 19 at 1% to 436 at 5%. One thread reads all connections, including those of 400
+clients; reading the servers' connections first, or from several workers, has not been tried. The node collector also ran for 130 to 310 ms every 4 s.
+
+The 2 ms batch of a busy node has not been measured by itself. These feeders send in bursts, so it should matter little here.
+
 ## The capture of a remote spawn
 
 A capture of 64 KB or more already moved into a segment at its second send. Below that, each spawn copied it.
