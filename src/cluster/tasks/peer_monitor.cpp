@@ -58,8 +58,10 @@ void PeerMonitor::probe_peer(NodeId node) {
   const Instant deadline = now + get_probe_timeout() +
                            time_per_byte * static_cast<int64_t>(endpoint_.get_retained_size(node));
   peer.probe_deadline = deadline;
+  peer.machine->probed_nodes.push_back(node);
   endpoint_.call_when_acknowledged(node, [=, this, &peer](bool is_acknowledged) {
     peer.probe_deadline.reset();
+    std::erase(peer.machine->probed_nodes, node);
     peer.answer_time = endpoint_.get_now();
     if (!is_acknowledged) return;
     record_round_trip(node, peer.answer_time - now);
@@ -119,9 +121,10 @@ bool PeerMonitor::are_several_machines_silent() const {
   return false;
 }
 
-bool PeerMonitor::is_degraded(NodeId node) const {
-  const auto peer = peers_.find(node);
-  return peer != peers_.end() && endpoint_.get_now() < peer->second.machine->degradation_end_time;
+bool PeerMonitor::is_degraded(NodeId node) {
+  const Machine& machine = *get_peer(node).machine;
+  return endpoint_.get_now() < machine.degradation_end_time ||
+         std::ranges::any_of(machine.probed_nodes, std::bind_front(&PeerMonitor::is_silent, this));
 }
 
 }  // namespace alate

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/membership/membership.h"
 
@@ -31,14 +32,15 @@ class PeerMonitor {
   bool is_silent(NodeId node) const { return get_overdue_duration(node) > Duration::zero(); }
   /// If so, the cause is probably an overload, or this node's own link.
   bool are_several_machines_silent() const;
-  /// Whether most recent late answers came from the machine of `node`. An overload delays the
-  /// answers of all machines, so it makes none degraded.
-  bool is_degraded(NodeId node) const;
+  /// Whether the machine of `node` has a silent node, or gave most of the recent late answers. An
+  /// overload delays the answers of all machines, so it makes none degraded.
+  bool is_degraded(NodeId node);
 
  private:
   struct Machine {
     double late_answer_count = 0;  // Decays exponentially.
     Instant degradation_end_time;
+    std::vector<NodeId> probed_nodes;
   };
   struct Peer {
     Machine* machine = nullptr;

@@ -77,7 +77,8 @@ void TaskDispatcher::start_attempt(TaskGroup& group, size_t index, NodeId avoide
                          .argument = task.argument,
                          .executor = group.pinned_node,
                          .avoided_node = avoided_node,
-                         .hedge_reason = hedge_reason};
+                         .hedge_reason = hedge_reason,
+                         .bypasses_entry = task.bypasses_entry};
   if (!request.dataset_name.empty() && services_.servers.is_on_client()) {
     if (const DatasetRecordPtr record = services_.locator.find_record(request.dataset_name))
       request.dataset_hash = record->metadata.digest;
@@ -212,11 +213,14 @@ void TaskDispatcher::handle_report(AttemptReport report) {
   const AttemptLocation location = find_attempt(report.ids.front());
   if (location.attempt == nullptr) return;
   TaskGroup& group = *location.group;
+  Task& task = group.tasks[location.index];
+  task.bypasses_entry |= !task.dataset_name->empty() && (report.kind == ResultKind::kMisplaced ||
+                                                         report.kind == ResultKind::kUnplaced);
   if (report.kind < ResultKind::kAbandoned) {
     complete_task(location, report.kind, {std::move(report.value)}, false);
   } else if (report.kind == ResultKind::kMisplaced) {
     remove_attempt(location);
-    if (group.tasks[location.index].live_attempts.empty()) start_attempt(group, location.index);
+    if (task.live_attempts.empty()) start_attempt(group, location.index);
   } else if (report.kind == ResultKind::kUnplaced) {
     handle_unplaced_attempt(location, std::move(*report.failure));
   } else if (report.kind == ResultKind::kSilent) {

@@ -47,6 +47,7 @@ struct Task {
   uint8_t loss_count = 0;
   bool is_claimed = false;  ///< Its one live attempt may have caused an outside effect.
   bool is_complete = false;
+  bool bypasses_entry = false;  ///< An entry has failed to find a holder of its dataset.
   /// Only a live attempt may supply its result, because one had effects or output, or was merged.
   bool is_bound = false;
   Exclusivity exclusivity = Exclusivity::kNone;  ///< Unless none, it is not hedged.

@@ -66,7 +66,8 @@ struct AttemptRequest {
   NodeId avoided_node = kNoNode;         ///< An earlier attempt was lost or is delayed there.
   HedgeReason hedge_reason = HedgeReason::kNone;
   bool needs_start_report = false;  ///< See TaskPacer.
-  bool is_location_fresh = false;   ///< This node has looked up the dataset for this attempt.
+  bool bypasses_entry = false;
+  bool is_location_fresh = false;  ///< This node has looked up the dataset for this attempt.
 };
 
 /// Runs attempts as processes.

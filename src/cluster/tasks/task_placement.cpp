@@ -61,8 +61,9 @@ bool TaskPlacement::is_still_blocked(const UnplacedAttempt& attempt, const TaskL
 }
 
 bool TaskPlacement::needs_entry(const AttemptRequest& request) const {
-  return request.executor == kNoNode && services_.servers.is_on_client() &&
-         !services_.membership.get_servers().empty() && is_enabled(Safeguard::kTaskEntry) &&
+  return request.executor == kNoNode && !request.bypasses_entry &&
+         services_.servers.is_on_client() && !services_.membership.get_servers().empty() &&
+         is_enabled(Safeguard::kTaskEntry) &&
          compute_payload_size(request.argument) <= kMaxRelayedArgumentSize;
 }
 

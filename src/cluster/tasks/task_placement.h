@@ -27,7 +27,7 @@ class TaskPlacement {
     NodeId node = kNoNode;
   };
 
-  TaskPlacement(const ClusterServices& services, const PeerMonitor& peers, const TaskPacer& pacer)
+  TaskPlacement(const ClusterServices& services, PeerMonitor& peers, const TaskPacer& pacer)
       : services_(services), peers_(peers), pacer_(pacer) {}
 
   Decision place_attempt(const AttemptRequest& request, const TaskLevel& level);
@@ -63,7 +63,7 @@ class TaskPlacement {
   Executor& get_executor(NodeId node);
 
   ClusterServices services_;
-  const PeerMonitor& peers_;
+  PeerMonitor& peers_;
   const TaskPacer& pacer_;
   boost::unordered_map<NodeId, Executor> executors_;
   std::map<std::string, size_t> machine_attempt_counts_;

@@ -102,6 +102,32 @@ TEST(TaskRelay, ThatIsSilentIsBypassedWithinMilliseconds) {
   expect_correct_sum(cluster, submit_sum(cluster, {2ms}, 100), 6ms);
 }
 
+TEST(TaskRelay, ThatIsSilentIsNotReplacedByANodeOfItsMachine) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    TaskCluster cluster(12, 2, seed);
+    const std::string machine = find_entry(cluster).node.membership.get_self().machine;
+    for (TaskNode* server : cluster.servers) {
+      if (server->node.membership.get_self().machine == machine)
+        cluster.network.pause_node(server->node);
+    }
+    expect_success(cluster, cluster.submit_tasks({}, 1), 20ms);
+  }
+}
+
+TEST(TaskRelay, ThatCannotReachAHolderIsBypassed) {
+  TaskCluster cluster(5);
+  TaskNode& entry = find_entry(cluster);
+  TaskNode& holder = find_other_server(cluster, entry);
+  for (TaskNode* server : cluster.servers) server->storage_host.has_disks = false;
+  ASSERT_FALSE(cluster.put_dataset(holder, "a", "value", {holder.get_id()}));
+  cluster.network.partition_pair(entry.get_id(), holder.get_id());
+  for (int round = 0; round < 2; ++round) {
+    const TaskGroupPtr group = cluster.submit_tasks({.returns_dataset = 1}, 1, "a");
+    expect_success(cluster, group);
+    EXPECT_EQ(group->tasks[0].result.bytes, "value");
+  }
+}
+
 TEST(TaskRelay, AvoidsAMachineThatOftenAnswersLate) {
   TaskCluster cluster(5);
   TaskNode& slow_server = find_other_server(cluster, find_entry(cluster));
