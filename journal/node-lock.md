@@ -56,7 +56,7 @@ tunnel in user space, which takes about half a CPU. Runs lasted 14 to 30 s, and 
 | Nothing | 1.5 | 4.6 |
 | The jobs of 400 clients | 1.7 | 14.2 |
 | The batch, with 20 clients | 2.7 | 28.2 |
-| The full load, with 1 MB shards, on successive commits | 3.0-8.7 | 91, 1,697, 900, 71, and 609 with timing probes |
+| The full load, with 1 MB shards, on successive commits | 3.0-8.7 | 91, 1,697, 900, 71, and 609 and 374 with timing probes |
 | The same with every thread at nice 19 | 3.3 | 171 |
 | The same with an OS time slice of 300 µs | 4.9 | 455 |
 
@@ -65,6 +65,9 @@ last two rows helped with neither. The sockets' queues were nearly empty when sa
 calls of that length. Most slow polls were slow in `Reactor::dispatch_events` and the flush after it, which run under the transport's lock, and few waited for the node's lock.
 Their number rose with the time that the hypervisor stole, from 19 at 1% to 436 at 5%. One thread reads all connections, including those of 400
 clients; reading the servers' connections first, or from several workers, has not been tried. The node collector also ran for 130 to 310 ms every 4 s.
+
+With 19 nodes per machine behind a router, one run of the full load had a tick p99 of 51 ms. The machines spent 18-31% of their time in the kernel,
+at 27,000-40,000 context switches/s, the tunnel included.
 
 The 2 ms batch of a busy node has not been measured by itself. These feeders send in bursts, so it should matter little here.
 
