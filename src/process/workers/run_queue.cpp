@@ -13,7 +13,6 @@ constexpr size_t kMaxStolenCount = 64;
 constexpr uint32_t kPopsPerLockWait = 16;
 constexpr size_t kCandidateCount = 32;
 constexpr size_t kSelectionsPerSort = 256;
-constexpr size_t kPopsPerRotation = 4;
 
 bool is_excluded(const Account& account, std::span<const MemoryShare* const> shares) {
   return !shares.empty() && std::ranges::count(shares, &account.get_share()) != 0;
@@ -98,17 +97,6 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
   return best;
 }
 
-// An account that other workers keep slightly ahead would otherwise never run here.
-[[gnu::noinline]] RunQueue::AccountQueue& RunQueue::rotate_similar_accounts(AccountQueue& first,
-                                                                            const Policy& policy) {
-  if (++rotation_count_ % kPopsPerRotation != 0 || policy.service_limit != Duration::max())
-    return first;
-  AccountQueue& other = queues_[rotation_count_ / kPopsPerRotation % active_count_];
-  const ServiceRank rank = first.account->get_rank();
-  const bool is_similar = !rank.precedes(other.account->get_rank(), rank.account_service / 4);
-  return is_similar && !is_excluded(*other.account, policy.excluded_shares) ? other : first;
-}
-
 [[gnu::flatten]] size_t RunQueue::push_node(RunQueueNode& node, Account& account,
                                             RunClass run_class) {
   const std::lock_guard guard(lock_);
@@ -120,7 +108,6 @@ inline RunQueue::AccountQueue* RunQueue::find_least_served(
   const std::lock_guard guard(lock_);
   AccountQueue* queue = find_least_served(policy.service_limit, policy.excluded_shares);
   if (queue == nullptr) return nullptr;
-  if (active_count_ > 1) queue = &rotate_similar_accounts(*queue, policy);
   const bool is_limited = policy.service_limit != Duration::max() &&
                           queue->account->get_service().get_time() > policy.service_limit;
   auto class_index = static_cast<size_t>(policy.preferred_class);

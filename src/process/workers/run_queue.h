@@ -78,8 +78,6 @@ class RunQueue {
   /// Moves the first-ranked accounts to the end if a sort is due, and returns the index of the
   /// first candidate.
   size_t update_candidates();
-  /// Usually returns `first`, and otherwise in turn an account with up to a quarter more service.
-  AccountQueue& rotate_similar_accounts(AccountQueue& first, const Policy& policy);
   AccountQueue* find_least_served(Duration service_limit,
                                   std::span<const MemoryShare* const> excluded);
 
@@ -87,7 +85,6 @@ class RunQueue {
   std::atomic<uint32_t> pop_count_ = 0;
   std::atomic<size_t> size_ = 0;
   size_t active_count_ = 0;
-  size_t rotation_count_ = 0;
   // Since the last sort.
   size_t change_count_ = 0;
   size_t selection_count_ = 0;

@@ -52,19 +52,6 @@ TEST_F(RunQueueTest, ServesAnotherUserBeforeThousandsOfEarlierAndLaterJobs) {
   for (size_t count = 0; count < jobs.size(); ++count) ASSERT_NE(queue_.pop_node({}), nullptr);
 }
 
-TEST_F(RunQueueTest, AnAccountWithSlightlyMoreServiceIsNotStarved) {
-  Account similar(nullptr);
-  similar.get_service().add_time(110ms);
-  interactive_.get_service().add_time(100ms);
-  queue_.push_node(nodes_[0], batch_, RunClass::kWoken);
-  queue_.push_node(nodes_[1], similar, RunClass::kWoken);
-  std::vector<RunQueueNode> backlog(100);
-  for (RunQueueNode& node : backlog) queue_.push_node(node, interactive_, RunClass::kWoken);
-  for (int count = 0; count < 50; ++count) queue_.pop_node({});
-  EXPECT_FALSE(queue_.has_account(similar));
-  EXPECT_TRUE(queue_.has_account(batch_));
-}
-
 TEST_F(RunQueueTest, ServesThePreferredClassAndThenTheDefaultOrder) {
   queue_.push_node(nodes_[0], batch_, RunClass::kUnstarted);
   queue_.push_node(nodes_[1], batch_, RunClass::kUnstarted);
