@@ -47,7 +47,12 @@ Least attained service, first between users and then between a user's accounts. 
 | | Only tasks are charged | Not built. Feeds are often started by tasks. |
 | | Refund a run that ends with no work left and started no task | Built, for up to half of each worker's time. It does not depend on the number of workers. |
 
-With 2,000 runnable accounts, a selection compares only 32 candidates. The queue then took about 7% of an executor's samples.
+## 2,000 jobs of another user
+
+Each job maps 200 tasks of about 4 ms. A selection compares only 32 candidate accounts, after which the queue took about 7% of an executor's samples.
+A desk VaR still took 1,841 / 10,879: each relay scanned its 50,000 routes under the node's lock, seemed silent, and so made the others scan. With that
+scan bounded, the fixes of the next section and core tokens off, it took 26 / 239. The slow jobs were in the 6 s around the submissions; afterwards none took over 52.
+A repeat with tokens gave no report before its time limit. Its empty map took 19 at p50 and 628 at most.
 
 ## Stalls of seconds with every shape
 
@@ -89,3 +94,24 @@ About 7 µs per task remain under the lock, mostly allocation, so an executor ru
 
 A flood of blocked tasks on one core delayed another client by 10.1-10.6 ms at p99 and 20-30 ms at most. The node collector kept the core for whole OS time
 slices, and the table of owners was rehashed at once. With a sleep after each 1,024 processes and 64 shards, it was 4.2-4.6 and 8-10 ms.
+The relay tree raised the p99 to 19-24 ms. Sleeping for half of the collector's time did not lower that; charging fuel per task gave 11-19 ms. The long runs that
+remain in the profile are rehashes of the relay's and the executor's tables. On three quiet machines, before those two changes, the flood gave 11-17 ms (earlier scheduler: 8-17), a map
+of 300,000 elements 3.6-6.2 (3.6-5.8), and `fairness.scm` with busy processes on 19 nodes 5.9-7.1 (3.8-4.1).
+
+## Overload
+
+The original shape with ticks, at 50 times the arrival rates: about 430 million valuations/s, and 1,250 million in a burst of 4 s. Capacity was 600-780 million.
+One answer in 67 was checked. No job got an error, so no node-down reached one.
+
+| Build, cumulative | Million valuations/s in jobs that *finished* during the burst | Recovery of desk p50 after it, s |
+| --- | --- | --- |
+| First | 201-323 | 9 |
+| A process that is preempted once continues as woken | 106-225 | None in 20; one executor ran scalar code throughout |
+| With a backlog, one task starts per slice; steal at an eighth less service, not half | 411-444 | 4 |
+| Protocol work is not charged and wakes no spare; similar accounts take turns | 172-208 | 10 |
+| The same, with a burst of 2,150 million | 127-146 | Not within 12 |
+
+The target of 80% of capacity at three times capacity is missed. The servers stay busy and finish everything later, but equal shares advance the backlogs
+of 80 clients at once, and a job waits for its slowest node. Finishing jobs in order would take admission by job, which was not built. Taking turns was a wrong guess
+about starvation on one worker, and was removed; the final build was not measured with this load. The cause of the fourth row's lower capacity (32 against 37 million per core-second) was not isolated.
+Spare threads had 2-12% of a machine's samples in earlier runs, and under 1% once protocol work woke none.
