@@ -69,6 +69,14 @@ beside Python. The rows for `assv`, `apply`, `append` and `parameterize` came fr
 - Fewer lanes do not help a tree whose private arrays exceed the L1 cache: 8, 16, 24, 32 and 64 lanes took 5.8, 4.5, 4.9, 4.1 and 4.6 ms.
 - A benchmark whose repeat loop discards an invariant result is itself vectorized, and reported 1.7 ns per valuation.
 
+## A remaining regression
+
+The aim was that no program gets over 5% slower. `queens` of size 12 in `bench/compute` takes 23% longer: 229 ms against 186, the medians of
+25 alternating runs. Its hot loop contains a recursive call, so it is compiled again for each depth, and the estimated gains of its batches
+pay for more compilations. About 10% of its time is outside native code; the rest may be the comparison at each loop head. Neither keeping
+the backoff after a profitable spell (22%) nor weighting the measured losses of short batches (14% by the median, 24% by the minimum) clearly helped, so both were dropped.
+The scalar time of a loop is only estimated; measuring it is the next thing to try.
+
 ## Not built
 
 - Updates of a hash table, and recursions that are not tail calls and are over 24 deep.
