@@ -16,6 +16,7 @@ constexpr Duration kRoundTripSampleLifetime = 1s;
 // A probe waits for the frames before it: at 80 Mbit/s from a client, and 1 Gbit/s from a server.
 constexpr Duration kClientTimePerByte = 100ns;
 constexpr Duration kServerTimePerByte = 8ns;
+constexpr uint64_t kBusyLinkByteCount = 16 << 10;
 constexpr Seconds kLateAnswerHalfLife = 10s;
 constexpr double kMinLateAnswerCount = 2.5;
 constexpr Duration kDegradationDuration = 15s;
@@ -41,7 +42,8 @@ void PeerMonitor::add_attempt(NodeId node, bool is_hedgeable) {
   if (!is_hedgeable) return;
   Peer& peer = get_peer(node);
   peer.attempt_time = endpoint_.get_now();
-  ++peer.attempt_count;
+  if (peer.attempt_count++ == 0 && !is_client_link_busy())
+    received_byte_count_ = endpoint_.get_counters().received_byte_count;
 }
 
 void PeerMonitor::remove_attempt(NodeId node, bool is_hedgeable) {
@@ -72,6 +74,10 @@ void PeerMonitor::probe_peer(NodeId node) {
 
 bool PeerMonitor::probe_busy_peers() {
   const Instant now = endpoint_.get_now();
+  const uint64_t byte_count = endpoint_.get_counters().received_byte_count;
+  if (byte_count - std::exchange(received_byte_count_, byte_count) >= kBusyLinkByteCount &&
+      membership_.get_self().is_client)
+    busy_link_end_time_ = now + get_probe_timeout();
   bool has_silent_peer = false;
   for (const auto& [node, peer] : peers_) {
     if (peer.attempt_count == 0) continue;

@@ -25,6 +25,8 @@ class PeerMonitor {
   /// Probes the peers that have attempts, less often as those age. Returns whether any is silent.
   bool probe_busy_peers();
 
+  /// Whether this node is a client that is receiving much data, which a hedge would add to.
+  bool is_client_link_busy() const { return endpoint_.get_now() < busy_link_end_time_; }
   /// How long a probe may take.
   Duration get_probe_timeout() const;
   /// How long a probe of `node` has been overdue, or zero.
@@ -60,6 +62,8 @@ class PeerMonitor {
   std::map<std::string, Machine> machines_;
   UrgencyLimiter urgency_limiter_ = make_urgency_limiter(ServiceId::kTaskRelay);
   Instant decay_time_;
+  uint64_t received_byte_count_ = 0;  // At the last probe_busy_peers or add_attempt.
+  Instant busy_link_end_time_;
   // The latest round trip to the fastest peer.
   Duration round_trip_time_;
   NodeId fastest_peer_ = kNoNode;

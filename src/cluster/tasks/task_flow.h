@@ -32,7 +32,6 @@ struct TaskFlow {
   size_t route_count = 0;         ///< Its attempts without a final report, placed or not.
   size_t local_route_count = 0;   ///< Those of them that this node executes.
   size_t silent_route_count = 0;  ///< Those that a partial sum does not wait for.
-  Instant progress_time;          ///< When an attempt last ended.
   TimerId report_timer;
   bool are_reports_due = false;
   bool is_deferred = false;  ///< It waits in the TaskPacer.

@@ -184,6 +184,7 @@ bool TaskRelay::try_place_attempt(const TaskFlowPtr& flow, UnplacedAttempt& atte
 
 // The tasks of one machine that stays silent are moved rather than duplicated.
 bool TaskRelay::admit_hedge(HedgeReason reason) {
+  if (reason == HedgeReason::kStraggler && peers_.is_client_link_busy()) return false;
   return hedge_budget_.admit_hedge(reason) ||
          (reason == HedgeReason::kLongSilence && !peers_.are_several_machines_silent());
 }
@@ -307,7 +308,6 @@ void TaskRelay::erase_route(RouteMap::iterator entry) {
   set_next_hop(route, kNoNode);
   set_silent(route, false);
   --route.flow->route_count;
-  route.flow->progress_time = services_.endpoint.get_now();
   request_flush(route.flow);
   routes_.erase(entry);
 }

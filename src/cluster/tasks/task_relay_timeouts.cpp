@@ -15,6 +15,7 @@ constexpr Duration kMaxTickInterval = 100ms;
 constexpr Duration kMaxTickDelay = 6ms;
 /// A longer hold of the node's lock would make this node seem silent to others.
 constexpr size_t kMaxRoutesPerTick = 2048;
+constexpr Duration kMaxLinkDelay = 1s;
 /// By then, a short hedge has finished. A longer one is cancelled.
 constexpr Duration kRecoveryDelay = 50ms;
 /// The failure of a relay loses at most this much of each attempt's work.
@@ -45,8 +46,7 @@ void TaskRelay::handle_tick() {
 void TaskRelay::report_silent_hops() {
   const Instant now = services_.endpoint.get_now();
   // On a client's slow link, an answer can wait behind the results of other nodes.
-  const Instant latest_progress_time =
-      services_.servers.is_on_client() ? now - peers_.get_probe_timeout() : now;
+  const Duration link_delay = peers_.is_client_link_busy() ? kMaxLinkDelay : Duration::zero();
   if (unchecked_ids_.empty()) {
     has_reported_silence_ = false;
     for (const auto& [id, route] : routes_) {
@@ -67,7 +67,7 @@ void TaskRelay::report_silent_hops() {
                      : (now - route.start_time - 2 * peers_.get_probe_timeout()) / 4;
     if (silence > Duration::zero()) {
       route.silence_time = now;
-      if (silence >= min_silence && route.flow->progress_time <= latest_progress_time) {
+      if (silence >= std::max(min_silence, link_delay)) {
         route.reported_silence = silence;
         set_silent(route, true);
         queue_report(route.flow, {{id}, ResultKind::kSilent, route.next_hop}, false);

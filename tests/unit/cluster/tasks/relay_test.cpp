@@ -204,6 +204,23 @@ TEST(TaskHedger, CancelsTheHedgesOfLongTasksWhenTheirNodeRecovers) {
   EXPECT_EQ(count_attempts(), 3);
 }
 
+TEST(TaskHedger, WaitsWhileAClientReceivesMuchData) {
+  TaskCluster cluster(3);
+  TaskNode& entry = find_entry(cluster);
+  const auto download = std::make_shared<TaskGroup>();
+  TaskNode& server = find_other_server(cluster, entry);
+  download->pinned_node = server.get_id();
+  server.max_extra_time = 300ms;
+  for (int count = 0; count < 600; ++count) download->add_task({Bytes(10'000, 'x')}, "");
+  cluster.submit_tasks({}, 0, "", download);
+  cluster.network.run_for(50ms);
+  cluster.network.pause_node(entry.node);
+  const TaskGroupPtr group = cluster.submit_tasks({}, 1);
+  cluster.network.run_for(100ms);
+  EXPECT_EQ(cluster.client->dispatcher.get_counters().hedged_count, 0);
+  expect_success(cluster, group, 1s);
+}
+
 TEST(TaskHedger, StaysWithinItsBudget) {
   HedgeBudget budget;
   size_t hedge_count = 0;
