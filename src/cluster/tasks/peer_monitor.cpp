@@ -65,6 +65,9 @@ void PeerMonitor::probe_peer(NodeId node) {
     peer.probe_deadline.reset();
     std::erase(peer.machine->probed_nodes, node);
     peer.answer_time = endpoint_.get_now();
+    // The machine's other nodes now inherit this one's datasets, and are probably silent too.
+    if (endpoint_.is_unreachable(node) && !endpoint_.has_exited(node))
+      peer.machine->degradation_end_time = peer.answer_time + kFailureTimeout;
     if (!is_acknowledged) return;
     record_round_trip(node, peer.answer_time - now);
     if (peer.answer_time > deadline) record_late_answer(*peer.machine);

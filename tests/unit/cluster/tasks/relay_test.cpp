@@ -221,6 +221,21 @@ TEST(TaskHedger, WaitsWhileAClientReceivesMuchData) {
   expect_success(cluster, group, 1s);
 }
 
+TEST(PeerMonitor, AvoidsTheMachineOfANodeThatHasTimedOut) {
+  TaskCluster cluster(4, 2);
+  SimulatedNode& client = cluster.client->node;
+  SimulatedNode& paused = cluster.servers[0]->node;
+  PeerMonitor peers(client.endpoint, client.membership);
+  cluster.network.pause_node(paused);
+  peers.probe_peer(paused.get_id());
+  ASSERT_TRUE(
+      cluster.network.run_until([&] { return client.endpoint.is_unreachable(paused.get_id()); }));
+  for (const TaskNode* server : cluster.servers) {
+    EXPECT_EQ(peers.is_degraded(server->get_id()),
+              server->node.membership.get_self().machine == paused.membership.get_self().machine);
+  }
+}
+
 TEST(TaskHedger, StaysWithinItsBudget) {
   HedgeBudget budget;
   size_t hedge_count = 0;
