@@ -48,12 +48,12 @@ eligible as an entry. Each row is one run.
 ## Wrong guesses
 
 - **Hedges were not summed**, so that partial sums could never overlap. A false hedge then returned 2.5 MB. When a shared link was slowed, jobs took up to 4.4 s
-  for several seconds. With attempts of one number summed, the slowest job in the same transition took 80 ms.
+  for several seconds. With attempts of one number summed, the slowest job in the same transition took 80 ms; only the first run also had a paused machine.
 - **A probe measures the peer.** It also measures the client's own link. Results in transit looked like silence and stragglers, so a map on the slow link sent 148-181 KB, and its slowest of
   21 took 454-622 ms. With hedges held back while bytes arrive, it sent 95 KB and took at most 296 ms, in one run.
 - **The pacer retried a level whenever a task ended**, placing up to 1,024 blocked attempts afresh. At ten times the fleet's arrival rates that was half of the node lock's time, and a desk
   VaR's p50 was 11.9 s. A later build, which retries only when a window opens, had 0.63 s; it contains other changes too.
-- **The job of 1.5 s in a pause** was blamed first on a spent hedge budget, and then on clients that chose another node of the silent machine as their entry. Both were real, and
+- **The job of 1.5 s in a pause** was blamed first on a spent hedge budget, and then on clients that chose another node of the silent machine as their entry. Both were possible, but
   neither fix removed it. The job starts 3.5 s into the pause, when the executor is declared down and the other nodes of its machine inherit its datasets. A machine is now avoided after one of its
   nodes times out. That change has not been measured.
 
