@@ -19,7 +19,10 @@ void StoreTable::refresh_stores(Callback on_done) {
   if (waiting_callbacks_.size() > 1) return;
   const auto read_capacity = [this](const CatalogEntry& entry) {
     const CapacityRecord record = CapacityRecord::decode(entry.value);
-    Store& store = stores_[parse_store_key(entry.key)];
+    const StoreId id = parse_store_key(entry.key);
+    // During a partition a store can have two leaders, and the other may have written last.
+    if (id == context_.get_store() && published_record_) published_record_ = record;
+    Store& store = stores_[id];
     store.free_bytes = record.free_bytes;
     store.total_bytes = record.total_bytes;
     store.machine = record.machine;

@@ -213,6 +213,15 @@ TEST(Durability, APutUsesOtherMachinesInsteadOfFullOnes) {
   EXPECT_THAT(cluster.list_replicas(), testing::ElementsAre("m2", "m3", "m4"));
 }
 
+TEST(Durability, ALeaderCorrectsTheCapacityThatAFormerLeaderPublished) {
+  DurableCluster cluster(3);
+  const std::string key = make_store_key(kCapacityPrefix, get_simulated_store_id("m0"));
+  cluster.write_catalog(key, CapacityRecord{0, 0, "m0"}.encode());
+  cluster.network.run_for(10s);
+  const Bytes record = cluster.storage.quorum.get_state().get_entry(key).entries[0].value;
+  EXPECT_GT(CapacityRecord::decode(record).free_bytes, 0);
+}
+
 TEST(Durability, WritesLeaveANodeThatRegainsTheCatalogBeforeTheOtherMachines) {
   DurableCluster cluster(5);
   for (TaskNode* server : std::span(cluster.servers).subspan(1))
