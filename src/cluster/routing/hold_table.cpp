@@ -145,6 +145,12 @@ NodeId HoldTable::transmit_held_signals(GlobalId pid, Hold& hold) {
     if (status == RouteStatus::kLookingUp) holds_awaiting_lookup_.push_back(pid);
     if (status == RouteStatus::kLookingUp || hold.is_settling) return kNoNode;
     if (status == RouteStatus::kDown) {
+      // Gossip can precede the end of the epoch, and a pair's losses must be recorded in order.
+      if (!context_.endpoint.is_unreachable(route.node) &&
+          context_.retained.may_have_signals_in_flight(pid, route.node)) {
+        settle_route(pid, route.node);
+        return kNoNode;
+      }
       context_.reporter.fail_held_signals(pid, route.node);
       continue;
     }

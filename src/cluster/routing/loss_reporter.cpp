@@ -61,7 +61,11 @@ SendResult LossReporter::send_after_failure(const RoutedSignal& signal, NodeId n
       (mark == nullptr || (mark->is_silent && context_.undelivered.has_backlog(node, pair)))) {
     if (context_.undelivered.is_full(node))
       return context_.sender.block_sender(signal.sender, node);
-    mark_loss({{signal, {Bytes(bytes), dependencies}}}, node);
+    if (mark == nullptr && context_.holds.find_hold(signal.target) != nullptr) {
+      context_.holds.hold_signal(signal, bytes, dependencies);  // An earlier message may be held.
+    } else {
+      mark_loss({{signal, {Bytes(bytes), dependencies}}}, node);
+    }
     return SendResult::kSent;
   }
   if (!context_.undelivered.is_loss_deferred(node, pair))

@@ -13,6 +13,13 @@ class Redelivery : public ScriptedScenario {
                                  [](const auto& message) { return message.is_delivered; });
   }
   void exit_sender() { get_node(get_server(0)).exit_process(get_process(sender_)); }
+  /// As from the outbox of a worker that passed the gate just before it closed.
+  void send_buffered_message(GlobalId sender, GlobalId receiver) {
+    const Payload payload =
+        seal_payload(encode_fields(world_.history.record_send({sender, receiver})));
+    SignalSender& signal_sender = get_node(sender.node).get_signal_service().get_sender();
+    signal_sender.send_buffered_signal({SignalKind::kMessage, sender, receiver}, payload.bytes);
+  }
   void heal_after(Duration duration) {
     network_.run_for(duration);
     network_.heal_partitions();
@@ -39,6 +46,40 @@ TEST_F(Redelivery, MessageWhoseAcknowledgementWasLostArrivesOnce) {
   send_message(sender_, receiver_);
   exit_sender();
   heal_after(10s);
+  EXPECT_EQ(count_deliveries(), 2);
+}
+
+/// Gossip reports the server down before the epoch of the first message has ended.
+TEST_F(Redelivery, HeldMessageFollowsAnUnacknowledgedOne) {
+  ModelNode& client = get_node(second_client_);
+  const GlobalId sender = create_process(second_client_);
+  const GlobalId receiver = create_process(get_server(3));
+  const auto wait_for_report = [&](NodeId observer) {
+    return network_.run_until(
+        [&] { return get_node(observer).get_node().membership.is_down(receiver.node); });
+  };
+  network_.isolate_node(receiver.node);
+  ASSERT_TRUE(wait_for_report(get_server(0)));
+  ASSERT_EQ(send_message(sender, receiver), SendResult::kSent);
+  ASSERT_TRUE(wait_for_report(second_client_));
+  ASSERT_FALSE(client.get_node().endpoint.is_unreachable(receiver.node));
+  send_buffered_message(sender, receiver);
+  client.exit_process(get_process(sender));
+  heal_after(10s);
+  EXPECT_EQ(world_.delivery_count, 2);
+}
+
+TEST_F(Redelivery, MessageToAnUnreachableClientFollowsAHeldOne) {
+  world_.owning_client = first_client_;
+  ModelNode& server = get_node(get_server(0));
+  network_.isolate_node(first_client_);
+  send_message(create_process(get_server(0)), receiver_);
+  ASSERT_TRUE(
+      network_.run_until([&] { return server.get_node().endpoint.is_unreachable(first_client_); }));
+  network_.run_for(50ms);
+  send_buffered_message(sender_, receiver_);
+  EXPECT_EQ(send_message(sender_, receiver_), SendResult::kSent);
+  heal_after(1s);
   EXPECT_EQ(count_deliveries(), 2);
 }
 

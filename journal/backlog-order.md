@@ -1,0 +1,28 @@
+# The order of a backlog, and other rare simulator failures
+
+A seed replays only on the commit that it ran on, so each fixed cause has a scripted test.
+
+## Redelivery reordered messages
+
+Seed 34887, on a branch of 9f4deb6, reported a gap that the sender was not told of. The first guesses were wrong: the run has
+no migration, so 904389b is unrelated, and nothing was lost. A trace from gdb breakpoints showed deliveries in the order 1, 2, 3, 0.
+A backlog is in the order in which losses are recorded, and two paths recorded them out of send order.
+
+| Path | Fix | Test in `Redelivery` |
+| --- | --- | --- |
+| Gossip reported the node down while message 0 was unacknowledged. The lookup failed the held messages 1 to 3, and the epoch ended up to 1.25 s later. | The hold first waits for the acknowledgement or the end of the epoch, as for a route change. | `HeldMessageFollowsAnUnacknowledgedOne` |
+| A send to the process's own unreachable client joined the backlog while an earlier message was still held. Found by reading. Seed 30101934 of 038a3c1 reported a gap, and passes with this fix alone. | It queues behind the hold. | `MessageToAnUnreachableClientFollowsAHeldOne` |
+
+Rejected for the first path:
+
+- Inserting a sent message ahead of the unsent ones. Message 0 can also bounce or be refused, and each would need its own rule.
+- Giving the backlog up. An exited sender's messages would be lost in silence.
+- Ending the epoch at once. That fails the other services' work for a node that may refute the report.
+
+The first scripted tests passed without the fix, because the epoch ended before the gossip arrived. The test now asserts that it has not.
+
+## A store stayed full in the catalog
+
+Seeds 30013635 and 30068724 of 038a3c1 left a file with two replicas. In the first, a partition and a full disk overlapped, and the
+store's record kept zero free bytes after both had ended, so no repair selected it. A partition can give a store two leaders, and each
+compared a measurement only with what it had itself published. A leader now compares it with the record that it last read.
