@@ -89,3 +89,25 @@ def test_a_failing_disk_raises_and_leaves_the_name_free(alate):
     replica_directory.unlink()
     assert cluster.evaluate(
         "(dataset-put! 'new (make-f64vector 1000 4.0)) (with-dataset 'new mean)") == "4.0"
+
+
+def test_added_machines_take_holders_and_replicas_while_maps_run(alate):
+    cluster = alate.start_cluster(1, machine_count=3, thread_count=1)
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define names (iota 20))
+        (for-each (lambda (name) (dataset-put! name (make-f64vector 9000 (inexact name)))) names)
+        (define (count-held node) (count (lambda (name) (memq node (dataset-nodes name))) names))
+        """)
+    for label in "de":
+        cluster.add_machine(1, "--threads=1", "--name-prefix", label, "--machine", label)
+
+    def is_balanced():
+        assert repl.evaluate(
+            "(apply + (map (lambda (name) (with-dataset name mean)) names))") == "190.0"
+        holder_counts = repl.evaluate("(map count-held (nodes))").strip("()").split()
+        replica_counts = [len(list_replicas(directory)) for directory in cluster.directories]
+        return (all(6 <= int(count) <= 10 for count in holder_counts)
+                and min(replica_counts) >= 9 and sum(replica_counts) == 60)
+
+    wait_until(is_balanced, timeout=120)

@@ -209,9 +209,9 @@ void ReplicaReconciler::commit_repair(const Repair& repair) {
     const UploadId& id = repair.upload->record.id;
     record->replicas.insert(record->replicas.begin(), {context_.get_store(), id});
     // Of equally good replicas, the last is surplus.
-    std::ranges::stable_partition(record->replicas, [&](const Replica& replica) {
-      return replica.store != repair.replaced_store;
-    });
+    std::stable_partition(
+        record->replicas.begin(), record->replicas.end(),
+        [&](const Replica& replica) { return replica.store != repair.replaced_store; });
     transaction.conditions.push_back({get_upload_key(id), repair.upload->upload_revision});
     transaction.writes.push_back({get_upload_key(id), std::nullopt});
   }
