@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kReconnectDelay{10};
 constexpr std::chrono::milliseconds kHostChangeDelay{500};
+/// Above a healthy peer's Endpoint::get_unconfirmed_duration().
+constexpr std::chrono::milliseconds kMaxHostSilence{1500};
 
 }  // namespace
 
@@ -48,22 +50,31 @@ void CatalogService::request_connection() {
   if (host_ != kNoNode || !select_host_) return;
   host_ = select_host_();
   if (host_ == kNoNode) return;
+  if (const Member* host = membership_.find_member(host_)) host_machine_ = host->machine;
   endpoint_.watch_peer(host_);
   remote_catalog_->handle_connected();
 }
 
 NodeId CatalogService::select_active_server() {
   std::vector<NodeId> servers;
-  for (const Member* server : membership_.get_servers()) {
-    if (!server->is_draining && !membership_.is_down(server->id)) servers.push_back(server->id);
+  for (const bool is_same_machine : {false, true}) {
+    for (const Member* server : membership_.get_servers()) {
+      if (!server->is_draining && !membership_.is_down(server->id) &&
+          (server->machine == host_machine_) == is_same_machine)
+        servers.push_back(server->id);
+    }
+    if (!servers.empty()) break;
   }
   return servers.empty() ? kNoNode : servers[endpoint_.generate_random() % servers.size()];
 }
 
 /// A draining host is about to stop, which would leave the outcomes of transactions unknown. A host
-/// without a quorum may be on the smaller side of a partition.
+/// without a quorum may be on the smaller side of a partition. A request to a silent host would
+/// time out before that host is reported as down.
 void CatalogService::leave_unsuitable_host() {
-  if (host_ == kNoNode || (status_.has_quorum && !membership_.is_draining(host_)) ||
+  if (host_ == kNoNode ||
+      (status_.has_quorum && !membership_.is_draining(host_) &&
+       endpoint_.get_unconfirmed_duration(host_) <= kMaxHostSilence) ||
       select_active_server() == kNoNode) {
     return;
   }
@@ -73,19 +84,26 @@ void CatalogService::leave_unsuitable_host() {
   });
 }
 
+void CatalogService::schedule_host_check() {
+  if (host_ == kNoNode || !membership_.get_self().is_client ||
+      std::exchange(is_host_change_scheduled_, true))
+    return;
+  endpoint_.start_timer(kHostChangeDelay, [this] {
+    is_host_change_scheduled_ = false;
+    leave_unsuitable_host();
+    if (remote_catalog_->has_pending_request()) schedule_host_check();
+  });
+}
+
 void CatalogService::send_message(ByteView message) {
+  schedule_host_check();
   endpoint_.send_frame(host_, ServiceId::kCatalog, message);
 }
 
 void CatalogService::set_status(const CatalogStatus& status) {
   const ClusterId previous_id = std::exchange(status_, status).cluster_id;
   for (auto& [peer, session] : sessions_) session.report_status(status_);
-  if (!status.has_quorum && host_ != kNoNode && !std::exchange(is_host_change_scheduled_, true)) {
-    endpoint_.start_timer(kHostChangeDelay, [this] {
-      is_host_change_scheduled_ = false;
-      leave_unsuitable_host();
-    });
-  }
+  if (!status.has_quorum) schedule_host_check();
   if (status.cluster_id == previous_id) return;
   for (const auto& listener : cluster_id_listeners_) listener();
 }

@@ -41,8 +41,10 @@ class CatalogService final : public Service, private RemoteCatalog::Link {
  private:
   void request_connection() override;
   void send_message(ByteView message) override;
-  /// A random server that is neither down nor draining, or kNoNode.
+  /// A random server that is neither down nor draining, or kNoNode. It is on another machine than
+  /// the latest host if possible.
   NodeId select_active_server();
+  void schedule_host_check();
   void leave_unsuitable_host();
   void set_status(const CatalogStatus& status);
 
@@ -53,6 +55,7 @@ class CatalogService final : public Service, private RemoteCatalog::Link {
   RemoteCatalog* remote_catalog_ = nullptr;  // `catalog_`, unless that is in memory.
   std::function<NodeId()> select_host_;      // Empty unless the link is a channel.
   NodeId host_ = kNoNode;                    // Watched.
+  std::string host_machine_;
   bool is_host_change_scheduled_ = false;
   CatalogStatus status_;
   std::vector<std::function<void()>> cluster_id_listeners_;

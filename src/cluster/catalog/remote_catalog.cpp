@@ -1,5 +1,7 @@
 #include "cluster/catalog/remote_catalog.h"
 
+#include <algorithm>
+
 #include "cluster/catalog/catalog_messages.h"
 #include "cluster/wire_format.h"
 
@@ -17,29 +19,27 @@ CatalogResult make_unreachable_result(bool may_have_applied) {
 void RemoteCatalog::get_entry(std::string key, Callback callback) {
   Bytes message = make_request_header(CatalogMessage::kGet, ++serial_count_);
   ByteWriter(message).write_bytes(key);
-  submit_request(std::move(message), /*is_transaction=*/false, std::move(callback));
+  submit_request(std::move(message), /*is_write=*/false, std::move(callback));
 }
 
 void RemoteCatalog::list_entries(CatalogRange range, Callback callback) {
   Bytes message = make_request_header(CatalogMessage::kList, ++serial_count_);
   write_range(ByteWriter(message), range);
-  submit_request(std::move(message), /*is_transaction=*/false, std::move(callback));
+  submit_request(std::move(message), /*is_write=*/false, std::move(callback));
 }
 
 void RemoteCatalog::commit_transaction(CatalogTransaction transaction, Callback callback) {
   Bytes message = make_request_header(CatalogMessage::kCommit, ++serial_count_);
   write_transaction(ByteWriter(message), transaction);
-  submit_request(std::move(message), /*is_transaction=*/true, std::move(callback));
+  submit_request(std::move(message), !transaction.writes.empty(), std::move(callback));
 }
 
-void RemoteCatalog::submit_request(Bytes message, bool is_transaction, Callback callback) {
+void RemoteCatalog::submit_request(Bytes message, bool is_write, Callback callback) {
   const uint64_t serial = serial_count_;
-  const TimerId timer = endpoint_.start_timer(kCatalogTimeout, [this, serial, is_transaction] {
-    complete_request(serial,
-                     make_unreachable_result(is_transaction && requests_.at(serial).is_sent));
+  const TimerId timer = endpoint_.start_timer(kCatalogTimeout, [this, serial, is_write] {
+    complete_request(serial, make_unreachable_result(is_write && requests_.at(serial).is_sent));
   });
-  Request& request =
-      requests_[serial] = {std::move(message), is_transaction, std::move(callback), timer};
+  Request& request = requests_[serial] = {std::move(message), is_write, std::move(callback), timer};
   if (!is_connected_) return link_.request_connection();
   if (!on_closed_) send_request(request);
 }
@@ -63,8 +63,10 @@ void RemoteCatalog::close_connection(std::function<void()> on_closed) {
 }
 
 void RemoteCatalog::finish_closing() {
-  // Sent requests have the lowest serials.
-  if (!on_closed_ || (!requests_.empty() && requests_.begin()->second.is_sent)) return;
+  const auto is_sent_write = [](const auto& entry) {
+    return entry.second.is_write && entry.second.is_sent;
+  };
+  if (!on_closed_ || std::ranges::any_of(requests_, is_sent_write)) return;
   for (const auto& [id, watch] : watches_) send_cancellation(id);
   is_connected_ = false;
   std::exchange(on_closed_, nullptr)();
@@ -133,7 +135,7 @@ void RemoteCatalog::handle_disconnected() {
   on_closed_ = nullptr;
   std::erase_if(requests_, [this](const auto& entry) {
     const Request& request = entry.second;
-    if (!request.is_transaction || !request.is_sent) return false;
+    if (!request.is_write || !request.is_sent) return false;
     endpoint_.cancel_timer(request.timer);
     endpoint_.start_timer({}, [callback = request.callback] {
       callback(make_unreachable_result(/*may_have_applied=*/true));

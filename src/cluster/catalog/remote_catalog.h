@@ -10,7 +10,7 @@ namespace alate {
 
 /// A catalog in another OS process, reached over an ordered connection to a CatalogSession.
 /// Requests wait for a connection. After a disconnection, reads and watches are sent again, and a
-/// transaction that was sent fails with kUnknown.
+/// write that was sent fails with kUnknown.
 class RemoteCatalog final : public Catalog {
  public:
   /// The connection. Its methods must not call handle_message() or handle_disconnected().
@@ -38,8 +38,9 @@ class RemoteCatalog final : public Catalog {
   void set_store_usage(const std::optional<StoreUsage>& usage);
 
   bool is_connected() const { return is_connected_; }
+  bool has_pending_request() const { return !requests_.empty(); }
 
-  /// Holds later requests for the next connection. Once no sent one is unanswered, it cancels the
+  /// Holds later requests for the next connection. Once no sent write is unanswered, it cancels the
   /// session's watches, disconnects and calls `on_closed`, unless handle_disconnected() comes
   /// first.
   void close_connection(std::function<void()> on_closed);
@@ -52,7 +53,7 @@ class RemoteCatalog final : public Catalog {
  private:
   struct Request {
     Bytes message;
-    bool is_transaction;
+    bool is_write;
     Callback callback;
     TimerId timer;
     bool is_sent = false;
@@ -64,7 +65,7 @@ class RemoteCatalog final : public Catalog {
   };
 
   /// `message` carries `serial_count_`.
-  void submit_request(Bytes message, bool is_transaction, Callback callback);
+  void submit_request(Bytes message, bool is_write, Callback callback);
   void complete_request(uint64_t serial, const CatalogResult& result);
   void send_request(Request& request);
   void finish_closing();

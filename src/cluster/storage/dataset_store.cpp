@@ -58,12 +58,17 @@ void DatasetStore::put_dataset(const std::string& name, const ContentHash& diges
                                const CompletionCallback& on_done) {
   const auto put =
       std::make_shared<Put>(Put{{name, user, digest, !holders.empty(), holders}, value, on_done});
+  const Instant deadline = context_.endpoint.get_now() + kQuorumCheckDelay + kCatalogTimeout;
   put->quorum_timer = context_.endpoint.start_timer(kQuorumCheckDelay, [=, this] {
     context_.catalog.get_entry(get_tombstone_key(name), [=, this](const CatalogResult& result) {
       if (!result.failure) return;
       put->quorum_failure = make_catalog_failure(
           "put dataset " + name, {CatalogFailure::Kind::kUnknown, result.failure->message});
-      if (!put->failed_nodes.empty()) finish_put(*put, put->quorum_failure);
+      if (!put->failed_nodes.empty() || !put->on_done) return finish_put(*put, put->quorum_failure);
+      // Until then, the coordinator may report that the put was not applied.
+      put->quorum_timer = context_.endpoint.start_timer(
+          std::max<Duration>(deadline - context_.endpoint.get_now(), {}),
+          [=, this] { finish_put(*put, put->quorum_failure); });
     });
   });
   send_put(put);

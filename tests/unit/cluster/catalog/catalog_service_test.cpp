@@ -35,5 +35,26 @@ TEST(CatalogService, AClientFindsTheServerThatHasAQuorum) {
   }
 }
 
+TEST(CatalogService, AReadSucceedsAlthoughItsHostIsSilent) {
+  for (size_t index = 0; index < 3; ++index) {
+    SimulatedNetwork network(1);
+    std::deque<CatalogService> services;
+    const auto servers = network.add_servers(3);
+    for (SimulatedNode* server : servers)
+      services.emplace_back(server->endpoint, server->membership).use_memory();
+    ASSERT_TRUE(network.run_until_converged());
+    SimulatedNode& client = network.add_client();
+    CatalogService& service = services.emplace_back(client.endpoint, client.membership);
+    service.use_any_server();
+    network.run_for(std::chrono::seconds(2));
+    network.pause_node(*servers[index]);
+    bool has_succeeded = false;
+    service.get_catalog().commit_transaction(
+        {{{"key"}}}, [&](const CatalogResult& result) { has_succeeded = !result.failure; });
+    network.run_for(std::chrono::milliseconds(2500));
+    EXPECT_TRUE(has_succeeded) << "server " << index;
+  }
+}
+
 }  // namespace
 }  // namespace alate

@@ -148,6 +148,20 @@ TEST(Datasets, StayReadableAfterAFailedPutOfAnotherValue) {
   for (const std::string& name : names) EXPECT_EQ(cluster.fetch_dataset(isolated, name), "value");
 }
 
+TEST(Datasets, APutFailsWithinFiveSecondsWithoutAQuorumAlsoIfItsCoordinatorIsSlow) {
+  for (int step = 0; step < 30; ++step) {
+    TaskCluster cluster(8);
+    cluster.network.run_for(2s);
+    bool has_ended = false;
+    cluster.servers[0]->datasets.put_dataset("a", {}, {Bytes(10'000, 'x')}, "owner", {},
+                                             [&](const auto&) { has_ended = true; });
+    cluster.network.run_for(step * 200us);
+    cluster.network.isolate_node(cluster.servers[0]->get_id());
+    cluster.network.run_for(5s);
+    ASSERT_TRUE(has_ended) << "step " << step;
+  }
+}
+
 TEST(Datasets, AreNotBoundByAMinority) {
   TaskCluster cluster(5);
   cluster.network.isolate_node(cluster.servers[4]->get_id());
