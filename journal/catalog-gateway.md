@@ -62,3 +62,23 @@ of a small value on five machines took 8.6 and 9.7 ms on average.
 | None | 28,557 | |
 | `GOGC=300` | 24,429 | No: it would about double etcd's memory, which is 1 GB for a million tombstones. |
 | No failure branch in each nested transaction; a failed one reads its keys afterwards | 23,674 | Yes |
+
+## On eight real machines
+
+150 nodes, 4 cores per machine, 2.6 ms per round trip, three runs per row. Each row includes those above it. They were not interleaved.
+
+| Change | Inline put, p50 | Puts/s | Submission, p50 |
+| --- | --- | --- | --- |
+| None | 18.0-20.2 ms | 4,339-4,496 | 11.1-12.3 ms (two runs) |
+| Watches deliver every 50 ms, and the reply does not wait for the holders' last round trip | 16.9-19.1 ms | 4,583-5,087 | 12.4-13.1 ms |
+| Inline content is not staged on the second holder (with a million names present) | 11.4-16.7 ms | 4,185-4,507 | |
+
+The guess that waking 19 nodes per commit was the main cost was wrong: round trips were. The gain of the delayed watches by itself is
+not established.
+
+Listings now read between sampled keys, a one-level skip list that each transaction maintains. It replaces the guesses from the previous
+page's width, and bounds the first page too. Other puts during a listing of a million names had a p99 of 52 ms against 40 ms. The slowest
+still took 371 ms, and its cause was not found.
+
+Publishing 20 MB shards leaves the machines 43% idle, and the top symbol is the kernel's zeroing of new pages. Evicting each replica from
+the page cache gained nothing (16.2 s against 14.9 s for 2.6 GB, one run each), and was reverted.
