@@ -78,16 +78,19 @@ std::optional<StoreUsage> StoreLeader::get_usage() const {
 }
 
 void StoreLeader::measure_free_space() {
-  if (!context_.host.is_durable() || !index_.is_synchronized() ||
-      context_.endpoint.get_now() < next_measurement_time_)
-    return;
+  if (!context_.host.is_durable() || context_.endpoint.get_now() < next_measurement_time_) return;
   next_measurement_time_ = Instant::max();
   // No file is ever in this directory.
   context_.disk.list_files("none", guard_.wrap([this](const DiskResult& result) {
-    next_measurement_time_ = context_.endpoint.get_now() + kMeasurementInterval;
+    // The record also counts this machine in every write's majority, so it does not wait for the
+    // used bytes to be known.
+    const bool is_usage_known = index_.is_synchronized();
+    next_measurement_time_ =
+        is_usage_known ? context_.endpoint.get_now() + kMeasurementInterval : Instant();
     free_bytes_ = result.failure ? 0 : result.free_bytes;
     stores_.publish_capacity(reconciler_.is_disk_failing() ? 0 : free_bytes_,
-                             free_bytes_ + collector_.get_used_bytes());
+                             is_usage_known ? free_bytes_ + collector_.get_used_bytes()
+                                            : StoreTable::Store().total_bytes);
   }));
 }
 
