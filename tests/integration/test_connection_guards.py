@@ -5,12 +5,20 @@ import random
 import resource
 import socket
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 from harness import wait_until
 
 
 def count_descriptors(server):
-    return len(os.listdir(f"/proc/{server.process.pid}/fd"))
+    """Omits Unix sockets: clients use TCP, and the pool of connections to etcd grows on demand."""
+    targets = []
+    for path in Path(f"/proc/{server.process.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            targets.append(os.readlink(path))
+    unix_sockets = {f"socket:[{line.split()[6]}]"
+                    for line in Path("/proc/net/unix").read_text().splitlines()}
+    return sum(target not in unix_sockets for target in targets)
 
 
 def test_idle_and_malformed_connections_are_closed_and_lock_no_client_out(alate):
@@ -36,10 +44,12 @@ def test_departed_clients_leave_no_processes_exports_or_descriptors(alate):
     observer = server.start_repl()
     get_counts = """(let ((stats (node-stats 'server)))
                       (map (lambda (key) (assq key stats)) '(process-count exported-objects)))"""
-    expected = observer.evaluate(get_counts), count_descriptors(server)
+    expected = observer.evaluate(get_counts)
+    initial_count = count_descriptors(server)
     for index in range(20):
         server.evaluate(f"""
             (define parent (self))
             (spawn 'server (lambda () (group-join! {index}) (send parent (box {index})) (recv)))
             (unbox (recv))""")
-    wait_until(lambda: (observer.evaluate(get_counts), count_descriptors(server)) == expected)
+    wait_until(lambda: observer.evaluate(get_counts) == expected)
+    wait_until(lambda: count_descriptors(server) <= initial_count)

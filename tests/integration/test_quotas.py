@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import EXECUTABLE, IS_SANITIZED, wait_until
+from harness import DEFAULT_TIMEOUT, EXECUTABLE, IS_SANITIZED, wait_until
 
 
 def retain_forever(expression):
@@ -432,7 +432,7 @@ def test_job_results_and_logs_on_disk_need_no_memory(server, other_client):
         (count (lambda (name)
                  (and (equal? (job-result name) (make-result name))
                       (= (string-length (job-log name)) 1000000)))
-               (iota 80))""") == "80"
+               (iota 80))""", timeout=500 if IS_SANITIZED else DEFAULT_TIMEOUT) == "80"
     assert other_client.evaluate("(call counter 'count)") == "10000"
 
 
