@@ -1,0 +1,36 @@
+#pragma once
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "net/routed_frame.h"
+
+namespace alate {
+
+inline constexpr char kWireChangeAdvice[] =
+    "the encoding has changed: increment kWireVersion, and run the tests to create its golden "
+    "files";
+
+inline std::string read_golden_file(const std::string& name) {
+  std::ostringstream content;
+  content << std::ifstream("tests/golden/" + name).rdbuf();
+  EXPECT_FALSE(content.view().empty()) << name;
+  return content.str();
+}
+
+/// Returns the file `name` of this wire version. If that is missing, writes `actual` to it and
+/// fails.
+inline std::string read_wire_golden_file(std::string_view name, ByteView actual) {
+  const std::string file_name = fmt::format("wire_{}_{}", kWireVersion, name);
+  if (const std::string path = "tests/golden/" + file_name; !std::filesystem::exists(path)) {
+    std::ofstream(path) << actual;
+    ADD_FAILURE() << "created " << path << "; commit it, and delete that of the previous version";
+  }
+  return read_golden_file(file_name);
+}
+
+}  // namespace alate
