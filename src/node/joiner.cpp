@@ -53,10 +53,10 @@ void Joiner::schedule_founding() {
 
 void Joiner::resolve_seeds() {
   const bool is_joining = membership_.get_join_state() == JoinState::kJoining;
-  const bool is_client = membership_.get_self().is_client;
-  if (is_joining || !is_client || membership_.select_random_server() == kNoNode) {
+  const bool needs_any_seed = is_joining || membership_.is_seeking_server();
+  if (needs_any_seed || !membership_.get_self().is_client) {
     for (const auto& [address, seed] : seeds_) {
-      if (is_joining || membership_.find_member(seed.node) == nullptr ||
+      if (needs_any_seed || membership_.find_member(seed.node) == nullptr ||
           membership_.is_down(seed.node)) {
         transport_.resolve_address(address);
       }

@@ -46,6 +46,22 @@ def test_datasets_and_tombstones_survive_a_restart(alate):
     wait_until(lambda: not list_replicas(cluster.directories[0]))
 
 
+def test_a_connected_client_finds_the_servers_after_all_have_crashed_and_restarted(alate):
+    cluster = alate.start_cluster(24, thread_count=1)
+    repl = cluster.start_repl()
+    repl.evaluate("(dataset-put! 'price 42) #t")
+    machine = cluster.machines[0]
+    pids = machine.get_pids().values()
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in pids:
+            os.kill(pid, signal_number)
+    machine.close()
+    machine.start_nodes(1, int(cluster.address.split(":")[1]), "--name-prefix=new")
+    # Timing out the former servers two at a time would take 42 s.
+    wait_until(lambda: repl.evaluate("(guard (raised (#t #f)) (nodes))") == "(new0)")
+    assert repl.evaluate("(with-dataset 'price values)") == "42"
+
+
 def test_damaged_replicas_are_never_served_and_are_repaired(alate):
     cluster = start_machines(alate)
     paths = [list_replicas(directory)[0] for directory in cluster.directories]

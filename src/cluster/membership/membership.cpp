@@ -71,7 +71,7 @@ void Membership::found_cluster() {
 void Membership::join_cluster(NodeId seed) {
   if (join_state_ == JoinState::kJoining) {
     send_frame(seed, FrameType::kJoin, encode_member(self_));
-  } else if (!self_.is_client || select_random_server() == kNoNode) {
+  } else if (!self_.is_client || is_seeking_server()) {
     synchronize_with(seed);
   }
 }
@@ -196,6 +196,7 @@ void Membership::report_unlisted_servers(NodeId source, ByteReader records) {
 }
 
 void Membership::handle_admission(NodeId source, ByteReader& reader) {
+  is_subscription_unanswered_ = false;
   if (self_.is_client) report_unlisted_servers(source, reader);
   handle_records(source, reader);
   if (join_state_ != JoinState::kJoining) return;
@@ -321,6 +322,7 @@ void Membership::handle_epoch_end(NodeId peer) {
   if (is_update_source(peer) && !endpoint_.is_unreachable(peer)) return synchronize_with(peer);
   if (!neighbors_.contains(peer)) return;
   // A client's view is not gossiped, so the server could not refute its suspicion.
+  is_subscription_unanswered_ = self_.is_client;
   if (self_.is_client) return schedule_neighbor_update();
   set_member_state(peer, MemberState::kSuspect);
 }

@@ -70,6 +70,11 @@ class Membership final : public Service {
 
   /// Another server that is not down, or kNoNode.
   NodeId select_random_server();
+  /// Whether this client should try its seeds again. After a restart of all servers it would
+  /// otherwise wait for each former one to time out.
+  bool is_seeking_server() {
+    return self_.is_client && (is_subscription_unanswered_ || select_random_server() == kNoNode);
+  }
 
   void set_draining(bool is_draining);
   /// Gossips this node's record with a new version.
@@ -130,6 +135,7 @@ class Membership final : public Service {
   Duration anti_entropy_delay_{};  // Doubles while nothing changes.
   bool is_neighbor_update_pending_ = false;
   bool is_merge_paused_ = false;
+  bool is_subscription_unanswered_ = false;  // One has failed since the last admission.
 };
 
 }  // namespace alate
