@@ -88,7 +88,10 @@ void ProcessGroups::add_member(const std::string& name, GlobalId pid,
   cache_.publish_record(
       name, {pid, {endpoint_.get_node_id(), signal_service_.get_route(pid).version}}, on_done);
   const Member& self = membership_.get_self();
-  is_unlisted_with_members_ = self.is_client || self.state == MemberState::kLeaving;
+  const bool is_unlisted = self.is_client || self.state == MemberState::kLeaving;
+  // The servers that listed this one by gossip no longer do once it is leaving.
+  if (std::exchange(is_unlisted_with_members_, is_unlisted) != is_unlisted)
+    informed_servers_.clear();
   if (is_unlisted_with_members_ || on_done) announce_self(on_done ? std::move(on_done) : [] {});
 }
 

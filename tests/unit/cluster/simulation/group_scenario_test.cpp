@@ -62,6 +62,7 @@ TEST_F(GroupScenario, JoinOnANewServerReturnsOnceEveryServerKnowsIt) {
 }
 
 TEST_F(GroupScenario, JoinOnALeavingServerIsListed) {
+  set_membership(create_member(get_server(0)), false);  // It has announced itself while listed.
   SimulatedNode& server = get_node(get_server(0)).get_node();
   network_.run_on_node(server, [&] {
     server.membership.set_draining(true);
