@@ -26,3 +26,26 @@ The first scripted tests passed without the fix, because the epoch ended before 
 Seeds 30013635 and 30068724 of 038a3c1 left a file with two replicas. In the first, a partition and a full disk overlapped, and the
 store's record kept zero free bytes after both had ended, so no repair selected it. A partition can give a store two leaders, and each
 compared a measurement only with what it had itself published. A leader now compares it with the record that it last read.
+
+## A holder kept a dropped dataset
+
+Seed 31002620, on a branch of c84c407, left a dropped dataset in a holder's memory after a power loss. A holder took every record
+that its store's leader assigned as confirmed, but the leader may lag behind a drop that precedes the start of the holder's watch.
+An assignment now carries the leader's revision, and the holder reads the catalog if that is too old. Reading every assigned
+record would be simpler, but costs one read per dataset and holder at each restart. Instead the leader commits a barrier when a
+holder's watch has started, so its revision is usually recent enough. The effect on restart time was not measured.
+Decommissioning counted the barrier's key as an unreadable record with a replica on every store. It now skips that key.
+
+## A member on a leaving server was not listed
+
+Seed 30060163 of 038a3c1 still failed once a leaving server announced its members. The server skipped those that it had informed
+while gossip listed it, and they had not recorded it as a source. It now informs them again.
+
+## Open
+
+| Seed | Report | Finding |
+| --- | --- | --- |
+| 30054828 of 038a3c1 | A request got no answer | After a power loss on all nine servers, a client rejoined only when the simulator gave it the new servers, 40 s later. Until then no registrar knew its process. The answer then arrived. |
+| 31005670 on a branch of c84c407 | A live process is unreachable | The pid's home was a client that had stopped before the sender's node started, so the first send failed. The guarantees allow that, and the check does not. |
+| 32056942 of aac7c5c | The same | It follows a power loss and a split. Not diagnosed. |
+| 32051341 of aac7c5c | A cell operation failed during a rolling restart | The request was in flight when the drained former home exited, and raised node-down with the outcome `unknown`. Why the drain did not wait for it is not known. |

@@ -87,6 +87,7 @@ std::string describe_remaining_state(const std::set<StoreId>& stores) {
   size_t replica_count = 0;
   try {
     visit_prefix(kFileKeyPrefix, [&](const CatalogEntry& entry) {
+      if (entry.value.empty()) return;  // The key of FileIndex::make_barrier().
       const std::optional<FileRecord> record = FileRecord::decode(entry.value, entry.revision);
       for (const StoreId store : stores)
         replica_count += !record || record->find_replica(store) != nullptr;

@@ -40,7 +40,7 @@ void MissedMessages::record_failure(NodeId node, const LostSignal& message) {
 
 void MissedMessages::forward_notice(NodeId node, Notice notice) {
   // Stale routes to a process that has exited can form a cycle.
-  if (++notice.forward_count > kRedeliveryTimeout / kCheckInterval) return;
+  if (++notice.forward_count > uint64_t{kRedeliveryTimeout / kCheckInterval}) return;
   notice.position = kUnsentPosition;
   add_notice(node, notice);
 }

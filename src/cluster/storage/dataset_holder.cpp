@@ -51,9 +51,12 @@ void DatasetHolder::register_methods() {
     });
   });
   requests.register_method(kAssignDatasetsMethod, [this](ReplyAddress address, ByteView request) {
-    for (ByteReader reader(request); !reader.is_at_end();) {
+    ByteReader reader(request);
+    // The sender may not yet know of a drop that preceded this node's watch.
+    const bool is_current = locator_.watches_changes_after(reader.read_fixed<Revision>());
+    while (!reader.is_at_end()) {
       const DatasetRecordPtr record = DatasetRecord::read(reader);
-      locator_.add_record(record, true);
+      locator_.add_record(record, is_current);
       // This node's view of the servers may lag behind the sender's.
       if (const DatasetRecordPtr latest = locator_.find_record(record->name)) obtain_slot(*latest);
       reconcile_dataset(record->name);

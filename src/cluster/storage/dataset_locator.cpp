@@ -300,7 +300,7 @@ void DatasetLocator::read_record(const std::string& name, const LookupCallback& 
     const CatalogEntry& entry = result.entries.front();
     const DatasetRecordPtr record = DatasetRecord::decode(name, entry.value, entry.revision);
     if (!record) return on_done(make_unreadable_record_failure(name));
-    add_record(record, follower_ && result.revision >= follower_->get_listing_revision());
+    add_record(record, watches_changes_after(result.revision));
     on_done(record);
   };
   // Without writes, this reads both keys atomically.

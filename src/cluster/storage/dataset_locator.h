@@ -54,6 +54,9 @@ class DatasetLocator {
   void read_record(const std::string& name, const LookupCallback& on_done);
   /// Whether the watch will report the next change of the cached record.
   bool is_confirmed(const std::string& name) const;
+  bool watches_changes_after(Revision revision) const {
+    return follower_ && revision >= follower_->get_listing_revision();
+  }
 
   /// These ignore information that is older than what the cache has.
   void add_record(const DatasetRecordPtr& record, bool is_current);

@@ -24,7 +24,10 @@ StorageService::StorageService(Endpoint& endpoint, Membership& membership, Reque
     context_.requests.send_reply(address, {});
   });
   requests.register_method(kReassignDatasetsMethod, [this](ReplyAddress address, ByteView) {
-    if (leader_) leader_->reassign_datasets(address.node);
+    // The node must read each record that is assigned at a revision before the start of its watch.
+    context_.catalog.commit_transaction(FileIndex::make_barrier(), [=, this](const CatalogResult&) {
+      if (leader_) leader_->reassign_datasets(address.node);
+    });
     context_.requests.send_reply(address, {});
   });
 }

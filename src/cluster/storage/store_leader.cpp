@@ -106,6 +106,7 @@ void StoreLeader::assign_dataset(const std::string& key) {
     }
     Bytes& batch = unsent_assignments_[node];
     ByteWriter writer(batch);
+    if (batch.empty()) writer.write_fixed(index_.get_revision());
     record->write(writer);
     if (batch.size() >= kAssignmentBatchBytes) send_assignments(node);
   }

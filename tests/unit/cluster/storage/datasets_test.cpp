@@ -103,6 +103,26 @@ TEST(Datasets, AreReleasedByAHolderThatTheCallerOfADropCannotReach) {
   }
 }
 
+TEST(Datasets, AreReleasedByANewServerThatALaggingLeaderAssignsThemTo) {
+  TaskCluster cluster(1);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  const CatalogEntry entry =
+      cluster.storage.quorum.get_state().get_entry(get_dataset_key("a")).entries[0];
+  Bytes assignment = encode_fields(entry.revision);
+  ByteWriter writer(assignment);
+  DatasetRecord::decode("a", entry.value, entry.revision)->write(writer);
+  ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
+  const NodeId server = cluster.add_server().get_id();  // Its watch starts after the drop.
+  cluster.network.run_for(5s);
+  bool is_assigned = false;
+  cluster.client->node.requests.send_request(
+      server, kAssignDatasetsMethod, assignment,
+      [&](std::optional<ByteView> reply) { is_assigned = reply.has_value(); });
+  cluster.network.run_for(5s);
+  EXPECT_TRUE(is_assigned);
+  EXPECT_TRUE(cluster.list_holders("a").empty());
+}
+
 TEST(Datasets, HaveOneWinnerWhenPutsRace) {
   TaskCluster cluster(8);
   std::vector<Bytes> winners;

@@ -273,7 +273,7 @@ TEST_F(Jobs, AreDroppedOnlyByTheirUserAndOnlyOnceFinished) {
   EXPECT_EQ(drop_job("other").value().kind, FailureKind::kInvalidName);
   EXPECT_TRUE(has_result());
   EXPECT_FALSE(drop_job());
-  EXPECT_TRUE(quorum_.get_state().list_entries({"file/"}).entries.empty());
+  EXPECT_TRUE(quorum_.get_state().list_entries({"file/job/"}).entries.empty());
   EXPECT_EQ(drop_job().value().message, "job nightly was dropped");
   EXPECT_EQ(submit_job({}).value().kind, FailureKind::kInvalidName);
 }
