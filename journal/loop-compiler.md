@@ -83,3 +83,23 @@ The scalar time of a loop is only estimated; measuring it is the next thing to t
 - An inner loop that reads back what it stores in an existing matrix. The inner loop is vectorized instead, for a gain of about 2x.
 - A varying number of draws from one generator. Each path's position then depends on all earlier paths.
 - Hoisting in a loop that stays scalar. Invariant work is hoisted only if the loop can be translated, even when all the rest runs in the tail.
+
+## Against the release, on a separate machine
+
+3b9b738 and 379b0b0 alternated three times on the 29 programs of `bench/compute`, four at a time. Each figure is the least of five timings, in ms.
+The host was still noisy: unchanged programs varied by up to 1.6x between runs, so only disjoint ranges are listed.
+
+| Program | Release | With the loop compiler |
+| --- | --- | --- |
+| black_scholes | 103-137 | 28-36 |
+| closure_interpreter | 70-88 | 19-30 |
+| integration | 20-34 | 13-19 |
+| mandelbrot | 38-40 | 23-25 |
+| matrix_product | 82-130 | 35-39 |
+| monte_carlo | 147-188 | 107-119 |
+| variadic_calls | 70-95 | 14-24 |
+| **checksum** | 48-64 | 67-97 |
+| **queens** | 26-35 | 40-64 |
+
+`checksum` is a regression that the runs above had not shown; it was not profiled. The best runs of `record_fold`, `sieve` and `binary_trees` are also
+18-30% slower, within overlapping ranges. The best rates of local ping-pong, ring and spawn are 8-10% lower, also within overlapping ranges.
