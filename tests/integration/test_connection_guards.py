@@ -46,10 +46,14 @@ def test_departed_clients_leave_no_processes_exports_or_descriptors(alate):
                       (map (lambda (key) (assq key stats)) '(process-count exported-objects)))"""
     expected = observer.evaluate(get_counts)
     initial_count = count_descriptors(server)
-    for index in range(20):
+    descriptor_directory = f"/proc/{server.process.pid}/fd"
+    initial_total_count = len(os.listdir(descriptor_directory))
+    client_count = 20
+    for index in range(client_count):
         server.evaluate(f"""
             (define parent (self))
             (spawn 'server (lambda () (group-join! {index}) (send parent (box {index})) (recv)))
             (unbox (recv))""")
     wait_until(lambda: observer.evaluate(get_counts) == expected)
     wait_until(lambda: count_descriptors(server) <= initial_count)
+    assert len(os.listdir(descriptor_directory)) < initial_total_count + client_count
