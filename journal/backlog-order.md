@@ -49,3 +49,7 @@ while gossip listed it, and they had not recorded it as a source. It now informs
 | 31005670 on a branch of c84c407 | A live process is unreachable | The pid's home was a client that had stopped before the sender's node started, so the first send failed. The guarantees allow that, and the check does not. |
 | 32056942 of aac7c5c | The same | It follows a power loss and a split. Not diagnosed. |
 | 32051341 of aac7c5c | A cell operation failed during a rolling restart | The request was in flight when the drained former home exited, and raised node-down with the outcome `unknown`. Why the drain did not wait for it is not known. |
+
+With all of these fixes, on a branch before 01b587c, 6 of 163,600 seeds from 33000000 failed. Three have reports from the table. In 33045443,
+the read of a job's result failed after one crash, because the other two replicas were missing; later reads succeeded. The rebalancer may have moved
+them during the read, which is unconfirmed. 33063366 (the member lists did not converge) and 33163720 (a group listed a former member) are not diagnosed.
