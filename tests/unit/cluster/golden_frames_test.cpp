@@ -14,31 +14,28 @@ namespace {
 constexpr size_t kMinFrameCount = 50;
 
 struct FrameShape {
-  Bytes first_frame;
-  std::vector<bool> varies;
+  std::vector<std::map<uint8_t, size_t>> byte_counts;  ///< By offset and value.
   size_t count = 0;
 
   void add_frame(ByteView frame) {
-    if (count++ == 0) first_frame = frame;
-    varies.resize(frame.size());
-    for (size_t index = 0; index < frame.size(); ++index) {
-      if (frame[index] != first_frame[index]) varies[index] = true;
-    }
-  }
-  std::string format_byte(size_t index) const {
-    return fmt::format("{:02x}", static_cast<uint8_t>(first_frame[index]));
+    ++count;
+    byte_counts.resize(frame.size());
+    for (size_t index = 0; index < frame.size(); ++index) ++byte_counts[index][frame[index]];
   }
   std::string format_pattern() const {
     std::string pattern;
-    for (size_t index = 0; index < varies.size(); ++index) {
-      pattern += varies[index] || count < kMinFrameCount ? ".." : format_byte(index);
+    for (const auto& counts : byte_counts) {
+      const bool is_constant = counts.size() == 1 && count >= kMinFrameCount;
+      pattern += is_constant ? fmt::format("{:02x}", counts.begin()->first) : "..";
     }
     return pattern;
   }
-  bool matches_pattern(std::string_view pattern) const {
-    for (size_t index = 0; index < varies.size(); ++index) {
-      const std::string_view expected = pattern.substr(2 * index, 2);
-      if (expected != ".." && (varies[index] || expected != format_byte(index))) return false;
+  /// Another schedule may add rare values, so most frames must have each pinned byte, not all.
+  bool matches_pattern(const std::string& pattern) {
+    for (size_t index = 0; index < byte_counts.size(); ++index) {
+      const std::string expected = pattern.substr(2 * index, 2);
+      if (expected != ".." && 2 * byte_counts[index][std::stoi(expected, nullptr, 16)] <= count)
+        return false;
     }
     return count > 0;
   }
