@@ -102,6 +102,7 @@ size_t Scheduler::kill_owners(const std::function<bool(const OwnerId&)>& matches
 
 void Scheduler::kill_client(NodeId client, std::optional<uint64_t> scope) {
   runtime_->owners.record_killed_scope(client, scope);
+  if (!runtime_->owners.may_have_owners(client)) return;
   kill_owners(
       [&](const OwnerId& id) { return id.client == client && (!scope || id.scope == *scope); });
 }

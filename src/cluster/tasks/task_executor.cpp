@@ -64,7 +64,7 @@ void TaskExecutor::start_attempt(AttemptRequest request) {
       (request.hedge_reason == HedgeReason::kStraggler && host_.get_load() == kFullLoad))
     return relay_.report_attempt({{id}, ResultKind::kAbandoned});
   AttemptBatch& batch = *request.batch;
-  if (batch.is_pinned) services_.endpoint.watch_peer(id.task.node);
+  if (batch.is_pinned) watch_caller(id.task.node);
   ++batch.running_count;
   Attempt& attempt =
       attempts_[id] = {.batch = request.batch,
@@ -86,8 +86,18 @@ void TaskExecutor::cancel_relayed_attempt(const AttemptId& id) {
 void TaskExecutor::make_direct(const AttemptId& id) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end() || std::exchange(entry->second.is_direct, true)) return;
-  services_.endpoint.watch_peer(id.task.node);
+  watch_caller(id.task.node);
   relay_.detach_attempt(id);
+}
+
+void TaskExecutor::watch_caller(NodeId caller) {
+  services_.endpoint.watch_peer(caller);
+  ++direct_attempt_counts_[caller];
+}
+
+void TaskExecutor::unwatch_caller(NodeId caller) {
+  services_.endpoint.unwatch_peer(caller);
+  if (--direct_attempt_counts_.at(caller) == 0) direct_attempt_counts_.erase(caller);
 }
 
 std::set<NodeId> TaskExecutor::list_callers() const {
@@ -136,7 +146,7 @@ void TaskExecutor::track_attempt(const AttemptId& id, std::unique_ptr<AttemptPro
   const auto [entry, is_new] = attempts_.try_emplace(id);
   if (!is_new) return;
   entry->second.processes = std::move(processes);
-  services_.endpoint.watch_peer(id.task.node);
+  watch_caller(id.task.node);
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kJoin, id);
 }
 
@@ -207,7 +217,7 @@ void TaskExecutor::cancel_attempt(const AttemptId& id) {
 
 void TaskExecutor::forget_attempt(const AttemptId& id) {
   const Attempt& attempt = attempts_.at(id);
-  if (attempt.is_direct) services_.endpoint.unwatch_peer(id.task.node);
+  if (attempt.is_direct) unwatch_caller(id.task.node);
   if (attempt.is_pinned) relay_.report_attempt({{id}, ResultKind::kAdopted});
   attempts_.erase(id);
 }

@@ -88,6 +88,8 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   void make_direct(const AttemptId& id) override;
 
   bool is_misplaced(const AttemptRequest& request) const;
+  void watch_caller(NodeId caller);
+  void unwatch_caller(NodeId caller);
   void mark_exclusive(const AttemptId& id);
   void permit_attempt(const AttemptId& id);
   void cancel_attempt(const AttemptId& id);
@@ -109,6 +111,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   TaskHost& host_;
   TaskAdmission admission_;
   boost::unordered_map<AttemptId, Attempt> attempts_;
+  std::map<NodeId, size_t> direct_attempt_counts_;  // By caller. Never zero.
   std::map<NodeId, std::vector<Result>> unsent_results_;
   std::map<AttemptId, KeptResult> kept_results_;
   std::set<NodeId> clients_with_expired_results_;

@@ -65,6 +65,7 @@ void TaskRelay::accept_attempt(NodeId source, AttemptRequest request) {
                                   compute_window_weight(request), request.needs_start_report};
   route.is_summable = request.hedge_reason != HedgeReason::kStraggler;
   ++flow->route_count;
+  ++route_counts_[source];
   request_flush(flow);
   if (source == get_self() || request.executor == kNoNode) {
     // Other tasks may be waiting for a later attempt of an earlier one.
@@ -267,7 +268,13 @@ void TaskRelay::set_next_hop(Route& route, NodeId next_hop) {
   } else if (route.next_hop != kNoNode) {
     peers_.remove_attempt(route.next_hop, !flow.is_pinned);
   }
+  if (next_hop != kNoNode) ++route_counts_[next_hop];
+  if (route.next_hop != kNoNode) decrement_route_count(route.next_hop);
   route.next_hop = next_hop;
+}
+
+void TaskRelay::decrement_route_count(NodeId node) {
+  if (--route_counts_.at(node) == 0) route_counts_.erase(node);
 }
 
 void TaskRelay::adopt_if_pinned(const AttemptRequest& request) {
@@ -308,6 +315,7 @@ void TaskRelay::erase_route(RouteMap::iterator entry) {
   set_next_hop(route, kNoNode);
   set_silent(route, false);
   --route.flow->route_count;
+  decrement_route_count(route.flow->upstream);
   request_flush(route.flow);
   routes_.erase(entry);
 }
@@ -315,6 +323,7 @@ void TaskRelay::erase_route(RouteMap::iterator entry) {
 void TaskRelay::handle_epoch_end(NodeId peer) {
   sender_.handle_epoch_end(peer);
   if (const auto ids = detached_ids_.extract(peer)) report_adoptions(ids.mapped(), false);
+  if (!route_counts_.contains(peer)) return;
   std::vector<AttemptId> orphaned_ids;
   std::vector<AttemptId> lost_ids;
   for (auto& [id, route] : routes_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered_map.hpp>
 #include <deque>
 #include <map>
@@ -111,6 +112,7 @@ class TaskRelay final : public Service {
   bool admit_hedge(HedgeReason reason);
   void forward_placed_attempts();
   void set_route_executor(Route& route, NodeId executor);
+  void decrement_route_count(NodeId node);
   void set_next_hop(Route& route, NodeId next_hop);
   void adopt_if_pinned(const AttemptRequest& request);
   void cancel_route(RouteMap::iterator entry);
@@ -147,6 +149,9 @@ class TaskRelay final : public Service {
   AttemptSender sender_;
 
   RouteMap routes_;
+  /// How often each node is a route's upstream node or next hop, so that the end of an epoch with
+  /// any other needs no scan. Never zero.
+  boost::unordered_flat_map<NodeId, size_t> route_counts_;
   std::map<std::pair<GlobalId, NodeId>, TaskFlowPtr> flows_;  // By group and upstream node.
   uint64_t flow_count_ = 0;
   std::vector<TaskFlowPtr> flows_to_flush_;

@@ -16,6 +16,8 @@ void TaskExecutor::handle_epoch_end(NodeId peer) {
   }
   unsent_results_.erase(peer);
 
+  // After a pause of this node, the epochs of hundreds of peers end in one hold of its lock.
+  if (!direct_attempt_counts_.contains(peer)) return;
   std::set<AttemptId> ids;
   for (const auto& [id, attempt] : attempts_) {
     if (id.task.node == peer && attempt.is_direct) ids.insert(id);

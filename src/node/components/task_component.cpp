@@ -229,7 +229,8 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
 }
 
 void TaskComponent::kill_untracked_attempt(const AttemptId& id) {
-  scheduler_.kill_owners([&](const OwnerId& owner) { return get_attempt_id(owner) == id; });
+  for (const OwnerPtr& owner : get_runtime().owners.list_attempt_owners(id.task, id.number))
+    scheduler_.kill_owner(*owner);
 }
 
 void TaskComponent::merge_sums(SumParts parts, SumCallback on_done) {

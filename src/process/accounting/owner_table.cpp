@@ -19,6 +19,10 @@ constexpr size_t kNegligibleRetainedBytes = 256 << 10;
 /// Memory in the shared space counts half, because no collection copies it.
 int64_t get_discounted_bytes(const MemoryShare& share) { return share.get_retained_bytes() / 2; }
 
+size_t hash_attempt(GlobalId task, uint32_t attempt) {
+  return boost::hash_value(std::tie(task, attempt));
+}
+
 }  // namespace
 
 OwnerTable::OwnerTable(size_t max_memory_bytes) : budget_(std::make_shared<MemoryBudget>()) {
@@ -110,18 +114,21 @@ std::shared_ptr<Account> OwnerTable::obtain_account(const OwnerId& id) {
 
 OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
   const std::lock_guard guard(mutex_);
-  auto& [owners, prune_threshold] = owner_shards_[id.task.serial % owner_shards_.size()];
+  auto& [owners, prune_threshold] = get_shard(id.task);
   if (owners.size() > prune_threshold) {
     erase_if(owners, [](const auto& entry) { return entry.second.expired(); });
     prune_threshold = 2 * owners.size() + 4;
   }
-  std::weak_ptr<Owner>& entry = owners[id];
-  OwnerPtr owner = entry.lock();
-  if (!owner) {
-    entry = owner = std::make_shared<Owner>(id, intern_account(id));
-    owner->is_killed_ = killed_scope_expiries_.contains({id.client, id.scope}) ||
-                        killed_scope_expiries_.contains({id.client, std::nullopt});
+  const size_t hash = id.is_task() ? hash_attempt(id.task, id.attempt) : hash_value(id);
+  for (auto [entry, end] = owners.equal_range(hash); entry != end;) {
+    OwnerPtr owner = entry->second.lock();
+    if (owner && owner->get_id() == id) return owner;
+    entry = owner ? std::next(entry) : owners.erase(entry);
   }
+  OwnerPtr owner = std::make_shared<Owner>(id, intern_account(id));
+  owner->is_killed_ = killed_scope_expiries_.contains({id.client, id.scope}) ||
+                      killed_scope_expiries_.contains({id.client, std::nullopt});
+  owners.emplace(hash, owner);
   return owner;
 }
 
@@ -139,6 +146,28 @@ std::vector<OwnerPtr> OwnerTable::list_owners() {
     }
   }
   return owners;
+}
+
+std::vector<OwnerPtr> OwnerTable::list_attempt_owners(GlobalId task, uint32_t attempt) {
+  std::vector<OwnerPtr> owners;
+  const std::lock_guard guard(mutex_);
+  const auto [begin, end] = get_shard(task).owners.equal_range(hash_attempt(task, attempt));
+  for (auto entry = begin; entry != end; ++entry) {
+    OwnerPtr owner = entry->second.lock();
+    if (owner && owner->get_id().task == task && owner->get_id().attempt == attempt)
+      owners.push_back(std::move(owner));
+  }
+  return owners;
+}
+
+// Each owner has a reference to its account.
+bool OwnerTable::may_have_owners(NodeId client) {
+  const std::lock_guard guard(mutex_);
+  for (auto entry = accounts_.lower_bound({client, "", ""});
+       entry != accounts_.end() && std::get<NodeId>(entry->first) == client; ++entry) {
+    if (entry->second.use_count() > 1) return true;
+  }
+  return false;
 }
 
 std::vector<AccountStats> OwnerTable::get_account_stats() {

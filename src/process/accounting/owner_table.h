@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered_map.hpp>
 #include <map>
 #include <mutex>
 
@@ -27,6 +27,10 @@ class OwnerTable {
   /// For some minutes, new owners with this `client` and `scope` (default: any) are born killed.
   void record_killed_scope(NodeId client, std::optional<uint64_t> scope);
   std::vector<OwnerPtr> list_owners();
+  /// The owners with this `task` and `attempt`, in constant time.
+  std::vector<OwnerPtr> list_attempt_owners(GlobalId task, uint32_t attempt);
+  /// False only if no owner has this `client`. Does not visit the owners.
+  bool may_have_owners(NodeId client);
   std::vector<AccountStats> get_account_stats();
   /// The clients that have a process here. Linear in the accounts, not in the owners.
   std::set<NodeId> list_hosted_clients();
@@ -56,12 +60,14 @@ class OwnerTable {
   /// Each task has an owner. With one table for all, a rehash would hold the node's lock for tens
   /// of milliseconds.
   struct OwnerShard {
-    boost::unordered_flat_map<OwnerId, std::weak_ptr<Owner>> owners;
+    /// By the hash of the attempt, or of the whole OwnerId outside a task.
+    boost::unordered_multimap<size_t, std::weak_ptr<Owner>> owners;
     size_t prune_threshold = 0;
   };
 
   void decay_accounts(Instant now);
   // These need `mutex_`.
+  OwnerShard& get_shard(GlobalId task) { return owner_shards_[task.serial % owner_shards_.size()]; }
   const MemorySharePtr& intern_share(NodeId client, const std::string& user);
   const std::shared_ptr<Account>& intern_account(const OwnerId& id);
   void update_share_limits(Instant now);
