@@ -73,11 +73,13 @@ def test_messages_in_transit_from_many_nodes_do_not_end_the_receiver(cluster, ow
     for sender in senders:
         sender.evaluate(SENDER_DEFINITIONS)
     cluster.pause_node("a0")  # Each sender then has as much in transit as it can.
-    for sender in senders:
-        sender.evaluate("""
+    for sender in senders:  # All at once, so that the pause stays below the failure timeout.
+        sender.send_input("""
             (define-values (pid ref)
               (spawn-monitor (lambda () (send-until-limited make-list-message))))
-            (sleep 0.05)""")
+            (sleep 0.05)
+            'sent""")
+    assert [sender.read_line() for sender in senders] == ["sent"] * len(senders)
     cluster.resume_node("a0")
     for sender in senders:
         assert sender.evaluate("(recv (('down _ _ reason) reason))") == "memory-limit"
