@@ -152,6 +152,7 @@ enum class Safeguard : uint8_t {
   kHedgeBudget,            ///< Hedges are a bounded fraction of a node's attempts.
   kPartialSums,            ///< Relays add the results of a sum.
   kDisjointSummands,       ///< They add only those of attempts with one number.
+  kSumsPerPath,            ///< And only those of attempts that have followed one path.
   kSummandReplacement,     ///< A partial sum replaces the results of its tasks' hedges.
   kPartialSumCheck,        ///< It is discarded if one of its tasks is bound to another attempt.
 

@@ -61,7 +61,7 @@ std::vector<NodeId> AttemptSender::flush_frames() {
   return destinations;
 }
 
-// Consecutive attempts of one group share a frame. Those that wait for a segment stay in
+// Consecutive attempts of one group and path share a frame. Those that wait for a segment stay in
 // `requests`.
 bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requests) {
   Bytes frame;
@@ -77,13 +77,13 @@ bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requ
     codec = {transfer_, node};
     has_sent = true;
   };
-  GlobalId current_group;
+  std::pair<GlobalId, NodeId> current_key;
   bool is_procedure_ready = false;
   std::erase_if(requests, [&](const AttemptRequest& request) {
     if (callbacks_.is_cancelled(request.id)) return true;
     const AttemptBatch& batch = *request.batch;
-    if (std::exchange(current_group, batch.group) != batch.group ||
-        !is_enabled(Safeguard::kTaskBatching)) {
+    const std::pair key(batch.group, batch.first_hop);
+    if (std::exchange(current_key, key) != key || !is_enabled(Safeguard::kTaskBatching)) {
       send_frame();
       is_procedure_ready = transfer_.prepare_dependencies(node, batch.procedure.dependencies);
     }

@@ -49,8 +49,8 @@ const Bytes& read_difference(ByteReader& reader, Bytes& previous) {
 
 void write_attempt_batch(ByteWriter& writer, Transfer& transfer, NodeId destination,
                          const AttemptBatch& batch) {
-  writer.write_raw(
-      encode_fields(batch.group, batch.lineage, batch.is_pinned, batch.is_permitted, batch.is_sum));
+  writer.write_raw(encode_fields(batch.group, batch.first_hop, batch.lineage, batch.is_pinned,
+                                 batch.is_permitted, batch.is_sum));
   writer.write_bytes(batch.context);
   transfer.write_payload(writer, destination, batch.procedure);
 }
@@ -59,6 +59,7 @@ std::shared_ptr<AttemptBatch> read_attempt_batch(ByteReader& reader, Transfer& t
                                                  NodeId source) {
   return std::make_shared<AttemptBatch>(
       AttemptBatch{.group = reader.read_fixed<GlobalId>(),
+                   .first_hop = reader.read_fixed<NodeId>(),
                    .lineage = reader.read_fixed<uint64_t>(),
                    .is_pinned = reader.read_byte() != 0,
                    .is_permitted = reader.read_byte() != 0,

@@ -15,12 +15,14 @@ struct UnplacedAttempt {
   Instant block_time;
 };
 
-/// The attempts of one group that have reached a TaskRelay from one node.
+/// The attempts of one group that have reached a TaskRelay along one path. Only their results are
+/// added, because a partial sum cannot be split between paths on its way back.
 struct TaskFlow {
   bool awaits_summand() const { return route_count > silent_route_count; }
 
   GlobalId group;
-  NodeId upstream = kNoNode;  ///< This node, if it is the caller.
+  NodeId upstream = kNoNode;   ///< This node, if it is the caller.
+  NodeId first_hop = kNoNode;  ///< With `upstream`, it determines the path.
   TaskLevel level;
   uint64_t serial = 0;  ///< Orders the flows of one relay by age.
   Instant start_time;

@@ -37,7 +37,8 @@ class BatchAccount {
 
 /// What the attempts of one frame have in common.
 struct AttemptBatch {
-  GlobalId group;  ///< The id of its first task.
+  GlobalId group;              ///< The id of its first task.
+  NodeId first_hop = kNoNode;  ///< The node that got it from the caller; kNoNode at the caller.
   uint64_t lineage = 0;
   bool is_pinned = false;
   bool is_permitted = false;

@@ -48,6 +48,8 @@ void TaskRelay::handle_frame(NodeId source, ByteView payload) {
 
 void TaskRelay::handle_run(NodeId source, ByteReader& reader) {
   const auto batch = read_attempt_batch(reader, services_.transfer, source);
+  if (batch->first_hop == kNoNode && is_enabled(Safeguard::kSumsPerPath))
+    batch->first_hop = get_self();
   std::vector<AttemptRequest> requests;
   size_t byte_count = batch->procedure.bytes.size();
   for (RequestCodec codec(services_.transfer, source); !reader.is_at_end();)
@@ -82,12 +84,12 @@ void TaskRelay::accept_attempt(NodeId source, AttemptRequest request) {
 }
 
 const TaskFlowPtr& TaskRelay::obtain_flow(NodeId upstream, const AttemptBatch& batch) {
-  TaskFlowPtr& flow = flows_[{batch.group, upstream}];
+  TaskFlowPtr& flow = flows_[{batch.group, upstream, batch.first_hop}];
   if (flow) return flow;
   if (upstream != get_self()) services_.endpoint.watch_peer(upstream);
   return flow = std::make_shared<TaskFlow>(
-             TaskFlow{batch.group, upstream, batch.account->get_level(), ++flow_count_,
-                      services_.endpoint.get_now(),
+             TaskFlow{batch.group, upstream, batch.first_hop, batch.account->get_level(),
+                      ++flow_count_, services_.endpoint.get_now(),
                       ReportBuffer(batch.is_sum && upstream != get_self() &&
                                    is_enabled(Safeguard::kPartialSums)),
                       batch.is_pinned, batch.account->is_interactive()});
@@ -108,7 +110,7 @@ void TaskRelay::handle_flush() {
         !flow->unplaced_requests.empty())
       continue;
     if (flow->upstream != get_self()) services_.endpoint.unwatch_peer(flow->upstream);
-    flows_.erase({flow->group, flow->upstream});
+    flows_.erase({flow->group, flow->upstream, flow->first_hop});
   }
   forward_placed_attempts();
   for (const NodeId node : sender_.flush_frames()) {

@@ -4,6 +4,7 @@
 #include <boost/unordered_map.hpp>
 #include <deque>
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "cluster/tasks/attempt_sender.h"
@@ -22,7 +23,7 @@ namespace alate {
 /// sent.
 ///
 /// Invariants:
-/// 1. An attempt follows one path, and a relay never sends it again.
+/// 1. An attempt follows one path, which its report follows back, and a relay never sends it again.
 /// 2. Until it is adopted or cancelled, the caller gets exactly one final report for it.
 /// 3. No relay, and no failure of one, ends a direct attempt.
 /// 4. The relays forget an attempt only after the caller has adopted it.
@@ -58,7 +59,7 @@ class TaskRelay final : public Service {
   void add_attempt(AttemptRequest request) { accept_attempt(get_self(), std::move(request)); }
   /// Places the added attempts of a new group now, so that TaskAdmission sees at once if they must
   /// wait. May call Caller::supply_attempts.
-  void place_group(GlobalId group) { place_attempts(flows_.at({group, get_self()})); }
+  void place_group(GlobalId group) { place_attempts(flows_.at({group, get_self(), kNoNode})); }
   /// Forgets the attempt, and cancels it unless it is direct.
   void remove_attempt(const AttemptId& id);
   /// Watches `executor` for the attempt from now on. Returns false if it has a final report.
@@ -152,7 +153,8 @@ class TaskRelay final : public Service {
   /// How often each node is a route's upstream node or next hop, so that the end of an epoch with
   /// any other needs no scan. Never zero.
   boost::unordered_flat_map<NodeId, size_t> route_counts_;
-  std::map<std::pair<GlobalId, NodeId>, TaskFlowPtr> flows_;  // By group and upstream node.
+  /// By group, upstream node and first hop.
+  std::map<std::tuple<GlobalId, NodeId, NodeId>, TaskFlowPtr> flows_;
   uint64_t flow_count_ = 0;
   std::vector<TaskFlowPtr> flows_to_flush_;
   std::vector<AttemptRequest> placed_requests_;  // Each has an executor, and no next hop yet.

@@ -176,6 +176,7 @@ constexpr SafeguardCase kCases[] = {
     {"PartialSums", kPartialSums, "TaskSums.ReachTheClientAsOnePart"},
     {"DisjointSummands", kDisjointSummands,
      "TaskSums.CountEachTaskOnceWhenHedgesRaceWithPartialSums"},
+    {"SumsPerPath", kSumsPerPath, "TaskSums.CompleteWhenAClientChangesItsEntryInALargeCluster"},
     {"SummandReplacement", kSummandReplacement,
      "TaskSums.CountEachTaskOnceWhenHedgesRaceWithPartialSums"},
     {"PartialSumCheck", kPartialSumCheck,

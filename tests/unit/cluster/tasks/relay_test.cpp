@@ -285,6 +285,23 @@ TEST(TaskSums, AreMergedByTheCallerAsTheyArrive) {
   EXPECT_LT(std::ranges::count_if(sum.group->tasks, has_result), 300);
 }
 
+// With over 16 executors, the attempts from two entries can pass through the same second relay.
+TEST(TaskSums, CompleteWhenAClientChangesItsEntryInALargeCluster) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    TaskCluster cluster(20, 0, seed);
+    SimulatedNetwork& network = cluster.network;
+    SimulatedNode& entry = find_entry(cluster).node;
+    for (TaskNode* server : cluster.servers) server->max_extra_time = 500ms;
+    const Sum sum = submit_sum(cluster, {}, 8000);
+    network.run_for(network.draw_duration(1ms, 4ms));
+    network.pause_node(entry);
+    network.run_for(1500ms);
+    if (seed % 2 == 0) network.resume_node(entry);
+    expect_correct_sum(cluster, sum, 20s);
+  }
+}
+
 TEST(TaskSums, CountEachTaskOnceWhenHedgesRaceWithPartialSums) {
   size_t hedged_run_count = 0;
   for (uint64_t seed = 1; seed <= 1200; ++seed) {
