@@ -98,9 +98,12 @@ void ProcessGroups::add_member(const std::string& name, GlobalId pid,
 void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
                                   std::function<void()> on_done) {
   const bool keeps_version = is_enabled(Safeguard::kGroupLeaveVersion);
-  publish_tombstone(name,
-                    {pid, {kNoNode, keeps_version ? signal_service_.get_route(pid).version : 0}},
-                    std::move(on_done));
+  const uint64_t version = keeps_version ? signal_service_.get_route(pid).version : 0;
+  // The arrival did not wait for the announcement, without which lookups miss this tombstone.
+  const bool needs_announcement = on_done && version > 0;
+  if (needs_announcement) on_done = make_completion_barrier(2, std::move(on_done));
+  publish_tombstone(name, {pid, {kNoNode, version}}, on_done);
+  if (needs_announcement) announce_self(std::move(on_done));
 }
 
 void ProcessGroups::record_departure(const std::string& name, const Location& location) {

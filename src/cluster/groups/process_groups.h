@@ -19,9 +19,9 @@ namespace alate {
 ///    joined a group. It gets them in one request from the group's registrar, which is only a
 ///    cache: whichever nodes the registrar does not cover are asked directly.
 /// 2. A member that migrates leaves a record of its new route, which outlives every lookup. A
-/// lookup
-///    that has not seen the member follows that route, which also commits the migration there.
+///    lookup that has not seen the member follows that route, which commits the migration there.
 /// 3. A migrated member that leaves records its version, which overrides its former nodes' records.
+///    The leave completes only once every reachable server lists the member's node as a source.
 /// 4. A node that fails to answer may have had such a record, so the lookup starts again.
 /// 5. A lookup that reaches no server, or under half of the live ones, has no result.
 class ProcessGroups final : public Service {

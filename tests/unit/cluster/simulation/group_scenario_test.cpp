@@ -120,6 +120,15 @@ TEST_F(GroupScenario, LeaveOverridesAFormerNodesRecord) {
   EXPECT_EQ(list_members(first_client_).value_or(Members{pid}).count(pid), 0);
 }
 
+TEST_F(GroupScenario, LeaveOnAnUnannouncedClientOverridesAFormerNodesRecord) {
+  const GlobalId pid = create_member(second_client_);
+  fill_cache();
+  for (const NodeId client : {first_client_, second_client_}) stall_links_to_servers(client);
+  migrate_process(pid, first_client_);
+  set_membership(pid, false);
+  EXPECT_EQ(list_members(get_server(0)), Members());
+}
+
 TEST_F(GroupScenario, PartitionBetweenServersHidesNoMemberFromAClient) {
   const Members expected{create_member(get_server(0)), create_member(get_server(1))};
   fill_cache();
