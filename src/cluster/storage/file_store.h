@@ -93,6 +93,9 @@ class FileStore {
   class Write;
   class Lookup;
 
+  /// Reads again if the replicas of `record` have been replaced during the read.
+  void read_latest_content(const std::string& key, const FileRecord& record,
+                           const ReadCallback& on_done);
   void read_replica(const std::string& key, const FileRecord& record, std::vector<Replica> replicas,
                     const std::string& reasons, const ReadCallback& on_done);
 

@@ -243,6 +243,29 @@ TEST(Durability, WritesLeaveANodeThatRegainsTheCatalogBeforeTheOtherMachines) {
   EXPECT_EQ(outcomes, std::vector<std::string>(40, "stored"));
 }
 
+TEST(Durability, ReadSucceedsIfTheReplicasMoveAfterItsLookup) {
+  DurableCluster cluster(3);
+  ASSERT_FALSE(cluster.put_value());
+  ASSERT_TRUE(cluster.wait_for_replicas(3));
+  for (TaskNode* server : cluster.servers)
+    cluster.network.stall_link(cluster.client->get_id(), server->get_id(), 1s);
+  const auto result = cluster.wait_for_result<FileStore::ReadResult>([&](auto on_done) {
+    cluster.client->storage.get_files().read_file("dataset/a", on_done);
+    cluster.network.run_for(500ms);
+    FileRecord record = list_file_records(cluster.storage).at("dataset/a");
+    const UploadId upload_id{1, 2};
+    for (Replica& replica : record.replicas) replica.upload_id = upload_id;
+    for (const std::string& machine : cluster.list_replicas()) {
+      const Bytes content = cluster.get_replica_content(machine);
+      cluster.storage.drives.at(machine).files[get_replica_path(upload_id)] = content;
+    }
+    cluster.write_catalog("file/dataset/a", record.encode());
+  });
+  ASSERT_TRUE(std::holds_alternative<FileContent>(result)) << std::get<Failure>(result).message;
+  EXPECT_EQ(std::get<FileContent>(result).record.revision,
+            list_file_records(cluster.storage).at("dataset/a").revision);
+}
+
 class UploadTest : public testing::Test {
  protected:
   bool commit_upload() {
