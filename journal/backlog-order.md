@@ -41,6 +41,19 @@ Decommissioning counted the barrier's key as an unreadable record with a replica
 Seed 30060163 of 038a3c1 still failed once a leaving server announced its members. The server skipped those that it had informed
 while gossip listed it, and they had not recorded it as a source. It now informs them again.
 
+## A group listed a former member
+
+In seed 33163720 of 6d67f3b, a member migrated to a client just after a split, and left its group there. An arrival does not wait for the
+client's announcement, and the client had no subscribers, so the leave returned at once. The registrar on the other side did not know
+the client, and used its copy of the former node's records for up to 1.5 s more. The leave of a migrated process now waits for the
+announcement, as a join does. Test: `LeaveOnAnUnannouncedClientOverridesAFormerNodesRecord`.
+
+## A read outlasted its record
+
+In seed 33045443 of 6d67f3b, the read of a job's result overlapped a crash. Meanwhile the record went from revision 45 to 71, and two of its
+three replicas moved to other stores. A failed `read_file` now looks the record up again, and repeats the read if the revision is higher.
+Test: `ReadSucceedsIfTheReplicasMoveAfterItsLookup`. `DatasetLoader` calls `read_content` with its own record, and does not get this retry.
+
 ## Open
 
 | Seed | Report | Finding |
@@ -50,6 +63,11 @@ while gossip listed it, and they had not recorded it as a source. It now informs
 | 32056942 of aac7c5c | The same | It follows a power loss and a split. Not diagnosed. |
 | 32051341 of aac7c5c | A cell operation failed during a rolling restart | The request was in flight when the drained former home exited, and raised node-down with the outcome `unknown`. Why the drain did not wait for it is not known. |
 
-With all of these fixes, on a branch before 01b587c, 6 of 163,600 seeds from 33000000 failed. Three have reports from the table. In 33045443,
-the read of a job's result failed after one crash, because the other two replicas were missing; later reads succeeded. The rebalancer may have moved
-them during the read, which is unconfirmed. 33063366 (the member lists did not converge) and 33163720 (a group listed a former member) are not diagnosed.
+With all of these fixes, on a branch before 01b587c, 6 of 163,600 seeds from 33000000 failed. They replay on 6d67f3b. Two are fixed above, and these are the others.
+
+| Seed | Report | Finding |
+| --- | --- | --- |
+| 33022812 | A cell operation failed during a rolling restart | A holder sent a request 27 ms before it received the notice of the move. Its acknowledgement of the notice overtook the request, and the former home exited without having handled it. A fix needs a reply to the notice, which the holder sends once its requests to the former home are answered. |
+| 33139019 | A request got no answer | As 30054828: after a power loss, the caller's client rejoined only after the check. `is_seeking_server` has since been added for that case, but the seed does not replay with it. |
+| 33095805 | A live process is unreachable | As 31005670: the pid's home was a stopped client, and a restarted server found the new route only 3.5 s into the check. |
+| 33063366 | The member lists did not converge | Of three servers, n1 was reported down during a split, and both others restarted before it refuted that. It probed only their former ids, and the new servers do not contact one that their admission lists as down. A real node's `Joiner` resolves its seeds again while they are down, which the simulator does not model for servers. |
