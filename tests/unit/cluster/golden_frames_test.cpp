@@ -67,7 +67,7 @@ class FrameSurvey {
   std::string get_kind(const ObservedFrame& frame) {
     ByteReader reader(frame.payload);
     const int type = reader.read_byte();
-    const std::string kind = fmt::format("{}/{}", static_cast<int>(frame.service), type);
+    std::string kind = fmt::format("{}/{}", static_cast<int>(frame.service), type);
     if (frame.service != ServiceId::kRequests) return kind;
     std::string& method =
         methods_[{type == 0 ? frame.source : frame.destination, reader.read_varint()}];
