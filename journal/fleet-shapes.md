@@ -95,3 +95,46 @@ At ten times the arrival rates, for 15 s:
 With the first build at 60 times the rates, the machines were 35% idle, with each executor at 140% CPU. The flat profile showed only tree lookups, and I first blamed the containers. Call stacks showed that
 a quarter of the executor's time was the pacer, retrying attempts whose windows were still full. That work grew with the backlog. Afterwards the profile is flat, and
 the executor's lock still bounds the rate.
+
+Later builds were worse again on the same machines, and I did not establish whether that is a regression or the hosts' speed:
+
+| Commit | Multiple | Seconds | Desk VaR | Jobs completed per second |
+| --- | --- | --- | --- | --- |
+| fbb8009 | 5 | 15 | 128 / 738 | 94-97 |
+| 379b0b0 | 5 | 30 | 710 / 13,862 | 60-111 |
+| 379b0b0 | 10 | 30 | 28,097 / 45,773 | 24-42 |
+| 046c9f2, with the seed of the table above | 10 | 15 | 6,077 / 17,397 | 104-152 |
+
+A burst of 10 s at 30 times the rates took 40 and 55 s to drain on two sets of machines, with as few as 46-48 completions per second. Part of that dip is the policy: jobs with similar service take turns,
+so most finish together at the end. In the second run, 46% of the executors' samples were protocol work, of which 7 points scanned routes for silence. The servers were 18-30% idle, and the clients' machine
+had 285 runnable threads and 50% system time. Not tried: admitting a bounded number of jobs per executor, oldest first; probing less often under load; and carrying a range of tasks as one attempt.
+
+## A sum that never finished
+
+In the headroom run (c84c407), one `dataset-sum` of 20,000 tasks never finished, with no fault. Twelve clients that only repeated such sums had 2 hangs in about 3,200.
+
+Above 16 executors there is a second level of relays. A client changes its entry when that is briefly silent, so one sum's attempts could reach a second relay from two entries. The executor saw
+one upstream node and merged them all. The second relay sent the partial sum to one entry, and forgot the attempts of both. If that entry was down, or had cancelled its own attempts, it dropped the sum, and the
+other entry waited for ever. The simulator's sum tests had at most 8 servers.
+
+| Option | Assessment |
+| --- | --- |
+| Rerun the tasks of a mixed sum | Loses work after every change of entry |
+| Send the sum along each path | The second copy spoils whatever it is merged with |
+| A batch names its first hop, and a flow is keyed by it | Built: 8 bytes per frame, and paths never mix |
+
+My first test paused the entry for 15-60 ms and passed without the fix. With 8,000 tasks and a pause of 1.5 s, 4 of 12 seeds hang without it. With the fix, the 40 machines completed 2,638 sums without a hang, which
+is too few to prove anything by itself.
+
+## Final runs
+
+| Figures in docs/performance.md | Commit |
+| --- | --- |
+| Calm, 120 s: desk 95 / 375 and 103 / 564, on servers that had been through an overload. One user, the simplest shape, the slow link, the restart | 379b0b0 |
+| Calm, 60 s with a burst of 3 s, after a restart: desk 71 / 243 | 046c9f2 |
+| Faults | 9606265 |
+| One node per machine; headroom | c84c407 |
+| Storing the shards; jobs meanwhile | 4366873; 5cdb4a9 |
+
+3b9b738 stored the shards in 64 s, without disks. One node per machine took about 330 s in two attempts, since the benchmark has one writer per node, and its default `--max-memory` refused a put after
+about 1,050 shards. On 150 machines of one core, the tunnel of the one machine that I examined had used nearly as much CPU time as its node. There nearly every tick is a packet, which is the likely cause of that collapse.
