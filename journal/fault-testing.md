@@ -170,3 +170,99 @@ violations. In the other, every node crashed in an incremental build during whic
 | A returned job may be reported as running, and under pair partitions its result may be withdrawn. | Too weak: it hid the `job-log` defect above. A scripted test and the fault test cover that case. |
 | Leaked attempts are not checked with jobs and a crash, nor leaked blobs with jobs or datasets. | No guarantee depends on them, but such leaks are untested. |
 | The test of stalled threads no longer requires that no third call starts. | Slightly weaker: it waits for a count of two, which a rising count can pass. |
+
+## The third check
+
+A third model that had written none of the runtime repeated the check after durable storage, relays, sums and validated reads had been
+added. It then wrote the two fixes for restarts below, which have had no independent reader.
+
+150 nodes on 8 virtual machines of 4 cores carried the fleet load with **shards of 2 MB, not 20**, and 4 recording clients. After 200 s a
+second driver took over, with 100 clients, the same arrivals, and no ticks or background loads. A script outside the repository added
+sums of 64 to 500 tasks in which each task owns one element, maps that read a setting, 200 effects per map, and calls that need the catalog.
+
+| Seconds | Faults |
+| --- | --- |
+| 8-38 | Pause of an executor (7 s), kill of a router, pause of a router (6 s), pause of a machine (7 s) |
+| 45-91 | Partitions of 7 s: one machine, one-way out, one-way in, one pair of machines |
+| 97-109 | A round trip of 30-40 ms and 2% loss each way |
+| 113-135 | Kill of 4 nodes (7 s), power loss on one machine (7 s) |
+| 146-198 | Drain (25 s), stop and start of a machine; SIGTERM of another's executor; a machine returns with a disk that is 55 s old |
+| 208-250 | Pause of every etcd (15 s); the servers split into four pairs that all clients reach (12 s) |
+| 263-301 | Power loss on all machines; 18 s after their start, one disk is wiped, and every replica and marker of another is corrupted |
+
+### What it found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A dropped dataset was listed again (local seed 9210). | A paused coordinator finished a put that the caller had retried elsewhere, and so restored the dataset. | A put commits over a tombstone only after its caller confirms that attempt. |
+| After the power loss, no cluster formed. | Each machine had `--join` with the others, and waited for their admission. | A former member proceeds after 3 s. All were up in 4.2 s. |
+| Connected clients found the restarted servers only 27 s later, and an idle one took over 4 minutes. | A client tried its addresses only after all 150 former nodes had timed out. | It tries them while a failed subscription has not been replaced. |
+| Maps over datasets failed while the servers were split, and once as a one-way partition healed. | The client's first relay reached no holder. | The client then places the task itself. This fixes only a part: see below. |
+| `job-result` raised node-down during the failure of one machine. | Its lookup is a transaction without writes, which was not resent to another server. | It is, and a client leaves a silent server after 1.5 s. |
+| Without a quorum, puts raised after up to 11.3 s. | They first waited for unreachable stores. | A put has a timeout of 4.5 s without a quorum. A few still take longer. |
+
+### Exceptions in the checkers
+
+| Exception | Change |
+| --- | --- |
+| Datasets and jobs were listed only after the last fault. | They are listed after every round, and a failed listing or drop must raise within 5 s. |
+| A drop excused a missing dataset even in earlier listings. | Only in later ones. |
+| A map that raised `not-applied` was not checked for effects. | It is. |
+| A pause of the client excused a failed map, and so did holders that were unknown or had long been restarted. | They do not. |
+| No sum had over 12 tasks, so relays hardly added. | Every second one has 200. |
+| New: a process that uses a cell of its own client need not get a report within 5 s. | docs/guarantees.md says that it waits. Links and monitors are still timed. |
+| Unchanged: any recent fault excuses a stale group, and a node-down of a task or a migrating process. | The first never applied in the runs in which it was counted. |
+
+### Second reading of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| A small map with a paused holder may take 20 ms instead of 10. | Weaker, because the system is slower: tasks no longer start on both holders, so the first map takes 14 ms. The test now allows 15 ms for that map and 3 ms for later ones, for either holder. |
+| The test of draining every node waits 1 s before it counts the holders. | The wait could hide too few holders. That is now checked before it. |
+| The busy node reports a full load. | Needed, as a relay does not know the client's pinned tasks. The test now makes each server the busy one, the first relay included. |
+| A test of a home's failure replaces that of the notice about read loops. | Right: the notice is gone, and `validated_reads_test.scm` covers the reads. |
+| The count of descriptors omits Unix sockets. | It hid one leaked etcd connection per client. The total is bounded again. |
+| The flooding senders of a paused node start at once. | As strict: the load and the assertions are the same. |
+
+### Wrong alarms
+
+- Run 1 had 3 acknowledgements "before the mailbox". All three receivers migrated, and the script corrected a time from the former
+  machine by the clock offset of the new one. That is inferred; later runs synchronized the clocks instead, and had none.
+- Run 2 had 762 ordering violations, all in its first 17 s. The synchronization stepped one clock by 39 ms at that time.
+
+### Results
+
+| Run | Commit | False node-downs | Slowest report | Fleet jobs of the first driver: wrong / failed / all | Of the second |
+| --- | --- | --- | --- | --- | --- |
+| 1 | ad84e64 | 157 | not separated from waits for a client | no report | did not start |
+| 2 | 78b28c2 | 5; the first driver ended at 142 s | 3.75 s | 0 / 1 / 4,382 | no report |
+| 3 | e2a1253 | 117 | 4.19 s | 0 / 3 / 4,345 | 0 / 155 / 2,752 |
+| 4 | 65cc2e9 | 610 | 5.02 s | 0 / 0 / 4,084 | 0 / 158 / 2,755 |
+
+Run 4 is the last. Later commits have not been checked on real machines.
+
+| Guarantee | Checked | Violations |
+| --- | --- | --- |
+| Message order, and structural equality | 494,460 recorded messages and 22.4 million in streams | 0 |
+| Proxies | 747,804 operations that returned and 17,316 that did not | 0 |
+| Migration | 41,459 that returned and 1,427 that did not | 0 |
+| Failure reports | 4,954 timed reports | 1 after 5.02 s; 610 operations with a false node-down; 5 spawns that never started although no injected fault explains it |
+| A cell shared by 20,000 processes | 13 rounds. The load on its home was not measured. | 0 |
+| A cyclic graph of 50 MB | 101 sends. The servers grew from 13 to 20 GB under all loads, so this does not show flat memory. | 0 |
+| New symbols and code on every node | 51 rounds | 0 |
+| Durability, also with an old, an empty and a corrupt disk | 5,551 confirmed puts and submissions, 6,224 reads, 95 listings. Votes were not observed. | 0 |
+| One value per name, and one outcome per job | 7,742 operations on contended names, and those reads | 0 |
+| Maps and finished jobs without a quorum | 2,588 maps and 1,165 reads over the whole run, and the fleet jobs | 0 while etcd was paused; 3 maps and 149 fleet jobs failed while the servers were split |
+| Node-down within 5 s without a quorum, and never "empty" | Every catalog call during three outages | No wrong answer. At least 3 puts or submissions raised after 5.4-8.6 s, and `job-result` after up to 6.4 s. |
+| No result lost or added twice, and no stale setting | 6,586 maps and sums that returned, of which 2,726 read a setting | 0 |
+| Effects once | 1,279 maps and jobs | 0 |
+
+Not fixed:
+
+- Live nodes are reported as down, mostly after a pause or partition and during a drain. In run 4 one that is no executor stayed
+  down for 75 s after its machine's pause. The cause is unknown. The machines were saturated, and in a profile a resumed executor got 0.3 cores.
+- A map can fail with "no replica is readable" although its client reaches every holder. From the code, untested: a task's fourth
+  attempt may run on a node that is no holder, and a failed fetch there is final.
+- Under these faults and the added load, desk VaR took 731 ms at the median and 27.7 s at p99. Single maps took up to 48 s, and
+  puts that succeeded up to 42 s (run 3).
+- In run 3 a node logged `replica_damaged` 12 s after its pause, with no damage injected. Nothing was lost, and the cause was not examined.
