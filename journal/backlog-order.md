@@ -47,6 +47,7 @@ In seed 33163720 of 6d67f3b, a member migrated to a client just after a split, a
 client's announcement, and the client had no subscribers, so the leave returned at once. The registrar on the other side did not know
 the client, and used its copy of the former node's records for up to 1.5 s more. The leave of a migrated process now waits for the
 announcement, as a join does. Test: `LeaveOnAnUnannouncedClientOverridesAFormerNodesRecord`.
+A more general wait has since [replaced this one](former-group-members.md).
 
 ## A read outlasted its record
 

@@ -12,6 +12,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
+enum class FrameType : uint8_t {
+  kAnnouncement,    // The sender has members, and gossip does not list it.
+  kConfirmArrival,  // Followed by the member's Location and the group name.
+};
+
 constexpr std::string_view kLookupMethod = "groups.lookup";
 constexpr Duration kLookupTimeout = 20s;
 constexpr Duration kTombstoneLifetime = kLookupTimeout + 10s;
@@ -76,7 +81,8 @@ ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, Request
       membership_(membership),
       requests_(requests),
       signal_service_(signal_service),
-      cache_(endpoint) {
+      cache_(endpoint),
+      arrival_table_(endpoint) {
   endpoint.register_service(ServiceId::kGroups, *this);
   requests.register_method(std::string(kLookupMethod),
                            std::bind_front(&ProcessGroups::answer_lookup, this));
@@ -85,8 +91,9 @@ ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, Request
 void ProcessGroups::add_member(const std::string& name, GlobalId pid,
                                std::function<void()> on_done) {
   if (on_done) on_done = make_completion_barrier(2, std::move(on_done));
-  cache_.publish_record(
-      name, {pid, {endpoint_.get_node_id(), signal_service_.get_route(pid).version}}, on_done);
+  const uint64_t version = signal_service_.get_route(pid).version;
+  if (!on_done && version > 0) arrival_table_.add_arrival(name, pid, version);
+  cache_.publish_record(name, {pid, {endpoint_.get_node_id(), version}}, on_done);
   const Member& self = membership_.get_self();
   const bool is_unlisted = self.is_client || self.state == MemberState::kLeaving;
   // The servers that listed this one by gossip no longer do once it is leaving.
@@ -99,15 +106,18 @@ void ProcessGroups::remove_member(const std::string& name, GlobalId pid,
                                   std::function<void()> on_done) {
   const bool keeps_version = is_enabled(Safeguard::kGroupLeaveVersion);
   const uint64_t version = keeps_version ? signal_service_.get_route(pid).version : 0;
-  // The arrival did not wait for the announcement, without which lookups miss this tombstone.
-  const bool needs_announcement = on_done && version > 0;
-  if (needs_announcement) on_done = make_completion_barrier(2, std::move(on_done));
+  if (on_done) on_done = make_completion_barrier(2, std::move(on_done));
   publish_tombstone(name, {pid, {kNoNode, version}}, on_done);
-  if (needs_announcement) announce_self(std::move(on_done));
+  if (on_done) arrival_table_.call_when_confirmed(name, pid, version, std::move(on_done));
 }
 
 void ProcessGroups::record_departure(const std::string& name, const Location& location) {
-  publish_tombstone(name, location, nullptr);
+  const auto arrive = make_completion_barrier(2, [this, name, location] {
+    endpoint_.send_frame(location.route.node, ServiceId::kGroups,
+                         encode_fields(FrameType::kConfirmArrival, location), Lane::kNormal, name);
+  });
+  publish_tombstone(name, location, arrive);
+  arrival_table_.call_when_confirmed(name, location.pid, location.route.version, arrive);
 }
 
 void ProcessGroups::publish_tombstone(const std::string& name, const Location& record,
@@ -131,7 +141,8 @@ void ProcessGroups::announce_self(std::function<void()> on_done) {
   std::erase_if(servers, [this](NodeId server) { return informed_servers_.contains(server); });
   const auto arrive = make_completion_barrier(servers.size(), std::move(on_done));
   for (const NodeId server : servers) {
-    if (is_unlisted_with_members_) endpoint_.send_frame(server, ServiceId::kGroups, {});
+    if (is_unlisted_with_members_)
+      endpoint_.send_frame(server, ServiceId::kGroups, encode_fields(FrameType::kAnnouncement));
     endpoint_.call_when_acknowledged(server, [this, server, arrive](bool is_acknowledged) {
       if (is_acknowledged) informed_servers_.insert(server);
       is_acknowledged || membership_.is_down(server) ? arrive() : announce_self(arrive);
@@ -258,6 +269,14 @@ bool ProcessGroups::has_enough_servers(const Lookup& lookup) const {
 
 bool ProcessGroups::has_heard_from_clients() const {
   return endpoint_.get_now() - last_change_time_ > kFailureTimeout;
+}
+
+void ProcessGroups::handle_frame(NodeId source, ByteView payload) {
+  ByteReader reader(payload);
+  if (read_enum(reader, FrameType::kConfirmArrival) == FrameType::kAnnouncement)
+    return add_client(source);
+  const auto [pid, route] = reader.read_fixed<Location>();
+  arrival_table_.confirm_arrival(std::string(reader.get_remaining()), pid, route.version);
 }
 
 void ProcessGroups::handle_peer_exit(NodeId peer) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/groups/arrival_table.h"
 #include "cluster/groups/group_cache.h"
 #include "cluster/request_service.h"
 #include "cluster/routing/signal_service.h"
@@ -21,7 +22,8 @@ namespace alate {
 /// 2. A member that migrates leaves a record of its new route, which outlives every lookup. A
 ///    lookup that has not seen the member follows that route, which commits the migration there.
 /// 3. A migrated member that leaves records its version, which overrides its former nodes' records.
-///    The leave completes only once every reachable server lists the member's node as a source.
+///    A lookup may not reach that record, so the leave also waits until its arrival is confirmed.
+///    The former node confirms it once the departure is complete and its own arrival is confirmed.
 /// 4. A node that fails to answer may have had such a record, so the lookup starts again.
 /// 5. A lookup that reaches no server, or under half of the live ones, has no result.
 class ProcessGroups final : public Service {
@@ -41,8 +43,7 @@ class ProcessGroups final : public Service {
 
   void list_members(const std::string& name, MembersCallback on_done);
 
-  /// A client announces that it has members.
-  void handle_frame(NodeId source, ByteView /*payload*/) override { add_client(source); }
+  void handle_frame(NodeId source, ByteView payload) override;
   void handle_peer_exit(NodeId peer) override;
   void handle_peer_reachable(NodeId peer) override;
   void handle_member_change(const Member& member) override;
@@ -76,6 +77,7 @@ class ProcessGroups final : public Service {
   RequestService& requests_;
   SignalService& signal_service_;
   GroupCache cache_;
+  ArrivalTable arrival_table_;
   std::set<NodeId> clients_;           // On a server: those with members. They are watched.
   std::set<NodeId> informed_servers_;  // Those that list this node as a source.
   Instant last_change_time_ = endpoint_.get_now();  // Of this node's own membership record.

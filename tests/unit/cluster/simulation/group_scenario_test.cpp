@@ -43,6 +43,15 @@ class GroupScenario : public ScriptedScenario {
     network_.run_for(5s);
   }
 
+  /// Returns once `client` and the servers consider each other down.
+  void partition_from_servers(NodeId client) {
+    for (size_t index = 0; index < simulation_.get_server_count(); ++index) {
+      network_.partition_pair(client, get_server(index));
+    }
+    EXPECT_EQ(list_members(client), std::nullopt);
+    network_.run_for(5s);
+  }
+
   void stall_links_to_servers(NodeId source) {
     for (size_t index = 0; index < simulation_.get_server_count(); ++index) {
       network_.stall_link(source, get_server(index), 200ms);
@@ -120,11 +129,62 @@ TEST_F(GroupScenario, LeaveOverridesAFormerNodesRecord) {
   EXPECT_EQ(list_members(first_client_).value_or(Members{pid}).count(pid), 0);
 }
 
+TEST_F(GroupScenario, ExitOverridesAFormerNodesRecord) {
+  const GlobalId pid = create_member(second_client_);
+  const Members expected{create_member(first_client_)};
+  fill_cache();
+  stall_links_to_servers(second_client_);
+  migrate_process(pid, first_client_);
+  simulation_.run_process(
+      pid, [](ModelNode& node, ModelProcess& process) { node.exit_process(process); });
+  EXPECT_EQ(list_members(first_client_), expected);
+}
+
 TEST_F(GroupScenario, LeaveOnAnUnannouncedClientOverridesAFormerNodesRecord) {
   const GlobalId pid = create_member(second_client_);
   fill_cache();
   for (const NodeId client : {first_client_, second_client_}) stall_links_to_servers(client);
   migrate_process(pid, first_client_);
+  set_membership(pid, false);
+  EXPECT_EQ(list_members(get_server(0)), Members());
+}
+
+TEST_F(GroupScenario, LeaveOnAnUnreachableNodeWaitsForTheDeparture) {
+  const GlobalId pid = create_member(second_client_);
+  partition_from_servers(first_client_);
+  list_members(get_server(0));
+  network_.run_for(1s);
+  stall_links_to_servers(second_client_);
+  migrate_process(pid, first_client_);
+  ASSERT_EQ(world_.last_nodes.at(pid), first_client_);
+  const Instant start = network_.get_now();
+  set_membership(pid, false);
+  EXPECT_LT(network_.get_now() - start, 1s);
+  EXPECT_EQ(list_members(get_server(0)), Members());
+  network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, LeaveWaitsForTheDeparturesFromAllFormerNodes) {
+  const NodeId destination = simulation_.add_client();
+  const GlobalId pid = create_member(second_client_);
+  network_.run_for(1s);
+  partition_from_servers(destination);
+  fill_cache();
+  stall_links_to_servers(second_client_);
+  migrate_process(pid, first_client_);
+  migrate_process(pid, destination);
+  ASSERT_EQ(world_.last_nodes.at(pid), destination);
+  set_membership(pid, false);
+  EXPECT_EQ(list_members(get_server(0)), Members());
+  network_.heal_partitions();
+}
+
+TEST_F(GroupScenario, LeaveCompletesIfTheFormerNodeCrashes) {
+  const GlobalId pid = create_member(second_client_);
+  fill_cache();
+  stall_links_to_servers(second_client_);
+  migrate_process(pid, first_client_);
+  network_.crash_node(get_node(second_client_).get_node());
   set_membership(pid, false);
   EXPECT_EQ(list_members(get_server(0)), Members());
 }
