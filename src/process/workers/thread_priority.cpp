@@ -41,6 +41,10 @@ void ThreadPriority::attach_thread() {
 
 Duration ThreadPriority::read_cpu_time() const { return get_thread_cpu_time(cpu_clock_); }
 
+bool ThreadPriority::is_in_idle_class() const {
+  return sched_getscheduler(thread_id_) == SCHED_IDLE;
+}
+
 bool ThreadPriority::may_enter_idle_class(Instant now) const {
   static const bool kCanLeave = can_leave_idle_class();
   return kCanLeave && now >= normal_until_.load();
@@ -60,7 +64,7 @@ void ThreadPriority::impose_idle_class(Instant now) {
 }
 
 void ThreadPriority::restore_normal_class(Instant now) {
-  if (sched_getscheduler(thread_id_) != SCHED_IDLE || !may_enter_idle_class(Instant::max())) return;
+  if (!is_in_idle_class() || !may_enter_idle_class(Instant::max())) return;
   normal_until_ = now + kRestorationDuration;
   set_scheduling_class(thread_id_, SCHED_OTHER);
 }

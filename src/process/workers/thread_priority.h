@@ -17,6 +17,7 @@ class ThreadPriority {
   /// The worker calls this before any other method is used.
   void attach_thread();
   Duration read_cpu_time() const;
+  bool is_in_idle_class() const;
 
   /// Only for the worker itself.
   void set_idle_class(bool is_idle, Instant now);
@@ -30,7 +31,7 @@ class ThreadPriority {
  private:
   bool may_enter_idle_class(Instant now) const;
 
-  pid_t thread_id_ = 0;
+  std::atomic<pid_t> thread_id_ = 0;
   clockid_t cpu_clock_ = 0;
   std::atomic<bool> is_idle_ =
       false;  // The class that was last requested, other than by a restoration.

@@ -23,6 +23,8 @@ constexpr Duration kConfirmationInterval = 400us;
 constexpr Duration kBlockedTimeout = 20ms;
 /// A longer stall is batch work, whatever its account has used before.
 constexpr Duration kMaxInteractiveStall = 30ms;
+/// While a worker is in the idle class, the watchdog polls only after this time without a poll.
+constexpr Duration kMaxPollDelay = 50ms;
 constexpr Duration kSpareRetryInterval = 5s;
 constexpr Duration kTrimInterval = 20ms;
 
@@ -149,6 +151,15 @@ void Watchdog::trim_if_over_budget(Instant now) {
 bool Watchdog::poll_if_overdue(Instant now) {
   WorkerPool& pool = runtime_.pool;
   if (!pool.is_poll_overdue(now, kBusyInterval)) return false;
+  // A poll can wait for a lock that a starved worker holds, and only this thread can move that
+  // worker out of the idle class. Usually check_worker or a spare worker resumes polling first.
+  for (Worker* worker : runtime_.workers.get_workers()) {
+    if (worker->get_status().state == WorkerStatus::State::kStopped) continue;
+    ThreadPriority& priority = worker->get_priority();
+    if (!priority.is_in_idle_class()) continue;
+    if (!pool.is_poll_overdue(now, kMaxPollDelay)) return true;
+    priority.restore_normal_class(now);
+  }
   const std::lock_guard guard(poll_mutex_);
   pool.poll_once(now);
   pool.wake_any_worker();  // A parked worker takes over the polling and the timers.

@@ -41,7 +41,7 @@ class Watchdog {
   void relieve_worker(Worker& worker);
   void add_spare_worker(WorkerSlot& slot);
   void trim_if_over_budget(Instant now);
-  /// Returns whether it has polled.
+  /// Returns whether a poll was overdue.
   bool poll_if_overdue(Instant now);
 
   Runtime& runtime_;
