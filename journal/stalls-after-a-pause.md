@@ -45,7 +45,7 @@ which takes seconds while the other nodes of the machine work off their backlogs
 
 **Fix.** While a worker is in the idle class, the watchdog keeps sampling instead of polling. After 50 ms without a poll it restores the class, and then polls.
 
-| | Nodes that all peers reported down over 4 s after the pause, three runs | Reports by only some peers | Longest wait of a watchdog beside a starved worker |
+| | Nodes that all peers reported down, omitting the first 3 to 4 s after the pause, three runs | Reports by only some peers | Longest wait of a watchdog beside a starved worker |
 | --- | --- | --- | --- |
 | Before | 1, 3 and 0 | 0, 0 and 1 | not sampled, 10 s, none |
 | After | 0, 0 and 0 | 0, 0 and 6 | none in any run |
@@ -61,4 +61,4 @@ Options that were not built:
   enter the idle class while the watchdog is already polling, and `Worker::cancel_handoff` makes the watchdog take spin locks. Neither was observed.
 
 Executors with several workers never use the idle class, so this does not explain their reports. The 6 reports in the table, of three nodes that were
-neither paused nor sampled, are also unexplained.
+neither paused nor sampled, came 3.3 to 3.5 s after the pause. Such early reports are also unexplained.
