@@ -55,6 +55,17 @@ In seed 33045443 of 6d67f3b, the read of a job's result overlapped a crash. Mean
 three replicas moved to other stores. A failed `read_file` now looks the record up again, and repeats the read if the revision is higher.
 Test: `ReadSucceedsIfTheReplicasMoveAfterItsLookup`. `DatasetLoader` calls `read_content` with its own record, and does not get this retry.
 
+## A drain did not wait for a held request
+
+In seeds 33022812 of 6d67f3b and 40068054 of 4faf2e6, a holder sent a request just before it received the notice of the cell's move, and
+the former home exited without having handled it. The first guess was packet reordering, but two scripted tests of that passed without
+a fix: a channel ignores an acknowledgement that arrives out of order. A trace of 40068054 showed that `Transfer` held the request at the
+holder while the home downloaded one of its blobs, so the request was not yet in the channel.
+
+A notice now has a reply, which the holder sends once the former home has answered its requests for those cells.
+Test: `DrainWaitsForARequestThatIsHeldForABlob`. The drain still does not wait for a node whose registration has not reached the home,
+and which learns of the move only from a forwarder.
+
 ## Open
 
 | Seed | Report | Finding |
@@ -62,13 +73,12 @@ Test: `ReadSucceedsIfTheReplicasMoveAfterItsLookup`. `DatasetLoader` calls `read
 | 30054828 of 038a3c1 | A request got no answer | After a power loss on all nine servers, a client rejoined only when the simulator gave it the new servers, 40 s later. Until then no registrar knew its process. The answer then arrived. |
 | 31005670 on a branch of c84c407 | A live process is unreachable | The pid's home was a client that had stopped before the sender's node started, so the first send failed. The guarantees allow that, and the check does not. |
 | 32056942 of aac7c5c | The same | It follows a power loss and a split. Not diagnosed. |
-| 32051341 of aac7c5c | A cell operation failed during a rolling restart | The request was in flight when the drained former home exited, and raised node-down with the outcome `unknown`. Why the drain did not wait for it is not known. |
+| 32051341 of aac7c5c | A cell operation failed during a rolling restart | The request was in flight when the drained former home exited, and raised node-down with the outcome `unknown`. That matches 33022812 above, but the seed was not traced again. |
 
-With all of these fixes, on a branch before 01b587c, 6 of 163,600 seeds from 33000000 failed. They replay on 6d67f3b. Two are fixed above, and these are the others.
+With all of these fixes, on a branch before 01b587c, 6 of 163,600 seeds from 33000000 failed. They replay on 6d67f3b. Three are fixed above, and these are the others.
 
 | Seed | Report | Finding |
 | --- | --- | --- |
-| 33022812 | A cell operation failed during a rolling restart | A holder sent a request 27 ms before it received the notice of the move. Its acknowledgement of the notice overtook the request, and the former home exited without having handled it. A fix needs a reply to the notice, which the holder sends once its requests to the former home are answered. |
 | 33139019 | A request got no answer | As 30054828: after a power loss, the caller's client rejoined only after the check. `is_seeking_server` has since been added for that case, but the seed does not replay with it. |
 | 33095805 | A live process is unreachable | As 31005670: the pid's home was a stopped client, and a restarted server found the new route only 3.5 s into the check. |
 | 33063366 | The member lists did not converge | Of three servers, n1 was reported down during a split, and both others restarted before it refuted that. It probed only their former ids, and the new servers do not contact one that their admission lists as down. A real node's `Joiner` resolves its seeds again while they are down, which the simulator does not model for servers. |

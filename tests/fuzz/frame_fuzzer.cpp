@@ -28,7 +28,7 @@ class ProcessServices final : private SignalHost,
         proxies_(host.node.endpoint, host.transfer, *this, [](ProxyRequest&&) {}),
         groups_(host.node.endpoint, host.node.membership, host.node.requests, signal_service_),
         cell_migration_(host.node.endpoint, host.node.membership, host.transfer, references_,
-                        *this) {}
+                        proxies_, *this) {}
 
  private:
   bool has_process(GlobalId pid) override { return pid.serial % 2 == 0; }

@@ -1,29 +1,35 @@
 #include "cluster/migration/cell_migration.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/format_count.h"
+#include "cluster/proxy/proxy_service.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
 
-/// Each is followed by a payload. In a kNotice, the NodeId of the holder precedes that.
-enum class FrameType : uint8_t { kSnapshot, kSuccessors, kNotice };
+/// A kConfirmation has only the serial of a kNotice. The others end with a payload, which in a
+/// kNotice follows its serial and the NodeId of the holder.
+enum class FrameType : uint8_t { kSnapshot, kSuccessors, kNotice, kConfirmation };
 
 constexpr std::chrono::milliseconds kNoticeRetryDelay{100};
+constexpr std::chrono::milliseconds kRequestPollInterval{20};
 /// Differs from that of snapshots, which Transfer may hold, so that a notice is sent at once.
 constexpr uint64_t kNoticeOrderKey = 1;
 
 }  // namespace
 
 CellMigration::CellMigration(Endpoint& endpoint, Membership& membership, Transfer& transfer,
-                             ReferenceService& references, CellMigrationHost& host)
+                             ReferenceService& references, const ProxyService& proxies,
+                             CellMigrationHost& host)
     : endpoint_(endpoint),
       membership_(membership),
       transfer_(transfer),
       references_(references),
+      proxies_(proxies),
       host_(host) {
   endpoint.register_service(ServiceId::kCellMigration, *this);
   references.set_successor_listener([this] {
@@ -101,30 +107,64 @@ void CellMigration::send_notice(const std::shared_ptr<const Notice>& notice) {
                             endpoint_.is_unreachable(notice->holder) &&
                             !membership_.is_down(destination_);
   const NodeId receiver = is_delegated ? destination_ : notice->holder;
-  const auto retry = [this, notice] {
-    endpoint_.start_timer(kNoticeRetryDelay, [this, notice] { send_notice(notice); });
-  };
   // Each attempt grants the successors again, which would outlast the notice.
-  if (endpoint_.is_unreachable(receiver)) return retry();
+  if (endpoint_.is_unreachable(receiver)) return retry_notice(notice);
   const NodeId holder = is_enabled(Safeguard::kNoticeDelegation) ? notice->holder : receiver;
   const Payload payload{.dependencies = {.references = notice->cells}};
-  transfer_.send_payload_frame(receiver, ServiceId::kCellMigration,
-                               encode_fields(FrameType::kNotice, holder), {&payload, 1},
-                               kNoticeOrderKey);
-  endpoint_.call_when_acknowledged(receiver, [this, retry](bool is_acknowledged) {
-    if (is_acknowledged) {
-      --pending_notice_count_;
-    } else {
-      retry();
-    }
-  });
+  const uint64_t serial = ++last_notice_serial_;
+  sent_notices_.emplace(std::pair(receiver, serial), notice);
+  endpoint_.watch_peer(receiver);
+  Bytes header = make_request_header(FrameType::kNotice, serial);
+  ByteWriter(header).write_fixed(holder);
+  transfer_.send_payload_frame(receiver, ServiceId::kCellMigration, std::move(header),
+                               {&payload, 1}, kNoticeOrderKey);
+}
+
+void CellMigration::retry_notice(const std::shared_ptr<const Notice>& notice) {
+  endpoint_.start_timer(kNoticeRetryDelay, [this, notice] { send_notice(notice); });
+}
+
+/// The channel's acknowledgement cannot replace this, because it can overtake an earlier request.
+void CellMigration::confirm_notice(NodeId source, uint64_t serial,
+                                   boost::unordered_flat_set<GlobalId> cells) {
+  if (std::ranges::any_of(proxies_.list_requested_objects(source),
+                          [&](GlobalId object) { return cells.contains(object); })) {
+    endpoint_.start_timer(kRequestPollInterval,
+                          [this, source, serial, cells = std::move(cells)]() mutable {
+                            confirm_notice(source, serial, std::move(cells));
+                          });
+  } else if (!endpoint_.has_exited(source)) {
+    endpoint_.send_frame(source, ServiceId::kCellMigration,
+                         make_request_header(FrameType::kConfirmation, serial));
+  }
+}
+
+void CellMigration::complete_notice(NodeId receiver, uint64_t serial, bool is_confirmed) {
+  const auto notice = sent_notices_.extract({receiver, serial});
+  if (notice.empty()) return;
+  endpoint_.unwatch_peer(receiver);
+  if (!is_confirmed) return retry_notice(notice.mapped());
+  --pending_notice_count_;
+}
+
+void CellMigration::handle_notice(NodeId source, ByteReader& reader) {
+  const uint64_t serial = reader.read_varint();
+  const auto holder = reader.read_fixed<NodeId>();
+  std::vector<BoundReference> cells =
+      transfer_.read_payload(reader, source).dependencies.references;
+  boost::unordered_flat_set<GlobalId> ids;
+  for (const BoundReference& cell : cells) ids.insert(get_handle(cell).get_id());
+  if (holder != endpoint_.get_node_id()) start_notice(holder, std::move(cells));
+  confirm_notice(source, serial, std::move(ids));
 }
 
 void CellMigration::handle_frame(NodeId source, ByteView frame) {
   ByteReader reader(frame);
-  const FrameType type = read_enum(reader, FrameType::kNotice);
-  const NodeId holder = type == FrameType::kNotice ? reader.read_fixed<NodeId>() : kNoNode;
-  Payload payload = transfer_.read_payload(reader, source);
+  const FrameType type = read_enum(reader, FrameType::kConfirmation);
+  if (type == FrameType::kNotice) return handle_notice(source, reader);
+  if (type == FrameType::kConfirmation)
+    return complete_notice(source, reader.read_varint(), /*is_confirmed=*/true);
+  const Payload payload = transfer_.read_payload(reader, source);
   if (type == FrameType::kSnapshot) {
     Payload reply;
     if (!membership_.get_self().is_draining && !payload.dependencies.is_refused)
@@ -132,15 +172,15 @@ void CellMigration::handle_frame(NodeId source, ByteView frame) {
     arrival_count_ += reply.dependencies.references.size();
     transfer_.send_payload_frame(source, ServiceId::kCellMigration,
                                  encode_fields(FrameType::kSuccessors), {&reply, 1});
-  } else if (type == FrameType::kSuccessors) {
-    if (source == departure_.destination) end_departure(payload.dependencies.references);
-  } else if (holder != endpoint_.get_node_id()) {
-    start_notice(holder, std::move(payload.dependencies.references));
+  } else if (source == departure_.destination) {
+    end_departure(payload.dependencies.references);
   }
 }
 
 void CellMigration::handle_epoch_end(NodeId peer) {
   if (peer == departure_.destination && is_enabled(Safeguard::kCellMoveAbort)) end_departure({});
+  for (const uint64_t serial : list_pending_serials(sent_notices_, peer))
+    complete_notice(peer, serial, /*is_confirmed=*/false);
 }
 
 void CellMigration::continue_drain(std::vector<std::string>& remaining) {

@@ -6,10 +6,12 @@
 #include <vector>
 
 #include "cluster/membership/membership.h"
+#include "cluster/pending_requests.h"
 #include "cluster/proxy/references.h"
 
 namespace alate {
 
+class ProxyService;
 class Transfer;
 
 /// The state of some cells, whose writers wait until CellMigrationHost::unlock_cell().
@@ -45,10 +47,11 @@ class CellMigrationHost {
 ///    notifies each node to which it has granted the cell. So no proxy needs the former home again.
 /// 5. A drain waits for those notices, and delegates those for unreachable nodes to the
 /// destination.
+/// 6. A node confirms a notice only once the sender has answered its requests for those cells.
 class CellMigration final : public Service {
  public:
   CellMigration(Endpoint& endpoint, Membership& membership, Transfer& transfer,
-                ReferenceService& references, CellMigrationHost& host);
+                ReferenceService& references, const ProxyService& proxies, CellMigrationHost& host);
 
   /// Starts to move some cells, unless others are moving. Call it repeatedly during a drain.
   void evict_cells(NodeId destination);
@@ -81,17 +84,24 @@ class CellMigration final : public Service {
   void notify_holders();
   void start_notice(NodeId holder, std::vector<BoundReference> cells);
   void send_notice(const std::shared_ptr<const Notice>& notice);
+  void retry_notice(const std::shared_ptr<const Notice>& notice);
+  void handle_notice(NodeId source, ByteReader& reader);
+  void confirm_notice(NodeId source, uint64_t serial, boost::unordered_flat_set<GlobalId> cells);
+  void complete_notice(NodeId receiver, uint64_t serial, bool is_confirmed);
 
   Endpoint& endpoint_;
   Membership& membership_;
   Transfer& transfer_;
   ReferenceService& references_;
+  const ProxyService& proxies_;
   CellMigrationHost& host_;
   NodeId destination_ = kNoNode;
   bool is_moving_ = false;
   Departure departure_{kNoNode};
   std::map<NodeId, boost::unordered_flat_set<GlobalId>> notified_cells_;  // By holder.
-  size_t pending_notice_count_ = 0;
+  PendingRequests<std::shared_ptr<const Notice>> sent_notices_;
+  size_t pending_notice_count_ = 0;  // Includes those that wait for a retry.
+  uint64_t last_notice_serial_ = 0;
   uint64_t arrival_count_ = 0;
 };
 

@@ -30,6 +30,13 @@ void ProxyService::send_request(GlobalId object, ByteView details, Payload paylo
   pending_requests_.emplace(std::pair(object.node, serial), std::move(request));
 }
 
+std::vector<GlobalId> ProxyService::list_requested_objects(NodeId home) const {
+  std::vector<GlobalId> objects;
+  for (const uint64_t serial : list_pending_serials(pending_requests_, home))
+    objects.push_back(pending_requests_.at({home, serial}).object);
+  return objects;
+}
+
 void ProxyService::transmit_request(uint64_t serial, const PendingRequest& request) {
   Bytes header = make_request_header(
       request.is_resumable ? FrameKind::kResumableRequest : FrameKind::kRequest, serial);

@@ -48,6 +48,9 @@ class ProxyService final : public Service {
   void send_request(GlobalId object, ByteView details, Payload payload, ReplyCallback callback,
                     bool is_resumable = false);
 
+  /// The object of each request that `home` has not answered.
+  std::vector<GlobalId> list_requested_objects(NodeId home) const;
+
   /// False once the requester has been told of a failure.
   bool is_awaited(const ProxyRequest& request) {
     return request.is_resumable || endpoint_.get_epoch(request.source) == request.epoch ||

@@ -4,6 +4,7 @@
 #include "codec/wire/wire.h"
 #include "node/components/transfer_component.h"
 #include "node/proxy/messages.h"
+#include "node/proxy/proxy_component.h"
 #include "node/proxy/reference_component.h"
 #include "objects/shared_cell.h"
 #include "process/migration.h"
@@ -88,7 +89,8 @@ std::vector<Element> take_dependencies(ByteReader& reader, std::span<const Eleme
 CellMigrationComponent::CellMigrationComponent(Node& node)
     : migration_(node.get_endpoint(), node.get_membership(),
                  node.get_component<TransferComponent>().get_transfer(),
-                 node.get_component<ReferenceComponent>().get_service(), *this) {}
+                 node.get_component<ReferenceComponent>().get_service(),
+                 node.get_component<ProxyComponent>().get_service(), *this) {}
 
 void CellMigrationComponent::snapshot_cells(std::vector<BoundReference> cells,
                                             std::function<void(CellSnapshot)> on_done) {

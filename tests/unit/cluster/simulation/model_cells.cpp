@@ -80,7 +80,8 @@ ModelCells::ModelCells(ModelWorld& world, SimulatedNode& node, ModelMemory& memo
       node_(node),
       memory_(memory),
       service_(node.endpoint, transfer, memory, std::bind_front(&ModelCells::handle_request, this)),
-      migration_(node.endpoint, node.membership, transfer, memory.get_references(), *this) {}
+      migration_(node.endpoint, node.membership, transfer, memory.get_references(), service_,
+                 *this) {}
 
 size_t ModelCells::start_operation(const BoundReference& cell, bool is_write) {
   const BoundReference successor = get_handle(cell).get_successor();

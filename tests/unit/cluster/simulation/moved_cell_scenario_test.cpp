@@ -1,3 +1,4 @@
+#include "cluster/wire_format.h"
 #include "unit/cluster/simulation/scripted_scenario.h"
 
 namespace alate {
@@ -45,6 +46,19 @@ class MovedCellScenario : public ScriptedScenario {
     EXPECT_EQ(world_.cell_history.get_version(cell_), write_count_);
   }
 
+  void expect_applied_request_during_drain(NodeId requester, Dependencies dependencies) {
+    Bytes writes;
+    ByteWriter writer(writes);
+    write_fixed_list(writer, std::vector<size_t>());
+    const auto status = std::make_shared<std::optional<ProxyReply::Status>>();
+    get_node(requester).get_cells().get_service().send_request(
+        cell_, {}, seal_payload(writes, std::move(dependencies)),
+        [status](const ProxyReply& reply) { *status = reply.status; });
+    drain_and_stop_node(home_);
+    network_.run_for(30s);
+    EXPECT_EQ(*status, ProxyReply::Status::kApplied);
+  }
+
   const NodeId home_ = get_server(0);
   const GlobalId cell_ = get_handle(get_node(home_).get_memory().draw_reference()).get_id();
   size_t write_count_ = 0;
@@ -80,6 +94,19 @@ TEST_F(MovedCellScenario, DrainWaitsForADelayedRequest) {
   start_write(first_client_);
   drain_and_stop_node(home_);
   expect_applied_writes();
+}
+
+TEST_F(MovedCellScenario, DrainWaitsForADelayedRequestOfAnUnregisteredNode) {
+  get_node(home_).get_cells().delay_next_request(3s);
+  expect_applied_request_during_drain(second_client_, {});
+}
+
+TEST_F(MovedCellScenario, DrainWaitsForARequestThatIsHeldForABlob) {
+  const BlobPtr blob = get_node(first_client_)
+                           .get_memory()
+                           .create_blob("large", Bytes(2 * BlobManifest::kChunkSize, 'x'));
+  network_.stall_lane(first_client_, home_, Lane::kBulk, 900ms);
+  expect_applied_request_during_drain(first_client_, {{blob}, {}});
 }
 
 TEST_F(MovedCellScenario, ProxyIsSentOnAfterEveryFormerHomeIsGone) {
