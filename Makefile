@@ -16,9 +16,13 @@ configure:
 test: configure
 	@scripts/install_packages.sh test
 	cmake --build $(BUILD) -j $(JOBS)
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
 	ALATE=$(abspath $(BUILD))/alate /usr/bin/python3 -m pytest -q -n $$(( ($(JOBS) + 3) / 4 )) \
 	  --dist loadgroup
+
+# Removing a safeguard checks the tests, not memory or threads, and its search of seeds would take
+# over ten times as long.
+test-address test-thread: export CTEST_FLAGS = -E SafeguardTest
 
 test-address:
 	$(MAKE) test BUILD=build-address CMAKE_FLAGS=-DALATE_SANITIZE=address,undefined
