@@ -78,6 +78,13 @@ Term compare_strings(IntrinsicCall& call) {
   return call_in_each_lane<callbacks::kCallBinaryBuiltin>(call);
 }
 
+Term make_record(IntrinsicCall& call) {
+  const NodeId type = convert_to_tagged_node(call.graph, call.arguments[0]);
+  call.graph.add_check(test_object_type(call.graph, type, kRecordType));
+  return call.model.make_object(call.state, kRecord,
+                                {call.arguments.begin(), call.arguments.end()});
+}
+
 Term test_record_type(IntrinsicCall& call) {
   Graph& graph = call.graph;
   const Term& record = call.arguments[0];
@@ -172,6 +179,7 @@ constexpr Intrinsic kObjectIntrinsics[] = {
     {"vector?", test_type<kVector>},
     {"f64vector?", test_type<kF64Vector>},
     {"procedure?", call_in_each_lane<callbacks::kCallUnaryBuiltin>},
+    {"%make-record", make_record},
     {"%record?", test_record_type},
     {"%unshared-variable?", test_type<kVariable>},
     {"%shared-cell?", test_shared_cell},
