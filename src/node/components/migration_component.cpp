@@ -99,8 +99,11 @@ std::shared_ptr<void> MigrationComponent::reserve_memory(const Payload& snapshot
   ByteReader reader(snapshot.bytes);
   reader.read_bytes();
   const OwnerPtr owner = get_scheduler().intern_owner(read_owner_id(reader));
+  size_t encoded_size = snapshot.bytes.size();  // A large encoding is in a blob.
+  for (const BlobPtr& blob : snapshot.dependencies.blobs)
+    encoded_size += blob->get_manifest().get_size();
   const size_t byte_count =
-      std::min<size_t>(reader.read_varint(), kMaxDecodedBytesPerByte * snapshot.bytes.size());
+      std::min<size_t>(reader.read_varint(), kMaxDecodedBytesPerByte * encoded_size);
   if (!has_room_for_arrival(owner->get_account().get_share(), byte_count)) return nullptr;
   return std::make_shared<MemoryCharge>(owner->get_account(), byte_count);
 }
