@@ -129,3 +129,12 @@ One client alone reaches 274, because its heap of half the limit is copied. Only
 
 The flood from 12 senders ended the receiver at `64M` because a channel's window counted encoded bytes. A sender now counts it at the
 decoded size of its message, so 12 MB are in transit instead of about 130.
+
+## Daemons lost in a drain
+
+`test_drain_keeps_the_daemons_that_do_not_fit_elsewhere` lost daemons in 2 of 48 runs on a loaded machine. Two guesses about the destination changed nothing
+measurable, and were kept on their own merits: its reservation ignored an encoding of over 1 MiB, which is a blob (2 of 128 runs still failed), and it admitted arrivals up to the very pressure at
+which a review stops processes. Printing the share at each stop showed 40 MB of retained segments, which is 36 encoded snapshots, beside 44 MB of
+heaps. The draining node charged each snapshot to its process's user. It is now charged to nobody, like other network buffers, so a drain can
+briefly double that user's memory on the source.
+After that, 144 of 144 runs passed, 36 at a time; at that concurrency the first failure had come within the first 36.

@@ -50,10 +50,12 @@ void remove_migrated_process(Value pid) {
 void unregister_names(Value pid) { get_runtime().names.unregister_process(pid); }
 
 bool has_room_for_arrival(const MemoryShare& share, size_t byte_count) {
+  // A review stops processes above kTargetPressure, and an arrival briefly also holds its snapshot.
+  constexpr double kMaxArrivalPressure = 0.75;
   const size_t used_bytes = share.get_used_bytes();
   const size_t limit = share.get_limit();
   // What nearly fills a share by itself has no more headroom on any other node.
-  const double max_pressure = used_bytes < limit / 16 ? 1 : kTargetPressure;
+  const double max_pressure = used_bytes < limit / 16 ? 1 : kMaxArrivalPressure;
   return static_cast<double>(used_bytes + byte_count) <= max_pressure * static_cast<double>(limit);
 }
 

@@ -26,6 +26,8 @@ std::optional<Payload> encode_snapshot(const ProcessSnapshot& snapshot, ByteView
   write_owner_id(writer, snapshot.owner);
   writer.write_varint(Worker::get_current().get_process().get_memory_size());
   writer.write_byte(get_current_owner().may_cause_effects());
+  // The encoding is a network buffer. Charging it would stop the processes that a drain is moving.
+  const PayerScope payer(kNoPayer);
   try {
     Heap& heap = Worker::get_current().get_heap();
     // A summary that is too large to be inline is omitted, because the state contains it.
