@@ -82,3 +82,8 @@ With all of these fixes, on a branch before 01b587c, 6 of 163,600 seeds from 330
 | 33139019 | A request got no answer | As 30054828: after a power loss, the caller's client rejoined only after the check. `is_seeking_server` has since been added for that case, but the seed does not replay with it. |
 | 33095805 | A live process is unreachable | As 31005670: the pid's home was a stopped client, and a restarted server found the new route only 3.5 s into the check. |
 | 33063366 | The member lists did not converge | Of three servers, n1 was reported down during a split, and both others restarted before it refuted that. It probed only their former ids, and the new servers do not contact one that their admission lists as down. A real node's `Joiner` resolves its seeds again while they are down, which the simulator does not model for servers. |
+
+## The last sweep
+
+At 02e1b91, 4 of the 102,400 seeds from 60000000 fail. None was diagnosed: 60004321, 60068626 and 60098497 ("the holders were not
+reconciled"), and 60053202 ("a live process is unreachable").
