@@ -71,3 +71,10 @@ A second check used 57 small files, written from memory of the formats of data v
   Labels now have three strengths, and a weaker label needs more agreement of the numbers. That means reading every text cell.
 - **The usual width** was that of the titles in a short holdings file. It is now weighted by cells.
 - **`footer-rows` dropped data** when it was suggested for a dividend row in mid-table. It is no longer suggested between two data rows.
+
+## Summaries that match no sum
+
+An `Average` footer, and a bare `Total` that matched no sum, were read as data. Verifying each statistic would still miss weighted means and
+hidden rows, so the label alone now raises, unless there is evidence of data: an exact total includes the row, the row has its own identifier
+(`TTE,Total`), the label looks like a ticker in mid-table, or the table consists of statistics. `(total-rows . drop)` drops such rows only in the
+footer. In mid-table it would lose the company Total for a user who passed it for a `Grand Total`, so those rows need their own choice.

@@ -37,8 +37,12 @@ void apply_option(CsvOptions& options, Symbol& name, Value value) {
     options.has_header = options.header_row_count != 0;
   } else if (name.get_name() == "total-rows") {
     const std::string_view choice = is_symbol(value) ? get_symbol_name(value) : "";
-    if (choice != "keep" && choice != "drop") throw_type_error("keep or drop", value);
-    options.keeps_total_rows = choice == "keep";
+    // In the order of TotalRowPolicy.
+    constexpr std::string_view kChoices[] = {"keep", "drop", "keep-suspected", "drop-suspected"};
+    const auto* match = std::ranges::find(kChoices, choice);
+    if (match == std::end(kChoices))
+      throw_type_error("keep, drop, keep-suspected or drop-suspected", value);
+    options.total_rows = static_cast<TotalRowPolicy>(match - kChoices);
   } else {
     throw_type_error(
         "one of the options delimiter, decimal, header, header-rows, skip-rows, footer-rows, "

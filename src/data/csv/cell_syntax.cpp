@@ -34,6 +34,11 @@ constexpr std::string_view kTotalWords[] = {
 /// Each is also a company or a ticker.
 constexpr std::string_view kAmbiguousTotalWords[] = {"total", "sum", "somme", "suma"};
 constexpr std::string_view kTotalQualifiers[] = {"grand", "sub", "account", "portfolio", "overall"};
+constexpr std::string_view kStatisticWords[] = {
+    "average",    "averages",     "avg",       "mean",     "median",  "count",
+    "min",        "minimum",      "max",       "maximum",  "std",     "stdev",
+    "stddev",     "dev",          "deviation", "variance", "overall", "aggregate",
+    "mittelwert", "durchschnitt", "anzahl",    "moyenne",  "promedio"};
 
 bool matches_ignoring_case(std::string_view text, Alternatives lowercase_words) {
   return std::ranges::any_of(
@@ -220,6 +225,19 @@ bool is_missing_marker(std::string_view text) {
   return normalized.find_first_of(".e") == std::string::npos ? traits : traits | kCellFractional;
 }
 
+/// Calls `visit(word, is_remark)` for each word of `text`. A remark starts at a parenthesis.
+void visit_words(std::string_view text, const auto& visit) {
+  const auto is_word_byte = [](char byte) {
+    return is_ascii_letter(byte) || is_ascii_digit(byte) || static_cast<uint8_t>(byte) >= 0x80;
+  };
+  const auto remark = std::ranges::find(text, '(');
+  for (auto start = std::ranges::find_if(text, is_word_byte); start != text.end();) {
+    const std::string_view word(start, std::find_if_not(start, text.end(), is_word_byte));
+    visit(word, start > remark);
+    start = std::find_if(word.end(), text.end(), is_word_byte);
+  }
+}
+
 }  // namespace
 
 uint32_t classify_cell(std::string_view text) {
@@ -246,21 +264,28 @@ TotalLabel classify_total_label(std::string_view text) {
   if (matches_ignoring_case(text, kAmbiguousTotalWords)) return TotalLabel::kWord;
   bool has_total_word = false;
   bool has_other_word = false;
-  const auto remark = std::ranges::find(text, '(');
-  for (auto start = text.begin(); start != text.end();) {
-    const auto is_word_byte = [](char byte) {
-      return is_ascii_letter(byte) || is_ascii_digit(byte) || static_cast<uint8_t>(byte) >= 0x80;
-    };
-    const std::string_view word(start, std::find_if_not(start, text.end(), is_word_byte));
+  visit_words(text, [&](std::string_view word, bool is_remark) {
     if (matches_ignoring_case(word, kTotalWords)) {
       has_total_word = true;
-    } else if (!word.empty() && start < remark) {
+    } else if (!is_remark) {
       has_other_word |= !matches_ignoring_case(word, kTotalQualifiers);
     }
-    start = std::find_if(word.end(), text.end(), is_word_byte);
-  }
+  });
   if (!has_total_word) return TotalLabel::kNone;
   return has_other_word ? TotalLabel::kPhrase : TotalLabel::kCertain;
+}
+
+SummaryLabel classify_summary_label(std::string_view text) {
+  if (text == "All" || text == "Net") return SummaryLabel::kSuffix;
+  SummaryLabel label = SummaryLabel::kNone;
+  visit_words(text, [&](std::string_view word, bool is_remark) {
+    if (matches_ignoring_case(word, kTotalWords) || matches_ignoring_case(word, kStatisticWords)) {
+      label = SummaryLabel::kSuffix;
+    } else if (!is_remark) {
+      label = std::min(label, SummaryLabel::kPhrase);
+    }
+  });
+  return label;
 }
 
 std::optional<bool> parse_boolean_cell(std::string_view text) {

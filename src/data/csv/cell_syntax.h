@@ -46,6 +46,14 @@ enum class TotalLabel : uint8_t {
 };
 TotalLabel classify_total_label(std::string_view text);
 
+/// How a cell names a total or another statistic, in ascending order of strength.
+enum class SummaryLabel : uint8_t {
+  kNone,
+  kPhrase,  ///< "Average price", or "Total Return Swap".
+  kSuffix,  ///< "Mean", "Std. dev. (USD)" or "FX Count".
+};
+SummaryLabel classify_summary_label(std::string_view text);
+
 /// Accepts `true`, `yes`, `1`, their opposites and the like, in any case. Empty text is false.
 std::optional<bool> parse_boolean_cell(std::string_view text);
 

@@ -7,6 +7,15 @@
 
 namespace alate {
 
+/// What to do with totals. A suspected total is a row above the footer with only a total's label.
+enum class TotalRowPolicy : uint8_t {
+  kKeep,
+  kDrop,           ///< Drops totals, and raises on a suspected total.
+  kKeepSuspected,  ///< Drops only the certain totals.
+  kDropSuspected,
+  kRaise,
+};
+
 /// What the caller knows about a file. Everything left empty is detected.
 struct CsvOptions {
   std::optional<char> delimiter;
@@ -15,7 +24,7 @@ struct CsvOptions {
   std::optional<size_t> skipped_row_count;  ///< Lines above the header.
   std::optional<size_t> footer_row_count;   ///< Non-blank lines below the data.
   std::optional<size_t> header_row_count;   ///< Non-blank rows of the header.
-  std::optional<bool> keeps_total_rows;     ///< If empty, a row of totals is an error.
+  TotalRowPolicy total_rows = TotalRowPolicy::kRaise;
 };
 
 /// Where the table is in a file.

@@ -275,7 +275,7 @@ class CsvReader {
   /// Returns the rows of totals to drop. Throws if the options do not say what to do with one.
   std::vector<TotalRow> select_dropped_rows() {
     const CsvOptions& options = progress_.options;
-    if (options.keeps_total_rows == true) return {};
+    if (options.total_rows == TotalRowPolicy::kKeep) return {};
     std::vector<std::span<const Value>> number_columns;
     std::vector<std::span<const Value>> text_columns;
     std::vector<size_t> number_indexes;
@@ -288,17 +288,26 @@ class CsvReader {
     std::vector<TotalRow> totals = find_total_rows(
         number_columns, text_columns, get_symbol_name(table_.get_name(table_.columns.size() - 1)));
     heap_.charge_fuel(progress_.filled_row_count * number_columns.size());
-    if (totals.empty() || options.keeps_total_rows == false) return totals;
-    const TotalRow& total = totals.front();
-    const bool is_last = total.row_index + 1 == progress_.filled_row_count;
+    const auto is_uncertain = [](const TotalRow& total) {
+      return total.evidence != TotalEvidence::kCertain;
+    };
+    if (options.total_rows == TotalRowPolicy::kKeepSuspected) std::erase_if(totals, is_uncertain);
+    if (totals.empty() || options.total_rows == TotalRowPolicy::kDropSuspected) return totals;
+    // The error names the row that is the most likely to be data.
+    const TotalRow& total = *std::ranges::min_element(totals, {}, &TotalRow::evidence);
+    const bool is_suspected = total.evidence == TotalEvidence::kLabel;
+    if (options.total_rows != TotalRowPolicy::kRaise && !is_suspected) return totals;
+    const bool is_last = totals[0].row_index + 1 == progress_.filled_row_count;
     if (is_last && options.footer_row_count == 0) return {};
     const CsvCursor row = find_data_row(total.row_index);
+    const bool is_mixed = is_uncertain(total) && !std::ranges::all_of(totals, is_uncertain);
     table_.throw_cell_error(
         row, number_indexes[total.column_index],
-        fmt::format(
-            "the \"{:.60}\" row is a total of other rows; pass the option (total-rows . drop) "
-            "or (total-rows . keep){}",
-            total.label, is_last ? table_.suggest_footer_option(row) : ""));
+        fmt::format("the \"{:.60}\" row {} of other rows; pass the option (total-rows . {}) "
+                    "or (total-rows . {}){}",
+                    total.label, is_uncertain(total) ? "may be data or a summary" : "is a total",
+                    is_suspected ? "drop-suspected" : "drop", is_mixed ? "keep-suspected" : "keep",
+                    is_last ? table_.suggest_footer_option(row) : ""));
   }
 
   void clear_missing_numbers() {

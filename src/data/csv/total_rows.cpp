@@ -70,6 +70,18 @@ TotalLabel classify_label(Value cell) {
   return classify_total_label(get_cell_text(cell));
 }
 
+/// Whether `cell` is a string such as a date or a ticker: no lower-case letter, and under five
+/// others.
+bool is_code(Value cell) {
+  if (!StringRef::matches(cell)) return false;
+  size_t letter_count = 0;
+  for (const char32_t character : StringRef(cell).get_elements()) {
+    if (character >= 'a') return false;
+    letter_count += character >= 'A';
+  }
+  return letter_count < 5;
+}
+
 class TotalRowFinder {
  public:
   TotalRowFinder(Columns numbers, Columns texts, std::string_view last_column_name)
@@ -169,6 +181,28 @@ class TotalRowFinder {
     return compare_row(row, sums, Sums(sums.size()), kLabelledTolerance).mismatch_count == 0;
   }
 
+  /// Returns the rows other than `totals` that have the label of a total or another statistic, and
+  /// no evidence of being data.
+  std::vector<TotalRow> find_suspected_totals(std::span<const TotalRow> totals) const {
+    std::vector<bool> is_total(labels_.size());
+    for (const TotalRow& total : totals) is_total[total.row_index] = true;
+    const std::vector<bool> is_term = mark_terms(is_total);
+    std::vector<TotalRow> suspects;
+    bool is_footer = true;
+    for (size_t row = labels_.size(); row-- > 0;) {
+      if (is_total[row]) continue;
+      std::string label = is_term[row] ? "" : find_summary_label(row, is_footer);
+      is_footer &= !label.empty();
+      if (label.empty()) continue;
+      suspects.push_back({row, 0, std::move(label),
+                          is_footer ? TotalEvidence::kFooterLabel : TotalEvidence::kLabel});
+    }
+    std::ranges::reverse(suspects);
+    const bool is_table_of_statistics =
+        2 * suspects.size() > labels_.size() && suspects[1].row_index == 1;
+    return is_table_of_statistics ? std::vector<TotalRow>() : suspects;
+  }
+
  private:
   /// How the numbers of a row compare with sums.
   struct Agreement {
@@ -215,6 +249,47 @@ class TotalRowFinder {
       agreement.is_distinctive |= is_distinctive(number);
     }
     return agreement;
+  }
+
+  /// Marks the rows between two totals, if the second is exactly their sum. Those rows are data.
+  std::vector<bool> mark_terms(const std::vector<bool>& is_total) const {
+    std::vector<bool> is_term(is_total.size());
+    for (size_t start = 0, end = 0; end < is_total.size(); ++end) {
+      if (!is_total[end]) continue;
+      Sums sums(numbers_.size());
+      for (size_t row = start; row < end; ++row) add_row(row, sums);
+      const bool is_sum =
+          compare_row(end, sums, Sums(sums.size()), kUnlabelledTolerance).match_count > 0;
+      for (; start <= end; ++start) is_term[start] = is_sum;
+    }
+    return is_term;
+  }
+
+  /// Returns the cell of `row` that names a statistic, or "" if there is none or the row is data.
+  std::string find_summary_label(size_t row, bool is_footer) const {
+    for (size_t index = 0; index < texts_.size(); ++index) {
+      const Value cell = texts_[index][row];
+      if (!is_footer && is_code(cell)) continue;
+      std::string text = get_cell_text(cell);
+      const SummaryLabel label = classify_summary_label(text);
+      if (label == SummaryLabel::kNone) continue;
+      const bool is_suffix = label == SummaryLabel::kSuffix;
+      if (lacks_key(row) || (is_suffix && is_footer && index == 0) ||
+          ((is_suffix || is_footer) && !has_identifier(row))) {
+        return text;
+      }
+    }
+    return "";
+  }
+
+  /// Whether `row` has a text that is neither a summary label nor the group name of its neighbour.
+  bool has_identifier(size_t row) const {
+    return std::ranges::any_of(texts_, [&](auto column) {
+      const std::string text = get_cell_text(column[row]);
+      return !text.empty() && !text.starts_with('-') &&
+             text != get_cell_text(column[row == 0 ? 1 : row - 1]) &&
+             classify_summary_label(text) == SummaryLabel::kNone;
+    });
   }
 
   /// Whether `row` is a total whatever its numbers, which may be means or include hidden rows.
@@ -280,11 +355,13 @@ std::vector<TotalRow> find_total_rows(Columns number_columns, Columns text_colum
   std::vector<TotalRow> leading = finder.find_leading_totals();
   if (leading.empty() && trailing.size() == 1) {
     leading = finder.find_group_headings(trailing[0].row_index);
-    if (!finder.is_sum_of(trailing[0].row_index, leading)) return trailing;
+    if (!finder.is_sum_of(trailing[0].row_index, leading)) leading.clear();
   }
   std::vector<TotalRow> totals;
   std::ranges::set_union(leading, trailing, std::back_inserter(totals), {}, &TotalRow::row_index,
                          &TotalRow::row_index);
+  std::ranges::move(finder.find_suspected_totals(totals), std::back_inserter(totals));
+  std::ranges::sort(totals, {}, &TotalRow::row_index);
   return totals;
 }
 

@@ -8,11 +8,18 @@
 
 namespace alate {
 
+enum class TotalEvidence : uint8_t {
+  kLabel,        ///< Only a label, which may be a name, as Total and MAX are.
+  kFooterLabel,  ///< Such a label, and no data row follows.
+  kCertain,
+};
+
 /// A row that aggregates other rows. Read as data, it would double a sum of its column.
 struct TotalRow {
   size_t row_index;
   size_t column_index;  ///< Among the number columns, of a cell that is such a sum, or else 0.
   std::string label;
+  TotalEvidence evidence = TotalEvidence::kCertain;
 };
 
 /// Finds the totals and subtotals in columns of equal lengths, in row order. The weaker a row's

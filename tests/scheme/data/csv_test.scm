@@ -45,7 +45,6 @@
              '((column-1 column-2) (1 2)))
 (check-equal (parse-csv "a,b\nx,1\ny,2\nTotal,3\n,\n" '() '((footer-rows . 1)))
              '((a b) ("x" 1) ("y" 2)))
-(check-equal (parse-csv "a,b\nBP,1\nTotal,5\n") '((a b) ("BP" 1) ("Total" 5)))
 
 ;; Errors name the row, the column and the cause.
 (check-error-message (parse-csv "a;b\nx;1.234\n") "row 2, column 2 (b): \"1.234\" is ambiguous")
@@ -166,6 +165,37 @@
    "Total x,300.75\nA,100.5\nB,200.25\nTotal y,15\nC,10\nD,5\n"
    "A,100.5\nB,200.25\nSub-total x,300.75\nC,10\nD,5\nSubtotal y,15\nGrand total,316\n"))
 (check-equal (length (parse-csv "a,b\nTotal Return 1,1\nTotal Return 2,2\nTotal Return 3,3\nx,9\n")) 5)
+
+;; A row with the label of a summary that matches no sum raises, and both suggested options work.
+(for-each
+ (lambda (label)
+   (let ((text (string-append "name,value\nBP,1\nShell,4\n" label ",7\n")))
+     (check-error-message (parse-csv text)
+                          (format #f "row 4, column 2 (value): the ~s row may be data" label))
+     (check-error-message (parse-csv text) "(total-rows . drop) or (total-rows . keep)")
+     (check-equal (parse-csv text '() '((total-rows . drop))) '((name value) ("BP" 1) ("Shell" 4)))
+     (check-equal (last (parse-csv text '() '((total-rows . keep)))) (list label 7))))
+ '("Total" "Average" "MEAN" "Count:" "Std. Dev." "Weighted avg (USD)" "Average price" "Total FX"))
+(check-equal (parse-csv "a,b\nx,1\ny,3\nMean,2\nTotal,4\nCount,2\n" '() '((total-rows . drop)))
+             '((a b) ("x" 1) ("y" 3)))
+(let ((text "a,b\nBP,1\nTotal,5\nShell,3\nGrand Total,20\n"))
+  (for-each (lambda (options)
+              (check-error-message (parse-csv text '() options)
+                                   "(total-rows . drop-suspected) or (total-rows . keep-suspected)"))
+            '(() ((total-rows . drop))))
+  (check-equal (parse-csv text '() '((total-rows . drop-suspected))) '((a b) ("BP" 1) ("Shell" 3)))
+  (check-equal (parse-csv text '() '((total-rows . keep-suspected)))
+               '((a b) ("BP" 1) ("Total" 5) ("Shell" 3))))
+(check-error-message (parse-csv "a,b,c\nEU,x,1\nEU,y,3\nEU,Average,2\nUS,z,9\nUS,Average,9\n")
+                     "row 4, column 3 (c): the \"Average\" row")
+
+;; Such a row is data if a total includes it, if it has an identifier, or in a table of statistics.
+(check-equal (parse-csv "a,b\nBP,1\nTotal,5\nGrand Total,6\n" '() '((total-rows . drop)))
+             '((a b) ("BP" 1) ("Total" 5)))
+(for-each (lambda (text) (check-equal (length (parse-csv text)) 4))
+          '("a,b,c\nBP,BP,1\nSHEL,Shell,2\nTTE,Total,7\n"
+            "a,b\nIBM,1\nMAX,5\nSAP,2\n"
+            "a,b\ncount,9\nmean,5\nmax,7\n"))
 
 (let ((text "month,a,b\n1,1.5,2\n2,2.5,3\n\nYears\nyear,a,b,c\n1,2,3,4\n2,2,3,4\n3,2,3,4\n4,2,3,4\n"))
   (check-error-message (parse-csv text) "(footer-rows . 6)")
