@@ -4,6 +4,7 @@ import fcntl
 import os
 import queue
 import random
+import select
 import shutil
 import signal
 import subprocess
@@ -33,11 +34,14 @@ def wait_until(predicate, timeout=30, interval=0.05):
 
 
 def is_process_running(pid):
-    """Returns whether `pid` exists and is not a zombie."""
+    """Returns whether `pid` has a live thread. Its main thread can be a zombie before the others
+    have exited, and the last one releases its locks and sockets."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0] not in "ZX"
-    except OSError:
+        descriptor = os.pidfd_open(pid)
+    except ProcessLookupError:
         return False
+    with open(descriptor, "rb", buffering=0) as exit_event:
+        return not select.select([exit_event], [], [], 0)[0]
 
 
 class Repl:
