@@ -18,10 +18,22 @@ Tagging gains a compare and a branch. A `vector-map!` that tags every result too
 ## Sorting
 
 NaN is tied with everything, so a merge sort leaves the other elements unordered. A NaN element is easy to reject, but the
-common case is a key inside a row, which only the comparison procedure sees. Making `<` raise would break IEEE semantics. The
-CPU's invalid-operation flag does not survive migration, and is also set by procedures that handle NaN deliberately.
+common case is a key inside a row, which only the comparison procedure sees. Making `<` raise would break IEEE semantics.
 
 So the result is checked. Comparing neighbors misses `3 NaN 1`; the check compares with a running maximum, starting from an
-element known to be ordered with another. Finding that element is quadratic when all keys are tied, so the search is limited to
-a distance of 8, or all pairs up to 44 elements. Sorting 100,000 rows by a key went from 16.7 to 21.2 ms. Sorting plain numbers by
+element known to be ordered with another. Sorting 100,000 rows by a key went from 16.7 to 21.2 ms. Sorting plain numbers by
 `<` or `>` takes another path and is unchanged.
+
+If all but two keys are NaN, only one pair is ordered, and the comparison's results alone cannot distinguish that from equal keys in
+less than quadratic time. Searching to a distance of 8, and then a random sample, both missed such pairs.
+
+| Option | Verdict |
+| --- | --- |
+| Try all pairs whenever all neighbors are tied | Sorting by a constant column becomes quadratic. |
+| Count unordered comparisons in software | A branch after every float comparison in native code. |
+| Read the CPU's invalid-operation flag | Chosen. `comisd` sets it at the cost of `ucomisd`. |
+
+The flag belongs to the thread, so a watch counts as set if the process changed threads or another watch started, and a comparison
+counts as one of NaN only after four such results. Procedures that order NaN deliberately set the flag too, so it is no error by
+itself. It selects the search: all pairs if every neighbor is tied (an error above 2,048 elements), and otherwise a second scan that
+skips the elements with a NaN key. That scan also finds disorder in a second key, which the running maximum missed.

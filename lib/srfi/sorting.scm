@@ -47,9 +47,19 @@
   (let ((left (vector-ref vector left-index)) (right (vector-ref vector right-index)))
     (or (less? left right) (less? right left))))
 
-;; Returns the index of an element that is ordered with another, or #f. The search takes linear time,
-;; because all elements may be tied. It compares each element with the next, and then with all
-;; others; in a long vector, only with the one that contains the fewest NaNs and with a sample.
+;; Returns whether `less?` operates on a NaN when it compares `left` and `right`. The calls are
+;; repeated, because a context switch can also end a watch.
+(define (%compares-nan? less? left right)
+  (let retry ((attempt-count 4))
+    (or (= attempt-count 0)
+        (let ((watch (%start-nan-watch!)))
+          (less? left right)
+          (less? right left)
+          (and (not (%is-nan-watch-clear? watch)) (retry (- attempt-count 1)))))))
+
+;; Returns the index of an element that is ordered with another, or #f. If all neighbors are tied
+;; and a key is NaN, any pair may be the ordered one, so this tries all pairs, or raises if there
+;; are too many. Otherwise a sample suffices: only an inconsistent `less?` can order a pair.
 (define (%find-ordered-element less? vector)
   (define size (vector-length vector))
   (define (search-pairs get-partner)
@@ -66,9 +76,17 @@
       (or (search-pairs (lambda (index) pivot))
           (any (lambda (round) (search-pairs (lambda (index) (rng-integer! generator size))))
                (iota (max 6 (quotient 8192 size)))))))
-  (and (> size 1)
-       (or (search-pairs (lambda (index) (+ index 1)))
-           (if (<= size 128) (search-distances) (search-sample)))))
+  (define (has-nan-key?)
+    (let loop ((index 1))
+      (and (< index size)
+           (or (%compares-nan? less? (vector-ref vector (- index 1)) (vector-ref vector index))
+               (loop (+ index 1))))))
+  (cond ((< size 2) #f)
+        ((search-pairs (lambda (index) (+ index 1))))
+        ((<= size 128) (search-distances))
+        ((not (has-nan-key?)) (search-sample))
+        ((<= size 2048) (search-distances))
+        (else (error "sort: the keys are NaN or tied, so the order is unknown; remove the NaNs"))))
 
 (define (%find-fewest-nans vector)
   (let loop ((index 0) (best-index 0) (best-count +inf.0))
@@ -78,6 +96,19 @@
           (if (< nan-count best-count)
               (loop (+ index 1) index nan-count)
               (loop (+ index 1) best-index best-count))))))
+
+;; Returns whether two elements without a NaN key are out of order, however many keys `less?` has.
+;; `maxima` holds the earlier ones that no later one is known to equal or exceed.
+(define (%has-inversion-across-nans? less? vector)
+  (let loop ((index 0) (maxima '()))
+    (and (< index (vector-length vector))
+         (let ((element (vector-ref vector index)))
+           (define (is-above? other) (and (less? element other) (not (less? other element))))
+           (define (is-unordered? other)
+             (and (not (less? other element)) (%compares-nan? less? other element)))
+           (cond ((any is-above? maxima) #t)
+                 ((%compares-nan? less? element element) (loop (+ index 1) maxima))
+                 (else (loop (+ index 1) (cons element (filter is-unordered? maxima)))))))))
 
 ;; An element whose key is NaN is tied with every other, so comparing neighbors misses a pair that
 ;; is out of order around it. This compares each element with the extreme of those before it.
@@ -91,10 +122,11 @@
                 (if advances?
                     (loop (+ index step) element)
                     (or retreats? (loop (+ index step) extreme)))))))))
-  (let ((start (%find-ordered-element less? vector)))
+  (let* ((start (%find-ordered-element less? vector)) (watch (%start-nan-watch!)))
     (and start
          (or (scan start 1 (vector-length vector) (high next) (less? high next) (less? next high))
-             (scan start -1 -1 (low next) (less? next low) (less? low next))))))
+             (scan start -1 -1 (low next) (less? next low) (less? low next))
+             (and (not (%is-nan-watch-clear? watch)) (%has-inversion-across-nans? less? vector))))))
 
 ;; Returns `vector`, the result of a sort or merge, or raises if it is not in order.
 (define (%check-order less? vector)

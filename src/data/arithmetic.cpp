@@ -1,5 +1,6 @@
 #include "data/arithmetic.h"
 
+#include <cfenv>
 #include <cmath>
 #include <functional>
 
@@ -124,11 +125,17 @@ Value add_or_subtract(Heap& heap, Value left, Value right) {
   return combine_with_gmp<kIntegerOperation, kRationalOperation>(heap, left, right);
 }
 
+/// Unlike `<=>`, sets the invalid-operation flag for a NaN. Sorting depends on the flag.
+std::partial_ordering compare_floats(double left, double right) {
+  if (std::isunordered(left, right)) std::feraiseexcept(FE_INVALID);
+  return left <=> right;
+}
+
 std::partial_ordering compare_float_with_exact(double left, Value right) {
   if (is_fixnum_exact_in_double(right)) {
-    return left <=> static_cast<double>(right.get_fixnum());
+    return compare_floats(left, static_cast<double>(right.get_fixnum()));
   }
-  if (!std::isfinite(left)) return left <=> 0.0;
+  if (!std::isfinite(left)) return compare_floats(left, 0.0);
   ScratchRational exact_left;
   mpq_set_d(exact_left, left);
   return mpq_cmp(exact_left, RationalView(right)) <=> 0;
@@ -255,7 +262,7 @@ Value select_maximum(Heap& heap, Value left, Value right) {
 
 std::partial_ordering compare_numbers(Value left, Value right) {
   if (left.is_fixnum() && right.is_fixnum()) return left.get_fixnum() <=> right.get_fixnum();
-  if (is_float(left) && is_float(right)) return get_float(left) <=> get_float(right);
+  if (is_float(left) && is_float(right)) return compare_floats(get_float(left), get_float(right));
   check_number(left);
   check_number(right);
   if (is_float(left)) return compare_float_with_exact(get_float(left), right);

@@ -221,7 +221,8 @@ Condition emit_float_comparison(Compiler& compiler, const Operation& operation,
     return Condition::kNZ;
   }
   if (left.isMem()) emit_double_move(code, xmm0, left);
-  code.emit(Inst::kIdUcomisd, left.isMem() ? asmjit::Operand(xmm0) : left, right);
+  // Unlike ucomisd, this sets the invalid-operation flag for a NaN. Sorting depends on the flag.
+  code.emit(Inst::kIdComisd, left.isMem() ? asmjit::Operand(xmm0) : left, right);
   return condition == Condition::kL || condition == Condition::kG ? Condition::kA : Condition::kAE;
 }
 

@@ -36,8 +36,8 @@ inline Encoding get_encoding(Opcode opcode) {
     case kFloatMinimum: return {kIdVminsd, kIdVminpd};
     case kFloatMaximum: return {kIdVmaxsd, kIdVmaxpd};
     case kFloatEqual: return {kIdNone, kIdVcmppd, Imm(x86::VCmpImm::kEQ_OQ)};
-    case kFloatLess: return {kIdNone, kIdVcmppd, Imm(x86::VCmpImm::kLT_OQ)};
-    case kFloatLessEqual: return {kIdNone, kIdVcmppd, Imm(x86::VCmpImm::kLE_OQ)};
+    case kFloatLess: return {kIdNone, kIdVcmppd, Imm(x86::VCmpImm::kLT_OS)};
+    case kFloatLessEqual: return {kIdNone, kIdVcmppd, Imm(x86::VCmpImm::kLE_OS)};
     case kSqrt: return {kIdVsqrtsd, kIdVsqrtpd};
     case kFloor: return {kIdVroundsd, kIdVroundpd, Imm(x86::RoundImm::kDown)};
     case kCeiling: return {kIdVroundsd, kIdVroundpd, Imm(x86::RoundImm::kUp)};

@@ -169,7 +169,7 @@ void UniformEmitter::emit_access(const Step& step) {
 CondCode UniformEmitter::compare_operands(const Step& step) {
   const auto [a, b, c] = step.operands;
   if (step.opcode >= kFloatEqual) {
-    code_.emit(x86::Inst::kIdVucomisd, load_register(b, xmm0), load_operand(a, xmm1));
+    code_.emit(x86::Inst::kIdVcomisd, load_register(b, xmm0), load_operand(a, xmm1));
     if (step.opcode != kFloatEqual) return step.opcode == kFloatLess ? CondCode::kA : CondCode::kAE;
     code_.sete(x86::al);
     code_.setnp(x86::cl);

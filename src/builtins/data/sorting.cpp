@@ -1,4 +1,7 @@
+#include <xmmintrin.h>
+
 #include <array>
+#include <atomic>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
 
@@ -78,6 +81,23 @@ size_t count_nans(Value root) {
       values, [](Value value) { return is_float(value) && std::isnan(get_float(value)); });
 }
 
+/// Identifies the last watch that started on this thread. Each thread has its own range of numbers.
+int64_t& get_current_nan_watch() {
+  static std::atomic<uint16_t> thread_count = 0;
+  thread_local int64_t watch = int64_t{++thread_count} << 44;
+  return watch;
+}
+
+/// A watch reads the CPU's invalid-operation flag, which every tier sets when it orders a NaN.
+int64_t start_nan_watch() {
+  if ((_mm_getcsr() & _MM_EXCEPT_INVALID) != 0) _mm_setcsr(_mm_getcsr() & ~_MM_EXCEPT_INVALID);
+  return ++get_current_nan_watch();
+}
+
+bool is_nan_watch_clear(int64_t watch) {
+  return watch == get_current_nan_watch() && (_mm_getcsr() & _MM_EXCEPT_INVALID) == 0;
+}
+
 constexpr Builtin kSortingBuiltins[] = {
     {.signature = "(%sort-or-split-numbers! vector start end)",
      .summary =
@@ -87,6 +107,13 @@ constexpr Builtin kSortingBuiltins[] = {
     {.signature = "(%count-nans value)",
      .summary = "Counts the NaNs in the first slots that `value` reaches.",
      .entry = invoke_builtin<count_nans>},
+    {.signature = "(%start-nan-watch!)",
+     .summary = "Returns a watch for invalid float operations, such as ordering a NaN.",
+     .entry = invoke_builtin<start_nan_watch>},
+    {.signature = "(%is-nan-watch-clear? watch)",
+     .summary = "Returns #f if there was such an operation since `watch` started, and possibly "
+                "after a context switch.",
+     .entry = invoke_builtin<is_nan_watch_clear>},
 };
 
 const BuiltinTopic kTopic("Vectors and bytevectors", kSortingBuiltins);

@@ -71,3 +71,39 @@
   (check-error-message (sort (iota 5000) (lambda (left right) (< (get-key left) (get-key right))))
                        "NaN"))
 (check-equal (sort (iota 300) (lambda (left right) #f)) (iota 300))
+
+;; Only two computed keys are not NaN, for each way to compare numbers.
+(for-each
+ (lambda (size)
+   (let ((keys (make-f64vector size +nan.0)))
+     (f64vector-set! keys 3 2.0)
+     (f64vector-set! keys (- size 41) 1.0)
+     (for-each (lambda (less?)
+                 (check-error-message (sort (iota size)
+                                            (lambda (left right)
+                                              (less? (f64vector-ref keys left)
+                                                     (f64vector-ref keys right))))
+                                      "NaN"))
+               (list <
+                     (lambda (left right) (< left right))
+                     (lambda (left right) (negative? (- left right)))
+                     (lambda (left right) (and (not (eqv? left right)) (<= left right)))))))
+ '(129 2048 2049 50000))
+
+;; The same for a second key, in rows that the first key orders.
+(let ((rows (vector-tabulate (lambda (index) (cons (quotient index 5000) +nan.0)) 10000)))
+  (vector-set! rows 6000 '(1 . 2.0))
+  (vector-set! rows 9000 '(1 . 1.0))
+  (check-error-message (sort rows
+                             (lambda (left right)
+                               (if (= (car left) (car right))
+                                   (< (cdr left) (cdr right))
+                                   (< (car left) (car right)))))
+                       "NaN"))
+
+;; Tied keys, and NaNs that the comparison orders, are no error.
+(let ((nans (make-list 5000 +nan.0)))
+  (check-equal (sort (iota 5000) (lambda (left right) (< (* 0.0 left) (* 0.0 right)))) (iota 5000))
+  (check-equal (sort (append nans '(2.0 1.0))
+                     (lambda (left right) (or (< left right) (and (nan? right) (not (nan? left))))))
+               (append '(1.0 2.0) nans)))
