@@ -82,3 +82,26 @@ So merging consecutive loads of the clock was not built.
 private cell would be exact, but costs a store per read in every tier and stops hoisting. A search of the callee's bytecode after a conflict
 needs the callee, which may be out of scope. So a call of an unknown procedure counts as a read of every cell that the form stores to. That can only
 raise if the cell is first sent between that call and the store, and another process writes it in that time.
+
+## Reads in tasks
+
+`(set! x (+ (await (async get-x)) 1))` was a plain write, because the read was in another process's log.
+
+| Option | Assessment |
+| --- | --- |
+| Count every cell that the task's procedure reaches as read | Not built. `(set! status (run-workers))` would raise when the workers only write. |
+| Wrap the result in Scheme | Not built. It misses a raised value, and a partial sum has no room for a wrapper. |
+| A trailer on the encoded result, with a version per cell that the task read | Built. It costs 4 bytes for a task that read none. Relays merge trailers with their sums by the minimum. |
+
+A job's result is stored, so it has no trailer. Two invented dependences needed care. A task's read for its own `(set! x (f x y))` is not
+exported, or `(when (run-workers) (set! total 0))` would always raise. And the caller may have written the cell between a task's read and the
+`await`, as in a branch-and-bound search, so a version gives only a lower bound on the writes by others. A map that reads 20,000 boxes would
+evict the caller's entry for the target, so written cells are evicted later.
+
+## Exits in callees and loops
+
+Code cannot move into the branch of a callee. Marking reads at run time after every test that guards an `error` would put clock loads into most
+procedures, and make every store a checked one. Treating any statement that may raise as a test would make `(wait-for-count 10) (set! count 0)` raise
+whenever the wait has a timeout. So the compiler finds the guards themselves, and the cells and variables that they use, with one summary per
+top-level procedure. The later statements go under a marker test, which is removed once the checks have been added. A test whose exiting
+branch also repeats the loop is no guard. The summaries are those at the time of compilation, and a procedure that is passed as a value has none.

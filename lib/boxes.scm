@@ -45,7 +45,7 @@
 ;;; src/compiler/checked_stores.cpp. `recompute` is #f, or maps a content to the value, from
 ;;; operands that depend on `operand-reads`.
 (define (%store-dependent! cell value value-reads test-reads recompute operand-reads)
-  (unless (or (%store-unless-stale! cell value value-reads test-reads)
+  (unless (or (%store-unless-stale! cell value value-reads test-reads recompute)
               (and recompute
                    (not (%has-read-cell? cell operand-reads))
                    (not (%has-read-cell? cell test-reads))

@@ -54,8 +54,8 @@
   (let ((result (operation %task-proxy-marker)))
     (if (eq? result %task-proxy-marker)
         (match (call (spawn (node-of task) (%make-task-delegate (self) task operation)) #f)
-          (('returned . value) value)
-          (('raised . object) (raise object)))
+          ((reads 'returned . value) (%import-reads! reads) value)
+          ((reads 'raised . object) (%import-reads! reads) (raise object)))
         result)))
 
 ;; A drain may move the delegate away from the home before it runs.
@@ -63,8 +63,9 @@
   (lambda ()
     (monitor caller)
     (recv (('call from _)
-           (reply from (guard (object (#t (cons 'raised object)))
-                         (cons 'returned (%call-at-task-home task operation)))))
+           (let ((outcome (guard (object (#t (cons 'raised object)))
+                            (cons 'returned (%call-at-task-home task operation)))))
+             (reply from (cons (%export-reads) outcome))))
           (('down . _) #f))))
 
 ;; Returns a group with one task per position of `lists`, up to the end of the shortest.

@@ -167,8 +167,9 @@ class CellConversion {
 
 Expression* introduce_cells(Arena& arena, Expression* expression) {
   VariableSet cells = CellAnalysis().find_cells(*expression);
-  if (add_store_checks(arena, expression, cells))
-    cells.merge(CellAnalysis().find_cells(*expression));
+  const bool has_stores = add_store_checks(arena, expression, cells);
+  remove_guard_markers(*expression);
+  if (has_stores) cells.merge(CellAnalysis().find_cells(*expression));
   return CellConversion(arena, std::move(cells)).convert_expression(expression);
 }
 

@@ -1,19 +1,73 @@
 // Moves the code after a conditional exit into the branches that do not exit.
 
+#include "compiler/exit_guards.h"
 #include "compiler/optimizer.h"
-#include "compiler/read_dependence.h"
 
 namespace alate {
 namespace {
 
 using enum ExpressionKind;
 
+/// Code cannot move into a loop or a callee, so it goes under a marker of their guards instead.
+class GuardMarking {
+ public:
+  GuardMarking(Arena& arena, const ExitGuardAnalysis& analysis)
+      : arena_(arena), analysis_(analysis) {}
+
+  /// Returns the cells that `expression` stores to, with kUnnamedBox for every box.
+  std::set<CellName> rewrite_expression(Expression& expression) const {
+    check_stack_depth(expression.position);
+    std::set<CellName> stored_cells;
+    const bool is_ordered = expression.kind == kSequence || expression.kind == kLet;
+    for (size_t index = expression.operands.size(); index-- > 0;) {
+      Expression& operand = *expression.operands[index];
+      if (is_ordered && !stored_cells.empty()) add_marker(expression, index, stored_cells);
+      stored_cells.merge(rewrite_expression(operand));
+    }
+    if (is_non_atomic_store(expression)) {
+      stored_cells.insert({expression.variable, expression.global, expression.kind == kCall});
+    }
+    return stored_cells;
+  }
+
+ private:
+  /// Puts what follows operand `index` of `parent` under the guards of that operand.
+  void add_marker(Expression& parent, size_t index, const std::set<CellName>& stored_cells) const {
+    std::vector<Expression*>& operands = parent.operands;
+    ExitGuardAnalysis::Guards guards = analysis_.find_guards(*operands[index]);
+    const ReadSummary& reads = guards.summary.guard_reads;
+    const bool reads_stored_cell =
+        reads.has_unknown_callee || std::ranges::any_of(stored_cells, [&](const CellName& cell) {
+          return reads.cells.contains(cell);
+        });
+    if (!guards.is_indirect || (!reads_stored_cell && guards.outer_variables.empty())) return;
+    const ExpressionBuilder builder(arena_, parent.position);
+    Expression* marker = builder.make_builtin_call(kGuardMarkerName, {});
+    if (reads_stored_cell && parent.kind == kLet)
+      guards.outer_variables.push_back(parent.variables[index]);
+    for (Variable* variable : guards.outer_variables) {
+      ++variable->reference_count;
+      marker->operands.push_back(builder.make_reference(variable));
+    }
+    if (parent.kind == kSequence) {
+      Expression* rest = builder.make_sequence({operands.begin() + index + 1, operands.end()});
+      if (reads_stored_cell) marker->operands.push_back(operands[index]);
+      operands.resize(reads_stored_cell ? index : index + 1);
+      operands.push_back(rest);
+    }
+    operands.back() = builder.make_if(marker, operands.back(), builder.make_constant(kUnspecified));
+  }
+
+  Arena& arena_;
+  const ExitGuardAnalysis& analysis_;
+};
+
 class ExitNesting {
  public:
-  explicit ExitNesting(Arena& arena) : arena_(arena) {}
+  ExitNesting(Arena& arena, const ExitGuardAnalysis& analysis)
+      : arena_(arena), analysis_(analysis) {}
 
   void rewrite_expression(Expression& expression) {
-    add_continuation(expression);
     const bool is_statement_binding = expression.kind == kLet && expression.variables.size() == 1 &&
                                       expression.variables[0]->reference_count == 0 &&
                                       !expression.variables[0]->is_assigned;
@@ -35,28 +89,10 @@ class ExitNesting {
   }
 
  private:
-  void add_continuation(const Expression& call) {
-    const std::string_view name = get_called_builtin_name(call);
-    if (name != "call/cc" && name != "call-with-current-continuation") return;
-    const Expression& receiver = *call.operands.back();
-    if (receiver.is_lambda() && receiver.variables.size() == 1 &&
-        !receiver.variables[0]->is_assigned) {
-      continuations_.insert(receiver.variables[0]);
-    }
-  }
-
-  bool is_exit(const Expression& expression) const {
-    if (expression.kind != kCall) return false;
-    const std::string_view name = get_called_builtin_name(expression);
-    const Expression& callee = *expression.operands[0];
-    return name == "error" || name == "raise" ||
-           (callee.kind == kLocalReference && continuations_.contains(callee.variable));
-  }
-
   bool may_exit(const Expression& statement) const {
     check_stack_depth(statement.position);
     if (statement.kind != kIf && statement.kind != kLet && statement.kind != kSequence)
-      return is_exit(statement);
+      return analysis_.is_exit(statement);
     return std::ranges::any_of(statement.operands,
                                [&](const Expression* part) { return may_exit(*part); });
   }
@@ -71,7 +107,7 @@ class ExitNesting {
 
   /// Makes each branch of `statement` that does not exit end with a call of `join`.
   void append_call(Expression*& statement, Variable* join) const {
-    if (is_exit(*statement)) return;
+    if (analysis_.is_exit(*statement)) return;
     if (may_exit(*statement)) {
       if (statement->kind == kIf) append_call(statement->operands[1], join);
       return append_call(statement->operands.back(), join);
@@ -82,15 +118,31 @@ class ExitNesting {
   }
 
   Arena& arena_;
-  VariableSet continuations_;
+  const ExitGuardAnalysis& analysis_;
   VariableSet joins_;  ///< Each is bound to a thunk of the statements after an exit.
 };
 
 }  // namespace
 
 void nest_stores_after_exits(Arena& arena, Expression& expression) {
-  ExitNesting nesting(arena);
+  if (!contains_expression(expression, is_non_atomic_store)) return;
+  const ExitGuardAnalysis analysis(expression);
+  GuardMarking(arena, analysis).rewrite_expression(expression);
+  ExitNesting nesting(arena, analysis);
   visit_expressions(expression, [&](Expression& part) { nesting.rewrite_expression(part); });
+}
+
+void remove_guard_markers(Expression& expression) {
+  visit_expressions(expression, [](Expression& branch) {
+    if (branch.kind != kIf || get_called_builtin_name(*branch.operands[0]) != kGuardMarkerName)
+      return;
+    std::vector<Expression*> statements;
+    std::ranges::copy_if(branch.operands[0]->get_arguments(), std::back_inserter(statements),
+                         [](const Expression* part) { return part->kind != kLocalReference; });
+    statements.push_back(branch.operands[1]);
+    branch.kind = kSequence;
+    branch.operands = std::move(statements);
+  });
 }
 
 }  // namespace alate

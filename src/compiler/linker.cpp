@@ -3,6 +3,7 @@
 
 #include "compiler/code_generator.h"
 #include "compiler/datum.h"
+#include "compiler/exit_guards.h"
 #include "compiler/named_reads.h"
 #include "compiler/namespace.h"
 #include "compiler/optimizer.h"
@@ -45,6 +46,7 @@ class Namespace::Linker {
         if (part.kind == kGlobalAssignment) part.global->call_reads.has_unknown_callee = true;
       });
     }
+    summarize_exits(forms);
     recompile_dependents(context.get_replaced_variables());
     std::vector<Value> thunks;
     thunks.reserve(initial_forms_.size() + forms.size());

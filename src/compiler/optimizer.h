@@ -18,6 +18,8 @@ void find_atomic_updates(Arena& arena, Expression& expression);
 /// cell, so that add_store_checks finds the test around them. It runs before inlining, so that the
 /// argument checks of lib/ do not count, and needs the reference counts.
 void nest_stores_after_exits(Arena& arena, Expression& expression);
+/// Removes the tests that nest_stores_after_exits added for exits in loops and callees.
+void remove_guard_markers(Expression& expression);
 
 /// Propagates constants and copies, removes unused bindings, inlines local procedures that are
 /// called once, and specializes the higher-order procedures of lib/ for each call site.

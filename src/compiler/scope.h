@@ -34,6 +34,17 @@ struct ReadSummary {
   std::set<CellName> cells;
   std::set<const GlobalVariable*> callees;
   bool has_unknown_callee = false;  ///< A procedure that is passed as a value may read any cell.
+
+  bool operator==(const ReadSummary&) const = default;
+};
+
+/// How a call may raise in place of returning; see compiler/exit_guards.h.
+struct ExitSummary {
+  ReadSummary guard_reads;  ///< Without callees, and with kUnnamedBox for every box.
+  bool tests_parameters = false;
+  bool always_exits = false;
+
+  bool operator==(const ExitSummary&) const = default;
 };
 
 /// The compile-time view of a top-level variable. Its value is in the heap of the process.
@@ -44,6 +55,7 @@ struct GlobalVariable {
   /// The built-in that the name meant before it was defined. It is the variable's initial value.
   BuiltinDefinition* shadowed_builtin = nullptr;
   ReadSummary call_reads{.has_unknown_callee = true};  ///< Of its latest definition.
+  ExitSummary call_exits;                              ///< Likewise.
 };
 
 /// What an identifier means; std::monostate if it is unbound.

@@ -4,7 +4,7 @@
 
 #include "data/hashing.h"
 #include "data/lists.h"
-#include "value/symbol.h"
+#include "process/symbols.h"
 #include "vm/invoke_builtin.h"
 
 namespace alate {
@@ -18,10 +18,14 @@ int64_t get_read_clock(const CallContext& call) {
   return convert_time(call.get_dynamic(DynamicRegister::kReadClock));
 }
 
-Value get_table_key() {
-  static const Value key = intern_permanent_symbol("%cell-access-log");
-  return key;
+/// Returns the time of a new read.
+int64_t advance_read_clock(CallContext& call) {
+  const int64_t time = (get_read_clock(call) | 1) + 1;
+  call.set_dynamic(DynamicRegister::kReadClock, Value::from_fixnum(time));
+  return time;
 }
+
+Value get_table_key() { return get_process_symbols().cell_access_log; }
 
 using Interval = std::pair<int64_t, int64_t>;
 
@@ -52,6 +56,29 @@ class CellAccessLog::Table {
     for (Entry& entry : get_entries()) entry.interaction_count = -1;
   }
 
+  static TaskReads export_reads(Value state) {
+    TaskReads reads;
+    if (load_slot(state, kEvictionTime).get_fixnum() > 0) reads[kAnyCellHash] = 0;
+    for (const Entry& entry : EntriesRef(load_slot(state, kEntries)).get_elements()) {
+      if (entry.exported_read_time == 0) continue;
+      const int64_t count = entry.exported_foreign_write_count;
+      reads[entry.cell_hash] = count < 0 ? count : count + entry.own_write_count;
+    }
+    return reads;
+  }
+
+  /// Returns a read of each cell in the table, from before any write.
+  TaskReads list_initial_reads() const {
+    TaskReads reads;
+    for (const Entry& entry : get_entries()) {
+      if (entry.cell_hash != 0) reads[entry.cell_hash] = 0;
+    }
+    return reads;
+  }
+
+  void set_eviction_time(int64_t time) {
+    set_integer(kEvictionTime, std::max(time, get_eviction_time()));
+  }
   int64_t get_eviction_time() const { return get_integer(kEvictionTime); }
 
   /// Returns the last odd value of the clock, which is now `time`.
@@ -65,6 +92,8 @@ class CellAccessLog::Table {
   enum Field : uint8_t { kEntries, kSize, kEvictionTime, kSharingTime };
   static constexpr size_t kMaxCapacity = 8192;
   static constexpr size_t kRetainedCount = 4096;
+  /// In clock ticks. Only stores consult the log, so the cells that the process writes stay longer.
+  static constexpr int64_t kWrittenCellRetention = 1 << 22;
 
   Value allocate_entries(size_t capacity) {
     const auto entries = heap_.allocate_array<EntriesRef>(capacity);
@@ -101,8 +130,12 @@ class CellAccessLog::Table {
     std::ranges::copy_if(get_entries(), std::back_inserter(entries), &Entry::cell_hash);
     if (entries.size() > kRetainedCount) {
       std::ranges::nth_element(entries, entries.begin() + kRetainedCount, std::greater(),
-                               &Entry::get_last_use_time);
-      set_integer(kEvictionTime, std::min(time, entries[kRetainedCount].get_last_use_time()));
+                               [](const Entry& entry) {
+                                 return entry.get_last_use_time() +
+                                        (entry.own_write_count > 0 ? kWrittenCellRetention : 0);
+                               });
+      for (const Entry& entry : std::span(entries).subspan(kRetainedCount))
+        set_eviction_time(std::min(time, entry.get_last_use_time()));
       entries.resize(kRetainedCount);
       call_.record_interaction();  // Ends the unlogged reads of the evicted cells.
     }
@@ -122,22 +155,70 @@ int64_t CellAccessLog::Entry::find_read_after(int64_t time) const {
   return read == read_times.rend() ? INT64_MAX : *read;
 }
 
-CellAccessLog::CellAccessLog(CallContext& call, const BoundObject& cell) : call_(call) {
+void CellAccessLog::Entry::observe_version(int64_t version) {
+  if (version - own_write_count <= min_foreign_write_count) return;
+  min_foreign_write_count = version - own_write_count;
+  foreign_write_version = version;
+}
+
+CellAccessLog::CellAccessLog(CallContext& call, const BoundObject& cell)
+    : CellAccessLog(call, fold_multiply(hash_value(cell.get_id())) | 1) {}
+
+CellAccessLog::CellAccessLog(CallContext& call, uint64_t cell_hash) : call_(call) {
   Table table(call);
-  entry_ = &table.ensure_entry(fold_multiply(hash_value(cell.get_id())) | 1, get_read_clock(call));
+  entry_ = &table.ensure_entry(cell_hash, get_read_clock(call));
   eviction_time_ = table.get_eviction_time();
   sharing_time_ = table.update_sharing_time(get_read_clock(call));
 }
 
 void CellAccessLog::record_read(int64_t version) {
-  const int64_t time = (get_read_clock(call_) | 1) + 1;
-  call_.set_dynamic(DynamicRegister::kReadClock, Value::from_fixnum(time));
+  entry_->observe_version(version);
+  append_read(version - entry_->own_write_count);
+}
+
+void CellAccessLog::append_read(int64_t foreign_write_count) {
+  const int64_t time = advance_read_clock(call_);
   if (entry_->read_times[0] == kUnloggedReadTime) entry_->read_times.fill(time - 1);
-  const int64_t foreign_write_count = version - entry_->own_write_count;
+  if (entry_->exported_read_time == 0) {
+    entry_->exported_read_time = time;
+    entry_->exported_foreign_write_count = foreign_write_count;
+  }
   if (std::exchange(entry_->foreign_write_count, foreign_write_count) != foreign_write_count)
     entry_->stale_read_time = entry_->read_times[0];
   int64_t shifted_time = time;
   for (int64_t& read_time : entry_->read_times) std::swap(read_time, shifted_time);
+}
+
+void CellAccessLog::consume_reads(Value reads) {
+  int64_t start = 0;
+  for (const Value element : ListElements(reads)) {
+    if (element.is_pair()) start = std::max(start, convert_interval(element).first);
+  }
+  if (entry_->exported_read_time > start) entry_->exported_read_time = 0;
+}
+
+TaskReads CellAccessLog::export_reads(const CallContext& call) {
+  const Value state = call.get_process_local(get_table_key());
+  return state.is_false() ? TaskReads() : Table::export_reads(state);
+}
+
+void CellAccessLog::import_reads(CallContext& call, const TaskReads& reads) {
+  for (const auto& [cell_hash, version] : reads) {
+    if (cell_hash != kAnyCellHash) CellAccessLog(call, cell_hash).import_read(version);
+  }
+  if (!reads.contains(kAnyCellHash)) return;
+  import_reads(call, Table(call).list_initial_reads());
+  Table(call).set_eviction_time(advance_read_clock(call));
+}
+
+void CellAccessLog::import_read(int64_t version) {
+  // The process may have written the cell since the task read it, so `version` gives only a bound.
+  entry_->observe_version(version);
+  if (version >= entry_->foreign_write_version) return append_read(entry_->min_foreign_write_count);
+  append_read(entry_->foreign_write_count);
+  entry_->exported_foreign_write_count = -1;
+  entry_->stale_read_time = std::max(
+      entry_->stale_read_time, std::exchange(entry_->stale_import_time, entry_->read_times[0]));
 }
 
 bool CellAccessLog::try_begin_unlogged_reads() {
@@ -188,6 +269,7 @@ std::optional<int64_t> CellAccessLog::find_expected_version(Value reads) const {
     const int64_t read_time = entry_->find_read_after(start);
     if (read_time > end) continue;
     if (read_time <= entry_->stale_read_time) return -1;
+    if (start < entry_->stale_import_time && entry_->stale_import_time <= end) return -1;
     is_read_logged = true;
     has_unshared_read = false;
   }

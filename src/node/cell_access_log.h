@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "node/task_reads.h"
 #include "objects/bound_object.h"
 #include "vm/call_context.h"
 
@@ -17,6 +18,8 @@
 //    processes is still the one that the read saw. The home checks that atomically.
 // 5. The log is bounded. A read that it cannot exclude counts as made, so forgetting can cause an
 //    error but never a lost update.
+// 6. Receiving the outcome of a task counts as making the task's reads, except those of its atomic
+//    updates.
 //
 // The clock and the log are process state, and migrate with it.
 //
@@ -34,6 +37,12 @@ class CellAccessLog {
   CellAccessLog(CallContext& call, const BoundObject& cell);
 
   void record_read(int64_t version);
+  /// An atomic update has used the reads of the latest interval in the read set `reads`.
+  void consume_reads(Value reads);
+  /// Returns the reads of the running process, which is a task.
+  static TaskReads export_reads(const CallContext& call);
+  /// May throw a request to retry, and is idempotent.
+  static void import_reads(CallContext& call, const TaskReads& reads);
   void record_write() { ++entry_->own_write_count; }
   /// Call after record_read. Returns true once the process has read one version many times with no
   /// interaction. Each advance of the clock until the next record_read then counts as a read.
@@ -66,12 +75,24 @@ class CellAccessLog {
     int64_t confirmed_version = 0;
     int64_t interaction_count = -1;  ///< Of the process, when that version was last confirmed.
     int64_t repeat_count = 0;        ///< The number of reads since then.
+    /// At least `min_foreign_write_count` writes up to this version were by other processes.
+    int64_t foreign_write_version = 0;
+    int64_t min_foreign_write_count = 0;
+    int64_t stale_import_time = 0;  ///< Of the last read by a task that was stale on arrival.
+    /// The time of the first read to export, or 0, and the lowest count that one of them saw.
+    int64_t exported_read_time = 0;
+    int64_t exported_foreign_write_count = 0;
 
+    void observe_version(int64_t version);
     int64_t get_last_use_time() const { return std::max(creation_time, read_times[0]); }
     /// A lower bound on the time of the first read after `time`, or INT64_MAX.
     int64_t find_read_after(int64_t time) const;
   };
   class Table;
+
+  CellAccessLog(CallContext& call, uint64_t cell_hash);
+  void append_read(int64_t foreign_write_count);
+  void import_read(int64_t version);
 
   CallContext& call_;
   Entry* entry_;

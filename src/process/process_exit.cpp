@@ -63,8 +63,10 @@ class ExitNotifier {
   Value get_reason(Value watch_key) const {
     if (const ProcessExtension* extension = process_.find_extension();
         extension != nullptr && extension->result_ref == watch_key) {
-      return worker_.get_heap().make_pair(Value::from_fixnum(static_cast<int>(kind_)),
-                                          worker_.rooted_value);
+      const Value fields[] = {
+          Value::from_fixnum(static_cast<int>(kind_)), worker_.rooted_value,
+          worker_.get_machine().get_process_local(get_process_symbols().cell_access_log)};
+      return worker_.get_heap().make_list(fields);
     }
     return kind_ == ExitKind::kReturned ? get_process_symbols().normal : worker_.rooted_value;
   }

@@ -87,8 +87,9 @@ BoundObject& get_shared_cell(Value cell) {
 }
 
 Value store_unless_stale(CallContext& call, Value cell, Value content, Value value_reads,
-                         Value test_reads) {
-  const CellAccessLog log(call, get_shared_cell(cell));
+                         Value test_reads, Value recompute) {
+  CellAccessLog log(call, get_shared_cell(cell));
+  if (!recompute.is_false()) log.consume_reads(value_reads);
   const auto value_version = log.find_expected_version(value_reads);
   const auto test_version = log.find_expected_version(test_reads);
   if (!value_version && !test_version) return apply_to_cell(call, cell, {kWrite, content});
@@ -102,6 +103,8 @@ Value store_unless_stale(CallContext& call, Value cell, Value content, Value val
 bool has_read_cell(CallContext& call, Value cell, Value reads) {
   return CellAccessLog(call, get_shared_cell(cell)).find_expected_version(reads).has_value();
 }
+
+bool pass_guards(RestArguments /*values*/) { return true; }
 
 Value freeze_operand(Heap& heap, Value cell, Value operand) {
   return freeze_content(heap, operand, get_shared_cell(cell));
@@ -183,11 +186,13 @@ constexpr Builtin kCellBuiltins[] = {
      "Atomically applies `operator`, with the content as operand `position`, and stores the "
      "result.",
      invoke_builtin<combine_cell>},
-    {"(%store-unless-stale! cell value value-reads test-reads)",
+    {"(%store-unless-stale! cell value value-reads test-reads recompute)",
      "Stores `value`, or returns #f if another process wrote `cell` after one of the reads.",
      invoke_builtin<store_unless_stale>},
     {"(%has-read-cell? cell reads)", "Returns whether the read set includes a read of `cell`.",
      invoke_builtin<has_read_cell>},
+    {"(%guards-passed? value ...)", "Returns #t; see compiler/exit_guards.h.",
+     invoke_builtin<pass_guards>},
     {"(%join-reads first second)", "Returns the union of two read sets.",
      invoke_builtin<join_read_sets>},
     {"(%may-have-effects? value)",

@@ -9,13 +9,16 @@
 #include "codec/wire/deferred_message.h"
 #include "codec/wire/node_blob.h"
 #include "codec/wire/wire.h"
+#include "data/lists.h"
 #include "heap/condition.h"
+#include "node/cell_access_log.h"
 #include "node/storage/storage_component.h"
 #include "objects/bound_object.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/memory_review.h"
 #include "process/accounting/result_backlog.h"
 #include "process/migration.h"
+#include "process/symbols.h"
 #include "value/identity.h"
 
 namespace alate {
@@ -42,6 +45,15 @@ struct AwaitedGroup : TaskGroup {
     }
   }
 
+  /// Moves the trailers of the results to `reads`, once the group is done.
+  void extract_reads() {
+    if (std::exchange(has_reads, true)) return;
+    for (Task& task : tasks) {
+      Bytes& bytes = task.result.bytes;
+      if (!bytes.empty()) bytes.resize(parse_read_trailer(bytes, reads).size());
+    }
+  }
+
   /// A pin would keep a cycle through the handle of a finished `async` alive for ever.
   void unpin_result() {
     if (tasks[0].result.dependencies.is_empty()) return;
@@ -54,6 +66,8 @@ struct AwaitedGroup : TaskGroup {
                               : decode_value(heap, tasks[index].result);
   }
 
+  TaskReads reads;
+  bool has_reads = false;
   MessagePtr result_message;  ///< Only the handle traces it.
   std::atomic<bool> has_result_message = false;
   MemorySharePtr share = get_current_owner().get_account().get_share().shared_from_this();
@@ -129,7 +143,10 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
     // Only the node collector frees the result of an `async`.
     if (done.tasks.size() == 1)
       count_external_allocation(sizeof(done) + done.tasks[0].result.bytes.size());
-    if (done.charge) done.unpin_result();
+    if (done.charge) {
+      done.extract_reads();
+      done.unpin_result();
+    }
     done.charge.reset();
     for (const RequestToken& waiter : std::exchange(done.waiters, {})) waiter.complete();
   };
@@ -224,6 +241,7 @@ Value await_task(CallContext& call, Value task, Value timeout, Value proxy_marke
     throw SchemeError(ErrorKind::kTimeout, "the task is still running after the timeout",
                       {timeout});
   }
+  CellAccessLog::import_reads(call, group.reads);
   if (group.failed_index) return call.raise(get_raised_object(call, group));
   return group.decode_result(call.get_heap(), 0);
 }
@@ -250,6 +268,8 @@ Value run_group(CallContext& call, TaskHandle& handle, bool is_sum) {
     submit_group(handle);
   });
   if (!answer) return call.suspend();
+  handle.group->extract_reads();
+  CellAccessLog::import_reads(call, handle.group->reads);
   const std::optional<size_t> failed_index = handle.group->failed_index;
   set_migration_deferred(!failed_index && !handle.group->tasks.empty());
   if (!failed_index) return kUnspecified;
@@ -343,14 +363,28 @@ Value get_task_arguments(CallContext& call) {
 /// `reason` is that of a monitor with ProcessExtension::result_ref.
 Value exit_like_process(CallContext& call, PidRef pid, Value reason) {
   if (!reason.is_pair()) throw_node_down_error(find_process_node_name(pid), ErrorOutcome::kUnknown);
-  const auto kind = static_cast<ExitKind>(convert_argument<size_t>(get_car(reason)));
-  if (kind == ExitKind::kReturned) return call.finish(get_cdr(reason));
-  if (kind != ExitKind::kKilled && kind != ExitKind::kMemoryLimit)
-    return call.fail(get_cdr(reason));
-  MessagePtr message = copy_to_message(call.get_heap(), get_cdr(reason));
+  const std::vector<Value> fields = get_list_elements(reason);
+  const auto kind = static_cast<ExitKind>(convert_argument<size_t>(fields.at(0)));
+  const Value value = fields.at(1);
+  call.set_process_local(get_process_symbols().cell_access_log, fields.at(2));
+  if (kind == ExitKind::kReturned) return call.finish(value);
+  if (kind != ExitKind::kKilled && kind != ExitKind::kMemoryLimit) return call.fail(value);
+  MessagePtr message = copy_to_message(call.get_heap(), value);
   const std::lock_guard guard(get_process(call).lock);
   get_runtime().request_exit(get_process(call), kind, std::move(message));
   return call.suspend();
+}
+
+Value export_reads(CallContext& call) {
+  Bytes trailer;
+  append_read_trailer(trailer, CellAccessLog::export_reads(call));
+  return call.get_heap().make_bytevector(trailer);
+}
+
+void import_reads(CallContext& call, BytevectorRef trailer) {
+  TaskReads reads;
+  parse_read_trailer(view_as_bytes(trailer.get_elements().data(), trailer.get_length()), reads);
+  CellAccessLog::import_reads(call, reads);
 }
 
 bool have_same_code(Value first, Value second) {
@@ -387,6 +421,10 @@ constexpr Builtin kTaskBuiltins[] = {
      invoke_builtin<get_task_procedure>},
     {"(%get-task-arguments)", "Returns the task's arguments, preceded by its dataset if any.",
      invoke_builtin<get_task_arguments>},
+    {"(%export-reads)", "Encodes the process's reads of shared cells.",
+     invoke_builtin<export_reads>},
+    {"(%import-reads! reads)", "Counts a result of `%export-reads` as reads of this process.",
+     invoke_builtin<import_reads>},
     {"(%same-code? first second)", "Returns whether two values are closures of one lambda.",
      invoke_builtin<have_same_code>},
 };

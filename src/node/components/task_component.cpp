@@ -7,6 +7,7 @@
 #include "codec/sums/partial_sum.h"
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
+#include "node/cell_access_log.h"
 #include "node/components/transfer_component.h"
 #include "node/proxy/proxy_component.h"
 #include "node/storage/storage_component.h"
@@ -76,6 +77,16 @@ std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value va
           encode_value(heap, value, {.moves_large_graphs = false})};
 }
 
+std::optional<Bytes> merge_sums_and_reads(const std::vector<Bytes>& results) {
+  TaskReads reads;
+  std::vector<ByteView> parts;
+  parts.reserve(results.size());
+  for (const Bytes& result : results) parts.push_back(parse_read_trailer(result, reads));
+  std::optional<Bytes> sum = merge_sums(parts);
+  if (sum) append_read_trailer(*sum, reads);
+  return sum;
+}
+
 }  // namespace
 
 TaskLevel get_task_level(const OwnerId& caller) {
@@ -96,11 +107,12 @@ bool acquire_exclusive_run(Exclusivity reason) {
   return false;
 }
 
-Bytes encode_task_context(const OwnerId& owner, Duration service) {
+Bytes encode_task_context(const OwnerId& owner, Duration service, bool has_read_trailer) {
   Bytes context;
   ByteWriter writer(context);
   write_owner_id(writer, owner);
   writer.write_fixed<uint16_t>(std::clamp<int64_t>(service / kServiceUnit, 0, UINT16_MAX));
+  writer.write_fixed(has_read_trailer);
   return context;
 }
 
@@ -131,9 +143,11 @@ TaskComponent::TaskComponent(Node& node)
 void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& caller) {
   const OwnerId& owner = caller->get_id();
   // What a client computes on its own machine is no service of the cluster.
-  group->context = encode_task_context(owner, services_.servers.is_on_client()
-                                                  ? Duration::zero()
-                                                  : caller->get_account().get_service().get_time());
+  group->context = encode_task_context(owner,
+                                       services_.servers.is_on_client()
+                                           ? Duration::zero()
+                                           : caller->get_account().get_service().get_time(),
+                                       true);
   if (!owner.job.empty()) group->shared_counts = find_job_progress_(owner.job);
   if (owner.is_task()) group->parent = get_attempt_id(owner);
   if (!caller->may_cause_effects()) {
@@ -169,6 +183,8 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   static const Value kEntryPoint = find_named_procedure("%run-task").value();
   ByteReader reader(request.batch->context);
   OwnerId id = read_owner_id(reader);
+  reader.read_fixed<uint16_t>();  // The service, which open_account uses.
+  const bool has_read_trailer = reader.read_byte() != 0;
   id.task = request.id.task;
   id.attempt = request.id.number;
   ++id.task_depth;
@@ -185,8 +201,8 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   SpawnOptions options{.owner = owner, .lineage = request.get_lineage()};
   const auto summand_index =
       request.batch->is_sum ? std::optional(request.get_task_index()) : std::nullopt;
-  options.on_exit = [this, owner, summand_index](ExitKind kind, Value value) {
-    handle_attempt_exit(*owner, kind, value, summand_index);
+  options.on_exit = [this, owner, summand_index, has_read_trailer](ExitKind kind, Value value) {
+    handle_attempt_exit(*owner, kind, value, summand_index, has_read_trailer);
   };
   if (const Payload* value = storage_.get_service().get_datasets().find_held_value(
           request.dataset_name, request.dataset_hash)) {
@@ -199,9 +215,14 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
 }
 
 void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value value,
-                                        std::optional<size_t> summand_index) {
+                                        std::optional<size_t> summand_index,
+                                        bool has_read_trailer) {
   auto [result_kind, result] =
       encode_result(Worker::get_current().get_heap(), kind, value, summand_index);
+  if (has_read_trailer && result_kind != ResultKind::kKilled) {
+    append_read_trailer(result.bytes,
+                        CellAccessLog::export_reads(Worker::get_current().get_machine()));
+  }
   std::shared_ptr<void> charge;
   const size_t size = compute_payload_size(result);
   if (size > kMaxUncountedResultBytes) {
@@ -237,8 +258,7 @@ void TaskComponent::merge_sums(SumParts parts, SumCallback on_done) {
   const void* key = parts.get();
   get_runtime().background.submit_work(
       key, [parts = std::move(parts), on_done = std::move(on_done)]() mutable {
-        std::optional<Bytes> sum =
-            alate::merge_sums(std::vector<ByteView>(parts->begin(), parts->end()));
+        std::optional<Bytes> sum = merge_sums_and_reads(*parts);
         if (sum) parts->clear();
         const NodeLock lock;
         std::exchange(on_done, nullptr)(std::move(sum));

@@ -41,7 +41,7 @@ class TaskComponent final : private TaskHost {
   void merge_sums(SumParts parts, SumCallback on_done) override;
   void join_attempt(const OwnerPtr& owner);
   void handle_attempt_exit(const Owner& owner, ExitKind kind, Value value,
-                           std::optional<size_t> summand_index);
+                           std::optional<size_t> summand_index, bool has_read_trailer);
 
   Scheduler& scheduler_;
   StorageComponent& storage_;
@@ -63,7 +63,9 @@ bool acquire_exclusive_run(Exclusivity reason);
 
 /// The level of the tasks that a process of `caller` starts.
 TaskLevel get_task_level(const OwnerId& caller);
-/// The TaskGroup::context of tasks that run on behalf of `owner` and inherit `service`.
-Bytes encode_task_context(const OwnerId& owner, Duration service = {});
+/// The TaskGroup::context of tasks that run on behalf of `owner` and inherit `service`. See
+/// node/task_reads.h for `has_read_trailer`.
+Bytes encode_task_context(const OwnerId& owner, Duration service = {},
+                          bool has_read_trailer = false);
 
 }  // namespace alate

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <map>
+
+#include "base/bytes.h"
+
+// A task's result ends with a trailer that lists the shared cells that the task read, so that they
+// count as reads of the process that receives the result; see node/cell_access_log.h.
+
+namespace alate {
+
+/// Maps the hash of each cell to the version that it has unless another process wrote it after the
+/// read. A negative version says that one did.
+using TaskReads = std::map<uint64_t, int64_t>;
+
+/// The key that stands for every cell, if a log has evicted entries.
+inline constexpr uint64_t kAnyCellHash = 0;
+
+void append_read_trailer(Bytes& result, const TaskReads& reads);
+/// Merges the trailer of `result` into `reads`, and returns the bytes before it.
+ByteView parse_read_trailer(ByteView result, TaskReads& reads);
+
+}  // namespace alate
