@@ -289,13 +289,16 @@ void DatasetHolder::start_reviews() {
       if (Slot* slot = find_slot(*record)) slot->is_under_review = false;
       start_reviews();
     };
-    if (is_holder(*record)) {
-      locator_.read_record(record->name,
-                           [=](const DatasetLocator::LookupResult&) { finish_review(); });
-    } else {
-      hand_over_dataset(
-          record, [=, this] { context_.endpoint.start_timer(Duration::zero(), finish_review); });
-    }
+    // Also after a handover, which fails for as long as this node has missed a drop.
+    const auto confirm_record = [=, this] {
+      if (find_slot(*record) == nullptr || locator_.is_confirmed(record->name)) {
+        context_.endpoint.start_timer(Duration::zero(), finish_review);
+      } else {
+        locator_.read_record(record->name,
+                             [=](const DatasetLocator::LookupResult&) { finish_review(); });
+      }
+    };
+    is_holder(*record) ? confirm_record() : hand_over_dataset(record, confirm_record);
   }
 }
 

@@ -15,6 +15,12 @@ void expect_two_machines(TaskCluster& cluster, const std::string& name) {
             holders[1]->node.membership.get_self().machine);
 }
 
+DatasetRecordPtr read_dataset_record(TaskCluster& cluster, const std::string& name) {
+  const CatalogEntry entry =
+      cluster.storage.quorum.get_state().get_entry(get_dataset_key(name)).entries[0];
+  return DatasetRecord::decode(name, entry.value, entry.revision);
+}
+
 TEST(Datasets, HaveHoldersOnTwoMachinesAlsoAfterOneIsLost) {
   TaskCluster cluster(9, 3);
   const Bytes value(2 * kMaxInlineFileSize, 'x');
@@ -106,11 +112,10 @@ TEST(Datasets, AreReleasedByAHolderThatTheCallerOfADropCannotReach) {
 TEST(Datasets, AreReleasedByANewServerThatALaggingLeaderAssignsThemTo) {
   TaskCluster cluster(1);
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
-  const CatalogEntry entry =
-      cluster.storage.quorum.get_state().get_entry(get_dataset_key("a")).entries[0];
-  Bytes assignment = encode_fields(entry.revision);
+  const DatasetRecordPtr record = read_dataset_record(cluster, "a");
+  Bytes assignment = encode_fields(record->file.revision);
   ByteWriter writer(assignment);
-  DatasetRecord::decode("a", entry.value, entry.revision)->write(writer);
+  record->write(writer);
   ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
   const NodeId server = cluster.add_server().get_id();  // Its watch starts after the drop.
   cluster.network.run_for(5s);
@@ -121,6 +126,20 @@ TEST(Datasets, AreReleasedByANewServerThatALaggingLeaderAssignsThemTo) {
   cluster.network.run_for(5s);
   EXPECT_TRUE(is_assigned);
   EXPECT_TRUE(cluster.list_holders("a").empty());
+}
+
+TEST(Datasets, AreReleasedByANonHolderThatLoadsThemAfterTheirDrop) {
+  TaskCluster cluster(2);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  Bytes request;
+  ByteWriter writer(request);
+  read_dataset_record(cluster, "a")->write(writer);
+  ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
+  const NodeId server = cluster.add_server().get_id();  // Its watch starts after the drop.
+  cluster.network.run_for(5s);
+  cluster.client->node.requests.send_request(server, kLoadDatasetMethod, request, [](auto) {});
+  ASSERT_TRUE(cluster.network.run_until([&] { return !cluster.list_holders("a").empty(); }, 1s));
+  EXPECT_TRUE(cluster.network.run_until([&] { return cluster.list_holders("a").empty(); }, 5s));
 }
 
 TEST(Datasets, HaveOneWinnerWhenPutsRace) {
