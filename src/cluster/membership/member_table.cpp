@@ -109,8 +109,8 @@ uint64_t MemberTable::get_max_join_order() const {
 
 uint64_t MemberTable::compute_checksum() const {
   uint64_t checksum = 0;
-  for (const Member* member : live_members_) {
-    checksum += mix_bits(mix_bits(member->id) + get_precedence(*member));
+  for (const auto& [node, member] : members_by_id_) {
+    checksum += mix_bits(mix_bits(node) + get_precedence(*member));
   }
   return checksum;
 }

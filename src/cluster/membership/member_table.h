@@ -40,7 +40,8 @@ class MemberTable {
   std::set<NodeId> select_neighbors(NodeId node) const;
   uint64_t get_max_join_order() const;
 
-  /// Equal for tables with the same live records.
+  /// Equal for tables with the same records. Those of down members count, because routing looks a
+  /// migrated process up once it knows that the pid's home is down.
   uint64_t compute_checksum() const;
   /// The id, version and state of every record.
   Bytes encode_digest() const;
