@@ -31,6 +31,10 @@ a better `normal-cdf`, expects `price` to use it. Keeping the built-in would be 
 - Chosen: compile each form that has live closures again without running it, pair the old and new lambdas
   by name, arity and free variables, and store new closures over the same captured values wherever the
   top-level variables reach the old ones. Sources other than current definitions are kept up to 16 MB.
+- That missed the later forms of a script that calls `(load (string-append directory "model.scm"))`, which were already compiled. Their thunks
+  are closures too, so they are now further roots of the same replacement. A running frame cannot be replaced, so the definition raises.
+  Compiling every form that names `load` or `eval` without built-ins was rejected: its updates would no longer be atomic forms.
+- A frozen closure keeps the built-in, exactly as it keeps a user's earlier definition, because freezing captures as a send does.
 
 ## Knowing that a constant was sent
 

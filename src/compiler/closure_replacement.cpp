@@ -15,9 +15,9 @@ struct ClosureSlot {
   ClosureRef closure;
 };
 
-std::vector<ClosureSlot> list_closure_slots(BindingTable bindings) {
+std::vector<ClosureSlot> list_closure_slots(BindingTable bindings, Value programs) {
   std::vector<ClosureSlot> closure_slots;
-  visit_with_variable_names(bindings, [&](Value object, Value) {
+  const auto add_slots = [&](Value object, Value) {
     if (is_in_shared_space(object) || EnvironmentRef::matches(object) ||
         has_type(object, ObjectType::kFrames)) {
       return false;
@@ -28,7 +28,9 @@ std::vector<ClosureSlot> list_closure_slots(BindingTable bindings) {
         closure_slots.push_back({object, index, ClosureRef(slots[index])});
     }
     return true;
-  });
+  };
+  visit_with_variable_names(bindings, add_slots);
+  if (programs.is_pair()) visit_with_variable_names(programs, add_slots);
   return closure_slots;
 }
 
@@ -70,8 +72,8 @@ class ClosureReplacer {
       match_lambdas(*children[index], find_new_child(children, index, new_lambda));
   }
 
-  Value replace_closures(BindingTable bindings) {
-    const std::vector<ClosureSlot> slots = list_closure_slots(bindings);
+  Value replace_closures(BindingTable bindings, Value programs) {
+    const std::vector<ClosureSlot> slots = list_closure_slots(bindings, programs);
     for (const ClosureSlot& slot : slots) add_replacement(slot.closure);
     // This may throw a request to retry, so it precedes the other stores.
     for (const Value binding : bindings.get_elements()) {
@@ -141,14 +143,14 @@ class ClosureReplacer {
 
 }  // namespace
 
-std::set<const Code*> list_closure_codes(BindingTable bindings) {
+std::set<const Code*> list_closure_codes(BindingTable bindings, Value programs) {
   std::set<const Code*> codes;
-  for (const ClosureSlot& slot : list_closure_slots(bindings))
+  for (const ClosureSlot& slot : list_closure_slots(bindings, programs))
     codes.insert(&slot.closure.get_code());
   return codes;
 }
 
-Value replace_closures(Heap& heap, BindingTable bindings, Value replacements) {
+Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value replacements) {
   ClosureReplacer replacer(heap);
   for (const Value replacement : ListElements(replacements)) {
     ClosureReplacer::Lambda lambda;
@@ -156,7 +158,7 @@ Value replace_closures(Heap& heap, BindingTable bindings, Value replacements) {
       lambda = {&ClosureRef(thunk).get_code(), ClosureRef(thunk).get_environment()};
     replacer.match_lambdas(Code::from_value(get_car(replacement)), lambda);
   }
-  return replacer.replace_closures(bindings);
+  return replacer.replace_closures(bindings, programs);
 }
 
 }  // namespace alate

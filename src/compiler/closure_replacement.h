@@ -5,16 +5,17 @@
 #include "compiler/binding_table.h"
 
 // Moves existing closures to recompiled code. Both procedures see the closures that top-level
-// variables reach through the process's own writable data.
+// variables and `programs`, a list of vectors of the thunks of top-level forms, reach through the
+// process's own writable data.
 
 namespace alate {
 
-std::set<const Code*> list_closure_codes(BindingTable bindings);
+std::set<const Code*> list_closure_codes(BindingTable bindings, Value programs);
 
 /// `replacements` is a list of (old code . new thunk) for top-level forms. Replaces each closure of
 /// a lambda inside an old code with one of the same lambda inside the thunk, over the same captured
 /// values. Running calls keep their closures. Returns a list of the names of the procedures that
 /// have no counterpart, as when the thunk is #f.
-Value replace_closures(Heap& heap, BindingTable bindings, Value replacements);
+Value replace_closures(Heap& heap, BindingTable bindings, Value programs, Value replacements);
 
 }  // namespace alate

@@ -32,7 +32,8 @@ class Namespace::Linker {
   Linker(Namespace& names, Heap& heap, BindingTable bindings, Arena& arena)
       : names_(names), heap_(heap), bindings_(bindings), arena_(arena) {}
 
-  VectorRef link_forms(TopLevelContext& context) {
+  VectorRef link_forms(TopLevelContext& context, const ExecutionState& state) {
+    names_.redefinitions_.check_running_calls(context, state);
     const std::vector<Expression*> forms = context.expand_deferred_forms();
     // In a file, `eval` or `load` may redefine a variable before a later form assigns it.
     for (const Expression* form : forms) {
@@ -47,7 +48,7 @@ class Namespace::Linker {
       });
     }
     summarize_exits(forms);
-    recompile_dependents(context.get_replaced_variables());
+    recompile_dependents(context.get_replaced_variables(), state.programs);
     std::vector<Value> thunks;
     thunks.reserve(initial_forms_.size() + forms.size());
     for (Expression* form : initial_forms_) thunks.push_back(link_form(form));
@@ -60,15 +61,15 @@ class Namespace::Linker {
   }
 
  private:
-  void recompile_dependents(const std::vector<Denotation>& replaced) {
+  void recompile_dependents(const std::vector<Denotation>& replaced, Value programs) {
     Value replacements = kNull;
-    for (auto* source : names_.redefinitions_.list_dependents(bindings_, replaced)) {
+    for (auto* source : names_.redefinitions_.list_dependents(bindings_, programs, replaced)) {
       const Value old_code = source->code.get_value();
       Value thunk = kFalse;
       if (source->expand_form) {
         Expression* form = (*source->expand_form)();
-        RedefinitionTracker::add_lambda_references(*form, source->references);
-        for (const Expression* operand : form->operands) analyze_expression(*operand, false);
+        RedefinitionTracker::add_references(*form, source->references);
+        analyze_expression(*form, true);
         thunk = link_form(form);
         source->code = Pinned(ClosureRef(thunk).get_code());
       }
@@ -204,8 +205,10 @@ class Namespace::Linker {
   std::unordered_map<const Variable*, Value> embedded_objects_;
 };
 
-VectorRef Namespace::link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context) {
-  return Linker(*this, heap, bindings, context.get_expander().get_arena()).link_forms(context);
+VectorRef Namespace::link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context,
+                                const ExecutionState& state) {
+  return Linker(*this, heap, bindings, context.get_expander().get_arena())
+      .link_forms(context, state);
 }
 
 }  // namespace alate

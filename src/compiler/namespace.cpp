@@ -47,7 +47,8 @@ size_t Namespace::allocate_binding_index(const GlobalVariable& variable, bool is
 }
 
 CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena& arena,
-                                       SyntaxSpan forms, const Syntax* import_sets,
+                                       SyntaxSpan forms, const ExecutionState& state,
+                                       const Syntax* import_sets,
                                        std::optional<size_t> replay_index) {
   replay_index_ = replay_index;
   const size_t first_index = variables_.size();
@@ -75,7 +76,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   for (const Syntax* import_set : new_imports) import_library(context, *import_set);
   context.scan_forms(forms);
 
-  const VectorRef thunks = link_forms(heap, bindings, context);
+  const VectorRef thunks = link_forms(heap, bindings, context, state);
   libraries_.loading_names.clear();
   environment_scopes_[key] = scope;
   if (count_names() > old_name_count) retained_bytes_ += arena.get_allocated_bytes();

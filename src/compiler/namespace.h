@@ -29,7 +29,7 @@ class Namespace {
   /// Expands all of `forms`, which are in `arena`, and then compiles each. `import_sets` is the
   /// list of an `environment`, or null for the main scope. With no `forms`, it is imported again.
   CompiledForms compile_forms(Heap& heap, BindingTable bindings, Arena& arena, SyntaxSpan forms,
-                              const Syntax* import_sets = nullptr,
+                              const ExecutionState& state = {}, const Syntax* import_sets = nullptr,
                               std::optional<size_t> replay_index = std::nullopt);
 
   /// An upper bound of the syntax and scopes that it keeps outside the heap.
@@ -50,7 +50,8 @@ class Namespace {
 
   /// Runs the second pass of `context`, and returns a thunk for each form. Earlier thunks replace
   /// the closures that the forms make out of date.
-  VectorRef link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context);
+  VectorRef link_forms(Heap& heap, BindingTable bindings, TopLevelContext& context,
+                       const ExecutionState& state);
 
   Value id_;
   LibraryRegistry libraries_;

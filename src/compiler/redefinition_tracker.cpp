@@ -1,31 +1,30 @@
 #include "compiler/redefinition_tracker.h"
 
+#include <fmt/format.h>
+
+#include "compiler/builtin_library.h"
 #include "compiler/closure_replacement.h"
 #include "compiler/top_level_context.h"
+#include "value/error.h"
 
 namespace alate {
 namespace {
 
 constexpr size_t kMaxRecentBytes = size_t{16} << 20;
 
-bool has_closure_inside(const Code& code, const std::set<const Code*>& closure_codes) {
-  return std::ranges::any_of(code.get_definition().children, [&](const Code* child) {
-    return closure_codes.contains(child) || has_closure_inside(*child, closure_codes);
-  });
+bool contains_any_code(const Code& code, const std::set<const Code*>& codes) {
+  return codes.contains(&code) ||
+         std::ranges::any_of(code.get_definition().children,
+                             [&](const Code* child) { return contains_any_code(*child, codes); });
 }
 
 }  // namespace
 
-void RedefinitionTracker::add_lambda_references(Expression& expression,
-                                                std::set<Denotation>& references) {
-  check_stack_depth(expression.position);
-  if (!expression.is_lambda()) {
-    for (Expression* operand : expression.operands) add_lambda_references(*operand, references);
-    return;
-  }
+void RedefinitionTracker::add_references(Expression& expression, std::set<Denotation>& references) {
   visit_expressions(expression, [&](const Expression& part) {
     if (part.builtin) references.insert(part.builtin);
-    if (part.global) references.insert(part.global);
+    if (part.global && part.kind != ExpressionKind::kGlobalDefinition)
+      references.insert(part.global);
   });
 }
 
@@ -34,7 +33,8 @@ RedefinitionTracker::FormSource RedefinitionTracker::describe_form(const TopLeve
   FormSource source{form.kind == ExpressionKind::kGlobalDefinition ? form.global : nullptr};
   const auto* expand_form = context.find_form_source(&form);
   if (!expand_form || !(form.position.file || source.defined_variable)) return source;
-  add_lambda_references(form, source.references);
+  add_references(form, source.references);
+  source.scope = &context.get_expander().get_scope();
   Arena& arena = context.get_expander().get_arena();
   source.arena_bytes = arena.get_allocated_bytes();
   if (form.position.file) {
@@ -54,13 +54,16 @@ void RedefinitionTracker::add_source(FormSource source) {
 
 void RedefinitionTracker::add_recent_source(FormSource source) {
   if (source.references.empty() || !source.expand_form) return;
+  // The forms of a file share an arena, which only the last of them counts.
+  if (!recent_sources_.empty() && recent_sources_.back().arena == source.arena)
+    recent_bytes_ -= std::exchange(recent_sources_.back().arena_bytes, 0);
   recent_bytes_ += recent_sources_.emplace_back(std::move(source)).arena_bytes;
   for (; recent_bytes_ > kMaxRecentBytes; recent_sources_.pop_front())
     recent_bytes_ -= recent_sources_.front().arena_bytes;
 }
 
-std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_dependents(
-    BindingTable bindings, const std::vector<Denotation>& replaced) {
+std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_users(
+    const std::vector<Denotation>& replaced) {
   std::vector<FormSource*> dependents;
   if (replaced.empty()) return dependents;
   const auto add_if_dependent = [&](FormSource& source) {
@@ -69,10 +72,38 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_dependen
   };
   for (auto& [variable, source] : definitions_) add_if_dependent(source);
   std::ranges::for_each(recent_sources_, add_if_dependent);
+  return dependents;
+}
+
+void RedefinitionTracker::check_running_calls(const TopLevelContext& context,
+                                              const ExecutionState& state) {
+  const std::vector<Denotation>& replaced = context.get_replaced_variables();
+  const std::vector<FormSource*> users = list_users(replaced);
+  if (users.empty()) return;
+  const std::set<const Code*> running_codes = state.list_running_codes();
+  for (const FormSource* source : users) {
+    if (source->scope != &context.get_expander().get_scope() ||
+        !contains_any_code(Code::from_value(source->code.get_value()), running_codes)) {
+      continue;
+    }
+    const Denotation variable = *std::ranges::find_first_of(replaced, source->references);
+    const auto* builtin = get_denoted<BuiltinDefinition>(variable);
+    throw SchemeError(fmt::format(
+        "cannot replace {} while {} that uses it is running; define, load or import it in an "
+        "earlier top-level form",
+        builtin ? std::string_view(builtin->name) : get_denoted<GlobalVariable>(variable)->name,
+        source->defined_variable ? "the code of " + source->defined_variable->name : "a form"));
+  }
+}
+
+std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_dependents(
+    BindingTable bindings, Value programs, const std::vector<Denotation>& replaced) {
+  std::vector<FormSource*> dependents = list_users(replaced);
   if (dependents.empty()) return dependents;
-  std::erase_if(dependents, [codes = list_closure_codes(bindings)](const FormSource* source) {
-    return !has_closure_inside(Code::from_value(source->code.get_value()), codes);
-  });
+  std::erase_if(dependents,
+                [codes = list_closure_codes(bindings, programs)](const FormSource* source) {
+                  return !contains_any_code(Code::from_value(source->code.get_value()), codes);
+                });
   return dependents;
 }
 

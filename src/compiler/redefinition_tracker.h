@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -9,14 +10,23 @@
 
 namespace alate {
 
+/// What a process has yet to run when it compiles.
+struct ExecutionState {
+  Value programs = kNull;  ///< A list of vectors of the thunks of top-level forms.
+  std::function<std::set<const Code*>()> list_running_codes = [] {
+    return std::set<const Code*>();
+  };
+};
+
 /// Compiled code refers directly to a built-in or a library's variable. When its name is defined or
-/// imported again, each top-level form whose closures use it must be compiled again. This keeps the
-/// sources of the forms with lambdas for one Namespace. Not thread-safe.
+/// imported again, each top-level form that uses it, and has closures or is yet to run, must be
+/// compiled again. This keeps the sources of the forms for one Namespace. Not thread-safe.
 class RedefinitionTracker {
  public:
   struct FormSource {
     const GlobalVariable* defined_variable = nullptr;
-    std::set<Denotation> references;  ///< What its lambdas use.
+    std::set<Denotation> references;
+    const Scope* scope = nullptr;
     std::shared_ptr<Arena> arena;
     /// Null for a form from `eval`, which may point into the heap.
     const DefinitionContext::DeferredExpression* expand_form = nullptr;
@@ -26,15 +36,18 @@ class RedefinitionTracker {
 
   /// Describes the expanded `form`. The caller sets FormSource::code.
   static FormSource describe_form(const TopLevelContext& context, Expression& form);
-  static void add_lambda_references(Expression& expression, std::set<Denotation>& references);
+  static void add_references(Expression& expression, std::set<Denotation>& references);
 
   void add_source(FormSource source);
 
+  /// Throws if a running call uses a name that `context` replaces, since a frame keeps its code.
+  void check_running_calls(const TopLevelContext& context, const ExecutionState& state);
   /// Returns the forms that use any of `replaced` and have closures, until the next add_source.
-  std::vector<FormSource*> list_dependents(BindingTable bindings,
+  std::vector<FormSource*> list_dependents(BindingTable bindings, Value programs,
                                            const std::vector<Denotation>& replaced);
 
  private:
+  std::vector<FormSource*> list_users(const std::vector<Denotation>& replaced);
   void add_recent_source(FormSource source);
 
   std::map<const GlobalVariable*, FormSource> definitions_;

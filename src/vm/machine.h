@@ -94,6 +94,8 @@ class Machine final : public CallContext, private RootScanner {
   /// Continues from a copy of export_state() in this heap. Throws SchemeError if it is malformed.
   void import_state(Value state);
 
+  /// See Stack::visit_frames.
+  void visit_frames(const auto& visit) { stack_.visit_frames(visit); }
   Value capture_backtrace() override;
   void drop_argument(size_t index) override;
 

@@ -201,6 +201,28 @@ def test_existing_closures_follow_a_redefined_builtin(alate):
     assert (result.stdout, result.stderr) == ("20.0\n7\n(90.0 7)\n#t\n7\n((#f #t) 170.0)\n", "")
 
 
+def test_computed_load_redefines_a_builtin_for_the_rest_of_the_file(alate, tmp_path):
+    (tmp_path / "model.scm").write_text("(define (mean xs) 7) (define (exp x) 8)")
+    program = tmp_path / "main.scm"
+    program.write_text(f"""(define before (mean '(1 3)))
+        (for-each (lambda (name) (load (string-append "{tmp_path}/" name))) '("model.scm"))
+        (define (average xs) (mean xs))
+        (define total (mean '(1 3)))
+        (set! total (+ total (exp 0)))
+        (write (list before (average '(1 3)) total (mean '(1 3))))""")
+    result = alate.run_command("run", program)
+    assert (result.stdout, result.stderr) == ("(2.0 7 15 7)", "")
+
+
+def test_redefining_a_builtin_that_a_running_call_uses_raises(alate):
+    source = """(define (main) (eval '(define (mean xs) 7)) (mean '(1 3)))
+                (guard (raised (#t (display (error-object-message raised)))) (main))
+                (mean '(1 3))"""
+    output = alate.run_command("repl", input=source).stdout
+    assert output.startswith("cannot replace mean while the code of main that uses it is running")
+    assert output.endswith("2.0\n")
+
+
 def test_procedure_from_eval_that_keeps_a_redefined_builtin_is_reported(alate):
     source = "(eval '(define (average xs) (mean xs))) (define (mean xs) 0)"
     assert alate.run_command("repl", input=source).stderr == (

@@ -101,7 +101,9 @@ void define_variable(CallContext& call, Value id, size_t index, Value value, boo
 }
 
 Value replace_top_level_closures(CallContext& call, Value replacements) {
-  return replace_closures(call.get_heap(), ProcessTopLevel(call).get_bindings(), replacements);
+  const ProcessTopLevel top_level(call);
+  return replace_closures(call.get_heap(), top_level.get_bindings(),
+                          top_level.get_execution_state().programs, replacements);
 }
 
 constexpr Builtin kTopLevelBuiltins[] = {
@@ -135,7 +137,8 @@ ProcessTopLevel::ProcessTopLevel(CallContext& call) : heap_(call.get_heap()) {
 
 Value ProcessTopLevel::compile_forms(Arena& arena, SyntaxSpan forms) const {
   replay_compilations();
-  return make_program(namespace_->compile_forms(heap_, get_bindings(), arena, forms).thunks);
+  return make_program(
+      namespace_->compile_forms(heap_, get_bindings(), arena, forms, get_execution_state()).thunks);
 }
 
 Value ProcessTopLevel::compile_source(ProgramSource source) const {
@@ -163,8 +166,9 @@ CompiledForms ProcessTopLevel::run_compiler(ProgramSource& source,
   const Syntax* import_sets = source.import_sets.is_false()
                                   ? nullptr
                                   : &convert_datum_to_syntax(*arena, source.import_sets);
-  CompiledForms compiled =
-      namespace_->compile_forms(heap_, get_bindings(), *arena, forms, import_sets, replay_index);
+  CompiledForms compiled = namespace_->compile_forms(
+      heap_, get_bindings(), *arena, forms, replay_index ? ExecutionState() : get_execution_state(),
+      import_sets, replay_index);
   if (!Worker::get_current().get_process().can_migrate()) compiled.replay_index.reset();
   if (compiled.replay_index) source.files = list_bundled_files(heap_, bundle);
   return compiled;
@@ -217,6 +221,21 @@ Value ProcessTopLevel::retain_program(ProgramOrigin origin, Value program) const
                    origin == ProgramOrigin::kEvaluation ? kLatestEvaluation : kLatestLoadedFile,
                    program.is_pair() ? program : kFalse);
   return program;
+}
+
+ExecutionState ProcessTopLevel::get_execution_state() const {
+  ListBuilder programs(heap_);
+  for (const Value entry : ListElements(load_slot(state_, kPrograms))) {
+    if (load_slot(entry, 0) != kAbsent) programs.append_element(load_slot(entry, 1));
+  }
+  return {programs.finish_list(), [] {
+            std::set<const Code*> codes;
+            Worker::get_current().get_machine().visit_frames([&](const Code& code, size_t) {
+              codes.insert(&code);
+              return true;
+            });
+            return codes;
+          }};
 }
 
 Value ProcessTopLevel::get_program_form(Value program, size_t index) const {

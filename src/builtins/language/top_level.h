@@ -36,6 +36,7 @@ class ProcessTopLevel {
   Value retain_program(ProgramOrigin origin, Value program) const;
   /// Returns #f if `index` is past the end, or if another process compiled `program`.
   Value get_program_form(Value program, size_t index) const;
+  ExecutionState get_execution_state() const;
 
  private:
   enum Slot : uint8_t {
