@@ -20,6 +20,8 @@
   (define child-count (vector-length thunks))
   (define pids (make-vector child-count #f))
   (define indexes-by-pid (make-hash-table))
+  ;; While this process-local entry is true, the runtime logs the exit, as after `kill`.
+  (define exit-log-entry (cons '%supervisor #t))
 
   (define (start-child! index)
     (let ((pid (spawn-link (vector-ref thunks index))))
@@ -48,6 +50,7 @@
 
   (define (shut-down cause reason)
     (%log-exit 'supervisor_exited (string-append cause " ends supervisor") (self) reason)
+    (set-cdr! exit-log-entry #f)
     (stop-children! (iota child-count))
     (process-exit reason))
 
@@ -55,6 +58,7 @@
     (let ((now (/ (current-jiffy) (jiffies-per-second))))
       (cons now (filter (lambda (failed-at) (< (- now failed-at) period)) failure-times))))
 
+  (%set-process-locals! (cons exit-log-entry (%get-process-locals)))
   (trap-exits! #t)
   (for-each start-child! (iota child-count))
   (let loop ((failure-times '()))

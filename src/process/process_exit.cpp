@@ -21,6 +21,11 @@ class ExitNotifier {
   void notify_all() {
     const ProcessExtension* extension = process_.find_extension();
     const bool has_callback = process_.has_exit_callback();
+    if (is_unlogged_supervisor_exit()) {
+      runtime_.log_error(process_.owner->get_id(), "supervisor_exited",
+                         format_process_error("a forced exit ends supervisor", process_.get_pid(),
+                                              worker_.rooted_value));
+    }
     process_.watches.visit_watches(
         [this](Value key, const Watch& watch) { notify_peer(key, watch); });
     if (!is_observed_ && !has_callback && (kind_ == ExitKind::kRaised || is_new_linked_error())) {
@@ -32,6 +37,13 @@ class ExitNotifier {
   }
 
  private:
+  /// A supervisor logs the exits that it can trap. A client needs no report of its own interrupt.
+  bool is_unlogged_supervisor_exit() const {
+    return kind_ != ExitKind::kReturned &&
+           !worker_.get_machine().get_process_local(get_process_symbols().supervisor).is_false() &&
+           !(process_.owner->is_killed() && process_.owner->get_id().client != kNoNode);
+  }
+
   /// Whether a link has passed an error to this daemon, which has no client to see it. One error
   /// can end very many linked processes, so repetitions within a second do not count.
   bool is_new_linked_error() const {

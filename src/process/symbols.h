@@ -7,6 +7,7 @@ namespace alate {
 /// The symbols in exit reasons and system messages.
 struct ProcessSymbols {
   Value cell_access_log = intern_permanent_symbol("%cell-access-log");  ///< A process-local key.
+  Value supervisor = intern_permanent_symbol("%supervisor");            ///< Likewise.
   Value normal = intern_permanent_symbol("normal");
   Value killed = intern_permanent_symbol("killed");
   Value no_process = intern_permanent_symbol("no-process");

@@ -39,6 +39,15 @@ def test_termination_kills_processes(cluster):
     assert repl.process.wait() == -signal.SIGTERM
 
 
+def test_termination_skips_the_remaining_input(cluster):
+    repl = cluster.start_repl()
+    repl.send_input("'started (recv) " + "(+ 1 2) " * 5000)
+    assert repl.read_line() == "started"
+    repl.process.send_signal(signal.SIGTERM)
+    assert repl.process.wait() == -signal.SIGTERM
+    assert repl.get_errors().count("killed") <= 2
+
+
 def test_daemon_may_not_capture_a_cell_of_the_client(cluster):
     result = cluster.run_program(
         "(define total 0) (spawn-daemon (lambda () (set! total 1)))", check=False)

@@ -1,5 +1,6 @@
 """Long-lived services: their names, groups and cells during drains, and their logs."""
 
+import re
 import signal
 
 from harness import wait_until
@@ -174,3 +175,31 @@ def test_supervisor_logs_each_failure_and_its_exit(cluster):
 
     errors = cluster.run_program(f"(trap-exits! #t) {supervise} (recv)").stderr
     assert errors.count("invalid tick") == 4 and "the limit of 2 restarts" in errors
+
+
+def test_killed_supervisor_logs_its_exit_after_a_migration(cluster):
+    cluster.evaluate("""
+        (define client (self))
+        (define (run-child) (send client 'started) (recv))
+        (spawn-daemon 'n1
+                      (lambda () (send client (supervise 'one-for-one (list run-child))) (recv)))
+        (recv ('started #t))
+        (define supervisor (recv))
+        (migrate! supervisor 'n2)
+        (kill supervisor)""")
+    wait_until(lambda: "event=supervisor_exited" in cluster.read_log("n2"))
+    [line] = [line for line in cluster.read_log("n2").splitlines() if "supervisor_exited" in line]
+    assert "killed" in line
+
+
+def test_repeated_errors_are_summarized(cluster):
+    cluster.evaluate("""(spawn-daemon 'n1 (lambda ()
+                          (do ((index 0 (+ index 1))) ((= index 5000))
+                            (spawn (lambda () (error "invalid tick"))))))""")
+
+    def list_counts():
+        return [int(count or 1) for count in re.findall(
+            r'report="(?:(\d+) repetitions of)?.*invalid tick', cluster.read_log("n1"))]
+
+    wait_until(lambda: sum(list_counts()) == 5000)
+    assert len(list_counts()) < 1000

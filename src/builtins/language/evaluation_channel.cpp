@@ -39,8 +39,8 @@ std::shared_ptr<const EvaluationRequest> get_main_request() {
 
 void enter_owner_scope(uint64_t scope) {
   OwnerId owner = get_current_owner().get_id();
-  owner.scope = scope;
-  set_current_owner(get_scheduler().intern_owner(owner));
+  if (std::exchange(owner.scope, scope) != scope)
+    set_current_owner(get_scheduler().intern_owner(owner));
 }
 
 void finish_evaluation(EvaluationResult result) {
@@ -59,6 +59,10 @@ Value await_evaluation(CallContext& call) {
                     "client's code; return a value from the task, or use raise")));
   }
   if (!get_main_channel()) return call.finish(kUnspecified);
+  if (get_current_owner().is_killed()) {  // With its whole client, so no evaluation can succeed.
+    get_main_channel()->deliver_result({.status = Status::kExited, .exit_code = 1});
+    return call.finish(kUnspecified);
+  }
   const auto request = get_main_request();
   if (!request) return call.suspend();
   enter_owner_scope(request->scope);

@@ -1,11 +1,6 @@
 #include "node/components/admin_component.h"
 
-#include <cstdio>
-
-#include "base/log.h"
 #include "cluster/request_service.h"
-#include "node/proxy/proxy_component.h"
-#include "objects/standard_ports.h"
 #include "process/runtime.h"
 #include "process/scheduler.h"
 
@@ -25,27 +20,14 @@ void register_kill_method(RequestService& requests, std::string_view method,
       });
 }
 
-void send_error_report(const OwnerId& owner, std::string_view event, const std::string& report) {
-  Node& node = get_node();
-  if (owner.client == kNoNode)
-    return log_error(event, {{"user", owner.user}, {"job", owner.job}, {"report", report}});
-  const std::string text = report + "\n";
-  if (owner.client == node.get_id()) return static_cast<void>(std::fputs(text.c_str(), stderr));
-  const NodeLock lock;
-  if (node.get_endpoint().is_congested(owner.client)) return;
-  const auto writer = static_cast<int64_t>(node.get_endpoint().generate_random());
-  node.get_component<ProxyComponent>().get_console_relay().write_text(
-      {get_standard_port(StandardStream::kError, owner.client).get_reference(), text, writer},
-      [] {});
-}
-
 }  // namespace
 
 AdminComponent::AdminComponent(Node& node)
-    : tracker_(node.get_endpoint(), node.get_membership(), *this) {
+    : tracker_(node.get_endpoint(), node.get_membership(), *this), error_reporter_(node) {
   register_kill_method(node.get_requests(), kKillUserMethod, &OwnerId::user);
   register_kill_method(node.get_requests(), kKillJobMethod, &OwnerId::job);
-  node.get_scheduler().set_error_logger(send_error_report);
+  node.get_scheduler().set_error_logger(
+      std::bind_front(&ErrorReporter::report_error, &error_reporter_));
 }
 
 void AdminComponent::kill_scope(std::optional<uint64_t> scope) {

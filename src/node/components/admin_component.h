@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/membership/client_tracker.h"
+#include "node/components/error_reporter.h"
 #include "node/node.h"
 
 namespace alate {
@@ -25,6 +26,7 @@ class AdminComponent final : private ClientTracker::Host {
   void kill_abandoned_processes(NodeId client) override;
 
   ClientTracker tracker_;
+  ErrorReporter error_reporter_;
 };
 
 }  // namespace alate

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "node/node.h"
+#include "process/accounting/owner.h"
+
+namespace alate {
+
+/// Writes the errors of processes to their client's console, or else to the node's log. A flood of
+/// one report becomes a count per second.
+class ErrorReporter {
+ public:
+  explicit ErrorReporter(Node& node) : node_(node) {}
+
+  /// Thread-safe.
+  void report_error(const OwnerId& owner, std::string_view event, const std::string& report);
+
+ private:
+  struct Repetitions {
+    size_t count = 0;
+    size_t suppressed_count = 0;  ///< Since the last summary.
+  };
+
+  void schedule_summary(const std::string& key, const OwnerId& owner, const std::string& event,
+                        const std::string& report);
+  void write_report(const OwnerId& owner, std::string_view event, const std::string& report);
+
+  Node& node_;
+  std::map<std::string, Repetitions> recent_reports_;  // Guarded by the NodeLock.
+};
+
+}  // namespace alate
