@@ -1,6 +1,5 @@
 #include "bytecode/builtin.h"
 
-#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <string>
 
@@ -9,39 +8,10 @@
 namespace alate {
 namespace {
 
-/// The built-in procedures of these topics act only on their arguments, except kProcessBuiltins.
-constexpr std::string_view kComputationTopics[] = {"Boxes",
-                                                   "Characters",
-                                                   "Control",
-                                                   "Dates",
-                                                   "Equivalence and booleans",
-                                                   "Errors",
-                                                   "Hash tables",
-                                                   "Integers",
-                                                   "Numbers",
-                                                   "Numeric vectors",
-                                                   "Pairs and lists",
-                                                   "Random numbers",
-                                                   "Statistics",
-                                                   "String utilities",
-                                                   "Strings",
-                                                   "Symbols",
-                                                   "Syntax",
-                                                   "Vectors and bytevectors"};
-constexpr std::string_view kProcessBuiltins[] = {"%default-rng"};
-constexpr std::string_view kOtherComputations[] = {"freeze", "thaw", "frozen?"};
-/// These are no computations, but nobody can tell at what time they ran.
-constexpr std::string_view kUnobservableBuiltins[] = {
-    "dataset-ref",         "%default-rng",     "%get-task-arguments", "%same-code?",
-    "%wait-for-task-room", "%make-task-group", "%add-task!",          "%start-task-group!"};
-
-BuiltinTraits compute_traits(std::string_view topic_title, std::string_view name) {
-  using std::ranges::count;
-  const bool is_computation = count(kComputationTopics, topic_title) != 0
-                                  ? count(kProcessBuiltins, name) == 0
-                                  : count(kOtherComputations, name) != 0;
-  return {is_computation,
-          is_computation ? name == "gensym" : count(kUnobservableBuiltins, name) == 0};
+BuiltinTraits compute_traits(BuiltinEffect effect) {
+  using enum BuiltinEffect;
+  return {.is_computation = effect >= kMakesUniqueName,
+          .is_interaction = effect == kInteracts || effect == kMakesUniqueName};
 }
 
 struct Registry {
@@ -56,12 +26,14 @@ Registry& get_registry() {
 
 }  // namespace
 
-BuiltinTopic::BuiltinTopic(std::string_view title, std::span<const Builtin> builtins)
+BuiltinTopic::BuiltinTopic(std::string_view title, std::span<const Builtin> builtins,
+                           BuiltinEffect default_effect)
     : title(title), builtins(builtins) {
   Registry& registry = get_registry();
   registry.topics.push_back(this);
   for (const Builtin& builtin : builtins) {
-    *builtin.entry.traits = compute_traits(title, builtin.get_name());
+    *builtin.entry.traits =
+        compute_traits(builtin.effect == BuiltinEffect::kDefault ? default_effect : builtin.effect);
     if (!registry.builtins.emplace(builtin.get_name(), &builtin).second) {
       fail_check((std::string(builtin.signature) + " is unique").c_str(), __FILE__, __LINE__);
     }

@@ -10,7 +10,25 @@ namespace alate {
 
 class CallContext;
 
-/// What a built-in procedure may do. Its BuiltinTopic sets this.
+/// What a built-in procedure may do.
+enum class BuiltinEffect : uint8_t {
+  kDefault,          ///< That of its BuiltinTopic.
+  kInteracts,        ///< It may observe or affect the world outside its process.
+  kUnobservable,     ///< It is no computation, but nobody can tell at what time it ran.
+  kMakesUniqueName,  ///< A computation, except that its result shows when it ran.
+  kComputes,         ///< It acts only on its arguments.
+
+  // Computations, by what they do to their first argument. A procedure that has a loops::Intrinsic
+  // must declare the one that applies.
+  kAllocatesArray,  ///< The argument is the length.
+  kReadsSequences,  ///< It reads all elements of its one or two arguments.
+  kSearchesList,    ///< It is a key, for the association list in the second.
+  kReadsCell,       ///< This is a request to another process if the cell is shared.
+  kWritesObject,
+  kWritesElement,  ///< The second argument is the index.
+};
+
+/// A BuiltinTopic derives this from the BuiltinEffect.
 struct BuiltinTraits {
   bool is_computation = false;  ///< It acts only on its arguments.
   /// It may observe or affect the world outside its process; see node/proxy/cell_reads.h.
@@ -38,6 +56,7 @@ struct Builtin {
   std::string_view signature;  ///< Such as "(vector-ref vector index)".
   std::string_view summary;
   BuiltinEntry entry;
+  BuiltinEffect effect = BuiltinEffect::kDefault;
 
   constexpr std::string_view get_name() const {
     return signature.substr(1, signature.find_first_of(" )") - 1);
@@ -50,7 +69,8 @@ struct Builtin {
 /// Registers built-in procedures. Define one at namespace scope in each file of src/builtins:
 /// `const BuiltinTopic kTopic("Vectors", kVectorBuiltins);`
 struct BuiltinTopic {
-  BuiltinTopic(std::string_view title, std::span<const Builtin> builtins);
+  BuiltinTopic(std::string_view title, std::span<const Builtin> builtins,
+               BuiltinEffect default_effect = BuiltinEffect::kInteracts);
 
   std::string_view title;
   std::span<const Builtin> builtins;

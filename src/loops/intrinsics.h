@@ -3,19 +3,8 @@
 #include "bytecode/builtin.h"
 #include "loops/object_model.h"
 
-// The built-in procedures that a compiled loop may call, with their effects and translations.
+// The built-in procedures that a compiled loop may call, with their translations.
 namespace alate::loops {
-
-/// What a call does to its first argument, apart from reading it.
-enum class Effect : uint8_t {
-  kNone,
-  kAllocatesArray,  ///< The argument is the length.
-  kReadsSequences,  ///< It reads all elements of its one or two arguments.
-  kSearchesList,    ///< It is a key, for the association list in the second.
-  kReadsCell,       ///< This is a request to another process if the cell is shared.
-  kWritesObject,
-  kWritesElement,  ///< The second argument is the index.
-};
 
 struct IntrinsicCall {
   Graph& graph;
@@ -30,7 +19,6 @@ struct Intrinsic {
   std::string_view name;
   /// Adds a check for each case that it does not compute as the built-in procedure does.
   Term (*translate)(IntrinsicCall& call);
-  Effect effect = Effect::kNone;
 };
 
 /// Returns nullptr for a procedure that only the scalar tier can call. Thread-safe.

@@ -413,8 +413,8 @@ constexpr Intrinsic kNumberIntrinsics[] = {
     {"integer?", test_integer},
     {"exact-integer?", test_exact_integer},
     {"make-rng", make_generator},
-    {"rng-uniform!", draw_uniform, Effect::kWritesObject},
-    {"rng-normal!", draw_normal, Effect::kWritesObject},
+    {"rng-uniform!", draw_uniform},
+    {"rng-normal!", draw_normal},
 };
 
 }  // namespace

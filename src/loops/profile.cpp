@@ -147,32 +147,31 @@ class Profiler {
 
   Value call_builtin(Profile::Site& site, const Builtin& builtin,
                      std::span<const Value> arguments) {
-    const Intrinsic* intrinsic = find_intrinsic(builtin);
-    if (intrinsic == nullptr) throw Unsupported{fmt::format("calls {}", builtin.get_name())};
-    switch (intrinsic->effect) {
-      case Effect::kNone:
-        break;
-      case Effect::kAllocatesArray:
+    if (find_intrinsic(builtin) == nullptr)
+      throw Unsupported{fmt::format("calls {}", builtin.get_name())};
+    switch (builtin.effect) {
+      case BuiltinEffect::kAllocatesArray:
         require(arguments[0].is_fixnum());
         record_length(site, arguments[0].get_fixnum());
         break;
-      case Effect::kReadsSequences:
+      case BuiltinEffect::kReadsSequences:
         record_sequences(site, arguments);
         break;
-      case Effect::kSearchesList:
+      case BuiltinEffect::kSearchesList:
         record_position(site, arguments[1], arguments[0]);
         break;
-      case Effect::kReadsCell:
+      case BuiltinEffect::kReadsCell:
         if (is_shared_cell(arguments[0])) return read_shared_cell(site, arguments[0]);
         break;
-      case Effect::kWritesObject:
-
+      case BuiltinEffect::kWritesObject:
         require(arguments[0].is_pointer());
         save_words(arguments[0], 0, SIZE_MAX);
         break;
-      case Effect::kWritesElement:
+      case BuiltinEffect::kWritesElement:
         require(arguments[0].is_object() && arguments[1].is_fixnum());
         save_words(arguments[0], arguments[1].get_fixnum() + 1, arguments[1].get_fixnum() + 2);
+        break;
+      default:
         break;
     }
     const int64_t fuel = heap_.registers.fuel;

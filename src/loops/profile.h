@@ -48,9 +48,9 @@ struct Profile {
     uint32_t max_length = 0;
     /// The latest such length, count of applied arguments, or position in an association list.
     uint32_t last_length = 0;
-    /// Of the arguments of kTailApply, or of all list elements for Effect::kReadsSequences.
+    /// Of the arguments of kTailApply, or of all list elements for kReadsSequences.
     std::vector<TypeSet> argument_types;
-    std::array<ObjectType, 2> sequence_types{};  ///< For Effect::kReadsSequences.
+    std::array<ObjectType, 2> sequence_types{};  ///< For kReadsSequences.
     std::vector<Callee> callees;
   };
 

@@ -407,10 +407,10 @@ class Translator {
             return true;
           break;
         case Opcode::kCallBuiltin: {
-          const Intrinsic* intrinsic = find_intrinsic(
-              get_called_builtin(frame.code, BuiltinOperand::decode(instruction.get_c())));
-          if (!intrinsic || intrinsic->effect == Effect::kAllocatesArray ||
-              intrinsic->effect == Effect::kReadsSequences)
+          const Builtin& builtin =
+              get_called_builtin(frame.code, BuiltinOperand::decode(instruction.get_c()));
+          if (!find_intrinsic(builtin) || builtin.effect == BuiltinEffect::kAllocatesArray ||
+              builtin.effect == BuiltinEffect::kReadsSequences)
             return false;
           break;
         }

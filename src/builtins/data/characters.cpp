@@ -90,7 +90,7 @@ constexpr Builtin kCharacterBuiltins[] = {
      .entry = invoke_builtin<compare_arguments<get_folded_character, std::greater_equal<>>>},
 };
 
-const BuiltinTopic kTopic("Characters", kCharacterBuiltins);
+const BuiltinTopic kTopic("Characters", kCharacterBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

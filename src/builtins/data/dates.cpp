@@ -65,7 +65,7 @@ constexpr Builtin kDateBuiltins[] = {
                 "YYYY-MM-DD. `order`, 'month-first or 'day-first, is needed if no date shows it.",
      .entry = invoke_builtin<parse_dates>},
 };
-const BuiltinTopic kTopic("Dates", kDateBuiltins);
+const BuiltinTopic kTopic("Dates", kDateBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

@@ -44,7 +44,8 @@ constexpr Builtin kEquivalenceBuiltins[] = {
      .entry = invoke_builtin<is_procedure>},
 };
 
-const BuiltinTopic kTopic("Equivalence and booleans", kEquivalenceBuiltins);
+const BuiltinTopic kTopic("Equivalence and booleans", kEquivalenceBuiltins,
+                          BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

@@ -209,7 +209,7 @@ constexpr Builtin kHashTableBuiltins[] = {
      .entry = invoke_builtin<requires_two_arguments>},
 };
 
-const BuiltinTopic kTopic("Hash tables", kHashTableBuiltins);
+const BuiltinTopic kTopic("Hash tables", kHashTableBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

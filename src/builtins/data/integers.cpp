@@ -96,7 +96,7 @@ constexpr Builtin kIntegerBuiltins[] = {
      .entry = invoke_builtin<count_significant_bits>},
 };
 
-const BuiltinTopic kTopic("Integers", kIntegerBuiltins);
+const BuiltinTopic kTopic("Integers", kIntegerBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

@@ -218,10 +218,12 @@ constexpr Builtin kListBuiltins[] = {
      .entry = invoke_builtin<load_cdr>},
     {.signature = "(set-car! pair value)",
      .summary = "Stores `value` in the first field of `pair`.",
-     .entry = invoke_builtin<store_car>},
+     .entry = invoke_builtin<store_car>,
+     .effect = BuiltinEffect::kWritesObject},
     {.signature = "(set-cdr! pair value)",
      .summary = "Stores `value` in the second field of `pair`.",
-     .entry = invoke_builtin<store_cdr>},
+     .entry = invoke_builtin<store_cdr>,
+     .effect = BuiltinEffect::kWritesObject},
     {.signature = "(pair? value)",
      .summary = "Returns #t if `value` is a pair.",
      .entry = invoke_builtin<PairRef::matches>},
@@ -245,7 +247,8 @@ constexpr Builtin kListBuiltins[] = {
      .entry = invoke_builtin<make_filled_list>},
     {.signature = "(iota count [start [step]])",
      .summary = "Returns a list of `count` numbers from `start` (0), `step` (1) apart.",
-     .entry = invoke_builtin<make_progression>},
+     .entry = invoke_builtin<make_progression>,
+     .effect = BuiltinEffect::kAllocatesArray},
     {.signature = "(length list)",
      .summary = "Returns the number of elements in `list`.",
      .entry = invoke_builtin<measure_list>},
@@ -257,7 +260,8 @@ constexpr Builtin kListBuiltins[] = {
      .entry = invoke_builtin<copy_list>},
     {.signature = "(append list ...)",
      .summary = "Concatenates the lists. The result shares the last one.",
-     .entry = invoke_builtin<append_lists>},
+     .entry = invoke_builtin<append_lists>,
+     .effect = BuiltinEffect::kReadsSequences},
     {.signature = "(reverse list)",
      .summary = "Returns the elements of `list` in reverse order.",
      .entry = invoke_builtin<reverse_list>},
@@ -290,13 +294,16 @@ constexpr Builtin kListBuiltins[] = {
      .entry = invoke_builtin<find_equal_member>},
     {.signature = "(assq key alist)",
      .summary = "Returns the first pair of `alist` whose car is `eq?` to `key`, or #f.",
-     .entry = invoke_builtin<find_entry<Equivalence::kEq>>},
+     .entry = invoke_builtin<find_entry<Equivalence::kEq>>,
+     .effect = BuiltinEffect::kSearchesList},
     {.signature = "(assv key alist)",
      .summary = "Returns the first pair of `alist` whose car is `eqv?` to `key`, or #f.",
-     .entry = invoke_builtin<find_entry<Equivalence::kEqv>>},
+     .entry = invoke_builtin<find_entry<Equivalence::kEqv>>,
+     .effect = BuiltinEffect::kSearchesList},
     {.signature = "(%assoc key alist)",
      .summary = "As `assq`, with `equal?`.",
-     .entry = invoke_builtin<find_equal_entry>},
+     .entry = invoke_builtin<find_equal_entry>,
+     .effect = BuiltinEffect::kSearchesList},
     {.signature = "(%get-cars lists tail)",
      .summary = "Returns the cars of `lists` in front of `tail`, or #f if a list is empty.",
      .entry = invoke_builtin<collect_cars>},
@@ -305,7 +312,7 @@ constexpr Builtin kListBuiltins[] = {
      .entry = invoke_builtin<collect_cdrs>},
 };
 
-const BuiltinTopic kTopic("Pairs and lists", kListBuiltins);
+const BuiltinTopic kTopic("Pairs and lists", kListBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

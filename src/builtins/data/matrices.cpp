@@ -120,7 +120,7 @@ constexpr Builtin kMatrixBuiltins[] = {
      .entry = invoke_builtin<factor_panel>},
 };
 
-const BuiltinTopic kTopic("Statistics", kMatrixBuiltins);
+const BuiltinTopic kTopic("Statistics", kMatrixBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

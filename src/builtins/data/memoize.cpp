@@ -47,7 +47,7 @@ constexpr Builtin kMemoizeBuiltins[] = {
      .entry = invoke_builtin<get_memo_cache>},
 };
 
-const BuiltinTopic kTopic("Hash tables", kMemoizeBuiltins);
+const BuiltinTopic kTopic("Hash tables", kMemoizeBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

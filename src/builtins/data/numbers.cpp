@@ -264,7 +264,7 @@ constexpr Builtin kNumberBuiltins[] = {
      .entry = invoke_builtin<convert_string_to_number>},
 };
 
-const BuiltinTopic kTopic("Numbers", kNumberBuiltins);
+const BuiltinTopic kTopic("Numbers", kNumberBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

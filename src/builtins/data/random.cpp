@@ -120,9 +120,9 @@ constexpr Builtin kRandomBuiltins[] = {
     {"(rng? value)", "Returns whether `value` is a generator from `make-rng`.",
      invoke_builtin<GeneratorRef::matches>},
     {"(rng-uniform! rng)", "Draws a float that is uniform in the open interval (0, 1).",
-     invoke_builtin<draw_uniform>},
+     invoke_builtin<draw_uniform>, BuiltinEffect::kWritesObject},
     {"(rng-normal! rng)", "Draws a normal variate with mean 0 and variance 1.",
-     invoke_builtin<draw_normal>},
+     invoke_builtin<draw_normal>, BuiltinEffect::kWritesObject},
     {"(normal-cdf x)", "Returns the probability that a standard normal variate is at most `x`.",
      invoke_builtin<compute_normal_cdf>},
     {"(normal-quantile probability)", "Returns the inverse of `normal-cdf` at `probability`.",
@@ -131,7 +131,7 @@ constexpr Builtin kRandomBuiltins[] = {
      "Draws an integer in [0, `bound`), or returns #f unless `bound` is a positive fixnum.",
      invoke_builtin<draw_fixnum>},
     {"(%default-rng)", "Returns the running process's default generator.",
-     invoke_builtin<get_default_generator>},
+     invoke_builtin<get_default_generator>, BuiltinEffect::kUnobservable},
     {"(%seed-default-rng! seed)", "Seeds the running process as a child of a seeded one.",
      invoke_builtin<seed_default_generator>},
     {"(%get-base-seed)", "Returns a number that identifies the running process's seed, or #f.",
@@ -142,7 +142,7 @@ constexpr Builtin kRandomBuiltins[] = {
      invoke_builtin<set_generator_state>},
 };
 
-const BuiltinTopic kTopic("Random numbers", kRandomBuiltins);
+const BuiltinTopic kTopic("Random numbers", kRandomBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 

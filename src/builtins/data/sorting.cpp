@@ -116,7 +116,7 @@ constexpr Builtin kSortingBuiltins[] = {
      .entry = invoke_builtin<is_nan_watch_clear>},
 };
 
-const BuiltinTopic kTopic("Vectors and bytevectors", kSortingBuiltins);
+const BuiltinTopic kTopic("Vectors and bytevectors", kSortingBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

@@ -184,7 +184,8 @@ constexpr Builtin kStatisticsBuiltins[] = {
     {.signature = "(mean numbers)",
      .summary = "Returns the arithmetic mean of a list, vector or f64vector, as a float. A missing "
                 "value or NaN raises.",
-     .entry = invoke_builtin<find_mean>},
+     .entry = invoke_builtin<find_mean>,
+     .effect = BuiltinEffect::kReadsSequences},
     {.signature = "(variance numbers)",
      .summary = "Returns the sample variance, whose divisor is n - 1.",
      .entry = invoke_builtin<find_variance>},
@@ -204,7 +205,8 @@ constexpr Builtin kStatisticsBuiltins[] = {
     {.signature = "(dot-product left right)",
      .summary = "Returns the sum of the products of two lists, vectors or f64vectors of equal "
                 "length. It is exact if every element is.",
-     .entry = invoke_builtin<find_dot_product>},
+     .entry = invoke_builtin<find_dot_product>,
+     .effect = BuiltinEffect::kReadsSequences},
     {.signature = "(histogram->svg numbers [title [bin-count]])",
      .summary = "Returns a histogram of `numbers` as the text of an SVG document.",
      .entry = invoke_builtin<draw_svg_histogram>},
@@ -216,7 +218,7 @@ constexpr Builtin kStatisticsBuiltins[] = {
      .entry = invoke_builtin<subtract_mean>},
 };
 
-const BuiltinTopic kTopic("Statistics", kStatisticsBuiltins);
+const BuiltinTopic kTopic("Statistics", kStatisticsBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

@@ -139,7 +139,7 @@ constexpr Builtin kStringUtilityBuiltins[] = {
      .entry = invoke_builtin<format_argument_list>},
 };
 
-const BuiltinTopic kTopic("String utilities", kStringUtilityBuiltins);
+const BuiltinTopic kTopic("String utilities", kStringUtilityBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

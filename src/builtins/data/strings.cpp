@@ -133,7 +133,7 @@ constexpr Builtin kStringBuiltins[] = {
      .entry = invoke_builtin<compare_arguments<get_folded_text, std::greater_equal<>>>},
 };
 
-const BuiltinTopic kTopic("Strings", kStringBuiltins);
+const BuiltinTopic kTopic("Strings", kStringBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

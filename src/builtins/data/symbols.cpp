@@ -48,10 +48,11 @@ constexpr Builtin kSymbolBuiltins[] = {
     {.signature = "(gensym [prefix])",
      .summary = "Returns a symbol that differs from every other in the cluster. `prefix` is a "
                 "string or symbol.",
-     .entry = invoke_builtin<generate_symbol>},
+     .entry = invoke_builtin<generate_symbol>,
+     .effect = BuiltinEffect::kMakesUniqueName},
 };
 
-const BuiltinTopic kTopic("Symbols", kSymbolBuiltins);
+const BuiltinTopic kTopic("Symbols", kSymbolBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

@@ -9,7 +9,8 @@ constexpr Builtin kVectorBuiltins[] = {
      .entry = invoke_builtin<VectorRef::matches>},
     {.signature = "(make-vector length [fill])",
      .summary = "Returns a vector of `length` elements, each `fill` (0).",
-     .entry = invoke_builtin<make_filled_array<VectorRef>>},
+     .entry = invoke_builtin<make_filled_array<VectorRef>>,
+     .effect = BuiltinEffect::kAllocatesArray},
     {.signature = "(vector element ...)",
      .summary = "Returns a vector of the arguments.",
      .entry = invoke_builtin<make_array_of_arguments<VectorRef>>},
@@ -21,16 +22,20 @@ constexpr Builtin kVectorBuiltins[] = {
      .entry = invoke_builtin<load_array_element<VectorRef>>},
     {.signature = "(vector-set! vector index element)",
      .summary = "Stores `element` at the zero-based `index`.",
-     .entry = invoke_builtin<store_array_element<VectorRef>>},
+     .entry = invoke_builtin<store_array_element<VectorRef>>,
+     .effect = BuiltinEffect::kWritesElement},
     {.signature = "(vector-copy vector [start [end]])",
      .summary = "Returns a copy of `vector`, or of a range of it.",
-     .entry = invoke_builtin<copy_array<VectorRef>>},
+     .entry = invoke_builtin<copy_array<VectorRef>>,
+     .effect = BuiltinEffect::kReadsSequences},
     {.signature = "(vector-copy! target offset source [start [end]])",
      .summary = "Copies `source`, or a range of it, into `target` at `offset`.",
-     .entry = invoke_builtin<copy_into_array<VectorRef>>},
+     .entry = invoke_builtin<copy_into_array<VectorRef>>,
+     .effect = BuiltinEffect::kWritesObject},
     {.signature = "(vector-fill! vector fill [start [end]])",
      .summary = "Stores `fill` throughout `vector`, or a range of it.",
-     .entry = invoke_builtin<fill_array<VectorRef>>},
+     .entry = invoke_builtin<fill_array<VectorRef>>,
+     .effect = BuiltinEffect::kWritesObject},
     {.signature = "(vector-append vector ...)",
      .summary = "Returns the concatenation of the vectors.",
      .entry = invoke_builtin<append_arrays<VectorRef>>},
@@ -39,10 +44,12 @@ constexpr Builtin kVectorBuiltins[] = {
      .entry = invoke_builtin<concatenate_arrays<VectorRef>>},
     {.signature = "(vector->list vector [start [end]])",
      .summary = "Returns the elements of `vector` as a list.",
-     .entry = invoke_builtin<convert_array_to_list<VectorRef>>},
+     .entry = invoke_builtin<convert_array_to_list<VectorRef>>,
+     .effect = BuiltinEffect::kReadsSequences},
     {.signature = "(list->vector list)",
      .summary = "Returns a vector of the elements of `list`.",
-     .entry = invoke_builtin<convert_list_to_array<VectorRef>>},
+     .entry = invoke_builtin<convert_list_to_array<VectorRef>>,
+     .effect = BuiltinEffect::kReadsSequences},
     {.signature = "(bytevector? value)",
      .summary = "Returns #t if `value` is a bytevector.",
      .entry = invoke_builtin<BytevectorRef::matches>},
@@ -84,7 +91,7 @@ constexpr Builtin kVectorBuiltins[] = {
      .entry = invoke_builtin<convert_list_to_array<BytevectorRef>>},
 };
 
-const BuiltinTopic kTopic("Vectors and bytevectors", kVectorBuiltins);
+const BuiltinTopic kTopic("Vectors and bytevectors", kVectorBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

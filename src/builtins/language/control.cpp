@@ -95,7 +95,7 @@ constexpr Builtin kControlBuiltins[] = {
     {"(%raise-surplus-argument-error arguments)", "", invoke_builtin<raise_surplus_argument_error>},
 };
 
-const BuiltinTopic kTopic("Control", kControlBuiltins);
+const BuiltinTopic kTopic("Control", kControlBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

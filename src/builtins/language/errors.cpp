@@ -73,7 +73,7 @@ constexpr Builtin kErrorBuiltins[] = {
     {"(%capture-backtrace)", "", invoke_builtin<capture_backtrace>},
 };
 
-const BuiltinTopic kTopic("Errors", kErrorBuiltins);
+const BuiltinTopic kTopic("Errors", kErrorBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

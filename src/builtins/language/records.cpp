@@ -61,7 +61,7 @@ constexpr Builtin kRecordBuiltins[] = {
      invoke_builtin<raise_record_type_error>},
 };
 
-const BuiltinTopic kTopic("Syntax", kRecordBuiltins);
+const BuiltinTopic kTopic("Syntax", kRecordBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

@@ -166,10 +166,10 @@ constexpr Builtin kCellBuiltins[] = {
      invoke_builtin<make_box>},
     {"(box? value)", "Returns whether `value` is a box.", invoke_builtin<BoxRef::matches>},
     {"(unbox box)", "Returns the content of `box`, which is read-only once the box has been sent.",
-     invoke_builtin<read_cell>},
+     invoke_builtin<read_cell>, BuiltinEffect::kReadsCell},
     {"(set-box! box value)",
      "Stores `value` in `box`. A box that has been sent keeps a read-only copy.",
-     invoke_builtin<modify_cell<kWrite>>},
+     invoke_builtin<modify_cell<kWrite>>, BuiltinEffect::kWritesObject},
     {"(box-add! box number)", "Atomically adds `number` to the content, and returns the sum.",
      invoke_builtin<modify_cell<kAdd>>},
     {"(box-swap! box value)", "Atomically stores `value`, and returns the old content.",
@@ -178,8 +178,10 @@ constexpr Builtin kCellBuiltins[] = {
      "Atomically stores `new` if the content is `equal?` to `expected`, and returns whether it "
      "was.",
      invoke_builtin<compare_and_swap>},
-    {"(%variable-ref cell)", "Reads an assigned variable.", invoke_builtin<read_cell>},
-    {"(%variable-set! cell value)", "Assigns a variable.", invoke_builtin<modify_cell<kWrite>>},
+    {"(%variable-ref cell)", "Reads an assigned variable.", invoke_builtin<read_cell>,
+     BuiltinEffect::kReadsCell},
+    {"(%variable-set! cell value)", "Assigns a variable.", invoke_builtin<modify_cell<kWrite>>,
+     BuiltinEffect::kWritesObject},
     {"(%shared-cell? value)", "Returns whether `value` is a cell that has been sent.",
      invoke_builtin<is_shared_cell>},
     {"(%cell-combine! cell operator position operand ...)",
@@ -213,7 +215,7 @@ constexpr Builtin kCellBuiltins[] = {
     {"(%end-update!)", "Admits other writers again.", invoke_builtin<end_update>},
 };
 
-const BuiltinTopic kTopic("Boxes", kCellBuiltins);
+const BuiltinTopic kTopic("Boxes", kCellBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 }  // namespace alate

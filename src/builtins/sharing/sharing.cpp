@@ -48,12 +48,12 @@ Value deserialize_value(Heap& heap, BytevectorRef bytes) {
 constexpr Builtin kSharingBuiltins[] = {
     {"(freeze value)",
      "Returns a read-only deep copy of `value`, which sends share instead of copying.",
-     invoke_builtin<freeze_argument>},
+     invoke_builtin<freeze_argument>, BuiltinEffect::kComputes},
     {"(frozen? value)", "Returns whether `value` is read-only or has no mutable state.",
-     invoke_builtin<is_frozen>},
+     invoke_builtin<is_frozen>, BuiltinEffect::kComputes},
     {"(thaw value)",
      "Returns a mutable deep copy of `value`. Boxes, ports and weak tables keep their identity.",
-     invoke_builtin<thaw_value>},
+     invoke_builtin<thaw_value>, BuiltinEffect::kComputes},
     {"(serialize value)",
      "Returns a bytevector with what a send of `value` would carry, in the format of stored "
      "datasets, which every later release reads.",

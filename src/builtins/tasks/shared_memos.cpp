@@ -148,7 +148,7 @@ constexpr Builtin kSharedMemoBuiltins[] = {
     {"(%end-memoized-call owner arguments fingerprint key result)",
      "Offers `result` to other tasks.", invoke_builtin<end_call>},
 };
-const BuiltinTopic kTopic("Hash tables", kSharedMemoBuiltins);
+const BuiltinTopic kTopic("Hash tables", kSharedMemoBuiltins, BuiltinEffect::kComputes);
 
 }  // namespace
 
