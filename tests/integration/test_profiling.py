@@ -53,6 +53,18 @@ def test_profile_reports_procedures_lines_and_waits(cluster):
     assert re.search(r"stayed scalar.*\n.*% +count-symbols at .*: it \w+", report)
 
 
+def test_profile_reports_the_wait_for_large_code_once(cluster):
+    report = cluster.run_program("""
+        (define get-rate (eval `(lambda () (vector-ref ',(list->vector (iota 200000)) 7))
+                               (interaction-environment)))
+        (profile (await (async (car (nodes)) get-rate)))
+        (display "second run" (current-error-port))
+        (profile (await (async (car (nodes)) (lambda () 7))))""").stderr
+    large_report, small_report = report.split("second run")
+    assert re.search(r" \d+x +transfers of code and data", large_report)
+    assert "transfers" not in small_report
+
+
 def test_tasks_read_a_setting_without_waiting_for_its_home(cluster):
     result = cluster.run_program("""
         (define rate 0)

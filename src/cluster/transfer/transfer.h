@@ -60,6 +60,7 @@ class Transfer final : public Service, private TransferHost {
 
   /// The number of blobs, downloads, uploads and held frames that this node tracks.
   size_t get_entry_count() const;
+  TransferSender::Waits get_waits() const { return sender_.get_waits(); }
 
   void handle_frame(NodeId source, ByteView frame) override;
   void handle_epoch_end(NodeId peer) override;

@@ -84,7 +84,8 @@ void TransferSender::define_blob(NodeId peer, const BlobPtr& blob,
     writer.write_varint(last_rank_);
   }
   distribution.recipients[peer] = {.pending_blob = is_pending ? blob : nullptr, .rank = last_rank_};
-  if (is_pending) ++pending_counts_[peer];
+  if (is_pending)
+    ++pending_blobs_.try_emplace(peer, PendingBlobs{host_.get_time()}).first->second.count;
   host_.send_ordered_frame(peer, frame);
 }
 
@@ -118,20 +119,24 @@ void TransferSender::handle_settled(NodeId peer, ByteReader& reader) {
   if (recipient == nullptr || !recipient->pending_blob) return;
   recipient->is_refused = reader.read_byte() != 0;
   recipient->pending_blob.reset();
-  if (--pending_counts_[peer] == 0) pending_counts_.erase(peer);
+  if (PendingBlobs& pending = pending_blobs_[peer]; --pending.count == 0) {
+    waits_.time += host_.get_time() - pending.start_time;
+    ++waits_.count;
+    pending_blobs_.erase(peer);
+  }
   if (!deferred_peers_.empty() && count_downloads(peer, hash) <= kMaxDownloadsPerMachine * 3 / 4) {
     resumed_peers_.merge(std::exchange(deferred_peers_, {}));
   }
 }
 
 void TransferSender::add_awaited_peers(std::set<NodeId>& peers) const {
-  for (const auto& [peer, count] : pending_counts_) peers.insert(peer);
+  for (const auto& [peer, pending] : pending_blobs_) peers.insert(peer);
   peers.insert(deferred_peers_.begin(), deferred_peers_.end());
 }
 
 void TransferSender::handle_epoch_end(NodeId peer) {
   deferred_peers_.erase(peer);
-  if (pending_counts_.erase(peer) > 0) resumed_peers_.merge(std::exchange(deferred_peers_, {}));
+  if (pending_blobs_.erase(peer) > 0) resumed_peers_.merge(std::exchange(deferred_peers_, {}));
   for (auto& [hash, distribution] : distributions_) distribution.recipients.erase(peer);
   erase_if(distributions_, [](const auto& entry) { return entry.second.recipients.empty(); });
 }

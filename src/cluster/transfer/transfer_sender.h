@@ -23,6 +23,12 @@ class TransferSender {
   /// wait for a core for longer than the failure timeout.
   static constexpr size_t kMaxDownloadsPerMachine = 32;
 
+  /// The completed periods in which frames for a peer had to wait for its downloads.
+  struct Waits {
+    Duration time{};
+    uint64_t count = 0;
+  };
+
   TransferSender(TransferHost& host, BlobStore& store) : host_(host), store_(store) {}
 
   /// Defines `blob` and its dependencies at `peer`. Returns whether a frame that is sent now will
@@ -43,8 +49,13 @@ class TransferSender {
   /// Adds the peers from which an answer is due.
   void add_awaited_peers(std::set<NodeId>& peers) const;
   size_t get_blob_count() const { return distributions_.size(); }
+  Waits get_waits() const { return waits_; }
 
  private:
+  struct PendingBlobs {
+    Instant start_time;
+    size_t count = 0;
+  };
   struct Recipient {
     BlobPtr pending_blob;  ///< Set until the recipient answers.
     uint32_t child_count = 0;
@@ -68,7 +79,8 @@ class TransferSender {
   TransferHost& host_;
   BlobStore& store_;
   boost::unordered_flat_map<ContentHash, Distribution, ContentHashHasher> distributions_;
-  std::map<NodeId, size_t> pending_counts_;
+  std::map<NodeId, PendingBlobs> pending_blobs_;
+  Waits waits_;
   std::set<NodeId> deferred_peers_;
   std::set<NodeId> resumed_peers_;
   uint64_t last_rank_ = 0;

@@ -5,6 +5,7 @@
 #include "cluster/membership/membership.h"
 #include "cluster/request_service.h"
 #include "cluster/wire_format.h"
+#include "node/components/transfer_component.h"
 #include "process/runtime.h"
 #include "value/identity.h"
 
@@ -26,8 +27,8 @@ ProfileComponent::ProfileComponent(Node& node) : node_(node) {
     requests.send_reply(address, {});
   });
   requests.register_method(kStopMethod, [&](ReplyAddress address, ByteView request) {
-    const auto entry = samplers_.extract(ByteReader(request).read_fixed<GlobalId>());
-    requests.send_reply(address, entry ? entry.mapped().compute_profile().encode() : "");
+    const auto entry = measurements_.extract(ByteReader(request).read_fixed<GlobalId>());
+    requests.send_reply(address, entry ? compute_profile(entry.mapped()).encode() : "");
   });
   requests.register_method(kRenewMethod, [&](ReplyAddress address, ByteView request) {
     const Value pid = make_pid(ByteReader(request).read_fixed<GlobalId>());
@@ -83,19 +84,36 @@ void ProfileComponent::handle_start(NodeId caller, ByteView request) {
   const auto id = reader.read_fixed<GlobalId>();
   const auto pid = reader.read_fixed<GlobalId>();
   const bool is_detailed = reader.read_byte() != 0;
-  samplers_.try_emplace(id, get_runtime().owners.obtain_account(read_owner_id(reader)),
-                        is_detailed);
+  const auto [entry, is_new] = measurements_.try_emplace(
+      id, get_runtime().owners.obtain_account(read_owner_id(reader)), is_detailed);
+  if (is_detailed && caller == get_local_node_id())
+    entry->second.initial_transfer_waits = get_transfer_waits();
   renew_lease(id, caller, pid);
+}
+
+TransferSender::Waits ProfileComponent::get_transfer_waits() const {
+  return node_.get_component<TransferComponent>().get_transfer().get_waits();
+}
+
+Profile ProfileComponent::compute_profile(const Measurement& measurement) const {
+  Profile profile = measurement.sampler.compute_profile();
+  const TransferSender::Waits waits = get_transfer_waits();
+  const TransferSender::Waits initial = measurement.initial_transfer_waits.value_or(waits);
+  if (waits.count != initial.count) {
+    profile.add_row(Profile::Section::kWait, "transfers of code and data from this node",
+                    {waits.time - initial.time, waits.count - initial.count});
+  }
+  return profile;
 }
 
 void ProfileComponent::renew_lease(GlobalId id, NodeId caller, GlobalId pid) {
   node_.get_endpoint().start_timer(kLeaseDuration, [=, this] {
-    if (!samplers_.contains(id)) return;
+    if (!measurements_.contains(id)) return;
     node_.get_requests().send_request(caller, kRenewMethod, encode_fields(pid),
                                       [=, this](std::optional<ByteView> reply) {
                                         if (reply && !reply->empty())
                                           return renew_lease(id, caller, pid);
-                                        samplers_.erase(id);
+                                        measurements_.erase(id);
                                       });
   });
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "cluster/transfer/transfer_sender.h"
 #include "node/node.h"
 #include "node/profiling/sampler.h"
 #include "process/accounting/owner.h"
@@ -35,13 +36,24 @@ class ProfileComponent {
   void stop_measurement(GlobalId id, const OwnerId& owner, ReportCallback on_done);
 
  private:
+  struct Measurement {
+    Measurement(std::shared_ptr<Account> account, bool is_detailed)
+        : sampler(std::move(account), is_detailed) {}
+
+    Sampler sampler;
+    /// Only on the node that evaluates `profile`, because transfers belong to no account.
+    std::optional<TransferSender::Waits> initial_transfer_waits;
+  };
+
+  TransferSender::Waits get_transfer_waits() const;
+  Profile compute_profile(const Measurement& measurement) const;
   void broadcast_request(std::string_view method, ByteView request, const OwnerId& owner,
                          ReportCallback on_done);
   void handle_start(NodeId caller, ByteView request);
   void renew_lease(GlobalId id, NodeId caller, GlobalId pid);
 
   Node& node_;
-  std::map<GlobalId, Sampler> samplers_;
+  std::map<GlobalId, Measurement> measurements_;
 };
 
 }  // namespace alate
