@@ -332,12 +332,6 @@ Value get_task_procedure(CallContext& call) {
   return install_task_procedure(call, attempt.batch->procedure);
 }
 
-// The caller's list of holders is only a hint, so this node may have to fetch the value.
-void fetch_task_dataset(const AttemptRequest& attempt, const DatasetStore::FetchCallback& on_done) {
-  get_storage_component().get_service().get_datasets().fetch_dataset(attempt.dataset_name, on_done,
-                                                                     attempt.dataset_hash);
-}
-
 Value get_task_arguments(CallContext& call) {
   Heap& heap = call.get_heap();
   AttemptRequest& attempt = get_current_attempt();
@@ -352,8 +346,9 @@ Value get_task_arguments(CallContext& call) {
   const auto dataset =
       attempt.dataset_value
           ? DatasetStore::FetchResult(*std::exchange(attempt.dataset_value, std::nullopt))
-          : await_result<DatasetStore::FetchResult>(
-                [&](auto on_done) { fetch_task_dataset(attempt, on_done); });
+          : await_result<DatasetStore::FetchResult>([&](auto on_done) {
+              get_task_component().get_executor().fetch_dataset(attempt, on_done);
+            });
   if (!dataset) return call.suspend();
   if (const auto* failure = std::get_if<Failure>(&*dataset)) throw make_failure_error(*failure);
   return heap.make_pair(decode_frozen(std::get<Payload>(*dataset), SegmentKind::kDataset),

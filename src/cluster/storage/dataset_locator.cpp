@@ -14,11 +14,15 @@ constexpr size_t kMaxEvictableBytes = 32 << 20;
 constexpr size_t kInitialPageCount = 4;
 constexpr Duration kRefreshAge = 2s;
 constexpr Duration kHolderOmissionDuration = 1s;
+constexpr Duration kProbedLocationLifetime = 100ms;
+constexpr Duration kProbeResultLifetime = 5s;
 /// Longer than a reply that carries the removed record can be in transit.
 constexpr Duration kRemovalLifetime = 10s;
 /// A client asks a further server after this long.
 constexpr Duration kQueryHedgeDelay = 50ms;
-constexpr size_t kMaxQueriedServerCount = 3;
+/// If this many are silent, they may all be cut off from the catalog, or the cluster is overloaded.
+constexpr size_t kPromptQueryCount = 3;
+constexpr Duration kLateQueryHedgeDelay = 200ms;
 constexpr Duration kQueryTimeout = kCatalogTimeout + 300ms;
 
 // A refresh waits until the current map is probably done.
@@ -165,11 +169,31 @@ const DatasetLocation* DatasetLocator::find_location(const std::string& name) {
   const uint64_t version = context_.placement.get_version();
   if (std::exchange(entry->placement_version, version) != version ||
       context_.endpoint.get_now() >= entry->location_expiry_time) {
-    entry->location = {entry->record->metadata.digest,
-                       context_.placement.compute_all_holders(*entry->record)};
-    entry->location_expiry_time = Instant::max();
+    update_location(*entry);
   }
   return entry->location.holders.empty() ? nullptr : &entry->location;
+}
+
+// A client's gossip comes from one side of a partition, although it may reach the others too.
+void DatasetLocator::update_location(Entry& entry) {
+  const DatasetRecord& record = *entry.record;
+  std::vector<NodeId> holders = context_.placement.list_partitioned_holders(record);
+  entry.location_expiry_time =
+      holders.empty() ? Instant::max() : context_.endpoint.get_now() + kProbedLocationLifetime;
+  std::erase_if(holders, [this](NodeId node) { return !probe_server(node); });
+  if (holders.empty()) holders = context_.placement.compute_all_holders(record);
+  entry.location = {record.metadata.digest, std::move(holders)};
+}
+
+bool DatasetLocator::probe_server(NodeId node) {
+  const auto [result, is_new] = probe_results_.try_emplace(node, false);
+  if (!is_new) return result->second;
+  context_.endpoint.call_when_acknowledged(node, [this, node](bool is_live) {
+    probe_results_[node] = is_live;
+    context_.endpoint.start_timer(kProbeResultLifetime,
+                                  [this, node] { probe_results_.erase(node); });
+  });
+  return false;
 }
 
 void DatasetLocator::remove_holder(const std::string& name, NodeId node) {
@@ -246,7 +270,9 @@ void DatasetLocator::start_lookup(const std::string& name) {
 
 void DatasetLocator::query_server(const std::shared_ptr<ServerQuery>& query) {
   Endpoint& endpoint = context_.endpoint;
-  if (query->asked_servers.size() == kMaxQueriedServerCount) return;
+  if (query->asked_servers.size() >=
+      std::max(kPromptQueryCount, context_.placement.get_stores().size()))
+    return;
   // Each client has its own order, so its lookups share packets.
   const std::vector<NodeId> servers = context_.placement.get_servers().select_on_distinct_machines(
       1, query->asked_servers,
@@ -255,7 +281,9 @@ void DatasetLocator::query_server(const std::shared_ptr<ServerQuery>& query) {
   query->asked_servers.push_back(servers.front());
   ++query->pending_count;
   endpoint.cancel_timer(query->hedge_timer);
-  query->hedge_timer = endpoint.start_timer(kQueryHedgeDelay, [=, this] { query_server(query); });
+  query->hedge_timer = endpoint.start_timer(
+      query->asked_servers.size() < kPromptQueryCount ? kQueryHedgeDelay : kLateQueryHedgeDelay,
+      [=, this] { query_server(query); });
   context_.requests.send_request(
       servers.front(), "dataset.look_up", query->name, [=, this](std::optional<ByteView> reply) {
         --query->pending_count;

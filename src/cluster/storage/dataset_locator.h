@@ -77,6 +77,9 @@ class DatasetLocator {
   struct ServerQuery;
 
   Entry* use_entry(const std::string& name);
+  void update_location(Entry& entry);
+  /// Returns whether `node` has answered a recent probe, and sends one if there was none.
+  bool probe_server(NodeId node);
   void set_evictable(const std::string& name, Entry& entry, bool is_evictable);
   void queue_lookup(const std::string& name, LookupCallback on_done);
   void start_lookup(const std::string& name);
@@ -96,6 +99,7 @@ class DatasetLocator {
   std::map<std::string, Revision> recent_removals_;
   std::deque<std::tuple<Instant, std::string, Revision>> removal_times_;
   std::map<std::string, std::vector<LookupCallback>> lookups_;
+  std::map<NodeId, bool> probe_results_;
 };
 
 /// An encode_completion(), followed by the record if there is one.

@@ -124,19 +124,7 @@ void FileStore::find_record(const std::string& key, RecordCallback on_done) {
 void FileStore::read_file(const std::string& key, ReadCallback on_done) {
   find_record(key, [this, key, on_done = std::move(on_done)](const RecordResult& result) {
     if (const auto* failure = std::get_if<Failure>(&result)) return on_done(*failure);
-    read_latest_content(key, std::get<FileRecord>(result), on_done);
-  });
-}
-
-void FileStore::read_latest_content(const std::string& key, const FileRecord& record,
-                                    const ReadCallback& on_done) {
-  read_content(key, record, [=, this, revision = record.revision](const ReadResult& result) {
-    if (!std::holds_alternative<Failure>(result)) return on_done(result);
-    find_record(key, [=, this](const RecordResult& lookup) {
-      const auto* latest = std::get_if<FileRecord>(&lookup);
-      if (latest == nullptr || latest->revision <= revision) return on_done(result);
-      read_latest_content(key, *latest, on_done);
-    });
+    read_content(key, std::get<FileRecord>(result), on_done);
   });
 }
 
@@ -148,7 +136,15 @@ void FileStore::read_content(const std::string& key, const FileRecord& record,
   std::stable_partition(replicas.begin(), replicas.end(), [this](const Replica& replica) {
     return replica.store != context_.get_store();
   });
-  read_replica(key, record, std::move(replicas), {}, on_done);
+  read_replica(key, record, std::move(replicas), {}, [=, this](const ReadResult& result) {
+    if (!std::holds_alternative<Failure>(result)) return on_done(result);
+    find_record(key, [=, this](const RecordResult& lookup) {
+      const auto* latest = std::get_if<FileRecord>(&lookup);
+      if (latest == nullptr || latest->revision <= record.revision || latest->hash != record.hash)
+        return on_done(result);
+      read_content(key, *latest, on_done);
+    });
+  });
 }
 
 void FileStore::read_replica(const std::string& key, const FileRecord& record,

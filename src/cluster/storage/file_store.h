@@ -77,7 +77,7 @@ class FileStore {
   /// Sends those announcements: frames of any number of keys, each with a FileRecord::write().
   void flush_announcements();
 
-  /// The two steps of read_file().
+  /// The two steps of read_file(). The second reads again if the replicas of `record` have moved.
   void find_record(const std::string& key, RecordCallback on_done);
   void read_content(const std::string& key, const FileRecord& record, const ReadCallback& on_done);
 
@@ -93,9 +93,6 @@ class FileStore {
   class Write;
   class Lookup;
 
-  /// Reads again if the replicas of `record` have been replaced during the read.
-  void read_latest_content(const std::string& key, const FileRecord& record,
-                           const ReadCallback& on_done);
   void read_replica(const std::string& key, const FileRecord& record, std::vector<Replica> replicas,
                     const std::string& reasons, const ReadCallback& on_done);
 

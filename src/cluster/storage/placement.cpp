@@ -120,4 +120,19 @@ std::vector<NodeId> Placement::compute_all_holders(const DatasetRecord& record) 
   return holders;
 }
 
+std::vector<NodeId> Placement::list_partitioned_holders(const DatasetRecord& record) const {
+  const auto is_reachable = [this](const Replica& replica) {
+    return get_stores().contains(replica.store);
+  };
+  if (record.file.is_inline() || std::ranges::any_of(record.file.replicas, is_reachable)) return {};
+  std::vector<NodeId> holders;
+  for (const std::string& name : record.metadata.holder_names) {
+    const Member* member = membership_.find_member(name);
+    if (member != nullptr && member->state == MemberState::kDown &&
+        !endpoint_.is_unreachable(member->id))
+      holders.push_back(member->id);
+  }
+  return holders;
+}
+
 }  // namespace alate

@@ -51,6 +51,9 @@ class Placement {
   std::vector<NodeId> compute_holders(const DatasetRecord& record) const;
   /// Also the available extra holders.
   std::vector<NodeId> compute_all_holders(const DatasetRecord& record) const;
+  /// The named holders that only gossip reports as down. Empty if the file is readable without
+  /// them.
+  std::vector<NodeId> list_partitioned_holders(const DatasetRecord& record) const;
 
  private:
   struct NamedServer {

@@ -17,6 +17,7 @@ enum RequestFlag : uint8_t {
   kHasExecutor = 4,
   kHasEarlierAttempt = 8,
   kHasLargeArgument = 16,
+  kMayFetchDataset = 32,
 };
 
 constexpr size_t kMinLargeArgumentSize = 256;
@@ -71,6 +72,7 @@ std::shared_ptr<AttemptBatch> read_attempt_batch(ByteReader& reader, Transfer& t
 void RequestCodec::write_request(ByteWriter& writer, const AttemptRequest& request) {
   const Bytes& argument = request.argument.bytes;
   const uint8_t flags = (request.needs_start_report ? kNeedsStartReport : 0) |
+                        (request.may_fetch_dataset ? kMayFetchDataset : 0) |
                         (request.dataset_hash ? kHasDatasetHash : 0) |
                         (request.executor != kNoNode ? kHasExecutor : 0) |
                         (request.id.number > 1 ? kHasEarlierAttempt : 0) |
@@ -97,6 +99,7 @@ AttemptRequest RequestCodec::read_request(ByteReader& reader, std::shared_ptr<At
   AttemptRequest request{read_attempt_id(reader, batch->group.node), std::move(batch)};
   const uint8_t flags = reader.read_byte();
   request.needs_start_report = (flags & kNeedsStartReport) != 0;
+  request.may_fetch_dataset = (flags & kMayFetchDataset) != 0;
   if ((flags & kHasDatasetHash) != 0) request.dataset_hash = reader.read_fixed<ContentHash>();
   if ((flags & kHasExecutor) != 0) request.executor = reader.read_fixed<NodeId>();
   if ((flags & kHasEarlierAttempt) != 0) {

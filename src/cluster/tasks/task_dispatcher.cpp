@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/storage/failure_encoding.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
@@ -16,6 +17,10 @@ using namespace std::chrono_literals;
 constexpr size_t kTasksPerStep = 1024;
 // A task that crashes its node must not take the whole cluster down.
 constexpr uint8_t kMaxLossCount = 8;
+// Later attempts fetch their dataset, so that a location that stays stale cannot stop the task.
+constexpr uint8_t kMisplacedCountBeforeFetch = 3;
+// By then, both holders have failed to fetch the dataset.
+constexpr uint8_t kMaxMisplacedCount = kMisplacedCountBeforeFetch + 3;
 // After a pause of the caller, every node seems down for a moment. With the failure timeout, this
 // stays under the 5 s within which a failure must be reported.
 constexpr Duration kPlacementTimeout = 600ms;
@@ -78,7 +83,8 @@ void TaskDispatcher::start_attempt(TaskGroup& group, size_t index, NodeId avoide
                          .executor = group.pinned_node,
                          .avoided_node = avoided_node,
                          .hedge_reason = hedge_reason,
-                         .bypasses_entry = task.bypasses_entry};
+                         .bypasses_entry = task.bypasses_entry,
+                         .may_fetch_dataset = task.misplaced_count >= kMisplacedCountBeforeFetch};
   if (!request.dataset_name.empty() && services_.servers.is_on_client()) {
     if (const DatasetRecordPtr record = services_.locator.find_record(request.dataset_name))
       request.dataset_hash = record->metadata.digest;
@@ -195,12 +201,15 @@ void TaskDispatcher::handle_frame(NodeId source, ByteView payload) {
 void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
   while (!reader.is_at_end()) {
     const AttemptId id = read_attempt_id(reader, services_.endpoint.get_node_id());
-    const ResultKind kind = read_enum(reader, ResultKind::kLost);
+    const ResultKind kind = read_enum(reader, ResultKind::kMisplaced);
     const bool has_survivors = reader.read_byte() != 0;
     Payload result = services_.transfer.read_payload(reader, source);
     const AttemptLocation location = find_attempt(id);
     if (location.attempt == nullptr) continue;  // Its cancellation is on the way.
-    if (kind >= ResultKind::kAbandoned) {
+    if (kind == ResultKind::kMisplaced) {
+      ByteReader failure_reader(result.bytes);
+      handle_misplaced_attempt(location, source, read_completion(failure_reader));
+    } else if (kind >= ResultKind::kAbandoned) {
       handle_lost_attempt(location, kind, source);
     } else {
       complete_task(location, kind, std::move(result), has_survivors);
@@ -213,14 +222,10 @@ void TaskDispatcher::handle_report(AttemptReport report) {
   const AttemptLocation location = find_attempt(report.ids.front());
   if (location.attempt == nullptr) return;
   TaskGroup& group = *location.group;
-  Task& task = group.tasks[location.index];
-  task.bypasses_entry |= !task.dataset_name->empty() && (report.kind == ResultKind::kMisplaced ||
-                                                         report.kind == ResultKind::kUnplaced);
   if (report.kind < ResultKind::kAbandoned) {
     complete_task(location, report.kind, {std::move(report.value)}, false);
   } else if (report.kind == ResultKind::kMisplaced) {
-    remove_attempt(location);
-    if (task.live_attempts.empty()) start_attempt(group, location.index);
+    handle_misplaced_attempt(location, report.node, std::nullopt);
   } else if (report.kind == ResultKind::kUnplaced) {
     handle_unplaced_attempt(location, std::move(*report.failure));
   } else if (report.kind == ResultKind::kSilent) {
@@ -291,9 +296,22 @@ TaskAttempt TaskDispatcher::remove_attempt(const AttemptLocation& location) {
   return removed;
 }
 
+void TaskDispatcher::handle_misplaced_attempt(const AttemptLocation& location, NodeId node,
+                                              std::optional<Failure> fetch_failure) {
+  Task& task = location.group->tasks[location.index];
+  services_.locator.remove_holder(*task.dataset_name, node);
+  task.bypasses_entry = true;
+  if (task.misplaced_count < kMaxMisplacedCount) ++task.misplaced_count;
+  if (fetch_failure && task.misplaced_count == kMaxMisplacedCount)
+    return handle_unplaced_attempt(location, std::move(*fetch_failure));
+  remove_attempt(location);
+  if (task.live_attempts.empty()) start_attempt(*location.group, location.index);
+}
+
 void TaskDispatcher::handle_unplaced_attempt(const AttemptLocation& location, Failure failure) {
   remove_attempt(location);
   Task& task = location.group->tasks[location.index];
+  task.bypasses_entry |= !task.dataset_name->empty();
   if (!task.live_attempts.empty()) return;
   const Instant now = services_.endpoint.get_now();
   task.blocked_since = std::min(task.blocked_since, now);
@@ -320,6 +338,9 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   if (group->pinned_node != kNoNode && !lost.is_direct() && may_resume_attempts(node))
     cause = ResultKind::kNotFound;  // It was never sent.
   task.lost_node = node;
+  // The entry may be cut off from a holder that this node reaches.
+  task.bypasses_entry |= !task.dataset_name->empty() && cause == ResultKind::kLost &&
+                         !services_.endpoint.is_unreachable(node);
   task.blocked_since = Instant::max();
   task.exclusivity = Exclusivity::kNone;
   // The executor never got the permit, and no other node was sent one.

@@ -88,6 +88,8 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void handle_progress(const TaskGroupPtr& group);
   /// Returns a live attempt, which no longer is.
   static TaskAttempt remove_attempt(const AttemptLocation& location);
+  void handle_misplaced_attempt(const AttemptLocation& location, NodeId node,
+                                std::optional<Failure> fetch_failure);
   void handle_unplaced_attempt(const AttemptLocation& location, Failure failure);
   void handle_lost_attempt(const AttemptLocation& location, ResultKind cause, NodeId node);
   /// After a sleep, a node learns in one burst of the epochs that live peers have ended, and its

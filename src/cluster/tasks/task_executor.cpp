@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/format_count.h"
+#include "cluster/storage/failure_encoding.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 
@@ -17,8 +18,8 @@ constexpr Duration kResultBatchDelay = 5ms;
 constexpr size_t kMaxRelayedResultSize = 1024;
 // A draining node lets younger attempts finish.
 constexpr Duration kAbandonAge = 1s;
-// A later attempt fetches its dataset, so that a directory that stays stale cannot stop the task.
-constexpr uint32_t kMaxMisplacedAttemptNumber = 3;
+// A task that keeps coming back to a draining holder has no other holder yet.
+constexpr uint32_t kMaxAbandonedAttemptNumber = 3;
 constexpr std::string_view kExclusiveRunMethod = "exclusive_run";
 
 }  // namespace
@@ -107,8 +108,26 @@ std::set<NodeId> TaskExecutor::list_callers() const {
 }
 
 bool TaskExecutor::is_misplaced(const AttemptRequest& request) const {
-  return !request.dataset_name.empty() && request.id.number <= kMaxMisplacedAttemptNumber &&
+  return !request.dataset_name.empty() && !request.may_fetch_dataset &&
          datasets_.find_held_value(request.dataset_name) == nullptr;
+}
+
+void TaskExecutor::fetch_dataset(const AttemptRequest& request,
+                                 const DatasetStore::FetchCallback& on_done) {
+  const auto handle_result = [=, this, id = request.id](const DatasetStore::FetchResult& result) {
+    const auto* failure = std::get_if<Failure>(&result);
+    if (failure != nullptr && failure->kind != FailureKind::kInvalidName && attempts_.contains(id))
+      abandon_attempt(
+          {.id = id, .kind = ResultKind::kMisplaced, .value = {encode_completion(*failure)}});
+    on_done(result);
+  };
+  datasets_.fetch_dataset(request.dataset_name, handle_result, request.dataset_hash);
+}
+
+void TaskExecutor::abandon_attempt(Result result) {
+  make_direct(result.id);
+  cancel_attempt(result.id);
+  queue_result(std::move(result));
 }
 
 void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payload result,
@@ -288,8 +307,7 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
   for (const auto& [id, attempt] : attempts_) {
     if (!attempt.batch || services_.endpoint.is_unreachable(id.task.node)) continue;
     ++running_count;
-    // A task that keeps coming back has no other holder yet.
-    const bool needs_this_holder = id.number > kMaxMisplacedAttemptNumber &&
+    const bool needs_this_holder = id.number > kMaxAbandonedAttemptNumber &&
                                    datasets_.find_held_value(attempt.dataset_name) != nullptr;
     if (has_other_server && !needs_this_holder && !attempt.is_pinned && !attempt.is_exclusive &&
         !attempt.has_requested_claim && !attempt.is_permitted &&
@@ -297,11 +315,7 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
       abandoned.insert(id);
     }
   }
-  for (const AttemptId& id : abandoned) {
-    make_direct(id);
-    cancel_attempt(id);
-    queue_result({id, ResultKind::kAbandoned});
-  }
+  for (const AttemptId& id : abandoned) abandon_attempt({id, ResultKind::kAbandoned});
   for (const auto& entry : unsent_results_) running_count += entry.second.size();
   if (running_count > 0) remaining.push_back(format_count(running_count, "running task"));
 }

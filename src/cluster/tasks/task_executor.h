@@ -27,6 +27,9 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   TaskExecutor(const ClusterServices& services, TaskRelay& relay, TaskDispatcher& dispatcher,
                DatasetStore& datasets, TaskHost& host);
 
+  /// For a running attempt whose dataset this node does not hold. If another node may be able to
+  /// read the dataset, a failure cancels the attempt, and the caller places the task again.
+  void fetch_dataset(const AttemptRequest& request, const DatasetStore::FetchCallback& on_done);
   /// The attempt's first process has exited. `has_survivors` is whether it has others here.
   /// `charge` is kept until the caller has the result.
   void complete_attempt(const AttemptId& id, ResultKind kind, Payload result, bool has_survivors,
@@ -93,6 +96,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   void mark_exclusive(const AttemptId& id);
   void permit_attempt(const AttemptId& id);
   void cancel_attempt(const AttemptId& id);
+  void abandon_attempt(Result result);
   void forget_attempt(const AttemptId& id);
   void queue_result(Result result);
   void flush_results(NodeId caller);

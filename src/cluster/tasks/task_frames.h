@@ -41,8 +41,10 @@ enum class ResultKind : uint8_t {
   kAbandoned,  ///< Given up before any effect: by a draining node, or as a hedge with no room.
   kNotFound,   ///< Answers kResume: the attempt never started, or was killed before any effect.
   kLost,       ///< An epoch has ended. The attempt may have too, and its result is not kept.
+  /// The node does not hold the dataset. The value is its name in an AttemptReport, and the Failure
+  /// of the fetch in DispatcherFrame::kResults.
+  kMisplaced,
   // Only in an AttemptReport.
-  kMisplaced,  ///< The node does not hold the dataset, whose name is the value.
   kUnplaced,   ///< No node can run the attempt.
   kAdopted,    ///< The attempt is direct, and the caller knows that.
   kSilent,     ///< The node that has the attempt does not answer. The attempt goes on.

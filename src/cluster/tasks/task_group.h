@@ -45,6 +45,7 @@ struct Task {
   boost::container::small_vector<TaskAttempt, 1> live_attempts;
   uint32_t attempt_count = 0;
   uint8_t loss_count = 0;
+  uint8_t misplaced_count = 0;
   bool is_claimed = false;  ///< Its one live attempt may have caused an outside effect.
   bool is_complete = false;
   bool bypasses_entry = false;  ///< An entry has failed to find a holder of its dataset.

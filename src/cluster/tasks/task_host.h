@@ -68,6 +68,7 @@ struct AttemptRequest {
   HedgeReason hedge_reason = HedgeReason::kNone;
   bool needs_start_report = false;  ///< See TaskPacer.
   bool bypasses_entry = false;
+  bool may_fetch_dataset = false;  ///< If not, only a holder of the dataset runs the attempt.
   bool is_location_fresh = false;  ///< This node has looked up the dataset for this attempt.
 };
 

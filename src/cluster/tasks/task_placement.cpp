@@ -98,6 +98,7 @@ std::span<const NodeId> TaskPlacement::list_candidates(const AttemptRequest& req
 TaskPlacement::Decision TaskPlacement::select_executor(const AttemptRequest& request,
                                                        const TaskLevel& level) {
   const std::span<const NodeId> candidates = list_candidates(request);
+  const bool is_holder = request.executor == kNoNode && !request.dataset_name.empty();
   constexpr double kFullWindowCost = std::numeric_limits<double>::infinity();
   const double transfer_cost = estimate_transfer_cost(request, level);
   std::pair best_rank(kDownPenalty, 0.0);
@@ -107,7 +108,7 @@ TaskPlacement::Decision TaskPlacement::select_executor(const AttemptRequest& req
   for (size_t offset = 0; offset < candidates.size() && sample_size > 0; ++offset) {
     const NodeId node = candidates[(start_index + offset) % candidates.size()];
     const bool has_room = pacer_.has_room({level, node});
-    const std::pair rank(compute_penalty(node, request.avoided_node),
+    const std::pair rank(compute_penalty(node, request.avoided_node, is_holder),
                          has_room ? estimate_cost(node, transfer_cost) : kFullWindowCost);
     if (rank.first == 0 && has_room) --sample_size;
     if (rank < best_rank) std::tie(best_rank, best_node) = std::pair(rank, node);
@@ -126,8 +127,10 @@ bool TaskPlacement::has_less_work(NodeId node, NodeId other) {
                                  std::max<size_t>(get_executor(other).attempt_count, 1);
 }
 
-int TaskPlacement::compute_penalty(NodeId node, NodeId avoided_node) const {
-  if (services_.membership.is_down(node)) return kDownPenalty;
+int TaskPlacement::compute_penalty(NodeId node, NodeId avoided_node, bool is_holder) const {
+  // A location has a holder that gossip reports as down only if that holder answers this node.
+  if (is_holder ? services_.endpoint.is_unreachable(node) : services_.membership.is_down(node))
+    return kDownPenalty;
   return (node == avoided_node ? kAvoidedPenalty : 0) +
          (services_.servers.is_draining(node) ? kDrainingPenalty : 0) +
          (peers_.is_silent(node) ? kSilentPenalty : 0);

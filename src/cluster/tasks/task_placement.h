@@ -56,7 +56,7 @@ class TaskPlacement {
   std::span<const NodeId> list_candidates(const AttemptRequest& request);
   Decision select_executor(const AttemptRequest& request, const TaskLevel& level);
   /// A node is used only if no candidate has a lower penalty.
-  int compute_penalty(NodeId node, NodeId avoided_node) const;
+  int compute_penalty(NodeId node, NodeId avoided_node, bool is_holder = false) const;
   bool has_less_work(NodeId node, NodeId other);
   double estimate_transfer_cost(const AttemptRequest& request, const TaskLevel& level) const;
   double estimate_cost(NodeId node, double transfer_cost);

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxBlockedAttemptCount = 64;
 /// The caller supplies further attempts to a shorter queue.
 constexpr size_t kMinQueueLength = 512;
+/// An entry may be cut off from the catalog, so after this long the client looks up the dataset.
+constexpr std::chrono::milliseconds kEntryLookupTimeout{200};
 
 }  // namespace
 
@@ -208,8 +210,15 @@ void TaskRelay::handle_missing_candidate(const TaskFlowPtr& flow, AttemptRequest
   // The lookup can wait for a node that has failed, so a loss does not wait for the lookup.
   if (request.avoided_node != kNoNode && services_.locator.find_record(name))
     report_failure(make_holders_lost_failure(name, kNoNode));
+  TimerId lookup_timer;
+  if (flow->upstream != get_self()) {
+    lookup_timer = services_.endpoint.start_timer(kEntryLookupTimeout, [=, this, id = request.id] {
+      accept_report(kNoNode, {{id}, ResultKind::kMisplaced, get_self(), name});
+    });
+  }
   services_.locator.refresh_location(
       name, [=, this, request = std::move(request)](const std::optional<Failure>& failure) {
+        services_.endpoint.cancel_timer(lookup_timer);
         if (failure) return report_failure(*failure);
         if (!routes_.contains(request.id)) return;
         flow->unplaced_requests.push_back({request});

@@ -127,7 +127,7 @@ void TaskNode::read_dataset(const std::shared_ptr<Process>& process) {
     if (value != nullptr) process->request.argument = *value;
     finish_process(process, value != nullptr ? ResultKind::kReturned : ResultKind::kRaised);
   };
-  datasets.fetch_dataset(request.dataset_name, return_value, request.dataset_hash);
+  executor.fetch_dataset(request, return_value);
 }
 
 void TaskNode::spawn_child(const std::shared_ptr<Process>& process) {
