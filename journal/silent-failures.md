@@ -34,6 +34,24 @@ the node-down error. Its claimed and pinned tasks failed as `unknown`, although 
 Two checks of the simulator changed with the rules. A message to the sender's own client may be undelivered while that client is
 unreachable, and is checked again after the partitions heal. After a crash, the check for leaked attempts waits 5 minutes.
 
+## A sending node that stops during the sleep
+
+The backlog and the notices were only in the sender's node, so SIGTERM or a crash left the client's `recv` waiting.
+
+| Option | Verdict |
+| --- | --- |
+| Replicate each backlog | Rejected on paper. It misses a crash in the 3.5 s before the epoch ends. |
+| Make a drain wait for the client | Rejected. One laptop would delay each step of an upgrade by 5 minutes. |
+| Move the messages in a drain | Not built. Receipts and fences are per pair of nodes, and a lost answer to the handover could double a message. |
+| Move the notices in a drain | Chosen. A repeated notice is harmless. The price: a client that wakes after the drain, but before the stop, gets an error instead of the message. |
+| A client that wakes reports a crashed server to all of its processes | Chosen. Nobody knows which pids that server had, so the report can be needless. It is limited to a sleep, since otherwise each restart of a cluster would raise in every attached REPL. |
+
+## A large message whose sender has exited
+
+A refusal was only logged. A message with blobs now records its sender's client, which gets the report. The test of that found a
+worse loss: a program that ended with a `send` of 10 MB exited before the transfer, with status 0. It now waits. The first version waited
+in the session's destructor, after the node had stopped, and hung.
+
 ## A task whose child was killed
 
 A node that lost the caller killed the task's child. If its join was lost too, the caller never knew, and the task waited for ever.

@@ -9,6 +9,7 @@
 #include "etcd/store_directory.h"
 #include "node/components/catalog_component.h"
 #include "node/components/drain_component.h"
+#include "node/components/signal_component.h"
 #include "node/event_loop.h"
 #include "node/joiner.h"
 #include "node/node_collector.h"
@@ -123,6 +124,7 @@ bool Node::is_refused() const {
 
 void Node::stop() {
   if (!std::exchange(is_running_, false)) return;
+  if (options_.is_client) get_component<SignalComponent>().finish_sends();
   redirect_senders(*this);
   wait_for_acknowledgements();
   scheduler_->cancel_long_calls();

@@ -62,6 +62,23 @@ def test_recv_raises_once_for_a_send_that_failed_in_a_sleep(cluster, spawn, send
     assert repl.evaluate("(begin (spawn 'n1 (lambda () (send parent 'next))) (recv))") == "next"
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_recv_raises_if_the_sending_node_stops_in_a_sleep(cluster, signal_number):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define parent (self))
+        (spawn 'n1 (lambda () (monitor parent) (send parent 'ready) (recv) (send parent 'late)
+                     (register! 'has-sent (spawn-daemon 'n1 (lambda () (recv))))))
+        (recv)""")
+    repl.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: cluster.evaluate("(pid? (whereis 'has-sent 'n1))") == "#t")
+    cluster.signal_node("n1", signal_number)
+    wait_until(lambda: not cluster.get_nodes()["n1"]["up"])
+    repl.process.send_signal(signal.SIGCONT)
+    assert repl.evaluate(
+        "(guard (raised ((node-down-error? raised) (error-node raised))) (recv))") == "n1"
+
+
 def test_output_from_a_sleep_precedes_the_result_of_its_task(cluster):
     repl = cluster.start_repl()
     repl.send_input("""(await (async 'n1 (lambda ()

@@ -91,7 +91,10 @@ void LossReporter::mark_loss(const LostSignal& lost, NodeId node, bool is_redeli
         {SignalKind::kDemonitor, signal.sender, signal.target, {context_.self, 0}}, node);
   is_kept ? context_.undelivered.add_message(node, lost, is_deferred)
           : context_.missed.record_failure(node, lost);
-  add_loss_mark(signal.sender, signal.target, {node, signal.is_loss_silent || is_deferred});
+  add_loss_mark(signal.sender, signal.target,
+                {.node = node,
+                 .is_silent = signal.is_loss_silent || is_deferred,
+                 .sender_client = signal.sender_client});
 }
 
 void LossReporter::handle_removed_backlog(NodeId node, const UndeliveredMessages::ProcessPair& pair,
@@ -186,9 +189,17 @@ void LossReporter::remove_sender(GlobalId pid) {
   for (const auto& [target, mark] : losses.marks) context_.resolver.update_direct_delivery(target);
 }
 
+void LossReporter::handle_sender_exit(GlobalId pid) {
+  for (const auto& [target, mark] : context_.losses.get_losses(pid).marks) {
+    if (mark.node == kNoNode && !mark.is_silent)
+      context_.host.report_unraised_refusal(pid, target, mark.sender_client);
+  }
+  remove_sender(pid);
+}
+
 void LossReporter::remove_exited_senders() {
   for (const GlobalId pid : std::exchange(exited_senders_, {})) {
-    if (!context_.host.has_process(pid)) remove_sender(pid);
+    if (!context_.host.has_process(pid)) handle_sender_exit(pid);
   }
 }
 
@@ -200,7 +211,8 @@ void LossReporter::fail_message_after_gap(const LostSignal& message, NodeId node
 }
 
 void LossReporter::restore_losses(GlobalId pid, const SenderLosses& losses) {
-  for (const auto& [target, mark] : losses.marks) {
+  for (auto [target, mark] : losses.marks) {
+    mark.sender_client = context_.host.find_client(pid);
     context_.losses.add_mark(pid, target, mark);  // The process's own state has the pending report.
     context_.resolver.update_direct_delivery(target);
   }

@@ -33,6 +33,8 @@ class LossReporter {
   void clear_loss_mark(GlobalId sender, GlobalId target);
   /// Forgets the losses of a process that has exited or left.
   void remove_sender(GlobalId pid);
+  /// As remove_sender(), and reports the refusals that `pid` has not been told of.
+  void handle_sender_exit(GlobalId pid);
   /// The outboxes have been drained.
   void remove_exited_senders();
   /// `message` was buffered before its pair got a loss mark for `node`, so it is lost too.

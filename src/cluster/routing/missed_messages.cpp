@@ -6,6 +6,7 @@ namespace alate {
 namespace {
 
 constexpr std::string_view kNoticeMethod = "missed_messages";
+constexpr std::string_view kHandoverMethod = "missed_messages.hand_over";
 /// A sender has between one and two of these to send again, once the client has returned.
 constexpr std::chrono::seconds kCheckInterval{2};
 constexpr LostSignal::Position kUnsentPosition{UINT64_MAX, 0};
@@ -16,24 +17,28 @@ MissedMessages::MissedMessages(Endpoint& endpoint, const Membership& membership,
                                RequestService& requests, const UndeliveredMessages& undelivered,
                                Callback on_missed)
     : endpoint_(endpoint), membership_(membership), requests_(requests) {
-  requests.register_method(Bytes(kNoticeMethod),
-                           [this, &undelivered, on_missed = std::move(on_missed)](
-                               ReplyAddress address, ByteView request) {
-                             for (ByteReader reader(request); !reader.is_at_end();) {
-                               const auto notice = reader.read_fixed<Notice>();
-                               if (!undelivered.was_applied_here(address.node, notice.position))
-                                 on_missed(notice);
-                             }
-                             requests_.send_reply(address, {});
-                           });
+  requests.register_method(
+      Bytes(kNoticeMethod), [this, &undelivered, on_missed = std::move(on_missed)](
+                                ReplyAddress address, ByteView request) {
+        for (ByteReader reader(request); !reader.is_at_end();) {
+          const auto notice = reader.read_fixed<Notice>();
+          if (!undelivered.was_applied_here(notice.sender_node, notice.position)) on_missed(notice);
+        }
+        requests_.send_reply(address, {});
+      });
+  requests.register_method(Bytes(kHandoverMethod), [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    for (const auto node = reader.read_fixed<NodeId>(); !reader.is_at_end();)
+      add_notice(node, reader.read_fixed<Notice>());
+    requests_.send_reply(address, {});
+  });
 }
 
 void MissedMessages::record_failure(NodeId node, const LostSignal& message) {
   const RoutedSignal& signal = message.signal;
   if (signal.kind > SignalKind::kAcknowledgedMessage || signal.is_loss_silent || node == kNoNode)
     return;
-  const Member* member = membership_.find_member(node);
-  if (member == nullptr || member->is_client)
+  if (is_client_node(membership_, node))
     add_notice(node, {signal.target, signal.sender, endpoint_.get_node_id(),
                       message.position.value_or(kUnsentPosition)});
 }
@@ -52,7 +57,8 @@ void MissedMessages::add_notice(NodeId node, const Notice& notice) {
   Notice& merged = notices->second.try_emplace(notice.target, notice).first->second;
   if (merged.sender != notice.sender) merged.sender.serial = 0;
   // The frames that were applied in an epoch are a prefix, so the last one decides.
-  if (merged.position.epoch != notice.position.epoch) merged.position = kUnsentPosition;
+  if (merged.sender_node != notice.sender_node || merged.position.epoch != notice.position.epoch)
+    merged.position = kUnsentPosition;
   merged.position.offset = std::max(merged.position.offset, notice.position.offset);
 }
 
@@ -68,19 +74,34 @@ void MissedMessages::schedule_check(NodeId node, bool was_reachable) {
     if (endpoint_.is_abandoned(node) || notices_.at(node).empty()) {
       notices_.erase(node);
     } else if (is_reachable && was_reachable) {
-      send_notices(node);
+      send_notices(node, node);
+      notices_.erase(node);
     } else {
       schedule_check(node, is_reachable);
     }
   });
 }
 
-void MissedMessages::send_notices(NodeId node) {
-  auto notices = std::move(notices_.extract(node).mapped());
-  Bytes request;
+size_t MissedMessages::hand_over_notices() {
+  const auto& servers = membership_.get_servers();
+  const auto successor = std::ranges::find_if(servers, [this](const Member* server) {
+    return !server->is_draining && !membership_.is_down(server->id);
+  });
+  for (const auto& [node, notices] : notices_) {
+    if (successor != servers.end() && !notices.empty()) send_notices(node, (*successor)->id);
+  }
+  return in_flight_count_;
+}
+
+void MissedMessages::send_notices(NodeId node, NodeId recipient) {
+  auto notices = std::exchange(notices_.at(node), {});
+  const bool is_handover = recipient != node;
+  Bytes request = is_handover ? encode_fields(node) : Bytes();
   for (const auto& [target, notice] : notices) ByteWriter(request).write_fixed(notice);
-  requests_.send_request(node, kNoticeMethod, request,
+  in_flight_count_ += notices.size();
+  requests_.send_request(recipient, is_handover ? kHandoverMethod : kNoticeMethod, request,
                          [this, node, sent = std::move(notices)](std::optional<ByteView> reply) {
+                           in_flight_count_ -= sent.size();
                            if (reply) return;
                            for (const auto& [target, notice] : sent) add_notice(node, notice);
                          });

@@ -14,6 +14,7 @@ namespace alate {
 /// 1. Only a process that was on a client is told, so no sender can end the receive loop of a
 /// daemon.
 /// 2. A process is not told if the message arrived after all, or if its sender has sent again.
+/// 3. A drain ends only after another server has this node's notices.
 class MissedMessages {
  public:
   struct Notice {
@@ -37,17 +38,22 @@ class MissedMessages {
     if (has_notices(node)) remove_notice(node, message);
   }
   bool has_notices(NodeId node) const { return !notices_.empty() && notices_.contains(node); }
+  /// For a drain: passes every notice to another server, if there is one. Returns the number of
+  /// notices in flight.
+  size_t hand_over_notices();
 
  private:
   void remove_notice(NodeId node, const RoutedSignal& message);
   void schedule_check(NodeId node, bool was_reachable);
-  void send_notices(NodeId node);
+  /// Sends the notices for `node` to `recipient`, which is `node` or a server that takes them over.
+  void send_notices(NodeId node, NodeId recipient);
   void add_notice(NodeId node, const Notice& notice);
 
   Endpoint& endpoint_;
   const Membership& membership_;
   RequestService& requests_;
   std::map<NodeId, std::map<GlobalId, Notice>> notices_;  // By target. Each node has one timer.
+  size_t in_flight_count_ = 0;
 };
 
 }  // namespace alate

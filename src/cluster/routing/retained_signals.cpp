@@ -1,5 +1,7 @@
 #include "cluster/routing/retained_signals.h"
 
+#include <algorithm>
+
 #include "cluster/routing/hold_table.h"
 
 namespace alate {
@@ -21,7 +23,9 @@ SignalHeader RetainedSignals::read_retained_signals(NodeId peer, uint64_t frame_
   if (header.has_dependencies) {
     if (frame->attachment == nullptr) throw DecodeError("frame_offset does not name a signal");
     reader.read_bytes();
-    held.payload.dependencies = *static_cast<const Dependencies*>(frame->attachment.get());
+    const auto& attachment = *static_cast<const SignalAttachment*>(frame->attachment.get());
+    held.payload.dependencies = attachment.dependencies;
+    held.signal.sender_client = attachment.sender_client;
   }
   if (!is_enabled(Safeguard::kDependencyRetention)) held.payload.dependencies = {};
   do {
@@ -62,6 +66,14 @@ size_t RetainedSignals::count_unsettled_signals() {
   for (const auto& [pid, hold] : context_.holds.get_holds())
     signal_count += hold->bounced.size() + hold->queued.size();
   return signal_count;
+}
+
+bool RetainedSignals::has_held_message() const {
+  const auto is_held_message = [](const HeldSignal& held) { return is_message(held.signal.kind); };
+  return std::ranges::any_of(context_.holds.get_holds(), [&](const auto& entry) {
+    return std::ranges::any_of(entry.second->bounced, is_held_message) ||
+           std::ranges::any_of(entry.second->queued, is_held_message);
+  });
 }
 
 void RetainedSignals::call_when_settled(GlobalId sender, std::function<void()> callback) {

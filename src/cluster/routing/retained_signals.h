@@ -21,6 +21,8 @@ class RetainedSignals {
   bool may_have_signals_in_flight(GlobalId pid, NodeId node);
   /// Also asks for the acknowledgements that are outstanding.
   size_t count_unsettled_signals();
+  /// Whether a message or spawn waits for a transfer, a lookup or a migration.
+  bool has_held_message() const;
   /// Calls `callback` once no signal from `sender` is unacknowledged, held or bounced, and none for
   /// it is held here.
   void call_when_settled(GlobalId sender, std::function<void()> callback);

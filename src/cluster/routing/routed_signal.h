@@ -19,12 +19,20 @@ struct RoutedSignal {
   SignalFailure failure = SignalFailure::kNone;
   NodeId failed_node = kNoNode;  ///< Set with a node-down `failure`.
   bool is_loss_silent = false;   ///< A loss leaves a loss mark, but is not reported to the sender.
+  /// Of a message with blobs: the client that is told of a refusal if the sender exits. Not sent.
+  NodeId sender_client = kNoNode;
 };
 
 /// A signal that waits at a node.
 struct HeldSignal {
   RoutedSignal signal;
   Payload payload;
+};
+
+/// What a signal's frame omits, and its channel retains until the frame is acknowledged.
+struct SignalAttachment {
+  Dependencies dependencies;
+  NodeId sender_client = kNoNode;
 };
 
 constexpr bool is_spawn(SignalKind kind) {

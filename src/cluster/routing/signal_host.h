@@ -44,6 +44,12 @@ class SignalHost {
   /// A message from `sender` to `target` on `node` may have been lost. If `node` is kNoNode, the
   /// message was refused for its size.
   virtual void report_loss(GlobalId sender, GlobalId target, NodeId node) = 0;
+  /// `server` may have stopped with undelivered messages for any process of this client.
+  virtual void report_stopped_server(NodeId server) = 0;
+  /// `sender` has exited without learning that its message to `target` was refused for its size.
+  /// `client` is that of `sender`, or kNoNode.
+  virtual void report_unraised_refusal(GlobalId /*sender*/, GlobalId /*target*/,
+                                       NodeId /*client*/) {}
   /// Whether local senders may bypass the signal_service for the local process `pid`.
   virtual void set_direct_delivery(GlobalId pid, bool is_enabled) = 0;
 

@@ -175,7 +175,7 @@ bool SignalSender::transmit_signal(const RoutedSignal& signal, Route route, Byte
         .write_bytes(context_.host.encode_dependencies(route.node, dependencies));
     context_.endpoint.send_frame(route.node, ServiceId::kSignals, frame_prefix_, Lane::kNormal,
                                  bytes);
-    context_.endpoint.retain_until_acknowledged(route.node, share_dependencies(dependencies));
+    context_.endpoint.retain_until_acknowledged(route.node, share_attachment(signal, dependencies));
   }
   if (signal.kind != SignalKind::kMessage)
     context_.endpoint.request_urgency(route.node, request_urgency_);
@@ -228,13 +228,16 @@ void SignalSender::mark_fences_unsent(NodeId peer) {
 
 void SignalSender::remove_fences(NodeId peer) { pending_fences_.erase(peer); }
 
-std::shared_ptr<Dependencies> SignalSender::share_dependencies(const Dependencies& dependencies) {
-  std::shared_ptr<Dependencies> copy = last_dependencies_.lock();
-  if (copy == nullptr || copy->blobs != dependencies.blobs ||
-      copy->references != dependencies.references) {
-    last_dependencies_ = copy = std::make_shared<Dependencies>(dependencies);
+std::shared_ptr<SignalAttachment> SignalSender::share_attachment(const RoutedSignal& signal,
+                                                                 const Dependencies& dependencies) {
+  std::shared_ptr<SignalAttachment> attachment = last_attachment_.lock();
+  if (attachment == nullptr || attachment->sender_client != signal.sender_client ||
+      attachment->dependencies.blobs != dependencies.blobs ||
+      attachment->dependencies.references != dependencies.references) {
+    last_attachment_ = attachment =
+        std::make_shared<SignalAttachment>(SignalAttachment{dependencies, signal.sender_client});
   }
-  return copy;
+  return attachment;
 }
 
 void SignalSender::write_header(HeaderBuffer& buffer, SignalHeader&& header, Route route) {

@@ -66,7 +66,8 @@ class SignalSender {
   };
 
   /// Consecutive spawns usually have the same dependencies, and then share one copy.
-  std::shared_ptr<Dependencies> share_dependencies(const Dependencies& dependencies);
+  std::shared_ptr<SignalAttachment> share_attachment(const RoutedSignal& signal,
+                                                     const Dependencies& dependencies);
   /// Adds the versions to `header`, and writes it.
   void write_header(HeaderBuffer& buffer, SignalHeader&& header, Route route);
   void update_gate(NodeId node, size_t expansion_factor);
@@ -75,7 +76,7 @@ class SignalSender {
   RoutingContext& context_;
   UrgencyLimiter request_urgency_;  // Keeps calls and spawns fast beside a stream of messages.
   Bytes frame_prefix_;
-  std::weak_ptr<Dependencies> last_dependencies_;
+  std::weak_ptr<SignalAttachment> last_attachment_;
   std::vector<GlobalId> burst_targets_;  // A few per worker.
   boost::unordered_flat_map<NodeId, std::vector<GlobalId>> blocked_senders_;
   boost::unordered_flat_map<NodeId, PendingFences> pending_fences_;

@@ -24,7 +24,9 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                .undelivered{endpoint, membership, requests,
                             std::bind_front(&LossReporter::handle_removed_backlog, &reporter_)},
                .missed{endpoint, membership, requests, context_.undelivered,
-                       std::bind_front(&SignalService::report_missed_message, this)}} {
+                       std::bind_front(&SignalService::report_missed_message, this)}},
+      stopped_servers_(endpoint, membership,
+                       std::bind_front(&SignalHost::report_stopped_server, &host)) {
   endpoint.register_service(ServiceId::kSignals, *this);
   endpoint.register_service(ServiceId::kRoutes, receiver_);
   resolver_.sweep_routes();
@@ -68,7 +70,10 @@ void SignalService::handle_flush() {
 }
 
 void SignalService::continue_drain(std::vector<std::string>& remaining) {
-  const size_t signal_count = retained_.count_unsettled_signals();
+  context_.undelivered.abandon_client_backlogs();
+  const size_t signal_count = retained_.count_unsettled_signals() +
+                              context_.undelivered.count_reachable_backlogs() +
+                              context_.missed.hand_over_notices();
   if (signal_count > 0) remaining.push_back(format_count(signal_count, "undelivered signal"));
 }
 

@@ -27,6 +27,11 @@ bool remove_applied_messages(std::vector<LostSignal>& messages,
 
 }  // namespace
 
+bool is_client_node(const Membership& membership, NodeId node) {
+  const Member* member = membership.find_member(node);
+  return member == nullptr || member->is_client;
+}
+
 UndeliveredMessages::UndeliveredMessages(Endpoint& endpoint, const Membership& membership,
                                          RequestService& requests, Callback on_removed)
     : endpoint_(endpoint),
@@ -80,6 +85,21 @@ void UndeliveredMessages::abandon_backlogs_for(NodeId node, GlobalId target) {
       node, [&](const ProcessPair& pair, const Backlog&) { return pair.second == target; });
 }
 
+void UndeliveredMessages::abandon_client_backlogs() {
+  for (const auto& [node, destination] : destinations_) {
+    if (is_client_node(membership_, node) && membership_.is_down(node))
+      abandon_backlogs_if(node, [](const ProcessPair&, const Backlog&) { return true; });
+  }
+}
+
+size_t UndeliveredMessages::count_reachable_backlogs() const {
+  size_t backlog_count = 0;
+  for (const auto& [node, destination] : destinations_) {
+    if (destination.is_request_in_flight) backlog_count += destination.backlogs.size();
+  }
+  return backlog_count;
+}
+
 void UndeliveredMessages::abandon_backlogs_if(
     NodeId node, const std::function<bool(const ProcessPair&, const Backlog&)>& matches) {
   const auto& backlogs = destinations_.at(node).backlogs;
@@ -102,7 +122,9 @@ bool UndeliveredMessages::was_applied_here(NodeId peer, LostSignal::Position pos
 }
 
 void UndeliveredMessages::handle_peer_exit(NodeId peer) {
-  receipts_.erase(peer);
+  // Another server may still deliver the notices that `peer` has handed over.
+  if (receipts_.contains(peer))
+    endpoint_.start_timer(kRedeliveryTimeout, [this, peer] { receipts_.erase(peer); });
   remove_destination(peer, std::nullopt);
 }
 

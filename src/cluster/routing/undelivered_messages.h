@@ -22,6 +22,9 @@ struct LostSignal : HeldSignal {
   std::optional<Position> position;
 };
 
+/// Whether `node` is not a server. A client is a member only where it has sent a frame.
+bool is_client_node(const Membership& membership, NodeId node);
+
 /// Keeps the plain messages that were lost with an epoch, or could not be sent, until their node is
 /// reachable again. Without it, a loss would be silent if the sender exits or never sends again.
 ///
@@ -54,6 +57,10 @@ class UndeliveredMessages {
   void add_message(NodeId node, LostSignal message, bool defers_loss);
   void abandon_backlog(NodeId node, const ProcessPair& pair);
   void abandon_backlogs_for(NodeId node, GlobalId target);
+  /// Gives up the backlogs for the clients that are unreachable.
+  void abandon_client_backlogs();
+  /// The backlogs that await only a receipt.
+  size_t count_reachable_backlogs() const;
 
   /// Call from Service::handle_epoch_end().
   void record_receipt(NodeId peer);

@@ -1,11 +1,15 @@
 #include "node/components/signal_component.h"
 
+#include <fmt/format.h>
+
+#include "base/log.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
 #include "codec/wire/deferred_message.h"
 #include "codec/wire/encoded_messages.h"
 #include "codec/wire/small_value.h"
 #include "codec/wire/wire.h"
+#include "data/printer.h"
 #include "node/components/message_bursts.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/spawn_history.h"
@@ -58,6 +62,12 @@ Answer make_whereis_answer(std::optional<ByteView> reply) {
   return {.message = make_message(pid.node == kNoNode ? kFalse : make_pid(pid))};
 }
 
+/// Whether `pid` traps exits and is not a main process. Its links report failures to it.
+bool is_supervisor(Value pid) {
+  const LockedProcess process = get_runtime().processes.find_process(pid);
+  return process && process->flags.traps_exits && !process->is_root();
+}
+
 }  // namespace
 
 SignalComponent::SignalComponent(Node& node)
@@ -76,6 +86,19 @@ SignalComponent::SignalComponent(Node& node)
         node_.get_requests().send_reply(
             address, encode_fields(pid.is_pid() ? get_global_id(pid) : GlobalId()));
       });
+}
+
+void SignalComponent::finish_sends() {
+  const auto is_finished = [this] {
+    if (!signal_service_.get_retained_signals().has_held_message()) return true;
+    // This prevents further sends. The main process recovers in scope 0.
+    scheduler_.kill_owners([](const OwnerId& owner) { return owner.scope != 0; });
+    return false;
+  };
+  if (!wait_until(is_finished, kAbandonmentTimeout)) log_error("messages_unsent_at_exit");
+  const NodeLock lock;
+  for (const Scheduler::ListedProcess& process : scheduler_.list_processes())
+    signal_service_.get_loss_reporter().handle_sender_exit(get_global_id(process.pid));
 }
 
 SendStatus SignalComponent::send_signal(const Signal& signal, Value payload) {
@@ -116,7 +139,9 @@ SendStatus SignalComponent::send_encoded_signal(const Signal& signal, ByteView b
       try_buffer_signal(signal, bytes))
     return SendStatus::kSent;
 
-  const RoutedSignal routed = convert_to_routed_signal(signal);
+  RoutedSignal routed = convert_to_routed_signal(signal);
+  if (is_plain_message && !dependencies.blobs.empty())
+    routed.sender_client = find_client(routed.sender);
   const std::lock_guard lock(event_loop_);
   send_bursts(earlier_bursts);
   const SendStatus status = convert_to_send_status(signal_service_.get_sender().send_signal(
@@ -220,7 +245,7 @@ void SignalComponent::clear_loss_mark(Value sender, Value target) {
 void SignalComponent::handle_process_exit(Value pid) {
   event_loop_.post_callback([this, pid] {
     const GlobalId id = get_global_id(pid);
-    signal_service_.get_loss_reporter().remove_sender(id);
+    signal_service_.get_loss_reporter().handle_sender_exit(id);
     exit_listener_(id);
   });
 }
@@ -335,6 +360,22 @@ void SignalComponent::wake_sender(GlobalId sender) { scheduler_.wake_process(mak
 void SignalComponent::report_loss(GlobalId sender, GlobalId target, NodeId node) {
   scheduler_.report_loss(make_pid(sender), make_pid(target),
                          node == kNoNode ? kFalse : intern_node_name(node));
+}
+
+void SignalComponent::report_stopped_server(NodeId server) {
+  for (const Scheduler::ListedProcess& process : scheduler_.list_processes()) {
+    if (!is_supervisor(process.pid)) report_loss(get_global_id(process.pid), {server, 0}, server);
+  }
+}
+
+void SignalComponent::report_unraised_refusal(GlobalId sender, GlobalId target, NodeId client) {
+  const NodeId target_node = signal_service_.get_route(target).node;
+  get_runtime().log_error(
+      {.client = client}, "message_dropped",
+      fmt::format("limit error after the exit of {}: its message to {} was dropped, because it "
+                  "exceeds the memory limit of node {}",
+                  format_value(make_pid(sender)), format_value(make_pid(target)),
+                  node_.get_node_name(target_node)));
 }
 
 void SignalComponent::set_direct_delivery(GlobalId pid, bool is_enabled) {

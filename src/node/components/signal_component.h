@@ -24,6 +24,9 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   void set_exit_listener(std::function<void(GlobalId)> listener) {
     exit_listener_ = std::move(listener);
   }
+  /// For a client that exits, since a `send` returns before a large value has crossed. Blocks until
+  /// each held message is sent, refused or lost, and reports the refusals. Not for a worker thread.
+  void finish_sends();
 
   SendStatus send_signal(const Signal& signal, Value payload) override;
   void flush_signals() override;
@@ -50,6 +53,8 @@ class SignalComponent final : public RemoteTransport, public SignalHost {
   bool is_watch_held(const RoutedSignal& watch) override;
   void wake_sender(GlobalId sender) override;
   void report_loss(GlobalId sender, GlobalId target, NodeId node) override;
+  void report_stopped_server(NodeId server) override;
+  void report_unraised_refusal(GlobalId sender, GlobalId target, NodeId client) override;
   void set_direct_delivery(GlobalId pid, bool is_enabled) override;
   uint64_t lease_serials(uint32_t count) override;
   bool prepare_dependencies(NodeId node, const Dependencies& dependencies) override;

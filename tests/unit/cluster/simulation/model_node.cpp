@@ -247,7 +247,7 @@ void ModelNode::exit_process(ModelProcess& process) {
   for (const auto& name : exited.group_names) groups_.remove_member(name, exited.pid);
   defer_handoff([this, pid = exited.pid] {
     drain_outboxes();
-    signal_service_.get_loss_reporter().remove_sender(pid);
+    signal_service_.get_loss_reporter().handle_sender_exit(pid);
   });
   migration_.handle_process_exit(exited.pid);
 }
@@ -330,6 +330,10 @@ void ModelNode::report_loss(GlobalId sender, GlobalId target, NodeId /*node*/) {
   ModelProcess& process = processes_.at(sender);
   world_.history.record_step(sender, process.step_count);
   process.unraised_losses.insert(target);
+}
+
+void ModelNode::report_stopped_server(NodeId server) {
+  for (auto& [pid, process] : processes_) process.unraised_losses.insert({server, 0});
 }
 
 void ModelNode::set_direct_delivery(GlobalId pid, bool is_enabled) {

@@ -169,5 +169,71 @@ TEST_F(MissedMessage, IsNotReportedIfOnlyItsAcknowledgementWasLost) {
   EXPECT_TRUE(get_process(receiver_).unraised_losses.empty());
 }
 
+class SleepingClient : public Redelivery {
+ protected:
+  /// Leaves a backlog on the first server.
+  SleepingClient() {
+    world_.owning_client = first_client_;
+    network_.isolate_node(first_client_);
+    network_.pause_node(get_node(first_client_).get_node());
+    send_message(sender_, receiver_);
+    network_.run_for(5s);
+  }
+  void drain_and_stop_server(NodeId server) {
+    bool is_stopped = false;
+    simulation_.drain_and_stop_node(get_node(server), [&] { is_stopped = true; });
+    ASSERT_TRUE(network_.run_until([&] { return is_stopped; }));
+  }
+  /// Returns the senders for which the receiver's `recv` raises.
+  std::set<GlobalId> wake_client() {
+    network_.run_for(20s);
+    network_.resume_node(get_node(first_client_).get_node());
+    heal_after(network_delay_);
+    network_.run_for(15s);
+    return get_process(receiver_).unraised_losses;
+  }
+
+  const std::set<GlobalId> any_sender_ = {{sender_.node, 0}};
+  Duration network_delay_{};
+};
+
+TEST_F(SleepingClient, IsToldOfTheCrashOfAServerWithItsBacklog) {
+  network_.crash_node(get_node(sender_.node).get_node());
+  EXPECT_EQ(wake_client(), any_sender_);
+}
+
+TEST_F(SleepingClient, IsToldOfACrashIfItsNetworkReturnsLate) {
+  network_.crash_node(get_node(sender_.node).get_node());
+  network_delay_ = 60s;
+  EXPECT_EQ(wake_client(), any_sender_);
+}
+
+TEST_F(SleepingClient, GetsANoticeThatTwoDrainsHaveHandedOver) {
+  exit_sender();
+  const NodeId successor = get_server(1);
+  drain_and_stop_server(sender_.node);
+  drain_and_stop_server(successor);
+  EXPECT_EQ(wake_client(), std::set{sender_});
+}
+
+TEST_F(SleepingClient, IsToldOfTheBacklogOfAMigratedSender) {
+  migrate_process(sender_, get_server(1));
+  EXPECT_EQ(wake_client(), std::set{sender_});
+}
+
+TEST_F(SleepingClient, IsToldOfTheBacklogOfASenderThatADrainHasMoved) {
+  drain_and_stop_server(sender_.node);
+  EXPECT_EQ(wake_client(), std::set{sender_});
+}
+
+TEST_F(SleepingClient, IsNotToldOfAnotherServersDrainOrOfALaterCrash) {
+  drain_and_stop_server(get_server(3));
+  EXPECT_TRUE(wake_client().empty());
+  EXPECT_EQ(count_deliveries(), 1);
+  network_.crash_node(get_node(get_server(2)).get_node());
+  network_.run_for(15s);
+  EXPECT_TRUE(get_process(receiver_).unraised_losses.empty());
+}
+
 }  // namespace
 }  // namespace alate
