@@ -166,12 +166,27 @@ void DatasetStore::fetch_dataset(const std::string& name, const FetchCallback& o
                   "dataset " + name + " has another value, because the cluster was replaced"});
     }
     if (const Payload* value = holder_.find_value(name)) return on_done(*value);
-    if (!holder_.is_holder(*record)) return cache_.fetch_value(record, on_done);
+    // A lagging watch, or a load that an earlier call started, can report a drop that a put has
+    // undone before this call.
+    const auto finish_load = [=, this](const FetchResult& loaded) {
+      const auto* failure = std::get_if<Failure>(&loaded);
+      if (failure == nullptr || failure->kind != FailureKind::kInvalidName) return on_done(loaded);
+      fetch_latest_dataset(name, on_done, digest);
+    };
+    if (!holder_.is_holder(*record)) return cache_.fetch_value(record, finish_load);
     holder_.load_dataset(record, [=, this](const std::optional<Failure>& failure) {
       if (const Payload* value = holder_.find_value(name)) return on_done(*value);
-      if (failure && failure->kind != FailureKind::kMemoryLimit) return on_done(*failure);
-      cache_.fetch_value(record, on_done);
+      if (failure && failure->kind != FailureKind::kMemoryLimit) return finish_load(*failure);
+      cache_.fetch_value(record, finish_load);
     });
+  });
+}
+
+void DatasetStore::fetch_latest_dataset(const std::string& name, const FetchCallback& on_done,
+                                        const std::optional<ContentHash>& digest) {
+  locator_.read_record(name, [=, this](const DatasetLocator::LookupResult& result) {
+    if (const auto* failure = std::get_if<Failure>(&result)) return on_done(*failure);
+    fetch_dataset(name, on_done, digest);
   });
 }
 

@@ -75,6 +75,8 @@ class DatasetStore {
   void release_holders(const DatasetRecord& record, Revision revision,
                        const CompletionCallback& on_done);
   void read_listing(const std::string& prefix, const ListCallback& on_done);
+  void fetch_latest_dataset(const std::string& name, const FetchCallback& on_done,
+                            const std::optional<ContentHash>& digest);
   void read_and_drop(const std::string& name, const std::string& user,
                      const CompletionCallback& on_done);
 

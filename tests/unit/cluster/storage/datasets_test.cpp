@@ -227,6 +227,27 @@ TEST(Datasets, AreFoundByAReadThatJoinsALookupFromBeforeThePut) {
   EXPECT_EQ(cluster.fetch_dataset(reader, "a"), "value");
 }
 
+TEST(Datasets, AreFoundByAServerThatLearnsOfADropFromBeforeTheLatestPut) {
+  TaskCluster cluster(1);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  const DatasetRecordPtr dropped_record = read_dataset_record(cluster, "a");
+  ASSERT_FALSE(cluster.drop_dataset("a", "owner"));
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  cluster.storage.quorum.start_outage(1s);
+  TaskNode& reader = cluster.add_server();
+  cluster.network.run_for(10ms);
+  ASSERT_EQ(reader.locator.find_record("a"), nullptr);
+
+  // A lagging watch reports the first put before the read, and the drop during it.
+  const auto result = cluster.wait_for_result<DatasetStore::FetchResult>([&](auto on_done) {
+    reader.locator.add_record(dropped_record, true);
+    reader.datasets.fetch_dataset("a", on_done);
+    reader.locator.remove_record("a", dropped_record->file.revision + 1);
+  });
+  ASSERT_TRUE(std::holds_alternative<Payload>(result)) << std::get<Failure>(result).message;
+  EXPECT_EQ(std::get<Payload>(result).bytes, "value");
+}
+
 TEST(Datasets, StayDroppedWhenAnAbandonedPutResumes) {
   for (int step = 0; step < 40; ++step) {
     TaskCluster cluster(3, 0, step);
