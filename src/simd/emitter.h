@@ -1,17 +1,9 @@
 #pragma once
 
-#include <asmjit/x86.h>
-
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <functional>
-#include <optional>
-
+#include "simd/assembler.h"
 #include "simd/fusion.h"
-#include "simd/machine_code.h"
 
 namespace alate::simd {
-
-namespace x86 = asmjit::x86;
 
 // These registers are preserved by primitives. rax, rcx and rdx are scratch registers.
 inline constexpr x86::Gpq kFrameRegister = x86::rbx;
@@ -39,35 +31,25 @@ inline x86::Mem address_argument(int64_t index) {
   return x86::qword_ptr(kArgumentsRegister, static_cast<int32_t>(8 * index));
 }
 
-inline bool fits_int32(int64_t number) { return number == static_cast<int32_t>(number); }
-
-/// The assembler for one Plan, with its constant pool and cold code.
-class Emitter : public x86::Assembler, private asmjit::ErrorHandler {
+/// The assembler for one Plan.
+class Emitter final : public Assembler {
  public:
   explicit Emitter(const Plan& plan);
-  ~Emitter() override;
 
   const Plan& get_plan() const { return plan_; }
   const Schedule& get_schedule() const { return schedule_; }
   bool is_varying(ValueId value) const { return plan_.locations[value].is_varying; }
-  /// The word of a constant. A missing operand is 0.
-  std::optional<int64_t> get_constant(ValueId value) const {
+  std::optional<int64_t> get_constant(ValueId value) const override {
     return constants_[value == kNoValue ? plan_.zero : value];
   }
-
-  x86::Mem intern_constant(uint64_t word);
-  /// The register of a uniform `value`, or an invalid one.
-  const x86::Reg& get_register(ValueId value) const {
+  const x86::Reg& get_register(ValueId value) const override {
     return registers_[value == kNoValue ? plan_.zero : value];
   }
-  /// The register or memory of a uniform `value`.
-  asmjit::Operand get_home(ValueId value);
+  asmjit::Operand get_home(ValueId value) override;
 
   /// Overwrites all vector registers, and the other registers that the C++ ABI allows.
   void call_primitive(const Step& step);
 
-  /// Returns the label of the code that `emit_code` will emit after the function.
-  asmjit::Label defer_code(std::function<void()> emit_code);
   /// The label of code that returns `outcome`.
   asmjit::Label get_exit(Outcome outcome) const { return exits_[static_cast<size_t>(outcome)]; }
 
@@ -75,20 +57,13 @@ class Emitter : public x86::Assembler, private asmjit::ErrorHandler {
   std::unique_ptr<MachineCode> finish_function();
 
  private:
-  void handleError(asmjit::Error error, const char* message, asmjit::BaseEmitter* origin) override;
-
   const Plan& plan_;
   const Schedule schedule_;
   const std::vector<x86::Reg> registers_;
-  asmjit::CodeHolder holder_;
   std::vector<std::optional<int64_t>> constants_;
   /// By ValueId, the index of an argument that the program never updates.
   std::vector<std::optional<int64_t>> argument_indexes_;
-  asmjit::Label pool_label_;
-  std::vector<uint64_t> pool_;
-  boost::unordered_flat_map<uint64_t, int32_t> pool_offsets_;
   std::array<asmjit::Label, 3> exits_;
-  std::vector<std::pair<asmjit::Label, std::function<void()>>> deferred_code_;
 };
 
 }  // namespace alate::simd

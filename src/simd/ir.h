@@ -159,6 +159,14 @@ constexpr bool is_comparison(Opcode opcode) {
   return (opcode >= Opcode::kEqual && opcode <= Opcode::kFitsFixnum) ||
          (opcode >= Opcode::kFloatEqual && opcode <= Opcode::kFloatLessEqual);
 }
+constexpr bool has_float_operands(Opcode opcode) {
+  return opcode >= Opcode::kFloatAdd && opcode <= Opcode::kFloatToInteger &&
+         opcode != Opcode::kIntegerToFloat;
+}
+constexpr bool has_float_result(Opcode opcode) {
+  return (opcode >= Opcode::kFloatAdd && opcode <= Opcode::kFloatMaximum) ||
+         (opcode >= Opcode::kSqrt && opcode <= Opcode::kIntegerToFloat);
+}
 constexpr bool is_effect(Opcode opcode) {
   return opcode >= Opcode::kStore && opcode <= Opcode::kReduce;
 }

@@ -1,23 +1,13 @@
 #include "simd/uniform_emitter.h"
 
-#include <bit>
 #include <utility>
-
-#include "simd/encodings.h"
 
 namespace alate::simd {
 namespace {
 
 using enum Opcode;
-using asmjit::Operand;
 using x86::CondCode;
 using x86::rax;
-using x86::rcx;
-using x86::rdx;
-using x86::xmm0;
-using x86::xmm1;
-using x86::xmm2;
-using x86::xmm3;
 
 }  // namespace
 
@@ -25,42 +15,6 @@ bool has_uniform_instructions(const Step& step) {
   if (step.opcode == kLoad || step.opcode == kStore) return fits_int32(step.immediate);
   if (step.opcode == kReduce) return step.reducer == kCopy;
   return step.opcode < kExp || step.opcode == kCheck;
-}
-
-void UniformEmitter::move_word(const Operand& destination, const Operand& source) {
-  if (destination == source) return;
-  if (destination.isMem() && source.isMem()) {
-    move_word(rax, source);
-    return move_word(destination, rax);
-  }
-  constexpr asmjit::InstId kByXmmCount[] = {x86::Inst::kIdMov, x86::Inst::kIdVmovq,
-                                            x86::Inst::kIdVmovapd};
-  code_.emit(kByXmmCount[int{x86::Reg::isXmm(destination)} + int{x86::Reg::isXmm(source)}],
-             destination, source);
-}
-
-template <typename Register>
-Register UniformEmitter::choose_register(ValueId value, const Register& scratch) const {
-  const bool has_register = code_.get_register(value).isType(scratch.type());
-  return has_register ? code_.get_register(value).as<Register>() : scratch;
-}
-
-template <typename Register>
-Register UniformEmitter::load_register(ValueId value, const Register& scratch) {
-  Register result = choose_register(value, scratch);
-  move_word(result, code_.get_home(value));
-  return result;
-}
-
-template <typename Register>
-Operand UniformEmitter::load_operand(ValueId value, const Register& scratch) {
-  const Operand home = code_.get_home(value);
-  return home.isMem() ? home : load_register(value, scratch);
-}
-
-Operand UniformEmitter::load_integer_operand(ValueId value) {
-  const std::optional<int64_t> constant = code_.get_constant(value);
-  return constant && fits_int32(*constant) ? asmjit::Imm(*constant) : load_operand(value, rcx);
 }
 
 CondCode UniformEmitter::test_mask(ValueId mask) {
@@ -84,15 +38,14 @@ void UniformEmitter::emit_block(const Block& block) {
   if (opcode <= kArgument) return emit_source(step);
   if (opcode == kCopy)
     return move_word(code_.get_home(step.result), code_.get_home(step.operands[0]));
-  if (opcode == kSelect) return emit_select(step);
+  if (opcode == kSelect) return emit_select(step, test_mask(step.operands[0]));
   if (opcode == kCheck) return emit_check(step);
   if (!is_arithmetic(opcode)) return emit_access(step);
   if (is_comparison(opcode)) return define_mask(block, compare_operands(step));
   if (opcode == kXor && pending_condition_) {
     return define_mask(block, x86::negateCond(test_mask(step.operands[0])));
   }
-  if (opcode >= kQuotient && opcode <= kModulo) return emit_division(step);
-  return opcode >= kFloatAdd ? emit_float_operation(step) : emit_integer_operation(step);
+  emit_arithmetic(step);
 }
 
 void UniformEmitter::emit_source(const Step& step) {
@@ -100,23 +53,6 @@ void UniformEmitter::emit_source(const Step& step) {
     move_word(code_.get_home(step.result), address_argument(step.immediate));
   if (code_.get_schedule().is_stored[step.result]) {
     move_word(address_location(step.destination), code_.get_home(step.result));
-  }
-}
-
-void UniformEmitter::emit_select(const Step& step) {
-  const auto [a, b, c] = step.operands;
-  const CondCode condition = test_mask(a);
-  if (code_.get_register(step.result).isXmm()) {
-    code_.set(condition, x86::al);
-    code_.shl(rax, 63);
-    code_.vmovq(xmm0, rax);
-    code_.vblendvpd(code_.get_register(step.result).as<x86::Xmm>(), load_register(c, xmm1),
-                    load_register(b, xmm2), xmm0);
-  } else {
-    const x86::Gpq result = choose_register(step.result, rax);
-    move_word(result, code_.get_home(c));
-    code_.emit(x86::Inst::cmovccFromCond(condition), result, load_operand(b, rcx));
-    move_word(code_.get_home(step.result), result);
   }
 }
 
@@ -148,42 +84,14 @@ void UniformEmitter::emit_access(const Step& step) {
       code_.jmp(done);
     }));
   }
-  x86::Mem word = address_argument(step.immediate);
-  if (step.opcode != kReduce) {
-    word = x86::qword_ptr(load_register(a, rdx), static_cast<int32_t>(step.immediate));
-    const int64_t index = code_.get_constant(b).value_or(INT64_MAX);
-    if (fits_int32(index) && fits_int32(step.immediate + 8 * index)) {
-      word.addOffset(8 * index);
-    } else {
-      word.setIndex(load_register(b, rcx), 3);
-    }
-  }
+  const x86::Mem word =
+      step.opcode == kReduce ? address_argument(step.immediate) : address_word(step);
   if (step.opcode == kLoad) {
     move_word(code_.get_home(step.result), word);
   } else {
     move_word(word, code_.get_home(step.opcode == kStore ? c : a));
   }
   if (done.isValid()) code_.bind(done);
-}
-
-CondCode UniformEmitter::compare_operands(const Step& step) {
-  const auto [a, b, c] = step.operands;
-  if (step.opcode >= kFloatEqual) {
-    code_.emit(x86::Inst::kIdVcomisd, load_register(b, xmm0), load_operand(a, xmm1));
-    if (step.opcode != kFloatEqual) return step.opcode == kFloatLess ? CondCode::kA : CondCode::kAE;
-    code_.sete(x86::al);
-    code_.setnp(x86::cl);
-    code_.test(x86::al, x86::cl);
-    return CondCode::kNZ;
-  }
-  if (step.opcode == kFitsFixnum) {
-    move_word(rax, code_.get_home(a));
-    code_.add(rax, rax);
-    return CondCode::kNO;
-  }
-  code_.emit(x86::Inst::kIdCmp, load_register(a, rax), load_integer_operand(b));
-  if (step.opcode == kEqual) return CondCode::kE;
-  return step.opcode == kLess ? CondCode::kL : CondCode::kB;
 }
 
 bool UniformEmitter::is_tested_next(const Block& block) const {
@@ -208,118 +116,7 @@ void UniformEmitter::define_mask(const Block& block, CondCode condition) {
     pending_condition_ = condition;
     return;
   }
-  const ValueId mask = block.step->result;
-  const x86::Gpq result = choose_register(mask, rax);
-  code_.mov(result.r32(), 0);
-  code_.set(condition, result.r8());
-  code_.neg(result);
-  move_word(code_.get_home(mask), result);
-}
-
-/// Granlund and Montgomery, "Division by invariant integers using multiplication". The floor of
-/// n / d is the complement of that of ~n / d, so the dividend has 63 bits and the multiplier 64.
-void UniformEmitter::emit_constant_division(const Step& step, uint64_t divisor) {
-  const int bit_count = std::bit_width(divisor - 1);
-  const auto emit_floor = [this, divisor, bit_count] {  // Of rax, in rdx.
-    if (std::has_single_bit(divisor)) {
-      code_.mov(rdx, rax);
-      code_.shr(rdx, bit_count);
-    } else {
-      code_.mul(code_.intern_constant((__uint128_t{1} << (63 + bit_count)) / divisor + 1));
-      code_.shr(rdx, bit_count - 1);
-    }
-  };
-  const asmjit::Label done = code_.newLabel();
-  const x86::Gpq dividend = load_register(step.operands[0], rcx);
-  code_.mov(rax, dividend);
-  code_.test(rax, rax);
-  code_.js(code_.defer_code([this, &step, emit_floor, done] {
-    const asmjit::InstId reflection =
-        step.opcode == kModulo ? x86::Inst::kIdNot : x86::Inst::kIdNeg;
-    code_.emit(reflection, rax);
-    emit_floor();
-    code_.emit(reflection, rdx);
-    code_.jmp(done);
-  }));
-  emit_floor();
-  code_.bind(done);
-  if (step.opcode != kQuotient) {
-    code_.imul(rdx, code_.intern_constant(-divisor));
-    code_.add(rdx, dividend);
-  }
-  move_word(code_.get_home(step.result), rdx);
-}
-
-void UniformEmitter::emit_division(const Step& step) {
-  if (const int64_t constant = code_.get_constant(step.operands[1]).value_or(0); constant > 0) {
-    return emit_constant_division(step, constant);
-  }
-  const asmjit::Label done = code_.newLabel();
-  const x86::Gpq divisor = load_register(step.operands[1], rcx);
-  move_word(rax, code_.get_home(step.operands[0]));
-  // idiv traps on the divisors 0 and -1.
-  code_.lea(rdx, x86::ptr(divisor, 1));
-  code_.cmp(rdx, 1);
-  code_.jbe(code_.defer_code([&code = code_, divisor, done] {
-    code.imul(rax, divisor);
-    code.xor_(rdx, rdx);
-    code.jmp(done);
-  }));
-  code_.cqo();
-  code_.idiv(divisor);
-  if (step.opcode == kModulo) {
-    code_.test(rdx, rdx);
-    code_.jz(done);
-    code_.mov(rax, rdx);
-    code_.xor_(rax, divisor);
-    code_.lea(rax, x86::ptr(rdx, divisor));
-    code_.cmovs(rdx, rax);
-  }
-  code_.bind(done);
-  move_word(code_.get_home(step.result), step.opcode == kQuotient ? rax : rdx);
-}
-
-void UniformEmitter::emit_integer_operation(const Step& step) {
-  const auto [a, b, c] = step.operands;
-  const x86::Gpq result = choose_register(step.result, rax);
-  move_word(result, code_.get_home(step.opcode == kAndNot ? b : a));
-  if (step.opcode == kAndNot) {
-    code_.not_(result);
-    code_.emit(x86::Inst::kIdAnd, result, load_integer_operand(a));
-  } else if (step.opcode == kMultiply) {
-    code_.emit(x86::Inst::kIdImul, result, load_operand(b, rcx));
-    code_.cmovo(result, code_.intern_constant(INT64_MIN));
-  } else {
-    code_.emit(get_encoding(step.opcode).scalar, result,
-               b == kNoValue ? asmjit::Imm(step.immediate) : load_integer_operand(b));
-  }
-  move_word(code_.get_home(step.result), result);
-}
-
-void UniformEmitter::emit_float_operation(const Step& step) {
-  const auto [a, b, c] = step.operands;
-  const Opcode opcode = step.opcode;
-  if (opcode == kFloatToInteger) {
-    const x86::Gpq integer = choose_register(step.result, rax);
-    code_.vcvttsd2si(integer, load_register(a, xmm0));
-    return move_word(code_.get_home(step.result), integer);
-  }
-  const Encoding encoding = get_encoding(opcode);
-  const x86::Xmm result = choose_register(step.result, xmm0);
-  if (opcode == kIntegerToFloat) {
-    code_.vxorpd(result, result, result);
-    code_.vcvtsi2sd(result, result, load_register(a, rax));
-  } else if (opcode == kFloatMinimum || opcode == kFloatMaximum) {
-    const x86::Xmm right = load_register(b, xmm1);
-    code_.emit(encoding.scalar, result, right, load_operand(a, xmm2));
-    code_.vcmpsd(xmm3, right, right, x86::VCmpImm::kUNORD_Q);
-    code_.vorpd(result, result, xmm3);
-  } else {
-    const x86::Xmm left = load_register(a, xmm1);
-    code_.emit(encoding.scalar, result, left, b == kNoValue ? Operand(left) : load_operand(b, xmm2),
-               encoding.immediate);
-  }
-  move_word(code_.get_home(step.result), result);
+  store_mask(block.step->result, condition);
 }
 
 }  // namespace alate::simd

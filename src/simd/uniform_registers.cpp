@@ -38,15 +38,6 @@ struct Interval {
   float get_priority() const { return weight / static_cast<float>(last - first + 1); }
 };
 
-bool has_float_operands(Opcode opcode) {
-  return opcode >= kFloatAdd && opcode <= kFloatToInteger && opcode != kIntegerToFloat;
-}
-
-bool has_float_result(Opcode opcode) {
-  return (opcode >= kFloatAdd && opcode <= kFloatMaximum) ||
-         (opcode >= kSqrt && opcode <= kIntegerToFloat);
-}
-
 class IntervalFinder {
  public:
   IntervalFinder(const Plan& plan, const Schedule& schedule)
