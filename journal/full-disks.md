@@ -22,4 +22,6 @@ The first version of the prompt accounting ran before the store table had states
 
 The check for leaked blobs used to be skipped if a crashed node's migration snapshot remained. Now the crash is reported, the snapshot must
 be gone after 11 minutes, and the check always runs. It showed that a client is never told of another client's exit, so it keeps such a
-snapshot until it exits itself. A timeout was rejected: the source may have committed, and the process would be lost.
+snapshot until it exits itself. A timeout was rejected: the source may have committed, and the process would be lost. It was later adopted for sources that
+are clients, counting only time in which the destination reaches a server. A live source relays its decision through any server, so it has then been cut off for
+twice the time after which its work is killed.

@@ -203,4 +203,5 @@ def test_first_messages_survive_the_end_of_a_drained_home(cluster, signal_number
     cluster.run_client("drain", "n1")
     repl.evaluate("(send sender 'start)")
     cluster.signal_node("n1", signal_number)
-    assert repl.evaluate("(apply + (map (lambda (_) (recv)) receivers))") == "6000"
+    total = repl.evaluate("(apply + (map (lambda (_) (recv)) receivers))")
+    assert total == "6000", repl.get_errors()

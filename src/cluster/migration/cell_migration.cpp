@@ -124,15 +124,29 @@ void CellMigration::retry_notice(const std::shared_ptr<const Notice>& notice) {
   endpoint_.start_timer(kNoticeRetryDelay, [this, notice] { send_notice(notice); });
 }
 
+/// A forwarder's grant is released when its holder has one from `home`.
+bool CellMigration::has_forwarded_cell(NodeId home,
+                                       const boost::unordered_flat_set<GlobalId>& cells) const {
+  bool is_found = false;
+  references_.for_each_grant([&](NodeId holder, const BoundReference& cell) {
+    if (!cell || endpoint_.has_exited(holder)) return;
+    const GlobalId id = get_handle(cell).get_id();
+    is_found |= id.node == home && cells.contains(id);
+  });
+  return is_found;
+}
+
 /// The channel's acknowledgement cannot replace this, because it can overtake an earlier request.
 void CellMigration::confirm_notice(NodeId source, uint64_t serial,
-                                   boost::unordered_flat_set<GlobalId> cells) {
+                                   boost::unordered_flat_set<GlobalId> cells,
+                                   Instant registration_deadline) {
   if (std::ranges::any_of(proxies_.list_requested_objects(source),
-                          [&](GlobalId object) { return cells.contains(object); })) {
-    endpoint_.start_timer(kRequestPollInterval,
-                          [this, source, serial, cells = std::move(cells)]() mutable {
-                            confirm_notice(source, serial, std::move(cells));
-                          });
+                          [&](GlobalId object) { return cells.contains(object); }) ||
+      (endpoint_.get_now() < registration_deadline && has_forwarded_cell(source, cells))) {
+    endpoint_.start_timer(kRequestPollInterval, [this, source, serial, registration_deadline,
+                                                 cells = std::move(cells)]() mutable {
+      confirm_notice(source, serial, std::move(cells), registration_deadline);
+    });
   } else if (!endpoint_.has_exited(source)) {
     endpoint_.send_frame(source, ServiceId::kCellMigration,
                          make_request_header(FrameType::kConfirmation, serial));
@@ -155,7 +169,7 @@ void CellMigration::handle_notice(NodeId source, ByteReader& reader) {
   boost::unordered_flat_set<GlobalId> ids;
   for (const BoundReference& cell : cells) ids.insert(get_handle(cell).get_id());
   if (holder != endpoint_.get_node_id()) start_notice(holder, std::move(cells));
-  confirm_notice(source, serial, std::move(ids));
+  confirm_notice(source, serial, std::move(ids), endpoint_.get_now() + kFailureTimeout);
 }
 
 void CellMigration::handle_frame(NodeId source, ByteView frame) {
@@ -187,6 +201,8 @@ void CellMigration::continue_drain(std::vector<std::string>& remaining) {
   notify_holders();  // A node may have registered since the move.
   if (const size_t count = list_unmoved_cells().size(); count > 0)
     remaining.push_back(format_count(count, "shared cell") + " of daemons");
+  if (references_.has_recently_exited_holder())
+    remaining.emplace_back("cells that an exited node may have forwarded");
   if (pending_notice_count_ > 0)
     remaining.push_back(format_count(pending_notice_count_, "unconfirmed notice") +
                         " of moved cells");

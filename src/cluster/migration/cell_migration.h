@@ -48,6 +48,9 @@ class CellMigrationHost {
 /// 5. A drain waits for those notices, and delegates those for unreachable nodes to the
 /// destination.
 /// 6. A node confirms a notice only once the sender has answered its requests for those cells.
+/// 7. It confirms the home's notice only once each node to which it has forwarded one of them has
+///    registered there, or has had kFailureTimeout to do so. The home waits that long after an
+///    exit.
 class CellMigration final : public Service {
  public:
   CellMigration(Endpoint& endpoint, Membership& membership, Transfer& transfer,
@@ -86,7 +89,9 @@ class CellMigration final : public Service {
   void send_notice(const std::shared_ptr<const Notice>& notice);
   void retry_notice(const std::shared_ptr<const Notice>& notice);
   void handle_notice(NodeId source, ByteReader& reader);
-  void confirm_notice(NodeId source, uint64_t serial, boost::unordered_flat_set<GlobalId> cells);
+  void confirm_notice(NodeId source, uint64_t serial, boost::unordered_flat_set<GlobalId> cells,
+                      Instant registration_deadline);
+  bool has_forwarded_cell(NodeId home, const boost::unordered_flat_set<GlobalId>& cells) const;
   void complete_notice(NodeId receiver, uint64_t serial, bool is_confirmed);
 
   Endpoint& endpoint_;

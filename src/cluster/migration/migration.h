@@ -93,6 +93,7 @@ class Migration final : public Service, private RouteListener {
     MigrationState state;
     Payload snapshot;
     std::shared_ptr<void> memory_reservation;
+    Duration undecided_duration{};  ///< Counts only time in which a relayed decision could arrive.
   };
 
   void handle_route_change(GlobalId pid, Route route) override;
@@ -115,6 +116,7 @@ class Migration final : public Service, private RouteListener {
   void start_arrival(const PreparedState& prepared);
   void restore_watch(const MigrationState::Watch& watch);
   void discard_prepared_states(NodeId source);
+  void schedule_orphan_sweep();
 
   Endpoint& endpoint_;
   Membership& membership_;
@@ -131,6 +133,7 @@ class Migration final : public Service, private RouteListener {
   std::set<GlobalId> recently_refused_pids_;
   uint64_t arrival_count_ = 0;
   bool has_committed_departure_ = false;
+  bool is_orphan_sweep_scheduled_ = false;
 };
 
 }  // namespace alate

@@ -8,6 +8,7 @@ namespace {
 /// A source may have disclosed its commit to a third node just before it exited, and that node's
 /// signals still start the process.
 constexpr auto kOrphanedStateRetention = std::chrono::minutes(10);
+constexpr auto kOrphanSweepInterval = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -59,6 +60,7 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
                                 encode_fields(FrameType::kRefused, location));
   }
   prepared_states_.insert_or_assign(location.pid, std::move(prepared));
+  schedule_orphan_sweep();
   endpoint_.send_frame(source, ServiceId::kMigration,
                        encode_fields(FrameType::kPrepared, location));
   if (!is_enabled(Safeguard::kCommitWait)) {
@@ -126,6 +128,24 @@ void Migration::handle_process_exit(GlobalId pid) {
 void Migration::handle_peer_exit(NodeId peer) {
   if (prepared_states_.empty()) return;
   endpoint_.start_timer(kOrphanedStateRetention, [this, peer] { discard_prepared_states(peer); });
+}
+
+/// Nothing reports the crash of a client. A live one sends its decision through any server, and the
+/// work of one that has reached none for this long is abandoned.
+void Migration::schedule_orphan_sweep() {
+  if (prepared_states_.empty() || std::exchange(is_orphan_sweep_scheduled_, true)) return;
+  endpoint_.start_timer(kOrphanSweepInterval, [this] {
+    is_orphan_sweep_scheduled_ = false;
+    const bool is_connected = !membership_.is_seeking_server();
+    for (auto& [pid, prepared] : prepared_states_) {
+      if (is_connected && is_client_node(membership_, prepared.source))
+        prepared.undecided_duration += kOrphanSweepInterval;
+    }
+    std::erase_if(prepared_states_, [](const auto& entry) {
+      return entry.second.undecided_duration > kOrphanedStateRetention;
+    });
+    schedule_orphan_sweep();
+  });
 }
 
 void Migration::continue_drain(std::vector<std::string>& remaining) {

@@ -292,6 +292,17 @@ std::vector<NodeId> ReferenceService::list_holders() const {
   return nodes;
 }
 
+bool ReferenceService::has_recently_exited_holder() const {
+  const auto is_movable = [](const auto& grant) {
+    return grant.second.reference && get_handle(grant.second.reference).is_movable();
+  };
+  return std::ranges::any_of(holders_, [&](const auto& entry) {
+    const Holder& holder = entry.second;
+    return holder.exit_time && endpoint_.get_now() < *holder.exit_time + kFailureTimeout &&
+           std::ranges::any_of(holder.grants, is_movable);
+  });
+}
+
 void ReferenceService::continue_drain(std::vector<std::string>& remaining) {
   std::vector<BoundReference> exports = list_exports();
   std::erase_if(exports, [](const auto& object) { return get_handle(object).is_movable(); });

@@ -45,6 +45,9 @@ class ReferenceService final : public Service {
   std::vector<BoundReference> list_exports() const;
   /// The nodes that have a grant from this one.
   std::vector<NodeId> list_holders() const;
+  /// Whether a holder of a movable cell has exited so recently that a node to which it forwarded
+  /// the cell may not have registered yet.
+  bool has_recently_exited_holder() const;
 
   // For CycleCollector.
   /// The object of each grant that this node has made as the home. Unlike list_exports, it adds no

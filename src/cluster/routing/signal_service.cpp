@@ -70,6 +70,8 @@ void SignalService::handle_flush() {
 }
 
 void SignalService::continue_drain(std::vector<std::string>& remaining) {
+  // If this node is switched off with an acknowledgement delayed, the sender is told of a loss.
+  context_.endpoint.request_acknowledgement_flush();
   context_.undelivered.abandon_client_backlogs();
   const size_t signal_count = retained_.count_unsettled_signals() +
                               context_.undelivered.count_reachable_backlogs() +

@@ -69,12 +69,12 @@ void CellHistory::check_lifetime(GlobalId cell, bool may_have_successor) {
 }
 
 void CellHistory::check_failure_reports(NodeId home, Instant time,
-                                        const HomeResolver& find_known_home) {
+                                        const HomeResolver& find_awaited_home) {
   for (const Operation& operation : operations_) {
     if (operation.caller->is_crashed) continue;
     history_.check(operation.status || operation.target.node != home ||
                        operation.start_time > time ||
-                       find_known_home(operation.caller->get_id(), operation.target) != home,
+                       find_awaited_home(operation.caller->get_id(), operation.target) != home,
                    "P5: a proxy operation did not fail within 5 s");
   }
 }

@@ -14,7 +14,7 @@ namespace alate {
 /// the number of writes that its home has applied.
 class CellHistory {
  public:
-  /// The node at which a caller, the first argument, now believes a cell to be.
+  /// The node at which the operations of a caller, the first argument, on a cell now wait.
   using HomeResolver = std::function<NodeId(NodeId, GlobalId)>;
 
   CellHistory(const SimulatedNetwork& network, History& history)
@@ -41,7 +41,7 @@ class CellHistory {
   void check_lifetime(GlobalId cell, bool may_have_successor);
 
   /// Checks that no operation that another node began on a cell of `home` by `time` is pending.
-  void check_failure_reports(NodeId home, Instant time, const HomeResolver& find_known_home);
+  void check_failure_reports(NodeId home, Instant time, const HomeResolver& find_awaited_home);
   /// Checks that every operation of a live caller has a result.
   void check_completion();
   size_t count_failed_operations() const;

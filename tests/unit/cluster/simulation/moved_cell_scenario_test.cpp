@@ -101,6 +101,23 @@ TEST_F(MovedCellScenario, DrainWaitsForADelayedRequestOfAnUnregisteredNode) {
   expect_applied_request_during_drain(second_client_, {});
 }
 
+TEST_F(MovedCellScenario, DrainWaitsForAHolderThatTheHomeHasNotHeardFrom) {
+  network_.stall_link(second_client_, home_, 2500ms);
+  share_cell(first_client_, second_client_);
+  start_write(second_client_);
+  drain_and_stop_node(home_);
+  expect_applied_writes();
+}
+
+TEST_F(MovedCellScenario, DrainWaitsForAnUnregisteredHolderWhoseForwarderHasExited) {
+  network_.stall_link(second_client_, home_, 2500ms);
+  share_cell(first_client_, second_client_);
+  start_write(second_client_);
+  network_.stop_node(get_node(first_client_).get_node());
+  drain_and_stop_node(home_);
+  expect_applied_writes();
+}
+
 TEST_F(MovedCellScenario, DrainWaitsForARequestThatIsHeldForABlob) {
   const BlobPtr blob = get_node(first_client_)
                            .get_memory()

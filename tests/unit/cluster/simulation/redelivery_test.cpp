@@ -119,6 +119,30 @@ TEST_F(Redelivery, SenderThatMigratesIsToldOfItsBacklog) {
   EXPECT_EQ(get_process(sender_).unraised_losses, std::set{receiver_});
 }
 
+/// The client subscribes to two of the servers, whose gossip also carries acknowledgements.
+TEST_F(Redelivery, MessageToADrainedNodeIsNotReportedAsLostAfterItsCrash) {
+  for (size_t index = 1; index < 4; ++index) {
+    ModelNode& server = get_node(get_server(index));
+    send_message(receiver_, create_process(get_server(index)));
+    network_.run_for(3ms);
+    simulation_.drain_node(server, [&] { network_.crash_node(server.get_node()); });
+    network_.run_for(100ms);
+    ASSERT_TRUE(server.get_node().is_crashed);
+  }
+  network_.run_for(10s);
+  EXPECT_TRUE(get_process(receiver_).unraised_losses.empty());
+}
+
+TEST_F(Redelivery, ClientDiscardsTheSnapshotOfACrashedClient) {
+  prepare_migration(receiver_, second_client_);
+  network_.crash_node(get_node(first_client_).get_node());
+  const Migration& migration = get_node(second_client_).get_migration();
+  network_.run_for(9min);
+  EXPECT_EQ(migration.get_prepared_count(), 1);
+  network_.run_for(2min);
+  EXPECT_EQ(migration.get_prepared_count(), 0);
+}
+
 class MissedMessage : public Redelivery {
  protected:
   /// The sender is told of a message that was sent while the client was unreachable.

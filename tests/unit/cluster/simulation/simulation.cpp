@@ -164,9 +164,15 @@ void Simulation::check_failure_reports(NodeId node) {
   ModelNode& failed = *world_.nodes.at(node);
   world_.cell_history.check_failure_reports(
       node, failure_time, [this](NodeId caller, GlobalId cell) {
-        for (BoundReference reference = world_.nodes.at(caller)->get_memory().find_reference(cell);
-             reference; reference = get_handle(reference).get_successor())
+        ModelNode& host = *world_.nodes.at(caller);
+        for (BoundReference reference = host.get_memory().find_reference(cell); reference;
+             reference = get_handle(reference).get_successor()) {
           cell = get_handle(reference).get_id();
+          // A notice of the move does not end a request to the former home.
+          if (std::ranges::count(host.get_cells().get_service().list_requested_objects(cell.node),
+                                 cell) > 0)
+            break;
+        }
         return cell.node;
       });
   for_each_process([&](ModelNode& host, ModelProcess& process) {
@@ -306,8 +312,7 @@ void Simulation::check_release() {
     return !node->get_node().is_crashed && node->get_migration().get_prepared_count() > 0;
   };
   // Waiting for the holder timeout takes longer than the rest of a run, so most runs instead report
-  // each crash, as a router does. Only that releases a snapshot: a silent source may have
-  // committed.
+  // each crash, as a router does. Only that releases a server's snapshot: it may have committed.
   const bool reports_exits =
       get_network().draw_boolean(0.9) || std::ranges::any_of(nodes_, has_snapshot);
   SimulatedNode& reporter = *std::ranges::find_if(get_network().get_nodes(), [](const auto& node) {
@@ -316,12 +321,6 @@ void Simulation::check_release() {
   for (const auto& node : get_network().get_nodes()) {
     if (!node->is_crashed || !reports_exits) continue;
     reporter.endpoint.report_peer_exit(node->get_id());
-    // Gossip reports the exit of a client only to servers.
-    for (const auto& peer : nodes_) {
-      if (node->membership.get_self().is_client && peer->get_member().is_client &&
-          has_snapshot(peer))
-        peer->get_node().endpoint.report_peer_exit(node->get_id());
-    }
   }
   world_.history.check(
       wait_until([&] { return std::ranges::none_of(nodes_, has_snapshot); }, 11min),

@@ -65,11 +65,11 @@ class Simulation {
   void check_cleanup();
   /// Checks that every stored file reaches its target number of intact replicas.
   void check_repair();
+  void drain_node(ModelNode& node, const std::function<void()>& on_drained, bool was_empty = true);
 
  private:
   bool wait_for_storage(bool (*condition)(SimulatedStorage&));
   void add_node(SimulatedNode& node);
-  void drain_node(ModelNode& node, const std::function<void()>& on_drained, bool was_empty = true);
   void check_release();
   void check_process(const ModelProcess& process);
   void for_each_process(const std::function<void(ModelNode&, ModelProcess&)>& visit);
