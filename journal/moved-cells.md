@@ -63,3 +63,34 @@ and was merged by a peer up to 3 s later. It now first tries the members that it
 One simulator seed reported a proxy operation that was still pending 5 s after its home crashed. The guess was a request queued
 behind one at a former home. A trace showed that the caller was the crashed home itself. Operations at the home used to be
 instantaneous, so the check had never needed to exclude callers that no longer run.
+
+## A holder that the home has not heard from
+
+A node that got its proxy from a third one is unknown to the home until it registers, so a drain could end before its request arrived.
+Making a forwarder wait for the confirmations of its own notices was rejected on paper: two nodes that have forwarded a cell to each other
+would wait for each other. It waits instead until its grants are released, which follows the registration. If the forwarder has exited, only a
+timeout is left, so a drain within 3.5 s of a holder's exit takes the rest of that time.
+
+A review found that the simulator's 5 s check had become too weak. It exempted an operation whose caller *knew* of a successor, although a
+notice does not end a request to the former home. It now exempts it only if no request for the cell is pending there.
+
+## A false loss after a drain
+
+`test_first_messages_survive_the_end_of_a_drained_home` failed once with SIGSTOP, and passed 140 repeats. Beside four busy loops it failed
+3 times in 153 runs on one or two cores. I suspected the location lookups, but the failure was an error in the client after 3.5 s. Its spawns had been
+applied, but an acknowledgement waits 250-500 ms for a packet to join, and the drain and the SIGSTOP fitted into that time. A client that subscribes to the
+node gets one with its gossip, which made the failure rare. With five nodes, a direct test failed for two of four. Each drain step now flushes the acknowledgements.
+
+## A `--load` program after a restart
+
+The drain moved the program's processes, and the restart started them again. The first test also showed that no drain of such a
+node had ever completed: the idle main process could not move. It now exits with its program.
+
+| Option | Verdict |
+| --- | --- |
+| Do not move those processes, or always replace them | Loses the state of a service at each upgrade. |
+| Never run the program again | A changed file has no effect, and a service that each node registers under one name is missing. |
+| Move them back | Their cells stay behind, where `box-update!` cannot reach them. |
+| Adopt them if the text is the same and they kept their names, else replace them | Chosen. The facts travel in each process's owner, so there is no record to store or hand over. |
+
+A server that is unreachable during the start is taken to have none of them, so a partition at that moment can still leave two.

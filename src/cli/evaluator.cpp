@@ -43,8 +43,8 @@ void Evaluator::spawn_main_process() {
        .recovery_procedure = get_library_procedure("%recover-evaluations")});
 }
 
-void Evaluator::start_evaluation(EvaluationRequest request) {
-  request.scope = ++last_scope_;
+void Evaluator::start_evaluation(EvaluationRequest request, uint64_t scope) {
+  request.scope = scope;
   {
     const std::lock_guard lock(mutex_);
     if (results_.empty()) request_ = std::make_shared<EvaluationRequest>(std::move(request));
@@ -55,7 +55,7 @@ void Evaluator::start_evaluation(EvaluationRequest request) {
 EvaluationResult Evaluator::evaluate_forms(EvaluationRequest request) {
   const InterruptHandler interrupt_handler;
   was_interrupted_ = false;
-  start_evaluation(std::move(request));
+  start_evaluation(std::move(request), ++last_scope_);
   for (ProgressBar progress_bar;;) {
     if (std::optional<EvaluationResult> result = take_pending_result()) {
       if (was_interrupted_) result->message = "interrupted";
@@ -90,7 +90,7 @@ std::vector<std::string> Evaluator::list_visible_names() {
   return names;
 }
 
-bool Evaluator::is_main_process(Value pid) { return pid == main_pid_; }
+bool Evaluator::is_main_process(Value pid) { return pid == main_pid_ && !is_finished_; }
 
 std::shared_ptr<const EvaluationRequest> Evaluator::get_request() {
   const std::lock_guard lock(mutex_);
@@ -100,6 +100,7 @@ std::shared_ptr<const EvaluationRequest> Evaluator::get_request() {
 void Evaluator::deliver_result(EvaluationResult result) {
   const std::lock_guard lock(mutex_);
   request_.reset();
+  is_finished_ = !node_.get_options().is_client;
   results_.push_back(std::move(result));
   has_result_.notify_one();
 }

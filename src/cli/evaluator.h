@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -21,7 +22,7 @@ class Evaluator final : private EvaluationChannel {
   ~Evaluator();
 
   /// Returns at once. take_pending_result() gives the result.
-  void start_evaluation(EvaluationRequest request);
+  void start_evaluation(EvaluationRequest request, uint64_t scope);
 
   /// Blocks until the evaluation ends. Meanwhile SIGINT kills every process that it has started,
   /// on every node, and makes it fail.
@@ -46,6 +47,8 @@ class Evaluator final : private EvaluationChannel {
   uint64_t last_scope_ = 0;
   bool was_interrupted_ = false;
   Value main_pid_ = kFalse;
+  /// A server's main process exits after its one evaluation, because a drain cannot move it.
+  std::atomic<bool> is_finished_ = false;
 
   std::mutex mutex_;  // Guards the following four members.
   std::condition_variable has_result_;

@@ -6,6 +6,7 @@
 #include "cli/repl.h"
 #include "compiler/reader.h"
 #include "compiler/source_files.h"
+#include "node/components/startup_component.h"
 
 namespace alate {
 namespace {
@@ -18,7 +19,10 @@ StartupProgram::StartupProgram(Node& server, const std::string& path)
     : path_(path), text_(read_source_text(path)), evaluator_(server, {path}) {
   EvaluationRequest request{.arena = std::make_shared<Arena>(), .is_program = true};
   request.forms = Reader(*request.arena, text_, {intern_file_name(path), 1, 1}).read_all_data();
-  evaluator_.start_evaluation(std::move(request));
+  const std::optional<uint64_t> scope =
+      server.get_component<StartupComponent>().prepare_program(text_);
+  if (!scope) request.forms = {};
+  evaluator_.start_evaluation(std::move(request), scope.value_or(0));
   const Instant deadline = Clock::now() + kMaxStartupWait;
   while (!has_ended_ && Clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
@@ -31,6 +35,8 @@ bool StartupProgram::report_failure() {
   const std::optional<EvaluationResult> result = evaluator_.take_pending_result();
   if (!result) return false;
   has_ended_ = true;
+  if (result->status != EvaluationResult::Status::kFailed)
+    get_node().get_component<StartupComponent>().record_program_end();
   print_result(*result, {path_, text_});
   return result->status == EvaluationResult::Status::kFailed;
 }

@@ -6,6 +6,7 @@
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
 #include "node/components/signal_component.h"
+#include "node/components/startup_component.h"
 #include "node/components/statistics_component.h"
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
@@ -34,6 +35,7 @@ void add_node_components(Node& node) {
   node.add_component<SignalComponent>();
   node.add_component<GroupComponent>();
   node.add_component<NameComponent>();
+  node.add_component<StartupComponent>();
   node.add_component<MigrationComponent>();
   node.add_component<DrainComponent>();
 

@@ -129,7 +129,9 @@ Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
   }
   const Value start = make_start(call, thunk, call.get_heap().make_list(bindings));
   check_daemon_placement(call.get_heap(), node, start);
-  const OwnerId owner{.user = get_current_owner().get_id().user};
+  // The scope of a process without a client identifies its --load program.
+  const OwnerId& parent = get_current_owner().get_id();
+  const OwnerId owner{.user = parent.user, .scope = parent.client == kNoNode ? parent.scope : 0};
   if (!node.is_local()) return spawn_remotely(call, node, start, owner, nullptr);
   const OwnerPtr local_owner = get_scheduler().intern_owner(owner);
   if (const MemoryShare& share = local_owner->get_account().get_share();

@@ -8,6 +8,7 @@
 #include "node/components/name_component.h"
 #include "node/components/signal_component.h"
 #include "node/components/signal_conversion.h"
+#include "node/components/startup_component.h"
 #include "node/components/statistics_component.h"
 #include "node/components/task_component.h"
 #include "node/components/transfer_component.h"
@@ -19,11 +20,12 @@
 namespace alate {
 namespace {
 
-std::optional<Payload> encode_snapshot(const ProcessSnapshot& snapshot, ByteView registrations) {
+std::optional<Payload> encode_snapshot(const ProcessSnapshot& snapshot, const OwnerId& owner,
+                                       ByteView registrations) {
   Payload payload;
   ByteWriter writer(payload.bytes);
   writer.write_bytes(registrations);
-  write_owner_id(writer, snapshot.owner);
+  write_owner_id(writer, owner);
   writer.write_varint(Worker::get_current().get_process().get_memory_size());
   writer.write_byte(get_current_owner().may_cause_effects());
   // The encoding is a network buffer. Charging it would stop the processes that a drain is moving.
@@ -52,6 +54,7 @@ PauseOutcome convert_to_pause_outcome(PauseStatus status) {
 MigrationComponent::MigrationComponent(Node& node)
     : groups_(node.get_component<GroupComponent>()),
       names_(node.get_component<NameComponent>()),
+      startup_(node.get_component<StartupComponent>()),
       migration_(node.get_endpoint(), node.get_membership(),
                  node.get_component<SignalComponent>().get_signal_service(),
                  node.get_component<SignalComponent>(), *this) {
@@ -73,13 +76,16 @@ void MigrationComponent::pause_process(GlobalId pid) {
 void MigrationComponent::snapshot_process(GlobalId pid) {
   Bytes registrations;
   ByteWriter writer(registrations);
+  writer.write_bytes(names_.encode_names(pid));
   groups_.write_groups(writer, pid);
-  names_.write_names(writer, pid);
+  const bool is_draining = get_node().get_membership().get_self().is_draining;
   alate::snapshot_process(
-      make_pid(pid), [this, pid, registrations](const ProcessSnapshot& snapshot) {
+      make_pid(pid), [this, pid, registrations, is_draining](const ProcessSnapshot& snapshot) {
         // After an abort the process has a route to withdraw when it exits.
         Worker::get_current().get_process().flags.has_used_transport = true;
-        std::optional<Payload> payload = encode_snapshot(snapshot, registrations);
+        OwnerId owner = snapshot.owner;
+        if (is_draining) startup_.mark_eviction(owner);
+        std::optional<Payload> payload = encode_snapshot(snapshot, owner, registrations);
         const NodeLock lock;
         std::vector<RoutedSignal> watches;
         for (const Signal& watch : list_watches(make_pid(pid))) {
@@ -113,7 +119,10 @@ std::shared_ptr<void> MigrationComponent::reserve_memory(const Payload& snapshot
 void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) {
   ByteReader reader(snapshot.bytes);
   ByteReader registrations(reader.read_bytes());
-  const OwnerPtr owner = get_scheduler().intern_owner(read_owner_id(reader));
+  const ByteView names = registrations.read_bytes();
+  OwnerId owner_id = read_owner_id(reader);
+  if (NameComponent::has_conflict(names, pid)) StartupComponent::mark_name_conflict(owner_id);
+  const OwnerPtr owner = get_scheduler().intern_owner(owner_id);
   reader.read_varint();  // For reserve_memory().
   // A task's claim moves with its processes, because the node that granted it may be gone.
   if (reader.read_byte() == 0) {
@@ -130,7 +139,7 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
   const Message& decoded = summary ? *summary : *state;
   alate::restore_process(make_pid(pid), owner->get_id(), decoded, std::move(state));
   groups_.restore_groups(registrations, pid);
-  names_.restore_names(registrations, pid);
+  names_.restore_names(names, pid);
 }
 
 void MigrationComponent::handle_departed_exit(GlobalId pid) { unregister_names(make_pid(pid)); }

@@ -7,6 +7,7 @@ namespace alate {
 
 class GroupComponent;
 class NameComponent;
+class StartupComponent;
 
 /// Connects the migration protocol to the scheduler's snapshots.
 class MigrationComponent final : private MigrationHost {
@@ -27,6 +28,7 @@ class MigrationComponent final : private MigrationHost {
 
   GroupComponent& groups_;
   NameComponent& names_;
+  StartupComponent& startup_;
   Migration migration_;
 };
 

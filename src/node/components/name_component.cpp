@@ -23,19 +23,34 @@ NameComponent::NameComponent(Node& node) : node_(node) {
                                       std::bind_front(&NameComponent::adopt_name, this));
 }
 
-void NameComponent::write_names(ByteWriter& writer, GlobalId pid) {
-  if (!node_.get_membership().get_self().is_draining) return writer.write_varint(0);
-  const std::vector<std::string> names = get_runtime().names.list_names(make_pid(pid));
-  writer.write_varint(names.size());
-  for (const std::string& name : names) {
-    writer.write_bytes(name);
+Bytes NameComponent::encode_names(GlobalId pid) {
+  Bytes names;
+  if (!node_.get_membership().get_self().is_draining) return names;
+  for (const std::string& name : get_runtime().names.list_names(make_pid(pid))) {
+    ByteWriter(names).write_bytes(name);
     carried_names_.emplace(name, pid);
   }
+  return names;
 }
 
-void NameComponent::restore_names(ByteReader& reader, GlobalId pid) {
+bool NameComponent::has_conflict(ByteView names, GlobalId pid) {
+  for (ByteReader reader(names); !reader.is_at_end();) {
+    const Value holder = get_scheduler().find_name(intern_symbol(reader.read_bytes()));
+    if (holder.is_pid() && holder != make_pid(pid)) return true;
+  }
+  return false;
+}
+
+void NameComponent::register_remote_name(const std::string& name, GlobalId pid,
+                                         std::function<void()> on_done) {
+  node_.get_requests().send_request(
+      node_.get_id(), kAdoptMethod, encode_fields(pid, false) + name,
+      [on_done = std::move(on_done)](std::optional<ByteView>) { on_done(); });
+}
+
+void NameComponent::restore_names(ByteView names, GlobalId pid) {
   Runtime& runtime = get_runtime();
-  for (size_t count = reader.read_count(); count > 0; --count) {
+  for (ByteReader reader(names); !reader.is_at_end();) {
     const Value name = intern_symbol(reader.read_bytes());
     std::shared_ptr<Account> account;
     if (const LockedProcess process = runtime.processes.find_process(make_pid(pid)))

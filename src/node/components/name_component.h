@@ -23,8 +23,12 @@ class NameComponent {
 
   // The source of a migration writes the names into the snapshot, and the destination restores
   // them.
-  void write_names(ByteWriter& writer, GlobalId pid);
-  void restore_names(ByteReader& reader, GlobalId pid);
+  Bytes encode_names(GlobalId pid);
+  void restore_names(ByteView names, GlobalId pid);
+  /// Whether a process other than `pid` has one of the encoded `names` on this node.
+  static bool has_conflict(ByteView names, GlobalId pid);
+  /// Registers `name` on this node for `pid`, which is on another, unless it is in use.
+  void register_remote_name(const std::string& name, GlobalId pid, std::function<void()> on_done);
 
   /// As Service::continue_drain(). `fallback` gets the names of processes that are on a client or
   /// on another draining server.

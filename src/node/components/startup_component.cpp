@@ -1,0 +1,140 @@
+#include "node/components/startup_component.h"
+
+#include "base/log.h"
+#include "base/payload.h"
+#include "cluster/membership/membership.h"
+#include "cluster/wire_format.h"
+#include "node/components/name_component.h"
+#include "process/runtime.h"
+#include "value/identity.h"
+
+namespace alate {
+namespace {
+
+constexpr std::string_view kDescribeMethod = "startup.describe";
+constexpr std::string_view kStopMethod = "startup.stop";
+constexpr std::chrono::milliseconds kExitPollInterval{10};
+
+// The fields of a scope.
+constexpr uint64_t kNodeMask = 0xffff'ffff'0000'0000;
+constexpr uint64_t kTextMask = 0xffff'fffc;
+constexpr uint64_t kMovedFlag = 2;
+constexpr uint64_t kIncompleteFlag = 1;
+
+/// What a server has of an earlier run. The greatest value of any server decides.
+enum class RunState : uint8_t { kAbsent, kAdoptable, kObsolete };
+
+uint64_t compute_hash(ByteView text) { return ContentHashHasher()(compute_content_hash(text)); }
+
+bool is_startup_owner(const OwnerId& owner) {
+  return owner.client == kNoNode && owner.job.empty() && owner.scope != 0;
+}
+
+/// Whether a drain has moved the processes of `owner` from the node of `scope`.
+bool is_moved_from(uint64_t scope, const OwnerId& owner) {
+  return is_startup_owner(owner) &&
+         (owner.scope & (kNodeMask | kMovedFlag)) == ((scope & kNodeMask) | kMovedFlag);
+}
+
+}  // namespace
+
+StartupComponent::StartupComponent(Node& node)
+    : node_(node), node_hash_(compute_hash(node.get_name()) & kNodeMask) {
+  node.get_requests().register_method(
+      Bytes(kDescribeMethod), std::bind_front(&StartupComponent::describe_moved_processes, this));
+  node.get_requests().register_method(
+      Bytes(kStopMethod), [this](ReplyAddress address, ByteView request) {
+        stop_moved_processes(address, ByteReader(request).read_fixed<uint64_t>());
+      });
+}
+
+std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
+  const uint64_t scope = node_hash_ | (compute_hash(text) & kTextMask);
+  RunState state = RunState::kAbsent;
+  std::map<std::string, GlobalId> pids_by_name;
+  for (const Bytes& reply : query_servers(kDescribeMethod, scope)) {
+    ByteReader reader(reply);
+    state = std::max(state, read_enum(reader, RunState::kObsolete));
+    while (!reader.is_at_end()) {
+      const std::string name(reader.read_bytes());
+      pids_by_name[name] = reader.read_fixed<GlobalId>();
+    }
+  }
+  if (state == RunState::kAbsent) return scope;
+  if (state == RunState::kObsolete) {
+    query_servers(kStopMethod, scope);
+    log_info("load_replaced");
+    return scope;
+  }
+  size_t pending_count = pids_by_name.size();
+  for (const auto& [name, pid] : pids_by_name) {
+    const NodeLock lock;
+    node_.get_component<NameComponent>().register_remote_name(name, pid, [&] { --pending_count; });
+  }
+  wait_until([&] { return pending_count == 0; }, Duration::max());
+  log_info("load_adopted");
+  return std::nullopt;
+}
+
+void StartupComponent::mark_eviction(OwnerId& owner) const {
+  if (is_startup_owner(owner) && (owner.scope & (kNodeMask | kMovedFlag)) == node_hash_)
+    owner.scope |= has_program_ended_ ? kMovedFlag : kMovedFlag | kIncompleteFlag;
+}
+
+void StartupComponent::mark_name_conflict(OwnerId& owner) {
+  if (is_startup_owner(owner)) owner.scope |= kIncompleteFlag;
+}
+
+std::vector<Bytes> StartupComponent::query_servers(std::string_view method, uint64_t scope) {
+  std::vector<Bytes> replies;
+  size_t pending_count = 0;
+  const auto handle_reply = [&](std::optional<ByteView> reply) {
+    if (reply) replies.emplace_back(*reply);
+    --pending_count;
+  };
+  for (const NodeLock lock; const Member* server : node_.get_membership().get_servers()) {
+    ++pending_count;
+    node_.get_requests().send_request(server->id, method, encode_fields(scope), handle_reply);
+  }
+  wait_until([&] { return pending_count == 0; }, Duration::max());
+  return replies;
+}
+
+/// Replies with a RunState, and then each name of a moved process with its pid.
+void StartupComponent::describe_moved_processes(ReplyAddress address, ByteView request) {
+  const auto scope = ByteReader(request).read_fixed<uint64_t>();
+  Runtime& runtime = get_runtime();
+  RunState state = RunState::kAbsent;
+  for (const OwnerPtr& owner : runtime.owners.list_owners()) {
+    if (!is_moved_from(scope, owner->get_id()) || owner->get_process_count() == 0) continue;
+    const bool is_adoptable = owner->get_id().scope == (scope | kMovedFlag);
+    state = std::max(state, is_adoptable ? RunState::kAdoptable : RunState::kObsolete);
+  }
+  Bytes reply = encode_fields(state);
+  ByteWriter writer(reply);
+  for (const auto& [name, pid] : runtime.names.list_entries()) {
+    const LockedProcess process = runtime.processes.find_process(pid);
+    if (!process || !is_moved_from(scope, process->owner->get_id())) continue;
+    writer.write_bytes(name);
+    writer.write_fixed(get_global_id(pid));
+  }
+  node_.get_requests().send_reply(address, reply);
+}
+
+void StartupComponent::stop_moved_processes(ReplyAddress address, uint64_t scope) {
+  Endpoint& endpoint = node_.get_endpoint();
+  if (node_.get_scheduler().kill_owners(std::bind_front(is_moved_from, scope)) > 0) {
+    endpoint.start_timer(kExitPollInterval, [=, this] { stop_moved_processes(address, scope); });
+    return;
+  }
+  // The program may look its groups up at once, so their registrars must have applied the exits.
+  const std::vector<NodeId> peers = endpoint.list_peers_with_retained_frames();
+  const auto send_last_reply = [this, address,
+                                count = std::make_shared<size_t>(peers.size() + 1)](bool) {
+    if (--*count == 0) node_.get_requests().send_reply(address, {});
+  };
+  for (const NodeId peer : peers) endpoint.call_when_acknowledged(peer, send_last_reply);
+  send_last_reply(true);
+}
+
+}  // namespace alate

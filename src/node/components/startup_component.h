@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "cluster/request_service.h"
+#include "node/node.h"
+#include "process/scheduler.h"
+
+namespace alate {
+
+/// Keeps a restart from duplicating the processes of a --load program that a drain has moved away.
+///
+/// 1. The program's processes and their descendants have an OwnerId::scope that identifies the
+///    node's name and the program's text, and records whether a drain has moved them.
+/// 2. At the next start the moved processes are adopted, and the program does not run, if its text
+///    is the same, it had ended, and each of them kept its registered names.
+/// 3. Otherwise they have exited before the program runs.
+class StartupComponent {
+ public:
+  explicit StartupComponent(Node& node);
+
+  /// Returns the scope in which to run the program `text`, or nothing if its earlier run is
+  /// adopted. Blocks. Not for a worker thread.
+  std::optional<uint64_t> prepare_program(ByteView text);
+
+  // These are thread-safe.
+  void record_program_end() { has_program_ended_ = true; }
+  /// Updates the `owner` of a process that leaves this node in a drain.
+  void mark_eviction(OwnerId& owner) const;
+  /// Updates the `owner` of an arriving process whose name belongs to another process here.
+  static void mark_name_conflict(OwnerId& owner);
+
+ private:
+  /// Returns the reply of each reachable server.
+  std::vector<Bytes> query_servers(std::string_view method, uint64_t scope);
+  void describe_moved_processes(ReplyAddress address, ByteView request);
+  void stop_moved_processes(ReplyAddress address, uint64_t scope);
+
+  Node& node_;
+  const uint64_t node_hash_;
+  std::atomic<bool> has_program_ended_ = false;
+};
+
+}  // namespace alate
