@@ -3,8 +3,9 @@
 import os
 import shutil
 import signal
+import tarfile
 
-from harness import wait_until
+from harness import REPOSITORY_ROOT, wait_until
 
 PUT_DATASETS = """
 (define-record-type position (make-position quantity) position? (quantity position-quantity))
@@ -44,6 +45,31 @@ def test_datasets_and_tombstones_survive_a_restart(alate):
     ) == "refused"
     cluster.evaluate("(dataset-drop! '(book large))")
     wait_until(lambda: not list_replicas(cluster.directories[0]))
+
+
+def test_a_store_of_format_1_opens(alate):
+    """The archive is a stopped store on which the user `ann` ran PUT_DATASETS and store_1.scm."""
+    cluster = alate.start_cluster(1, thread_count=1)
+    cluster.machines[0].close()
+    shutil.rmtree(cluster.directories[0] / "data")
+    with tarfile.open(REPOSITORY_ROOT / "tests/golden/store_1.tar.xz") as archive:
+        archive.extractall(cluster.directories[0])
+    cluster.machines[0].start_nodes(1, int(cluster.address.split(":")[1]), "--threads=1")
+    assert cluster.evaluate(READ_DATASETS) == EXPECTED_VALUES
+    assert cluster.evaluate("""
+      (define (is-refused? thunk) (guard (raised (#t (not (node-down-error? raised)))) (thunk) #f))
+      (dataset-put! 'input 20)
+      (list (map cadr (datasets '(book)))
+            (equal? (map cadr (datasets '(index))) (iota 1100))
+            (is-refused? (lambda () (dataset-put! '(book dropped) 2)))
+            (is-refused? (lambda () (dataset-put! '(book dropped) 1)))
+            (is-refused? (lambda () (job-submit 'dropped list)))
+            (job-result 'small) (job-log 'small)
+            (mean (job-result 'large)) (string-length (job-log 'large))
+            (guard (raised (#t (error-object-message raised))) (job-result 'raised))
+            (cdr (assq 'state (job-status 'cancelled)))
+            (job-result 'running))""") == (
+        '((large small pricer) #t #t #f #t 42 "log" 3.0 3000 "no price" cancelled 21)')
 
 
 def test_a_connected_client_finds_the_servers_after_all_have_crashed_and_restarted(alate):

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -20,6 +21,16 @@ inline std::string read_golden_file(const std::string& name) {
   content << std::ifstream("tests/golden/" + name).rdbuf();
   EXPECT_FALSE(content.view().empty()) << name;
   return content.str();
+}
+
+/// Each line of the file has the name of a record, and its bytes in hexadecimal.
+inline Bytes read_golden_record(const std::string& name) {
+  std::istringstream lines(read_golden_file("stored_records_1.txt"));
+  for (std::string line_name, digits; lines >> line_name >> digits;) {
+    if (line_name == name) return boost::algorithm::unhex(digits);
+  }
+  ADD_FAILURE() << "there is no golden record " << name;
+  return {};
 }
 
 /// Returns the file `name` of this wire version. If that is missing, writes `actual` to it and

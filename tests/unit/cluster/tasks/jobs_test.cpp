@@ -6,7 +6,6 @@ namespace alate {
 namespace {
 
 using namespace std::chrono_literals;
-using namespace std::string_literals;
 
 constexpr char kName[] = "nightly";
 
@@ -70,16 +69,6 @@ class Jobs : public testing::Test {
   SimulatedQuorum& quorum_ = cluster_.storage.quorum;
   Bytes thunk_;
 };
-
-TEST(JobRecordFormat, HasNotChanged) {
-  const Bytes golden = "\1\3eod\3ann"s + "\1\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0"s + "\1\2\3" +
-                       "\4\0\0\0\0\0\0\0\5"s + "\2n0\1\7\6\3why" + "\1\2ok\0"s;
-  const JobRecord record{"eod", "ann",  {1, 2}, true, JobState::kRaised, 3, {4, 5}, "n0",
-                         true,  {7, 6}, "why",  "ok", std::nullopt};
-  EXPECT_EQ(record.encode(), golden);
-  EXPECT_EQ(JobRecord::decode(golden).encode(), golden);
-  EXPECT_THROW(JobRecord::decode('\2' + golden.substr(1)), DecodeError);
-}
 
 TEST_F(Jobs, KeepTheirNameResultAndLogInAPowerLoss) {
   ASSERT_FALSE(submit_job({500ms}));

@@ -1,0 +1,77 @@
+// Every release must read the records that earlier ones wrote. A new version of a format adds a
+// golden file, and never changes an existing one.
+#include "cluster/catalog/store_registry.h"
+#include "cluster/jobs/job_record.h"
+#include "cluster/storage/dataset_record.h"
+#include "etcd/etcd_encoding.h"
+#include "etcd/store_json.h"
+#include "unit/golden_file.h"
+
+namespace alate {
+namespace {
+
+template <typename Record>
+void check_json_record(const std::string& name, const Record& record) {
+  const Bytes golden = read_golden_record(name);
+  EXPECT_EQ(encode_checked_json(record), golden);
+  EXPECT_EQ(decode_checked_json<Record>(golden), record);
+}
+
+template <typename Record, typename Decode>
+void check_record(const std::string& name, const Record& record, const Decode& decode) {
+  const Bytes golden = read_golden_record(name);
+  EXPECT_EQ(record.encode(), golden) << name;
+  EXPECT_EQ(decode(golden).encode(), golden) << name;
+}
+
+TEST(GoldenRecords, OfFilesAndDatasets) {
+  const ContentHash hash = compute_content_hash("content");
+  const auto decode_file = [](ByteView bytes) { return FileRecord::decode(bytes, 900).value(); };
+  check_record("inline_file", FileRecord{{1, 2}, "ann", 5, "value", {}, {}, "metadata", 300},
+               decode_file);
+  check_record(
+      "replicated_file",
+      FileRecord{{1, 2}, "ann", 2049, {}, hash, {{3, {4, 5}}, {6, {7, 8}}}, "metadata", 300},
+      decode_file);
+  EXPECT_TRUE(FileRecord{.size = 2048}.is_inline());
+  check_record("dataset_metadata",
+               DatasetMetadata{.digest = hash,
+                               .has_content = true,
+                               .has_fixed_holders = false,
+                               .has_tombstone = true,
+                               .extra_holders = {9, 10},
+                               .holder_names = {"a0", "b1"}},
+               [](ByteView bytes) {
+                 ByteReader reader(bytes);
+                 return DatasetMetadata::read(reader);
+               });
+  const auto decode_tombstone = [](ByteView bytes) { return Tombstone::decode(bytes).value(); };
+  check_record("tombstone", Tombstone{hash, 300, "ann"}, decode_tombstone);
+  check_record("replaced_tombstone", Tombstone{hash, 300, "ann", true}, decode_tombstone);
+  check_record("capacity", CapacityRecord{1000, 2000, "machine"}, CapacityRecord::decode);
+  const Bytes upload = get_upload_key({1, 2}) + encode_fields(UploadRecord{{1, 2}, 3});
+  EXPECT_EQ(upload, read_golden_record("upload"));
+}
+
+TEST(GoldenRecords, OfJobs) {
+  const JobRecord record{"eod", "ann",  {1, 2}, true, JobState::kRaised, 3, {4, 5}, "n0",
+                         true,  {7, 6}, "why",  "ok", std::nullopt};
+  check_record("job", record, JobRecord::decode);
+  EXPECT_THROW(JobRecord::decode('\2' + record.encode().substr(1)), DecodeError);
+}
+
+TEST(GoldenRecords, OfEtcdAndItsSupervisor) {
+  EXPECT_EQ(encode_record("key", "value"), read_golden_record("etcd_value"));
+  check_json_record("identity", StoreIdentity{1, 2, 3});
+  check_json_record("member",
+                    LocalMemberState{1,
+                                     true,
+                                     true,
+                                     2,
+                                     {{3, 4, 5}},
+                                     {6, {{7, 8, 9, true}}},
+                                     {{10, {"machine", "127.0.0.1:7000", {11, 12, 13}}}}});
+}
+
+}  // namespace
+}  // namespace alate
