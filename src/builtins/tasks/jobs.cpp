@@ -10,8 +10,10 @@
 namespace alate {
 namespace {
 
-/// A waiting caller reads the catalog this often, to follow a takeover.
-constexpr double kMaxPollSeconds = 1;
+/// A waiting caller reads the catalog this often, to follow a takeover. With
+/// QuorumMonitor::kTimeout, this is under the 5 s within which the loss of the quorum must be
+/// reported.
+constexpr double kMaxPollSeconds = 0.5;
 
 void check_independent_of_clients(const Payload& thunk) {
   if (const std::optional<Value> object = find_client_object(thunk)) {

@@ -10,8 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxSubmitAttemptCount = 8;
-/// A submission that takes longer checks for a quorum, so that it fails within 5 s without one.
-constexpr Duration kQuorumCheckDelay = 500ms;
 /// A lookup that takes longer also searches the commit markers.
 constexpr Duration kMarkerLookupDelay = 50ms;
 constexpr Duration kRunnerReplyTimeout = 1s;
@@ -20,14 +18,8 @@ constexpr Duration kCancellationWait = 2s;
 /// The log of a running job is only on its runner. This covers a takeover.
 constexpr Duration kLogTimeout = 10s;
 constexpr Duration kPollInterval = 100ms;
-
-/// Returns a callback that passes only its first call on to `callback`.
-template <typename Argument>
-std::function<void(Argument)> accept_first_call(const std::function<void(Argument)>& callback) {
-  return [pending = std::make_shared<std::function<void(Argument)>>(callback)](Argument argument) {
-    if (*pending) std::exchange(*pending, nullptr)(argument);
-  };
-}
+/// The error for an unreadable file waits this long to learn whether its job was dropped.
+constexpr Duration kDropLookupTimeout = 500ms;
 
 Failure describe_failure(Failure failure, const std::string& verb, const std::string& name) {
   failure.message = "cannot " + verb + " job " + name + ": " + failure.message;
@@ -45,13 +37,14 @@ struct JobClient::Submission {
     if (failure && may_be_applied && failure->kind != FailureKind::kInvalidName)
       failure->kind = FailureKind::kNodeDownUnknown;
     if (failure) failure = describe_failure(*failure, "submit", job.name);
-    thunk = {};
-    if (on_done) std::exchange(on_done, nullptr)(failure);
+    on_done(failure);
   }
 
   JobRecord job;
   Payload thunk;
-  CompletionCallback on_done;  // Null once it has been called.
+  Instant start_time;
+  CompletionCallback on_done;
+  bool is_done = false;
   std::vector<NodeId> asked_servers;
   Failure last_failure{FailureKind::kNodeDownNotApplied, "no server is reachable"};
   bool may_be_applied = false;
@@ -62,17 +55,16 @@ void JobClient::submit_job(JobRecord job, Payload thunk, const CompletionCallbac
     return on_done(Failure{FailureKind::kMemoryLimit, "the name of a job exceeds 16 KiB"});
   Endpoint& endpoint = services_.endpoint;
   job.submission_id = {endpoint.generate_random(), endpoint.generate_random()};
-  const auto submission =
-      std::make_shared<Submission>(Submission{std::move(job), std::move(thunk), on_done});
+  const auto submission = std::make_shared<Submission>(
+      Submission{std::move(job), std::move(thunk), endpoint.get_now()});
+  const CompletionCallback finish = [weak_submission = std::weak_ptr(submission),
+                                     on_done](const std::optional<Failure>& failure) {
+    if (const auto pending = weak_submission.lock()) pending->is_done = true;
+    on_done(failure);
+  };
+  submission->on_done = quorum_monitor_.guard_operation(
+      FailureKind::kNodeDownUnknown, "submit job " + submission->job.name, finish);
   send_submission(submission);
-  endpoint.start_timer(kQuorumCheckDelay, [this, submission] {
-    if (!submission->on_done) return;
-    services_.store.look_up_job(submission->job.name, [submission](const JobEntry& entry) {
-      if (!entry.failure) return;
-      submission->may_be_applied = true;
-      submission->finish_submission(entry.failure);
-    });
-  });
 }
 
 void JobClient::send_submission(const std::shared_ptr<Submission>& submission) {
@@ -82,9 +74,8 @@ void JobClient::send_submission(const std::shared_ptr<Submission>& submission) {
     return submission->finish_submission(submission->last_failure);
   asked_servers.push_back(server);
   if (!is_enabled(Safeguard::kJobSubmissionId)) ++submission->job.submission_id[1];
-  const Instant send_time = services_.endpoint.get_now();
   const auto handle_reply = [=, this](std::optional<ByteView> reply) {
-    if (!submission->on_done) return;
+    if (submission->is_done) return;
     ByteReader reader(reply.value_or(""));
     const std::optional<Failure> failure =
         reply ? read_completion(reader)
@@ -93,22 +84,13 @@ void JobClient::send_submission(const std::shared_ptr<Submission>& submission) {
       return submission->finish_submission(failure);
     submission->may_be_applied |= failure->kind == FailureKind::kNodeDownUnknown;
     submission->last_failure = *failure;
-    const bool is_late = reply && failure->kind != FailureKind::kMemoryLimit &&
-                         services_.endpoint.get_now() - send_time > kQuorumCheckDelay;
-    is_late ? retry_with_quorum(submission) : send_submission(submission);
+    // Without a quorum, another attempt would only make the outcome unknown.
+    reply&& quorum_monitor_.is_quorum_overdue(submission->start_time)
+        ? submission->finish_submission(failure)
+        : send_submission(submission);
   };
   services_.payload_requests.send_request(server, kSubmitJobMethod, submission->thunk,
                                           submission->job.encode(), handle_reply);
-}
-
-void JobClient::retry_with_quorum(const std::shared_ptr<Submission>& submission) {
-  const auto decide = accept_first_call<bool>([=, this](bool has_quorum) {
-    if (has_quorum && submission->on_done) return send_submission(submission);
-    submission->finish_submission(submission->last_failure);
-  });
-  services_.endpoint.start_timer(kQuorumCheckDelay, [decide] { decide(false); });
-  services_.store.look_up_job(submission->job.name,
-                              [decide](const JobEntry& entry) { decide(!entry.failure); });
 }
 
 void JobClient::find_job(const std::string& name, const FailureCallback& on_failure,
@@ -160,11 +142,13 @@ void JobClient::query_run(GlobalId run, RunQuery query, Duration max_wait,
 
 void JobClient::wait_for_end(const std::string& name, Duration max_wait,
                              const QueryCallback& on_done) {
-  const auto report_entry = [on_done](const JobEntry& job) { on_done(JobReport{*job.record}); };
-  find_job(name, on_done, [=, this](const JobEntry& job) {
+  const QueryCallback finish = quorum_monitor_.guard_operation(FailureKind::kNodeDownNotApplied,
+                                                               "find job " + name, on_done);
+  const auto report_entry = [finish](const JobEntry& job) { finish(JobReport{*job.record}); };
+  find_job(name, finish, [=, this](const JobEntry& job) {
     if (job.record->state != JobState::kRunning) return report_entry(job);
     query_run(job.record->run, RunQuery::kStatus, max_wait, [=, this](const auto& record) {
-      record ? on_done(JobReport{*record}) : find_job(name, on_done, report_entry);
+      record ? finish(JobReport{*record}) : find_job(name, finish, report_entry);
     });
   });
 }
@@ -184,24 +168,28 @@ void JobClient::wait_for_result(const std::string& name, Duration max_wait,
 }
 
 void JobClient::read_log(const std::string& name, const QueryCallback& on_done) {
-  read_log_until(name, services_.endpoint.get_now() + kLogTimeout, on_done);
+  const QueryCallback handle_record = [=, this](const QueryResult& result) {
+    const auto* job = std::get_if<JobReport>(&result);
+    job != nullptr ? read_content(job->record, JobFile::kLog, on_done) : on_done(result);
+  };
+  find_log(name, services_.endpoint.get_now() + kLogTimeout,
+           quorum_monitor_.guard_operation(FailureKind::kNodeDownNotApplied, "find job " + name,
+                                           handle_record));
 }
 
-void JobClient::read_log_until(const std::string& name, Instant deadline,
-                               const QueryCallback& on_done) {
+void JobClient::find_log(const std::string& name, Instant deadline, const QueryCallback& on_done) {
   find_job(name, on_done, [=, this](const JobEntry& job) {
-    if (job.record->state != JobState::kRunning)
-      return read_content(*job.record, JobFile::kLog, on_done);
+    if (job.record->state != JobState::kRunning) return on_done(JobReport{*job.record});
     const GlobalId run = job.record->run;
     query_run(run, RunQuery::kLog, {}, [=, this](const std::optional<JobRecord>& record) {
-      if (record) return read_content(*record, JobFile::kLog, on_done);
+      if (record) return on_done(JobReport{*record});
       if (services_.endpoint.get_now() >= deadline) {
         return on_done(describe_failure(
             {FailureKind::kNodeDownNotApplied, "its node does not answer", run.node}, "read",
             name));
       }
       services_.endpoint.start_timer(kPollInterval,
-                                     [=, this] { read_log_until(name, deadline, on_done); });
+                                     [=, this] { find_log(name, deadline, on_done); });
     });
   });
 }
@@ -218,9 +206,11 @@ void JobClient::read_content(const JobRecord& record, JobFile file, const QueryC
           {FailureKind::kNodeDownNotApplied, failure->message}, "read", record.name);
       if (failure->kind == FailureKind::kNodeDownNotApplied) return on_done(unreadable);
       // A concurrent drop may have removed the file or its replicas.
+      const QueryCallback finish = accept_first_call(on_done);
+      services_.endpoint.start_timer(kDropLookupTimeout, std::bind_front(finish, unreadable));
       return services_.store.look_up_job(record.name, [=](const JobEntry& job) {
         const bool is_dropped = job.record && job.record->state == JobState::kDropped;
-        on_done(is_dropped ? make_name_failure(record.name, "was dropped") : unreadable);
+        finish(is_dropped ? make_name_failure(record.name, "was dropped") : unreadable);
       });
     }
     const auto& bytes = std::get<SharedBytes>(content);
@@ -231,11 +221,13 @@ void JobClient::read_content(const JobRecord& record, JobFile file, const QueryC
 
 // The runner is asked first, because only it can store the log.
 void JobClient::cancel_job(const std::string& name, const CompletionCallback& on_done) {
-  find_job(name, on_done, [=, this](const JobEntry& job) {
-    if (job.record->state != JobState::kRunning) return on_done(std::nullopt);
+  const CompletionCallback finish =
+      quorum_monitor_.guard_operation(FailureKind::kNodeDownUnknown, "cancel job " + name, on_done);
+  find_job(name, finish, [=, this](const JobEntry& job) {
+    if (job.record->state != JobState::kRunning) return finish(std::nullopt);
     query_run(job.record->run, RunQuery::kCancel, kCancellationWait, [=, this](const auto& record) {
-      if (record && record->state != JobState::kRunning) return on_done(std::nullopt);
-      commit_cancellation(job, on_done);
+      if (record && record->state != JobState::kRunning) return finish(std::nullopt);
+      commit_cancellation(job, finish);
     });
   });
 }
@@ -256,6 +248,13 @@ void JobClient::commit_cancellation(const JobEntry& job, const CompletionCallbac
 
 void JobClient::drop_job(const std::string& name, const std::string& user,
                          const CompletionCallback& on_done) {
+  find_and_drop_job(
+      name, user,
+      quorum_monitor_.guard_operation(FailureKind::kNodeDownUnknown, "drop job " + name, on_done));
+}
+
+void JobClient::find_and_drop_job(const std::string& name, const std::string& user,
+                                  const CompletionCallback& on_done) {
   find_job(name, on_done, [=, this](const JobEntry& job) {
     const JobRecord& record = *job.record;
     if (record.user != user) {
@@ -268,7 +267,7 @@ void JobClient::drop_job(const std::string& name, const std::string& user,
     const auto handle_entry = [=, this](const JobEntry& current) {
       if (current.failure) return on_done(describe_failure(*current.failure, "drop", name));
       const bool is_dropped = current.record && current.record->state == JobState::kDropped;
-      is_dropped ? on_done(std::nullopt) : drop_job(name, user, on_done);
+      is_dropped ? on_done(std::nullopt) : find_and_drop_job(name, user, on_done);
     };
     services_.store.commit_record(make_ended_record(record, JobState::kDropped), job, {},
                                   handle_entry);

@@ -5,6 +5,7 @@
 #include <string>
 #include <variant>
 
+#include "cluster/catalog/quorum_monitor.h"
 #include "cluster/jobs/job_references.h"
 #include "cluster/jobs/job_requests.h"
 
@@ -50,21 +51,22 @@ class JobClient {
   using RunCallback = std::function<void(const std::optional<JobRecord>&)>;
 
   void send_submission(const std::shared_ptr<Submission>& submission);
-  /// A server has waited for the catalog in vain. Another is tried only if the catalog answers this
-  /// node promptly, so that the error is not postponed.
-  void retry_with_quorum(const std::shared_ptr<Submission>& submission);
   /// Calls `on_failure` unless the job is running or has ended.
   void find_job(const std::string& name, const FailureCallback& on_failure,
                 const JobStore::Callback& on_found);
   /// `on_done` gets nothing if the runner does not answer, or no longer has the run.
   void query_run(GlobalId run, RunQuery query, Duration max_wait, const RunCallback& on_done);
   void wait_for_end(const std::string& name, Duration max_wait, const QueryCallback& on_done);
-  void read_log_until(const std::string& name, Instant deadline, const QueryCallback& on_done);
+  /// Reports a record with the log of a running job, or with which that of an ended one is found.
+  void find_log(const std::string& name, Instant deadline, const QueryCallback& on_done);
   void read_content(const JobRecord& record, JobFile file, const QueryCallback& on_done);
   void commit_cancellation(const JobEntry& job, const CompletionCallback& on_done);
+  void find_and_drop_job(const std::string& name, const std::string& user,
+                         const CompletionCallback& on_done);
 
   const JobServices& services_;
   JobReferences& references_;
+  QuorumMonitor quorum_monitor_{services_.endpoint, services_.catalog};
 };
 
 }  // namespace alate

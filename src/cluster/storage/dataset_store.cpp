@@ -13,9 +13,6 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxPutAttemptCount = 16;
 constexpr Duration kAvoidanceDuration = 10s;
-/// A put that takes this long checks that the catalog has a quorum, so that trying one silent
-/// server after another does not postpone the error.
-constexpr Duration kQuorumCheckDelay = 500ms;
 /// Holders learn of a drop from their watches too, so a silent one is not awaited.
 constexpr Duration kReleaseTimeout = 500ms;
 /// Each task of a map may ask for the latest version of a dataset.
@@ -26,11 +23,10 @@ constexpr Duration kMinListingInterval = 3ms;
 struct DatasetStore::Put {
   PutRequest request;
   Payload value;
-  CompletionCallback on_done;  // Null once it has run.
+  CompletionCallback on_done;
+  bool is_done = false;
   std::set<NodeId> failed_nodes;
   bool has_unknown_outcome = false;
-  std::optional<Failure> quorum_failure;
-  TimerId quorum_timer;
 };
 
 DatasetStore::DatasetStore(const StorageContext& context, DatasetLocator& locator,
@@ -57,20 +53,14 @@ void DatasetStore::put_dataset(const std::string& name, const ContentHash& diges
                                const std::vector<NodeId>& holders,
                                const CompletionCallback& on_done) {
   const auto put =
-      std::make_shared<Put>(Put{{name, user, digest, !holders.empty(), holders}, value, on_done});
-  const Instant deadline = context_.endpoint.get_now() + kQuorumCheckDelay + kCatalogTimeout;
-  put->quorum_timer = context_.endpoint.start_timer(kQuorumCheckDelay, [=, this] {
-    context_.catalog.get_entry(get_tombstone_key(name), [=, this](const CatalogResult& result) {
-      if (!result.failure) return;
-      put->quorum_failure = make_catalog_failure(
-          "put dataset " + name, {CatalogFailure::Kind::kUnknown, result.failure->message});
-      if (!put->failed_nodes.empty() || !put->on_done) return finish_put(*put, put->quorum_failure);
-      // Until then, the coordinator may report that the put was not applied.
-      put->quorum_timer = context_.endpoint.start_timer(
-          std::max<Duration>(deadline - context_.endpoint.get_now(), {}),
-          [=, this] { finish_put(*put, put->quorum_failure); });
-    });
-  });
+      std::make_shared<Put>(Put{{name, user, digest, !holders.empty(), holders}, value});
+  const CompletionCallback finish_put = [weak_put = std::weak_ptr(put),
+                                         on_done](const std::optional<Failure>& failure) {
+    if (const auto pending = weak_put.lock()) pending->is_done = true;
+    on_done(failure);
+  };
+  put->on_done = quorum_monitor_.guard_operation(FailureKind::kNodeDownUnknown,
+                                                 "put dataset " + name, finish_put);
   send_put(put);
 }
 
@@ -93,7 +83,7 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
   PutRequest& request = put->request;
   if (request.holders.empty()) request.holders = select_holders({});
   if (request.holders.empty()) {
-    return finish_put(*put, Failure{FailureKind::kNodeDownNotApplied, "no server is reachable"});
+    return put->on_done(Failure{FailureKind::kNodeDownNotApplied, "no server is reachable"});
   }
   for (const NodeId node : request.holders) ++placement_history_[node].copy_count;
   const NodeId self = context_.endpoint.get_node_id();
@@ -113,7 +103,7 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
     if (std::optional<Failure> failure = read_completion(reader))
       return handle_put_failure(put, std::move(*failure));
     locator_.add_record(DatasetRecord::read(reader), false);
-    finish_put(*put, std::nullopt);
+    put->on_done(std::nullopt);
   };
   context_.payload_requests.send_request(coordinator, kPutDatasetMethod, put->value,
                                          request.encode(), handle_reply);
@@ -122,8 +112,7 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
 // A retry is safe after an unknown outcome, because putting an equal value again succeeds.
 void DatasetStore::handle_put_failure(const std::shared_ptr<Put>& put, Failure failure) {
   put->has_unknown_outcome |= failure.kind == FailureKind::kNodeDownUnknown;
-  if (failure.node != kNoNode && put->on_done && !put->request.has_fixed_holders &&
-      !put->quorum_failure) {
+  if (failure.node != kNoNode && !put->is_done && !put->request.has_fixed_holders) {
     placement_history_[failure.node].avoidance_end_time =
         context_.endpoint.get_now() + kAvoidanceDuration;
     put->failed_nodes.insert(failure.node);
@@ -140,12 +129,7 @@ void DatasetStore::handle_put_failure(const std::shared_ptr<Put>& put, Failure f
   }
   if (put->has_unknown_outcome && failure.kind != FailureKind::kInvalidName)
     failure.kind = FailureKind::kNodeDownUnknown;
-  finish_put(*put, failure);
-}
-
-void DatasetStore::finish_put(Put& put, const std::optional<Failure>& failure) {
-  context_.endpoint.cancel_timer(put.quorum_timer);
-  if (put.on_done) std::exchange(put.on_done, nullptr)(failure);
+  put->on_done(failure);
 }
 
 const Payload* DatasetStore::find_held_value(const std::string& name,
@@ -228,9 +212,7 @@ void DatasetStore::drop_record(const DatasetRecordPtr& record, const CompletionC
 
 void DatasetStore::release_holders(const DatasetRecord& record, Revision revision,
                                    const CompletionCallback& on_done) {
-  const auto finish_drop = [callback = std::make_shared<CompletionCallback>(on_done)] {
-    if (*callback) std::exchange(*callback, nullptr)(std::nullopt);
-  };
+  const auto finish_drop = std::bind_front(accept_first_call(on_done), std::nullopt);
   const TimerId timer = context_.endpoint.start_timer(kReleaseTimeout, finish_drop);
   const std::vector<NodeId> holders = context_.placement.compute_all_holders(record);
   const auto arrive = make_completion_barrier(holders.size(), [=, this] {

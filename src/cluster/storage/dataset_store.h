@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/catalog/quorum_monitor.h"
 #include "cluster/storage/dataset_cache.h"
 #include "cluster/storage/dataset_writer.h"
 #include "cluster/storage/extra_holders.h"
@@ -70,7 +71,6 @@ class DatasetStore {
   std::vector<NodeId> select_holders(const std::set<NodeId>& failed_nodes);
   void send_put(const std::shared_ptr<Put>& put);
   void handle_put_failure(const std::shared_ptr<Put>& put, Failure failure);
-  void finish_put(Put& put, const std::optional<Failure>& failure);
   void drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done);
   void release_holders(const DatasetRecord& record, Revision revision,
                        const CompletionCallback& on_done);
@@ -85,6 +85,7 @@ class DatasetStore {
   DatasetHolder& holder_;
   ExtraHolders& extra_holders_;
   DatasetCache cache_;
+  QuorumMonitor quorum_monitor_{context_.endpoint, context_.catalog};
   std::atomic<uint64_t> removal_count_ = 0;
   std::map<std::string, std::vector<ListCallback>> waiting_listings_;
   uint64_t attempt_count_ = 0;

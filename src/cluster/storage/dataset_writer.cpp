@@ -103,10 +103,9 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     const auto& content = std::get<SharedBytes>(result);
     std::vector<NodeId> nodes = request_.holders;
     std::erase(nodes, context_.endpoint.get_node_id());
-    // Inline content reaches them in the record, which saves two round trips.
-    awaits_holders_ = !metadata_.has_content || request_.has_fixed_holders ||
-                      content->size() > kMaxInlineFileSize;
-    if (awaits_holders_)
+    // Inline content reaches them in the record, which saves a round trip.
+    if (!metadata_.has_content || request_.has_fixed_holders ||
+        content->size() > kMaxInlineFileSize)
       return stage_on_nodes(nodes, std::bind_front(bind_step(&Put::write_file), content));
     for (const NodeId node : nodes) {
       if (const Member* member = context_.membership.find_member(node))
@@ -219,9 +218,8 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     Bytes request = encode_fields(serial_);
     ByteWriter writer(request);
     if (keeps_staged_value) (*record)->write(writer);
-    const bool awaits_holders = keeps_staged_value && awaits_holders_;
     const auto arrive = make_completion_barrier(
-        awaits_holders ? request_.holders.size() : 0,
+        keeps_staged_value ? request_.holders.size() : 0,
         [&requests = context_.requests, caller = caller_, reply = encode_lookup_result(result)] {
           requests.send_reply(caller, reply);
         });
@@ -229,7 +227,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     for (const NodeId node : request_.holders) {
       context_.requests.send_request(node, "dataset.unstage", request,
                                      [=](std::optional<ByteView>) {
-                                       if (awaits_holders) arrive();
+                                       if (keeps_staged_value) arrive();
                                      });
     }
   }
@@ -248,7 +246,6 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   Revision first_revision_ = kAbsentRevision;
   std::optional<std::string> owner_;  // Of the record that this put replaces.
   bool is_staged_ = false;
-  bool awaits_holders_ = true;
   std::optional<Failure> stage_failure_;
   UploadPtr upload_;
 };

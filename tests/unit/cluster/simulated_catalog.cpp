@@ -8,8 +8,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRetryInterval = 250ms;
-/// Leaves room for the last retry and for clock drift.
-constexpr Duration kRequestTimeout = kCatalogTimeout - 1s;
 
 }  // namespace
 
@@ -52,7 +50,7 @@ void SimulatedCatalog::commit_transaction(CatalogTransaction transaction, Callba
 
 void SimulatedCatalog::send_request(Request request) {
   ++request_count_;
-  request.deadline = network_.get_now() + kRequestTimeout;
+  request.deadline = network_.get_now() + quorum_.request_timeout;
   network_.schedule_event(draw_delay(), [=, this] { deliver_request(request); });
 }
 

@@ -25,6 +25,8 @@ class SimulatedQuorum {
   CatalogState& get_state() { return state_; }
 
   Duration max_delay = std::chrono::milliseconds(2);  ///< Of a request, and again of its reply.
+  /// The default leaves room for the last retry and for clock drift.
+  Duration request_timeout = kCatalogTimeout - std::chrono::seconds(1);
   /// That a request or its reply is lost although the node has access.
   double failure_probability = 0;
 

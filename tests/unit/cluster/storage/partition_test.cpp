@@ -12,7 +12,10 @@ constexpr uint64_t kSeedCount = 100;
 
 class PartitionedCluster : public TaskCluster {
  public:
-  explicit PartitionedCluster(uint64_t seed) : TaskCluster(8, 0, seed) { network.run_for(2s); }
+  explicit PartitionedCluster(uint64_t seed) : TaskCluster(8, 0, seed) {
+    storage.quorum.request_timeout = kCatalogTimeout - 250ms;
+    network.run_for(2s);
+  }
 
   /// Server `index` is on side `index / side_size`. Clients reach every side.
   void partition_servers(size_t side_size, bool is_one_way) {
@@ -69,6 +72,102 @@ TEST(Partition, AMapFindsDatasetsThatWerePutWhileItsEntryWasCutOff) {
     cluster.partition_servers(7, false);
     cluster.network.run_for(15s);
     cluster.expect_values(cluster.submit_map(cluster.put_datasets(*cluster.servers[0])), 1s);
+  }
+}
+
+TEST(Partition, AMapSucceedsIfTheQuorumAndAHolderAreLostAsThePutReturns) {
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    PartitionedCluster cluster(seed);
+    cluster.network.conditions.loss_probability = 0.3;
+    // The caller is the first holder, and coordinates the put.
+    TaskNode& caller = *cluster.servers[0];
+    const Bytes value = Bytes(seed % 2 * kMaxInlineFileSize, 'x') + "a";
+    caller.datasets.put_dataset("a", {}, {value}, "owner", {}, [&](const auto& failure) {
+      EXPECT_FALSE(failure);
+      EXPECT_THAT(cluster.list_holders("a"), testing::SizeIs(2));
+      cluster.storage.quorum.start_outage(1h);
+      cluster.network.isolate_node(caller.get_id());
+      cluster.network.conditions.loss_probability = 0;
+    });
+    cluster.network.run_for(20s);
+    cluster.expect_values(cluster.submit_map({"a"}), 2s);
+  }
+}
+
+/// Runs one catalog operation after another, and checks the time of each failure.
+class CatalogCaller {
+ public:
+  CatalogCaller(TaskCluster& cluster, TaskNode& node, Instant outage_time)
+      : network_(cluster.network), node_(node), outage_time_(outage_time) {}
+
+  void start_operation() {
+    const std::string name = std::to_string(network_.draw_integer(20));
+    const Bytes padding(network_.draw_integer(2) * kMaxInlineFileSize, 'x');
+    JobClient& jobs = node_.jobs.get_client();
+    const auto on_done = [this](const auto& /*result*/) {
+      check_duration();
+      node_.node.endpoint.start_timer(network_.draw_duration({}, 50ms),
+                                      [this] { start_operation(); });
+    };
+    start_time_ = network_.get_now();
+    switch (operation_index_ = network_.draw_integer(9)) {
+      case 0:
+        return node_.datasets.put_dataset(name, {}, {padding + name}, "owner", {}, on_done);
+      case 1:
+        return node_.datasets.drop_dataset(name, "owner", on_done);
+      case 2:
+        return node_.datasets.list_datasets("", on_done);
+      case 3:
+        return node_.datasets.fetch_dataset("unknown", on_done);
+      case 4: {
+        const TaskScript script{.time_before_effect = network_.draw_duration({}, 3s),
+                                .job_number = 1};
+        return jobs.submit_job({.name = name, .user = "owner"}, {script.encode().bytes + padding},
+                               on_done);
+      }
+      case 5:
+        return jobs.wait_for_result(name, 1s, on_done);
+      case 6:
+        return jobs.read_log(name, on_done);
+      case 7:
+        return jobs.cancel_job(name, on_done);
+      default:
+        return jobs.drop_job(name, "owner", on_done);
+    }
+  }
+
+  void check_duration() const {
+    EXPECT_LE((network_.get_now() - std::max(start_time_, outage_time_)) / 1ms, 5000)
+        << "operation " << operation_index_;
+  }
+
+ private:
+  SimulatedNetwork& network_;
+  TaskNode& node_;
+  Instant outage_time_;
+  Instant start_time_;
+  uint64_t operation_index_ = 0;
+};
+
+TEST(Partition, EveryOperationEndsWithinFiveSecondsWithoutAQuorum) {
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    PartitionedCluster cluster(seed);
+    const Duration outage_delay = cluster.network.draw_duration({}, 300ms);
+    std::deque<CatalogCaller> callers;
+    while (callers.size() < 40) {
+      TaskNode& node = callers.size() % 2 == 0 ? *cluster.client : *cluster.servers[0];
+      callers.emplace_back(cluster, node, cluster.network.get_now() + outage_delay)
+          .start_operation();
+    }
+    cluster.network.run_for(outage_delay);
+    cluster.storage.quorum.start_outage(1h);
+    if (seed % 4 < 2) cluster.partition_servers(2, seed % 4 == 0);
+    for (size_t index = 3; seed % 4 == 2 && index < cluster.servers.size(); ++index)
+      cluster.network.pause_node(cluster.servers[index]->node);
+    cluster.network.run_for(15s);
+    for (const CatalogCaller& caller : callers) caller.check_duration();
   }
 }
 
