@@ -207,6 +207,7 @@ void TaskDispatcher::handle_results(NodeId source, ByteReader& reader) {
     const AttemptLocation location = find_attempt(id);
     if (location.attempt == nullptr) continue;  // Its cancellation is on the way.
     if (kind == ResultKind::kMisplaced) {
+      relay_.remove_attempt(id);
       ByteReader failure_reader(result.bytes);
       handle_misplaced_attempt(location, source, read_completion(failure_reader));
     } else if (kind >= ResultKind::kAbandoned) {
