@@ -84,7 +84,7 @@
     ((_ expression) (%call-with-timing (lambda () expression) #f))))
 
 ;; (profile expression) is as `time`, but also writes the CPU time by procedure and by line, the waits
-;; for remote cells and datasets, and the reason why each hot loop was not vectorized.
+;; for remote cells, datasets and transfers, and the reason why each hot loop was not vectorized.
 (define-syntax profile
   (syntax-rules ()
     ((_ expression) (%call-with-timing (lambda () expression) #t))))

@@ -152,12 +152,18 @@
              (%check-order less? vector)))
   vector)
 
+;; Returns a sorted copy of `numbers`.
+(define (%sort-f64vector less? numbers)
+  (let ((copy (and (eq? less? <) (f64vector-copy numbers))))
+    (if (and copy (%sort-numbers! copy 0 (f64vector-length copy)))
+        copy
+        (vector->f64vector (%sort-vector! less? (f64vector->vector numbers))))))
+
 ;; Returns a sorted copy of `sequence`, which is a list, a vector or an f64vector. Stable.
 (define (sort sequence less?)
   (cond ((vector? sequence) (vector-sort less? sequence))
         ((list? sequence) (list-sort less? sequence))
-        ((f64vector? sequence)
-         (vector->f64vector (%sort-vector! less? (f64vector->vector sequence))))
+        ((f64vector? sequence) (%sort-f64vector less? sequence))
         (else (%raise-argument-error 'sort "a list, vector or f64vector as argument 1" sequence))))
 
 ;; Sorts `sequence`, which is a list, a vector or an f64vector, in place, and returns it.

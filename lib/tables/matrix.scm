@@ -42,17 +42,13 @@
 (define (%make-zero-rows row-count column-count)
   (vector-tabulate (lambda (index) (make-f64vector column-count 0.0)) row-count))
 
-;; Copies strips of 16 rows, so that each cache line of the result is loaded once.
 (define (%transpose-packed-rows rows)
-  (let* ((height (vector-length rows))
-         (width (f64vector-length (vector-ref rows 0)))
-         (result (%make-zero-rows width height)))
-    (do ((start 0 (+ start 16))) ((>= start height) result)
-      (do ((column 0 (+ column 1))) ((>= column width))
-        (let ((target (vector-ref result column))
-              (end (min (+ start 16) height)))
-          (do ((row start (+ row 1))) ((>= row end))
-            (f64vector-set! target row (f64vector-ref (vector-ref rows row) column))))))))
+  (let* ((width (f64vector-length (vector-ref rows 0))) (result (make-vector width)))
+    (%for-each-subrange (lambda (columns)
+                          (vector-copy! result (car columns) (%copy-matrix-columns rows columns)))
+                        (cons 0 width)
+                        (max 1 (min 16 (quotient 262144 (vector-length rows)))))
+    result))
 
 ;; Unboxes a row that has a float, which lets `dot-product` read it in place.
 (define (%pack-inexact-row row)

@@ -2,43 +2,47 @@
 
 #include <algorithm>
 #include <array>
+#include <cfloat>
 #include <cmath>
+#include <functional>
 #include <numeric>
 #include <vector>
+
+#include "math/sum_kernels.h"
 
 namespace alate {
 namespace {
 
-/// Accumulates the rounding error of each addition separately (Knuth's two-sum).
-class CompensatedSum {
- public:
-  void add_term(double term) {
-    const double sum = sum_ + term;
-    const double rounded_term = sum - sum_;
-    error_ += (sum_ - (sum - rounded_term)) + (term - rounded_term);
-    sum_ = sum;
-  }
+const math::ArrayFunctions& kFunctions = math::get_array_functions(math::detect_instruction_set());
 
-  double get_total() const { return std::isfinite(sum_) ? sum_ + error_ : sum_; }
-
- private:
-  double sum_ = 0;
-  double error_ = 0;
-};
+/// Returns the compensated sum of `compute_term(value)`, added in the order of `sample`. In any
+/// order, such a sum of n terms is within (n * 2^-53)^2 * magnitude of the exact one before its
+/// last rounding (Ogita, Rump and Oishi, 2005), so `estimate` usually determines every bit.
+double sum_in_order(std::span<const double> sample, math::SumEstimate estimate, auto compute_term) {
+  const double scale =
+      static_cast<double>(sample.size() + 16) * 0x1p-53;  // Up to 16 terms combine the lanes.
+  const double radius = 3 * scale * scale * estimate.magnitude + DBL_MIN;
+  const double lower_bound = estimate.high + (estimate.low - radius);
+  if (estimate.magnitude < DBL_MAX / 8 && lower_bound == estimate.high + (estimate.low + radius))
+    return lower_bound;
+  math::CompensatedSum<double> total{};
+  for (const double value : sample) total.add_term(compute_term(value));
+  return std::isfinite(total.sum) ? total.sum + total.error : total.sum;
+}
 
 }  // namespace
 
 double compute_mean(std::span<const double> sample) {
-  CompensatedSum sum;
-  for (const double value : sample) sum.add_term(value);
-  return sum.get_total() / static_cast<double>(sample.size());
+  return sum_in_order(sample, kFunctions.sum_elements(sample.data(), sample.size()),
+                      std::identity()) /
+         static_cast<double>(sample.size());
 }
 
 double compute_variance(std::span<const double> sample) {
   const double mean = compute_mean(sample);
-  CompensatedSum sum;
-  for (const double value : sample) sum.add_term((value - mean) * (value - mean));
-  return sum.get_total() / static_cast<double>(sample.size() - 1);
+  return sum_in_order(sample, kFunctions.sum_squared_deviations(sample.data(), sample.size(), mean),
+                      [mean](double value) { return (value - mean) * (value - mean); }) /
+         static_cast<double>(sample.size() - 1);
 }
 
 double compute_quantile(std::span<const double> sample, double probability) {

@@ -2,12 +2,13 @@
 
 #include <bit>
 
-#include "math/lanes.h"
+#include "math/table_lookup.h"
 
 // Error-free transformations and polynomial evaluation for the kernels. None of them uses FMA.
 //
 // A kernel is a struct with two templates over Real. `accepts` tests whether the arguments are in
 // the function's common domain, and `evaluate` requires that they are, in every lane.
+// If it has one table lookup, `evaluate` takes the kind of lookup as a last argument.
 namespace alate::math {
 
 /// The unevaluated sum `high + low`.
@@ -22,9 +23,10 @@ using DoubleDouble = Extended<double>;
 inline constexpr double kRoundingShift = 0x1.8p52;
 
 template <typename Real>
-ALATE_KERNEL Extended<Real> select_lanes(auto condition, Extended<Real> if_true,
-                                         Extended<Real> if_false) {
-  return {condition ? if_true.high : if_false.high, condition ? if_true.low : if_false.low};
+ALATE_KERNEL Extended<Real> select_extended(auto condition, Extended<Real> if_true,
+                                            Extended<Real> if_false) {
+  return {select_lanes(condition, if_true.high, if_false.high),
+          select_lanes(condition, if_true.low, if_false.low)};
 }
 
 /// Splits `x` exactly into its leading 26 significant bits and the remainder.
@@ -59,7 +61,7 @@ ALATE_KERNEL auto evaluate_polynomial(const auto& coefficients, Real x) {
     constexpr size_t kHalf = std::bit_floor(Count - 1);
     Real power = x;
 #pragma GCC unroll 4
-    for (size_t degree = 1; degree < kHalf; degree *= 2) power *= power;
+    for (size_t degree = 1; degree < kHalf; degree *= 2) power = power * power;
     return evaluate_polynomial<kHalf, First>(coefficients, x) +
            power * evaluate_polynomial<Count - kHalf, First + kHalf>(coefficients, x);
   }
@@ -69,11 +71,6 @@ ALATE_KERNEL auto evaluate_polynomial(const auto& coefficients, Real x) {
 template <size_t Count, typename Real>
 ALATE_KERNEL Real evaluate_series(const auto& coefficients, Real x) {
   return coefficients[0] + x * evaluate_polynomial<Count - 1, 1>(coefficients, x);
-}
-
-template <size_t Count, typename Real>
-ALATE_KERNEL Real evaluate_table_row(const double (*table)[Count], WordOf<Real> index, Real x) {
-  return evaluate_series<Count>(load_row(table, index), x);
 }
 
 }  // namespace alate::math

@@ -25,14 +25,14 @@ struct ScaledExponential {
   }
 };
 
-template <bool HasLow, typename Real>
-ALATE_KERNEL ScaledExponential<Real> reduce_exponential(Real high, Real low) {
+template <bool HasLow, typename Real, typename Lookup = DirectLookup>
+ALATE_KERNEL ScaledExponential<Real> reduce_exponential(Real high, Real low, Lookup lookup = {}) {
   const Real shifted = high * (512 * kInverseLn2) + kRoundingShift;
   const auto step_bits = to_bits(shifted);
   const Real steps = shifted - kRoundingShift;
-  Real r = (high - steps * (kLn2High / 512)) - steps * (kLn2Low / 512);
-  if constexpr (HasLow) r += low;
-  const auto row = load_row(kExpTable, step_bits % 512);
+  Real r = add_exact_product(steps, -kLn2High / 512, high) - steps * (kLn2Low / 512);
+  if constexpr (HasLow) r = r + low;
+  const auto row = lookup.load_row(kExpTable, step_bits % 512);
   const Real power = row[0];
   const Real relative_error = row[1];
   const Real square = r * r;
@@ -43,9 +43,9 @@ ALATE_KERNEL ScaledExponential<Real> reduce_exponential(Real high, Real low) {
 struct ExpKernel {
   ALATE_KERNEL static auto accepts(auto x) { return get_magnitude(x) < 650; }
 
-  template <typename Real>
-  ALATE_KERNEL static Real evaluate(Real x) {
-    return reduce_exponential<false>(x, Real{}).evaluate(0);
+  template <typename Real, typename Lookup = DirectLookup>
+  ALATE_KERNEL static Real evaluate(Real x, Lookup lookup = {}) {
+    return reduce_exponential<false>(x, Real{}, lookup).evaluate(0);
   }
 };
 
@@ -69,16 +69,16 @@ struct ReducedLogarithm {
 
 /// Reads only the bits of `x`, whose exponent field may have wrapped.
 template <typename Real>
-ALATE_KERNEL ReducedLogarithm<Real> reduce_logarithm(Real x) {
+ALATE_KERNEL ReducedLogarithm<Real> reduce_logarithm(Real x, auto lookup) {
   constexpr uint64_t kExponentMask = uint64_t{0xfff} << 52;
   const auto offset = to_bits(x) - to_bits(0.6875);
-  const auto row = load_row(kLogTable, (offset >> 44) % 256);
+  const auto row = lookup.load_row(kLogTable, (offset >> 44) % 256);
   const Real inverse = row[0];
   const Extended<Real> logarithm = {row[1], row[2]};
   const Real exponent = extract_exponent(offset);
   const Extended<Real> z = split_significand(from_bits(to_bits(x) - (offset & kExponentMask)));
-  return {exponent * kLn2High + logarithm.high, exponent * kLn2Low + logarithm.low,
-          (z.high * inverse - 1) + z.low * inverse};
+  return {add_exact_product(exponent, kLn2High, logarithm.high), exponent * kLn2Low + logarithm.low,
+          add_exact_product(z.low, inverse, add_exact_product(z.high, inverse, -1.0))};
 }
 
 /// Taylor coefficients of log(1 + r), from r^2.
@@ -90,9 +90,9 @@ struct LogKernel {
     return to_bits(x) - to_bits(DBL_MIN) <= to_bits(DBL_MAX) - to_bits(DBL_MIN);
   }
 
-  template <typename Real>
-  ALATE_KERNEL static Real evaluate(Real x) {
-    const auto [leading, trailing, r] = reduce_logarithm(x);
+  template <typename Real, typename Lookup = DirectLookup>
+  ALATE_KERNEL static Real evaluate(Real x, Lookup lookup = {}) {
+    const auto [leading, trailing, r] = reduce_logarithm(x, lookup);
     const Extended<Real> sum = add_ordered(leading, r);
     return sum.high + ((sum.low + trailing) + r * r * evaluate_polynomial<6>(kLogSeries, r));
   }
@@ -105,9 +105,9 @@ struct PowerLogarithmKernel {
     return exponent != 2 && LogKernel::accepts(base) && get_magnitude(exponent) < 0x1p64;
   }
 
-  template <typename Real>
-  ALATE_KERNEL static Extended<Real> evaluate(Real base, Real exponent) {
-    const auto [leading, trailing, r] = reduce_logarithm(base);
+  template <typename Real, typename Lookup = DirectLookup>
+  ALATE_KERNEL static Extended<Real> evaluate(Real base, Real exponent, Lookup lookup = {}) {
+    const auto [leading, trailing, r] = reduce_logarithm(base, lookup);
     const Extended<Real> parts = split_significand(r);
     const Extended<Real> linear = add_ordered(leading, r);
     const Extended<Real> quadratic = add_ordered(linear.high, -0.5 * parts.high * parts.high);

@@ -25,6 +25,16 @@ ALATE_KERNEL double copy_sign(double x, double sign) { return __builtin_copysign
 ALATE_KERNEL double compute_square_root(double x) { return __builtin_sqrt(x); }
 /// a * b + c with one rounding. The C library emulates it on a CPU without FMA.
 ALATE_KERNEL double multiply_add(double a, double b, double c) { return __builtin_fma(a, b, c); }
+ALATE_KERNEL double select_lanes(bool condition, double if_true, double if_false) {
+  return condition ? if_true : if_false;
+}
+/// a * b + c, where the product is exact, so that it does not matter whether the two are fused.
+ALATE_KERNEL double add_exact_product(double a, double b, double c) { return a * b + c; }
+/// These two return `b` if either operand is NaN.
+ALATE_KERNEL double compute_minimum(double a, double b) { return a < b ? a : b; }
+ALATE_KERNEL double compute_maximum(double a, double b) { return a > b ? a : b; }
+/// Lane i of the result is the lane of `x` whose number is lane i of `sources`, modulo their count.
+ALATE_KERNEL double permute_lanes(double x, uint64_t /*sources*/) { return x; }
 /// Bit i is the outcome of a comparison in lane i.
 ALATE_KERNEL unsigned get_lane_mask(bool condition) { return condition; }
 
@@ -47,12 +57,6 @@ ALATE_KERNEL WideProduct<uint64_t> multiply_wide(uint64_t left, uint64_t right) 
   return {static_cast<uint64_t>(product >> 64), static_cast<uint64_t>(product)};
 }
 
-/// Returns row `index` of a table whose rows consist of doubles.
-template <typename Row>
-ALATE_KERNEL const double* load_row(const Row* table, uint64_t index) {
-  return reinterpret_cast<const double*>(table + index);
-}
-
 #if defined(__AVX512F__)
 
 using Vector [[gnu::vector_size(64)]] = double;
@@ -62,6 +66,11 @@ using ConditionVector = decltype(Vector{} < 0);
 // The unmasked intrinsics cause false warnings about uninitialized values in GCC 12.
 ALATE_KERNEL Vector compute_square_root(Vector x) { return _mm512_maskz_sqrt_pd(0xff, x); }
 ALATE_KERNEL Vector multiply_add(Vector a, Vector b, Vector c) { return _mm512_fmadd_pd(a, b, c); }
+ALATE_KERNEL Vector compute_minimum(Vector a, Vector b) { return _mm512_maskz_min_pd(0xff, a, b); }
+ALATE_KERNEL Vector compute_maximum(Vector a, Vector b) { return _mm512_maskz_max_pd(0xff, a, b); }
+ALATE_KERNEL Vector permute_lanes(Vector x, WordVector sources) {
+  return _mm512_maskz_permutexvar_pd(0xff, __m512i(sources), x);
+}
 ALATE_KERNEL unsigned get_lane_mask(ConditionVector condition) {
   return _mm512_movepi64_mask(__m512i(condition));
 }
@@ -116,6 +125,12 @@ using ConditionVector = decltype(Vector{} < 0);
 
 ALATE_KERNEL Vector compute_square_root(Vector x) { return _mm256_sqrt_pd(x); }
 ALATE_KERNEL Vector multiply_add(Vector a, Vector b, Vector c) { return _mm256_fmadd_pd(a, b, c); }
+ALATE_KERNEL Vector compute_minimum(Vector a, Vector b) { return _mm256_min_pd(a, b); }
+ALATE_KERNEL Vector compute_maximum(Vector a, Vector b) { return _mm256_max_pd(a, b); }
+ALATE_KERNEL Vector permute_lanes(Vector x, WordVector sources) {
+  const WordVector low_halves = sources % 4 * 2;
+  return Vector(_mm256_permutevar8x32_ps(__m256(x), __m256i(low_halves | (low_halves + 1) << 32)));
+}
 ALATE_KERNEL unsigned get_lane_mask(ConditionVector condition) {
   return _mm256_movemask_pd(__m256d(condition));
 }
@@ -161,48 +176,36 @@ ALATE_KERNEL Vector copy_sign(Vector x, Vector sign) {
   return from_bits(to_bits(get_magnitude(x)) | (to_bits(sign) & to_bits(-0.0)));
 }
 
+/// Either alternative may be a double.
+ALATE_KERNEL Vector select_lanes(ConditionVector condition, auto if_true, auto if_false) {
+  return condition ? if_true : if_false;
+}
+ALATE_KERNEL Vector add_exact_product(Vector a, auto b, auto c) {
+  return multiply_add(a, b - Vector{}, c - Vector{});
+}
+
 ALATE_KERNEL Vector extract_exponent(WordVector bits) {
   constexpr double kBias = 0x1p52 + 2048;
   return from_bits((bits >> 52) ^ to_bits(kBias)) - kBias;
 }
 
-ALATE_KERNEL WideProduct<WordVector> multiply_wide(WordVector left, uint64_t right) {
+template <typename Words>
+ALATE_KERNEL WideProduct<Words> multiply_wide(Words left, uint64_t right) {
   const WordVector right_low = WordVector{} + right;
   const WordVector right_high = right_low >> 32;
-  const WordVector lowest = multiply_low_halves(left, right_low);
-  const WordVector first = multiply_low_halves(left >> 32, right_low) + (lowest >> 32);
-  const WordVector second = multiply_low_halves(left, right_high) + (first & UINT32_MAX);
+  const Words lowest = multiply_low_halves(left, right_low);
+  const Words first = multiply_low_halves(left >> 32, right_low) + (lowest >> 32);
+  const Words second = multiply_low_halves(left, right_high) + (first & UINT32_MAX);
   return {multiply_low_halves(left >> 32, right_high) + (first >> 32) + (second >> 32),
           second << 32 | (lowest & UINT32_MAX)};
 }
 
-template <size_t ColumnCount>
-struct VectorRow {
-  ALATE_KERNEL Vector operator[](size_t column) const { return columns[column]; }
-  Vector columns[ColumnCount];
-};
-
-/// Loads and transposes the rows, which is faster than one gather instruction per column.
-template <typename Row>
-ALATE_KERNEL auto load_row(const Row* table, WordVector indexes) {
-  constexpr size_t kColumnCount = sizeof(Row) / sizeof(double);
-  const WordVector offset_vector = (kColumnCount & (kColumnCount - 1)) == 0
-                                       ? indexes * kColumnCount
-                                       : multiply_low_halves(indexes, WordVector{} + kColumnCount);
-  alignas(Vector) uint64_t offsets[kLaneCount];
-  __builtin_memcpy(offsets, &offset_vector, sizeof(offsets));
-  asm("" : "+m"(offsets));  // Reloading the lanes is cheaper than extracting them.
-  VectorRow<kColumnCount> row;
-#pragma GCC unroll 4
-  for (size_t column = 0; column < kColumnCount; column += 4) {
-    if (column + 2 == kColumnCount) {
-      load_two_columns(load_row(table, 0) + column, offsets, row.columns + column);
-    } else {
-      const size_t first = column + 4 <= kColumnCount ? column : kColumnCount - 4;
-      load_four_columns(load_row(table, 0) + first, offsets, row.columns + first);
-    }
-  }
-  return row;
+/// The minimum of `limit` and each 32-bit half of `words`.
+ALATE_KERNEL WordVector limit_halves(WordVector words, uint32_t limit) {
+  using Halves [[gnu::vector_size(sizeof(WordVector))]] = uint32_t;
+  const Halves limits = Halves{} + limit;
+  const auto halves = Halves(words);
+  return WordVector(halves < limits ? halves : limits);
 }
 
 #endif

@@ -6,16 +6,22 @@
 
 namespace alate::math {
 
+template <size_t RowCount, size_t Count, typename Real>
+ALATE_KERNEL Real evaluate_table_row(const double (&table)[RowCount][Count], WordOf<Real> index,
+                                     Real x, auto lookup) {
+  return evaluate_series<Count>(lookup.load_row(table, index), x);
+}
+
 struct NormalCdfKernel {
   ALATE_KERNEL static auto accepts(auto x) { return get_magnitude(x) < 6; }
 
-  template <typename Real>
-  ALATE_KERNEL static Real evaluate(Real x) {
+  template <typename Real, typename Lookup = DirectLookup>
+  ALATE_KERNEL static Real evaluate(Real x, Lookup lookup = {}) {
     const Real magnitude = get_magnitude(x);
     const Real shifted = magnitude + kRoundingShift / 16;
     const Real center = shifted - kRoundingShift / 16;
     const Real tail =
-        evaluate_table_row(kNormalCdfTable, to_bits(shifted) % 128, magnitude - center);
+        evaluate_table_row(kNormalCdfTable, to_bits(shifted) % 128, magnitude - center, lookup);
     // Selects `tail` or 1 - `tail` without a branch, because the sign of x is unpredictable.
     return (0.5 + copy_sign(broadcast_lanes<Real>(0.5), x)) - copy_sign(tail, x);
   }
@@ -28,7 +34,7 @@ ALATE_KERNEL Real compute_tail_cdf(Real x) {
   const Real tail = evaluate_series<std::size(kNormalTailCoefficients)>(kNormalTailCoefficients,
                                                                         1 / square.high) /
                     get_magnitude(x) * kExponential(-0.5 * square.high, -0.5 * square.low);
-  return x < 0 ? tail : 1 - tail;
+  return select_lanes(x < 0, tail, 1 - tail);
 }
 
 /// Above this argument, normal_cdf rounds to 1.
@@ -40,22 +46,23 @@ struct NormalTailKernel {
 
   template <typename Real>
   ALATE_KERNEL static Real evaluate(Real x) {
-    return compute_tail_cdf<ExtendedExpKernel::evaluate<Real>>(x < kCdfSaturation ? x
-                                                                                  : kCdfSaturation);
+    return compute_tail_cdf<ExtendedExpKernel::evaluate<Real>>(
+        select_lanes(x < kCdfSaturation, x, kCdfSaturation));
   }
 };
 
 /// Evaluates a table that has eight rows per binade, the first of which starts at `origin`.
-template <typename Real>
-ALATE_KERNEL Real evaluate_binade_table(const double (*table)[11], double origin, Real x) {
+template <typename Real, typename Lookup = DirectLookup>
+ALATE_KERNEL Real evaluate_binade_table(const auto& table, double origin, Real x,
+                                        Lookup lookup = {}) {
   const auto interval = to_bits(x) >> 49;
   const Real center = from_bits(interval << 49 | uint64_t{1} << 48);
-  return evaluate_table_row(table, interval - (to_bits(origin) >> 49), x - center);
+  return evaluate_table_row(table, interval - (to_bits(origin) >> 49), x - center, lookup);
 }
 
 template <typename Real>
 ALATE_KERNEL Real get_tail_probability(Real probability) {
-  return 1 - probability < probability ? 1 - probability : probability;
+  return select_lanes(1 - probability < probability, 1 - probability, probability);
 }
 
 struct NormalQuantileKernel {
@@ -65,10 +72,10 @@ struct NormalQuantileKernel {
     return get_tail_probability(probability) >= kOrigin;
   }
 
-  template <typename Real>
-  ALATE_KERNEL static Real evaluate(Real probability) {
-    return (probability - 0.5) *
-           evaluate_binade_table(kCentralQuantileTable, kOrigin, get_tail_probability(probability));
+  template <typename Real, typename Lookup = DirectLookup>
+  ALATE_KERNEL static Real evaluate(Real probability, Lookup lookup = {}) {
+    return (probability - 0.5) * evaluate_binade_table(kCentralQuantileTable, kOrigin,
+                                                       get_tail_probability(probability), lookup);
   }
 };
 

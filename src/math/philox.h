@@ -1,6 +1,6 @@
 #pragma once
 
-#include "math/lanes.h"
+#include "math/bundles.h"
 
 namespace alate::math {
 
@@ -20,8 +20,8 @@ ALATE_KERNEL PhiloxBlock<Word> compute_philox_block(Word seed, Word stream, Word
         round == 0 ? WideProduct<Word>{} : multiply_wide(block.words[2], 0xCA5A826395121157);
     block = {{second.high ^ (block.words[1] ^ seed), second.low,
               first.high ^ (block.words[3] ^ stream), first.low}};
-    seed += 0x9E3779B97F4A7C15;
-    stream += 0xBB67AE8584CAA73B;
+    seed = seed + 0x9E3779B97F4A7C15;
+    stream = stream + 0xBB67AE8584CAA73B;
   }
   return block;
 }

@@ -34,11 +34,12 @@ ALATE_KERNEL ReducedAngle<Real> reduce_small_angle(Real x) {
 }
 
 /// Returns the sine of `angle` plus `quarter_turns` * pi / 2.
-template <typename Real>
-ALATE_KERNEL Extended<Real> compute_sine(const ReducedAngle<Real>& angle, uint64_t quarter_turns) {
+template <typename Real, typename Lookup = DirectLookup>
+ALATE_KERNEL Extended<Real> compute_sine(const ReducedAngle<Real>& angle, uint64_t quarter_turns,
+                                         Lookup lookup = {}) {
   static constexpr double kSineSeries[] = {-1.0 / 6, 1.0 / 120, -1.0 / 5040};
   static constexpr double kCosineSeries[] = {-1.0 / 2, 1.0 / 24, -1.0 / 720};
-  const auto row = load_row(kSineTable, (angle.index + 64 * quarter_turns) % 256);
+  const auto row = lookup.load_row(kSineTable, (angle.index + 64 * quarter_turns) % 256);
   const Extended<Real> sine = {row[0], row[1]};
   const Extended<Real> cosine_parts = {row[2], row[3]};
   const Real r = angle.high;
@@ -64,17 +65,17 @@ ALATE_KERNEL Real compute_tangent(const ReducedAngle<Real>& angle) {
 }
 
 struct SinKernel : SmallAngleDomain {
-  template <typename Real>
-  ALATE_KERNEL static Real evaluate(Real x) {
-    const Real sine = compute_sine(reduce_small_angle(x), 0).high;
-    return get_magnitude(x) < kTinyAngle ? x : sine;
+  template <typename Real, typename Lookup = DirectLookup>
+  ALATE_KERNEL static Real evaluate(Real x, Lookup lookup = {}) {
+    const Real sine = compute_sine(reduce_small_angle(x), 0, lookup).high;
+    return select_lanes(get_magnitude(x) < kTinyAngle, x, sine);
   }
 };
 
 struct CosKernel : SmallAngleDomain {
-  template <typename Real>
-  ALATE_KERNEL static Real evaluate(Real x) {
-    return compute_sine(reduce_small_angle(x), 1).high;
+  template <typename Real, typename Lookup = DirectLookup>
+  ALATE_KERNEL static Real evaluate(Real x, Lookup lookup = {}) {
+    return compute_sine(reduce_small_angle(x), 1, lookup).high;
   }
 };
 
@@ -82,7 +83,7 @@ struct TanKernel : SmallAngleDomain {
   template <typename Real>
   ALATE_KERNEL static Real evaluate(Real x) {
     const Real tangent = compute_tangent(reduce_small_angle(x));
-    return get_magnitude(x) < kTinyAngle ? x : tangent;
+    return select_lanes(get_magnitude(x) < kTinyAngle, x, tangent);
   }
 };
 
@@ -111,11 +112,11 @@ ALATE_KERNEL Extended<Real> compute_octant_angle(Real y, Real x) {
   }
   const Real shifted = ratio + kRoundingShift / 64;
   const Real center = shifted - kRoundingShift / 64;
-  const auto row = load_row(kAtanTable, to_bits(shifted) % 128);
+  const auto row = DirectLookup::load_row(kAtanTable, to_bits(shifted) % 128);
   const Extended<Real> base = {row[0], row[1]};
   const Extended<Real> parts = split_significand(x);
   const Real t = ((y - center * parts.high) - center * parts.low) / (x + center * y);
-  return select_lanes(
+  return select_extended(
       is_small, small_angle,
       {base.high, t + (base.low + t * (t * t) * evaluate_polynomial<3>(kSeries, t * t))});
 }
@@ -123,8 +124,9 @@ ALATE_KERNEL Extended<Real> compute_octant_angle(Real y, Real x) {
 template <typename Real>
 ALATE_KERNEL Extended<Real> compute_quadrant_angle(Real y, Real x) {
   if (are_all_true(y <= x)) return compute_octant_angle(y, x);
-  const Extended<Real> angle = compute_octant_angle(y <= x ? y : x, y <= x ? x : y);
-  return select_lanes(y <= x, angle, subtract_angles(kHalfPi, angle));
+  const Extended<Real> angle =
+      compute_octant_angle(select_lanes(y <= x, y, x), select_lanes(y <= x, x, y));
+  return select_extended(y <= x, angle, subtract_angles(kHalfPi, angle));
 }
 
 /// Returns asin(x) for |x| <= 1/2.
@@ -142,7 +144,7 @@ ALATE_KERNEL Extended<Real> compute_small_acos(Real x) {
   const Real high = split_significand(root).high;
   const Real low = (square - high * high) / (root + high);
   const Real series = evaluate_series<std::size(kAsinCoefficients)>(kAsinCoefficients, square);
-  return {2 * high, x == 1 ? Real{} : 2 * (low + root * square * series)};
+  return {2 * high, select_lanes(x == 1, Real{}, 2 * (low + root * square * series))};
 }
 
 /// Combines the formulas of `Function` for |x| <= 1/2 and for 1/2 < |x| <= 1.
@@ -154,7 +156,7 @@ struct UnitIntervalKernel {
   ALATE_KERNEL static Real evaluate(Real x) {
     const auto is_small = get_magnitude(x) <= 0.5;
     if (are_all_true(is_small)) return Function::evaluate_small(x);
-    return is_small ? Function::evaluate_small(x) : Function::evaluate_large(x);
+    return select_lanes(is_small, Function::evaluate_small(x), Function::evaluate_large(x));
   }
 };
 
@@ -172,7 +174,7 @@ struct AcosKernel : UnitIntervalKernel<AcosKernel> {
   }
   ALATE_KERNEL static auto evaluate_large(auto x) {
     const auto angle = compute_small_acos(get_magnitude(x));
-    return round_angle(select_lanes(x > 0, angle, subtract_angles(kPi, angle)));
+    return round_angle(select_extended(x > 0, angle, subtract_angles(kPi, angle)));
   }
 };
 
@@ -196,7 +198,8 @@ struct Atan2Kernel {
   ALATE_KERNEL static Real evaluate(Real y, Real x) {
     const Extended<Real> angle = compute_quadrant_angle(get_magnitude(y), get_magnitude(x));
     const auto is_negative = to_bits(x) >> 63 != 0;
-    return copy_sign(round_angle(select_lanes(is_negative, subtract_angles(kPi, angle), angle)), y);
+    return copy_sign(round_angle(select_extended(is_negative, subtract_angles(kPi, angle), angle)),
+                     y);
   }
 };
 

@@ -24,6 +24,15 @@ struct RandomBlocks {
   int64_t lane_count = 0;
 };
 
+/// The words of one generator that kRandomWord generated last for lanes that share it.
+struct RandomWords {
+  alignas(64) std::array<uint64_t, size_t{8} * kMaxLaneCount> words;
+  uint64_t seed = 0;
+  uint64_t stream = 0;
+  uint64_t first_position = 0;
+  uint64_t count = 0;
+};
+
 /// The working memory of one thread. Only the pages that a kernel uses become resident.
 struct Frame {
   Invocation* invocation = nullptr;
@@ -38,7 +47,7 @@ struct Frame {
   /// A register whose lanes machine code processes one at a time.
   uint64_t lanes[kChunkLaneCount];
   std::array<RandomBlocks, 4> random_blocks;  ///< One block for each lane
-  RandomBlocks consecutive_blocks;            ///< Of one generator
+  RandomWords random_words;
 };
 
 }  // namespace alate::simd

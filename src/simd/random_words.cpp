@@ -1,7 +1,6 @@
 #include "simd/random_words.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "math/array_functions.h"
@@ -91,32 +90,30 @@ void generate_blocks(const Step& step, RandomBlocks& blocks, int64_t count) {
   const uint64_t seed = frame.words[step.sources[0].index];
   const uint64_t stream = frame.words[step.sources[1].index];
   const uint64_t* positions = frame.words + step.sources[2].index;
-  const uint64_t first_counter = positions[0] / 4;
-  const uint64_t last_counter = positions[frame.lane_count - 1] / 4;
-  constexpr uint64_t kSpareBlockCount = 2;  // For the later draws of the last iteration.
-  if (last_counter - first_counter >= kMaxLaneCount - kSpareBlockCount) return false;
-  RandomBlocks& blocks = frame.consecutive_blocks;
-  const auto contains_block = [&](uint64_t counter) {
-    return counter - blocks.keys[2][0] < static_cast<uint64_t>(blocks.lane_count);
+  const uint64_t last_position = positions[frame.lane_count - 1];
+  RandomWords& cache = frame.random_words;
+  if (last_position - positions[0] > cache.words.size() - 4) return false;
+  const auto contains_word = [&](uint64_t position) {
+    return position - cache.first_position < cache.count;
   };
-  if (!contains_block(first_counter) || !contains_block(last_counter) ||
-      blocks.keys[0][0] != seed || blocks.keys[1][0] != stream) {
-    const bool has_later_draws = positions[1] - positions[0] > 1;
-    const auto block_count = static_cast<int64_t>(last_counter - first_counter + 1 +
-                                                  (has_later_draws ? kSpareBlockCount : 0));
-    std::fill_n(blocks.keys[0].begin(), block_count, seed);
-    std::fill_n(blocks.keys[1].begin(), block_count, stream);
-    std::iota(blocks.keys[2].begin(), blocks.keys[2].begin() + block_count, first_counter);
-    generate_blocks(step, blocks, block_count);
+  if (!contains_word(positions[0]) || !contains_word(last_position) || cache.seed != seed ||
+      cache.stream != stream) {
+    const uint64_t stride =
+        std::clamp<uint64_t>(positions[1] - positions[0], 1, cache.words.size());
+    cache.seed = seed;
+    cache.stream = stream;
+    cache.first_position = positions[0] / 4 * 4;
+    cache.count = std::min(last_position - cache.first_position + stride, cache.words.size());
+    math::get_array_functions(step.instruction_set)
+        .generate_words(seed, stream, cache.first_position, cache.words.data(), cache.count);
   }
-  const uint64_t first_position = 4 * blocks.keys[2][0];
-  const uint64_t word_count =
-      4 * std::min<uint64_t>(blocks.lane_count, last_counter + 1 - blocks.keys[2][0]);
+  const uint64_t first_position = cache.first_position;
+  const uint64_t word_count = cache.count;
   uint64_t* results = frame.words + step.destination.index;
   for (int64_t lane = 0, count = frame.lane_count; lane < count; ++lane) {
     const uint64_t offset = positions[lane] - first_position;
     if (offset >= word_count) return false;
-    results[lane] = blocks.words[offset % 4][offset / 4];
+    results[lane] = cache.words[offset];
   }
   fill_padding(results, frame.lane_count);
   return true;

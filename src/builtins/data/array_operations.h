@@ -48,13 +48,24 @@ Array build_array(Heap& heap, size_t length, auto&& initialize) {
   return Array(array);
 }
 
+/// Unlike std::fill_n, this is vectorized at -O2.
+template <typename Element>
+void fill_elements(Element* elements, size_t count, Element fill) {
+  constexpr size_t kGroupSize = 64 / sizeof(Element);
+  for (; count >= kGroupSize; count -= kGroupSize, elements += kGroupSize) {
+#pragma GCC unroll 64
+    for (size_t index = 0; index < kGroupSize; ++index) elements[index] = fill;
+  }
+  std::fill_n(elements, count, fill);
+}
+
 template <typename Array>
 Array make_filled_array(Heap& heap, size_t length, std::optional<Value> fill) {
   using Element = ElementOf<Array>;
   constexpr Value kDefault = std::same_as<Array, StringRef> ? Value::from_character(' ') : Value{};
   const Element element = unbox_element<Element>(fill.value_or(kDefault));
   return build_array<Array>(heap, length,
-                            [&](Element* data) { std::fill_n(data, length, element); });
+                            [&](Element* data) { fill_elements(data, length, element); });
 }
 
 template <typename Array>
@@ -98,8 +109,8 @@ void fill_array(Heap& heap, Array array, Value fill, OptionalIndex start, Option
   if constexpr (std::same_as<Array, VectorRef>) {
     for (size_t index = 0; index < count; ++index) heap.store_slot(array, offset + index, fill);
   } else {
-    std::ranges::fill(Heap::get_writable_elements(array).subspan(offset, count),
-                      unbox_element<ElementOf<Array>>(fill));
+    fill_elements(&Heap::get_writable_elements(array)[offset], count,
+                  unbox_element<ElementOf<Array>>(fill));
   }
 }
 

@@ -12,6 +12,7 @@ const math::MatrixFunctions& kFunctions =
 
 /// The indexes of a pair (start . end).
 struct IndexRange {
+  IndexRange(size_t start, size_t end) : start(start), end(end) {}
   explicit IndexRange(Value pair) {
     if (!pair.is_pair()) throw_type_error("a pair of indexes", pair);
     start = convert_argument<size_t>(get_car(pair));
@@ -101,6 +102,33 @@ Value factor_panel(Heap& heap, VectorRef matrix, Value column_range) {
   return pivot_count == width ? kFalse : Value::from_fixnum(columns.start + pivot_count);
 }
 
+VectorRef copy_columns(Heap& heap, VectorRef matrix, Value column_range) {
+  const IndexRange columns(column_range);
+  const size_t height = matrix.get_length();
+  const std::vector<const double*> rows = select_block<const double>(matrix, {0, height}, columns);
+  std::vector<Value> results;
+  std::vector<double*> targets;
+  for (size_t column = 0; column < columns.get_size(); ++column)
+    results.push_back(build_array<F64VectorRef>(
+        heap, height, [&](double* elements) { targets.push_back(elements); }));
+  // Each strip of rows fills about one cache line of each result.
+  constexpr size_t kStripHeight = 8;
+  size_t start = 0;
+  for (; start + kStripHeight <= height; start += kStripHeight) {
+    std::array<const double*, kStripHeight> strip;
+    std::copy_n(&rows[start], kStripHeight, strip.begin());
+    for (size_t column = 0; double* target : targets) {
+#pragma GCC unroll 8
+      for (size_t row = 0; row < kStripHeight; ++row) target[start + row] = strip[row][column];
+      ++column;
+    }
+  }
+  for (; start < height; ++start) {
+    for (size_t column = 0; double* target : targets) target[start] = rows[start][column++];
+  }
+  return make_array_of_arguments<VectorRef>(heap, results);
+}
+
 constexpr Builtin kMatrixBuiltins[] = {
     {.signature = "(%matrix-block-size)",
      .summary =
@@ -114,6 +142,9 @@ constexpr Builtin kMatrixBuiltins[] = {
      .summary = "Likewise for `sign` times `factor` times its transpose. Elements above the "
                 "diagonal become unspecified.",
      .entry = invoke_builtin<add_symmetric_product>},
+    {.signature = "(%copy-matrix-columns matrix columns)",
+     .summary = "Returns a vector with an f64vector for each of `columns`.",
+     .entry = invoke_builtin<copy_columns>},
     {.signature = "(%factor-cholesky-panel! matrix columns)",
      .summary = "Factors `columns` in place, and returns the index of a pivot that is not "
                 "positive, or #f.",

@@ -7,6 +7,7 @@
 
 #include "builtins/data/array_operations.h"
 #include "codec/flat_graph.h"
+#include "math/quicksort.h"
 
 namespace alate {
 namespace {
@@ -15,9 +16,8 @@ namespace {
 constexpr size_t kMaxStepLength = size_t{1} << 16;
 
 /// Excludes NaN, which has no order, and -0.0, which an unstable sort could exchange with 0.0.
-bool is_sortable_float(Value value) {
-  return value.is_immediate_float() && !std::isnan(value.get_immediate_float()) &&
-         value != Value::encode_float(-0.0);
+bool is_sortable(double number) {
+  return !std::isnan(number) && std::bit_cast<uint64_t>(number) != std::bit_cast<uint64_t>(-0.0);
 }
 
 /// Moves the elements below the median of a sample to the front, and returns their number. It has
@@ -51,7 +51,26 @@ size_t sort_or_split(std::span<Value> range, auto is_less) {
   return range.size() / 2;
 }
 
-Value sort_numbers(Heap& heap, VectorRef vector, size_t start, size_t end) {
+size_t sort_or_split(std::span<double> range) {
+  static const math::InstructionSet instruction_set = math::detect_instruction_set();
+  if (range.size() > 2 * kMaxStepLength) return math::split_numbers(range, instruction_set);
+  math::sort_numbers(range, instruction_set);
+  return range.size();
+}
+
+Value sort_f64vector(Heap& heap, F64VectorRef vector, size_t start, size_t end) {
+  const std::span<const double> elements = select_range(vector, start, end);
+  heap.charge_fuel(elements.size());
+  if (!std::ranges::all_of(elements, [](double number) { return is_sortable(number); }))
+    return kFalse;
+  return convert_result(heap, start + sort_or_split(Heap::get_writable_elements(vector).subspan(
+                                          start, elements.size())));
+}
+
+Value sort_numbers(Heap& heap, Value sequence, size_t start, size_t end) {
+  if (F64VectorRef::matches(sequence))
+    return sort_f64vector(heap, F64VectorRef(sequence), start, end);
+  const auto vector = convert_argument<VectorRef>(sequence);
   const std::span<const Value> elements = select_range(vector, start, end);
   Heap::ensure_writable(vector);
   // Permuting immediates needs no write barrier.
@@ -61,11 +80,16 @@ Value sort_numbers(Heap& heap, VectorRef vector, size_t start, size_t end) {
     const auto is_less = [](Value x, Value y) { return x.get_fixnum() < y.get_fixnum(); };
     return convert_result(heap, start + sort_or_split(range, is_less));
   }
-  if (!std::ranges::all_of(range, is_sortable_float)) return kFalse;
-  const auto is_less = [](Value x, Value y) {
-    return x.get_immediate_float() < y.get_immediate_float();
+  const auto is_sortable_float = [](Value value) {
+    return value.is_immediate_float() && is_sortable(value.get_immediate_float());
   };
-  return convert_result(heap, start + sort_or_split(range, is_less));
+  if (!std::ranges::all_of(range, is_sortable_float)) return kFalse;
+  // Nothing collects or throws while the slots hold doubles.
+  const std::span numbers(reinterpret_cast<double*>(range.data()), range.size());
+  for (Value& slot : range) slot = std::bit_cast<Value>(slot.get_immediate_float());
+  const size_t boundary = sort_or_split(numbers);
+  for (Value& slot : range) slot = Value::encode_float(std::bit_cast<double>(slot));
+  return convert_result(heap, start + boundary);
 }
 
 size_t count_nans(Value root) {

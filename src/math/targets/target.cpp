@@ -20,4 +20,8 @@ const MatrixFunctions& get_matrix_functions(InstructionSet instruction_set) {
   return get_target(instruction_set).matrix_functions;
 }
 
+const SortFunctions& get_sort_functions(InstructionSet instruction_set) {
+  return get_target(instruction_set).sort_functions;
+}
+
 }  // namespace alate::math

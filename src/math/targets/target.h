@@ -2,6 +2,7 @@
 
 #include "math/array_kernels.h"
 #include "math/matrix_kernels.h"
+#include "math/sort_kernels.h"
 
 namespace alate::math {
 
@@ -9,11 +10,13 @@ namespace alate::math {
 struct Target {
   template <InstructionSet kSet>
   static consteval Target instantiate() {
-    return {ArrayKernels<kSet>::kFunctions, MatrixKernels<kSet>::kFunctions};
+    return {ArrayKernels<kSet>::kFunctions, MatrixKernels<kSet>::kFunctions,
+            SortKernels<kSet>::kFunctions};
   }
 
   ArrayFunctions array_functions;
   MatrixFunctions matrix_functions;
+  SortFunctions sort_functions;
 };
 
 extern const Target kAvx2Target;

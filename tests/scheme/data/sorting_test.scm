@@ -107,3 +107,11 @@
   (check-equal (sort (append nans '(2.0 1.0))
                      (lambda (left right) (or (< left right) (and (nan? right) (not (nan? left))))))
                (append '(1.0 2.0) nans)))
+
+;; Floats by `<` take a vectorized path, which long sequences enter in several steps.
+(let* ((generator (make-rng 2))
+       (numbers (f64vector-tabulate (lambda (index) (rng-normal! generator)) 300000))
+       (expected (sort numbers (lambda (left right) (< left right)))))
+  (check-equal (sort numbers <) expected)
+  (check-equal (sort (f64vector->vector numbers) <) (f64vector->vector expected)))
+(check-equal (sort (f64vector 0.0 1e300 -0.0 -inf.0) <) (f64vector -inf.0 0.0 -0.0 1e300))

@@ -81,3 +81,26 @@
 (check-error-message
  (cholesky (tabulate-matrix 90 90 (lambda (row column) (if (= row column) (- 70 row) 0))))
  "pivot 70 is")
+
+;; `mean` and `variance` have the bits of a compensated sum from left to right.
+(define (sum-in-order terms)
+  (let loop ((terms terms) (sum 0.0) (correction 0.0))
+    (if (null? terms)
+        (if (finite? sum) (+ sum correction) sum)
+        (let* ((next (+ sum (car terms))) (rounded (- next sum)))
+          (loop (cdr terms)
+                next
+                (+ correction (+ (- sum (- next rounded)) (- (car terms) rounded))))))))
+(let ((generator (make-rng 5)))
+  (do ((trial 0 (+ trial 1))) ((= trial 1500))
+    (let* ((scale (vector-ref #(1.0 1.0 1e-310 1e290) (modulo trial 4)))
+           (draws (list-tabulate (+ 2 (rng-integer! generator 200))
+                                 (lambda (index)
+                                   (* scale (rng-normal! generator)
+                                      (expt 2.0 (rng-integer! generator (+ 1 (modulo trial 59))))))))
+           (terms (if (zero? (modulo trial 3)) (append draws (map - (cdr draws))) draws))
+           (expected (/ (sum-in-order terms) (length terms))))
+      (check-equal (mean terms) expected)
+      (check-equal (variance terms)
+                   (/ (sum-in-order (map (lambda (term) (square (- term expected))) terms))
+                      (- (length terms) 1))))))

@@ -126,16 +126,26 @@ TEST_P(ArrayFunctionsTest, BlocksMatchTheReferenceImplementation) {
   }
 }
 
-TEST_P(ArrayFunctionsTest, UniformsContinueAGeneratorAtAnyPosition) {
-  for (const uint64_t position : {0UL, 1UL, 2UL, 3UL, 1001UL, UINT64_MAX - 9}) {
+TEST_P(ArrayFunctionsTest, WordsContinueAGeneratorAtAnyBlock) {
+  for (const uint64_t position : {0UL, 4UL, 1000UL, UINT64_MAX - 11}) {
     for (size_t count = 0; count < 140; ++count) {
-      std::vector<double> uniforms(count);
-      functions_.generate_uniforms(5, 6, position, uniforms.data(), count);
+      std::vector<uint64_t> words((count + 31) / 32 * 32);
+      functions_.generate_words(5, 6, position, words.data(), count);
       RandomGenerator generator({5, 6, position});
-      for (const double uniform : uniforms) {
-        ASSERT_EQ(uniform, static_cast<double>(generator.draw_word() >> 11 | 1) * 0x1p-53);
-      }
+      for (size_t index = 0; index < count; ++index) ASSERT_EQ(words[index], generator.draw_word());
     }
+  }
+}
+
+TEST_P(ArrayFunctionsTest, SumsKeepTheRoundingErrorsAndExcludePadding) {
+  for (int count = 1; count < 40; ++count) {
+    std::vector<double> terms(count, 3.0);
+    EXPECT_EQ(functions_.sum_squared_deviations(terms.data(), count, 1.0).high, 4.0 * count);
+    terms.insert(terms.begin(), 0x1p60);
+    terms.push_back(-0x1p60);
+    const SumEstimate sum = functions_.sum_elements(terms.data(), terms.size());
+    EXPECT_EQ(sum.high + sum.low, 3.0 * count);
+    EXPECT_GE(sum.magnitude, 0x1p60);
   }
 }
 
