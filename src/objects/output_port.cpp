@@ -72,6 +72,12 @@ FileOutputPort::~FileOutputPort() {
   if (file_ != nullptr) std::fclose(file_);
 }
 
+bool FileOutputPort::append_single_byte(char byte) {
+  if (!is_open()) return false;
+  if (putc_unlocked(byte, file_) == EOF) throw_system_error("write to");
+  return true;
+}
+
 void FileOutputPort::append(const Heap&, ByteView bytes) {
   if (fwrite_unlocked(bytes.data(), 1, bytes.size(), file_) != bytes.size())
     throw_system_error("write to");

@@ -10,6 +10,9 @@ class OutputPort : public Port {
  public:
   /// The same as OperationKind::kWriteBytes. `heap` supplies the writer's memory limit.
   void write_bytes(const Heap& heap, ByteView bytes);
+  /// Returns false if `byte` needs write_bytes. Takes no lock, so the port must be a PrivatePort or
+  /// locked by the caller.
+  virtual bool append_single_byte(char /*byte*/) { return false; }
 
  protected:
   using Port::Port;
@@ -31,9 +34,7 @@ class MemoryOutputPort final : public OutputPort {
   void save_state(ByteWriter& state) const override;
   void load_state(ByteReader& state) override;
 
-  /// Appends `byte` if the port is open and its buffer need not grow. Takes no lock, so the port
-  /// must be a PrivatePort.
-  bool append_single_byte(char byte) {
+  bool append_single_byte(char byte) override {
     if (!is_open() || output_.size() == output_.capacity()) return false;
     output_.push_back(byte);
     return true;
@@ -53,6 +54,8 @@ class FileOutputPort final : public OutputPort {
   /// Creates or truncates `path`. Throws a file error.
   static FileOutputPort& open(const std::string& path, bool is_binary);
   ~FileOutputPort() override;
+
+  bool append_single_byte(char byte) override;
 
  private:
   FileOutputPort(std::FILE* file, std::string_view path, bool is_binary)

@@ -3,6 +3,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/adaptive_mutex.h"
 #include "objects/bound_object.h"
 
 namespace alate {
@@ -14,6 +15,9 @@ class Port : public BoundObject {
   /// `reservation` is destroyed when the port is closed or collected. Call it before any operation.
   void set_reservation(std::shared_ptr<void> reservation) { reservation_ = std::move(reservation); }
   size_t get_memory_size() const final { return BoundObject::get_memory_size() + buffer_size_; }
+
+  /// For the operations on single bytes.
+  AdaptiveMutex& get_mutex() { return mutex_; }
 
   /// For a PrivatePort, which no other thread uses.
   virtual void save_state(ByteWriter& state) const { state.write_byte(is_open_); }
@@ -46,7 +50,7 @@ class Port : public BoundObject {
   /// Throws a file error for `errno`, such as "cannot write to NAME: No space left on device".
   [[noreturn]] void throw_system_error(std::string_view action) const;
 
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
 
  private:
   bool is_open_ = true;

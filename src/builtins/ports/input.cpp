@@ -10,9 +10,15 @@ using enum PortMode;
 
 template <OperationKind kKind, PortMode kMode>
 Value read_from_port(CallContext& call, std::optional<Value> port) {
-  if (Port* private_port = find_private_port(port, BoundObject::kInput, kMode)) {
-    const Value element = static_cast<InputPort*>(private_port)->read_single_byte(kKind);
-    if (element != kAbsent) return element;
+  Value element;
+  const auto read_byte = [&](Port& target) {
+    element = static_cast<InputPort&>(target).read_single_byte(kKind);
+    return element != kAbsent;
+  };
+  if ((kKind == kReadElement || kKind == kPeekElement) &&
+      try_transfer(port ? *port : get_current_port(call, StandardStream::kInput),
+                   BoundObject::kInput, kMode, read_byte)) {
+    return element;
   }
   call.get_heap().charge_fuel(16);
   return perform_operation(call, get_input_port(call, port, kMode), {kKind});

@@ -1,5 +1,3 @@
-#include <typeinfo>
-
 #include "builtins/data/array_operations.h"
 #include "builtins/ports/port_arguments.h"
 #include "data/printer.h"
@@ -25,15 +23,15 @@ Value write_newline(CallContext& call, PortArgument port) { return write_text(ca
 
 /// Returns false if `byte` needs the general path.
 template <PortMode kMode>
-bool append_to_private_port(PortArgument port, char byte) {
-  Port* private_port = find_private_port(port, BoundObject::kOutput, kMode);
-  return private_port && typeid(*private_port) == typeid(MemoryOutputPort) &&
-         static_cast<MemoryOutputPort*>(private_port)->append_single_byte(byte);
+bool try_append_byte(CallContext& call, PortArgument port, char byte) {
+  return try_transfer(
+      port ? *port : get_current_port(call, StandardStream::kOutput), BoundObject::kOutput, kMode,
+      [byte](Port& target) { return static_cast<OutputPort&>(target).append_single_byte(byte); });
 }
 
 Value write_character(CallContext& call, char32_t character, PortArgument port) {
   if (character < 0x80 &&
-      append_to_private_port<PortMode::kTextual>(port, static_cast<char>(character))) {
+      try_append_byte<PortMode::kTextual>(call, port, static_cast<char>(character))) {
     return kUnspecified;
   }
   return write_text(call, port, encode_utf8({&character, 1}));
@@ -50,7 +48,7 @@ Value write_byte(CallContext& call, Value byte, PortArgument port) {
     throw_type_error("an exact integer in [0, 255]", byte);
   }
   const auto element = static_cast<char>(byte.get_fixnum());
-  if (append_to_private_port<PortMode::kBinary>(port, element)) return kUnspecified;
+  if (try_append_byte<PortMode::kBinary>(call, port, element)) return kUnspecified;
   return write_to_port(call, get_output_port(call, port, PortMode::kBinary), {&element, 1});
 }
 

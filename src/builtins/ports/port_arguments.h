@@ -16,14 +16,23 @@ inline bool is_port(Value value) {
 /// The Port or Proxy of `port`. Throws a type error unless is_port(port).
 BoundObject& get_port(Heap& heap, Value port);
 
-/// The Port of `port`, if that is a PrivatePort with `direction` and `mode`; otherwise nullptr. Its
-/// operations need neither a lock nor a task's permission for effects.
-inline Port* find_private_port(std::optional<Value> port, BoundObject::Flag direction,
-                               PortMode mode) {
-  Port* found = port && PrivatePort::matches(*port) ? PrivatePort(*port).find_port() : nullptr;
-  const bool is_match = found && found->has_flag(direction) &&
-                        found->has_flag(BoundObject::kBinary) == (mode == PortMode::kBinary);
-  return is_match ? found : nullptr;
+/// The fast path for single bytes. Returns `transfer(Port&)`, or false if `port` needs the general
+/// path. A PrivatePort needs neither a lock nor a task's permission for effects.
+[[gnu::always_inline]] inline bool try_transfer(Value port, BoundObject::Flag direction,
+                                                PortMode mode, auto transfer) {
+  const auto is_match = [&](const BoundObject& object) {
+    return object.has_flag(direction) &&
+           object.has_flag(BoundObject::kBinary) == (mode == PortMode::kBinary);
+  };
+  if (PrivatePort::matches(port)) {
+    Port* found = PrivatePort(port).find_port();
+    return found && is_match(*found) && transfer(*found);
+  }
+  if (!has_type(port, ObjectType::kPort)) return false;
+  BoundObject& object = BoundObject::from_value(port);
+  if (!is_match(object) || !can_access_directly(object)) return false;
+  const std::lock_guard lock(static_cast<Port&>(object).get_mutex());
+  return transfer(static_cast<Port&>(object));
 }
 
 /// The value of `current-input-port`, `current-output-port` or `current-error-port`.

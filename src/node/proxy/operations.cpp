@@ -27,9 +27,13 @@ uint64_t get_current_creator() {
   return owner.is_task() ? hash_value(owner) | 1 : 0;
 }
 
+bool has_effect_permission(const BoundObject& object) {
+  return get_current_owner().may_cause_effects() || object.creator == get_current_creator();
+}
+
 bool may_change(const BoundObject& object) {
-  return get_current_owner().may_cause_effects() || object.creator == get_current_creator() ||
-         object.has_flag(BoundObject::kConsole) || acquire_effect_permission();
+  return has_effect_permission(object) || object.has_flag(BoundObject::kConsole) ||
+         acquire_effect_permission();
 }
 
 void send_single_request(BoundObject& proxy, ByteView details, const Payload& payload,
@@ -79,6 +83,11 @@ BoundObject& redirect_log_port(BoundObject& port) {
 }
 
 }  // namespace
+
+bool can_access_directly(const BoundObject& port) {
+  return !port.is_proxy() && !port.has_flag(BoundObject::kConsole) && has_effect_permission(port) &&
+         !has_started_request();
+}
 
 Value wait_until_ready(CallContext& call, BoundObject& object) {
   const auto start = [&](RequestToken token) { wake_when_ready(object, token); };

@@ -32,4 +32,7 @@ BoundObject& get_console_port(StandardStream stream);
 /// Records that the running process made `object`, and returns its Value.
 Value adopt_object(BoundObject& object);
 
+/// Whether the running process may read or write `port` with nothing but its lock.
+bool can_access_directly(const BoundObject& port);
+
 }  // namespace alate
