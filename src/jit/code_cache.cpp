@@ -6,6 +6,8 @@
 #include <cstring>
 
 #include "jit/runtime.h"
+#include "loops/loop_site.h"
+#include "vm/machine_layout.h"
 
 namespace alate::jit {
 namespace {
@@ -14,6 +16,9 @@ constexpr size_t kCellSize = 16;
 constexpr uint8_t kJumpOpcode = 0xE9;
 /// `mov eax, imm32` has the size of a jump, and only writes a scratch register.
 constexpr uint8_t kLoadEaxOpcode = 0xB8;
+// The second bytes of two conditional jumps. Decrementing the fuel never overflows.
+constexpr uint8_t kJumpIfLessOpcode = 0x8C;
+constexpr uint8_t kJumpIfNoOverflowOpcode = 0x81;
 
 }  // namespace
 
@@ -106,10 +111,6 @@ Stub& CodeCache::emit_stub(Stub new_stub, std::optional<Condition> condition) {
   Stub& stub = stubs_.emplace_back(std::move(new_stub));
   account_metadata(sizeof(Stub) + stub.context.slots.size() * sizeof(Slot));
   const asmjit::Imm cold_address(cold_.get_address());
-  if (stub.kind == Stub::Kind::kCall) cold_.pop(address_return_link());
-  cold_.load_address(x86::rax, &stub);
-  cold_.jmp(routines_.handle_stub);
-
   hot_.align_displacement(condition ? 2 : 1);
   if (condition) {
     hot_.long_().j(*condition, cold_address);
@@ -119,7 +120,39 @@ Stub& CodeCache::emit_stub(Stub new_stub, std::optional<Condition> condition) {
     hot_.long_().jmp(cold_address);
   }
   stub.jump_end = hot_.get_address();
+
+  if (stub.loop != nullptr) {
+    loop_heads_.emplace(stub.loop, &stub);
+    patch_loop_head(stub, stub.loop->is_armed());
+    emit_countdown(stub);
+  }
+  if (stub.kind == Stub::Kind::kCall) cold_.pop(address_return_link());
+  cold_.load_address(x86::rax, &stub);
+  cold_.jmp(routines_.handle_stub);
   return stub;
+}
+
+void CodeCache::emit_countdown(const Stub& stub) {
+  const asmjit::Label done = cold_.newLabel();
+  cold_.load_address(x86::rax, stub.loop);
+  cold_.cmp(x86::rax, address_machine_field(MachineLayout::kCountedSite));
+  cold_.short_().jne(done);
+  cold_.dec(address_machine_field(MachineLayout::kCountdown));
+  cold_.short_().jle(done);
+  cold_.test(kFuel, kFuel);
+  cold_.jns(asmjit::Imm(stub.jump_end));
+  cold_.bind(done);
+}
+
+void CodeCache::patch_loop_head(const Stub& stub, bool is_armed) {
+  volatile uint8_t& opcode = get_writable(stub.jump_end)[-1 - int{sizeof(int32_t)}];
+  const uint8_t expected = is_armed ? kJumpIfNoOverflowOpcode : kJumpIfLessOpcode;
+  if (opcode != expected) opcode = expected;
+}
+
+void CodeCache::patch_loop_heads(const loops::LoopSite& loop) {
+  const auto [begin, end] = loop_heads_.equal_range(&loop);
+  for (auto head = begin; head != end; ++head) patch_loop_head(*head->second, loop.is_armed());
 }
 
 void CodeCache::resolve_stub(Stub& stub, const uint8_t* address) {

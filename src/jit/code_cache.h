@@ -84,6 +84,8 @@ class CodeCache {
   Stub& emit_stub(Stub stub, std::optional<Condition> condition = std::nullopt);
   /// Redirects the jump or call of `stub` to `address`.
   void resolve_stub(Stub& stub, const uint8_t* address);
+  /// Makes each head of `loop` jump to its stub always if it is armed, and otherwise only to poll.
+  void patch_loop_heads(const loops::LoopSite& loop);
 
  private:
   // The regions are hot code, cold code and constants. A private region follows them, with one
@@ -95,6 +97,8 @@ class CodeCache {
   uint8_t* get_writable(const uint8_t* address) { return writable_ + (address - executable_); }
   const uint8_t* allocate_cell(uint64_t bits);
   void disable_guards(const CodeInfo& info);
+  void emit_countdown(const Stub& stub);
+  void patch_loop_head(const Stub& stub, bool is_armed);
 
   uint8_t* writable_;
   uint8_t* executable_;
@@ -105,6 +109,8 @@ class CodeCache {
   size_t metadata_size_ = 0;
   std::unordered_map<uint64_t, const uint8_t*> constants_;
   std::deque<Stub> stubs_;
+  /// A destroyed site keeps its entry, whose code is unreachable.
+  std::unordered_multimap<const loops::LoopSite*, const Stub*> loop_heads_;
   std::deque<CodeInfo> infos_;
   std::unordered_map<const Code*, CodeInfo*> live_infos_;
 };

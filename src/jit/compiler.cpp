@@ -177,11 +177,7 @@ void Compiler::compile_loop_head() {
   if (is_finished_) return;
   code.dec(kFuel);
   loops::LoopSite* loop = loops::find_site(scope_->get_code(), index_);
-  if (loop != nullptr) {
-    code.load_address(rax, &loop->get_fuel_threshold());
-    code.cmp(kFuel, x86::qword_ptr(rax));
-  }
-  emit_poll(Condition::kL).loop = loop;
+  emit_poll(Condition::kL, loop);
   if (!is_peeled && loop != nullptr && loop->is_armed() &&
       get_instruction().get_opcode() == Opcode::kLoop) {
     // A vectorized loop may never need its scalar body.
@@ -195,8 +191,10 @@ Stub& Compiler::emit_stub(Stub::Kind kind, std::optional<Condition> condition, i
   return cache.emit_stub({kind, attempt, {scope_, index, state.get_slots()}}, condition);
 }
 
-Stub& Compiler::emit_poll(Condition condition) {
-  Stub& stub = emit_stub(Stub::Kind::kPoll, condition, index_);
+Stub& Compiler::emit_poll(Condition condition, loops::LoopSite* loop) {
+  Stub& stub = cache.emit_stub(
+      {.kind = Stub::Kind::kPoll, .context = {scope_, index_, state.get_slots()}, .loop = loop},
+      condition);
   stub.target = stub.jump_end;
   return stub;
 }

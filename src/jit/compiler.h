@@ -116,7 +116,7 @@ class Compiler {
   void release_dead_slots(int index);
   bool is_trivial_instruction();
   void merge_paths(Block& block, size_t precise_count);
-  Stub& emit_poll(Condition condition);
+  Stub& emit_poll(Condition condition, loops::LoopSite* loop = nullptr);
   Stub& emit_stub(Stub::Kind kind, std::optional<Condition> condition, int index, int attempt = 0);
 
   Scope* scope_;

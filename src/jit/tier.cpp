@@ -132,6 +132,11 @@ class Tier final : public NativeTier {
     return {stub.target};
   }
 
+  void patch_loop_heads(const loops::LoopSite& loop) {
+    const std::lock_guard lock(mutex_);
+    if (cache_ != nullptr) cache_->patch_loop_heads(loop);
+  }
+
   void forget_code(const Code& code) {
     const std::lock_guard lock(mutex_);
     if (cache_ == nullptr) return;
@@ -260,13 +265,18 @@ StubResult handle_stub(Machine& machine, Stub& stub, Value* slots, SavedRegister
   if (stack.frame > stack.limit) return {nullptr, NativeTier::Exit::kPoll};
   const auto position = std::pair(stack.frame, stack.pc);
   const bool is_due = stub.loop == nullptr || machine.get_heap().registers.fuel < 0;
-  if (is_due) loops::sample_loops(machine);
+  if (is_due)
+    loops::sample_loops(machine, [](const loops::LoopSite& loop) { tier->patch_loop_heads(loop); });
   if (is_due && machine.poll()) {
     static_cast<void>(machine.yield_and_retry());
     return {nullptr, NativeTier::Exit::kSignal};
   }
   // The poll may have moved the callers to the heap, or raised an error.
   if (position != std::pair(stack.frame, stack.pc)) return {nullptr, NativeTier::Exit::kResume};
+  if (!is_due && !stub.loop->is_armed()) {
+    tier->patch_loop_heads(*stub.loop);
+    return {nullptr, NativeTier::Exit::kResume};  // The stub may be in a discarded cache.
+  }
   if (stub.loop != nullptr) {
     // After a batch, the frame no longer has the constants and types of the stub's context.
     using Progress = loops::LoopSite::Progress;

@@ -208,6 +208,7 @@ CompiledLoop::Batch CompiledLoop::run_batch(CallContext& call, Value* frame) con
     batch.outcome = Outcome::kContinues;
   run_sequence(Stage::kHead, invocation, batch);
   if (batch.iteration_count < min_iteration_count_) return {Outcome::kStopped, 0, -costs.entry};
+  batch.offered_count = batch.iteration_count;
 
   if (loop_.private_word_count) {
     thread_local Words buffer;

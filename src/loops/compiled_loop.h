@@ -21,6 +21,7 @@ class CompiledLoop final : public NodeObject {
     int64_t iteration_count = 0;
     double gain = 0;  ///< By the cost model, as is the next.
     double scalar_time = 0;
+    int64_t offered_count = 0;  ///< The iteration count if no check had failed.
   };
 
   /// Throws Unsupported, also if the loop would be no faster than in the scalar tier.

@@ -8,6 +8,7 @@
 #include "loops/callbacks.h"
 #include "loops/compiled_loop.h"
 #include "loops/natural_loops.h"
+#include "loops/scalar_trial.h"
 #include "loops/settings.h"
 #include "value/symbol.h"
 #include "vm/machine.h"
@@ -34,6 +35,9 @@ constexpr int64_t kMaxBackoffSampleCount = 1 << 14;
 
 /// A batch is slow if it takes this many times the estimate for the scalar tier.
 constexpr double kSlowFactor = 1.25;
+/// Below this, it needs no trial.
+constexpr double kFastFactor = 0.3;
+constexpr int64_t kMaxSlowCount = 6;
 
 // In nanoseconds.
 constexpr int64_t kInitialCredit = 5'000;
@@ -42,10 +46,16 @@ constexpr int64_t kMaxDebt = 2'000'000;
 /// A new loop may need several compilations before it has seen all of its paths.
 constexpr int64_t kMaxInitialDebt = 30'000'000;
 constexpr int64_t kInitialCompilationCount = 10;
+/// A loop with fewer iterations and less gain per entry must repay each compilation before the
+/// next.
+constexpr int64_t kMinLongIterationCount = 32;
+constexpr double kMinLongGain = 1'000;
 /// The cost model understates the gain of a batch by about this factor.
 constexpr int64_t kGainFactor = 2;
 /// So fruitless compilation takes at most 2% of a loop's time.
 constexpr int64_t kRepaymentPerSample = 1'000;
+/// So attempts to compile an unsupported loop take at most 0.2% of its time.
+constexpr int64_t kRetryCostPerSample = 100;
 
 /// Without a locked instruction: a lost update only shifts a heuristic.
 int64_t add_approximately(std::atomic<int64_t>& counter, int64_t amount) {
@@ -78,12 +88,12 @@ const char* describe_loss(Outcome outcome) {
 }  // namespace
 
 LoopSite::LoopSite(const Code& code, int head)
-    : fuel_threshold_(get_settings().is_eager ? INT64_MAX : 0),
+    : is_armed_(get_settings().is_eager),
       description_(get_settings().logs_decisions ? describe_site(code.get_definition(), head) : ""),
       head_(head),
       members_(find_loop_members(code, head)) {}
 
-bool LoopSite::record_sample(bool is_waiting) {
+bool LoopSite::record_sample(bool is_waiting, void (*on_armed)(const LoopSite&)) {
   const int64_t sample_count = add_approximately(sample_count_, 1);
   if (debt_.load(kRelaxed) > 0 && add_approximately(debt_, -kRepaymentPerSample) > kMaxDebt)
     return false;
@@ -95,13 +105,16 @@ bool LoopSite::record_sample(bool is_waiting) {
   slow_count_.store(1, kRelaxed);
   failure_count_.store(0, kRelaxed);
   credit_.store(kInitialCredit, kRelaxed);
-  fuel_threshold_.store(INT64_MAX, kRelaxed);
-
+  trial_delay_.store(0, kRelaxed);
+  is_armed_.store(true, kRelaxed);
+  on_armed(*this);
   return true;
 }
 
 LoopSite::Progress LoopSite::run_batches(Machine& machine) {
   Progress progress = Progress::kNone;
+  const LoopCountdown& countdown = machine.get_loop_countdown();
+  if (countdown.site == this && !finish_trial(machine)) return progress;
   while (is_armed()) {
     CompiledLoop::Batch batch{Outcome::kMismatch, 0, -kEntryCost};
     const CompiledLoop* variant = nullptr;
@@ -117,9 +130,10 @@ LoopSite::Progress LoopSite::run_batches(Machine& machine) {
     if (batch.iteration_count > 0) progress = Progress::kNeedsScalar;
     const bool has_failed =
         batch.outcome == Outcome::kMismatch || batch.outcome == Outcome::kFailed;
-    if (has_failed && !take_cache_miss() && adapt_variants(machine, variant)) continue;
+    if (has_failed && !take_cache_miss() && adapt_variants(machine, variant, batch.offered_count))
+      continue;
     record_gain(batch.gain, describe_loss(batch.outcome));
-    if (batch.outcome != Outcome::kContinues) break;
+    if (batch.outcome != Outcome::kContinues || countdown.site == this) break;
     if (machine.get_heap().registers.fuel < 0) return Progress::kPaused;
   }
   return progress;
@@ -127,7 +141,6 @@ LoopSite::Progress LoopSite::run_batches(Machine& machine) {
 
 CompiledLoop::Batch LoopSite::run_variant(Machine& machine, const CompiledLoop& variant) {
   constexpr uint32_t kTimingInterval = 64;
-  constexpr int64_t kMaxSlowCount = 8;
   thread_local constinit uint32_t batch_count = 0;
   Value* const frame = machine.get_stack().frame;
   if (++batch_count % kTimingInterval != 0 && slow_count_.load(kRelaxed) == 0)
@@ -137,16 +150,41 @@ CompiledLoop::Batch LoopSite::run_variant(Machine& machine, const CompiledLoop& 
   CompiledLoop::Batch batch = variant.run_batch(machine, frame);
   const std::chrono::duration<double, std::nano> duration = Clock::now() - start;
   const Costs& costs = variant.get_lowered_loop().costs;
-  if (batch.iteration_count == 0) return batch;
-  if (duration.count() < batch.scalar_time * kSlowFactor + 2 * costs.entry) {
+  if (batch.iteration_count == 0 || get_settings().is_eager) return batch;
+  if (duration.count() < batch.scalar_time * kFastFactor) {
     slow_count_.store(0, kRelaxed);
-  } else if (add_approximately(slow_count_, 1) > kMaxSlowCount) {
-    batch.gain = -kMaxCredit - 1;
-    batch.outcome = Outcome::kContinues;  // For describe_loss.
-  } else {
+  } else if (batch.outcome != Outcome::kContinues &&
+             duration.count() > batch.scalar_time * kSlowFactor + 2 * costs.entry) {
     batch.gain = 0;
+    record_slow_batch();  // A trial might include much time outside this loop.
+  } else if (add_approximately(trial_delay_, -1) < 0) {
+    batch.gain = std::min(batch.gain, 0.0);
+    start_trial(machine.get_loop_countdown(), this, batch.iteration_count, duration.count());
+  } else {
+    slow_count_.store(0, kRelaxed);
   }
   return batch;
+}
+
+bool LoopSite::finish_trial(Machine& machine) {
+  const std::optional<double> speedup = advance_trial(machine.get_loop_countdown());
+  if (!speedup) return false;
+  if (*speedup < 1) {
+    record_slow_batch();
+  } else {
+    // Trials then take under 1% of the time, up to a speedup of 10.
+    constexpr double kMaxTrialDelay = 16;
+    trial_delay_.store(static_cast<int64_t>(std::min(2 * (*speedup - 1), kMaxTrialDelay)),
+                       kRelaxed);
+    slow_count_.store(0, kRelaxed);
+  }
+  return true;
+}
+
+void LoopSite::record_slow_batch() {
+  if (add_approximately(slow_count_, 1) <= kMaxSlowCount) return;
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && is_armed())
+    disarm_loop(describe_loss(Outcome::kContinues));
 }
 
 bool LoopSite::is_warming_up() {
@@ -161,14 +199,18 @@ bool LoopSite::is_warming_up() {
   return true;
 }
 
-bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_variant) {
+bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_variant,
+                              int64_t offered_count) {
   // Most failures, such as a loop's early exits, show nothing new.
   constexpr int64_t kAlwaysProfiledCount = 4;
   constexpr int64_t kRejectedFailureCount = 32;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return false;
-  const int64_t max_debt =
-      compilation_count_ > kInitialCompilationCount ? kMaxDebt : kMaxInitialDebt;
+  int64_t max_debt = compilation_count_ > kInitialCompilationCount ? kMaxDebt : kMaxInitialDebt;
+  if (failed_variant != nullptr && offered_count < kMinLongIterationCount &&
+      failed_variant->get_lowered_loop().costs.estimate_gain(offered_count) < kMinLongGain) {
+    max_debt = 0;
+  }
   const int64_t failure_count = add_approximately(failure_count_, 1);
   if ((failure_count > kAlwaysProfiledCount && !std::has_single_bit<uint64_t>(failure_count)) ||
       (debt_.load(kRelaxed) > max_debt && !get_settings().is_eager)) {
@@ -191,6 +233,7 @@ bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_varia
   ++compilation_count_;
   const std::chrono::nanoseconds duration = get_thread_cpu_time() - start;
   add_debt(duration.count());
+  if (!is_armed()) add_approximately(arming_sample_count_, duration.count() / kRetryCostPerSample);
   if (has_compiled) log_decision(fmt::format("compiled in {} us", duration.count() / 1000));
   if (duration > kMaxUnpolledDuration) machine.request_poll();
   return has_compiled;
@@ -241,7 +284,7 @@ void LoopSite::record_gain(double gain, const char* obstacle) {
 }
 
 void LoopSite::disarm_loop(std::string obstacle) {
-  fuel_threshold_.store(0, kRelaxed);
+  is_armed_.store(false, kRelaxed);
   const int64_t backoff = std::clamp(4 * backoff_sample_count_.load(kRelaxed),
                                      kMinBackoffSampleCount, kMaxBackoffSampleCount);
   backoff_sample_count_.store(backoff, kRelaxed);

@@ -19,14 +19,12 @@ namespace alate::loops {
 ///
 /// A loop is *armed* once polls have found it on the stack. Native code then calls run_batches at
 /// its head. It is disarmed, for an exponentially growing time, if it cannot be compiled or if its
-/// batches cost more than they save.
+/// batches cost more than they save, by the cost model or in trials (scalar_trial.h).
 class LoopSite {
  public:
   LoopSite(const Code& code, int head);
 
-  /// Native code leaves the loop head for its poll stub when the fuel is below this word.
-  const std::atomic<int64_t>& get_fuel_threshold() const { return fuel_threshold_; }
-  bool is_armed() const { return fuel_threshold_.load(std::memory_order_relaxed) != 0; }
+  bool is_armed() const { return is_armed_.load(std::memory_order_relaxed); }
 
   enum class Progress : uint8_t {
     kNone,         ///< The frame is unchanged.
@@ -39,7 +37,7 @@ class LoopSite {
   bool contains_instruction(size_t index) const { return members_[index]; }
   /// Records that a poll found the loop running. Returns whether the loops inside it should wait
   /// for it to be compiled, which they then pass as `is_waiting`.
-  bool record_sample(bool is_waiting);
+  bool record_sample(bool is_waiting, void (*on_armed)(const LoopSite&));
 
   /// For the node collector.
   void mark_variants() const;
@@ -52,23 +50,27 @@ class LoopSite {
   static constexpr size_t kMaxVariantCount = 16;
 
   CompiledLoop::Batch run_variant(Machine& machine, const CompiledLoop& variant);
+  /// Returns false until the running scalar trial has ended.
+  bool finish_trial(Machine& machine);
+  void record_slow_batch();
   bool is_warming_up();
   /// Profiles the next iteration, and compiles again if it shows something new. `failed_variant` is
   /// null if none matched. Returns whether it compiled.
-  bool adapt_variants(Machine& machine, const CompiledLoop* failed_variant);
+  bool adapt_variants(Machine& machine, const CompiledLoop* failed_variant, int64_t offered_count);
   bool compile_variant(Machine& machine, const CompiledLoop* base, bool is_mismatch);
   void add_debt(int64_t amount);
   void record_gain(double gain, const char* obstacle);
   void disarm_loop(std::string obstacle);
   void log_decision(std::string_view text) const;
 
-  /// On a cache line of its own, because each iteration in each thread reads it.
-  alignas(64) std::atomic<int64_t> fuel_threshold_ = 0;
-  alignas(64) std::atomic<int64_t> sample_count_ = 0;
+  std::atomic<bool> is_armed_;
+  std::atomic<int64_t> sample_count_ = 0;
   std::atomic<int64_t> arming_sample_count_ = 1;
   std::atomic<int64_t> backoff_sample_count_ = 0;
   std::atomic<int64_t> warm_up_count_ = 0;
-  std::atomic<int64_t> slow_count_ = 0;     ///< Of consecutive batches.
+  /// Of consecutive batches. Each batch is timed unless it is 0.
+  std::atomic<int64_t> slow_count_ = 0;
+  std::atomic<int64_t> trial_delay_ = 0;    ///< In timed batches.
   std::atomic<int64_t> failure_count_ = 0;  ///< Since the last compilation.
   /// In nanoseconds: what batches have recently saved, and what compilation has yet to earn back.
   std::atomic<int64_t> credit_ = 0;

@@ -99,7 +99,7 @@ LoopSite* find_site(const Code& code, int head) {
   return site == sites.end() ? nullptr : &*site;
 }
 
-void sample_loops(Machine& machine) {
+void sample_loops(Machine& machine, void (*on_armed)(const LoopSite&)) {
   thread_local Clock::time_point next_sample_time;
   const Clock::time_point now = Clock::now();
   if (now < next_sample_time || !get_settings().is_enabled) return;
@@ -120,7 +120,7 @@ void sample_loops(Machine& machine) {
   });
   bool is_waiting = false;
   for (LoopSite* site : boost::adaptors::reverse(stack.sites))
-    is_waiting |= site->record_sample(is_waiting);
+    is_waiting |= site->record_sample(is_waiting, on_armed);
 }
 
 std::vector<ScalarLoop> list_scalar_loops(const Code& code) {

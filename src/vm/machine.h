@@ -105,6 +105,7 @@ class Machine final : public CallContext, private RootScanner {
 
   // For the native tier.
   Stack& get_stack() { return stack_; }
+  LoopCountdown& get_loop_countdown() { return loop_countdown_; }
   /// The work of a safepoint: collects if due, and refills the fuel. Returns whether to yield.
   bool poll();
   const std::atomic<bool>& get_interrupt_flag() const { return is_interrupted_; }
@@ -185,6 +186,7 @@ class Machine final : public CallContext, private RootScanner {
   Fiber* fiber_ = nullptr;
   std::atomic<bool> is_interrupted_ = false;
   std::vector<Value> spread_arguments_;
+  LoopCountdown loop_countdown_;
 };
 
 }  // namespace alate

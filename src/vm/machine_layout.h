@@ -27,6 +27,8 @@ struct MachineLayout {
   static constexpr size_t kParentEnd = offsetof(Machine, stack_.parent_end_);
   static constexpr size_t kRestoredWordCount = offsetof(Machine, stack_.restored_word_count_);
   static constexpr size_t kIsInterrupted = offsetof(Machine, is_interrupted_);
+  static constexpr size_t kCountedSite = offsetof(Machine, loop_countdown_.site);
+  static constexpr size_t kCountdown = offsetof(Machine, loop_countdown_.iteration_count);
 };
 
 /// The byte offsets of members of a Code from its tagged Value.

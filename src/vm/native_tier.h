@@ -6,6 +6,12 @@ namespace alate {
 
 class Machine;
 
+/// Makes native code continue past the head of the armed loop of `site`, `iteration_count` times.
+struct LoopCountdown {
+  const void* site = nullptr;
+  int64_t iteration_count = 0;
+};
+
 /// What the VM needs from the compiler to machine code. Implementations are thread-safe.
 class NativeTier {
  public:
