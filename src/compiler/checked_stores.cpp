@@ -50,9 +50,11 @@ class StoreChecker {
     return {arena_, expression.position};
   }
 
-  Variable* append_clock_load(Expression& binding) const {
+  Variable* append_clock_load(Expression& binding) {
+    if (!binding.variables.empty() && binding.variables.back() == last_clock_) return last_clock_;
     const ExpressionBuilder builder = get_builder(binding);
-    return append_binding(binding, builder.make_variable("clock"), make_read_clock_load(builder));
+    return last_clock_ = append_binding(binding, builder.make_variable("clock"),
+                                        make_read_clock_load(builder));
   }
 
   Expression* bind_clock_if_used(Variable* clock, Expression* body) const {
@@ -358,7 +360,9 @@ class StoreChecker {
     const Recomputation recomputation = extract_recomputation(arena_, *value, name);
     for (const auto& [variable, step_value, is_operand] : recomputation.steps) {
       if (is_operand) {
-        operand_reads.add_reads(append_tracked_binding(add_binding(), variable, step_value, tests));
+        // An operand uses no earlier step, so it can share the preceding clock load.
+        Expression& binding = bindings.empty() ? add_binding() : *bindings.back();
+        operand_reads.add_reads(append_tracked_binding(binding, variable, step_value, tests));
       } else {
         append_binding(add_binding(), variable, rewrite_expression(step_value, tests));
       }
@@ -416,6 +420,7 @@ class StoreChecker {
   Arena& arena_;
   const ReadDependence& graph_;
   NamedReadAnalysis named_reads_;
+  Variable* last_clock_ = nullptr;   ///< Of append_clock_load, which merges consecutive loads.
   Variable* entry_clock_ = nullptr;  ///< The clock value when the current procedure was called.
   std::unordered_map<const Node*, ReadSet> scope_;
   std::unordered_map<const void*, Variable*> shadows_;  ///< By the key of a node.
@@ -426,6 +431,7 @@ class StoreChecker {
 }  // namespace
 
 bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells) {
+  rebind_mutated_variables(arena, *root, cells);
   const ReadDependence graph(*root, cells);
   if (!graph.has_stores()) return false;
   root = StoreChecker(arena, graph, *root).rewrite_expression(root, {});

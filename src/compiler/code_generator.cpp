@@ -1,6 +1,7 @@
 #include "compiler/code_generator.h"
 
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/check.h"
 #include "compiler/assembler.h"
@@ -247,7 +248,9 @@ class LambdaGenerator {
     for (size_t index = 0; index < binding.variables.size(); ++index) {
       const Variable* variable = binding.variables[index];
       const Expression& value = *binding.operands[index];
-      registers_[variable] = push_value(value);
+      // A jump overwrites the parameters of a label, so those cannot share their registers.
+      const bool may_alias = !variable->is_assigned && !label_parameters_.contains(value.variable);
+      registers_[variable] = may_alias ? generate_operand(value) : push_value(value);
     }
     generate_expression(binding.get_body(), context);
   }
@@ -309,6 +312,7 @@ class LambdaGenerator {
       jump_targets_[binding.variables[index]] = {assembler_.make_label(), lambda};
       for (const Variable* parameter : lambda->variables)
         registers_[parameter] = allocate_register();
+      label_parameters_.insert(lambda->variables.begin(), lambda->variables.end());
     }
     const Label end = assembler_.make_label();
     generate_expression(binding.get_body(), context);
@@ -424,6 +428,7 @@ class LambdaGenerator {
   Register next_register_ = 0;
   std::unordered_map<const Variable*, Register> registers_;
   std::unordered_map<const Variable*, JumpTarget> jump_targets_;
+  std::unordered_set<const Variable*> label_parameters_;
 };
 
 }  // namespace

@@ -154,6 +154,15 @@
   (2 'conflict (letrec* ((peek (identity (lambda () old))) (old (get))) (pause) (put! (+ old 1))))
   (1 'conflict (letrec* ((store! (lambda () (put! old))) (old (or (get) (store!))))
                  (pause) (store!)))
+  ;; Through mutated data.
+  (2 'conflict (let ((sums (make-vector 2 0)))
+                 (do ((index 0 (+ index 1))) ((= index 2)) (vector-set! sums index (+ (get) index)))
+                 (pause) (put! (vector-ref sums 1))))
+  (1 'conflict (let ((old (call-get)) (table (make-hash-table)))
+                 (hash-table-update!/default table 'sum (lambda (sum) (+ sum old)) 0)
+                 (pause) (put! (hash-table-ref table 'sum))))
+  (5 5 (let ((sums (vector 0)))
+         (call-get) (vector-set! sums 0 (+ (pause) 5)) (put! (vector-ref sums 0))))
   ;; Through tests.
   (5 'conflict (call/cc (lambda (return) (when (> (get) 5) (return #f)) (pause) (put! 5))))
   (5 'conflict (call/cc (lambda (return)
