@@ -25,6 +25,8 @@ class AllocationCounter {
     byte_count_ -= byte_count;
     budget_->allocating_bytes -= byte_count;
   }
+  /// Whether the node has memory for a copy of a heap of `heap_bytes`.
+  bool has_copy_space(int64_t heap_bytes) const { return heap_bytes <= budget_->get_free_bytes(); }
   /// Call before a major collection of a heap of `heap_bytes`, and keep the result until it ends.
   /// Collections whose copies might not fit in the node's memory together run one at a time.
   std::unique_lock<std::mutex> reserve_copy_space(int64_t heap_bytes) {

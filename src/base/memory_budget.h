@@ -11,16 +11,20 @@ namespace alate {
 struct MemoryBudget {
   /// What may still be charged. The last quarter is for collections, garbage and network buffers.
   int64_t get_free_bytes() const {
-    return max_bytes / 4 * 3 - used_bytes.load(std::memory_order_relaxed);
+    return max_bytes / 4 * 3 - used_bytes.load(std::memory_order_relaxed) -
+           overhead_bytes.load(std::memory_order_relaxed);
   }
+  /// How far the reservations may exceed the free bytes.
+  int64_t get_overcommitted_bytes() const { return max_bytes / 16; }
   /// The free bytes that are not reserved, plus an eighth of the budget for payers that find it
   /// full.
   int64_t get_reserve_bytes() const {
-    const int64_t overcommitted_bytes = max_bytes / 16;
     return get_free_bytes() + max_bytes / 8 -
-           std::max<int64_t>(reserved_bytes.load(std::memory_order_relaxed) - overcommitted_bytes,
-                             0);
+           std::max<int64_t>(
+               reserved_bytes.load(std::memory_order_relaxed) - get_overcommitted_bytes(), 0);
   }
+  /// Whether every free byte is used or reserved.
+  bool is_full() const { return get_reserve_bytes() < max_bytes / 8; }
   /// The limit of a client or user that is charged for `own_bytes`: `usable_fraction` of what the
   /// others leave. On a full node it is a fraction of what remains of the reserve, so a new payer
   /// can work and the sum over all payers is bounded.
@@ -31,8 +35,14 @@ struct MemoryBudget {
                     std::min(static_cast<int64_t>(unreserved_bytes * usable_fraction), max_limit));
   }
 
+  /// While resident memory is near the budget, freed heap chunks return their pages to the OS at
+  /// once.
+  static inline std::atomic<bool> is_memory_scarce = false;
+
   int64_t max_bytes = INT64_MAX;
   std::atomic<int64_t> used_bytes = 0;
+  std::atomic<int64_t> overhead_bytes =
+      0;  ///< An estimate for the payers' connections and buffers.
   /// What payers may still add whatever others use. See MemoryShare::update_reservation.
   std::atomic<int64_t> reserved_bytes = 0;
   std::atomic<int64_t> allocating_bytes = 0;  ///< The sum of every AllocationCounter.

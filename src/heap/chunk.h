@@ -17,7 +17,7 @@ class alignas(16) Chunk {
   struct Deleter {
     void operator()(Chunk* chunk) const {
       const size_t size = chunk->get_size();
-      size < kMappedSize ? BlockAllocator::free_block(chunk, size) : unmap_memory(chunk, size);
+      size < kMinReleasedSize ? BlockAllocator::free_block(chunk, size) : free_pages(chunk, size);
     }
   };
   using Pointer = std::unique_ptr<Chunk, Deleter>;
@@ -40,10 +40,12 @@ class alignas(16) Chunk {
   Chunk* next = nullptr;
 
  private:
+  static constexpr size_t kMinReleasedSize = size_t{32} << 10;
+
   explicit Chunk(size_t word_count) : capacity_units_(word_count / 2) {}
 
   static void* map_memory(size_t size);
-  static void unmap_memory(void* memory, size_t size);
+  static void free_pages(void* memory, size_t size);
 
   // A unit is two words.
   uint32_t used_units_ = 0;

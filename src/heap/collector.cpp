@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "heap/compactor.h"
 #include "heap/heap.h"
 
 namespace alate {
@@ -49,10 +50,25 @@ void Collector::collect(CollectionKind kind, RootScanner& roots) {
 
   if (kind == CollectionKind::kMajor) {
     PrivateHeap::free_chunks(condemned_chunks);
-    sweep_large_objects();
-    old.live_size_ = old.size_;
-    if (old.segment_use_) update_held_segments(roots);
+    finish_major_collection(roots);
   }
+}
+
+void Collector::compact_heap(RootScanner& roots) {
+  collect(CollectionKind::kMinor, roots);
+  Compactor(*heap_.old_).compact_heap([&](const std::function<Value(Value)>& map_root) {
+    replace_roots(roots, map_root);
+    if (heap_.overlay_ != nullptr)
+      heap_.overlay_->visit_applied_values([&](Value& slot) { slot = map_root(slot); });
+  });
+  finish_major_collection(roots);
+}
+
+void Collector::finish_major_collection(RootScanner& roots) {
+  PrivateHeap& old = *heap_.old_;
+  sweep_large_objects();
+  old.live_size_ = old.size_;
+  if (old.segment_use_) update_held_segments(roots);
 }
 
 void Collector::replace_roots(RootScanner& roots, const std::function<Value(Value)>& replace_root) {

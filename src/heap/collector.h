@@ -32,6 +32,8 @@ class Collector {
   friend class Heap;
 
   void collect(CollectionKind kind, RootScanner& roots);
+  /// A major collection with a Compactor. Needs no relocation and no forwarded old object.
+  void compact_heap(RootScanner& roots);
   /// Makes major collections treat pointers into `source` as pointers into its copy.
   void set_relocation(std::span<const Value> source, const Value* copy) {
     relocation_source_ = source;
@@ -56,6 +58,7 @@ class Collector {
   void wake_ephemerons(Value key);
   void process_ephemerons();
   void sweep_large_objects();
+  void finish_major_collection(RootScanner& roots);
   void replace_roots(RootScanner& roots, const std::function<Value(Value)>& replace_root);
   void update_held_segments(RootScanner& roots);
 

@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kNurseryWords = (size_t{4} << 20) / sizeof(Value);
 /// Nursery pages past this offset are returned to the OS after a collection.
 constexpr size_t kRetainedNurserySize = size_t{8} << 20;
+/// A smaller heap is copied even on a full node.
+constexpr size_t kMinReservedCopySize = size_t{1} << 20;
 
 }  // namespace
 
@@ -165,12 +167,16 @@ void Heap::collect_generations(CollectionKind kind, RootScanner& roots) {
   if (is_nursery_full && 4 * old_->live_size_ < promoted_size_) kind = CollectionKind::kMajor;
   const size_t initial_size = old_->size_;
   if (has_referrer_index() && kind == CollectionKind::kMajor) remove_referrer_index();
-  std::unique_lock<std::mutex> copy_space;
-  if (kind == CollectionKind::kMajor && initial_size > kRetainedNurserySize &&
-      allocation_counter_ != nullptr) {
-    copy_space = (*allocation_counter_)->reserve_copy_space(static_cast<int64_t>(initial_size));
+  if (kind == CollectionKind::kMinor || initial_size < kMinReservedCopySize ||
+      allocation_counter_ == nullptr) {
+    collector_.collect(kind, roots);
+  } else if ((*allocation_counter_)->has_copy_space(initial_size) || has_forwarded_old_object_ ||
+             collector_.relocation_copy_ != nullptr) {
+    const auto copy_space = (*allocation_counter_)->reserve_copy_space(initial_size);
+    collector_.collect(kind, roots);
+  } else {
+    collector_.compact_heap(roots);
   }
-  collector_.collect(kind, roots);
   if (has_referrer_index()) update_referrer_index(roots);
   if (is_nursery_full) {
     promoted_size_ = kind == CollectionKind::kMinor ? old_->size_ - initial_size

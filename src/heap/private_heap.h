@@ -48,6 +48,7 @@ class PrivateHeap {
  private:
   friend class Heap;
   friend class Collector;
+  friend class Compactor;
 
   /// As visit_shared_pointers, without the overlay.
   template <typename Visitor>

@@ -34,8 +34,10 @@ void reclaim_memory(Machine* machine) {
 
   // Each of many roots would otherwise keep its memory until its handler has had a turn.
   const MemoryShare& share = process.get_account().get_share();
+  const bool is_node_full = worker.get_runtime().owners.get_budget()->is_full();
   const bool may_handle =
-      share.get_used_bytes() < process.get_charged_bytes() + kHardPressure * share.get_limit() ||
+      share.get_used_bytes() <
+          (is_node_full ? 0 : process.get_charged_bytes()) + kHardPressure * share.get_limit() ||
       !process.owner->get_id().is_task();
   if (may_handle && process.is_root() && !process.flags.has_memory_warning) {
     process.flags.has_memory_warning = true;

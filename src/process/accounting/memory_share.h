@@ -75,10 +75,12 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
     charge_memory(byte_count - retained_bytes_.exchange(byte_count));
   }
   /// Call periodically. Records how much of the present limit is protected from others' growth,
-  /// and returns the unused part of that.
-  int64_t update_reservation() {
+  /// and returns the unused part of that, which grows by at most `max_added_bytes`.
+  int64_t update_reservation(int64_t max_added_bytes) {
     const auto used_bytes = static_cast<int64_t>(get_used_bytes());
-    const int64_t reserved_bytes = std::min<int64_t>(get_base_limit(), used_bytes / 2 * 3);
+    const int64_t reserved_bytes =
+        std::min({static_cast<int64_t>(get_base_limit()), used_bytes / 2 * 3,
+                  std::max(reserved_bytes_.load(kOrder), used_bytes) + max_added_bytes});
     reserved_bytes_.store(reserved_bytes, kOrder);
     return std::max<int64_t>(reserved_bytes - used_bytes, 0);
   }

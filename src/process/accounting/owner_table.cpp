@@ -14,6 +14,7 @@ constexpr std::chrono::minutes kKilledScopeRetention{2};
 
 /// A smaller share is not worth reading the machine's memory for.
 constexpr int64_t kMinPublishedDemand = 16 << 20;
+constexpr int64_t kOverheadBytesPerPayer = 256 << 10;
 constexpr size_t kNegligibleRetainedBytes = 256 << 10;
 
 /// Memory in the shared space counts half, because no collection copies it.
@@ -88,10 +89,19 @@ void OwnerTable::update_share_limits(Instant now) {
   const int64_t max_demand = demand < kMinPublishedDemand ? budget_->max_bytes
                                                           : machine_limit_.exchange_demand(
                                                                 demand, read_machine_memory(), now);
+  budget_->overhead_bytes =
+      std::min<int64_t>(std::ssize(shares_) * kOverheadBytesPerPayer, budget_->max_bytes / 8);
   int64_t reserved_bytes = 0;
   for (const auto& [payer, share] : shares_) {
     share->machine_limit = max_demand + get_discounted_bytes(*share);
-    reserved_bytes += share->update_reservation();
+    reserved_bytes += share->update_reservation(0);
+  }
+  // Existing reservations have priority, and the sum of all must fit in the node.
+  const int64_t max_reserved_bytes = budget_->get_free_bytes() + budget_->get_overcommitted_bytes();
+  for (const auto& [payer, share] : shares_) {
+    const int64_t max_added_bytes = std::max<int64_t>(max_reserved_bytes - reserved_bytes, 0);
+    reserved_bytes -= share->update_reservation(0);
+    reserved_bytes += share->update_reservation(max_added_bytes);
   }
   budget_->reserved_bytes = reserved_bytes;
 }

@@ -139,7 +139,9 @@ void Watchdog::add_spare_worker(WorkerSlot& slot) {
 void Watchdog::trim_if_over_budget(Instant now) {
   if (now < next_trim_time_->load()) return;
   *next_trim_time_ = now + kTrimInterval;
-  if (std::cmp_less(read_resident_bytes(), runtime_.owners.get_budget()->max_bytes / 4 * 3)) return;
+  MemoryBudget::is_memory_scarce =
+      std::cmp_greater(read_resident_bytes(), runtime_.owners.get_budget()->max_bytes / 4 * 3);
+  if (!MemoryBudget::is_memory_scarce) return;
   *next_trim_time_ = Instant::max();
   runtime_.background.submit_work(this, [now, next_time = next_trim_time_] {
     malloc_trim(0);

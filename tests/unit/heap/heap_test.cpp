@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "base/allocation_counter.h"
 #include "value/error.h"
 #include "value/symbol.h"
 
@@ -84,6 +85,41 @@ TEST_F(HeapTest, RedirectionFindsAStoreOfAnActivationThatAllocatedNothing) {
   other_heap.redirect_object(roots_[2], replacement);
   other_heap.collect(CollectionKind::kMinor, *this);
   EXPECT_EQ(load_slot(roots_[0], 50'000), replacement);
+}
+
+TEST_F(HeapTest, CompactionOnAFullNodePreservesObjectsAndFreesGarbage) {
+  constexpr int64_t kElementCount = 60'000;
+  const auto budget = std::make_shared<MemoryBudget>();
+  const auto counter = std::make_shared<AllocationCounter>(budget);
+  heap_.share_allocation_limit(counter);
+  roots_ = {heap_.make_vector(kElementCount, kFalse), kNull};
+  for (int64_t index = kElementCount; index-- > 0;) {
+    const Value key = heap_.make_pair(Value::from_fixnum(index), roots_[0]);
+    const Value value = heap_.make_pair(key, heap_.make_float(1e200));
+    heap_.store_slot(roots_[0], index, key);
+    roots_[1] = heap_.make_pair(heap_.make_object(ObjectType::kEphemeron, {key, value}), roots_[1]);
+  }
+  std::swap(roots_[0], roots_[1]);  // The ephemerons are found before their keys.
+  collect(CollectionKind::kMajor);
+  const size_t initial_size = private_heap_.get_size();
+  for (int64_t index = 0; index < kElementCount; index += 2)
+    heap_.store_slot(roots_[1], index, kAbsent);
+
+  budget->max_bytes = 0;
+  collect(CollectionKind::kMajor);
+  collect(CollectionKind::kMajor);
+  EXPECT_LT(private_heap_.get_size(), initial_size - kElementCount * 16);
+  for (int64_t index = 0; index < kElementCount; ++index, roots_[0] = get_cdr(roots_[0])) {
+    const Value key = load_slot(get_car(roots_[0]), 0);
+    const Value value = load_slot(get_car(roots_[0]), 1);
+    ASSERT_EQ(key, load_slot(roots_[1], index));
+    ASSERT_EQ(value == kAbsent, index % 2 == 0);
+    if (value == kAbsent) continue;
+    ASSERT_EQ(get_car(key), Value::from_fixnum(index));
+    ASSERT_EQ(get_cdr(key), roots_[1]);
+    ASSERT_EQ(get_car(value), key);
+    ASSERT_EQ(get_float(get_cdr(value)), 1e200);
+  }
 }
 
 TEST_F(HeapTest, MajorCollectionFreesGarbage) {

@@ -19,7 +19,7 @@ TEST(MemoryShareTest, OthersCannotPushItOverItsLimit) {
   MemoryShare runaway(budget, 3, true);
   const MemoryShare late(budget, 4, true);
   steady.charge_memory(2100);
-  steady.update_reservation();
+  steady.update_reservation(INT32_MAX);
   EXPECT_EQ(steady.get_limit(), 3200);
   EXPECT_EQ(runaway.get_limit(), 2700 / 3 * 2);
   runaway.set_retained_bytes(2700);
@@ -28,7 +28,7 @@ TEST(MemoryShareTest, OthersCannotPushItOverItsLimit) {
   EXPECT_EQ(steady.get_limit(), 3150);
   // A reservation does not grow while the node is full.
   steady.charge_memory(600);
-  steady.update_reservation();
+  steady.update_reservation(INT32_MAX);
   EXPECT_EQ(steady.get_limit(), 3150);
 }
 
