@@ -105,3 +105,15 @@ procedures, and make every store a checked one. Treating any statement that may 
 whenever the wait has a timeout. So the compiler finds the guards themselves, and the cells and variables that they use, with one summary per
 top-level procedure. The later statements go under a marker test, which is removed once the checks have been added. A test whose exiting
 branch also repeats the loop is no guard. The summaries are those at the time of compilation, and a procedure that is passed as a value has none.
+
+## Mutated data
+
+Filling a new vector from a shared one and storing it kept 1 of 200 updates. A shadow variable per vector would put clock loads into the filling loop,
+which would then stay scalar. Instead the variable is bound again after the whole statement, to a value that depends on the statement.
+
+## The interpreter's cost
+
+As the minimum of 300 runs of 20,000 iterations, the four dependent unshared rows take 22.2, 27.4, 18.4 and 27.6 ns in version 0.1.0. They took 31.4, 37.2, 30.5
+and 41.3 ns. Merging consecutive clock loads and sharing the register of an alias gave 29.8, 36.3, 29.1 and 38.5. Fusing the type test, the store and
+the jump into one handler gained under 1 ns and was not kept. Each instruction costs about 1.3 ns, and the rest is clock loads, operand moves and shadows.
+Only a second copy of the code for unshared cells would remove those, and it must switch copies when a callee sends the cell.

@@ -127,6 +127,21 @@ queued before it was stopped, behind 199 others that each promoted a nursery of 
 
 One client alone reaches 274, because its heap of half the limit is copied. Only a compacting collector would remove the rest.
 
+So one was built, for a heap whose copy does not fit. It marks in a bitmap per chunk, moves the survivors one chunk at a time, and then updates the
+pointers. The 33 Scheme tests that need no cluster passed with it forced for every major collection. Lowering the share to 3/8 was rejected, because
+working programs would fail. Peak MB with 200 clients, at a machine load of 35-80:
+
+| Change, cumulative | Lists of vectors in tasks | Linked vectors in processes | Frozen values |
+| --- | --- | --- | --- |
+| Compaction; one client alone now reaches 143 | 284, 312 | | |
+| Bounded reservations; freed chunks release their pages | 293-369 | 292, 363 | |
+| No handler for a task far over its share on a full node; dense chunks compact in place | 255, 288 | 344, 349 | 262, 263 |
+| A shorter mark stack; 256 KiB counted per payer | 219, 223 | 215, 234 | 227, 230 |
+
+The second row followed a trace with 50 MB of resident free blocks and 71 MB reserved on a full node, and gained nothing by itself. A trace per share
+then showed tasks with 4.2 MB and a share of 0.1 MB, which were probably preempted in their handlers. The first mark stack kept the rest of each vector
+while it followed a slot, so it grew with the list.
+
 The flood from 12 senders ended the receiver at `64M` because a channel's window counted encoded bytes. A sender now counts it at the
 decoded size of its message, so 12 MB are in transit instead of about 130.
 

@@ -306,7 +306,7 @@ def test_large_client_survives_while_others_fill_the_node(server):
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer multiplies resident memory")
 @pytest.mark.parametrize("name", ["allocation", "frozen values"])
-def test_many_runaway_clients_stay_near_the_limit_of_the_node(alate, name):
+def test_many_runaway_clients_stay_within_the_limit_of_the_node(alate, name):
     server = alate.start_node("server", "--max-memory", "256M")
     clients = [server.start_repl() for _ in range(120)]
     for client in clients:
@@ -323,8 +323,7 @@ def test_many_runaway_clients_stay_near_the_limit_of_the_node(alate, name):
                         (for-each (lambda (pid) (send pid 'start)) (group-members 'runaways)))))""")
     for client in clients:
         assert client.evaluate("(recv (('down _ _ reason) reason))") == "memory-limit"
-    # The executable, the connections and the threads' nurseries are charged to no payer.
-    assert read_memory_size(server, "VmHWM") < (256 + 80) << 20
+    assert read_memory_size(server, "VmHWM") < 256 << 20
 
 
 CLIENT_RUNAWAYS = {
