@@ -1,14 +1,10 @@
 #include "etcd/etcd_encoding.h"
 
-#include <openssl/evp.h>
 #include <xxhash.h>
-
-#include <charconv>
 
 namespace alate {
 namespace {
 
-using nlohmann::json;
 using Checksum = uint64_t;
 
 constexpr uint64_t kKeysPerSample = 512;
@@ -17,68 +13,20 @@ Checksum compute_checksum(ByteView key, ByteView value) {
   return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
 }
 
-std::string_view read_text_field(const json& object, const char* name) {
-  const json& field = get_field(object, name);
-  if (field.is_null()) return "";
-  if (!field.is_string()) throw DecodeError(std::string(name) + " is not a JSON string");
-  return field.get_ref<const std::string&>();
-}
-
-/// Avoids initializer lists, which copy their elements.
-json make_key_object(ByteView key) {
-  json object;
-  object["key"] = encode_base64(key);
-  return object;
-}
-
-json encode_write(const std::string& key, const std::optional<Bytes>& value) {
-  json operation;
-  json& write = operation[value ? "request_put" : "request_delete_range"];
-  write = make_key_object(key);
-  if (value) write["value"] = encode_record(key, *value);
-  return operation;
+Bytes encode_write(const std::string& key, const std::optional<Bytes>& value) {
+  if (!value)
+    return encode_operation(rpc::TxnRequest::kSuccess, rpc::Operation::kDeleteRange,
+                            encode_protobuf_field(rpc::RangeRequest::kKey, key));
+  return encode_operation(
+      rpc::TxnRequest::kSuccess, rpc::Operation::kPut,
+      encode_protobuf_field(rpc::PutRequest::kKey, key) +
+          encode_protobuf_field(rpc::PutRequest::kValue, encode_record(key, *value)));
 }
 
 }  // namespace
 
-std::string encode_base64(ByteView bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
-  return text;
-}
-
-const json& get_field(const json& object, const char* name) {
-  static const json missing_field;
-  const auto field = object.find(name);
-  return field != object.end() ? *field : missing_field;
-}
-
-uint64_t read_integer_field(const json& object, const char* name) {
-  const std::string_view text = read_text_field(object, name);
-  uint64_t number = 0;
-  std::from_chars(text.data(), text.data() + text.size(), number);
-  return number;
-}
-
-Bytes read_bytes_field(const json& object, const char* name) {
-  const std::string_view text = read_text_field(object, name);
-  Bytes bytes(text.size(), '\0');
-  const int size =
-      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
-                      reinterpret_cast<const unsigned char*>(text.data()), text.size());
-  if (size < 0) throw DecodeError(std::string(name) + " is not base64");
-  bytes.resize(size - text.ends_with('=') - text.ends_with("=="));
-  return bytes;
-}
-
-bool read_flag_field(const json& object, const char* name) {
-  const json& field = get_field(object, name);
-  return field.is_boolean() && field.get<bool>();
-}
-
-Revision read_response_revision(const json& response) {
-  return read_integer_field(get_field(response, "header"), "revision");
+Revision read_response_revision(ProtobufMessage response) {
+  return response.get_message(rpc::kHeader).get_integer(rpc::ResponseHeader::kRevision);
 }
 
 std::string compute_prefix_end(std::string prefix) {
@@ -88,21 +36,21 @@ std::string compute_prefix_end(std::string prefix) {
   return prefix;
 }
 
-json encode_key_range(const std::string& start, const std::string& end) {
-  json range = make_key_object(start.empty() ? std::string{'\0'} : start);
-  range["range_end"] = encode_base64(end);
-  return range;
+Bytes encode_key_range(const std::string& start, const std::string& end) {
+  return encode_protobuf_field(rpc::RangeRequest::kKey, start.empty() ? std::string{'\0'} : start) +
+         encode_protobuf_field(rpc::RangeRequest::kRangeEnd, end);
 }
 
-std::string encode_record(ByteView key, ByteView value) {
+Bytes encode_record(ByteView key, ByteView value) {
   Bytes record(value);
   ByteWriter(record).write_fixed(compute_checksum(key, value));
-  return encode_base64(record);
+  return record;
 }
 
-CatalogEntry decode_record(const json& key_value) {
-  CatalogEntry entry{read_bytes_field(key_value, "key"), read_bytes_field(key_value, "value"),
-                     read_integer_field(key_value, "mod_revision")};
+CatalogEntry decode_record(ProtobufMessage key_value) {
+  CatalogEntry entry{Bytes(key_value.get_bytes(rpc::KeyValue::kKey)),
+                     Bytes(key_value.get_bytes(rpc::KeyValue::kValue)),
+                     key_value.get_integer(rpc::KeyValue::kModRevision)};
   if (entry.value.size() < sizeof(Checksum)) throw CorruptRecordError();
   ByteReader reader(entry.value);
   const ByteView value = reader.read_raw(entry.value.size() - sizeof(Checksum));
@@ -112,36 +60,51 @@ CatalogEntry decode_record(const json& key_value) {
   return entry;
 }
 
-json encode_condition_reads(const CatalogTransaction& transaction) {
-  json reads = json::array();
-  for (const auto& condition : transaction.conditions)
-    reads.emplace_back()["request_range"] = make_key_object(condition.key);
+Bytes encode_operation(FieldNumber branch, FieldNumber kind, ByteView request) {
+  return encode_protobuf_field(branch, encode_protobuf_field(kind, request));
+}
+
+Bytes encode_condition_reads(FieldNumber branch, const CatalogTransaction& transaction,
+                             Revision revision) {
+  Bytes reads;
+  for (const auto& condition : transaction.conditions) {
+    reads += encode_operation(branch, rpc::Operation::kRange,
+                              encode_protobuf_field(rpc::RangeRequest::kKey, condition.key) +
+                                  encode_protobuf_field(rpc::RangeRequest::kRevision, revision));
+  }
   return reads;
 }
 
-json encode_transaction(const CatalogTransaction& transaction) {
-  json request;
+bool is_sampled_key(ByteView key) {
+  return XXH3_64bits(key.data(), key.size()) % kKeysPerSample == 0;
+}
+
+Bytes encode_transaction(const CatalogTransaction& transaction) {
+  using rpc::Compare;
+  Bytes request;
   for (const auto& [key, revision] : transaction.conditions) {
-    json& comparison = request["compare"].emplace_back(make_key_object(key));
-    comparison["target"] = "MOD";
-    comparison["mod_revision"] = revision;
+    request +=
+        encode_protobuf_field(rpc::TxnRequest::kCompare,
+                              encode_protobuf_field(Compare::kTarget, Compare::kModRevisionTarget) +
+                                  encode_protobuf_field(Compare::kKey, key) +
+                                  encode_protobuf_field(Compare::kModRevision, revision));
   }
   for (const auto& [key, value] : transaction.writes) {
-    request["success"].push_back(encode_write(key, value));
-    if (XXH3_64bits(key.data(), key.size()) % kKeysPerSample != 0) continue;
-    request["success"].push_back(
-        encode_write(kSampleKeyPrefix + key, value ? std::optional(Bytes()) : std::nullopt));
+    request += encode_write(key, value);
+    if (!is_sampled_key(key)) continue;
+    request += encode_write(kSampleKeyPrefix + key, value ? std::optional(Bytes()) : std::nullopt);
   }
   return request;
 }
 
 std::vector<CatalogEntry> decode_condition_reads(const CatalogTransaction& transaction,
-                                                 const json& response) {
-  const json& reads = get_field(response, "responses");
+                                                 ProtobufMessage response) {
+  const auto reads = response.list_messages(rpc::TxnResponse::kResponses);
   if (reads.size() != transaction.conditions.size()) throw DecodeError("wrong number of reads");
   std::vector<CatalogEntry> entries;
-  for (const json& read : reads) {
-    const json& records = get_field(get_field(read, "response_range"), "kvs");
+  for (const ProtobufMessage read : reads) {
+    const auto records =
+        read.get_message(rpc::Operation::kRange).list_messages(rpc::RangeResponse::kKeyValues);
     entries.push_back(records.empty() ? CatalogEntry{transaction.conditions[entries.size()].key}
                                       : decode_record(records.front()));
   }

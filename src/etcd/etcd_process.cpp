@@ -75,6 +75,7 @@ std::vector<std::string> make_server_arguments(const StoreDirectory& directory) 
       fmt::format("--listen-peer-urls={}{}", kUrlScheme, kPeerSocketName),
       fmt::format("--listen-client-urls={}{}", kUrlScheme, kClientSocketName),
       fmt::format("--advertise-client-urls={}{}", kUrlScheme, kClientSocketName),
+      "--enable-grpc-gateway=false",
       "--pre-vote",
       "--strict-reconfig-check=false",   // VoterPlanner checks; etcd's check adds 5 s per change.
       "--auto-compaction-retention=5m",  // A watch starts at the first page of a long listing.

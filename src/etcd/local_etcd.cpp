@@ -9,28 +9,30 @@ namespace alate {
 namespace {
 
 namespace fs = std::filesystem;
-using nlohmann::json;
+using rpc::StatusResponse;
 
 constexpr std::chrono::seconds kStepTimeout{1};
 
 struct ChangeRequest {
-  std::string_view path;
-  json body;
+  std::string_view action;
+  std::string_view method;
+  Bytes body;
 };
 
 std::optional<ChangeRequest> encode_change(const MemberChange& change) {
-  const std::string id = std::to_string(change.member.etcd_id);
+  const Bytes id = encode_protobuf_field(rpc::kTargetMemberId, change.member.etcd_id);
   switch (change.kind) {
     case MemberChange::Kind::kAddLearner:
-      return ChangeRequest{
-          "cluster/member/add",
-          {{"peerURLs", json::array({format_member_url(change.member)})}, {"isLearner", true}}};
+      return ChangeRequest{"add", "Cluster/MemberAdd",
+                           encode_protobuf_field(rpc::MemberAddRequest::kPeerUrls,
+                                                 format_member_url(change.member)) +
+                               encode_protobuf_field(rpc::MemberAddRequest::kIsLearner, true)};
     case MemberChange::Kind::kPromote:
-      return ChangeRequest{"cluster/member/promote", {{"ID", id}}};
+      return ChangeRequest{"promote", "Cluster/MemberPromote", id};
     case MemberChange::Kind::kRemove:
-      return ChangeRequest{"cluster/member/remove", {{"ID", id}}};
+      return ChangeRequest{"remove", "Cluster/MemberRemove", id};
     case MemberChange::Kind::kMoveLeader:
-      return ChangeRequest{"maintenance/transfer-leadership", {{"targetID", id}}};
+      return ChangeRequest{"transfer-leadership", "Maintenance/MoveLeader", id};
     default:
       return std::nullopt;
   }
@@ -72,8 +74,9 @@ void LocalEtcd::stop_process() {
   client_.close_connections();
 }
 
-void LocalEtcd::send_step(std::string_view path, const json& body, EtcdClient::Callback callback) {
-  client_.send_request(path, body, kStepTimeout,
+void LocalEtcd::send_step(std::string_view method, ByteView request,
+                          EtcdClient::Callback callback) {
+  client_.send_request(method, request, kStepTimeout,
                        [operation = std::weak_ptr(operation_),
                         callback = std::move(callback)](const EtcdResponse& response) {
                          if (!operation.expired()) callback(response);
@@ -84,10 +87,10 @@ void LocalEtcd::apply_and_observe(const MemberChange& change, ObservationCallbac
   operation_ = std::make_shared<Operation>(Operation{std::move(callback)});
   const std::optional<ChangeRequest> request = encode_change(change);
   if (!request) return read_decommissioned_stores();
-  send_step(request->path, request->body,
-            [this, change, path = request->path](const EtcdResponse& response) {
+  send_step(request->method, request->body,
+            [this, change, action = request->action](const EtcdResponse& response) {
               log_info("catalog_member_change",
-                       {{"action", path.substr(path.rfind('/') + 1)},
+                       {{"action", action},
                         {"store", format_id(change.member.store_id)},
                         {"result", response.error.empty() ? "ok" : response.error}});
               persist_commit_index();
@@ -97,34 +100,35 @@ void LocalEtcd::apply_and_observe(const MemberChange& change, ObservationCallbac
 // A member syncs its commit index only with the next log entry. Until then, a restart makes it
 // forget that a change of members has committed, and require a quorum of the former voters.
 void LocalEtcd::persist_commit_index() {
-  send_step("kv/deleterange", {{"key", encode_base64("cluster/unused")}},
+  send_step("KV/DeleteRange", encode_protobuf_field(rpc::RangeRequest::kKey, "cluster/unused"),
             [this](const EtcdResponse&) { read_decommissioned_stores(); });
 }
 
 // This read is linearizable, so it also proves a quorum and that all committed changes are applied.
 void LocalEtcd::read_decommissioned_stores() {
   const std::string prefix(kDecommissionedPrefix);
-  send_step("kv/range", encode_key_range(prefix, compute_prefix_end(prefix)),
-            [this](const EtcdResponse& response) {
-              if (!response.error.empty()) return read_status();
-              EtcdObservation& observation = operation_->observation;
-              observation.health.is_serving = true;
-              observation.member_list.term =
-                  read_integer_field(get_field(response.body, "header"), "raft_term");
-              for (const json& record : get_field(response.body, "kvs")) {
-                observation.decommissioned_stores.insert(
-                    parse_store_key(read_bytes_field(record, "key")));
-              }
-              read_members();
-            });
+  send_step(
+      "KV/Range", encode_key_range(prefix, compute_prefix_end(prefix)),
+      [this](const EtcdResponse& response) {
+        if (!response.error.empty()) return read_status();
+        EtcdObservation& observation = operation_->observation;
+        observation.health.is_serving = true;
+        observation.member_list.term =
+            response.body.get_message(rpc::kHeader).get_integer(rpc::ResponseHeader::kRaftTerm);
+        for (const auto record : response.body.list_messages(rpc::RangeResponse::kKeyValues)) {
+          observation.decommissioned_stores.insert(
+              parse_store_key(record.get_bytes(rpc::KeyValue::kKey)));
+        }
+        read_members();
+      });
 }
 
 void LocalEtcd::read_members() {
-  send_step("cluster/member/list", json::object(), [this](const EtcdResponse& response) {
-    for (const json& entry : get_field(response.body, "members")) {
-      CatalogMember member = parse_member_url(entry.at("peerURLs").at(0));
-      member.etcd_id = read_integer_field(entry, "ID");
-      member.is_learner = read_flag_field(entry, "isLearner");
+  send_step("Cluster/MemberList", {}, [this](const EtcdResponse& response) {
+    for (const auto entry : response.body.list_messages(rpc::MemberListResponse::kMembers)) {
+      CatalogMember member = parse_member_url(Bytes(entry.get_bytes(rpc::Member::kPeerUrls)));
+      member.etcd_id = entry.get_integer(rpc::Member::kId);
+      member.is_learner = entry.get_integer(rpc::Member::kIsLearner) != 0;
       operation_->observation.member_list.members.push_back(member);
     }
     read_status();
@@ -132,21 +136,23 @@ void LocalEtcd::read_members() {
 }
 
 void LocalEtcd::read_status() {
-  send_step("maintenance/status", json::object(), [this](const EtcdResponse& response) {
+  send_step("Maintenance/Status", {}, [this](const EtcdResponse& response) {
     const std::shared_ptr<Operation> operation = std::exchange(operation_, nullptr);
     EtcdObservation& observation = operation->observation;
     EtcdHealth& health = observation.health;
-    const json& status = response.body;
+    const ProtobufMessage status = response.body;
     health.is_ready = response.error.empty();
     health.is_serving &= health.is_ready;
-    health.is_full = get_field(status, "errors").dump().find("NOSPACE") != std::string::npos;
-    health.term = read_integer_field(status, "raftTerm");
-    health.database_bytes = read_integer_field(status, "dbSize");
-    health.is_leader = health.is_serving && health.term == observation.member_list.term &&
-                       !observation.member_list.members.empty() &&
-                       read_integer_field(status, "leader") ==
-                           read_integer_field(get_field(status, "header"), "member_id");
-    observation.log_index = read_integer_field(status, "raftIndex");
+    for (const ProtobufMessage error : status.list_messages(StatusResponse::kErrors))
+      health.is_full |= error.bytes.find("NOSPACE") != ByteView::npos;
+    health.term = status.get_integer(StatusResponse::kRaftTerm);
+    health.database_bytes = status.get_integer(StatusResponse::kDatabaseSize);
+    health.is_leader =
+        health.is_serving && health.term == observation.member_list.term &&
+        !observation.member_list.members.empty() &&
+        status.get_integer(StatusResponse::kLeader) ==
+            status.get_message(rpc::kHeader).get_integer(rpc::ResponseHeader::kMemberId);
+    observation.log_index = status.get_integer(StatusResponse::kRaftIndex);
     operation->callback(observation);
   });
 }

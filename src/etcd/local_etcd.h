@@ -41,7 +41,7 @@ class LocalEtcd {
     EtcdObservation observation;
   };
 
-  void send_step(std::string_view path, const nlohmann::json& body, EtcdClient::Callback callback);
+  void send_step(std::string_view method, ByteView request, EtcdClient::Callback callback);
   void persist_commit_index();
   void read_decommissioned_stores();
   void read_members();

@@ -3,7 +3,8 @@
 namespace alate {
 namespace {
 
-using nlohmann::json;
+using rpc::RangeRequest;
+using rpc::RangeResponse;
 
 constexpr size_t kMaxScanCount = 4;
 /// About 4,000 keys, which etcd visits in a millisecond or two.
@@ -26,12 +27,12 @@ void PageReader::send_requests() {
 
 void PageReader::find_subrange_end(const ScanPtr& scan) {
   const std::string& prefix = scan->request->range.prefix;
-  json body = encode_key_range(kSampleKeyPrefix + scan->start,
-                               compute_prefix_end(kSampleKeyPrefix + prefix));
-  body["limit"] = kSamplesPerSubrange;
-  body["serializable"] = true;
-  send_range(scan, body, [this, scan, &prefix](const json& response) {
-    const json& samples = get_field(response, "kvs");
+  const Bytes request = encode_key_range(kSampleKeyPrefix + scan->start,
+                                         compute_prefix_end(kSampleKeyPrefix + prefix)) +
+                        encode_protobuf_field(RangeRequest::kLimit, kSamplesPerSubrange) +
+                        encode_protobuf_field(RangeRequest::kSerializable, true);
+  send_range(scan, request, [this, scan, &prefix](ProtobufMessage response) {
+    const auto samples = response.list_messages(RangeResponse::kKeyValues);
     read_subrange(scan,
                   samples.size() < kSamplesPerSubrange
                       ? compute_prefix_end(prefix)
@@ -41,14 +42,16 @@ void PageReader::find_subrange_end(const ScanPtr& scan) {
 
 void PageReader::read_subrange(const ScanPtr& scan, const std::string& end) {
   const CatalogRange& range = scan->request->range;
-  json body = encode_key_range(scan->start, end);
-  body["limit"] = range.limit + 1 - scan->page.entries.size();  // One more reveals `has_more`.
-  body["revision"] = scan->page.revision;
-  body["serializable"] = scan->page.revision != 0;  // Only the first subrange needs a quorum.
-  send_range(scan, body, [this, scan, end, &range](const json& response) {
+  const size_t limit = range.limit + 1 - scan->page.entries.size();  // One more reveals `has_more`.
+  // Only the first subrange needs a quorum.
+  const Bytes request =
+      encode_key_range(scan->start, end) + encode_protobuf_field(RangeRequest::kLimit, limit) +
+      encode_protobuf_field(RangeRequest::kRevision, scan->page.revision) +
+      encode_protobuf_field(RangeRequest::kSerializable, scan->page.revision != 0);
+  send_range(scan, request, [this, scan, end, &range](ProtobufMessage response) {
     CatalogResult& page = scan->page;
     if (page.revision == 0) page.revision = read_response_revision(response);
-    for (const json& record : get_field(response, "kvs"))
+    for (const ProtobufMessage record : response.list_messages(RangeResponse::kKeyValues))
       page.entries.push_back(decode_record(record));
     page.has_more = page.entries.size() > range.limit;
     if (page.has_more) {
@@ -62,10 +65,10 @@ void PageReader::read_subrange(const ScanPtr& scan, const std::string& end) {
   });
 }
 
-void PageReader::send_range(const ScanPtr& scan, const json& body,
-                            std::function<void(const json&)> on_response) {
+void PageReader::send_range(const ScanPtr& scan, ByteView request,
+                            std::function<void(ProtobufMessage)> on_response) {
   route_.client.send_request(
-      "kv/range", body, kAttemptTimeout,
+      "KV/Range", request, kAttemptTimeout,
       [this, scan, on_response = std::move(on_response)](const EtcdResponse& response) {
         std::string& error = scan->request->last_error;
         error = route_.decode_response(response, [&] { on_response(response.body); });

@@ -30,8 +30,8 @@ class PageReader {
   void find_subrange_end(const ScanPtr& scan);
   void read_subrange(const ScanPtr& scan, const std::string& end);
   /// If the request fails or `on_response` throws, queues the page again.
-  void send_range(const ScanPtr& scan, const nlohmann::json& body,
-                  std::function<void(const nlohmann::json&)> on_response);
+  void send_range(const ScanPtr& scan, ByteView request,
+                  std::function<void(ProtobufMessage)> on_response);
 
   EtcdRoute& route_;
   RequestQueue queue_;

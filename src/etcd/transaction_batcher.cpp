@@ -1,6 +1,7 @@
 #include "etcd/transaction_batcher.h"
 
 #include <algorithm>
+#include <span>
 #include <unordered_set>
 
 #include "cluster/catalog/catalog_state.h"
@@ -9,7 +10,8 @@
 namespace alate {
 namespace {
 
-using nlohmann::json;
+using rpc::TxnRequest;
+using rpc::TxnResponse;
 
 constexpr size_t kMaxReadBatchCount = 2;
 constexpr size_t kMaxBatchRequestCount = 256;
@@ -37,12 +39,6 @@ class BatchKeys {
   std::unordered_set<std::string_view> read_keys_;
   std::unordered_set<std::string_view> written_keys_;
 };
-
-const json& get_nested_response(const json& response, size_t index) {
-  const json& responses = get_field(response, "responses");
-  if (!responses.is_array() || index >= responses.size()) throw DecodeError("too few responses");
-  return get_field(responses[index], "response_txn");
-}
 
 void record_error(const std::vector<PendingRequestPtr>& batch, const std::string& error) {
   for (const PendingRequestPtr& request : batch) request->last_error = error;
@@ -127,11 +123,7 @@ void TransactionBatcher::evaluate_conditions(const Batch& batch, Revision revisi
   CatalogTransaction combined;
   for (const PendingRequestPtr& request : batch)
     std::ranges::copy(request->transaction.conditions, std::back_inserter(combined.conditions));
-  json body;
-  body["success"] = encode_condition_reads(combined);
-  if (revision != 0) {
-    for (json& read : body["success"]) read["request_range"]["revision"] = revision;
-  }
+  const Bytes body = encode_condition_reads(TxnRequest::kSuccess, combined, revision);
   auto on_response = [this, batch, revision, combined = std::move(combined),
                       on_end = std::move(on_end)](const EtcdResponse& response) {
     record_error(batch, route_.decode_response(response, [&] {
@@ -141,7 +133,7 @@ void TransactionBatcher::evaluate_conditions(const Batch& batch, Revision revisi
     on_end();
     send_batches();
   };
-  route_.client.send_request("kv/txn", body, kAttemptTimeout, std::move(on_response));
+  route_.client.send_request("KV/Txn", body, kAttemptTimeout, std::move(on_response));
 }
 
 void TransactionBatcher::send_write_batch(WriteLane& lane) {
@@ -157,11 +149,11 @@ void TransactionBatcher::send_write_batch(WriteLane& lane) {
     return evaluate_conditions(lane.batch, lane.revision - 1, [&lane] { lane.is_busy = false; });
 
   const CatalogTransaction fence{{{lane.key, lane.revision}}, {{lane.key, lane.request_id}}};
-  json body = encode_transaction(fence);
-  body["failure"] = encode_condition_reads(fence);
+  Bytes body = encode_transaction(fence) + encode_condition_reads(TxnRequest::kFailure, fence);
   for (const PendingRequestPtr& request : lane.batch) {
     request->may_have_applied = true;
-    body["success"].emplace_back()["request_txn"] = encode_transaction(request->transaction);
+    body += encode_operation(TxnRequest::kSuccess, rpc::Operation::kTxn,
+                             encode_transaction(request->transaction));
   }
   auto on_response = [this, &lane, fence, is_first_attempt](const EtcdResponse& response) {
     lane.is_busy = false;
@@ -171,12 +163,12 @@ void TransactionBatcher::send_write_batch(WriteLane& lane) {
     if (response.was_refused && is_first_attempt) return_batch(lane.batch, write_queue_);
     send_batches();
   };
-  route_.client.send_request("kv/txn", body, kAttemptTimeout, std::move(on_response));
+  route_.client.send_request("KV/Txn", body, kAttemptTimeout, std::move(on_response));
 }
 
 void TransactionBatcher::handle_write_response(WriteLane& lane, const CatalogTransaction& fence,
-                                               const json& response) {
-  if (!read_flag_field(response, "succeeded")) {
+                                               ProtobufMessage response) {
+  if (response.get_integer(TxnResponse::kSucceeded) == 0) {
     const CatalogEntry entry = decode_condition_reads(fence, response).front();
     lane.revision = entry.revision;
     lane.is_applied = entry.value == lane.request_id;
@@ -185,8 +177,13 @@ void TransactionBatcher::handle_write_response(WriteLane& lane, const CatalogTra
   }
   lane.revision = read_response_revision(response);
   lane.is_applied = true;
+  const auto responses = response.list_messages(TxnResponse::kResponses);
+  if (responses.size() <= lane.batch.size()) throw DecodeError("too few responses");
+  // The writes of the fence come first. There are two if its key is sampled.
+  const auto nested_responses = std::span(responses).last(lane.batch.size());
   for (size_t index = 0; index < lane.batch.size(); ++index) {
-    if (read_flag_field(get_nested_response(response, fence.writes.size() + index), "succeeded"))
+    const ProtobufMessage nested = nested_responses[index].get_message(rpc::Operation::kTxn);
+    if (nested.get_integer(TxnResponse::kSucceeded) != 0)
       lane.batch[index]->complete({.revision = lane.revision, .is_committed = true});
   }
   // Conditions rarely fail, so send_write_batch reads their entries separately.

@@ -47,7 +47,7 @@ class TransactionBatcher {
   void evaluate_conditions(const Batch& batch, Revision revision, std::function<void()> on_end);
   void send_write_batch(WriteLane& lane);
   void handle_write_response(WriteLane& lane, const CatalogTransaction& fence,
-                             const nlohmann::json& response);
+                             ProtobufMessage response);
 
   EtcdRoute& route_;
   uint64_t next_request_id_;

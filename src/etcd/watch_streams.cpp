@@ -2,7 +2,8 @@
 
 namespace alate {
 
-using nlohmann::json;
+using rpc::WatchCreateRequest;
+using rpc::WatchResponse;
 
 ChangeFeed& WatchStreams::get_feed(const std::string& prefix, Revision after_revision) {
   const size_t separator = prefix.find('/');
@@ -21,43 +22,48 @@ void WatchStreams::open_streams() {
   for (auto& entry : streams_) {
     WatchStream& stream = entry.second;
     if (std::exchange(stream.is_open, true)) continue;
-    json request = encode_key_range(entry.first, compute_prefix_end(entry.first));
     // A watch that starts exactly at the compacted revision misses its deletions, so this overlaps.
-    request["start_revision"] = std::max<Revision>(stream.revision, 1);
-    request["progress_notify"] = true;
-    const auto on_message = [this, &stream](const json& message) {
-      const std::string error = route_.decode_response({}, [&] { apply_message(stream, message); });
+    const Revision start_revision = std::max<Revision>(stream.revision, 1);
+    const Bytes request =
+        encode_key_range(entry.first, compute_prefix_end(entry.first)) +
+        encode_protobuf_field(WatchCreateRequest::kStartRevision, start_revision) +
+        encode_protobuf_field(WatchCreateRequest::kProgressNotify, true);
+    const auto on_message = [this, &stream](ByteView message) {
+      const std::string error =
+          route_.decode_response({}, [&] { apply_message(stream, {message}); });
       if (!error.empty()) throw DecodeError(error);
     };
-    route_.client.open_stream("watch", {{"create_request", request}}, on_message,
-                              [&stream](const EtcdResponse&) { stream.is_open = false; });
+    route_.client.open_stream(
+        "Watch/Watch", encode_protobuf_field(rpc::WatchRequest::kCreateRequest, request),
+        on_message, [&stream](const std::string&) { stream.is_open = false; });
   }
 }
 
-void WatchStreams::apply_message(WatchStream& stream, const json& message) {
-  const json& result = get_field(message, "result");
-  if (const Revision compacted = read_integer_field(result, "compact_revision"); compacted != 0) {
+void WatchStreams::apply_message(WatchStream& stream, ProtobufMessage message) {
+  if (const Revision compacted = message.get_integer(WatchResponse::kCompactRevision);
+      compacted != 0) {
     stream.publish_changes();
     stream.revision = compacted;
     stream.feed.reset_history(compacted);
   }
-  if (result.is_null() || read_flag_field(result, "canceled")) throw DecodeError("the watch ended");
-  if (read_flag_field(result, "created")) return;
+  if (message.get_integer(WatchResponse::kCanceled) != 0) throw DecodeError("the watch ended");
+  if (message.get_integer(WatchResponse::kCreated) != 0) return;
 
   std::vector<CatalogChange>& changes = stream.unpublished_changes;
   bool has_deletion = false;
-  for (const json& event : get_field(result, "events")) {
-    const json& record = get_field(event, "kv");
-    CatalogChange change{.key = read_bytes_field(record, "key"),
-                         .revision = read_integer_field(record, "mod_revision")};
+  const auto events = message.list_messages(WatchResponse::kEvents);
+  for (const ProtobufMessage event : events) {
+    const ProtobufMessage record = event.get_message(rpc::Event::kKeyValue);
+    CatalogChange change{.key = Bytes(record.get_bytes(rpc::KeyValue::kKey)),
+                         .revision = record.get_integer(rpc::KeyValue::kModRevision)};
     if (change.revision <= stream.revision) continue;
-    if (get_field(event, "type") != "DELETE") change.value = decode_record(record).value;
+    if (event.get_integer(rpc::Event::kType) == rpc::Event::kPutType)
+      change.value = decode_record(record).value;
     has_deletion |= !change.value;
     changes.push_back(std::move(change));
   }
   if (!changes.empty()) stream.revision = std::max(stream.revision, changes.back().revision);
-  if (!result.contains("events"))
-    stream.revision = std::max(stream.revision, read_response_revision(result));
+  if (events.empty()) stream.revision = std::max(stream.revision, read_response_revision(message));
   if (has_deletion) stream.publish_changes();
 }
 

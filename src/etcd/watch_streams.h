@@ -38,7 +38,7 @@ class WatchStreams {
     }
   };
 
-  static void apply_message(WatchStream& stream, const nlohmann::json& message);
+  static void apply_message(WatchStream& stream, ProtobufMessage message);
 
   EtcdRoute& route_;
   std::map<std::string, WatchStream> streams_;

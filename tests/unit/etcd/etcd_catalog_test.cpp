@@ -4,6 +4,8 @@
 #include <random>
 
 #include "cluster/catalog/catalog_state.h"
+#include "cluster/catalog/store_registry.h"
+#include "etcd/etcd_encoding.h"
 #include "etcd/etcd_process.h"
 #include "unit/etcd/test_machine.h"
 
@@ -113,6 +115,26 @@ TEST_F(EtcdCatalogTest, OneOfConcurrentCreationsOfAKeyCommits) {
   }
   wait_until([&] { return pending_count == 0; });
   for (const auto& [key, count] : commit_counts) EXPECT_EQ(count, 1) << key;
+}
+
+TEST_F(EtcdCatalogTest, EachTransactionOfABatchGetsItsOwnOutcomeAlsoIfTheFenceIsSampled) {
+  StoreId store_id = 1;
+  while (!is_sampled_key(make_store_key("gateway/", store_id) + "/0")) ++store_id;
+  get_machine('a').get_directory().create_store();
+  get_machine('a').get_directory().save_state({{store_id}}, {});
+  start_machines("a");
+  int pending_count = 0;
+  for (; pending_count < 100; ++pending_count) {
+    const std::string key = std::to_string(pending_count);
+    const Revision revision = pending_count % 2;
+    get_machine('a').get_catalog().commit_transaction(
+        {{{key, revision}}, {{key, "value"}}}, [&, revision](const CatalogResult& result) {
+          EXPECT_EQ(result.is_committed, revision == kAbsentRevision);
+          --pending_count;
+        });
+  }
+  wait_until([&] { return pending_count == 0; });
+  EXPECT_FALSE(list_entries('a', {"sample/gateway/"}).entries.empty());
 }
 
 TEST_F(EtcdCatalogTest, InvalidTransactionsAreRefused) {
