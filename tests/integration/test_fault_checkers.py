@@ -162,6 +162,13 @@ def build_lost_spawn(paused_node):
                    [Fault("pause", 0, 9, [paused_node])])
 
 
+@add_cases(processes.check_lost_processes, "node-down", "no-process", "normal")
+def build_report_of_lost_spawn(reason):
+    spawn = make_operation("spawn", 1, 1, child="c/w/0/child", peer="b")
+    report = make_event("child-down", 5, child="c/w/0/child", reason=reason)
+    return History(make_actor("", spawn, report), [Fault("pause", 0, 9, ["b"])])
+
+
 @add_cases(processes.check_exit_reports, (6, "normal"), (4, "normal"), (4, "no-process"),
            (6, "killed"))
 def build_exit_report(report):

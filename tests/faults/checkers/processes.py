@@ -18,10 +18,14 @@ def check_lost_processes(history):
     for actor in history.actors.values():
         if not actor.has_ended and not find_fatal_faults(history, actor):
             yield f"lost or blocked forever after {actor.events[-1]}"
+    reasons = {event["child"]: event["reason"] for event in history.select_events("child-down")}
     for spawn in history.select_operations("spawn"):
-        if (not spawn.error and spawn.arguments["child"] not in history.actors
-                and not was_spawn_disturbed(history, spawn)):
-            yield f"the process never started: {spawn}"
+        child = spawn.arguments["child"]
+        if spawn.error or child in history.actors:
+            continue
+        reason = reasons.get(child)
+        if reason not in (None, "node-down") or not was_spawn_disturbed(history, spawn):
+            yield f"the process never started, and its monitor reported {reason}: {spawn}"
 
 
 def check_exit_reports(history):

@@ -92,7 +92,7 @@
              (watchers (spawn-actors round 'watcher 4 candidates mobile?
                                      (lambda (actor) (watch-process actor receiver deadline))))
              (handles (cons receiver (append senders watchers))))
-        (await-actors (append handles
+        (await-actors round (append handles
                               (if mobile? (spawn-migrators round handles deadline) '())))))))
 
 (define (record-extra-reports! actor)
@@ -126,7 +126,7 @@
       (record-extra-reports! actor))))
 
 (define (run-membership-round round)
-  (await-actors (spawn-actors round 'watcher 8 all-nodes #f
+  (await-actors round (spawn-actors round 'watcher 8 all-nodes #f
                               (lambda (actor)
                                 (record-operation! actor 'nodes (list 'expected servers) nodes)
                                 (watch-node actor)))))
@@ -147,4 +147,4 @@
     (define (run-member actor)
       (repeat-until actor deadline (* 10 operation-interval)
                     (lambda (index) (change-group-membership! actor group (even? index)))))
-    (await-actors (spawn-actors round 'member 4 all-nodes #f run-member))))
+    (await-actors round (spawn-actors round 'member 4 all-nodes #f run-member))))

@@ -96,7 +96,7 @@
                                      (apply-method! actor name home (draw-element actor methods)
                                                     (+ number (* index worker-count))))))))
     (when methods
-      (await-actors (filter-map spawn-worker (iota worker-count 1)))
+      (await-actors round (filter-map spawn-worker (iota worker-count 1)))
       (apply-method! round name home (car methods) #f))))
 
 ;; The only reference to a cell moves between nodes that collect garbage. An early release of the
@@ -116,4 +116,4 @@
         (when methods
           (repeat-until actor deadline (* 10 operation-interval)
                         (lambda (index) (move-and-use! actor methods))))))
-    (await-actors (spawn-actors round 'holder 1 servers #t run-holder))))
+    (await-actors round (spawn-actors round 'holder 1 servers #t run-holder))))

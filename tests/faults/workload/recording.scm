@@ -30,22 +30,29 @@
 
 (define port-server-name (string->symbol (format "history-~a-~a" run-id client-name)))
 
+(define (open-history-port)
+  (open-output-file (format "~a/~a-~a-~a-~a.events" history-directory client-name (current-node)
+                            (current-second) (string-hash (format "~a" (self))))))
+
 (define (serve-history-port)
   (when (guard (raised (#t #f)) (register! port-server-name (self)) #t)
-    (let ((port (open-output-file (format "~a/~a-~a-~a.events" history-directory client-name
-                                          (current-node) (current-second)))))
+    (let ((port (open-history-port)))
       (let loop ()
         (recv (('call from 'get-port) (reply from port) (loop)))))))
 
+(define (request-history-port)
+  (let ((server (whereis port-server-name)))
+    (if server
+        (call server 'get-port)
+        (begin (spawn serve-history-port) (sleep 0.001) (request-history-port)))))
+
+;; A drain moves a port server, with its name, away from its port.
 (define (get-history-port actor)
-  (let ((port (actor-port actor)))
-    (if (and port (eq? (node-of port) (current-node)))
-        port
-        (let ((server (whereis port-server-name)))
-          (if server
-              (set-actor-port! actor (call server 'get-port))
-              (begin (spawn serve-history-port) (sleep 0.001)))
-          (get-history-port actor)))))
+  (define (is-local? port) (and port (eq? (node-of port) (current-node))))
+  (unless (is-local? (actor-port actor))
+    (let ((port (guard (raised ((node-down-error? raised) #f)) (request-history-port))))
+      (set-actor-port! actor (if (is-local? port) port (open-history-port)))))
+  (actor-port actor))
 
 ;; A migration in mid-call turns the port into a proxy, which can fail. The retry may then repeat
 ;; the line, and the reader drops identical lines.
@@ -54,7 +61,9 @@
                                    'node (current-node) 'time (current-second) 'type type fields))))
     (set-actor-event-count! actor (+ (actor-event-count actor) 1))
     (let retry ()
-      (guard (raised ((node-down-error? raised) (set-actor-port! actor #f) (retry)))
+      (guard (raised ((node-down-error? raised)
+                      (set-actor-port! actor (open-history-port))
+                      (retry)))
         (let ((port (get-history-port actor)))
           (write-string line port)
           (flush-output-port port))))))
@@ -110,9 +119,12 @@
                              mobile? body))
               (iota count)))
 
-(define (await-actors handles)
+(define (await-actors parent handles)
   (for-each (lambda (handle)
-              (recv (('down _ pid _) (where (eqv? pid (handle-pid handle))) #t)))
+              (recv (('down _ pid reason)
+                     (where (eqv? pid (handle-pid handle)))
+                     (record-event! parent 'child-down 'child (handle-name handle)
+                                    'reason reason))))
             handles))
 
 ;; Calls (body index) at least once, then at random intervals until the time `deadline`. Returns

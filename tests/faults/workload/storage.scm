@@ -62,5 +62,5 @@
                         (lambda (index)
                           ((if (even? index) store-dataset! store-job!)
                            actor (format "~a/~a" (actor-name actor) index)))))
-        (await-actors (spawn-actors round 'writer 4 (list (current-node)) #f store-values!))
+        (await-actors round (spawn-actors round 'writer 4 (list (current-node)) #f store-values!))
         (list-stored-keys! round))))

@@ -53,5 +53,5 @@
       (let ((handles (cons receiver
                            (spawn-actors round 'sender stream-sender-count candidates mobile?
                                          (lambda (actor) (send-stream actor receiver deadline))))))
-        (await-actors (append handles
+        (await-actors round (append handles
                               (if mobile? (spawn-migrators round handles deadline) '())))))))

@@ -116,7 +116,7 @@
         (record-operation! actor 'name-read (list 'name name)
                            (lambda ()
                              (if (even? slot) (dataset-ref name) (with-dataset name values))))))
-    (await-actors (spawn-actors round 'writer 3 all-nodes #f
+    (await-actors round (spawn-actors round 'writer 3 all-nodes #f
                                 (lambda (actor)
                                   (repeat-until actor deadline 0
                                                 (lambda (index) (bind-next-name! actor))))))))
