@@ -23,7 +23,8 @@ struct AttachedTransportOptions {
   /// and cannot detect a paused router. Only for comparisons (journal/router.md).
   bool uses_socket_for_frames = false;
 
-  // The nodes supervise their router. Both functions are optional and run inside poll().
+  // The nodes supervise their router. Both functions are optional and run inside poll() or
+  // peek_frames().
   /// Called while nothing accepts connections on the socket.
   std::function<void()> on_router_missing;
   /// Called while the router reads no frames, with the time for which this node has seen that.

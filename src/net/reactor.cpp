@@ -153,12 +153,24 @@ void Reactor::interrupt_wait() {
 
 bool Reactor::dispatch_events() {
   wait_deadline_ = Instant::min();
-  bool has_events = ready_event_count_ > 0;
-  for (const epoll_event& event : std::span(ready_events_).first(ready_event_count_)) {
+  return run_callbacks(std::span(ready_events_).first(std::exchange(ready_event_count_, 0)));
+}
+
+void Reactor::dispatch_events_beside_wait() {
+  decltype(ready_events_) events;
+  const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  // The other thread would miss the edge-triggered events that this one has taken.
+  if (run_callbacks(std::span(events).first(std::max(count, 0)))) {
+    ::eventfd_write(interrupt_event_.get(), 1);
+  }
+}
+
+bool Reactor::run_callbacks(std::span<const epoll_event> events) {
+  bool has_events = !events.empty();
+  for (const epoll_event& event : events) {
     // The copy survives a callback that unwatches its own descriptor.
     if (const Callback callback = callbacks_by_descriptor_[event.data.fd]) callback();
   }
-  ready_event_count_ = 0;
   for (Connection* connection : polled_connections_) has_events |= connection->poll_ring();
   run_due_timers();
   return has_events;

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -42,6 +43,8 @@ class Reactor {
   void wait_for_events(Duration timeout);
   /// Runs callbacks and due timers. Returns whether there was any I/O event.
   bool dispatch_events();
+  /// One whole iteration that does not block, while another thread may be in the middle of its own.
+  void dispatch_events_beside_wait();
 
   /// Ends the current wait_for_events(), or else the next one that would block.
   void interrupt_wait();
@@ -58,6 +61,7 @@ class Reactor {
   void accept_connections(int listener, const std::function<void(FileDescriptor)>& on_accept);
   void start_polling(Connection& connection);
   void destroy_connection(Connection& connection);
+  bool run_callbacks(std::span<const epoll_event> events);
   void run_due_timers();
 
   FileDescriptor epoll_;

@@ -8,6 +8,8 @@ namespace alate {
 namespace {
 
 constexpr Duration kDrainTimeout = std::chrono::milliseconds(200);
+/// A node that polls this often keeps up with its input.
+constexpr Duration kMinPeekDelay = std::chrono::milliseconds(20);
 
 void report_control_frame(const RoutedFrame& frame, TransportHandler& handler) {
   switch (frame.kind) {
@@ -119,12 +121,31 @@ bool ReactorTransport::poll(Duration timeout, TransportHandler& handler) {
     reactor_.dispatch_events();
     reactor_.flush_connections();
     std::swap(received_frames_, reported_frames_);
+    peeked_size_ = 0;
+    last_poll_time_ = Clock::now();
   }
   flush_frames();
   if (reported_frames_.is_empty()) return false;
   report_frames(reported_frames_.get_content(), handler);
   reported_frames_.clear();
   return true;
+}
+
+std::optional<Instant> ReactorTransport::peek_frames(
+    const std::function<void(const ReceivedFrame&)>& visit) {
+  std::optional<Instant> last_poll_time;
+  if (const std::lock_guard lock(mutex_); Clock::now() >= last_poll_time_ + kMinPeekDelay) {
+    reactor_.dispatch_events_beside_wait();
+    ByteView bytes = received_frames_.get_content().substr(peeked_size_);
+    peeked_size_ = received_frames_.get_size();
+    while (const std::optional<RoutedFrame> frame = parse_frame(bytes)) {
+      if (frame->kind == RoutedKind::kData) visit({frame->source, frame->lane, frame->payload});
+    }
+    transmit_submitted_frames();
+    if (peeked_size_ > 0) last_poll_time = last_poll_time_;
+  }
+  flush_frames();
+  return last_poll_time;
 }
 
 void ReactorTransport::drain_output() {

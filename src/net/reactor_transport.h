@@ -21,6 +21,7 @@ class ReactorTransport : public Transport {
                   bool is_deferrable) final;
   void flush_frames() final;
   bool poll(Duration timeout, TransportHandler& handler) final;
+  std::optional<Instant> peek_frames(const std::function<void(const ReceivedFrame&)>& visit) final;
   void interrupt_poll() final { reactor_.interrupt_wait(); }
 
  protected:
@@ -58,6 +59,8 @@ class ReactorTransport : public Transport {
   ByteQueue transmitted_frames_;
   Reactor reactor_;
   ByteQueue received_frames_;
+  size_t peeked_size_ = 0;  // Of `received_frames_`.
+  Instant last_poll_time_;
   Instant next_batch_time_;
   bool is_waiting_ = false;
 };

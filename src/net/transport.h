@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -102,6 +104,13 @@ class Transport {
   /// Returns whether there were any; it may return early with none. A zero timeout never blocks.
   /// Under heavy load a short timeout is extended to the router's next batch.
   virtual bool poll(Duration timeout, TransportHandler& handler) = 0;
+
+  /// For a thread beside the one that polls, wherever that one is stalled. Unless a poll has just
+  /// read the input, it reads without blocking and calls `visit` with each new frame, which poll()
+  /// still reports. `visit` may call only send_frame(). If input awaits a poll, returns the time of
+  /// the last one.
+  virtual std::optional<Instant> peek_frames(
+      const std::function<void(const ReceivedFrame&)>& visit) = 0;
 
   /// Makes the current poll() return, or else the next one that would block.
   virtual void interrupt_poll() = 0;

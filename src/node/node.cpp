@@ -11,6 +11,7 @@
 #include "node/components/drain_component.h"
 #include "node/components/signal_component.h"
 #include "node/event_loop.h"
+#include "node/heartbeat_responder.h"
 #include "node/joiner.h"
 #include "node/node_collector.h"
 #include "node/storage/storage_component.h"
@@ -98,6 +99,7 @@ void Node::start() {
   if (const NodeLock lock; !is_running_) joiner_->start_join();
   is_running_ = true;
   scheduler_->start_workers();
+  heartbeat_responder_ = std::make_unique<HeartbeatResponder>(event_loop_->get_transport());
   get_component<NodeCollector>().start_thread();
   get_component<CatalogComponent>().start_thread();
 }
@@ -132,6 +134,7 @@ void Node::stop() {
   get_component<NodeCollector>().stop_thread();
   get_component<StorageComponent>().stop_threads();
   scheduler_->stop_workers();
+  heartbeat_responder_.reset();
   announce_exit();
 }
 

@@ -15,6 +15,7 @@ namespace alate {
 
 class Endpoint;
 class EventLoop;
+class HeartbeatResponder;
 class Joiner;
 class Membership;
 class RequestService;
@@ -104,6 +105,7 @@ class Node {
   std::unique_ptr<Membership> membership_;
   std::unique_ptr<RequestService> requests_;
   std::unique_ptr<Joiner> joiner_;
+  std::unique_ptr<HeartbeatResponder> heartbeat_responder_;
   std::unique_ptr<Scheduler> scheduler_;
   std::vector<std::shared_ptr<void>> components_;
   bool is_running_ = false;

@@ -27,6 +27,8 @@ struct PacketHeader {
     kReportsGap = 4,      ///< Bytes from `received_offset` on are missing.
     kReleasesFrames = 8,  ///< No bounce follows this packet in the stream.
     kAnnouncesExit = 16,
+    /// Only `echo_timestamp_ms` is valid. The sender's endpoint has not yet seen that packet.
+    kIsStallNotice = 32,
     kIsUrgent = kUrgentPacketFlag,
   };
 
@@ -38,6 +40,7 @@ struct PacketHeader {
   uint64_t received_offset = 0;
   uint64_t partial_size = 0;  ///< How many of the received bytes belong to an incomplete frame.
 
+  bool is_stall_notice() const { return (flags & kIsStallNotice) != 0; }
   void write(HeaderBuffer& buffer) const;
   static PacketHeader read(ByteReader& reader);
 };
@@ -119,8 +122,10 @@ struct alignas(64) Channel {
   uint64_t epoch;
   uint64_t peer_timestamp_ms = 0;
   uint64_t confirmed_timestamp_ms = 0;  ///< When the latest echoed packet was sent.
+  uint64_t stall_timestamp_ms = 0;      ///< The same, for the peer's stall notices.
   Instant monitoring_start_time;        ///< Silence before this does not count.
   uint32_t watch_count = 0;
+  uint8_t grace_tick_count = 0;  ///< The epoch does not time out in this many further ticks.
   bool is_monitored = false;
   bool is_heartbeat_overdue = false;
   bool is_reported_down = false;

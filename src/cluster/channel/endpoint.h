@@ -75,6 +75,10 @@ struct EpochReceipt {
   uint64_t rejected_offset = 0;  ///< A frame below this offset may have bounced or been malformed.
 };
 
+/// If `packet` requests a reply, returns a packet that tells its sender that this node is alive,
+/// although its endpoint is not being driven. That postpones the timeout, and confirms nothing.
+std::optional<Bytes> make_stall_notice(ByteView packet);
+
 /// One node's channels to all others: reliable ordered frames within an epoch, failure detection
 /// and timers, for a set of services. It has no clock, socket or thread, and is not thread-safe.
 /// A channel needs no handshake, so the first frame to a peer arrives after one one-way delay.
@@ -142,7 +146,8 @@ class Endpoint {
   bool has_exited(NodeId peer) const { return exited_peers_.contains(peer); }
   /// Increases whenever is_unreachable() or has_exited() may have changed for some peer.
   uint64_t get_reachability_version() const { return reachability_version_; }
-  /// For how long a watched peer has not proved that it is live. At most 1.25 s if healthy.
+  /// For how long a watched peer has not confirmed the epoch. At most 1.25 s if healthy. It can
+  /// exceed kFailureTimeout while the peer sends stall notices.
   Duration get_unconfirmed_duration(NodeId peer) const;
   /// Increases at each end of an epoch with `peer`.
   uint64_t get_epoch(NodeId peer);
@@ -225,6 +230,9 @@ class Endpoint {
   const Channel* find_retaining_channel(NodeId peer) const;
   Channel& get_channel(NodeId peer);
   uint64_t get_timestamp_ms() const;
+  Duration get_age(uint64_t timestamp_ms) const;
+  /// As get_unconfirmed_duration(), but a stall notice also ends it.
+  Duration get_silence_duration(const Channel& channel) const;
   void append_frame(Channel& channel, ServiceId service, ByteView payload, Lane lane,
                     ByteView payload_suffix);
   void finish_frames();

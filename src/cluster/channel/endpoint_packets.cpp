@@ -14,6 +14,20 @@ constexpr size_t kAcknowledgementThreshold = 64 << 10;
 
 }  // namespace
 
+std::optional<Bytes> make_stall_notice(ByteView packet) {
+  try {
+    ByteReader reader(packet);
+    const PacketHeader header = PacketHeader::read(reader);
+    if ((header.flags & PacketHeader::kRequestsReply) == 0) return std::nullopt;
+    HeaderBuffer buffer;
+    PacketHeader{.flags = PacketHeader::kIsStallNotice, .echo_timestamp_ms = header.timestamp_ms}
+        .write(buffer);
+    return Bytes(buffer.get_bytes());
+  } catch (const DecodeError&) {
+    return std::nullopt;  // Endpoint::handle_packet() reports it.
+  }
+}
+
 void Endpoint::prefetch_channel(NodeId source) const {
   if (const Channel* channel = find_channel(source)) channel->prefetch_normal_lane();
 }
@@ -26,6 +40,7 @@ void Endpoint::handle_packet(NodeId source, ByteView packet) {
     ByteReader reader(packet);
     const PacketHeader header = PacketHeader::read(reader);
     if ((header.flags & PacketHeader::kAnnouncesExit) != 0) return apply_peer_exit(source);
+    if (header.is_stall_notice()) return apply_timestamps(channel, header);
     if (header.epoch < channel.epoch && is_enabled(Safeguard::kStaleEpochCheck)) {
       channel.get_lane(Lane::kNormal).request_reply();
       return mark_dirty(channel);
@@ -52,7 +67,12 @@ void Endpoint::handle_heartbeat(NodeId source, ByteView packet) {
   try {
     ByteReader reader(packet);
     const PacketHeader header = PacketHeader::read(reader);
-    if (header.epoch != channel.epoch) return;
+    if (header.epoch != channel.epoch && !header.is_stall_notice()) {
+      if (const auto notice = make_stall_notice(packet)) {
+        sink_.send_packet(source, Lane::kNormal, *notice, {});
+      }
+      return;
+    }
     apply_timestamps(channel, header);
     if ((header.flags & PacketHeader::kRequestsReply) == 0) return;
     channel.get_lane(Lane::kNormal).needs_packet = true;
@@ -64,10 +84,12 @@ void Endpoint::handle_heartbeat(NodeId source, ByteView packet) {
 
 void Endpoint::apply_timestamps(Channel& channel, const PacketHeader& header) const {
   channel.peer_timestamp_ms = std::max(channel.peer_timestamp_ms, header.timestamp_ms);
-  channel.confirmed_timestamp_ms = std::max(
-      channel.confirmed_timestamp_ms, is_enabled(Safeguard::kHeartbeatEcho)
-                                          ? std::min(header.echo_timestamp_ms, get_timestamp_ms())
-                                          : get_timestamp_ms());
+  uint64_t& echoed_timestamp_ms =
+      header.is_stall_notice() ? channel.stall_timestamp_ms : channel.confirmed_timestamp_ms;
+  echoed_timestamp_ms =
+      std::max(echoed_timestamp_ms, is_enabled(Safeguard::kHeartbeatEcho)
+                                        ? std::min(header.echo_timestamp_ms, get_timestamp_ms())
+                                        : get_timestamp_ms());
 }
 
 void Endpoint::apply_packet(Channel& channel, const PacketHeader& header, ByteView body) {

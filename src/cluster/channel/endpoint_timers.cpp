@@ -14,11 +14,15 @@ constexpr auto kTickInterval = 250ms;
 /// While channels carry only heartbeats, the node wakes this often and sends them all.
 constexpr auto kIdleTickInterval = 3 * kTickInterval;
 constexpr auto kHeartbeatInterval = 700ms;
+constexpr auto kMaxHealthySilence = kIdleTickInterval + kTickInterval;
 constexpr auto kReportedDownTimeout = 1250ms;
 /// An acknowledgement waits for a packet to join until its second tick.
 constexpr int kAcknowledgementTickCount = 2;
 /// Retained bytes with no release for this many ticks may have been lost.
 constexpr int kProbeTickCount = 3;
+/// After a stall of this node, a silent peer is probed in this many ticks before it times out. A
+/// count, unlike a duration, cannot be used up by a second stall.
+constexpr int kGraceTickCount = 5;
 constexpr auto kIdleSweepInterval = 30s;
 // A shorter stall does not by itself make a peer end an epoch.
 constexpr Duration kLongStallDuration = kFailureTimeout / 2;
@@ -33,12 +37,18 @@ uint64_t get_silent_probe_period(Duration duration) {
 
 uint64_t Endpoint::get_timestamp_ms() const { return (now_ - options_.start_time) / 1ms + 1; }
 
+Duration Endpoint::get_age(uint64_t timestamp_ms) const {
+  return 1ms * static_cast<int64_t>(get_timestamp_ms() - timestamp_ms);
+}
+
 Duration Endpoint::get_unconfirmed_duration(NodeId peer) const {
   const Channel* channel = find_channel(peer);
   if (channel == nullptr || !channel->is_monitored) return {};
-  const auto echo_age =
-      1ms * static_cast<int64_t>(get_timestamp_ms() - channel->confirmed_timestamp_ms);
-  return std::min<Duration>(echo_age, now_ - channel->monitoring_start_time);
+  return std::min(get_age(channel->confirmed_timestamp_ms), now_ - channel->monitoring_start_time);
+}
+
+Duration Endpoint::get_silence_duration(const Channel& channel) const {
+  return std::min(get_unconfirmed_duration(channel.peer), get_age(channel.stall_timestamp_ms));
 }
 
 void Endpoint::inherit_unconfirmed_duration(NodeId peer, Duration duration) {
@@ -110,9 +120,8 @@ void Endpoint::handle_tick() {
   ++tick_count_;
   for (Channel* channel : std::exchange(active_channels_, {})) {
     channel->is_active = false;
-    if (was_stalled && get_unconfirmed_duration(channel->peer) > kFailureTimeout - 1s &&
-        !std::exchange(channel->has_extended_deadline, true)) {
-      channel->monitoring_start_time = now_ - (kFailureTimeout - 1s);
+    if (was_stalled && !std::exchange(channel->has_extended_deadline, true)) {
+      channel->grace_tick_count = kGraceTickCount;
     }
     if (check_channel(*channel)) mark_active(*channel);
   }
@@ -128,8 +137,12 @@ bool Endpoint::check_channel(Channel& channel) {
     if (channel.is_monitored) end_epoch(channel, channel.epoch + 1);
     return false;
   }
-  if (unconfirmed_duration >= (channel.is_reported_down ? kReportedDownTimeout : kFailureTimeout) ||
-      (channel.is_reported_down && !is_enabled(Safeguard::kLocalFailureDecision))) {
+  const Duration silence_duration = get_silence_duration(channel);
+  if (channel.grace_tick_count > 0) {
+    --channel.grace_tick_count;
+  } else if (silence_duration >=
+                 (channel.is_reported_down ? kReportedDownTimeout : kFailureTimeout) ||
+             (channel.is_reported_down && !is_enabled(Safeguard::kLocalFailureDecision))) {
     ++counters_.timeout_count;
     silent_peers_.emplace(channel.peer, now_);
     end_epoch(channel, channel.epoch + 1);
@@ -140,8 +153,8 @@ bool Endpoint::check_channel(Channel& channel) {
       (is_idle_tick && channel.is_idle() ? kTickInterval : kHeartbeatInterval)) {
     channel.get_lane(Lane::kNormal).request_reply();
   }
-  channel.is_heartbeat_overdue = unconfirmed_duration > kIdleTickInterval + kTickInterval;
-  channel.has_extended_deadline &= channel.is_heartbeat_overdue;
+  channel.is_heartbeat_overdue = unconfirmed_duration > kMaxHealthySilence;
+  channel.has_extended_deadline &= silence_duration > kMaxHealthySilence;
 
   bool needs_tick = channel.is_monitored;
   for (LaneState& lane : channel.lanes) {

@@ -191,6 +191,40 @@ TEST_F(EndpointTest, OwnPauseDoesNotEndTheEpoch) {
   EXPECT_EQ(sender_events_.epoch_end_count, 0);
 }
 
+TEST_F(EndpointTest, RepeatedOwnStallsDoNotEndTheEpoch) {
+  network_.conditions = {.min_delay = 10ms, .max_delay = 10ms};
+  sender_.endpoint.watch_peer(receiver_.get_id());
+  network_.run_for(1s);
+  network_.stall_link(receiver_.get_id(), sender_.get_id(), 9100ms);
+  for (int stall_count = 0; stall_count < 3; ++stall_count) {
+    network_.stall_node(sender_);
+    network_.run_for(3s);
+    network_.resume_node(sender_);
+  }
+  network_.run_for(10s);
+  EXPECT_EQ(sender_events_.epoch_end_count, 0);
+}
+
+TEST_F(EndpointTest, StallNoticesPostponeTheTimeoutButConfirmNothing) {
+  network_.stall_node(receiver_);
+  send_frame("delayed");
+  network_.run_for(20s);
+  EXPECT_GT(sender_.endpoint.get_unconfirmed_duration(receiver_.get_id()), 19s);
+  network_.resume_node(receiver_);
+  network_.run_for(5s);
+  EXPECT_EQ(receiver_events_.frames, std::vector<Bytes>{"delayed"});
+  EXPECT_EQ(sender_events_.epoch_end_count, 0);
+}
+
+TEST_F(EndpointTest, PartitionOfAStalledPeerEndsTheEpoch) {
+  network_.stall_node(receiver_);
+  send_frame("lost");
+  network_.run_for(10s);
+  network_.block_link(sender_.get_id(), receiver_.get_id());
+  network_.run_for(4s);
+  EXPECT_EQ(sender_events_.epoch_end_count, 1);
+}
+
 TEST_F(EndpointTest, RequestToExitedPeerFailsWithoutTimeout) {
   send_frame("first");
   network_.run_for(1s);

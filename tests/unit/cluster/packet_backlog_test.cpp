@@ -54,5 +54,19 @@ TEST(PacketBacklog, DelaysNoHeartbeat) {
   EXPECT_EQ(peer.endpoint.get_counters().retransmission_count, 0);
 }
 
+TEST(PacketBacklog, DelaysNoHeartbeatOfANewEpoch) {
+  BufferedEndpoint busy(1);
+  BufferedEndpoint peer(2);
+  peer.endpoint.watch_peer(1);
+  for (Instant now; now < Instant(20s); now += 50ms) {
+    const bool is_partitioned = peer.endpoint.get_epoch(1) == 0;
+    for (const Bytes& packet : peer.run_until(now)) {
+      if (!is_partitioned) busy.endpoint.handle_heartbeat(2, packet);
+    }
+    for (const Bytes& packet : busy.run_until(now)) peer.endpoint.handle_packet(1, packet);
+  }
+  EXPECT_EQ(peer.endpoint.get_epoch(1), 1);
+}
+
 }  // namespace
 }  // namespace alate

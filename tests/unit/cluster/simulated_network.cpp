@@ -89,7 +89,7 @@ void SimulatedNetwork::stop_node(SimulatedNode& node) {
 }
 
 void SimulatedNetwork::resume_node(SimulatedNode& node) {
-  node.is_paused = false;
+  node.is_paused = node.is_stalled = false;
   for (const auto& action : std::exchange(node.deferred_actions_, {})) run_on_node(node, action);
 }
 
@@ -132,8 +132,12 @@ void SimulatedNetwork::transmit_packet(NodeId source, NodeId destination, Lane l
     }
     SimulatedNode* node = receiver->second;
     std::function<void()> receive = [=] { node->endpoint.handle_packet(source, packet); };
-    schedule_event(delay,
-                   [this, node, receive = std::move(receive)] { run_on_node(*node, receive); });
+    schedule_event(delay, [this, node, source, notice = make_stall_notice(packet),
+                           receive = std::move(receive)] {
+      if (node->is_stalled && notice)
+        transmit_packet(node->get_id(), source, Lane::kNormal, *notice);
+      run_on_node(*node, receive);
+    });
   }
 }
 

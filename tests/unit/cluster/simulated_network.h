@@ -41,6 +41,7 @@ class SimulatedNode final : private PacketSink {
   RequestService requests;
   bool is_crashed = false;
   bool is_paused = false;
+  bool is_stalled = false;
   /// This node's clock advances by 1 + clock_drift seconds per second. Set it before time passes.
   double clock_drift = 0;
 
@@ -85,6 +86,8 @@ class SimulatedNetwork {
   void stop_node(SimulatedNode& node);
   /// Packets for a paused node are queued.
   void pause_node(SimulatedNode& node) { node.is_paused = true; }
+  /// As pause_node(), but heartbeats are answered with stall notices.
+  void stall_node(SimulatedNode& node) { node.is_paused = node.is_stalled = true; }
   void resume_node(SimulatedNode& node);
   /// Drops the packets from `source` to `destination`.
   void block_link(NodeId source, NodeId destination) {

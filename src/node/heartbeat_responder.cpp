@@ -1,0 +1,56 @@
+#include "node/heartbeat_responder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+#include "cluster/channel/endpoint.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A check reads one ring of input, and a heartbeat may be queued behind many.
+constexpr Duration kMinCheckInterval = 5ms;
+constexpr Duration kMaxCheckInterval = 600ms;
+constexpr Duration kMinLoggedStallDuration = 1s;
+
+}  // namespace
+
+HeartbeatResponder::HeartbeatResponder(Transport& transport, Duration max_stall_duration)
+    : transport_(transport),
+      max_stall_duration_(max_stall_duration),
+      thread_(&HeartbeatResponder::run_until_stopped, this, stop_request_.get_future()) {
+  pthread_setname_np(thread_.native_handle(), "alate-heartbeat");
+}
+
+void HeartbeatResponder::run_until_stopped(const std::future<void>& stop_signal) {
+  Duration interval = kMaxCheckInterval;
+  std::optional<Instant> stall_start_time;
+  Instant check_time;
+  while (stop_signal.wait_for(interval) == std::future_status::timeout) {
+    const std::optional<Instant> previous_start_time = std::exchange(
+        stall_start_time,
+        transport_.peek_frames([this](const ReceivedFrame& frame) { answer_frame(frame); }));
+    const Instant previous_check_time = std::exchange(check_time, Clock::now());
+    interval = stall_start_time ? kMinCheckInterval : std::min(2 * interval, kMaxCheckInterval);
+    if (stall_start_time && stall_start_time == previous_start_time) {
+      // The limit omits a pause of the whole OS process.
+      stall_duration_ += std::min(check_time - previous_check_time, kMaxCheckInterval);
+    } else if (const Duration duration = std::exchange(stall_duration_, {});
+               duration >= kMinLoggedStallDuration) {
+      log_info("node_stalled", {{"milliseconds", duration / 1ms}});
+    }
+  }
+}
+
+void HeartbeatResponder::answer_frame(const ReceivedFrame& frame) {
+  if (stall_duration_ >= max_stall_duration_) return;
+  if (const std::optional<Bytes> notice = make_stall_notice(frame.payload)) {
+    transport_.send_frame(frame.source, TransportLane::kNormal, *notice, {},
+                          /*is_deferrable=*/true);
+  }
+}
+
+}  // namespace alate
