@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdlib>
 #include <fstream>
+#include <string>
 
 namespace alate {
 
@@ -30,6 +31,13 @@ size_t count_runnable_threads() {
   size_t count = SIZE_MAX / 2;
   std::ifstream("/proc/loadavg") >> load_average >> load_average >> load_average >> count;
   return count;
+}
+
+char read_process_state(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
+  const size_t name_end = line.rfind(") ");
+  return name_end == std::string::npos ? '\0' : line[name_end + 2];
 }
 
 // malloc_trim skips the end of every arena but the first. glibc shrinks that only when a free makes

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
 #include <ctime>
 
@@ -17,6 +19,9 @@ size_t read_resident_bytes();
 
 /// The number of threads on this machine that are running or waiting for a core.
 size_t count_runnable_threads();
+
+/// The state letter of a process or thread in /proc, such as R (runnable) or T (stopped), or 0.
+char read_process_state(pid_t pid);
 
 /// Returns the free end of the calling thread's malloc arena to the OS, with hundreds of system
 /// calls. Does nothing under a sanitizer, which replaces malloc.

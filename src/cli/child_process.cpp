@@ -6,7 +6,6 @@
 
 #include <climits>
 #include <csignal>
-#include <fstream>
 #include <system_error>
 
 #include "net/private_files.h"
@@ -86,13 +85,6 @@ void finish_startup_reports() {
   // Closing the descriptor instead would let a later report go to an unrelated file.
   const FileDescriptor null_device = open_private_file("/dev/null", O_WRONLY);
   ::dup3(null_device.get(), kReportDescriptor, O_CLOEXEC);
-}
-
-char read_process_state(pid_t pid) {
-  std::string line;
-  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
-  const size_t name_end = line.rfind(") ");
-  return name_end == std::string::npos ? '\0' : line[name_end + 2];
 }
 
 }  // namespace alate

@@ -37,7 +37,4 @@ class ChildLauncher {
 void write_startup_report(const std::string& report);
 void finish_startup_reports();
 
-/// The state letter of `pid` in /proc, such as R for running and T for stopped, or 0.
-char read_process_state(pid_t pid);
-
 }  // namespace alate

@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "base/machine_cores.h"
+#include "base/resource_usage.h"
 #include "cli/child_process.h"
 #include "cli/termination_watcher.h"
 #include "etcd/supervisor.h"

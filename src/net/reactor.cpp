@@ -156,13 +156,13 @@ bool Reactor::dispatch_events() {
   return run_callbacks(std::span(ready_events_).first(std::exchange(ready_event_count_, 0)));
 }
 
-void Reactor::dispatch_events_beside_wait() {
+bool Reactor::dispatch_events_beside_wait() {
   decltype(ready_events_) events;
   const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  if (!run_callbacks(std::span(events).first(std::max(count, 0)))) return false;
   // The other thread would miss the edge-triggered events that this one has taken.
-  if (run_callbacks(std::span(events).first(std::max(count, 0)))) {
-    ::eventfd_write(interrupt_event_.get(), 1);
-  }
+  ::eventfd_write(interrupt_event_.get(), 1);
+  return true;
 }
 
 bool Reactor::run_callbacks(std::span<const epoll_event> events) {

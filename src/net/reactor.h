@@ -44,7 +44,7 @@ class Reactor {
   /// Runs callbacks and due timers. Returns whether there was any I/O event.
   bool dispatch_events();
   /// One whole iteration that does not block, while another thread may be in the middle of its own.
-  void dispatch_events_beside_wait();
+  bool dispatch_events_beside_wait();
 
   /// Ends the current wait_for_events(), or else the next one that would block.
   void interrupt_wait();

@@ -135,14 +135,14 @@ std::optional<Instant> ReactorTransport::peek_frames(
     const std::function<void(const ReceivedFrame&)>& visit) {
   std::optional<Instant> last_poll_time;
   if (const std::lock_guard lock(mutex_); Clock::now() >= last_poll_time_ + kMinPeekDelay) {
-    reactor_.dispatch_events_beside_wait();
+    const bool has_events = reactor_.dispatch_events_beside_wait();
     ByteView bytes = received_frames_.get_content().substr(peeked_size_);
     peeked_size_ = received_frames_.get_size();
     while (const std::optional<RoutedFrame> frame = parse_frame(bytes)) {
       if (frame->kind == RoutedKind::kData) visit({frame->source, frame->lane, frame->payload});
     }
     transmit_submitted_frames();
-    if (peeked_size_ > 0) last_poll_time = last_poll_time_;
+    if (has_events || peeked_size_ > 0) last_poll_time = last_poll_time_;
   }
   flush_frames();
   return last_poll_time;

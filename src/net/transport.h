@@ -107,8 +107,8 @@ class Transport {
 
   /// For a thread beside the one that polls, wherever that one is stalled. Unless a poll has just
   /// read the input, it reads without blocking and calls `visit` with each new frame, which poll()
-  /// still reports. `visit` may call only send_frame(). If input awaits a poll, returns the time of
-  /// the last one.
+  /// still reports. `visit` may call only send_frame(). If there was I/O, or input awaits a poll,
+  /// returns the time of the last poll.
   virtual std::optional<Instant> peek_frames(
       const std::function<void(const ReceivedFrame&)>& visit) = 0;
 

@@ -12,7 +12,8 @@
 namespace alate {
 namespace {
 
-constexpr std::chrono::microseconds kPacketTimePerPoll{500};
+constexpr Duration kPacketTimePerPoll = std::chrono::microseconds(500);
+constexpr Duration kMaxBacklogTimePerPoll = std::chrono::milliseconds(100);
 constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(2);
 /// Also without batching, the outbox of a stalled worker is drained this often.
 constexpr Duration kMinBatchInterval = std::chrono::milliseconds(1);
@@ -39,8 +40,17 @@ EventLoop::EventLoop(std::unique_ptr<Transport> transport, size_t worker_count)
       batch_policy_(kMaxBatchInterval, worker_count),
       suspended_duration_(read_suspended_duration()) {}
 
-EventLoop::PollLock EventLoop::lock_for_poll() {
+void EventLoop::wait_for_mutex() {
+  Worker* worker = Worker::find_current();
+  if (worker == nullptr) return mutex_.lock();
+  std::atomic<bool>& is_serving_network = worker->get_status().is_serving_network;
+  const bool was_serving_network = is_serving_network.exchange(true, std::memory_order_relaxed);
   mutex_.lock();
+  is_serving_network.store(was_serving_network, std::memory_order_relaxed);
+}
+
+EventLoop::PollLock EventLoop::lock_for_poll() {
+  lock_mutex();
   return adopt_mutex();
 }
 
@@ -188,14 +198,19 @@ bool EventLoop::has_packet_time() {
 }
 
 void EventLoop::apply_backlog() {
-  packet_deadline_.reset();
-  while (!backlog_.is_empty()) {
-    const PollLock lock = lock_for_poll();
-    if (!has_packet_time()) return;
+  if (backlog_.is_empty()) return;
+  const PollLock lock = lock_for_poll();
+  const Instant start_time = endpoint_.get_now();
+  // On a saturated machine polls are rare, and with a fixed time the backlog would only grow.
+  packet_deadline_ = start_time + std::clamp(start_time - backlog_pause_time_.value_or(start_time),
+                                             kPacketTimePerPoll, kMaxBacklogTimePerPoll);
+  while (!backlog_.is_empty() && has_packet_time()) {
     const auto [source, bytes] = backlog_.pop_packet();
     bytes.empty() ? endpoint_.report_peer_exit(source) : endpoint_.handle_packet(source, bytes);
     inboxes_.publish_messages(endpoint_.get_now());
+    endpoint_.advance_time(Clock::now());
   }
+  backlog_pause_time_ = backlog_.is_empty() ? std::nullopt : std::optional(endpoint_.get_now());
 }
 
 void EventLoop::handle_frames(std::span<const ReceivedFrame> frames) {

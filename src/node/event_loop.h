@@ -23,7 +23,8 @@ class Joiner;
 /// lock behind NodeLock. Thread-safe.
 ///
 /// One poll applies packets for a bounded time. The others wait in a backlog, but their heartbeats
-/// are applied on arrival, so a node that is behind with its work is not reported as down.
+/// are applied on arrival, so a node that is behind with its work is not reported as down. A
+/// backlog gets at least half of the lock's time.
 ///
 /// Workers hand over their work without the lock: signals through Outboxes, and anything else
 /// through post_callback(). Received messages leave through Inboxes.
@@ -48,7 +49,7 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
   /// NodeLock without its clock read, for the message path. Recursive.
   void lock() {
     if (lock_depth_++ != 0) return;
-    mutex_.lock();
+    lock_mutex();
     outboxes_.drain_all();
     if (has_callbacks_) run_callbacks();
   }
@@ -68,6 +69,10 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
   /// Holds the lock for the event loop's own work, which leaves each outbox to its worker.
   using PollLock = std::unique_lock<EventLoop>;
 
+  void lock_mutex() {
+    if (!mutex_.try_lock()) wait_for_mutex();
+  }
+  void wait_for_mutex();
   PollLock lock_for_poll();
   /// For the thread that has just locked `mutex_`.
   PollLock adopt_mutex();
@@ -109,6 +114,7 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
   // Only for the thread that polls.
   PacketBacklog backlog_;  // An empty packet stands for the exit of its source.
   std::optional<Instant> packet_deadline_;
+  std::optional<Instant> backlog_pause_time_;  // When a poll last left packets in the backlog.
   Instant next_batch_time_;
 
   // The endpoint's state as of the last unlock, so that an idle check takes no lock.

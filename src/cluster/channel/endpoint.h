@@ -167,6 +167,11 @@ class Endpoint {
   void set_greeting(Bytes greeting) { greeting_ = std::move(greeting); }
   /// While gossip reports `peer` as down, its channel times out after a shorter silence.
   void set_reported_down(NodeId peer, bool is_reported_down);
+  /// Sends one heartbeat. If it is not answered, nothing follows.
+  void probe_peer(NodeId peer);
+  /// Whether `peer` has answered a packet that was sent at `time` or later, if only with a stall
+  /// notice.
+  bool has_answered_since(NodeId peer, Instant time) const;
   /// A watch on `peer` comes from a node where it was unconfirmed for `duration`, which counts
   /// here.
   void inherit_unconfirmed_duration(NodeId peer, Duration duration);

@@ -21,7 +21,7 @@ constexpr int kAcknowledgementTickCount = 2;
 /// Retained bytes with no release for this many ticks may have been lost.
 constexpr int kProbeTickCount = 3;
 /// After a stall of this node, a silent peer is probed in this many ticks before it times out. A
-/// count, unlike a duration, cannot be used up by a second stall.
+/// late tick counts twice, so further stalls neither use up the grace nor prolong it much.
 constexpr int kGraceTickCount = 5;
 constexpr auto kIdleSweepInterval = 30s;
 // A shorter stall does not by itself make a peer end an epoch.
@@ -61,6 +61,19 @@ void Endpoint::inherit_unconfirmed_duration(NodeId peer, Duration duration) {
   if (get_unconfirmed_duration(peer) >= kHeartbeatInterval)
     channel.get_lane(Lane::kNormal).request_reply();
   mark_dirty(channel);
+}
+
+void Endpoint::probe_peer(NodeId peer) {
+  Channel& channel = get_channel(peer);
+  channel.get_lane(Lane::kNormal).request_reply();
+  mark_dirty(channel);
+}
+
+bool Endpoint::has_answered_since(NodeId peer, Instant time) const {
+  const Channel* channel = find_channel(peer);
+  return channel != nullptr &&
+         std::cmp_greater(std::max(channel->confirmed_timestamp_ms, channel->stall_timestamp_ms),
+                          (time - options_.start_time) / 1ms);
 }
 
 void Endpoint::set_reported_down(NodeId peer, bool is_reported_down) {
@@ -122,6 +135,8 @@ void Endpoint::handle_tick() {
     channel->is_active = false;
     if (was_stalled && !std::exchange(channel->has_extended_deadline, true)) {
       channel->grace_tick_count = kGraceTickCount;
+    } else if (was_stalled && channel->grace_tick_count > 1) {
+      --channel->grace_tick_count;
     }
     if (check_channel(*channel)) mark_active(*channel);
   }
@@ -179,10 +194,7 @@ bool Endpoint::check_channel(Channel& channel) {
 /// Tells silent peers that their epoch ended, and detects when they answer again.
 void Endpoint::probe_silent_peers() {
   for (const auto& [peer, silence_start] : silent_peers_) {
-    if (tick_count_ % get_silent_probe_period(now_ - silence_start) != 0) continue;
-    Channel& channel = get_channel(peer);
-    channel.get_lane(Lane::kNormal).request_reply();
-    mark_dirty(channel);
+    if (tick_count_ % get_silent_probe_period(now_ - silence_start) == 0) probe_peer(peer);
   }
   if (!silent_peers_.empty()) schedule_tick(kTickInterval);
 }

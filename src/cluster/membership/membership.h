@@ -21,8 +21,8 @@ enum class JoinState : uint8_t { kJoining, kJoined, kRefused };
 ///
 /// Servers watch, and flood changes to, their neighbors on two hash rings, so idle cost does not
 /// grow with the cluster. A neighbor that times out becomes suspect, and is down unless it refutes
-/// that within 1 to 2 s. Clients are not gossiped: each subscribes to two servers, and introduces
-/// itself to every node that it sends to.
+/// that, or answers a probe, within 1 to 2 s. Clients are not gossiped: each subscribes to two
+/// servers, and introduces itself to every node that it sends to.
 class Membership final : public Service {
  public:
   /// `self` describes this node. Follow with found_cluster() or join_cluster().
@@ -102,6 +102,11 @@ class Membership final : public Service {
   void apply_record(const Member& member, Duration age = {});
   void return_newer_record(const Member& received);
   void store_server(const Member& member, Duration age);
+  bool may_refute(NodeId server) const;
+  Duration get_suspicion_timeout() const;
+  bool is_unrefuted(const Member& suspect) const;
+  void schedule_suspect_probe(const Member& suspect);
+  void probe_suspect(Member suspect);
   void set_member_state(NodeId node, MemberState state);
   void check_name_conflict(const Member& member);
   void flood_changes();

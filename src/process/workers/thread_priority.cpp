@@ -45,6 +45,8 @@ bool ThreadPriority::is_in_idle_class() const {
   return sched_getscheduler(thread_id_) == SCHED_IDLE;
 }
 
+bool ThreadPriority::is_runnable() const { return read_process_state(thread_id_) == 'R'; }
+
 bool ThreadPriority::may_enter_idle_class(Instant now) const {
   static const bool kCanLeave = can_leave_idle_class();
   return kCanLeave && now >= normal_until_.load();

@@ -18,6 +18,8 @@ class ThreadPriority {
   void attach_thread();
   Duration read_cpu_time() const;
   bool is_in_idle_class() const;
+  /// Whether the thread is running or waiting for a core.
+  bool is_runnable() const;
 
   /// Only for the worker itself.
   void set_idle_class(bool is_idle, Instant now);

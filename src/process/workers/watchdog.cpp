@@ -19,7 +19,7 @@ constexpr Duration kBusyInterval = 10ms;
 constexpr Duration kIdleInterval = 1h;
 /// A late worker that uses no CPU in this time has only been preempted by the OS, or is blocked.
 constexpr Duration kConfirmationInterval = 400us;
-/// Such a worker is marked as stalled after this time.
+/// A blocked worker is marked as stalled after this time.
 constexpr Duration kBlockedTimeout = 20ms;
 /// A longer stall is batch work, whatever its account has used before.
 constexpr Duration kMaxInteractiveStall = 30ms;
@@ -83,8 +83,10 @@ Duration Watchdog::check_worker(Worker& worker, Sample& sample, Instant now) {
   const bool is_computing = current.cpu_time - sample.cpu_time >= kConfirmationInterval / 2;
   // Among several workers, a late one is often only waiting for a lock.
   const bool is_suspected = status.is_watched && runtime_.pool.get_slots().size() == 1;
+  // A spare for a worker that only waits for a core would lengthen the queue for the cores.
   const bool is_new_stall = !status.is_stalled() && !status.is_serving_network &&
-                            (is_suspected || is_computing || delay >= kBlockedTimeout);
+                            (is_suspected || is_computing ||
+                             (delay >= kBlockedTimeout && !worker.get_priority().is_runnable()));
   if (is_new_stall) status.mark_stalled(last_service);
 
   const bool is_sample_old = now - sample.time >= kBusyInterval;

@@ -46,7 +46,7 @@ class alignas(64) WorkerStatus {
   /// That of the account that the worker is charging. Other threads may only compare it.
   alignas(64) std::atomic<const MemoryShare*> share = nullptr;
   std::atomic<bool> is_watched = false;  ///< See Watchdog.
-  /// It is running the node's protocols, so a spare worker would only wait for the same lock.
+  /// It runs or awaits the node's protocols, so a spare worker would only wait for the same lock.
   std::atomic<bool> is_serving_network = false;
   std::atomic<Duration> stall_cpu_time{};  ///< Written by the watchdog during a stall.
   Parker parker;

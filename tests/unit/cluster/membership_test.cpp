@@ -12,6 +12,13 @@ using namespace std::chrono_literals;
 class MembershipTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(network_.run_until_converged(1s)); }
+  void partition_halves() {
+    for (size_t left = 0; left < 20; ++left) {
+      for (size_t right = 20; right < 40; ++right) {
+        network_.partition_pair(servers_[left]->get_id(), servers_[right]->get_id());
+      }
+    }
+  }
 
   SimulatedNetwork network_{7};
   std::vector<SimulatedNode*> servers_ = network_.add_servers(40);
@@ -84,15 +91,17 @@ TEST_F(MembershipTest, PartitionOfPairsRemovesNoServer) {
 }
 
 TEST_F(MembershipTest, HalvesMergeAfterLongPartition) {
-  for (size_t left = 0; left < 20; ++left) {
-    for (size_t right = 20; right < 40; ++right) {
-      network_.partition_pair(servers_[left]->get_id(), servers_[right]->get_id());
-    }
-  }
+  partition_halves();
   network_.run_for(2min);
   EXPECT_EQ(servers_[0]->membership.get_servers().size(), 20);
   network_.heal_partitions();
   EXPECT_TRUE(network_.run_until_converged(5s));
+}
+
+TEST_F(MembershipTest, ClientThatReachesBothHalvesListsEveryServer) {
+  partition_halves();
+  EXPECT_FALSE(
+      network_.run_until([&] { return client_.membership.get_servers().size() != 40; }, 20s));
 }
 
 TEST_F(MembershipTest, RejoiningServerDoesNotRemoveLiveServers) {
@@ -102,6 +111,20 @@ TEST_F(MembershipTest, RejoiningServerDoesNotRemoveLiveServers) {
   EXPECT_FALSE(
       network_.run_until([&] { return client_.membership.get_servers().size() < 39; }, 5s));
   EXPECT_TRUE(network_.run_until_converged(1s));
+}
+
+TEST_F(MembershipTest, StalledSuspectStaysListedUntilItCrashes) {
+  network_.stall_node(*servers_[5]);
+  network_.isolate_node(servers_[9]->get_id());
+  network_.run_for(1min);
+  ASSERT_TRUE(servers_[9]->membership.is_down(servers_[5]->get_id()));
+  network_.heal_partitions();
+  const auto is_reported_down = [&] {
+    return servers_[0]->membership.is_down(servers_[5]->get_id());
+  };
+  EXPECT_FALSE(network_.run_until(is_reported_down, 10s));
+  network_.crash_node(*servers_[5]);
+  EXPECT_TRUE(network_.run_until(is_reported_down, 5s));
 }
 
 TEST_F(MembershipTest, RejoiningServerExchangesDigestsWithFewOfItsPeers) {
