@@ -12,6 +12,7 @@
 #include "cluster/migration/decision_sender.h"
 #include "cluster/migration/migration_pins.h"
 #include "cluster/migration/migration_state.h"
+#include "cluster/peer_index.h"
 #include "cluster/routing/signal_service.h"
 
 namespace alate {
@@ -62,7 +63,7 @@ class Migration final : public Service, private RouteListener {
   /// A local process has exited.
   void handle_process_exit(GlobalId pid);
   /// A SignalHost::prepare_dependencies() that returned false may now return true.
-  void handle_dependencies_ready();
+  void handle_dependencies_ready(NodeId destination);
 
   size_t get_departure_count() const { return departures_.size(); }
   size_t get_prepared_count() const { return prepared_states_.size(); }
@@ -127,6 +128,7 @@ class Migration final : public Service, private RouteListener {
   DecisionSender decisions_;
   MigrationPins pins_;
   std::map<GlobalId, Departure> departures_;
+  PeerIndex<GlobalId> outbound_pids_;  // The departures that watch their destination.
   std::map<GlobalId, PreparedState> prepared_states_;
   /// For each local process with a nonzero version, the other nodes that keep its route.
   boost::unordered_flat_map<GlobalId, std::vector<NodeId>> former_nodes_;

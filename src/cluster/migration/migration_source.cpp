@@ -91,11 +91,13 @@ void Migration::handle_snapshot(GlobalId pid, std::optional<Payload> snapshot,
   departure.snapshot = std::move(*snapshot);
   departure.watches = std::move(watches);
   endpoint_.watch_peer(departure.get_destination());
+  outbound_pids_.add_key(departure.get_destination(), pid);
   send_state(pid, departure);
 }
 
-void Migration::handle_dependencies_ready() {
-  for (auto& [pid, departure] : departures_) {
+void Migration::handle_dependencies_ready(NodeId destination) {
+  for (const GlobalId pid : outbound_pids_.list_keys(destination)) {
+    Departure& departure = departures_.at(pid);
     if (departure.phase == Phase::kTransferring) send_state(pid, departure);
   }
 }
@@ -161,6 +163,7 @@ void Migration::handle_vote(NodeId destination, const Location& location, FrameT
 void Migration::commit_departure(GlobalId pid, Route route) {
   const auto departure = departures_.extract(pid);
   endpoint_.unwatch_peer(route.node);
+  outbound_pids_.remove_key(route.node, pid);
   if (is_enabled(Safeguard::kFinalCommit)) {
     host_.remove_process(pid, route);
   } else {
@@ -206,6 +209,7 @@ void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
   const uint64_t increment = is_enabled(Safeguard::kAbortIncrement) ? 2 : 1;
   const Route route{self_, signal_service_.get_route(pid).version + increment};
   if (departure.phase >= Phase::kTransferring) endpoint_.unwatch_peer(departure.get_destination());
+  outbound_pids_.remove_key(departure.get_destination(), pid);
   if (departure.phase == Phase::kPreparing) {
     decisions_.send_decision(departure.get_destination(), {pid, route});
   }
@@ -221,13 +225,8 @@ void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
 
 void Migration::handle_epoch_end(NodeId peer) {
   if (!is_enabled(Safeguard::kAbortOnFailure)) return;
-  std::vector<GlobalId> pids;
-  for (const auto& [pid, departure] : departures_) {
-    if (departure.phase >= Phase::kTransferring && departure.get_destination() == peer) {
-      pids.push_back(pid);
-    }
-  }
-  for (const GlobalId pid : pids) abort_departure(pid, SignalFailure::kNodeDownNotApplied);
+  for (const GlobalId pid : outbound_pids_.list_keys(peer))
+    abort_departure(pid, SignalFailure::kNodeDownNotApplied);
   if (!is_enabled(Safeguard::kPreparedRetention)) discard_prepared_states(peer);
 }
 

@@ -19,10 +19,17 @@ Hold& HoldTable::get_hold(GlobalId pid) {
   return *hold;
 }
 
+void HoldTable::add_awaited_node(GlobalId pid, Hold& hold, NodeId node) {
+  if (std::ranges::count(hold.awaited_nodes, node) > 0) return;
+  hold.awaited_nodes.push_back(node);
+  pids_by_awaited_node_.add_key(node, pid);
+}
+
 void HoldTable::hold_signal(const RoutedSignal& signal, ByteView bytes,
                             const Dependencies& dependencies) {
   Hold& hold = get_hold(signal.target);
   hold.queued_byte_count += sizeof(HeldSignal) + bytes.size();
+  if (is_spawn(signal.kind)) add_awaited_node(signal.target, hold, signal.target.node);
   const bool keeps_order = is_enabled(Safeguard::kHoldOrder) || !dependencies.is_empty();
   if (!keeps_order &&
       context_.sender.transmit_signal(signal, context_.routes.get_route(signal.target), bytes, {}))
@@ -66,8 +73,9 @@ void HoldTable::advance_scheduled_holds() {
 
 std::vector<GlobalId> HoldTable::restart_holds(NodeId peer) {
   std::vector<GlobalId> unspawned_pids;
-  for (const auto& [pid, hold] : holds_) {
+  for (const GlobalId pid : pids_by_awaited_node_.list_keys(peer)) {
     if (context_.routes.get_route(pid).node != peer) continue;
+    Hold* hold = find_hold(pid);
     hold->frozen_version.reset();  // The report of the decision may be among the lost frames.
     schedule_hold(pid);
     if (std::ranges::any_of(hold->queued,
@@ -96,7 +104,10 @@ void HoldTable::handle_bounce(NodeId source, uint64_t frame_offset, Route route)
   Hold& hold = get_hold(pid);
   const bool starts_round = hold.bounced.empty();
   std::ranges::move(signals, std::back_inserter(hold.bounced));
-  if (route.version == header.target_version) hold.frozen_version = route.version;
+  if (route.version == header.target_version) {
+    hold.frozen_version = route.version;
+    add_awaited_node(pid, hold, source);
+  }
   settle_route(pid, source);
   context_.resolver.update_route(pid, route);
 
@@ -107,8 +118,8 @@ void HoldTable::handle_bounce(NodeId source, uint64_t frame_offset, Route route)
   }
 }
 
-void HoldTable::handle_dependencies_ready() {
-  for (const auto& [pid, hold] : holds_) schedule_hold(pid);
+void HoldTable::handle_dependencies_ready(NodeId peer) {
+  for (const GlobalId pid : pids_by_awaited_node_.list_keys(peer)) schedule_hold(pid);
 }
 
 void HoldTable::handle_lookup_end() {
@@ -123,12 +134,16 @@ void HoldTable::advance_hold(GlobalId pid) {
   }
 
   const NodeId awaited_node = transmit_held_signals(pid, *hold);
-  if (awaited_node != kNoNode) context_.endpoint.watch_peer(awaited_node);
+  if (awaited_node != kNoNode) {
+    context_.endpoint.watch_peer(awaited_node);
+    add_awaited_node(pid, *hold, awaited_node);
+  }
   if (hold->watched_node != kNoNode) context_.endpoint.unwatch_peer(hold->watched_node);
   hold->watched_node = awaited_node;
   if (!hold->queued.empty() || hold->is_settling) return;
 
   const auto callbacks = std::move(hold->release_callbacks);
+  for (const NodeId node : hold->awaited_nodes) pids_by_awaited_node_.remove_key(node, pid);
   holds_.erase(pid);
   context_.gate.remove_exclusion(pid);
   context_.resolver.update_direct_delivery(pid);

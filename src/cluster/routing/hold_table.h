@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/peer_index.h"
 #include "cluster/routing/routing_context.h"
 
 namespace alate {
@@ -20,6 +21,7 @@ struct Hold {
   /// The target was frozen at this version. Its node reports the decision.
   std::optional<uint64_t> frozen_version;
   NodeId watched_node = kNoNode;
+  std::vector<NodeId> awaited_nodes;  ///< Every node that it has waited for.
   std::vector<std::function<void()>> release_callbacks;
 };
 
@@ -49,16 +51,18 @@ class HoldTable {
   void settle_route(GlobalId pid, NodeId old_node);
   void handle_bounce(NodeId source, uint64_t frame_offset, Route route);
   /// A SignalHost::prepare_dependencies() that returned false may now return true.
-  void handle_dependencies_ready();
+  void handle_dependencies_ready(NodeId peer);
   void handle_lookup_end();
 
  private:
+  void add_awaited_node(GlobalId pid, Hold& hold, NodeId node);
   void advance_hold(GlobalId pid);
   /// Returns the node that the remaining signals wait for, if any.
   NodeId transmit_held_signals(GlobalId pid, Hold& hold);
 
   RoutingContext& context_;
   boost::unordered_flat_map<GlobalId, std::unique_ptr<Hold>> holds_;
+  PeerIndex<GlobalId> pids_by_awaited_node_;
   std::vector<GlobalId> scheduled_holds_;
   std::vector<GlobalId> holds_awaiting_lookup_;
 };

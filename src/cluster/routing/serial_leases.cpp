@@ -51,6 +51,7 @@ void SerialLeases::handle_frame(NodeId source, ByteView payload) {
   const uint32_t count = std::clamp(reader.read_fixed<uint32_t>(), kMinLeaseSize, kMaxLeaseSize);
   const SerialRange range{host_.lease_serials(count), count};
   granted_leases_[range.first] = {source, std::vector<bool>(count)};
+  first_serials_by_holder_.add_key(source, range.first);
   endpoint_.send_frame(source, ServiceId::kLeases, encode_fields(FrameType::kGrant, range));
 }
 
@@ -71,7 +72,10 @@ std::optional<std::vector<HeldSignal>> SerialLeases::accept_spawn(GlobalId pid, 
   GrantedLease& lease = entry->second;
   lease.is_spawned[pid.serial - entry->first] = true;
   auto early_signals = lease.early_signals.extract(pid.serial);
-  if (++lease.spawned_count == lease.is_spawned.size()) granted_leases_.erase(entry);
+  if (++lease.spawned_count == lease.is_spawned.size()) {
+    first_serials_by_holder_.remove_key(holder, entry->first);
+    granted_leases_.erase(entry);
+  }
   if (early_signals.empty()) return std::vector<HeldSignal>();
   endpoint_.unwatch_peer(holder);
   return std::move(early_signals.mapped());
@@ -97,14 +101,15 @@ void SerialLeases::handle_epoch_end(NodeId peer) {
     for (const GlobalId waiter : held->second.waiters) host_.wake_sender(waiter);
     held_leases_.erase(held);
   }
-  for (auto& [first_serial, lease] : granted_leases_) {
-    if (lease.holder == peer && is_enabled(Safeguard::kLeaseExpiry))
-      abandon_lease(first_serial, lease);
+  if (!is_enabled(Safeguard::kLeaseExpiry)) return;
+  for (const uint64_t first_serial : first_serials_by_holder_.list_keys(peer)) {
+    abandon_lease(first_serial, granted_leases_.at(first_serial));
   }
 }
 
 void SerialLeases::abandon_lease(uint64_t first_serial, GrantedLease& lease) {
   const NodeId holder = std::exchange(lease.holder, kNoNode);
+  first_serials_by_holder_.remove_key(holder, first_serial);
   for (const auto& [serial, signals] : std::exchange(lease.early_signals, {})) {
     endpoint_.unwatch_peer(holder);
     for (const HeldSignal& held : signals) abandon_signal_(held.signal);

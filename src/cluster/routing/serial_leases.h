@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/channel/endpoint.h"
+#include "cluster/peer_index.h"
 #include "cluster/routing/signal_host.h"
 
 namespace alate {
@@ -63,6 +64,7 @@ class SerialLeases final : public Service {
   std::function<void(const RoutedSignal&)> abandon_signal_;
   boost::unordered_flat_map<NodeId, HeldLease> held_leases_;
   GrantedLeases granted_leases_;
+  PeerIndex<uint64_t> first_serials_by_holder_;
 };
 
 }  // namespace alate

@@ -55,6 +55,7 @@ void TransferReceiver::pin_blob(NodeId sender, const ContentHash& hash, const Bl
   if (!blob) refused_hashes_.insert(hash);
   if (pin.senders.empty()) pin.size = kPinOverheadSize + (blob ? blob->get_memory_size() : 0);
   if (pin.senders.insert(sender).second) pinned_sizes_[sender] += pin.size;
+  pinned_hashes_.add_key(sender, hash);
   if (pinned_sizes_[sender] > kMinReclaimedSize) request_releases();
 }
 
@@ -81,12 +82,15 @@ void TransferReceiver::request_releases() {
 }
 
 void TransferReceiver::handle_release(NodeId peer, ByteReader& reader) {
-  while (!reader.is_at_end()) {
-    const auto pin = pins_.find(reader.read_fixed<ContentHash>());
-    if (pin == pins_.end() || pin->second.senders.erase(peer) == 0) continue;
-    if ((pinned_sizes_[peer] -= pin->second.size) == 0) pinned_sizes_.erase(peer);
-    if (pin->second.senders.empty()) pins_.erase(pin);
-  }
+  while (!reader.is_at_end()) release_pin(peer, reader.read_fixed<ContentHash>());
+}
+
+void TransferReceiver::release_pin(NodeId sender, const ContentHash& hash) {
+  const auto pin = pins_.find(hash);
+  if (pin == pins_.end() || pin->second.senders.erase(sender) == 0) return;
+  pinned_hashes_.remove_key(sender, hash);
+  if ((pinned_sizes_[sender] -= pin->second.size) == 0) pinned_sizes_.erase(sender);
+  if (pin->second.senders.empty()) pins_.erase(pin);
 }
 
 void TransferReceiver::request_chunks(const ContentHash& hash, Download& download) {
@@ -275,12 +279,10 @@ void TransferReceiver::advance_uploads() {
 }
 
 void TransferReceiver::handle_epoch_end(NodeId peer) {
-  pinned_sizes_.erase(peer);
   waiting_senders_.erase(peer);
   if (is_enabled(Safeguard::kBlobPinExpiry)) {
-    for (auto& [hash, pin] : pins_) pin.senders.erase(peer);
+    for (const ContentHash& hash : pinned_hashes_.list_keys(peer)) release_pin(peer, hash);
   }
-  erase_if(pins_, [](const auto& entry) { return entry.second.senders.empty(); });
   std::erase_if(uploads_, [&](const auto& entry) { return entry.first.second == peer; });
   std::vector<ContentHash> abandoned_hashes;
   for (auto& [hash, download] : downloads_) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/blob_store.h"
+#include "cluster/peer_index.h"
 #include "cluster/transfer/transfer_host.h"
 
 namespace alate {
@@ -89,6 +90,7 @@ class TransferReceiver {
   void pin_blob(NodeId sender, const ContentHash& hash, const BlobPtr& blob);
   /// Calls BlobStore::begin_blob if the result is kAccept.
   BlobStore::Admission admit_download(const ContentHash& hash, Download& download);
+  void release_pin(NodeId sender, const ContentHash& hash);
   void request_chunks(const ContentHash& hash, Download& download);
   void fetch_from_sender(const ContentHash& hash, Download& download);
   /// Returns false if a dependency is still downloading. Throws DecodeError if one is unknown.
@@ -109,6 +111,7 @@ class TransferReceiver {
   std::set<ContentHash> body_hashes_;  ///< Of the downloads that have chunks, which are few.
   std::map<UploadKey, Upload> uploads_;
   boost::unordered_flat_map<ContentHash, Pin, ContentHashHasher> pins_;
+  PeerIndex<ContentHash, ContentHashHasher> pinned_hashes_;
   std::map<NodeId, uint64_t> pinned_sizes_;
   std::set<NodeId> waiting_senders_;  ///< Since the last request_releases.
   std::set<ContentHash> refused_hashes_;

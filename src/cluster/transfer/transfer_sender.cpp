@@ -84,6 +84,7 @@ void TransferSender::define_blob(NodeId peer, const BlobPtr& blob,
     writer.write_varint(last_rank_);
   }
   distribution.recipients[peer] = {.pending_blob = is_pending ? blob : nullptr, .rank = last_rank_};
+  hashes_by_recipient_.add_key(peer, blob->get_hash());
   if (is_pending)
     ++pending_blobs_.try_emplace(peer, PendingBlobs{host_.get_time()}).first->second.count;
   host_.send_ordered_frame(peer, frame);
@@ -137,14 +138,19 @@ void TransferSender::add_awaited_peers(std::set<NodeId>& peers) const {
 void TransferSender::handle_epoch_end(NodeId peer) {
   deferred_peers_.erase(peer);
   if (pending_blobs_.erase(peer) > 0) resumed_peers_.merge(std::exchange(deferred_peers_, {}));
-  for (auto& [hash, distribution] : distributions_) distribution.recipients.erase(peer);
-  erase_if(distributions_, [](const auto& entry) { return entry.second.recipients.empty(); });
+  for (const ContentHash& hash : hashes_by_recipient_.list_keys(peer)) remove_recipient(peer, hash);
+}
+
+void TransferSender::remove_recipient(NodeId peer, const ContentHash& hash) {
+  hashes_by_recipient_.remove_key(peer, hash);
+  auto& recipients = distributions_.at(hash).recipients;
+  recipients.erase(peer);
+  if (recipients.empty()) distributions_.erase(hash);
 }
 
 void TransferSender::mark_unneeded(NodeId peer) {
-  for (auto& [hash, distribution] : distributions_) {
-    const auto recipient = distribution.recipients.find(peer);
-    if (recipient != distribution.recipients.end()) recipient->second.is_needed = false;
+  for (const ContentHash& hash : hashes_by_recipient_.list_keys(peer)) {
+    distributions_.at(hash).recipients.at(peer).is_needed = false;
   }
 }
 
@@ -152,16 +158,12 @@ void TransferSender::release_unneeded(NodeId peer) {
   Bytes frame;
   ByteWriter writer(frame);
   writer.write_fixed(TransferFrameKind::kRelease);
-  erase_if(distributions_, [&](auto& entry) {
-    auto& recipients = entry.second.recipients;
-    const auto recipient = recipients.find(peer);
-    if (recipient == recipients.end() || recipient->second.is_needed ||
-        recipient->second.pending_blob)
-      return false;
-    writer.write_fixed(entry.first);
-    recipients.erase(recipient);
-    return recipients.empty();
-  });
+  for (const ContentHash& hash : hashes_by_recipient_.list_keys(peer)) {
+    const Recipient& recipient = distributions_.at(hash).recipients.at(peer);
+    if (recipient.is_needed || recipient.pending_blob) continue;
+    writer.write_fixed(hash);
+    remove_recipient(peer, hash);
+  }
   if (frame.size() > 1) host_.send_ordered_frame(peer, frame);
 }
 
@@ -178,6 +180,7 @@ void TransferSender::release_blobs(
       ByteWriter writer(frames[node]);
       if (frames[node].empty()) writer.write_fixed(TransferFrameKind::kRelease);
       writer.write_fixed(hash);
+      hashes_by_recipient_.remove_key(node, hash);
     }
     return true;
   });

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/blob_store.h"
+#include "cluster/peer_index.h"
 #include "cluster/transfer/transfer_host.h"
 
 namespace alate {
@@ -70,6 +71,7 @@ class TransferSender {
   };
 
   Recipient* find_recipient(NodeId peer, const ContentHash& hash);
+  void remove_recipient(NodeId peer, const ContentHash& hash);
   /// The recipients on the machine of `peer` that have not answered for the blob yet.
   size_t count_downloads(NodeId peer, const ContentHash& hash);
   void define_blob(NodeId peer, const BlobPtr& blob, const Dependencies& dependencies);
@@ -79,6 +81,7 @@ class TransferSender {
   TransferHost& host_;
   BlobStore& store_;
   boost::unordered_flat_map<ContentHash, Distribution, ContentHashHasher> distributions_;
+  PeerIndex<ContentHash, ContentHashHasher> hashes_by_recipient_;
   std::map<NodeId, PendingBlobs> pending_blobs_;
   Waits waits_;
   std::set<NodeId> deferred_peers_;

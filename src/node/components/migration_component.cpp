@@ -61,7 +61,7 @@ MigrationComponent::MigrationComponent(Node& node)
   node.get_component<SignalComponent>().set_exit_listener(
       [this](GlobalId pid) { migration_.handle_process_exit(pid); });
   node.get_component<TransferComponent>().get_transfer().add_ready_listener(
-      [this](NodeId) { migration_.handle_dependencies_ready(); });
+      [this](NodeId peer) { migration_.handle_dependencies_ready(peer); });
   node.get_component<StatisticsComponent>().add_statistic(
       "migrations-received", [this] { return migration_.get_arrival_count(); });
 }

@@ -79,7 +79,7 @@ SignalComponent::SignalComponent(Node& node)
   scheduler_.set_transport(this);
   event_loop_.get_outboxes().set_service(signal_service_);
   transfer_.add_ready_listener(
-      [this](NodeId) { signal_service_.get_hold_table().handle_dependencies_ready(); });
+      [this](NodeId peer) { signal_service_.get_hold_table().handle_dependencies_ready(peer); });
   node.get_requests().register_method(
       Bytes(kWhereisMethod), [this](ReplyAddress address, ByteView name) {
         const Value pid = scheduler_.find_name(intern_symbol(name));

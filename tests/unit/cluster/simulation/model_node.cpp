@@ -41,9 +41,9 @@ ModelNode::ModelNode(ModelWorld& world, SimulatedNode& node)
       cells_(world, node, memory_, tasks_.transfer),
       signal_service_(node.endpoint, node.membership, node.requests, *this),
       migration_(node.endpoint, node.membership, signal_service_, *this, *this) {
-  tasks_.transfer.add_ready_listener([this](NodeId) {
-    signal_service_.get_hold_table().handle_dependencies_ready();
-    migration_.handle_dependencies_ready();
+  tasks_.transfer.add_ready_listener([this](NodeId peer) {
+    signal_service_.get_hold_table().handle_dependencies_ready(peer);
+    migration_.handle_dependencies_ready(peer);
   });
   node.requests.register_method("share", [this](ReplyAddress address, ByteView request) {
     ByteReader reader(request);
