@@ -122,9 +122,10 @@ TEST_F(SignalScenario, GossipDoesNotBreakAWorkingChannel) {
   SimulatedNode& client = get_node(first_client_).get_node();
   for (int step = 0; step < 100; ++step) {
     client.endpoint.call_when_acknowledged(get_server(0), [](bool) {});
+    client.endpoint.set_reported_down(get_server(0), true);
     network_.run_for(100ms);
   }
-  EXPECT_TRUE(client.membership.is_down(get_server(0)));
+  EXPECT_FALSE(client.membership.is_down(get_server(0)));
   EXPECT_EQ(get_process(watcher).watches.size(), 1);
 }
 
