@@ -80,6 +80,7 @@ notice does not end a request to the former home. It now exempts it only if no r
 3 times in 153 runs on one or two cores. I suspected the location lookups, but the failure was an error in the client after 3.5 s. Its spawns had been
 applied, but an acknowledgement waits 250-500 ms for a packet to join, and the drain and the SIGSTOP fitted into that time. A client that subscribes to the
 node gets one with its gossip, which made the failure rare. With five nodes, a direct test failed for two of four. Each drain step now flushes the acknowledgements.
+The test then passed 169 of 169 runs on the two loaded cores.
 
 ## A `--load` program after a restart
 
