@@ -279,7 +279,7 @@ StubResult handle_stub(Machine& machine, Stub& stub, Value* slots, SavedRegister
   }
   if (stub.loop != nullptr) {
     // After a batch, the frame no longer has the constants and types of the stub's context.
-    using Progress = loops::LoopSite::Progress;
+    using loops::Progress;
     const Progress progress = stub.loop->run_batches(machine);
     if (progress == Progress::kPaused) return {nullptr, NativeTier::Exit::kResume};
     if (progress == Progress::kNeedsScalar) return {nullptr, NativeTier::Exit::kInterpret};

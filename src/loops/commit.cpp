@@ -166,12 +166,8 @@ class Committer {
       math::RandomGenerator::State state = generator.get_state();
       state[index] = read_word(content.words[0]);
       generator = math::RandomGenerator(state);
-    } else if (destination.type != kPairType) {
-      heap_.store_slot(object, index, make_value(content));
-    } else if (index == 0) {
-      heap_.store_car(object, make_value(content));
     } else {
-      heap_.store_cdr(object, make_value(content));
+      store_field_value(heap_, object, index, make_value(content));
     }
   }
 
@@ -185,6 +181,11 @@ class Committer {
 };
 
 }  // namespace
+
+void store_field_value(Heap& heap, Value object, size_t index, Value content) {
+  if (!object.is_pair()) return heap.store_slot(object, index, content);
+  index == 0 ? heap.store_car(object, content) : heap.store_cdr(object, content);
+}
 
 void commit_batch(const CommitPlan& plan, const BatchMemory& memory, int64_t iteration_count,
                   Heap& heap, Value* frame) {

@@ -66,6 +66,9 @@ struct BatchMemory {
   size_t lane_count;  ///< The stride of `private_words`.
 };
 
+/// Stores into a slot or a pair, with the write barrier. `object` must not be shared.
+void store_field_value(Heap& heap, Value object, size_t index, Value content);
+
 /// Advances `frame` and the heap by `iteration_count` iterations, which is positive. Cannot fail.
 void commit_batch(const CommitPlan& plan, const BatchMemory& memory, int64_t iteration_count,
                   Heap& heap, Value* frame);

@@ -1,9 +1,7 @@
 #include "loops/compiled_loop.h"
 
-#include <boost/align/aligned_allocator.hpp>
 #include <cstring>
 
-#include "loops/object_block.h"
 #include "loops/settings.h"
 #include "vm/call_context.h"
 
@@ -15,27 +13,9 @@ constexpr double kTargetBatchTime = 40'000;
 constexpr double kMaxLaneGroupTime = 250'000;
 constexpr double kMaxAmortizingTime = 2'500'000;
 constexpr int64_t kMaxBatchTime = 8'000'000;
-constexpr double kNanosecondsPerFuel = 8;
 
-constexpr int kMinLaneCount = 32;
 /// With fewer iterations, it is better to vectorize the inner loops.
 constexpr int64_t kMinOuterIterationCount = 7;
-
-using Words = std::vector<uint64_t, boost::alignment::aligned_allocator<uint64_t, 64>>;
-
-uint64_t* reserve_words(Words& words, size_t count) {
-  if (words.size() < count) words = Words(count);
-  return words.data();
-}
-
-/// Per iteration, beyond what the scalar tier spends on allocation and write barriers.
-double estimate_commit_cost(const CommitPlan& plan) {
-  const double field_cost = ObjectBlock::supports_plan(plan) ? 0.2 : 1;
-  auto cost = static_cast<double>(plan.stores.size());
-  for (const CommitPlan::Object& object : plan.objects)
-    cost += field_cost * static_cast<double>(object.fields.size());
-  return cost;
-}
 
 /// The setup is often the largest program. It is not worth compiling if a batch takes much longer
 /// than interpreting it.
@@ -53,15 +33,19 @@ simd::Executor choose_executor(const LoweredLoop& loop, Stage stage) {
 const CompiledLoop& CompiledLoop::create(Profile profile, int head) {
   const Settings& settings = get_settings();
   LoweredLoop loop = lower_loop(profile, head, simd::get_vector_width(settings.instruction_set));
-  Costs& costs = loop.costs;
-  costs.lane += estimate_commit_cost(loop.commit);
-  costs.lane_count = loop.private_word_count ? kMinLaneCount : simd::kMaxLaneCount;
+  const Costs& costs = loop.costs;
   constexpr double kMinRelativeGain = 0.15;
   if (!settings.is_eager &&
       costs.estimate_gain(workspace::kColumnCapacity) <
           kMinRelativeGain * workspace::kColumnCapacity * costs.scalar_iteration) {
     throw Unsupported{"has too little work that is independent of the previous iteration"};
   }
+  return create(std::move(profile), std::move(loop));
+}
+
+const CompiledLoop& CompiledLoop::create(Profile profile, LoweredLoop loop) {
+  const Settings& settings = get_settings();
+  Costs& costs = loop.costs;
   Kernels kernels;
   for (size_t stage = 0; stage < kProgramCount; ++stage) {
     if (loop.programs[stage].instructions.empty()) continue;
@@ -126,21 +110,10 @@ void CompiledLoop::adapt_batch_size(const Costs& costs) const {
     max_iteration_count_.store(count, std::memory_order_relaxed);
 }
 
-void CompiledLoop::trace() const {
-  for (const Profile::Scope& scope : profile_.scopes) {
-    scope.code->mark();
-    for (const Profile::Site& site : scope.sites) {
-      for (const Profile::Callee& callee : site.callees) {
-        if (callee.code != nullptr) callee.code->mark();
-        for (const Code* clause : callee.clauses) clause->mark();
-      }
-    }
-  }
-}
+void CompiledLoop::trace() const { profile_.mark_code(); }
 
 size_t CompiledLoop::get_memory_size() const {
-  size_t size = sizeof(CompiledLoop);
-  for (const Profile::Scope& scope : profile_.scopes) size += std::span(scope.sites).size_bytes();
+  size_t size = sizeof(CompiledLoop) + profile_.get_memory_size();
   for (const auto& kernel : kernels_) size += kernel ? kernel->get_size() : 0;
   return size;
 }
@@ -184,8 +157,8 @@ void CompiledLoop::run_body(simd::Invocation& invocation, Batch& batch) const {
 }
 
 uint64_t* CompiledLoop::run_setup(CallContext& call, const Value* frame) const {
-  thread_local Words buffer;
-  uint64_t* const words = reserve_words(buffer, loop_.workspace_size);
+  thread_local workspace::Words buffer;
+  uint64_t* const words = workspace::reserve_words(buffer, loop_.workspace_size);
   words[workspace::kAddress] = reinterpret_cast<uint64_t>(words);
   words[workspace::kMaxIterationCount] = max_iteration_count_.load(std::memory_order_relaxed);
   for (size_t index = 0; index < loop_.draw_counts.size(); ++index) {
@@ -199,21 +172,42 @@ uint64_t* CompiledLoop::run_setup(CallContext& call, const Value* frame) const {
 }
 
 CompiledLoop::Batch CompiledLoop::run_batch(CallContext& call, Value* frame) const {
-  Costs costs = loop_.costs;
   uint64_t* const words = run_setup(call, frame);
-  if (words == nullptr) return {Outcome::kMismatch, 0, -costs.entry};
-  simd::Invocation invocation{.arguments = words, .context = &call};
+  if (words == nullptr) return {Outcome::kMismatch, 0, -loop_.costs.entry};
   Batch batch{Outcome::kStopped, static_cast<int64_t>(loop_.iteration_limit.read_word(words, 0))};
   if (std::cmp_equal(batch.iteration_count, words[workspace::kMaxIterationCount]))
     batch.outcome = Outcome::kContinues;
+  return run_stages(call, words, batch, frame);
+}
+
+int64_t CompiledLoop::run_iterations(CallContext& call, uint64_t* words,
+                                     int64_t iteration_count) const {
+  if (loop_.has_only_body) {
+    simd::Invocation invocation{.arguments = words, .end = iteration_count, .context = &call};
+    if (get_kernel(Stage::kBody)->run(invocation) == simd::Outcome::kFinished)
+      return iteration_count;
+    Batch batch{Outcome::kFailed, invocation.failed_iteration};
+    run_body(invocation, batch);
+    return batch.iteration_count;
+  }
+  const Batch batch = run_stages(call, words, {Outcome::kStopped, iteration_count},
+                                 reinterpret_cast<Value*>(words + loop_.workspace_size));
+  if (batch.outcome == Outcome::kAbandoned) call.get_heap().charge_fuel(kMaxBatchTime);
+  return batch.iteration_count;
+}
+
+CompiledLoop::Batch CompiledLoop::run_stages(CallContext& call, uint64_t* words, Batch batch,
+                                             Value* frame) const {
+  Costs costs = loop_.costs;
+  simd::Invocation invocation{.arguments = words, .context = &call};
   run_sequence(Stage::kHead, invocation, batch);
   if (batch.iteration_count < min_iteration_count_) return {Outcome::kStopped, 0, -costs.entry};
   batch.offered_count = batch.iteration_count;
 
   if (loop_.private_word_count) {
-    thread_local Words buffer;
-    invocation.private_memory =
-        reserve_words(buffer, loop_.private_word_count->read_word(words, 0) * costs.lane_count);
+    thread_local workspace::Words buffer;
+    invocation.private_memory = workspace::reserve_words(
+        buffer, loop_.private_word_count->read_word(words, 0) * costs.lane_count);
   }
   run_body(invocation, batch);
   const int64_t body_count = batch.iteration_count;

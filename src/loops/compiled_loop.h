@@ -26,12 +26,20 @@ class CompiledLoop final : public NodeObject {
 
   /// Throws Unsupported, also if the loop would be no faster than in the scalar tier.
   static const CompiledLoop& create(Profile profile, int head);
+  /// A loop without a setup program needs no `profile`, and supports only run_iterations.
+  static const CompiledLoop& create(Profile profile, LoweredLoop loop);
 
   bool matches_frame(CallContext& call, const Value* frame) const {
     return run_setup(call, frame) != nullptr;
   }
   /// Runs iterations from the loop head at which `frame` stands, and leaves it at the same head.
   Batch run_batch(CallContext& call, Value* frame) const;
+  /// Runs the stages after the setup, whose results are in `words`. Returns how many of the
+  /// `iteration_count` iterations have taken effect. The committed registers follow the workspace.
+  int64_t run_iterations(CallContext& call, uint64_t* words, int64_t iteration_count) const;
+  int64_t get_max_iteration_count() const {
+    return max_iteration_count_.load(std::memory_order_relaxed);
+  }
 
   const Profile& get_profile() const { return profile_; }
   const LoweredLoop& get_lowered_loop() const { return loop_; }
@@ -47,6 +55,7 @@ class CompiledLoop final : public NodeObject {
   }
   /// Returns the workspace, or nullptr if a check fails.
   uint64_t* run_setup(CallContext& call, const Value* frame) const;
+  Batch run_stages(CallContext& call, uint64_t* words, Batch batch, Value* frame) const;
   /// Scales the profile's costs to the passes that the inner loops have actually made.
   Costs measure_costs(const uint64_t* words, int64_t iteration_count) const;
   void adapt_batch_size(const Costs& costs) const;

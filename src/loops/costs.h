@@ -8,6 +8,9 @@ namespace alate::loops {
 /// Of leaving native code for a batch, and of returning to it.
 inline constexpr double kEntryCost = 100;
 
+/// For Heap::charge_fuel.
+inline constexpr int kNanosecondsPerFuel = 8;
+
 struct Costs {
   /// The time that running `iteration_count` iterations as a batch saves.
   double estimate_gain(int64_t iteration_count) const;

@@ -74,4 +74,9 @@ CommitPlan plan_commit(const Translation& translation, const Schedule& schedule,
 void emit_stage(const Translation& translation, const Schedule& schedule, Exports& exports,
                 Stage stage, LoweredLoop& loop, int vector_width);
 
+/// Plans the commit and emits all stages. The costs exclude the entry and cheap scalar
+/// instructions.
+LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, Exports& exports,
+                      int vector_width);
+
 }  // namespace alate::loops

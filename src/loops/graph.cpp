@@ -124,14 +124,18 @@ NodeId Graph::add_node(simd::Instruction instruction) {
       instruction.opcode == kFloatDivide && is_power_of_two(divisor)) {
     return add_node(kFloatMultiply, a, add_float(1 / std::bit_cast<double>(divisor)));
   }
+  return intern_node(instruction, find_hoisted_predicate(instruction.get_inputs()));
+}
+
+PredicateId Graph::find_hoisted_predicate(const std::array<NodeId, 4>& inputs) const {
   PredicateId predicate = current;
   const auto is_local = [&](NodeId input) {
     return input != kNoNode && is_in_loop(input, predicates_[predicate].loop);
   };
-  while (predicate != kInvariant && std::ranges::none_of(instruction.get_inputs(), is_local)) {
+  while (predicate != kInvariant && std::ranges::none_of(inputs, is_local)) {
     predicate = loops_[predicates_[predicate].loop].entry;
   }
-  return intern_node(instruction, predicate);
+  return predicate;
 }
 
 NodeId Graph::intern_node(const simd::Instruction& instruction, PredicateId predicate) {

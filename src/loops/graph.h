@@ -72,6 +72,7 @@ class Graph {
   static constexpr NodeId kTrueNode = 1;
 
   Graph();
+  virtual ~Graph() = default;
 
   Node& operator[](NodeId id) { return nodes_[id]; }
   const Node& operator[](NodeId id) const { return nodes_[id]; }
@@ -112,7 +113,7 @@ class Graph {
     return add_node(Operation::kSelect, condition, a, b);
   }
   /// Fails the lanes in which `condition` is false. Throws Unsupported if that is all of them.
-  void add_check(NodeId condition);
+  virtual void add_check(NodeId condition);
 
   /// Makes `id` a copy of `replacement`.
   void replace_node(NodeId id, NodeId replacement);
@@ -126,17 +127,21 @@ class Graph {
     double frequency;
   };
   /// Partitions `current`, and returns the first of the consecutive new predicates.
-  PredicateId split_predicate(std::span<const Branch> branches);
+  virtual PredicateId split_predicate(std::span<const Branch> branches);
   PredicateId find_common_ancestor(std::span<const PredicateId> predicates) const;
   /// The condition for `predicate` in the lanes of `ancestor`.
-  NodeId add_relative_condition(PredicateId predicate, PredicateId ancestor);
-  PredicateId unite_predicates(std::vector<PredicateId> predicates);
+  virtual NodeId add_relative_condition(PredicateId predicate, PredicateId ancestor);
+  virtual PredicateId unite_predicates(std::vector<PredicateId> predicates);
+  /// After unite_predicates: `a` on the path of `condition`, and `b` on the other.
+  virtual NodeId add_merge(NodeId condition, NodeId a, NodeId b) {
+    return add_select(condition, a, b);
+  }
   /// Fails each lane that reaches `predicate`.
-  void fail_predicate(PredicateId predicate);
+  virtual void fail_predicate(PredicateId predicate);
 
   // Inner loops. Each function leaves `current` at the body, or after the loop.
 
-  LoopId begin_loop(double frequency);
+  virtual LoopId begin_loop(double frequency);
   NodeId add_phi(NodeId initial) {
     return add_pinned_node({.opcode = Operation::kPhi, .operands = {initial, initial, kNoNode}});
   }
@@ -148,6 +153,15 @@ class Graph {
   /// The checks, private stores and loop ends, which run although no node uses them.
   std::vector<NodeId> roots;
 
+ protected:
+  /// The outermost predicate around `current` under which `inputs` are defined.
+  PredicateId find_hoisted_predicate(const std::array<NodeId, 4>& inputs) const;
+  NodeId append_node(const simd::Instruction& instruction, PredicateId predicate);
+
+  std::vector<Node> nodes_;
+  std::vector<Predicate> predicates_;
+  std::vector<Loop> loops_;
+
  private:
   struct InstructionHash {
     size_t operator()(const simd::Instruction& instruction) const;
@@ -156,12 +170,8 @@ class Graph {
   /// Returns an existing node or a constant that equals `instruction`, or kNoNode.
   NodeId fold_instruction(const simd::Instruction& instruction);
   NodeId intern_node(const simd::Instruction& instruction, PredicateId predicate);
-  NodeId append_node(const simd::Instruction& instruction, PredicateId predicate);
   PredicateId add_predicate(Branch branch);
 
-  std::vector<Node> nodes_;
-  std::vector<Predicate> predicates_;
-  std::vector<Loop> loops_;
   boost::unordered_flat_map<simd::Instruction, NodeId, InstructionHash> latest_nodes_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "loops/callbacks.h"
 #include "loops/intrinsics.h"
+#include "loops/workspace.h"
 #include "value/record_type.h"
 #include "vm/procedure_call.h"
 
@@ -17,6 +18,16 @@ std::vector<Term> read_registers(const State& state, size_t first, size_t count)
 
 Term InstructionTranslator::load_dynamic_register(int64_t index, TypeSet types) {
   return add_callback(graph_, callbacks::kGetDynamicRegister, types, add_tagged_integer(index));
+}
+
+void InstructionTranslator::load_frame(int head, State& state) {
+  const Profile::Scope& scope = profile_.scopes[0];
+  state.registers.resize(scope.code->register_count);
+  for (size_t index = 0; index < state.registers.size(); ++index) {
+    if (!scope.code->is_register_live(head, index)) continue;
+    state.registers[index] = Term::make_tagged(
+        graph_.add_argument(workspace::kFirstRegister + index), profile_.register_types[index]);
+  }
 }
 
 Term InstructionTranslator::read_parameter(const Profile::Site& site, const State& state,
@@ -169,7 +180,7 @@ Term InstructionTranslator::call_builtin(const Profile::Site& site, State& state
     throw Unsupported{"calls " + std::string(builtin.get_name())};
   }
   IntrinsicCall call{graph_, model_, state, builtin, arguments, site};
-  return intrinsic->translate(call);
+  return model_.call_intrinsic(*intrinsic, call);
 }
 
 NodeId InstructionTranslator::test_callee(const State& state, const Term& procedure,

@@ -18,6 +18,9 @@ class InstructionTranslator {
   Term call_builtin(const Profile::Site& site, State& state, const Builtin& builtin,
                     std::span<const Term> arguments);
 
+  /// Sets the registers of `state` to the workspace's copy of the profile's first frame, at `head`.
+  void load_frame(int head, State& state);
+
   Term read_parameter(const Profile::Site& site, const State& state, const Term& parameter);
 
   NodeId test_callee(const State& state, const Term& procedure, const Profile::Callee& callee);

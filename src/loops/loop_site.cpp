@@ -41,6 +41,7 @@ constexpr int64_t kMaxSlowCount = 6;
 
 // In nanoseconds.
 constexpr int64_t kInitialCredit = 5'000;
+constexpr double kLongBatchTime = 500'000;
 constexpr int64_t kMaxCredit = 1'000'000;
 constexpr int64_t kMaxDebt = 2'000'000;
 /// A new loop may need several compilations before it has seen all of its paths.
@@ -94,11 +95,13 @@ LoopSite::LoopSite(const Code& code, int head)
       members_(find_loop_members(code, head)) {}
 
 bool LoopSite::record_sample(bool is_waiting, void (*on_armed)(const LoopSite&)) {
+  if (nest_site_.record_time(kSampleInterval.count())) on_armed(*this);
+  if (nest_site_.is_compiled()) return false;
   const int64_t sample_count = add_approximately(sample_count_, 1);
   if (debt_.load(kRelaxed) > 0 && add_approximately(debt_, -kRepaymentPerSample) > kMaxDebt)
     return false;
   const int64_t armed_sample_count = sample_count - arming_sample_count_.load(kRelaxed);
-  if (is_armed()) return armed_sample_count < kMaxWaitingSampleCount;
+  if (uses_batches()) return armed_sample_count < kMaxWaitingSampleCount;
   if (is_waiting || armed_sample_count < 0) return false;
   arming_sample_count_.store(sample_count, kRelaxed);
   warm_up_count_.store(0, kRelaxed);
@@ -111,11 +114,16 @@ bool LoopSite::record_sample(bool is_waiting, void (*on_armed)(const LoopSite&))
   return true;
 }
 
-LoopSite::Progress LoopSite::run_batches(Machine& machine) {
+Progress LoopSite::run_batches(Machine& machine) {
   Progress progress = Progress::kNone;
+  if (nest_site_.is_active()) {
+    progress = nest_site_.run_nest(machine, variants_[0].load(),
+                                   uses_batches() && variants_[0].load() != nullptr);
+    if (progress != Progress::kNone) return progress;
+  }
   const LoopCountdown& countdown = machine.get_loop_countdown();
   if (countdown.site == this && !finish_trial(machine)) return progress;
-  while (is_armed()) {
+  while (uses_batches()) {
     CompiledLoop::Batch batch{Outcome::kMismatch, 0, -kEntryCost};
     const CompiledLoop* variant = nullptr;
     for (const auto& slot : variants_) {
@@ -132,6 +140,9 @@ LoopSite::Progress LoopSite::run_batches(Machine& machine) {
         batch.outcome == Outcome::kMismatch || batch.outcome == Outcome::kFailed;
     if (has_failed && !take_cache_miss() && adapt_variants(machine, variant, batch.offered_count))
       continue;
+    // Polls sample a long batch only once.
+    if (batch.scalar_time > kLongBatchTime)
+      nest_site_.record_time(static_cast<int64_t>(batch.scalar_time - batch.gain));
     record_gain(batch.gain, describe_loss(batch.outcome));
     if (batch.outcome != Outcome::kContinues || countdown.site == this) break;
     if (machine.get_heap().registers.fuel < 0) return Progress::kPaused;
@@ -183,7 +194,7 @@ bool LoopSite::finish_trial(Machine& machine) {
 
 void LoopSite::record_slow_batch() {
   if (add_approximately(slow_count_, 1) <= kMaxSlowCount) return;
-  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && is_armed())
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && uses_batches())
     disarm_loop(describe_loss(Outcome::kContinues));
 }
 
@@ -233,7 +244,8 @@ bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_varia
   ++compilation_count_;
   const std::chrono::nanoseconds duration = get_thread_cpu_time() - start;
   add_debt(duration.count());
-  if (!is_armed()) add_approximately(arming_sample_count_, duration.count() / kRetryCostPerSample);
+  if (!uses_batches())
+    add_approximately(arming_sample_count_, duration.count() / kRetryCostPerSample);
   if (has_compiled) log_decision(fmt::format("compiled in {} us", duration.count() / 1000));
   if (duration > kMaxUnpolledDuration) machine.request_poll();
   return has_compiled;
@@ -304,6 +316,7 @@ void LoopSite::log_decision(std::string_view text) const {
 }
 
 void LoopSite::mark_variants() const {
+  nest_site_.mark_nest();
   for (const auto& slot : variants_) {
     if (const CompiledLoop* variant = slot.load()) variant->mark();
   }

@@ -2,17 +2,21 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <mutex>
 #include <string>
 #include <vector>
 
 #include "loops/compiled_loop.h"
+#include "loops/nest/nest_site.h"
 
 namespace alate {
 class Machine;
 }
 
 namespace alate::loops {
+
+inline constexpr std::chrono::nanoseconds kSampleInterval(50'000);
 
 /// Decides when one loop of a Code is compiled and run in batches. All processes of the node share
 /// it; see site_table.h. Thread-safe; its counters are approximate.
@@ -24,13 +28,8 @@ class LoopSite {
  public:
   LoopSite(const Code& code, int head);
 
-  bool is_armed() const { return is_armed_.load(std::memory_order_relaxed); }
+  bool is_armed() const { return uses_batches() || nest_site_.is_active(); }
 
-  enum class Progress : uint8_t {
-    kNone,         ///< The frame is unchanged.
-    kPaused,       ///< The fuel is exhausted: poll, and come back to the loop head.
-    kNeedsScalar,  ///< The next iteration must run in the interpreter.
-  };
   /// The machine's current frame must be at this loop head.
   Progress run_batches(Machine& machine);
 
@@ -49,6 +48,7 @@ class LoopSite {
  private:
   static constexpr size_t kMaxVariantCount = 16;
 
+  bool uses_batches() const { return is_armed_.load(std::memory_order_relaxed); }
   CompiledLoop::Batch run_variant(Machine& machine, const CompiledLoop& variant);
   /// Returns false until the running scalar trial has ended.
   bool finish_trial(Machine& machine);
@@ -81,6 +81,7 @@ class LoopSite {
   const std::string description_;  ///< For the log.
   const int head_;
   const std::vector<bool> members_;
+  NestSite nest_site_{head_, [this](std::string_view text) { log_decision(text); }};
 
   mutable std::mutex mutex_;  ///< Serializes compilation, and protects the following.
   int64_t compilation_count_ = 0;

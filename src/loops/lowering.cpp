@@ -3,9 +3,21 @@
 #include <fmt/format.h>
 
 #include "loops/exports.h"
+#include "loops/instruction_translator.h"
+#include "loops/object_block.h"
+#include "simd/invocation.h"
 
 namespace alate::loops {
 namespace {
+
+/// Per iteration, beyond what the scalar tier spends on allocation and write barriers.
+double estimate_commit_cost(const CommitPlan& plan) {
+  const double field_cost = ObjectBlock::supports_plan(plan) ? 0.2 : 1;
+  auto cost = static_cast<double>(plan.stores.size());
+  for (const CommitPlan::Object& object : plan.objects)
+    cost += field_cost * static_cast<double>(object.fields.size());
+  return cost;
+}
 
 void add_log_cost(const Translation& translation, Costs& costs) {
   constexpr double kReplayCost = 1;
@@ -15,28 +27,46 @@ void add_log_cost(const Translation& translation, Costs& costs) {
             translation.graph.get_predicate(access.predicate).frequency;
   }
   // If the replay dominates, the inner loop had better be vectorized.
-  costs.lane = cost > costs.lane / 2 ? costs.scalar_iteration : costs.lane + cost;
+  constexpr double kPenaltyFactor = 10;
+  costs.lane += cost > costs.lane / 2 ? kPenaltyFactor * cost : cost;
 }
 
 }  // namespace
 
+Schedule schedule_loop(Translation& translation) {
+  Schedule schedule;
+  find_inductions(translation, schedule);
+  resolve_aliases(translation, schedule);
+  convert_checks_to_limit(translation.graph, schedule);
+  return schedule;
+}
+
 LoweredLoop lower_loop(const Profile& profile, int head, int vector_width) {
   Translation translation;
   Schedule schedule;
+  InstructionTranslator instructions(profile, translation.graph, translation.model);
+  const auto make_registers = [&](State& state) {
+    instructions.load_frame(head, state);
+    translation.graph.add_check(
+        instructions.test_scope(state, state.registers[0], profile.scopes[0]));
+  };
   try {
-    translate_loop(profile, head, translation);
-    find_inductions(translation, schedule);
-    resolve_aliases(translation, schedule);
-    convert_checks_to_limit(translation.graph, schedule);
+    translate_loop(profile, {0, head}, make_registers, translation);
+    schedule = schedule_loop(translation);
     assign_stages(translation, schedule);
   } catch (const std::length_error& error) {
     throw Unsupported{error.what()};
   }
-
-  LoweredLoop loop;
-
-  loop.costs = {.scalar_iteration = estimate_scalar_iteration(profile), .entry = kEntryCost};
   Exports exports(translation.graph, schedule, profile.register_types.size());
+  LoweredLoop loop = emit_loop(translation, schedule, exports, vector_width);
+  loop.costs.scalar_iteration += estimate_scalar_iteration(profile);
+  loop.costs.entry += kEntryCost;
+  return loop;
+}
+
+LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, Exports& exports,
+                      int vector_width) {
+  LoweredLoop loop;
   loop.commit = plan_commit(translation, schedule, exports);
   for (const NodeId count : schedule.draw_counts)
     loop.draw_counts.push_back(exports.locate_node(count));
@@ -51,8 +81,17 @@ LoweredLoop lower_loop(const Profile& profile, int head, int vector_width) {
     emit_stage(translation, schedule, exports, stage, loop, vector_width);
   }
   add_log_cost(translation, loop.costs);
+  loop.costs.lane += estimate_commit_cost(loop.commit);
+  loop.costs.lane_count = loop.private_word_count ? kMinLaneCount : simd::kMaxLaneCount;
   loop.workspace_size = exports.get_workspace_size();
   loop.has_columns = exports.has_columns;
+  const auto has_stage = [&](Stage stage) {
+    return !loop.programs[static_cast<size_t>(stage)].instructions.empty();
+  };
+  loop.has_only_body = has_stage(Stage::kBody) && !has_stage(Stage::kHead) &&
+                       !has_stage(Stage::kTail) && loop.commit.stores.empty() &&
+                       loop.commit.variables.empty() && !loop.has_inner_loops &&
+                       !loop.private_word_count;
   return loop;
 }
 

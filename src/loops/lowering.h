@@ -6,6 +6,7 @@
 namespace alate::loops {
 
 inline constexpr size_t kProgramCount = static_cast<size_t>(Stage::kCommit);
+inline constexpr int kMinLaneCount = 32;
 /// An inner loop charges this much for each nanosecond that a pass takes per lane.
 inline constexpr int kFuelPerNanosecond = 32;
 
@@ -20,6 +21,7 @@ struct LoweredLoop {
   size_t workspace_size = 0;
   bool has_columns = false;
   bool has_inner_loops = false;
+  bool has_only_body = false;  ///< It has no head, tail, commit, inner loop or private memory.
   Costs costs;
 };
 

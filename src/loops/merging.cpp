@@ -132,7 +132,7 @@ Term Merger::merge_terms(std::span<const State> states, std::span<const NodeId> 
     flatten_term(shape, states[index], terms[index], nodes);
     graph_.current = result.predicate;
     for (size_t part = 0; part < nodes.size(); ++part) {
-      merged[part] = graph_.add_select(conditions[index], nodes[part], merged[part]);
+      merged[part] = graph_.add_merge(conditions[index], nodes[part], merged[part]);
     }
   }
   const NodeId* nodes = merged.data();

@@ -221,6 +221,8 @@ Term compute_power(IntrinsicCall& call) {
   const Term base = convert_to_number_term(graph, call.arguments[0]);
   const Term exponent = convert_to_number_term(graph, call.arguments[1]);
   graph.add_check(graph.add_not(graph.add_and(base.get_exactness(), exponent.get_exactness())));
+  if (convert_to_float_node(graph, exponent) == graph.add_float(2))  // As in math::pow.
+    return Term::make_float(combine_as_floats(graph, kFloatMultiply, base, base));
   return Term::make_float(combine_as_floats(graph, kPow, base, exponent));
 }
 

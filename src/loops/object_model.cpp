@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "loops/callbacks.h"
+#include "loops/intrinsics.h"
 
 namespace alate::loops {
 namespace {
@@ -10,14 +11,18 @@ namespace {
 using enum simd::Opcode;
 using enum VirtualObject::Layout;
 
+NodeId convert_to_mask(bool truth) { return truth ? Graph::kTrueNode : Graph::kFalseNode; }
+
+}  // namespace
+
 uint64_t get_tag(ObjectType type) {
   if (type == kPairType) return Value::kPairTag;
   return type == ObjectType::kClosure ? Value::kClosureTag : Value::kObjectTag;
 }
 
-NodeId convert_to_mask(bool truth) { return truth ? Graph::kTrueNode : Graph::kFalseNode; }
-
-}  // namespace
+Term ObjectModel::call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call) {
+  return intrinsic.translate(call);
+}
 
 void State::set_field(size_t object_index, size_t field, const Term& content) {
   auto copy = std::make_shared<Fields>(*fields[object_index]);

@@ -16,6 +16,8 @@ inline constexpr int64_t kFillMarker = 0x7FF0'0000'0F11'ED01;
 /// Pairs have no header, and so no ObjectType of their own.
 inline constexpr auto kPairType = static_cast<ObjectType>(0xFF);
 
+uint64_t get_tag(ObjectType type);
+
 /// The structure of a list's elements is a tree of these, in preorder.
 struct ElementPart {
   friend bool operator==(const ElementPart&, const ElementPart&) = default;
@@ -89,10 +91,16 @@ struct Promotion {
   NodeId first_position = kNoNode;  ///< For a generator: the phi of its position.
 };
 
+struct Intrinsic;
+struct IntrinsicCall;
+
 /// Translates the operations on objects, whether they are virtual or in the heap.
 class ObjectModel {
  public:
   explicit ObjectModel(Graph& graph) : graph_(graph) {}
+  virtual ~ObjectModel() = default;
+
+  virtual Term call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call);
 
   Term make_object(State& state, VirtualObject object, State::Fields fields);
   Term make_object(State& state, ObjectType type, State::Fields fields) {
@@ -104,11 +112,12 @@ class ObjectModel {
                           const Term& fill);
   void store_private_word(NodeId offset, NodeId index, NodeId word);
   /// Returns the offset of `count` words, which must be invariant, that no live object uses.
-  NodeId allocate_private_words(NodeId count);
+  virtual NodeId allocate_private_words(NodeId count);
   /// Calls `add_pass` with the index, inside a new loop. It may change `accumulators`, but no
   /// existing part of a State.
-  void add_element_loop(NodeId length, uint32_t expected_length, std::span<NodeId> accumulators,
-                        const std::function<void(NodeId)>& add_pass);
+  virtual void add_element_loop(NodeId length, uint32_t expected_length,
+                                std::span<NodeId> accumulators,
+                                const std::function<void(NodeId)>& add_pass);
   void add_element_loop(NodeId length, uint32_t expected_length,
                         const std::function<void(NodeId)>& add_pass) {
     add_element_loop(length, expected_length, {}, add_pass);
@@ -137,16 +146,17 @@ class ObjectModel {
 
   NodeId get_length(const State& state, const Term& object, ObjectType type);
   /// `types` is what the profile saw.
-  Term load_field(const State& state, const Term& object, ObjectType type, NodeId index,
-                  TypeSet types);
+  virtual Term load_field(const State& state, const Term& object, ObjectType type, NodeId index,
+                          TypeSet types);
   Term load_slot(const State& state, const Term& object, ObjectType type, size_t index,
                  TypeSet types = kOtherType) {
     return load_field(state, object, type, graph_.add_constant(index), types);
   }
   Term load_cell(const State& state, const Term& cell, ObjectType type, const Profile::Site& site);
-  void store_field(State& state, const Term& object, ObjectType type, NodeId index, Term content);
+  virtual void store_field(State& state, const Term& object, ObjectType type, NodeId index,
+                           Term content);
   /// Returns the generator's next word.
-  NodeId draw_word(State& state, const Term& generator);
+  virtual NodeId draw_word(State& state, const Term& generator);
 
   /// Records that virtual object `copy` may stand for `original`.
   void record_copy(int original, int copy);
@@ -186,15 +196,17 @@ class ObjectModel {
   std::vector<NodeId> carried_array_offsets;
   NodeId private_word_count = Graph::kFalseNode;
 
+ protected:
+  /// Checks the access, and returns the condition.
+  NodeId check_access(const State& state, const Term& object, ObjectType type, NodeId index);
+  NodeId test_unshared(NodeId object);
+
  private:
   /// Applies `test` to each value that `term` may be.
   NodeId test_choices(const State& state, const Term& term, const auto& test);
-  /// Checks the access, and returns the condition.
-  NodeId check_access(const State& state, const Term& object, ObjectType type, NodeId index);
   size_t get_virtual_field(NodeId index) const;
   /// A promotion is checked before the loop, so its address must have been seen to be valid.
   void require_profiled_path() const;
-  NodeId test_unshared(NodeId object);
   Term load_private_element(const State::Fields& array, NodeId index, TypeSet types);
   NodeId reserve_private_words(NodeId count);
   NodeId require_float(const Term& term, const char* reason);

@@ -23,14 +23,16 @@ constexpr size_t kMaxScopeCount = 1000;
 
 class Profiler {
  public:
-  Profiler(CallContext& call, Profile& profile, bool allows_new_callees)
+  Profiler(CallContext& call, Profile& profile, bool allows_new_callees, int64_t instruction_count)
       : call_(call),
         heap_(call.get_heap()),
         profile_(profile),
         allows_new_callees_(allows_new_callees),
-        initial_registers_(heap_.registers) {}
+        initial_registers_(heap_.registers),
+        remaining_count_(instruction_count) {}
 
-  ProfileResult run_iteration(const Value* frame, int head) {
+  ProfileResult run_iteration(const Value* frame, int head,
+                              std::span<const Profile::Position> positions) {
     const Code& code = ClosureRef(frame[0]).get_code();
     if (profile_.scopes.empty()) add_scope(code);
     if (Profile::Scope& scope = profile_.scopes[0]; scope.code != &code) {
@@ -38,16 +40,18 @@ class Profiler {
       record_bits(scope.has_variable_literals, true);
     }
     profile_.register_types.resize(code.register_count);
-    ++profile_.iteration_count;
-    frames_[0].resize(code.register_count);
-    for (size_t index = 0; index < code.register_count; ++index) {
-      if (!code.is_register_live(head, index)) continue;
-      record_type(profile_.register_types[index], frames_[0][index] = frame[index]);
+    if (positions.size() == 1 && positions[0].instruction_index == head) {
+      ++profile_.iteration_count;
+      for (size_t index = 0; index < code.register_count; ++index) {
+        if (code.is_register_live(head, index))
+          record_type(profile_.register_types[index], frame[index]);
+      }
     }
+    head_ = head;
     members_ = find_loop_members(code, head);
     const Value parameters = call_.get_dynamic(DynamicRegister::kParameters);
     try {
-      result_.is_complete = run_frame(profile_.scopes[0], 0, head) == kTrue;
+      result_.is_complete = resume_frames(frame, positions, 0) == kTrue;
     } catch (Unsupported& unsupported) {
       result_.obstacle = std::move(unsupported.reason);
     } catch (...) {
@@ -338,13 +342,26 @@ class Profiler {
     }
   }
 
-  /// Returns the frame's result. The frame at depth 0 returns whether it reached `start` again.
+  /// As run_frame, for a copy of `frame`, after running its callees.
+  Value resume_frames(const Value* frame, std::span<const Profile::Position> positions, int depth) {
+    auto [scope_index, index] = positions[depth];
+    Profile::Scope& scope = profile_.scopes[scope_index];
+    frames_[depth].assign(frame, frame + scope.code->register_count);
+    if (depth + 1 < std::ssize(positions)) {
+      const Instruction call = scope.code->instructions[index];
+      const Value result = resume_frames(frame + call.get_b(), positions, depth + 1);
+      record_type(scope.sites[index++].types, frames_[depth][call.get_a()] = result);
+    }
+    return run_frame(scope, depth, index);
+  }
+
+  /// Returns the frame's result. The frame at depth 0 returns whether it reached `head_` again.
   Value run_frame(Profile::Scope& scope, int depth, int start) {
     Value* const registers = frames_[depth].data();
     const Code& code = ClosureRef(registers[0]).get_code();
     bool is_back_edge = false;
     for (int index = start;;) {
-      if (depth == 0 && is_back_edge && index == start) return kTrue;
+      if (depth == 0 && is_back_edge && index == head_) return kTrue;
       if (depth == 0 && !members_[index]) return kFalse;
       const Instruction instruction = code.instructions[index];
       const Opcode opcode = instruction.get_opcode();
@@ -352,9 +369,9 @@ class Profiler {
       if (site.count++ == 0) result_.has_grown = true;
       --remaining_count_;
       if (index == 0 || opcode == Opcode::kLoop) {
-        require(remaining_count_ > 0 &&
-                    heap_.registers.top - initial_registers_.top < kMaxAllocatedWords,
-                "has iterations that are too long");
+        result_.is_truncated = remaining_count_ <= 0 ||
+                               heap_.registers.top - initial_registers_.top >= kMaxAllocatedWords;
+        require(!result_.is_truncated, "has iterations that are too long");
         if (!std::exchange(is_back_edge, false)) record_pass_count(site);
         ++site.current_pass_count;
       }
@@ -409,13 +426,32 @@ class Profiler {
   const bool allows_new_callees_;
   const Heap::Registers initial_registers_;
   ProfileResult result_;
-  int64_t remaining_count_ = kMaxInstructionCount;
+  int64_t remaining_count_;
+  int head_ = 0;
   std::vector<bool> members_;
   std::vector<Value> frames_[kMaxCallDepth];
   std::vector<std::pair<Value*, Value>> undo_log_;
 };
 
 }  // namespace
+
+void Profile::mark_code() const {
+  for (const Scope& scope : scopes) {
+    scope.code->mark();
+    for (const Site& site : scope.sites) {
+      for (const Callee& callee : site.callees) {
+        if (callee.code != nullptr) callee.code->mark();
+        for (const Code* clause : callee.clauses) clause->mark();
+      }
+    }
+  }
+}
+
+size_t Profile::get_memory_size() const {
+  size_t size = 0;
+  for (const Scope& scope : scopes) size += std::span(scope.sites).size_bytes();
+  return size;
+}
 
 TypeSet classify_type(Value value) {
   if (value.is_fixnum()) return kFixnumType;
@@ -426,7 +462,15 @@ TypeSet classify_type(Value value) {
 
 ProfileResult profile_iteration(CallContext& call, const Value* frame, int head, Profile& profile,
                                 bool allows_new_callees) {
-  return Profiler(call, profile, allows_new_callees).run_iteration(frame, head);
+  const Profile::Position start = {0, head};
+  return Profiler(call, profile, allows_new_callees, kMaxInstructionCount)
+      .run_iteration(frame, head, {&start, 1});
+}
+
+ProfileResult profile_remainder(CallContext& call, const Value* frame, int head,
+                                std::span<const Profile::Position> positions,
+                                int64_t instruction_count, Profile& profile) {
+  return Profiler(call, profile, true, instruction_count).run_iteration(frame, head, positions);
 }
 
 }  // namespace alate::loops

@@ -41,6 +41,7 @@ struct Profile {
     bool reads_cell = false;  ///< A kLoadGlobal of an assigned variable.
     bool reads_shared_cell = false;
     bool is_self_call = false;  ///< A kTailCall of the running closure, which is a back edge.
+    bool pins_checks = false;   ///< A check of it has failed after it was hoisted out of a loop.
     /// At a loop head: bit n is set if the loop has ended after n passes. Bit 0 stands for more.
     uint32_t pass_counts = 0;
     uint32_t current_pass_count = 0;
@@ -61,6 +62,21 @@ struct Profile {
     bool has_variable_literals = false;
   };
 
+  struct Position {
+    int scope_index;
+    int instruction_index;
+  };
+
+  Site& get_site(Position position) {
+    return scopes[position.scope_index].sites[position.instruction_index];
+  }
+  const Site& get_site(Position position) const {
+    return scopes[position.scope_index].sites[position.instruction_index];
+  }
+  /// For the node collector.
+  void mark_code() const;
+  size_t get_memory_size() const;
+
   std::deque<Scope> scopes;  ///< The first is that of the loop's own frame.
   std::vector<TypeSet> register_types;
   uint64_t iteration_count = 0;
@@ -69,8 +85,9 @@ struct Profile {
 struct ProfileResult {
   /// Why the iteration cannot be compiled. Empty if it reached the next one, or left the loop.
   std::string obstacle;
-  bool is_complete = false;  ///< It reached the next iteration.
-  bool has_grown = false;    ///< It had a path, a type or a callee that the profile lacked.
+  bool is_complete = false;   ///< It reached the next iteration.
+  bool is_truncated = false;  ///< The obstacle is its length.
+  bool has_grown = false;     ///< It had a path, a type or a callee that the profile lacked.
 };
 
 /// Executes the iteration that starts at instruction `head` of `frame`, adds it to `profile`, and
@@ -78,5 +95,11 @@ struct ProfileResult {
 /// obstacle.
 ProfileResult profile_iteration(CallContext& call, const Value* frame, int head, Profile& profile,
                                 bool allows_new_callees = true);
+
+/// As profile_iteration, for at most `instruction_count` instructions of the rest of an iteration.
+/// `frame` and its callees on the stack stand at `positions`.
+ProfileResult profile_remainder(CallContext& call, const Value* frame, int head,
+                                std::span<const Profile::Position> positions,
+                                int64_t instruction_count, Profile& profile);
 
 }  // namespace alate::loops

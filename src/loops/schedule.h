@@ -42,6 +42,9 @@ struct Schedule {
   std::vector<bool> is_varying;
 };
 
+/// Runs the passes that precede assign_stages.
+Schedule schedule_loop(Translation& translation);
+
 // inductions.cpp
 
 /// Replaces each loop-carried phi that grows by an invariant step with a kIteration node whose

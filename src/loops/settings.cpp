@@ -23,13 +23,15 @@ size_t read_choice(const char* name, std::initializer_list<std::string_view> cho
 Settings read_settings() {
   using enum math::InstructionSet;
   constexpr math::InstructionSet kInstructionSets[] = {kAvx512, kAvx2, kBaseline};
-  const size_t mode = read_choice("ALATE_LOOPS", {"on", "eager", "off"});
+  enum Mode : uint8_t { kOn, kBatches, kOff, kEager, kEagerNests };
+  const size_t mode = read_choice("ALATE_LOOPS", {"on", "batches", "off", "eager", "eager-nests"});
   const size_t log_level = read_choice("ALATE_LOOP_LOG", {"off", "decisions", "programs"});
   const math::InstructionSet instruction_set =
       std::min(math::detect_instruction_set(),
                kInstructionSets[read_choice("ALATE_LOOP_ISA", {"avx512", "avx2", "baseline"})]);
-  return {.is_enabled = mode == 1 || (mode == 0 && instruction_set != kBaseline),
-          .is_eager = mode == 1,
+  return {.is_enabled = mode > kOff || (mode < kOff && instruction_set != kBaseline),
+          .is_eager = mode > kOff,
+          .compiles_nests = (mode == kOn || mode == kEagerNests) && instruction_set != kBaseline,
           .logs_decisions = log_level >= 1,
           .logs_programs = log_level >= 2,
           .executor = read_choice("ALATE_LOOP_EXECUTOR", {"fused", "interpreter"}) == 0

@@ -8,6 +8,7 @@ struct Settings {
   bool is_enabled = true;
   /// Compiles each loop at once and ignores the cost model, for tests.
   bool is_eager = false;
+  bool compiles_nests = true;
   bool logs_decisions = false;
   bool logs_programs = false;
   simd::Executor executor = simd::Executor::kFusedCode;

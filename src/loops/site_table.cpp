@@ -17,7 +17,6 @@ using Clock = std::chrono::steady_clock;
 using Sites = std::list<LoopSite>;
 using StructureKey = std::vector<uint64_t>;
 
-constexpr std::chrono::microseconds kSampleInterval(50);
 constexpr int kMaxSampledFrameCount = 16;
 
 StructureKey make_structure_key(const CodeDefinition& definition) {

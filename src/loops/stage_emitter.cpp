@@ -235,8 +235,7 @@ class StageEmitter {
     std::vector<simd::Instruction> effects;
     for (const Access* store : stores_) {
       const auto [type, object, index] = store->address;
-      const int64_t offset =
-          type == kPairType ? -Value::kPairTag : sizeof(Value) - Value::kObjectTag;
+      const int64_t offset = get_first_word_offset(get_tag(type));
       effects.push_back(
           {kStore,
            {get_value(object), get_value(index), get_value(store->content.get_node())},

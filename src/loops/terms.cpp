@@ -7,8 +7,6 @@ namespace {
 
 using enum simd::Opcode;
 
-constexpr uint64_t kFloatTag = 3;
-
 NodeId load_header(Graph& graph, NodeId value) {
   return load_word(graph, value, Value::kObjectTag, graph.add_constant(-1),
                    test_tag(graph, value, Value::kObjectTag));
@@ -41,9 +39,7 @@ PartialResult tag_float(Graph& graph, NodeId number) {
   const NodeId canonical =
       graph.add_select(graph.add_node(kFloatEqual, number, number), number,
                        graph.add_float(std::numeric_limits<double>::quiet_NaN()));
-  const NodeId encoded = graph.add_with_constant(
-      kRotateLeft, graph.add_with_constant(kAdd, canonical, Value::kFloatBias),
-      Value::kFloatRotation);
+  const NodeId encoded = encode_float(graph, canonical);
   // The tag is forced, so that no lane holds something that looks like a pointer.
   return {graph.add_with_constant(kOr, encoded, kFloatTag),
           test_tag(graph, encoded, kFloatTag, kFloatTag)};
@@ -204,6 +200,11 @@ NodeId test_object_type(Graph& graph, NodeId value, ObjectType type) {
   return test_tag(graph, load_header(graph, value), Header(type, 0).get_word().get_bits(), 0xFFFF);
 }
 
+NodeId encode_float(Graph& graph, NodeId number) {
+  return graph.add_with_constant(
+      kRotateLeft, graph.add_with_constant(kAdd, number, Value::kFloatBias), Value::kFloatRotation);
+}
+
 NodeId compute_magnitude(Graph& graph, NodeId number) {
   return graph.add_with_constant(kAnd, number, INT64_MAX);
 }
@@ -216,13 +217,14 @@ NodeId load_length(Graph& graph, NodeId value) {
   return graph.add_with_constant(kShiftRight, load_header(graph, value), Header::kLengthShift);
 }
 
-NodeId load_word(Graph& graph, NodeId value, uint64_t tag, NodeId index, NodeId is_valid) {
-  uint64_t offset = (tag == Value::kPairTag ? 0 : sizeof(Value)) - tag;
+NodeId load_word(Graph& graph, NodeId value, uint64_t tag, NodeId index, NodeId is_valid,
+                 NodeId version) {
+  uint64_t offset = get_first_word_offset(tag);
   if (const auto constant = graph.get_constant(index); constant && std::abs(*constant) < 1 << 20) {
     offset += *constant * sizeof(Value);
     index = kNoNode;
   }
-  return graph.add_node({kLoad, {value, index, kNoNode}, is_valid, static_cast<int64_t>(offset)});
+  return graph.add_node({kLoad, {value, index, version}, is_valid, static_cast<int64_t>(offset)});
 }
 
 }  // namespace alate::loops

@@ -18,6 +18,7 @@ enum class Representation : uint8_t {
   kOpaque,   ///< A loop-carried Value that exists only when the batch is committed.
 };
 
+inline constexpr uint64_t kFloatTag = 3;
 inline constexpr int64_t kExactBound = int64_t{1} << 51;
 
 /// A Scheme value during translation.
@@ -86,10 +87,17 @@ NodeId test_object_type(Graph& graph, NodeId value, ObjectType type);
 /// Whether the magnitude of the double `number` is below `bound`.
 NodeId test_magnitude(Graph& graph, NodeId number, double bound);
 
+/// As Value::encode_float, but keeps the payload of a NaN.
+NodeId encode_float(Graph& graph, NodeId number);
 NodeId compute_magnitude(Graph& graph, NodeId number);
 /// The length in the header of `value`, or 0 if it is no object.
 NodeId load_length(Graph& graph, NodeId value);
-/// Word `index` after the header of an object or closure, or of a pair, where `is_valid`; else 0.
-NodeId load_word(Graph& graph, NodeId value, uint64_t tag, NodeId index, NodeId is_valid);
+/// The distance in bytes from a pointer with `tag` to the first word after any header.
+constexpr int64_t get_first_word_offset(uint64_t tag) {
+  return static_cast<int64_t>((tag == Value::kPairTag ? 0 : sizeof(Value)) - tag);
+}
+/// Word `index` from there where `is_valid`, and otherwise 0. For `version`, see FlowGraph.
+NodeId load_word(Graph& graph, NodeId value, uint64_t tag, NodeId index, NodeId is_valid,
+                 NodeId version = kNoNode);
 
 }  // namespace alate::loops

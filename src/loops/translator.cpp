@@ -1,61 +1,32 @@
-// Abstract interpretation of bytecode. Both sides of a branch are translated under predicates and
-// merged. A loop is translated repeatedly, until the shapes of its variables stop changing.
+// A loop is translated repeatedly, until the shapes of its variables stop changing.
 #include "loops/translator.h"
 
-#include <map>
-
-#include "loops/instruction_translator.h"
-#include "loops/intrinsics.h"
 #include "loops/loop_variables.h"
 #include "loops/natural_loops.h"
-#include "loops/private_lists.h"
-#include "loops/workspace.h"
-#include "vm/procedure_call.h"
+#include "loops/path_translator.h"
 
 namespace alate::loops {
 namespace {
 
-/// The target of a return. The only register of its state is the result.
-constexpr int kReturnTarget = -1;
-
-/// The paths that are waiting at each instruction.
-using Edges = std::map<int, std::vector<State>>;
-
-struct Frame {
-  const Profile::Scope& scope;
-  const Code& code;
-  /// In the outermost frame, the instructions of the loop.
-  const std::vector<bool>* allowed = nullptr;
-};
-
-/// A whole frame, or one pass of the loop that has `members`.
-struct Region {
-  int start = 0;
-  const std::vector<bool>* members = nullptr;
-};
-
-class Translator {
+class Translator final : PathTranslator {
  public:
-  Translator(const Profile& profile, Translation& translation)
-      : profile_(profile),
+  Translator(const Profile& profile, uint64_t iteration_count, const RegisterSource& make_registers,
+             Translation& translation)
+      : PathTranslator(profile, iteration_count, translation.graph, translation.model),
         translation_(translation),
-        graph_(translation.graph),
-        model_(translation.model),
-        merger_(graph_, model_),
-        lists_(graph_, model_),
-        instructions_(profile, graph_, model_) {}
+        make_registers_(make_registers) {}
 
-  void translate_outer_loop(int head) {
-    const Profile::Scope& scope = profile_.scopes[0];
-    const std::vector<bool> members = find_loop_members(*scope.code, head);
-    const Frame frame{scope, *scope.code, &members};
+  void translate_outer_loop(int scope_index, int head) {
+    Frame frame = make_frame(scope_index);
+    const std::vector<bool> members = find_loop_members(frame.code, head);
+    frame.allowed = &members;
     const Region region{head, &members};
-    LoopVariables variables = predict_variables(frame, region, make_initial_state(frame, head));
+    LoopVariables variables = predict_variables(frame, region, make_initial_state());
     int attempt_count = 0;
     for (bool has_changed = true; has_changed;) {
       if (++attempt_count > 2 * kMaxAttemptCount)
         throw Unsupported{"has variables whose structure keeps changing"};
-      State entry = make_initial_state(frame, head);
+      State entry = make_initial_state();
       variables.convert_initial_values(entry);
       std::vector<NodeId> phis;
       State header = variables.add_phis(entry, variables.flatten_variables(entry), phis);
@@ -75,13 +46,10 @@ class Translator {
             !is_counter(variable) && variables.revise_outer_variable(variable, entry, header, last);
       }
       if (has_changed) continue;
-      if (!obstacle_.empty()) throw Unsupported{obstacle_};
+      require_complete_translation();
       if (model_.get_iteration_field(last, ObjectModel::kParameters) != Term{})
         throw Unsupported{"continues inside a parameterize"};
       require_unchanged_originals();
-      // The clock would not advance between its loads, which would hide a lost update.
-      if (model_.loads_read_clock && model_.has_shared_read)
-        throw Unsupported{"both reads a shared variable and assigns a variable"};
       variables.close_phis(last, phis);
       translation_.pass_count = get_pass_counter().read_term(last).get_node();
       for (const auto& [site, frequency] : loop_frequencies_)
@@ -94,7 +62,7 @@ class Translator {
   // The outer loop.
 
   /// Also forgets the previous attempt.
-  State make_initial_state(const Frame& frame, int head) {
+  State make_initial_state() {
     restore_checkpoint({.private_word_count = graph_.add_constant(model_.log_capacity)});
 
     graph_.current = Graph::kEachIteration;
@@ -102,12 +70,6 @@ class Translator {
     model_.copied_types.clear();
     model_.promoted_count = model_.promotions.size();
     State state;
-    for (size_t index = 0; index < frame.code.register_count; ++index) {
-      state.registers.push_back(Term::make_tagged(
-          graph_.add_argument(workspace::kFirstRegister + index), profile_.register_types[index]));
-    }
-    clear_dead_registers(frame, head, state);
-    graph_.add_check(instructions_.test_scope(state, state.registers[0], frame.scope));
     for (Promotion& promotion : model_.promotions) {
       promotion.is_written = false;
       graph_.add_check(promotion.is_writable);
@@ -116,12 +78,14 @@ class Translator {
       model_.make_object(state, ObjectType::kBox, {is_generator ? Term{} : promotion.initial});
     }
     model_.make_object(state, ObjectType::kBox, State::Fields(ObjectModel::kIterationFieldCount));
+    make_registers_(state);
     return state;
   }
 
   /// Whether `variable` starts at 0 in each iteration: a count of draws, log words or passes.
   bool is_counter(Variable variable) const {
-    if (variable.owner == kRegisterOwner) return false;
+    if (variable.owner == kRegisterOwner || std::cmp_greater(variable.owner, model_.promoted_count))
+      return false;
     return std::cmp_equal(variable.owner, model_.promoted_count) ||
            model_.promotions[variable.owner].address.type == ObjectType::kRng;
   }
@@ -177,15 +141,8 @@ class Translator {
   /// Saves an attempt, by assuming that each register that the profile wrote is a loop variable.
   LoopVariables predict_variables(const Frame& frame, const Region& region, const State& entry) {
     LoopVariables variables(graph_, model_, frame.scope.sites[region.start]);
-    for (size_t index = region.start; index < region.members->size(); ++index) {
-      const Instruction instruction = frame.code.instructions[index];
-      if (!(*region.members)[index] || frame.scope.sites[index].count == 0 ||
-          get_opcode_info(instruction.get_opcode()).operands[0] != Operand::kWrite ||
-          !frame.code.is_register_live(region.start, instruction.get_a())) {
-        continue;
-      }
-      variables.assume_variable({kRegisterOwner, instruction.get_a()}, entry);
-    }
+    for (const int index : list_written_registers(frame, region))
+      variables.assume_variable({kRegisterOwner, index}, entry);
     return variables;
   }
 
@@ -318,270 +275,23 @@ class Translator {
     return exits;
   }
 
-  // Paths.
-
-  double get_frequency(const Frame& frame, int index) const {
-    return static_cast<double>(frame.scope.sites[index].count) /
-           static_cast<double>(profile_.iteration_count);
-  }
-
-  static bool is_loop_head(const Frame& frame, int index) {
-    return frame.code.instructions[index].get_opcode() == Opcode::kLoop ||
-           (index == 0 && std::ranges::any_of(frame.scope.sites, &Profile::Site::is_self_call));
-  }
-
-  static void clear_dead_registers(const Frame& frame, int index, State& state) {
-    for (size_t number = 0; number < state.registers.size(); ++number) {
-      if (!frame.code.is_register_live(index, number)) state.registers[number] = {};
-    }
-  }
-
-  static void append_edges(Edges& edges, Edges&& added) {
-    for (auto& [target, states] : added)
-      std::ranges::move(states, std::back_inserter(edges[target]));
-  }
-
   void fail_paths(const Edges& edges) {
     for (const auto& [target, states] : edges) {
       for (const State& state : states) graph_.fail_predicate(state.predicate);
     }
   }
 
-  /// Calls `translate`, and leaves the lanes of `predicate` to the scalar tier if that fails.
-  void translate_or_fail(PredicateId predicate, const auto& translate) {
-    try {
-      graph_.current = predicate;
-      translate();
-    } catch (Unsupported& unsupported) {
-      if (obstacle_.empty() && graph_.get_predicate(predicate).frequency > 0) {
-        obstacle_ = std::move(unsupported.reason);
-      }
-      graph_.fail_predicate(predicate);
-    }
-  }
-
-  /// Returns the paths that leave `region`, including its back edges.
-  Edges translate_region(const Frame& frame, const Region& region, State entry) {
-    Edges exits;
-    Edges pending;
-    pending[region.start].push_back(std::move(entry));
-    while (!pending.empty()) {
-      auto edges = pending.extract(pending.begin());
-      const int index = edges.key();
-      State state = merger_.merge_states(std::move(edges.mapped()));
-      const int end = pending.empty() ? INT32_MAX : pending.begin()->first;
-      Edges successors;
-      translate_or_fail(state.predicate, [&] {
-        successors = is_loop_head(frame, index) && (!region.members || index != region.start)
-                         ? translate_inner_loop(frame, index, state)
-                         : translate_block(frame, index, end, std::move(state));
-      });
-      for (auto& [target, states] : successors) {
-        const bool is_inside = region.members ? target > region.start && (*region.members)[target]
-                                              : target != kReturnTarget;
-        for (State& successor : states) {
-          if (target != kReturnTarget) clear_dead_registers(frame, target, successor);
-          (is_inside ? pending : exits)[target].push_back(std::move(successor));
-        }
-      }
-    }
-    return exits;
-  }
-
-  /// Whether the path from `index` is worth translating: the profile took it, or it needs none.
-  static bool is_viable(const Frame& frame, int index, int branch_count = 6) {
-    for (;; ++index) {
-      if (frame.allowed && !(*frame.allowed)[index]) return false;
-      if (frame.scope.sites[index].count > 0) return true;
-      const Instruction instruction = frame.code.instructions[index];
-      switch (instruction.get_opcode()) {
-        case Opcode::kReturn:
-          return true;
-        case Opcode::kJump:
-          index += static_cast<int>(instruction.get_c());
-          break;
-        case Opcode::kJumpIfFalse:
-        case Opcode::kJumpIfTrue:
-          if (branch_count > 0 &&
-              is_viable(frame, get_jump_target(frame.code, index), --branch_count))
-            return true;
-          break;
-        case Opcode::kCallBuiltin: {
-          const Builtin& builtin =
-              get_called_builtin(frame.code, BuiltinOperand::decode(instruction.get_c()));
-          if (!find_intrinsic(builtin) || builtin.effect == BuiltinEffect::kAllocatesArray ||
-              builtin.effect == BuiltinEffect::kReadsSequences)
-            return false;
-          break;
-        }
-        case Opcode::kLoop:
-        case Opcode::kCall:
-          return false;
-        default:
-          if (!can_fall_through(instruction.get_opcode())) return false;
-      }
-    }
-  }
-
-  static Edges make_edge(int target, State state) {
-    Edges edges;
-    edges[target].push_back(std::move(state));
-    return edges;
-  }
-
-  static Edges make_return(State state, Term result) {
-    state.registers = {result};
-    return make_edge(kReturnTarget, std::move(state));
-  }
-
-  Edges translate_branch(const Frame& frame, State state, NodeId condition, int if_true,
-                         int if_false) {
-    if (condition == Graph::kTrueNode ||
-        (condition != Graph::kFalseNode && !is_viable(frame, if_false))) {
-      graph_.add_check(condition);
-      return make_edge(if_true, std::move(state));
-    }
-    if (condition == Graph::kFalseNode || !is_viable(frame, if_true)) {
-      graph_.add_check(graph_.add_not(condition));
-      return make_edge(if_false, std::move(state));
-    }
-    const Graph::Branch branches[] = {{condition, get_frequency(frame, if_true)},
-                                      {graph_.add_not(condition), get_frequency(frame, if_false)}};
-    state.predicate = graph_.split_predicate(branches);
-    Edges edges = make_edge(if_true, state);
-    ++state.predicate;
-    edges[if_false].push_back(std::move(state));
-    return edges;
-  }
-
-  /// Translates from `index` to the next transfer of control, loop head or `end`.
-  Edges translate_block(const Frame& frame, int index, int end, State state) {
-    do {
-      const Instruction instruction = frame.code.instructions[index];
-      const Profile::Site& site = frame.scope.sites[index];
-      const int target = get_jump_target(frame.code, index++);
-      const auto get_a = [&] { return state.registers[instruction.get_a()]; };
-      const auto test_a = [&] { return model_.test_truth(state, get_a()); };
-      switch (instruction.get_opcode()) {
-        case Opcode::kLoop:
-          break;
-        case Opcode::kJump:
-          return make_edge(target, std::move(state));
-        case Opcode::kJumpIfFalse:
-          return translate_branch(frame, state, test_a(), index, target);
-        case Opcode::kJumpIfTrue:
-          return translate_branch(frame, state, test_a(), target, index);
-        case Opcode::kReturn:
-          return make_return(state, get_a());
-        case Opcode::kTailCall:
-        case Opcode::kTailApply:
-          return translate_tail_call(site, instruction, std::move(state));
-        default: {
-          const Term result =
-              instruction.get_opcode() == Opcode::kCall
-                  ? translate_call(
-                        site, state,
-                        read_registers(state, instruction.get_b(), instruction.get_c() + 1))
-                  : instructions_.translate_instruction(frame.scope, site, instruction, state);
-          if (get_opcode_info(instruction.get_opcode()).operands[0] == Operand::kWrite) {
-            state.registers[instruction.get_a()] = untag_if_monomorphic(result);
-          }
-        }
-      }
-    } while (index != end && !is_loop_head(frame, index));
-    return make_edge(index, std::move(state));
-  }
-
-  /// Untagging at the definition shares the work between the branches and loops that use it.
-  Term untag_if_monomorphic(const Term& term) {
-    const bool is_monomorphic = term.types == kFixnumType || term.types == kImmediateFloatType;
-    return term.is_tagged() && is_monomorphic && !graph_.is_invariant(term.get_node())
-               ? untag_number(graph_, term)
-               : term;
-  }
-
-  // Calls. `operands` are the procedure and its arguments.
-
-  Edges translate_tail_call(const Profile::Site& site, Instruction instruction, State state) {
-    std::vector<Term> operands;
-    if (instruction.get_opcode() == Opcode::kTailCall) {
-      operands = read_registers(state, instruction.get_b(), instruction.get_c() + 1);
-    } else {
-      operands = lists_.spread_list(state, state.registers[instruction.get_b()], site.last_length,
-                                    site.argument_types);
-      operands.insert(operands.begin(), state.registers[instruction.get_a()]);
-    }
-    if (site.is_self_call) {
-      graph_.add_check(model_.test_identity(state, operands[0], state.registers[0]));
-      std::copy(operands.begin() + 1, operands.end(), state.registers.begin() + 1);
-      return make_edge(0, std::move(state));
-    }
-    const Term result = translate_call(site, state, operands);
-    return make_return(std::move(state), result);
-  }
-
-  /// Returns the paths that return from `callee`.
-  Edges inline_callee(const Profile::Site& site, const Profile::Callee& callee, State state,
-                      std::vector<Term> operands) {
-    if (callee.code == nullptr) {
-      if (operands.size() != 1) throw Unsupported{"raises an error"};
-      const Term result = instructions_.read_parameter(site, state, operands[0]);
-      return make_return(std::move(state), result);
-    }
-    if (callee.code->builtin != nullptr) {
-      const Term result = instructions_.call_builtin(site, state, *callee.code->builtin,
-                                                     std::span(operands).subspan(1));
-      return make_return(std::move(state), result);
-    }
-    const Profile::Scope& scope = profile_.scopes[callee.scope_index];
-    const Code& code = *scope.code;
-    instructions_.bind_arguments(callee, state, std::move(operands));
-    return translate_region({scope, code}, {}, std::move(state));
-  }
-
-  Term translate_call(const Profile::Site& site, State& state, const std::vector<Term>& operands) {
-    std::vector<Term> registers = std::exchange(state.registers, {});
-    Edges returns;
-    for (const Profile::Callee& callee : site.callees) {
-      graph_.current = state.predicate;
-      const NodeId is_callee = instructions_.test_callee(state, operands[0], callee);
-      const bool is_last = is_callee == Graph::kTrueNode || &callee == &site.callees.back();
-      if (is_callee == Graph::kFalseNode && !is_last) continue;
-      State entry = state;
-      if (!is_last) {
-        const double frequency = graph_.get_predicate(state.predicate).frequency / 2;
-        const Graph::Branch branches[] = {{is_callee, frequency},
-                                          {graph_.add_not(is_callee), frequency}};
-        entry.predicate = graph_.split_predicate(branches);
-        state.predicate = entry.predicate + 1;
-      }
-      translate_or_fail(entry.predicate, [&] {
-        if (is_last) graph_.add_check(is_callee);
-        append_edges(returns, inline_callee(site, callee, std::move(entry), operands));
-      });
-      if (is_last) break;
-    }
-    if (returns.empty()) throw Unsupported{"makes a call that has not been profiled"};
-    state = merger_.merge_states(std::move(returns[kReturnTarget]));
-    return std::exchange(state.registers, std::move(registers))[0];
-  }
-
-  const Profile& profile_;
   Translation& translation_;
-  Graph& graph_;
-  ObjectModel& model_;
-  Merger merger_;
-  PrivateLists lists_;
+  const RegisterSource& make_registers_;
   std::map<const Profile::Site*, double> loop_frequencies_;
-  InstructionTranslator instructions_;
-
-  std::string obstacle_;  ///< Why a profiled path cannot be translated, if one cannot.
 };
 
 }  // namespace
 
-void translate_loop(const Profile& profile, int head, Translation& translation) {
-  Translator(profile, translation).translate_outer_loop(head);
+void translate_loop(const Profile& profile, Profile::Position head,
+                    const RegisterSource& make_registers, Translation& translation) {
+  Translator(profile, profile.get_site(head).count, make_registers, translation)
+      .translate_outer_loop(head.scope_index, head.instruction_index);
 }
 
 }  // namespace alate::loops

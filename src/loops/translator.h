@@ -4,10 +4,10 @@
 
 namespace alate::loops {
 
-/// A register or a promoted word that one iteration passes to the next.
+/// A register, or a field of a virtual object such as a Promotion, that one iteration passes on.
 struct CarriedVariable {
-  int promotion_index;  ///< -1 for a register.
-  int register_index;
+  int object_index;  ///< -1 for a register.
+  int index;
   bool is_opaque = false;
   Term initial;
   Term next;
@@ -24,8 +24,12 @@ struct Translation {
   double profiled_pass_count = 0;
 };
 
-/// Translates the loop at `head` of the profile's first scope, inlining its calls. Throws
-/// Unsupported if it cannot translate a profiled path, and std::length_error if it is too large.
-void translate_loop(const Profile& profile, int head, Translation& translation);
+/// Sets the registers of a State to those at the head of the loop.
+using RegisterSource = std::function<void(State&)>;
+
+/// Translates the loop at `head`, inlining its calls. Throws Unsupported if it cannot translate a
+/// profiled path, and std::length_error if it is too large.
+void translate_loop(const Profile& profile, Profile::Position head,
+                    const RegisterSource& make_registers, Translation& translation);
 
 }  // namespace alate::loops

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <cstddef>
+#include <boost/align/aligned_allocator.hpp>
+#include <cstdint>
+#include <vector>
 
 // The words that the runner and the programs of a compiled loop share. After the fixed ones come
 // the frame's registers, the invariant values, and the columns, which have one word per iteration.
@@ -20,5 +22,13 @@ inline constexpr size_t kFirstRegister = kFirstDrawCount + kMaxGeneratorCount;
 /// The most iterations in a batch that uses columns.
 inline constexpr size_t kColumnCapacity = 512;
 inline constexpr size_t kColumnWords = kColumnCapacity + 8;
+
+using Words = std::vector<uint64_t, boost::alignment::aligned_allocator<uint64_t, 64>>;
+
+/// New words are 0.
+inline uint64_t* reserve_words(Words& words, size_t count) {
+  if (words.size() < count) words = Words(count);
+  return words.data();
+}
 
 }  // namespace alate::loops::workspace

@@ -17,8 +17,12 @@ class MachineCode {
   MachineCode& operator=(const MachineCode&) = delete;
   ~MachineCode();
 
+  template <typename Function>
+  Function get_function() const {
+    return reinterpret_cast<Function>(memory_.data());
+  }
   Outcome run(Frame& frame, Invocation& invocation) const {
-    return reinterpret_cast<Entry>(memory_.data())(frame, invocation);
+    return get_function<Entry>()(frame, invocation);
   }
   size_t get_size() const { return memory_.size(); }
 

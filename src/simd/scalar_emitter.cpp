@@ -116,9 +116,8 @@ void ScalarEmitter::emit_constant_division(const Step& step, uint64_t divisor) {
   const x86::Gpq dividend = load_register(step.operands[0], rcx);
   code_.mov(rax, dividend);
   code_.test(rax, rax);
-  code_.js(code_.defer_code([this, &step, emit_floor, done] {
-    const asmjit::InstId reflection =
-        step.opcode == kModulo ? x86::Inst::kIdNot : x86::Inst::kIdNeg;
+  code_.js(code_.defer_code([this, opcode = step.opcode, emit_floor, done] {
+    const asmjit::InstId reflection = opcode == kModulo ? x86::Inst::kIdNot : x86::Inst::kIdNeg;
     code_.emit(reflection, rax);
     emit_floor();
     code_.emit(reflection, rdx);

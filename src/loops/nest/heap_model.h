@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "loops/nest/flow_graph.h"
+
+namespace alate::loops {
+
+/// The objects of a nest. A store takes effect at once, and a virtual object is allocated at the
+/// point where it escapes. A built-in procedure that would need private memory is called instead.
+class HeapModel final : public ObjectModel {
+ public:
+  /// The virtual object that holds the IterationFields and the memory versions.
+  static constexpr int kIterationObject = 0;
+
+  explicit HeapModel(FlowGraph& graph) : ObjectModel(graph), graph_(graph) {}
+
+  State make_initial_state();
+
+  Term call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call) override;
+  Term load_field(const State& state, const Term& object, ObjectType type, NodeId index,
+                  TypeSet types) override;
+  void store_field(State& state, const Term& object, ObjectType type, NodeId index,
+                   Term content) override;
+  NodeId draw_word(State& state, const Term& generator) override;
+  NodeId allocate_private_words(NodeId /*count*/) override {
+    throw Unsupported{"needs private memory"};
+  }
+  void add_element_loop(NodeId /*length*/, uint32_t /*expected_length*/,
+                        std::span<NodeId> /*accumulators*/,
+                        const std::function<void(NodeId)>& /*add_pass*/) override {
+    throw Unsupported{"needs a loop over elements"};
+  }
+
+  /// If `term` is virtual, allocates it and replaces it throughout `state`. Returns the new term.
+  Term materialize_term(State& state, Term term);
+
+  /// The third operand for a load of word `index` of an object of `type`; see FlowGraph.
+  static NodeId get_version(const State& state, ObjectType type, std::optional<int64_t> index);
+  /// Records that `effect` may have changed such a word.
+  void record_effect(State& state, ObjectType type, std::optional<int64_t> index, NodeId effect);
+
+  /// Exits if the nursery is over `size` bytes past its soft limit, or the fuel is below -`fuel`.
+  void check_heap_budget(int64_t size, int64_t fuel, ExitKind kind);
+
+  int allocation_count = 0;  ///< Of the operations that may allocate or charge fuel.
+  bool has_pair_store = false;
+
+ private:
+  /// The tagged word of `term`.
+  NodeId make_value(State& state, const Term& term);
+  NodeId make_float(NodeId number);
+  NodeId load_heap_register(size_t offset);
+  Term call_builtin(IntrinsicCall& call);
+
+  FlowGraph& graph_;
+  std::map<NodeId, Access> stores_;  ///< By effect.
+};
+
+}  // namespace alate::loops

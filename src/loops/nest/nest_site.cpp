@@ -1,0 +1,162 @@
+#include "loops/nest/nest_site.h"
+
+#include <fmt/format.h>
+
+#include "base/resource_usage.h"
+#include "loops/callbacks.h"
+#include "loops/compiled_loop.h"
+#include "loops/nest/compiled_nest.h"
+#include "loops/settings.h"
+#include "vm/machine.h"
+
+namespace alate::loops {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+
+// In nanoseconds.
+constexpr int64_t kInitialDelay = 1'500'000;
+constexpr int64_t kMaxDelay = 10'000'000'000;
+constexpr int64_t kInitialCredit = 20'000;
+constexpr int64_t kMaxCredit = 1'000'000;
+constexpr int64_t kExitCost = 150;
+constexpr int64_t kFailureCost = 1'000;
+constexpr int64_t kMaxCompilationTime = 30'000'000;
+
+/// So fruitless compilation takes at most 2% of a loop's time.
+constexpr int64_t kDelayPerCompilationTime = 50;
+constexpr int kMaxCompilationCount = 12;
+/// A loop with longer iterations gains nothing over the nests of its inner loops.
+constexpr int64_t kMaxProfiledInstructionCount = 150'000;
+/// Batches that are estimated to be this much faster deserve another try after they have lost time.
+constexpr double kMaxUnusedBatchSpeedup = 2.5;
+
+}  // namespace
+
+NestSite::NestSite(int head, std::function<void(std::string_view)> log_decision)
+    : remaining_delay_(get_settings().is_eager ? 0 : kInitialDelay),
+      head_(head),
+      log_decision_(std::move(log_decision)),
+      delay_(kInitialDelay) {
+  if (!get_settings().compiles_nests) remaining_delay_ = INT64_MAX;
+}
+
+bool NestSite::record_time(int64_t nanoseconds) {
+  return !is_active() && remaining_delay_.fetch_sub(nanoseconds, kRelaxed) <= nanoseconds;
+}
+
+Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool is_vectorized) {
+  if (!is_compiled())
+    update_nest(machine, [&] { return compile_first_nest(machine, variant, is_vectorized); });
+  const CompiledNest* nest = nest_.load(std::memory_order_acquire);
+  if (nest == nullptr || !nest->fits_stack(machine)) return Progress::kNone;
+  const Value* const frame = machine.get_stack().frame;
+  const CompiledNest::Run run = nest->run_loop(machine);
+  const ExitKind kind = run.exit.kind;
+  Heap& heap = machine.get_heap();
+  heap.charge_fuel(1 + run.nanoseconds / kNanosecondsPerFuel);
+
+  int64_t gain = kind == ExitKind::kAbandoned ? -kMaxCredit / 2 : run.nanoseconds - kExitCost;
+  if (kind == ExitKind::kFailed && !take_cache_miss()) {
+    gain -= kFailureCost;
+    // Most failures that recur, such as errors, show nothing new.
+    if (std::has_single_bit<uint64_t>(failure_count_.fetch_add(1, kRelaxed) + 1))
+      update_nest(machine,
+                  [&] { return adapt_nest(machine, *nest, frame, run.exit, run.positions); });
+  }
+  // Threads that share a profitable nest rarely write to its site.
+  if (const int64_t credit = credit_.load(kRelaxed); gain < 0 || credit < kMaxCredit / 2) {
+    credit_.store(std::min(credit + gain, kMaxCredit), kRelaxed);
+    if (credit + gain < 0 && !get_settings().is_eager)
+      update_nest(machine, []() -> const CompiledNest* { throw Unsupported{"exits too often"}; });
+  }
+  if (kind == ExitKind::kPaused) {
+    machine.request_poll();
+    return Progress::kPaused;
+  }
+  // The interpreter would have collected by now, so the garbage must not count toward its limit.
+  if (heap.needs_collection()) {
+    machine.collect(CollectionKind::kMinor);
+    machine.request_poll();
+  }
+  return Progress::kNeedsScalar;
+}
+
+void NestSite::update_nest(Machine& machine, const std::function<const CompiledNest*()>& compile) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || !is_active()) return;
+  const Duration start = get_thread_cpu_time();
+  const CompiledNest* nest = nullptr;
+  std::string obstacle;
+  try {
+    nest = compile();
+  } catch (Unsupported& unsupported) {
+    obstacle = std::move(unsupported.reason);
+  } catch (const SchemeError&) {
+    obstacle = "could not be compiled for lack of memory";
+  }
+  const std::chrono::nanoseconds duration = get_thread_cpu_time() - start;
+  compilation_time_ += duration.count();
+  machine.get_heap().charge_fuel(duration.count() / kNanosecondsPerFuel);
+  if (!obstacle.empty()) deactivate_site(obstacle);
+  if (nest == nullptr) return;
+  log_decision_(nest->get_description());
+  log_decision_(fmt::format("compiled in {} us", duration.count() / 1000));
+  failure_count_.store(0, kRelaxed);
+  credit_.store(std::max(credit_.load(kRelaxed), kInitialCredit), kRelaxed);
+  nest_.store(nest, std::memory_order_release);
+}
+
+const CompiledNest* NestSite::compile_first_nest(Machine& machine, const CompiledLoop* variant,
+                                                 bool is_vectorized) {
+  if (is_compiled()) return nullptr;
+  if (is_vectorized && !variant->get_lowered_loop().has_inner_loops)
+    throw Unsupported{"is faster in batches"};
+  max_batch_speedup_ = is_vectorized ? 1 : kMaxUnusedBatchSpeedup;
+  if (is_vectorized)
+    return &CompiledNest::create(variant->get_profile(), head_, max_batch_speedup_);
+  Profile profile;
+  const Profile::Position start = {0, head_};
+  ProfileResult result = profile_remainder(machine, machine.get_stack().frame, head_, {&start, 1},
+                                           kMaxProfiledInstructionCount, profile);
+  take_cache_miss();
+  if (!result.obstacle.empty()) throw Unsupported{std::move(result.obstacle)};
+  if (result.is_complete)
+    return &CompiledNest::create(std::move(profile), head_, max_batch_speedup_);
+  if (++compilation_count_ > kMaxCompilationCount) throw Unsupported{"rarely repeats"};
+  return nullptr;
+}
+
+const CompiledNest* NestSite::adapt_nest(Machine& machine, const CompiledNest& nest,
+                                         const Value* frame, const Exit& exit,
+                                         std::span<const Profile::Position> positions) {
+  if (&nest != nest_.load(kRelaxed)) return nullptr;
+  Profile profile = nest.get_profile();
+  const ProfileResult result =
+      profile_remainder(machine, frame, head_, positions, kMaxProfiledInstructionCount, profile);
+  if (take_cache_miss()) return nullptr;
+  if (!result.has_grown || (!result.obstacle.empty() && !result.is_truncated)) {
+    if (!exit.origin) return nullptr;
+    profile = nest.get_profile();
+    profile.get_site(*exit.origin).pins_checks = true;
+  }
+  if (++compilation_count_ > kMaxCompilationCount ||
+      (compilation_time_ > kMaxCompilationTime && !get_settings().is_eager)) {
+    throw Unsupported{"keeps changing its paths, types or procedures"};
+  }
+  return &CompiledNest::create(std::move(profile), head_, max_batch_speedup_);
+}
+
+void NestSite::deactivate_site(std::string_view reason) {
+  log_decision_(fmt::format("no nest, after {} us: it {}", compilation_time_ / 1000, reason));
+  delay_ = std::min(std::max(4 * delay_, kDelayPerCompilationTime * compilation_time_), kMaxDelay);
+  compilation_time_ = compilation_count_ = 0;
+  nest_.store(nullptr, kRelaxed);
+  remaining_delay_.store(delay_, kRelaxed);
+}
+
+void NestSite::mark_nest() const {
+  if (const CompiledNest* nest = nest_.load()) nest->mark();
+}
+
+}  // namespace alate::loops

@@ -1,0 +1,297 @@
+#include "loops/nest/translator.h"
+
+#include <algorithm>
+
+#include "loops/natural_loops.h"
+#include "loops/nest/inner_batch.h"
+#include "loops/nest/variables.h"
+#include "loops/path_translator.h"
+#include "loops/settings.h"
+
+namespace alate::loops {
+namespace {
+
+using enum simd::Opcode;
+using LoopHints = std::map<const Profile::Site*, VariableHints>;
+
+/// What a nest may use before it exits at a loop head.
+struct Budget {
+  int64_t nanoseconds;
+  int64_t allocation_size;  ///< Past the soft limit of the nursery.
+  int64_t fuel;             ///< Past the next poll.
+  ExitKind kind;
+};
+constexpr Budget kOuterBudget = {40'000, 0, 0, ExitKind::kPaused};
+constexpr Budget kInnerBudget = {1'500'000, 4 << 20, 750'000, ExitKind::kAbandoned};
+
+/// After a batch has made too little progress, this many scalar iterations precede the next.
+constexpr int64_t kBatchRetryInterval = 16;
+constexpr Variable kTickCounter = {HeapModel::kIterationObject, ObjectModel::kPassCount};
+
+class NestTranslator final : PathTranslator {
+ public:
+  /// Without `max_batch_speedup`, it only collects `hints`, and vectorizes nothing.
+  NestTranslator(const Profile& profile, Nest& nest, LoopHints& hints,
+                 std::optional<double> max_batch_speedup)
+      : PathTranslator(profile, profile.iteration_count, nest.graph, nest.model),
+        nest_(nest),
+        flow_(nest.graph),
+        hints_(hints),
+        max_batch_speedup_(max_batch_speedup) {}
+
+  void translate_outer_loop(int head) {
+    Frame frame = make_frame(0);
+    const std::vector<bool> members = find_loop_members(frame.code, head);
+    frame.allowed = &members;
+    frame.translates_exits = true;
+    State entry = nest_.model.make_initial_state();
+    instructions_.load_frame(head, entry);
+    take_snapshot(frame, head, entry);
+    flow_.add_check(instructions_.test_scope(entry, entry.registers[0], frame.scope));
+    for (const auto& [target, states] : translate_inner_loop(frame, head, entry)) {
+      for (const State& state : states) {
+        take_snapshot(frame, target, state);
+        flow_.get_current_block().exit.kind = ExitKind::kFinished;
+      }
+    }
+    require_complete_translation();
+    if (model_.has_list_search && nest_.model.has_pair_store)
+      throw Unsupported{"both searches and changes lists"};
+  }
+
+ private:
+  // Frames.
+
+  void take_snapshot(const Frame& frame, int index, State state) {
+    if (model_.get_iteration_field(state, ObjectModel::kParameters) != Term{})
+      throw Unsupported{"has an effect or a loop inside a parameterize"};
+    if (index == kReturnTarget)
+      throw Unsupported{"returns by a tail call of a redefined procedure"};
+    flow_.current = state.predicate;
+    state.registers.resize(frame.code.register_count);
+    clear_dead_registers(frame, index, state);
+    Snapshot snapshot{call_positions_, caller_objects_, std::move(state)};
+    snapshot.positions.push_back({frame.scope_index, index});
+    flow_.set_snapshot(std::move(snapshot));
+  }
+
+  void begin_instruction(const Frame& frame, int index, const State& state) override {
+    if (flow_.get_current_block().exit.snapshot_index == kNoSnapshot)
+      take_snapshot(frame, index, state);
+    flow_.origin.reset();
+    if (!frame.scope.sites[index].pins_checks) flow_.origin = {frame.scope_index, index};
+  }
+
+  Term translate_call(const Frame& frame, int index, State& state,
+                      const std::vector<Term>& operands) override {
+    constexpr int kMaxRecursionDepth = 2;
+    const auto has_same_code = [&](Profile::Position position) {
+      return profile_.scopes[position.scope_index].code == &frame.code;
+    };
+    if (!get_settings().is_eager &&
+        std::ranges::count_if(call_positions_, has_same_code) > kMaxRecursionDepth)
+      throw std::length_error("is recursive");
+    const Instruction call = frame.code.instructions[index];
+    clear_dead_registers(frame, index, state);
+    state.registers.resize(call.get_b());
+    const int caller =
+        model_.make_object(state, ObjectType::kVector, std::exchange(state.registers, {})).index;
+    call_positions_.push_back({frame.scope_index, index});
+    caller_objects_.push_back(caller);
+    const auto pop_caller = [](NestTranslator* translator) {
+      translator->call_positions_.pop_back();
+      translator->caller_objects_.pop_back();
+    };
+    std::unique_ptr<NestTranslator, decltype(pop_caller)> caller_scope(this);
+    const Term result = PathTranslator::translate_call(frame, index, state, operands);
+    caller_scope.reset();
+    state.registers = *std::exchange(state.fields[caller], nullptr);
+    state.registers.resize(frame.code.register_count);
+    // The check of the result's type may follow an effect of the callee.
+    state.registers[call.get_a()] = result;
+    begin_instruction(frame, index + 1, state);
+    return result;
+  }
+
+  NestVariables make_variables() { return {flow_, nest_.model, caller_objects_}; }
+
+  State merge_states(std::vector<State> states) override {
+    // The most frequent path passes through the fewest phis.
+    std::ranges::stable_sort(states, {}, [&](const State& state) {
+      return flow_.get_predicate(state.predicate).frequency;
+    });
+    State result = std::move(states[0]);
+    for (State& state : std::span(states).subspan(1))
+      result = make_variables().merge_states(std::move(result), std::move(state));
+    flow_.current = result.predicate;
+    return result;
+  }
+
+  State merge_paths(const Frame& frame, int index, std::vector<State> states) override {
+    for (const State& state : states) {
+      flow_.current = state.predicate;
+      begin_instruction(frame, index, state);
+    }
+    return merge_states(std::move(states));
+  }
+
+  // Loops.
+
+  Edges translate_inner_loop(const Frame& frame, int head, const State& entry) override {
+    const std::vector<bool> members = find_loop_members(frame.code, head);
+    const size_t root_count = flow_.roots.size();
+    const size_t batch_count = nest_.batches.size();
+    const std::string obstacle = obstacle_;
+    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+      if (std::optional<Edges> exits = try_loop(frame, {head, &members}, entry))
+        return std::move(*exits);
+      flow_.roots.resize(root_count);
+      nest_.batches.resize(batch_count);
+      obstacle_ = obstacle;
+    }
+    throw std::length_error("has variables whose structure keeps changing");
+  }
+
+  /// Returns nothing if the attempt has found a new loop variable or type.
+  std::optional<Edges> try_loop(const Frame& frame, const Region& region, State entry) {
+    const Predicate outer = flow_.get_predicate(entry.predicate);
+    flow_.current = entry.predicate;
+    entry.predicate = flow_.add_jump(outer.loop, outer.frequency);
+    take_snapshot(frame, region.start, entry);
+    VariableHints& hints = hints_[&frame.scope.sites[region.start]];
+    NestVariables variables = make_variables();
+    if (hints.empty()) {
+      variables.assume_variable(kTickCounter, entry, hints);
+      for (const int index : list_written_registers(frame, region)) {
+        if (entry.registers[index].types != kOtherType)
+          variables.assume_variable({kRegisterOwner, index}, entry, hints);
+      }
+    }
+    const double frequency = get_frequency(frame, region.start);
+    const State header = variables.begin_loop(std::move(entry), frequency, hints);
+    const LoopId loop = flow_.get_predicate(header.predicate).loop;
+    const NodeId countdown = flow_.add_phi(flow_.add_constant(1));
+    const int allocation_count = nest_.model.allocation_count;
+    Edges exits = translate_region(frame, region, header);
+    if (auto back_edges = exits.extract(region.start)) {
+      State last = merge_paths(frame, region.start, std::move(back_edges.mapped()));
+      if (!variables.cover_state(last, hints)) return std::nullopt;
+      const double cost = frequency > 0 ? flow_.estimate_cost(loop) / frequency : 1;
+      add_ticks(last, flow_.add_constant(1), cost);
+      const bool is_outermost = outer.loop == Graph::kInvariant;
+      if (is_outermost) nest_.iteration_cost = cost;
+      if (max_batch_speedup_ && frequency > 0 && outer.frequency > 0)
+        vectorize_loop({frame.scope_index, region.start}, loop, cost, countdown, last);
+      take_snapshot(frame, region.start, last);
+      if (!variables.cover_state(last, hints)) return std::nullopt;
+      check_budget(last, is_outermost ? kOuterBudget : kInnerBudget,
+                   nest_.model.allocation_count != allocation_count);
+      variables.close_phis(last);
+      flow_.close_loop(loop);
+    }
+    for (auto& [target, states] : exits) {
+      for (State& state : states) {
+        flow_.current = state.predicate;
+        state.predicate =
+            flow_.add_jump(outer.loop, outer.frequency / static_cast<double>(states.size()));
+      }
+    }
+    return exits;
+  }
+
+  void add_ticks(State& state, NodeId iteration_count, double iteration_cost) {
+    const NodeId ticks = flow_.add_with_constant(
+        kMultiply, iteration_count, 1 + static_cast<int64_t>(iteration_cost * kTicksPerNanosecond));
+    kTickCounter.write_term(state, Term::make_fixnum(flow_.add_node(
+                                       kAdd, kTickCounter.read_term(state).get_node(), ticks)));
+  }
+
+  void check_budget(const State& state, const Budget& budget, bool allocates) {
+    flow_.exit_unless(flow_.add_with_constant(kLess, kTickCounter.read_term(state).get_node(),
+                                              budget.nanoseconds * kTicksPerNanosecond),
+                      budget.kind);
+    if (allocates) nest_.model.check_heap_budget(budget.allocation_size, budget.fuel, budget.kind);
+  }
+
+  /// If that pays, follows the scalar iteration that ends in `state` with a batch, whenever the phi
+  /// `countdown` runs out. The first iteration thus makes the checks that the batch would repeat.
+  void vectorize_loop(Profile::Position head, LoopId loop, double scalar_cost, NodeId countdown,
+                      State& state) {
+    const Predicate& entry = flow_.get_predicate(flow_.get_loops()[loop].entry);
+    const bool is_outermost = entry.loop == Graph::kInvariant;
+    const bool is_eager = get_settings().is_eager;
+    const double pass_count =
+        flow_.get_predicate(flow_.get_loops()[loop].body).frequency / entry.frequency;
+    // The first pass is scalar, and the last only tests for the end.
+    const double batch_size =
+        is_outermost ? workspace::kColumnCapacity : std::max(pass_count - 2, 0.0);
+    if (is_eager ? is_outermost : batch_size * scalar_cost < InnerBatch::kMinCost) return;
+    const std::unique_ptr<InnerBatch> batch = InnerBatch::create(profile_, head, nest_, state);
+    if (batch == nullptr) return;
+    const double speedup = batch_size * scalar_cost / batch->estimate_cost(batch_size);
+    if (!is_eager && (is_outermost ? speedup > max_batch_speedup_
+                                   : speedup > 1 && batch->needs_own_site(batch_size))) {
+      throw std::length_error("is faster in batches");
+    }
+    if (is_outermost || (is_eager ? batch->needs_own_site(0) : speedup <= 1)) return;
+    flow_.scale_frequencies(loop, 1 / (batch_size + 1));
+    state = merge_paths(
+        make_frame(head.scope_index), head.instruction_index,
+        add_batch_paths(*batch, batch_size, is_eager ? 0 : batch->find_break_even_size(scalar_cost),
+                        countdown, state));
+    flow_[countdown].operands[1] = state.registers.back().get_node();
+    state.registers.pop_back();
+  }
+
+  /// Returns the paths that run or skip `batch`. The last register of each is the next countdown.
+  std::vector<State> add_batch_paths(InnerBatch& batch, double expected_size,
+                                     int64_t break_even_size, NodeId countdown, State state) {
+    std::vector<State> paths;
+    const auto add_path = [&](NodeId next_countdown) {
+      paths.push_back(state);
+      paths.back().registers.push_back(Term::make_fixnum(next_countdown));
+    };
+    const auto skip_unless = [&](NodeId condition, NodeId next_countdown) {
+      state.predicate = flow_.current = flow_.add_branch(condition, 0.98);
+      add_path(next_countdown);
+      ++paths.back().predicate;
+    };
+    const NodeId remaining_count = flow_.add_with_constant(kSubtract, countdown, 1);
+    const NodeId interval = flow_.add_constant(kBatchRetryInterval);
+    skip_unless(flow_.add_with_constant(kEqual, remaining_count, 0), remaining_count);
+    const NodeId break_even = flow_.add_constant(break_even_size);
+    const auto [is_valid, limit] = batch.add_setup(state);
+    skip_unless(flow_.add_and(flow_.add_node(kLess, break_even, limit), is_valid), interval);
+    const NodeId count = batch.add_call(state, limit, expected_size);
+    skip_unless(flow_.add_node(kLess, Graph::kFalseNode, count), interval);
+    batch.load_results(state, count);
+    add_ticks(state, count, batch.estimate_cost(kMinLaneCount) / kMinLaneCount);
+    add_path(flow_.add_select(flow_.add_node(kLess, break_even, count), flow_.add_constant(1),
+                              interval));
+    return paths;
+  }
+
+  Nest& nest_;
+  FlowGraph& flow_;
+  LoopHints& hints_;
+  const std::optional<double> max_batch_speedup_;
+  std::vector<Profile::Position> call_positions_;
+  std::vector<int> caller_objects_;
+};
+
+}  // namespace
+
+std::unique_ptr<Nest> translate_nest(const Profile& profile, int head, double max_batch_speedup) {
+  try {
+    LoopHints hints;
+    Nest draft;
+    NestTranslator(profile, draft, hints, std::nullopt).translate_outer_loop(head);
+    auto nest = std::make_unique<Nest>();
+    NestTranslator(profile, *nest, hints, max_batch_speedup).translate_outer_loop(head);
+    return nest;
+  } catch (const std::length_error& error) {
+    throw Unsupported{error.what()};
+  }
+}
+
+}  // namespace alate::loops
