@@ -265,8 +265,8 @@ StubResult handle_stub(Machine& machine, Stub& stub, Value* slots, SavedRegister
   if (stack.frame > stack.limit) return {nullptr, NativeTier::Exit::kPoll};
   const auto position = std::pair(stack.frame, stack.pc);
   const bool is_due = stub.loop == nullptr || machine.get_heap().registers.fuel < 0;
-  if (is_due)
-    loops::sample_loops(machine, [](const loops::LoopSite& loop) { tier->patch_loop_heads(loop); });
+  const auto patch_heads = [](const loops::LoopSite& loop) { tier->patch_loop_heads(loop); };
+  if (is_due) loops::sample_loops(machine, patch_heads);
   if (is_due && machine.poll()) {
     static_cast<void>(machine.yield_and_retry());
     return {nullptr, NativeTier::Exit::kSignal};
@@ -282,7 +282,11 @@ StubResult handle_stub(Machine& machine, Stub& stub, Value* slots, SavedRegister
     using loops::Progress;
     const Progress progress = stub.loop->run_batches(machine);
     if (progress == Progress::kPaused) return {nullptr, NativeTier::Exit::kResume};
-    if (progress == Progress::kNeedsScalar) return {nullptr, NativeTier::Exit::kInterpret};
+    if (progress == Progress::kNeedsScalar) {
+      // The interpreter's poll takes no sample.
+      if (machine.get_heap().registers.fuel < 0) loops::sample_loops(machine, patch_heads);
+      return {nullptr, NativeTier::Exit::kInterpret};
+    }
   }
   frames.reload();
   return {stub.target};

@@ -2,6 +2,7 @@
 // of accesses for which that could show, and rules it out in the cheapest way that applies.
 #include <algorithm>
 
+#include "loops/linear_sum.h"
 #include "loops/schedule.h"
 
 namespace alate::loops {
@@ -146,25 +147,12 @@ class AliasAnalysis {
     return find_affine_form(graph_, schedule_, address.index);
   }
 
-  /// Splits an index into a node and a constant that is added to it.
-  std::pair<NodeId, int64_t> split_offset(NodeId id) const {
-    const Node& node = graph_[id];
-    const int64_t constant = graph_.get_constant(node.operands[1]).value_or(0);
-    if ((node.opcode != kAdd && node.opcode != kSubtract) || constant == 0 ||
-        std::abs(constant) > INT32_MAX)
-      return {id, 0};
-    const auto [root, offset] = split_offset(node.operands[0]);
-    return {root, offset + (node.opcode == kAdd ? constant : -constant)};
-  }
-
-  /// Whether `load` is certain to read what `store` wrote a few iterations earlier.
-  bool is_short_recurrence(const Address& load, const Address& store, NodeId stride) const {
-    const auto [load_root, load_offset] = split_offset(load.index);
-    const auto [store_root, store_offset] = split_offset(store.index);
+  /// Whether an index that grows by `stride` is certain to grow by `offset` in a few iterations.
+  bool is_short_distance(NodeId offset, NodeId stride) const {
     const int64_t step = graph_.get_constant(stride).value_or(0);
-    const int64_t offset = store_offset - load_offset;
-    return load.object == store.object && load_root == store_root && step != 0 &&
-           offset % step == 0 && offset / step > 0 && offset / step < kMinDependenceDistance;
+    const int64_t distance = graph_.get_constant(offset).value_or(0);
+    return step != 0 && distance % step == 0 && distance / step > 0 &&
+           distance / step < kMinDependenceDistance;
   }
 
   /// Ends the batch before the first iteration that would load a stored word.
@@ -174,15 +162,13 @@ class AliasAnalysis {
     graph_.add_check(graph_.add_not(graph_.add_with_constant(kEqual, stride, 0)));
     const NodeId distance = graph_.add_node(kQuotient, offset, stride);
     // ObjectModel has already forwarded a store to a later load of the same Address.
-    const int64_t max_safe_distance = is_load_later && load != store ? -1 : 0;
-    const NodeId is_dependent = graph_.add_and(
-        graph_.add_and(
-            graph_.add_node(kEqual, load.object, store.object),
-            graph_.add_with_constant(kEqual, graph_.add_node(kRemainder, offset, stride), 0)),
-        graph_.add_node(kLess, graph_.add_constant(max_safe_distance), distance));
-    if (is_dependent == Graph::kFalseNode) return;
-    lower_limit(graph_, schedule_,
-                graph_.add_select(is_dependent, distance, schedule_.iteration_limit));
+    NodeId is_dependent = graph_.add_and(
+        graph_.add_node(kEqual, load.object, store.object),
+        graph_.add_with_constant(kEqual, graph_.add_node(kRemainder, offset, stride), 0));
+    if (!is_load_later || load == store)
+      is_dependent =
+          graph_.add_and(is_dependent, graph_.add_node(kLess, Graph::kFalseNode, distance));
+    lower_limit(graph_, schedule_, graph_.add_or(distance, graph_.add_not(is_dependent)));
   }
 
   void order_load(size_t load_index, size_t store_index) {
@@ -192,11 +178,9 @@ class AliasAnalysis {
     const std::optional<AffineForm> load_form = find_index_form(load);
     const std::optional<AffineForm> store_form = find_index_form(store);
     if (load_form && store_form && load_form->stride == store_form->stride) {
-      if (!is_short_recurrence(load, store, load_form->stride)) {
-        return limit_to_distance(load, store,
-                                 graph_.add_node(kSubtract, store_form->base, load_form->base),
-                                 load_form->stride, load_index > store_index);
-      }
+      const NodeId offset = LinearSum(graph_, store_form->base, load_form->base).build_node(graph_);
+      if (load.object != store.object || !is_short_distance(offset, load_form->stride))
+        return limit_to_distance(load, store, offset, load_form->stride, load_index > store_index);
     } else if (load.object != store.object && graph_.is_invariant(store.object)) {
       return check_unequal(load.object, store.object);
     } else if (load.object != store.object && graph_.is_invariant(load.object)) {

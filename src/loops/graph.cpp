@@ -100,7 +100,7 @@ NodeId Graph::fold_instruction(const simd::Instruction& instruction) {
       if (b == kFalseNode) return b;
       return get_constant(b) == 1 ? a : kNoNode;
     case kRemainder:
-      return get_constant(b) == 1 ? kFalseNode : kNoNode;
+      return get_constant(b) == 1 || b == kTrueNode ? kFalseNode : kNoNode;
     case kEqual:
       return a == b ? kTrueNode : kNoNode;
     case kFloatMultiply:
@@ -120,6 +120,7 @@ NodeId Graph::add_node(simd::Instruction instruction) {
   }
   if (const NodeId folded = fold_instruction(instruction); folded != kNoNode) return folded;
   if (instruction.opcode == kSelect && b == kFalseNode && c == kTrueNode) return add_not(a);
+  if (instruction.opcode == kQuotient && b == kTrueNode) return add_node(kSubtract, kFalseNode, a);
   if (const int64_t divisor = get_constant(b).value_or(0);
       instruction.opcode == kFloatDivide && is_power_of_two(divisor)) {
     return add_node(kFloatMultiply, a, add_float(1 / std::bit_cast<double>(divisor)));

@@ -6,21 +6,6 @@ namespace {
 
 using enum simd::Opcode;
 
-/// With these bounds, no affine value leaves the fixnum range within a batch.
-constexpr int64_t kMaxStride = int64_t{1} << 40;
-constexpr int64_t kMaxBase = int64_t{1} << 61;
-
-NodeId negate_integer(Graph& graph, NodeId id) {
-  return graph.add_node(kSubtract, Graph::kFalseNode, id);
-}
-
-NodeId test_bounded(Graph& graph, NodeId id, int64_t bound) {
-  return graph.add_with_constant(kLessUnsigned, graph.add_with_constant(kAdd, id, bound),
-                                 2 * bound);
-}
-
-NodeId test_negative(Graph& graph, NodeId id) { return graph.add_with_constant(kLess, id, 0); }
-
 /// The position of an existing generator is an induction if each iteration draws equally often.
 void add_generator_steps(Translation& translation, Schedule& schedule) {
   Graph& graph = translation.graph;
@@ -46,57 +31,6 @@ void add_generator_steps(Translation& translation, Schedule& schedule) {
   }
 }
 
-class LimitFinder {
- public:
-  LimitFinder(Graph& graph, Schedule& schedule)
-      : graph_(graph), schedule_(schedule), unlimited_(graph.add_constant(INT32_MAX)) {}
-
-  /// A number of iterations in which `condition` is certain to be `expected`, or kNoNode.
-  NodeId find_limit(NodeId condition, bool expected) {
-    const Node node = graph_[condition];
-    if (node.opcode < kEqual || node.opcode > kFitsFixnum) return kNoNode;
-    const std::optional<AffineForm> left = find_affine_form(graph_, schedule_, node.operands[0]);
-    if (!left) return kNoNode;
-    if (node.opcode == kFitsFixnum) {
-      return graph_.add_and(unlimited_,
-                            graph_.add_and(test_bounded(graph_, left->base, kMaxBase),
-                                           test_bounded(graph_, left->stride, kMaxStride)));
-    }
-    const std::optional<AffineForm> right = find_affine_form(graph_, schedule_, node.operands[1]);
-    if (!right) return kNoNode;
-    if (node.opcode == kLess) {
-      return expected ? count_while_at_least(*right, *left, 1)
-                      : count_while_at_least(*left, *right, 0);
-    }
-    if (node.opcode == kEqual && !expected) {
-      return graph_.add_or(count_while_at_least(*right, *left, 1),
-                           count_while_at_least(*left, *right, 1));
-    }
-    if (node.opcode == kEqual && left->stride == right->stride)
-      return graph_.add_and(unlimited_, graph_.add_node(kEqual, left->base, right->base));
-    if (node.opcode != kLessUnsigned || !expected) return kNoNode;
-    lower_limit(graph_, schedule_,
-                count_while_at_least(*left, {Graph::kFalseNode, Graph::kFalseNode}, 0));
-    return count_while_at_least(*right, *left, 1);
-  }
-
- private:
-  /// The number of initial iterations in which left - right >= margin.
-  NodeId count_while_at_least(AffineForm left, AffineForm right, int64_t margin) {
-    const NodeId surplus = graph_.add_with_constant(
-        kSubtract, graph_.add_node(kSubtract, left.base, right.base), margin);
-    const NodeId stride = graph_.add_node(kSubtract, left.stride, right.stride);
-    const NodeId count = graph_.add_with_constant(
-        kAdd, graph_.add_node(kQuotient, surplus, negate_integer(graph_, stride)), 1);
-    return graph_.add_select(test_negative(graph_, surplus), Graph::kFalseNode,
-                             graph_.add_select(test_negative(graph_, stride), count, unlimited_));
-  }
-
-  Graph& graph_;
-  Schedule& schedule_;
-  const NodeId unlimited_;
-};
-
 }  // namespace
 
 void find_inductions(Translation& translation, Schedule& schedule) {
@@ -112,7 +46,7 @@ void find_inductions(Translation& translation, Schedule& schedule) {
     if ((next.opcode != kAdd && next.opcode != kSubtract) || operand != id ||
         !graph.is_invariant(step))
       continue;
-    if (next.opcode == kSubtract) step = negate_integer(graph, step);
+    if (next.opcode == kSubtract) step = graph.add_node(kSubtract, Graph::kFalseNode, step);
     schedule.inductions[graph[id].operands[1]] = id;
     graph[id].opcode = kIteration;
     graph[id].operands[1] = step;
@@ -148,27 +82,6 @@ std::optional<AffineForm> find_affine_form(Graph& graph, Schedule& schedule, Nod
   }
   return entry->second = AffineForm{graph.add_node(node.opcode, left->base, right->base),
                                     graph.add_node(node.opcode, left->stride, right->stride)};
-}
-
-void lower_limit(Graph& graph, Schedule& schedule, NodeId limit) {
-  schedule.iteration_limit = graph.add_select(
-      graph.add_node(kLess, limit, schedule.iteration_limit), limit, schedule.iteration_limit);
-}
-
-void convert_checks_to_limit(Graph& graph, Schedule& schedule) {
-  graph.current = Graph::kEachIteration;
-  LimitFinder finder(graph, schedule);
-  for (const NodeId root : graph.roots) {
-    if (graph[root].opcode != kCheck || graph[root].predicate != Graph::kEachIteration) continue;
-    const NodeId negated = graph.get_negated_operand(graph[root].operands[0]);
-    const bool expected = negated == kNoNode;
-    const NodeId condition = expected ? graph[root].operands[0] : negated;
-    if (graph.is_invariant(condition)) continue;
-    const NodeId limit = finder.find_limit(condition, expected);
-    if (limit == kNoNode) continue;
-    lower_limit(graph, schedule, limit);
-    graph.replace_node(condition, expected ? Graph::kTrueNode : Graph::kFalseNode);
-  }
 }
 
 }  // namespace alate::loops

@@ -96,7 +96,7 @@ LoopSite::LoopSite(const Code& code, int head)
 
 bool LoopSite::record_sample(bool is_waiting, void (*on_armed)(const LoopSite&)) {
   if (nest_site_.record_time(kSampleInterval.count())) on_armed(*this);
-  if (nest_site_.is_compiled()) return false;
+  if (nest_site_.replaces_batches()) return false;
   const int64_t sample_count = add_approximately(sample_count_, 1);
   if (debt_.load(kRelaxed) > 0 && add_approximately(debt_, -kRepaymentPerSample) > kMaxDebt)
     return false;
@@ -117,8 +117,7 @@ bool LoopSite::record_sample(bool is_waiting, void (*on_armed)(const LoopSite&))
 Progress LoopSite::run_batches(Machine& machine) {
   Progress progress = Progress::kNone;
   if (nest_site_.is_active()) {
-    progress = nest_site_.run_nest(machine, variants_[0].load(),
-                                   uses_batches() && variants_[0].load() != nullptr);
+    progress = nest_site_.run_nest(machine, variants_[0].load(), uses_batches());
     if (progress != Progress::kNone) return progress;
   }
   const LoopCountdown& countdown = machine.get_loop_countdown();
@@ -268,6 +267,7 @@ bool LoopSite::compile_variant(Machine& machine, const CompiledLoop* base, bool 
   if (get_settings().logs_decisions) log_decision(describe_loop(variant->get_lowered_loop()));
   failure_count_.store(0, kRelaxed);
   obstacle_.clear();
+  if (variants_[0].load() == nullptr) nest_site_.reset_delay();
   for (auto& slot : variants_) {
     variant->mark();  // The collector may have passed the slot that it moves to.
     variant = slot.exchange(variant);

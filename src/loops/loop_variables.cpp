@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "loops/linear_sum.h"
+
 namespace alate::loops {
 
 bool LoopVariables::try_add_copy(Variable variable, const State& entry, const State& last) {
@@ -81,8 +83,17 @@ State LoopVariables::add_phis(State state, std::span<const NodeId> initial_nodes
   state.predicate = graph_.current;
   for (const NodeId initial : initial_nodes) phis.push_back(graph_.add_phi(initial));
   const NodeId* nodes = phis.data();
+  origins_.clear();
   for (const auto& [variable, shape] : shapes_) {
-    variable.write_term(state, merger_.build_term(shape, state, nodes));
+    Term term = merger_.build_term(shape, state, nodes);
+    if (const NodeId phi = term.get_node();
+        shape.is_variable && term.is_fixnum() && !graph_.is_invariant(graph_[phi].operands[0]) &&
+        graph_.get_loop(graph_[phi].operands[0]) == Graph::kEachIteration &&
+        variable.owner == kRegisterOwner) {
+      origins_[phi] = std::exchange(graph_[phi].operands[0], Graph::kFalseNode);
+      term.nodes[0] = graph_.add_node(Operation::kAdd, origins_[phi], phi);
+    }
+    variable.write_term(state, term);
   }
   for (int index = 0; index < std::ssize(opaque_variables_); ++index) {
     opaque_variables_[index].write_term(state, {Representation::kOpaque, kOtherType, {}, index});
@@ -92,8 +103,13 @@ State LoopVariables::add_phis(State state, std::span<const NodeId> initial_nodes
 
 void LoopVariables::close_phis(const State& last, std::span<const NodeId> phis) {
   const std::vector<NodeId> nodes = flatten_variables(last);
-  for (size_t index = 0; index < phis.size(); ++index)
-    graph_[phis[index]].operands[1] = nodes[index];
+  for (size_t index = 0; index < phis.size(); ++index) {
+    const auto origin = origins_.find(phis[index]);
+    const NodeId next = origin == origins_.end()
+                            ? nodes[index]
+                            : LinearSum(graph_, nodes[index], origin->second).build_node(graph_);
+    graph_[phis[index]].operands[1] = next;
+  }
 }
 
 void LoopVariables::record_carried_arrays(const Shape& shape, const State& header,

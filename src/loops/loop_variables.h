@@ -87,6 +87,9 @@ class LoopVariables {
   /// The variables that start as the empty list and grow. They become private lists.
   std::map<Variable, ElementStructure> growing_lists_;
   std::vector<Variable> opaque_variables_;
+  /// The initial values of the phis that hold only the distance from them. That is uniform for an
+  /// index that starts at a different element in each lane.
+  std::map<NodeId, NodeId> origins_;
   int attempt_count_ = 0;
 };
 

@@ -1,5 +1,6 @@
 // Scheme's generic arithmetic on terms. src/data/arithmetic.cpp is the specification.
 #include "loops/intrinsics.h"
+#include "loops/linear_sum.h"
 
 namespace alate::loops {
 namespace {
@@ -65,6 +66,13 @@ NodeId test_representable(Graph& graph, const Term& number) {
 NodeId compare_numbers(Graph& graph, Operation operation, const Term& first, const Term& second) {
   auto [left, right] = untag_operands(graph, first, second);
   if (left.is_fixnum() && right.is_fixnum()) {
+    // Without their common terms, the index and the end of a window are the same in all lanes.
+    if (const LinearSum difference(graph, left.get_node(), right.get_node());
+        difference.terms.size() < LinearSum(graph, left.get_node()).terms.size() +
+                                      LinearSum(graph, right.get_node()).terms.size()) {
+      left = Term::make_fixnum(difference.build_node(graph));
+      right = {};
+    }
     if (operation == kFloatLessEqual) {
       return graph.add_not(graph.add_node(kLess, right.get_node(), left.get_node()));
     }

@@ -51,9 +51,13 @@ Schedule schedule_loop(Translation& translation);
 /// operands are the initial value and the step.
 void find_inductions(Translation& translation, Schedule& schedule);
 std::optional<AffineForm> find_affine_form(Graph& graph, Schedule& schedule, NodeId id);
+
+// iteration_limit.cpp
+
 /// Replaces the unconditional checks of affine values, such as the loop's own test and most bounds
 /// checks, with a limit on the number of iterations.
 void convert_checks_to_limit(Graph& graph, Schedule& schedule);
+/// A negative `limit` has no effect.
 void lower_limit(Graph& graph, Schedule& schedule, NodeId limit);
 
 // alias_analysis.cpp

@@ -10,6 +10,7 @@ from random_loops import generate_loop_program
 SEED_COUNT = int(os.environ.get("ALATE_RANDOM_PROGRAM_COUNT", 24))
 INTERPRETER = {"ALATE_NATIVE": "off"}
 EAGER = {"ALATE_NATIVE": "eager", "ALATE_LOOPS": "eager"}
+EAGER_NESTS = {**EAGER, "ALATE_LOOPS": "eager-nests"}
 MODES = [
     {"ALATE_LOOPS": "off"},
     {},
@@ -18,6 +19,8 @@ MODES = [
     {**EAGER, "ALATE_LOOP_ISA": "avx2"},
     {**EAGER, "ALATE_LOOP_ISA": "baseline"},
     {**EAGER, "ALATE_LOOP_EXECUTOR": "interpreter"},
+    EAGER_NESTS,
+    {"ALATE_LOOPS": "eager-nests", "ALATE_LOOP_ISA": "avx2"},
 ]
 
 
@@ -235,4 +238,4 @@ def test_invalid_setting_is_reported(alate):
     alate.environment["ALATE_LOOPS"] = "fast"
     result = alate.run_command("eval", "1", check=False)
     assert result.returncode != 0
-    assert "ALATE_LOOPS must be one of on, eager, off" in result.stderr
+    assert "ALATE_LOOPS must be one of on, batches, off, eager, eager-nests" in result.stderr

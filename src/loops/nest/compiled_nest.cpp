@@ -9,8 +9,9 @@
 
 namespace alate::loops {
 
-const CompiledNest& CompiledNest::create(Profile profile, int head, double max_batch_speedup) {
-  const std::unique_ptr<Nest> nest = translate_nest(profile, head, max_batch_speedup);
+const CompiledNest& CompiledNest::create(Profile profile, int head, bool is_vectorized) {
+  const std::unique_ptr<Nest> nest = translate_nest(profile, head);
+  if (is_vectorized && nest->is_slower_than_batches) throw Unsupported{"is faster in batches"};
   LinearCode code = linearize_nest(*nest, profile);
   const RegisterAssignment assignment = assign_registers(nest->graph, code);
   std::unique_ptr<simd::MachineCode> function = generate_nest(nest->graph, code, assignment);
@@ -28,6 +29,7 @@ CompiledNest::CompiledNest(Profile profile, const Nest& nest, LinearCode code,
       code_(std::move(function)),
       spill_word_count_((7 - assignment.lowest_word_index) & ~7),
       workspace_size_(workspace::kFirstRegister + profile_.register_types.size()),
+      is_fallback_(nest.is_slower_than_batches),
       description_(fmt::format("nest with {} vectorized inner loops: about {:.1f} ns per iteration",
                                batches_.size(), nest.iteration_cost)) {
   if (get_settings().logs_programs) description_ += print_nest(nest.graph, code);

@@ -18,14 +18,16 @@ class CompiledNest final : public NodeObject {
     int64_t nanoseconds;                           ///< By the cost model.
   };
 
-  /// Throws as translate_nest does.
-  static const CompiledNest& create(Profile profile, int head, double max_batch_speedup);
+  /// Throws Unsupported, also if the loop `is_vectorized` and the nest would be a fallback.
+  static const CompiledNest& create(Profile profile, int head, bool is_vectorized);
 
   /// Whether the stack has room for the frames of the inlined calls.
   bool fits_stack(Machine& machine) const;
   /// Runs the machine's current frame from the loop head, and leaves the stack at an exit.
   Run run_loop(Machine& machine) const;
 
+  /// Whether batches of the loop would be faster, by the cost model.
+  bool is_fallback() const { return is_fallback_; }
   const Profile& get_profile() const { return profile_; }
   const std::string& get_description() const { return description_; }
   void trace() const override;
@@ -50,6 +52,7 @@ class CompiledNest final : public NodeObject {
   size_t spill_word_count_ = 0;      ///< Below the workspace.
   size_t workspace_size_ = 0;
   int stack_word_count_ = 0;
+  const bool is_fallback_;
   std::string description_;
 };
 

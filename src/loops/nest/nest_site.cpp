@@ -28,8 +28,6 @@ constexpr int64_t kDelayPerCompilationTime = 50;
 constexpr int kMaxCompilationCount = 12;
 /// A loop with longer iterations gains nothing over the nests of its inner loops.
 constexpr int64_t kMaxProfiledInstructionCount = 150'000;
-/// Batches that are estimated to be this much faster deserve another try after they have lost time.
-constexpr double kMaxUnusedBatchSpeedup = 2.5;
 
 }  // namespace
 
@@ -41,15 +39,27 @@ NestSite::NestSite(int head, std::function<void(std::string_view)> log_decision)
   if (!get_settings().compiles_nests) remaining_delay_ = INT64_MAX;
 }
 
+bool NestSite::replaces_batches() const {
+  const CompiledNest* nest = nest_.load(std::memory_order_acquire);
+  return nest != nullptr && !nest->is_fallback();
+}
+
+void NestSite::reset_delay() {
+  if (get_settings().compiles_nests && remaining_delay_.load(kRelaxed) > kInitialDelay)
+    remaining_delay_.store(kInitialDelay, kRelaxed);
+}
+
 bool NestSite::record_time(int64_t nanoseconds) {
   return !is_active() && remaining_delay_.fetch_sub(nanoseconds, kRelaxed) <= nanoseconds;
 }
 
-Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool is_vectorized) {
+Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool uses_batches) {
+  const bool is_vectorized = uses_batches && variant != nullptr;
   if (!is_compiled())
     update_nest(machine, [&] { return compile_first_nest(machine, variant, is_vectorized); });
   const CompiledNest* nest = nest_.load(std::memory_order_acquire);
-  if (nest == nullptr || !nest->fits_stack(machine)) return Progress::kNone;
+  if (nest == nullptr || (nest->is_fallback() && uses_batches) || !nest->fits_stack(machine))
+    return Progress::kNone;
   const Value* const frame = machine.get_stack().frame;
   const CompiledNest::Run run = nest->run_loop(machine);
   const ExitKind kind = run.exit.kind;
@@ -112,17 +122,14 @@ const CompiledNest* NestSite::compile_first_nest(Machine& machine, const Compile
   if (is_compiled()) return nullptr;
   if (is_vectorized && !variant->get_lowered_loop().has_inner_loops)
     throw Unsupported{"is faster in batches"};
-  max_batch_speedup_ = is_vectorized ? 1 : kMaxUnusedBatchSpeedup;
-  if (is_vectorized)
-    return &CompiledNest::create(variant->get_profile(), head_, max_batch_speedup_);
+  if (is_vectorized) return &CompiledNest::create(variant->get_profile(), head_, true);
   Profile profile;
   const Profile::Position start = {0, head_};
   ProfileResult result = profile_remainder(machine, machine.get_stack().frame, head_, {&start, 1},
                                            kMaxProfiledInstructionCount, profile);
   take_cache_miss();
   if (!result.obstacle.empty()) throw Unsupported{std::move(result.obstacle)};
-  if (result.is_complete)
-    return &CompiledNest::create(std::move(profile), head_, max_batch_speedup_);
+  if (result.is_complete) return &CompiledNest::create(std::move(profile), head_, false);
   if (++compilation_count_ > kMaxCompilationCount) throw Unsupported{"rarely repeats"};
   return nullptr;
 }
@@ -144,7 +151,7 @@ const CompiledNest* NestSite::adapt_nest(Machine& machine, const CompiledNest& n
       (compilation_time_ > kMaxCompilationTime && !get_settings().is_eager)) {
     throw Unsupported{"keeps changing its paths, types or procedures"};
   }
-  return &CompiledNest::create(std::move(profile), head_, max_batch_speedup_);
+  return &CompiledNest::create(std::move(profile), head_, false);
 }
 
 void NestSite::deactivate_site(std::string_view reason) {

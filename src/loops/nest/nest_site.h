@@ -35,12 +35,16 @@ class NestSite {
 
   bool is_active() const { return remaining_delay_.load(std::memory_order_relaxed) <= 0; }
   bool is_compiled() const { return nest_.load(std::memory_order_relaxed) != nullptr; }
+  /// Whether it has a nest that is no CompiledNest::is_fallback.
+  bool replaces_batches() const;
+  /// Cancels the backoff, because a new variant has a profile of a long iteration.
+  void reset_delay();
   /// Records time that the loop has run for. Returns whether that has made the site active.
   bool record_time(int64_t nanoseconds);
 
   /// The machine's current frame must be at the loop head. `variant` is the latest vectorized form
-  /// of the loop, if any, and `is_vectorized` says whether that is in use.
-  Progress run_nest(Machine& machine, const CompiledLoop* variant, bool is_vectorized);
+  /// of the loop, if any, and `uses_batches` says whether batches are armed.
+  Progress run_nest(Machine& machine, const CompiledLoop* variant, bool uses_batches);
 
   /// For the node collector.
   void mark_nest() const;
@@ -66,7 +70,6 @@ class NestSite {
   int64_t delay_;
   int64_t compilation_time_ = 0;  ///< Since the site became active, as is the next.
   int compilation_count_ = 0;
-  double max_batch_speedup_ = 1;
 };
 
 }  // namespace alate::loops

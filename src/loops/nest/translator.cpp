@@ -30,14 +30,13 @@ constexpr Variable kTickCounter = {HeapModel::kIterationObject, ObjectModel::kPa
 
 class NestTranslator final : PathTranslator {
  public:
-  /// Without `max_batch_speedup`, it only collects `hints`, and vectorizes nothing.
-  NestTranslator(const Profile& profile, Nest& nest, LoopHints& hints,
-                 std::optional<double> max_batch_speedup)
+  /// If `is_draft`, it only collects `hints`, and vectorizes nothing.
+  NestTranslator(const Profile& profile, Nest& nest, LoopHints& hints, bool is_draft)
       : PathTranslator(profile, profile.iteration_count, nest.graph, nest.model),
         nest_(nest),
         flow_(nest.graph),
         hints_(hints),
-        max_batch_speedup_(max_batch_speedup) {}
+        is_draft_(is_draft) {}
 
   void translate_outer_loop(int head) {
     Frame frame = make_frame(0);
@@ -180,7 +179,7 @@ class NestTranslator final : PathTranslator {
       add_ticks(last, flow_.add_constant(1), cost);
       const bool is_outermost = outer.loop == Graph::kInvariant;
       if (is_outermost) nest_.iteration_cost = cost;
-      if (max_batch_speedup_ && frequency > 0 && outer.frequency > 0)
+      if (!is_draft_ && frequency > 0 && outer.frequency > 0)
         vectorize_loop({frame.scope_index, region.start}, loop, cost, countdown, last);
       take_snapshot(frame, region.start, last);
       if (!variables.cover_state(last, hints)) return std::nullopt;
@@ -229,11 +228,13 @@ class NestTranslator final : PathTranslator {
     const std::unique_ptr<InnerBatch> batch = InnerBatch::create(profile_, head, nest_, state);
     if (batch == nullptr) return;
     const double speedup = batch_size * scalar_cost / batch->estimate_cost(batch_size);
-    if (!is_eager && (is_outermost ? speedup > max_batch_speedup_
-                                   : speedup > 1 && batch->needs_own_site(batch_size))) {
-      throw std::length_error("is faster in batches");
-    }
+    // The cost model ignores that the private arrays of all lanes rarely fit the L1 cache.
+    constexpr double kLocalityFactor = 1.5;
+    if (is_outermost)
+      nest_.is_slower_than_batches = speedup > (nest_.batches.empty() ? 1 : kLocalityFactor);
     if (is_outermost || (is_eager ? batch->needs_own_site(0) : speedup <= 1)) return;
+    if (!is_eager && batch->needs_own_site(batch_size))
+      throw std::length_error("has an inner loop with long batches");
     flow_.scale_frequencies(loop, 1 / (batch_size + 1));
     state = merge_paths(
         make_frame(head.scope_index), head.instruction_index,
@@ -274,20 +275,20 @@ class NestTranslator final : PathTranslator {
   Nest& nest_;
   FlowGraph& flow_;
   LoopHints& hints_;
-  const std::optional<double> max_batch_speedup_;
+  const bool is_draft_;
   std::vector<Profile::Position> call_positions_;
   std::vector<int> caller_objects_;
 };
 
 }  // namespace
 
-std::unique_ptr<Nest> translate_nest(const Profile& profile, int head, double max_batch_speedup) {
+std::unique_ptr<Nest> translate_nest(const Profile& profile, int head) {
   try {
     LoopHints hints;
     Nest draft;
-    NestTranslator(profile, draft, hints, std::nullopt).translate_outer_loop(head);
+    NestTranslator(profile, draft, hints, /*is_draft=*/true).translate_outer_loop(head);
     auto nest = std::make_unique<Nest>();
-    NestTranslator(profile, *nest, hints, max_batch_speedup).translate_outer_loop(head);
+    NestTranslator(profile, *nest, hints, /*is_draft=*/false).translate_outer_loop(head);
     return nest;
   } catch (const std::length_error& error) {
     throw Unsupported{error.what()};

@@ -15,10 +15,10 @@ struct Nest {
   HeapModel model{graph};
   std::vector<const CompiledLoop*> batches;  ///< Of its vectorized inner loops.
   double iteration_cost = 0;                 ///< In nanoseconds.
+  bool is_slower_than_batches = false;  ///< Than those of its outermost loop, by the cost model.
 };
 
-/// Translates the loop at `head` of the profile's first scope. Throws Unsupported, also if batches
-/// of that loop would be over `max_batch_speedup` times as fast.
-std::unique_ptr<Nest> translate_nest(const Profile& profile, int head, double max_batch_speedup);
+/// Translates the loop at `head` of the profile's first scope. Throws Unsupported.
+std::unique_ptr<Nest> translate_nest(const Profile& profile, int head);
 
 }  // namespace alate::loops
