@@ -243,6 +243,9 @@ Term HeapModel::call_builtin(IntrinsicCall& call) {
 }
 
 Term HeapModel::call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call) {
+  if (intrinsic.name == "vector")
+    return make_object(call.state, ObjectType::kVector,
+                       {call.arguments.begin(), call.arguments.end()});
   const size_t root_count = graph_.roots.size();
   const auto progress = std::pair(graph_.current, allocation_count);
   try {

@@ -39,6 +39,13 @@ InnerBatch::InnerBatch(const Profile& profile, Profile::Position head, Nest& nes
   translate_loop(profile, head, make_registers, translation_);
   schedule_ = schedule_loop(translation_);
   separate_results();
+  for (const Access& access : translation_.model.accesses) {
+    const auto [type, object, index] = access.address;
+    if (!access.is_store() || !translation_.graph.is_invariant(object)) continue;
+    const std::optional<AffineForm> form = find_affine_form(translation_.graph, schedule_, index);
+    if (form && translation_.graph.get_constant(form->stride) == 1)
+      first_store_ = {type, object, form->base};
+  }
   assign_stages(translation_, schedule_);
   exports_ = std::make_unique<Exports>(translation_.graph, schedule_, arguments_.size());
   for (const auto& [id, form] : result_forms_) {
@@ -141,9 +148,8 @@ NodeId InnerBatch::import_node(NodeId id) {
   return imported_nodes_[id] = nest_.graph.add_node(instruction);
 }
 
-InnerBatch::Setup InnerBatch::add_setup(const State& state) {
+void InnerBatch::compile_stages(const State& state) {
   const Graph& source = translation_.graph;
-  FlowGraph& graph = nest_.graph;
   nest_.batches.push_back(&CompiledLoop::create({}, loop_));
   const auto record_load = [&](NodeId load, const Address& address) {
     if (source[load].opcode == kLoad)
@@ -155,6 +161,21 @@ InnerBatch::Setup InnerBatch::add_setup(const State& state) {
   }
   for (const Promotion& promotion : translation_.model.promotions)
     record_load(promotion.initial.get_node(), promotion.address);
+}
+
+NodeId InnerBatch::add_misalignment() {
+  if (!first_store_) return Graph::kFalseNode;
+  FlowGraph& graph = nest_.graph;
+  const NodeId header_word =
+      graph.add_with_constant(kShiftRight, import_node(first_store_->object), 3);
+  const NodeId previous_word = graph.add_node(kAdd, header_word, import_node(first_store_->index));
+  return graph.add_with_constant(kAnd, graph.add_not(previous_word),
+                                 simd::get_vector_width(get_settings().instruction_set) - 1);
+}
+
+InnerBatch::Setup InnerBatch::add_setup() {
+  const Graph& source = translation_.graph;
+  FlowGraph& graph = nest_.graph;
   NodeId is_valid = Graph::kTrueNode;
   for (const NodeId root : std::set(source.roots.begin(), source.roots.end())) {
     if (schedule_.stages[root] != Stage::kSetup) continue;

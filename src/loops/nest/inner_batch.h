@@ -28,7 +28,10 @@ class InnerBatch {
     NodeId is_valid;
     NodeId iteration_limit;
   };
-  Setup add_setup(const State& state);
+  void compile_stages(const State& state);
+  /// The number of iterations before the last consecutive store is aligned for a SIMD register.
+  NodeId add_misalignment();
+  Setup add_setup();
   /// Returns the number of iterations that have run.
   NodeId add_call(State& state, NodeId iteration_limit, double expected_count);
   /// Advances the variables of `state` by `iteration_count`, which is positive.
@@ -52,6 +55,7 @@ class InnerBatch {
   /// The variables of the nest that the batch changes.
   std::vector<CarriedVariable> results_;
   std::map<NodeId, std::optional<AffineForm>> result_forms_;
+  std::optional<Address> first_store_;  ///< Of the last consecutive store, in the first iteration.
   std::map<NodeId, NodeId> imported_nodes_;
   std::map<NodeId, NodeId> load_versions_;
 };

@@ -15,19 +15,33 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // In nanoseconds.
-constexpr int64_t kInitialDelay = 1'500'000;
+constexpr int64_t kInitialDelay = 2'500'000;
 constexpr int64_t kMaxDelay = 10'000'000'000;
 constexpr int64_t kInitialCredit = 20'000;
 constexpr int64_t kMaxCredit = 1'000'000;
-constexpr int64_t kExitCost = 150;
+constexpr int64_t kExitCost = 100;
 constexpr int64_t kFailureCost = 1'000;
 constexpr int64_t kMaxCompilationTime = 30'000'000;
 
 /// So fruitless compilation takes at most 2% of a loop's time.
 constexpr int64_t kDelayPerCompilationTime = 50;
 constexpr int kMaxCompilationCount = 12;
+constexpr int64_t kProbeInstructionCount = 5'000;
 /// A loop with longer iterations gains nothing over the nests of its inner loops.
 constexpr int64_t kMaxProfiledInstructionCount = 150'000;
+
+/// Other loops gain too little over the native tier to repay their compilation soon.
+bool has_float_arithmetic(const Profile& profile) {
+  for (const Profile::Scope& scope : profile.scopes) {
+    for (size_t index = 0; index < scope.sites.size(); ++index) {
+      const Opcode opcode = scope.code->instructions[index].get_opcode();
+      const bool may_compute = (opcode >= Opcode::kAddInteger && opcode <= Opcode::kDivide) ||
+                               opcode == Opcode::kCallBuiltin;
+      if (may_compute && (scope.sites[index].types & kFloatTypes) != 0) return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -66,7 +80,7 @@ Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool 
   Heap& heap = machine.get_heap();
   heap.charge_fuel(1 + run.nanoseconds / kNanosecondsPerFuel);
 
-  int64_t gain = kind == ExitKind::kAbandoned ? -kMaxCredit / 2 : run.nanoseconds - kExitCost;
+  int64_t gain = kind == ExitKind::kAbandoned ? -kMaxCredit / 2 : run.nanoseconds / 3 - kExitCost;
   if (kind == ExitKind::kFailed && !take_cache_miss()) {
     gain -= kFailureCost;
     // Most failures that recur, such as errors, show nothing new.
@@ -120,13 +134,22 @@ void NestSite::update_nest(Machine& machine, const std::function<const CompiledN
 const CompiledNest* NestSite::compile_first_nest(Machine& machine, const CompiledLoop* variant,
                                                  bool is_vectorized) {
   if (is_compiled()) return nullptr;
-  if (is_vectorized && !variant->get_lowered_loop().has_inner_loops)
+  // Only inner loops that store can be faster in their own order.
+  if (is_vectorized && !variant->get_lowered_loop().private_word_count)
     throw Unsupported{"is faster in batches"};
   if (is_vectorized) return &CompiledNest::create(variant->get_profile(), head_, true);
   Profile profile;
+  ProfileResult result;
   const Profile::Position start = {0, head_};
-  ProfileResult result = profile_remainder(machine, machine.get_stack().frame, head_, {&start, 1},
-                                           kMaxProfiledInstructionCount, profile);
+  for (const int64_t count : {kProbeInstructionCount, kMaxProfiledInstructionCount}) {
+    profile = {};
+    result =
+        profile_remainder(machine, machine.get_stack().frame, head_, {&start, 1}, count, profile);
+    if ((result.is_complete || result.is_truncated) && !has_float_arithmetic(profile) &&
+        !get_settings().is_eager)
+      throw Unsupported{"has no float arithmetic"};
+    if (!result.is_truncated) break;
+  }
   take_cache_miss();
   if (!result.obstacle.empty()) throw Unsupported{std::move(result.obstacle)};
   if (result.is_complete) return &CompiledNest::create(std::move(profile), head_, false);

@@ -236,17 +236,15 @@ class NestTranslator final : PathTranslator {
     if (!is_eager && batch->needs_own_site(batch_size))
       throw std::length_error("has an inner loop with long batches");
     flow_.scale_frequencies(loop, 1 / (batch_size + 1));
-    state = merge_paths(
-        make_frame(head.scope_index), head.instruction_index,
-        add_batch_paths(*batch, batch_size, is_eager ? 0 : batch->find_break_even_size(scalar_cost),
-                        countdown, state));
+    state = merge_paths(make_frame(head.scope_index), head.instruction_index,
+                        add_batch_paths(*batch, batch_size, scalar_cost, countdown, state));
     flow_[countdown].operands[1] = state.registers.back().get_node();
     state.registers.pop_back();
   }
 
   /// Returns the paths that run or skip `batch`. The last register of each is the next countdown.
-  std::vector<State> add_batch_paths(InnerBatch& batch, double expected_size,
-                                     int64_t break_even_size, NodeId countdown, State state) {
+  std::vector<State> add_batch_paths(InnerBatch& batch, double expected_size, double scalar_cost,
+                                     NodeId countdown, State state) {
     std::vector<State> paths;
     const auto add_path = [&](NodeId next_countdown) {
       paths.push_back(state);
@@ -260,8 +258,17 @@ class NestTranslator final : PathTranslator {
     const NodeId remaining_count = flow_.add_with_constant(kSubtract, countdown, 1);
     const NodeId interval = flow_.add_constant(kBatchRetryInterval);
     skip_unless(flow_.add_with_constant(kEqual, remaining_count, 0), remaining_count);
-    const NodeId break_even = flow_.add_constant(break_even_size);
-    const auto [is_valid, limit] = batch.add_setup(state);
+    const NodeId break_even =
+        flow_.add_constant(get_settings().is_eager ? 0 : batch.find_break_even_size(scalar_cost));
+    batch.compile_stages(state);
+    // Aligned stores save about a fifth, and cost four scalar iterations on average.
+    constexpr double kMinAlignedCostRatio = 25;
+    if (batch.estimate_cost(expected_size) > kMinAlignedCostRatio * scalar_cost) {
+      const NodeId misalignment = batch.add_misalignment();
+      if (misalignment != Graph::kFalseNode)
+        skip_unless(flow_.add_with_constant(kEqual, misalignment, 0), misalignment);
+    }
+    const auto [is_valid, limit] = batch.add_setup();
     skip_unless(flow_.add_and(flow_.add_node(kLess, break_even, limit), is_valid), interval);
     const NodeId count = batch.add_call(state, limit, expected_size);
     skip_unless(flow_.add_node(kLess, Graph::kFalseNode, count), interval);
