@@ -7,6 +7,12 @@ import pytest
 
 from harness import wait_until
 
+# A spawn whose node has not yet fetched its code fails with node-down if the client sleeps.
+SPAWN_AND_WAIT = """
+    (define (spawn-and-wait node thunk)
+      (spawn node (lambda () (send parent 'started) (thunk)))
+      (recv ('started #t)))"""
+
 
 def suspend_client(repl):
     repl.process.send_signal(signal.SIGSTOP)
@@ -25,9 +31,10 @@ def test_messages_and_tasks_outlast_a_sleep(cluster, cell_home):
         (define tasks
           (cons (async (current-node) (lambda () (parallel-map add-between-delays delays)))
                 (map (lambda (delay) (async 'n1 (lambda () (add-between-delays delay)))) delays)))
-        (spawn 'n2 (lambda ()
-                     (for-each (lambda (index) (sleep 0.5) (send parent index)) (iota 11))))
-        (spawn 'n2 (lambda () (sleep 5) (send parent 'late) (error "raised in the sleep")))
+        {SPAWN_AND_WAIT}
+        (spawn-and-wait 'n2 (lambda ()
+          (for-each (lambda (index) (sleep 0.5) (send parent index)) (iota 11))))
+        (spawn-and-wait 'n2 (lambda () (sleep 5) (send parent 'late) (error "raised in the sleep")))
         (sleep 0.2)""")
     suspend_client(repl)
     assert repl.evaluate("(map await tasks)") == "((0 1 5) 0 1 5)", repl.get_errors()
@@ -39,11 +46,12 @@ def test_messages_and_tasks_outlast_a_sleep(cluster, cell_home):
 
 def test_spawned_process_waits_for_a_cell_of_its_sleeping_client(cluster):
     repl = cluster.start_repl()
-    repl.evaluate("""
+    repl.evaluate(f"""
         (define parent (self))
         (define total (box 0))
+        {SPAWN_AND_WAIT}
         (define (start-adder delay)
-          (spawn 'n1 (lambda () (sleep delay) (box-add! total 1) (send parent delay))))
+          (spawn-and-wait 'n1 (lambda () (sleep delay) (box-add! total 1) (send parent delay))))
         (length (map start-adder '(1 5)))""")
     suspend_client(repl)
     assert repl.evaluate("(let ((sum (+ (recv) (recv)))) (list sum (unbox total)))") == "(6 2)"
