@@ -31,6 +31,7 @@ class AliasAnalysis {
         check_disjoint({other->address, Graph::kEachIteration}, promotion.address);
       }
     }
+    for (const ScratchArray& array : model_.scratch_arrays) isolate_scratch_array(array);
     schedule_.store_stages.assign(accesses_.size(), Stage::kBody);
     for (size_t store = 0; store < accesses_.size(); ++store) {
       if (!accesses_[store].is_store()) continue;
@@ -262,6 +263,20 @@ class AliasAnalysis {
         throw Unsupported{"has an inner loop that reads what the loop stores"};
       }
     }
+  }
+
+  /// Nothing may reach a scratch array except through its private copy.
+  void isolate_scratch_array(const ScratchArray& array) {
+    const auto check_object = [&](ObjectType type, NodeId object) {
+      if (type == array.type) check_unequal(object, array.object);
+    };
+    for (const Access& access : accesses_) check_object(access.address.type, access.address.object);
+    for (const Promotion& promotion : model_.promotions)
+      check_object(promotion.address.type, promotion.address.object);
+    for (const ScratchArray* other = model_.scratch_arrays.data(); other != &array; ++other)
+      check_object(other->type, other->object);
+    if (std::ranges::count(model_.copied_types, array.type) > 0)
+      throw Unsupported{"both passes on and changes objects of one type"};
   }
 
   void order_stores(size_t first_index, size_t second_index) {

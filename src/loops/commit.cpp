@@ -51,6 +51,21 @@ class Committer {
     }
   }
 
+  void commit_scratch_array(const CommitPlan::Destination& destination, int64_t iteration_count) {
+    const Value array = read_value(destination.object);
+    const bool is_raw = destination.type == ObjectType::kF64Vector;
+    const size_t length = get_header(array).get_length() / (is_raw ? sizeof(double) : 1);
+    const uint64_t* lanes =
+        memory_.private_words + read_word(destination.index) * memory_.lane_count;
+    for (size_t index = 0; index < length; ++index, lanes += memory_.lane_count) {
+      int64_t lane = iteration_count - 1;
+      while (lane >= 0 && lanes[lane] == kFillMarker) --lane;
+      if (lane < 0) continue;
+      is_raw ? initialize_slot(array, index, Value::from_bits(lanes[lane]))
+             : heap_.store_slot(array, index, make_float(std::bit_cast<double>(lanes[lane])));
+    }
+  }
+
   void commit_variables(int64_t iteration_count, Value* frame) {
     iteration_ = iteration_count - 1;
     for (uint32_t index = 0; index < plan_.variables.size(); ++index) {
@@ -195,6 +210,8 @@ void commit_batch(const CommitPlan& plan, const BatchMemory& memory, int64_t ite
     store_log::replay_entries(heap, memory.private_words + iteration, memory.lane_count,
                               plan.log_size->read_word(memory.words, iteration));
   }
+  for (const auto& array : plan.scratch_arrays)
+    committer.commit_scratch_array(array, iteration_count);
   committer.commit_variables(iteration_count, frame);
 }
 

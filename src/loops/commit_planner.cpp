@@ -29,6 +29,10 @@ class CommitPlanner {
            recipes_.make_recipe(variable.next)});
       plan_.opaque_count += variable.is_opaque;
     }
+    for (const auto& [type, object, offset] : model.scratch_arrays) {
+      plan_.scratch_arrays.push_back(make_destination({type, object, offset}));
+      plan_.reads_private_memory = true;
+    }
     if (model.log_capacity > 0) {
       plan_.log_size = exports_.locate_node(model.get_log_size(translation_.final_state));
       plan_.reads_private_memory = true;

@@ -44,6 +44,7 @@ Schedule schedule_loop(Translation& translation) {
 LoweredLoop lower_loop(const Profile& profile, int head, int vector_width) {
   Translation translation;
   Schedule schedule;
+  translation.model.allows_scratch_arrays = true;
   InstructionTranslator instructions(profile, translation.graph, translation.model);
   const auto make_registers = [&](State& state) {
     instructions.load_frame(head, state);

@@ -196,6 +196,9 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
     if (objects[object.index].layout != kSlots) return load_private_element(fields, index, types);
     return fields[get_virtual_field(index)];
   }
+  if (const ScratchArray* array = find_scratch_array(object, type)) {
+    return load_private_element({Term::make_fixnum(array->offset), {}, {}}, index, kFloatTypes);
+  }
   const Address address{type, object.get_node(), index};
   if (const auto promotion = find_promotion(address); promotion && *promotion < promoted_count) {
     return state.fields[*promotion]->front();
@@ -259,6 +262,13 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
       throw Unsupported{"changes an object that it allocated on one of several paths"};
     }
     return state.set_field(object.index, get_virtual_field(index), content);
+  }
+  if (const ScratchArray* array = find_scratch_array(object, type)) {
+    const NodeId number =
+        require_float(content, "stores values other than floats in a work vector");
+    if (graph_[number].opcode < kFloatAdd || graph_[number].opcode > kFloatDivide)
+      check_different(graph_, number, Value::from_bits(kFillMarker));
+    return store_private_word(array->offset, index, number);
   }
   const Address address{type, object.get_node(), index};
   const NodeId is_unshared = test_unshared(address.object);

@@ -91,6 +91,14 @@ struct Promotion {
   NodeId first_position = kNoNode;  ///< For a generator: the phi of its position.
 };
 
+/// An existing array of which each lane has a private copy; see scratch_detector.h. An element is
+/// kFillMarker until the lane stores it, and the commit writes back the last store of each.
+struct ScratchArray {
+  ObjectType type;
+  NodeId object;
+  NodeId offset;  ///< In private memory. The attempt that has found the array must be repeated.
+};
+
 struct Intrinsic;
 struct IntrinsicCall;
 
@@ -177,11 +185,18 @@ class ObjectModel {
   NodeId get_log_size(const State& state) const {
     return get_iteration_field(state, kLogSize).get_node();
   }
+  /// For a store of `site`. Returns whether `object` is a scratch array, possibly from now on.
+  bool try_add_scratch_array(const Profile::Site& site, const Term& object, ObjectType type);
+  /// Allocates the private copies, at the start of an attempt.
+  void initialize_scratch_arrays(const State& state);
   /// Adapts the store log to the last attempt, and returns whether that must be repeated.
   bool update_log();
 
   std::vector<VirtualObject> objects;
   std::vector<Access> accesses;  ///< In program order.
+  std::vector<ScratchArray> scratch_arrays;
+  /// The profile describes them only for its outermost loop.
+  bool allows_scratch_arrays = false;
   std::vector<Promotion> promotions;
   /// The promotions from here on were found in this attempt, which must therefore be repeated.
   size_t promoted_count = 0;
@@ -213,6 +228,7 @@ class ObjectModel {
   /// If `content` is what was loaded from `address` plus some floats, returns those in order.
   std::vector<NodeId> find_addends(const Address& address, const Term& content, NodeId& augend);
   bool try_log_store(State& state, const Address& address, const Term& content);
+  const ScratchArray* find_scratch_array(const Term& object, ObjectType type) const;
   std::optional<size_t> find_promotion(const Address& address) const;
 
   Graph& graph_;

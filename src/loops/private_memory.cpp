@@ -103,6 +103,34 @@ Term ObjectModel::load_private_element(const State::Fields& array, NodeId index,
   return Term::make_float(word);
 }
 
+const ScratchArray* ObjectModel::find_scratch_array(const Term& object, ObjectType type) const {
+  const auto found = std::ranges::find(scratch_arrays, object.get_node(), &ScratchArray::object);
+  return found == scratch_arrays.end() || found->type != type ? nullptr : &*found;
+}
+
+bool ObjectModel::try_add_scratch_array(const Profile::Site& site, const Term& object,
+                                        ObjectType type) {
+  if (!allows_scratch_arrays || !object.is_tagged()) return false;
+  if (find_scratch_array(object, type) != nullptr) return true;
+  if (site.array_use != Profile::ArrayUse::kScratch || !graph_.is_invariant(object.get_node()))
+    return false;
+  scratch_arrays.push_back({type, object.get_node(), Graph::kFalseNode});
+  return true;
+}
+
+void ObjectModel::initialize_scratch_arrays(const State& state) {
+  for (ScratchArray& array : scratch_arrays) {
+    const NodeId length =
+        get_length(state, Term::make_tagged(array.object, kOtherType), array.type);
+    graph_.add_check(test_unshared(array.object));
+    array.offset = allocate_private_words(length);
+    constexpr uint32_t kExpectedLength = 16;
+    add_element_loop(length, kExpectedLength, [&](NodeId index) {
+      store_private_word(array.offset, index, graph_.add_constant(kFillMarker));
+    });
+  }
+}
+
 NodeId ObjectModel::require_float(const Term& term, const char* reason) {
   if ((term.types & kOtherType) != 0 || term.types == kFixnumType) throw Unsupported{reason};
   const Term number = convert_to_number_term(graph_, term);

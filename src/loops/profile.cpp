@@ -8,6 +8,7 @@
 #include "loops/callbacks.h"
 #include "loops/intrinsics.h"
 #include "loops/natural_loops.h"
+#include "loops/scratch_detector.h"
 #include "objects/shared_cell.h"
 #include "value/record_type.h"
 #include "vm/fast_arithmetic.h"
@@ -40,7 +41,8 @@ class Profiler {
       record_bits(scope.has_variable_literals, true);
     }
     profile_.register_types.resize(code.register_count);
-    if (positions.size() == 1 && positions[0].instruction_index == head) {
+    const bool starts_at_head = positions.size() == 1 && positions[0].instruction_index == head;
+    if (starts_at_head) {
       ++profile_.iteration_count;
       for (size_t index = 0; index < code.register_count; ++index) {
         if (code.is_register_live(head, index))
@@ -52,6 +54,8 @@ class Profiler {
     const Value parameters = call_.get_dynamic(DynamicRegister::kParameters);
     try {
       result_.is_complete = resume_frames(frame, positions, 0) == kTrue;
+      if (result_.is_complete && starts_at_head)
+        result_.has_grown |= scratch_detector_.update_sites();
     } catch (Unsupported& unsupported) {
       result_.obstacle = std::move(unsupported.reason);
     } catch (...) {
@@ -95,11 +99,21 @@ class Profiler {
     head.pass_counts |= uint32_t{1} << (count < 32 ? count : 0);
   }
 
+  bool is_new_object(Value object) const {
+    return object.get_address() >= initial_registers_.top &&
+           object.get_address() < heap_.registers.top;
+  }
+
+  bool is_existing_array(Value value) const {
+    return value.is_object() && !is_new_object(value) &&
+           (has_type(value, ObjectType::kVector) || has_type(value, ObjectType::kF64Vector));
+  }
+
   /// Saves words [begin, end) of `object`, counting any header.
   void save_words(Value object, size_t begin, size_t end) {
     require(!is_in_shared_space(object), "stores into data that is shared or read-only");
     Value* const words = object.get_address();
-    if (words >= initial_registers_.top && words < heap_.registers.top) return;
+    if (is_new_object(object)) return;
     end = std::min(end, object.is_pair() ? 2 : get_header(object).get_word_count());
     require(end <= begin + kMaxPrivateWordCount, "overwrites a long vector in each iteration");
     for (size_t index = begin; index < end; ++index)
@@ -135,6 +149,7 @@ class Profiler {
     for (size_t position = 0; position < std::min(arguments.size(), site.sequence_types.size());
          ++position) {
       Value sequence = arguments[position];
+      if (is_existing_array(sequence)) scratch_detector_.record_load(sequence, 0);
       site.sequence_types[position] =
           sequence.is_object() ? get_header(sequence).get_type() : kPairType;
       int64_t length = sequence.is_object()
@@ -170,11 +185,17 @@ class Profiler {
       case BuiltinEffect::kWritesObject:
         require(arguments[0].is_pointer());
         save_words(arguments[0], 0, SIZE_MAX);
+        if (is_existing_array(arguments[0]))
+          scratch_detector_.record_store(site, arguments[0], 0, SIZE_MAX);
         break;
-      case BuiltinEffect::kWritesElement:
+      case BuiltinEffect::kWritesElement: {
         require(arguments[0].is_object() && arguments[1].is_fixnum());
-        save_words(arguments[0], arguments[1].get_fixnum() + 1, arguments[1].get_fixnum() + 2);
+        const size_t index = arguments[1].get_fixnum();
+        save_words(arguments[0], index + 1, index + 2);
+        if (is_existing_array(arguments[0]) && is_float(arguments[2]))
+          scratch_detector_.record_store(site, arguments[0], index, index + 1);
         break;
+      }
       default:
         break;
     }
@@ -321,6 +342,11 @@ class Profiler {
         heap_.store_slot(*a, slot, *b);
         return kUnspecified;
       }
+      case Opcode::kVectorRef:
+      case Opcode::kF64VectorRef:
+        if (is_existing_array(*b) && registers[c].is_fixnum())
+          scratch_detector_.record_load(*b, registers[c].get_fixnum());
+        return kSignal;
       case Opcode::kVectorSet:
         record_type(site.types, registers[c]);
         return kSignal;
@@ -426,6 +452,7 @@ class Profiler {
   const bool allows_new_callees_;
   const Heap::Registers initial_registers_;
   ProfileResult result_;
+  ScratchDetector scratch_detector_;
   int64_t remaining_count_;
   int head_ = 0;
   std::vector<bool> members_;

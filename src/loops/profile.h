@@ -34,6 +34,9 @@ struct Profile {
     int scope_index;  ///< -1 for a built-in procedure or a parameter.
   };
 
+  /// What an iteration does with the array that a site stores into; see scratch_detector.h.
+  enum class ArrayUse : uint8_t { kUnknown, kScratch, kCarried };
+
   struct Site {
     uint64_t count = 0;
     /// Of the result, or of the content for kVectorSet.
@@ -41,7 +44,8 @@ struct Profile {
     bool reads_cell = false;  ///< A kLoadGlobal of an assigned variable.
     bool reads_shared_cell = false;
     bool is_self_call = false;  ///< A kTailCall of the running closure, which is a back edge.
-    bool pins_checks = false;   ///< A check of it has failed after it was hoisted out of a loop.
+    ArrayUse array_use = ArrayUse::kUnknown;
+    bool pins_checks = false;  ///< A check of it has failed after it was hoisted out of a loop.
     /// At a loop head: bit n is set if the loop has ended after n passes. Bit 0 stands for more.
     uint32_t pass_counts = 0;
     uint32_t current_pass_count = 0;

@@ -27,6 +27,7 @@ Term load_element(IntrinsicCall& call) {
 
 template <ObjectType kType>
 Term store_element(IntrinsicCall& call) {
+  call.model.try_add_scratch_array(call.site, call.arguments[0], kType);
   Term content = call.arguments[2];
   if (content.is_float()) content.types |= call.site.types & kBoxedFloatType;
   call.model.store_field(call.state, call.arguments[0], kType,
@@ -83,8 +84,8 @@ void require_whole_array(const IntrinsicCall& call) {
 /// Stores `get_element(index)` into the first `count` elements of `array`.
 void store_elements(IntrinsicCall& call, const Term& array, ObjectType type, NodeId count,
                     const auto& get_element) {
-  if (!array.is_virtual() ||
-      call.model.objects[array.index].layout != VirtualObject::Layout::kPrivateArray) {
+  if (!call.model.has_layout(array, VirtualObject::Layout::kPrivateArray) &&
+      !call.model.try_add_scratch_array(call.site, array, type)) {
     throw Unsupported{"calls " + std::string(call.builtin.get_name()) + " on an existing vector"};
   }
   call.model.get_length(call.state, array, type);

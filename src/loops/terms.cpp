@@ -123,6 +123,9 @@ Term untag_number(Graph& graph, const Term& term, TypeSet default_types) {
       graph.add_check(test_fixnum(graph, term.get_node()));
       return Term::make_fixnum(untag_fixnum(graph, term.get_node()));
     case Representation::kFloat:
+      // After an early check, scalar code can decode the word in its own register.
+      if (types == kImmediateFloatType)
+        graph.add_check(test_tag(graph, term.get_node(), kFloatTag, kFloatTag));
       return Term::make_float(check_result(graph, untag_float(graph, term.get_node(), types)));
     default:
       return untag_mixed_number(graph, term.get_node(), types);

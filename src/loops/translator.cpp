@@ -27,10 +27,15 @@ class Translator final : PathTranslator {
       if (++attempt_count > 2 * kMaxAttemptCount)
         throw Unsupported{"has variables whose structure keeps changing"};
       State entry = make_initial_state();
+      const size_t scratch_count = model_.scratch_arrays.size();
       variables.convert_initial_values(entry);
       std::vector<NodeId> phis;
       State header = variables.add_phis(entry, variables.flatten_variables(entry), phis);
       Edges exits = translate_region(frame, region, header);
+      if (model_.scratch_arrays.size() != scratch_count) {
+        model_.promotions.resize(model_.promoted_count);
+        continue;
+      }
       if (!exits.contains(head)) throw Unsupported{obstacle_};
       const State& last = translation_.final_state = merger_.merge_states(std::move(exits[head]));
       exits.erase(head);
@@ -79,6 +84,7 @@ class Translator final : PathTranslator {
     }
     model_.make_object(state, ObjectType::kBox, State::Fields(ObjectModel::kIterationFieldCount));
     make_registers_(state);
+    model_.initialize_scratch_arrays(state);
     return state;
   }
 

@@ -19,6 +19,8 @@ PRELUDE = """
   '#(0 -1 7 1/3 4611686018427387903 -4611686018427387904 9007199254740993 2147483648
      100000000000000000000000 +nan.0 1e-60 -0.0 2.0 none #f))
 (define total 0.0)
+(define work (make-f64vector 5 1.5))
+(define slots (make-vector 4 0.5))
 (define (halve x) (* x 0.5))
 (define (split x) (values (floor x) (- x (floor x))))
 (define (shift x #!optional (offset 1.0)) (+ x offset))
@@ -63,7 +65,7 @@ PRELUDE = """
                         (kernel size xs ys ns vs out points shapes kinds functions state cell
                                 generator (if (= round 6) 3 0.75) (- round 2))))))
         (write (list name round result total xs ys out (vector-map point-x points) (point-x state)
-                     (point-n state) (unbox cell) (rng-uniform! generator)))
+                     (point-n state) (unbox cell) (rng-uniform! generator) work slots))
         (newline)))))
 """
 
@@ -134,6 +136,12 @@ FLOAT_FORMS = [
     " ((<= j 0) (if (eq? p state) 0.5 (point-x p))))",
     "(let ((grid (make-f64vector 4 F))) (when B (f64vector-set! grid (modulo I 4) F))"
     " (+ (f64vector-ref grid 1) (f64vector-ref grid (modulo I 4))))",
+    "(do (($ i (+ $ 1)) (@ 0.0 | (+ @ (f64vector-ref xs $)))) ((= $ (+ i 3)) @))",
+    "(do (($ (+ i 2) (- $ 1)) (@ 0.0 | (+ @ F))) ((or (< $ i) B) (* $ @)))",
+    "(do (($ 0 (+ $ 1))) ((= $ 4) (f64vector-ref work (modulo I 5))) | (f64vector-set! work $ F))",
+    "(begin (f64vector-fill! work F) (when B (f64vector-set! work (modulo I 5) N)) (mean work))",
+    "(do (($ 0 (+ $ 1))) ((= $ 4) (vector-ref slots 0)) |"
+    " (when (or (< $ 2) B) (vector-set! slots $ F)))",
 ]
 INTEGER_FORMS = [
     "(+ I I)", "(- I I)", "(* I I)", "(- I)", "(quotient I 3)", "(remainder I 7)", "(modulo I 5)",
@@ -165,6 +173,8 @@ STATEMENT_FORMS = [
     "(do (($ 0 (+ $ 1))) ((= $ 3)) | S)", "(do (($ (modulo I 4) (- $ 1))) ((<= $ 0)) | S)",
     "(do (($ 0 (+ $ 1))) ((= $ 4)) | (f64vector-set! ys $ (+ (f64vector-ref ys $) F F)))",
     "(do (($ 0 (+ $ 1))) ((= $ 4)) | (when B (vector-set! out $ (- (vector-ref out $) F))))",
+    "(f64vector-set! (if B work ys) 1 F)", "(let ((ys work) (i (modulo i 3))) S)",
+    "(f64vector-set! xs (+ i k) F)", "(f64vector-set! xs (* i k) F)",
     "(when B S)", "(if B S S)", "(begin S S)", "(begin S S)",
     '(when (and (> i 60) (> F 3.5)) (error "too large"))',
 ]
@@ -187,6 +197,16 @@ LOOP_FORMS = [
     "(let ((p (fold (lambda (i p) (let ((q (list (+ (car p) F)))) (vector-set! out i q) q))"
     " (list 0.0) (iota size)))) (eq? p (vector-ref out (- size 1))))",
     "(do ((pass 0 (+ pass 1))) ((= pass 3)) (do ((i pass (+ i 1))) ((= i size)) S))",
+    "(do ((end 20 (- end 1))) ((< end 0)) (do ((i end (- i 1))) ((= i -1)) S) (let ((i end)) S))",
+    "(map (lambda ($) | (let ((@ 0)) (do ((i $ (+ i 1))) ((>= i 40) @) S (set! @ (+ @ N)))))"
+    " (iota 9))",
+    "(let loop ((pass 0) (xs xs) (ys ys)) (when (< pass 5)"
+    " (for-each (lambda (i) S) (iota 33)) (loop (+ pass 1) ys xs)))",
+    "(do ((pass 0 (+ pass 1)) (vs vs (vector-tabulate (lambda (i) (if (< i 30) F 0)) 32)))"
+    " ((= pass 5) vs))",
+    "(vector-tabulate (lambda ($) | (let* ((a (list 0.5)) (b (cons a a)))"
+    " (do ((i 0 (+ i 1))) ((= i 12) (list (eq? (cdr b) (vector-ref out 0)) b))"
+    " (set-car! a F) (when B (vector-set! out 0 a)) S))) 6)",
 ]
 FORMS = {"F": FLOAT_FORMS, "I": INTEGER_FORMS, "N": NUMBER_FORMS, "B": TEST_FORMS,
          "V": VALUE_FORMS, "S": STATEMENT_FORMS}

@@ -44,6 +44,8 @@ def test_random_loops_print_the_same_in_every_mode(alate, seed):
             vectorized_loops = {line.split(":")[0] for line in result.stderr.splitlines()
                                 if line.startswith("loop in lambda") and ": vectorized" in line}
             assert len(vectorized_loops) >= 20
+        if mode == EAGER_NESTS:
+            assert len(re.findall(r": nest with [1-9]", result.stderr)) >= 10
 
 
 DEFINITIONS = """

@@ -134,9 +134,9 @@ class NestGenerator final : simd::Assembler {
     } else if (test.opcode == kAnd && c == Graph::kFalseNode) {
       emit(x86::Inst::kIdTest, scalars_.load_operand(a, x86::rax), graph_[b].immediate);
     } else if (test.opcode == kAnd) {
-      scalars_.move_word(x86::rax, get_home(a));
-      and_(x86::eax, graph_[b].immediate);
-      cmp(x86::eax, graph_[c].immediate);
+      lea(x86::eax, x86::ptr(scalars_.load_register(a, x86::rax),
+                             -static_cast<int32_t>(graph_[c].immediate)));
+      emit(x86::Inst::kIdTest, x86::eax, graph_[b].immediate);
     } else if (test.opcode == kFloatEqual && a == b) {
       const x86::Xmm number = scalars_.load_register(a, x86::xmm0);
       vucomisd(number, number);
@@ -220,6 +220,10 @@ class NestGenerator final : simd::Assembler {
       emit(simd::get_encoding(step.opcode).vector, result,
            scalars_.load_register(step.operands[0], x86::xmm1),
            scalars_.load_register(step.operands[1], x86::xmm2));
+    } else if (const int64_t addend = get_constant(step.operands[1]).value_or(INT64_MAX);
+               step.opcode == kAdd && result.isGpq() && simd::fits_int32(addend)) {
+      lea(result.as<x86::Gp>(), x86::ptr(scalars_.load_register(step.operands[0], x86::rax),
+                                         static_cast<int32_t>(addend)));
     } else {
       scalars_.emit_arithmetic(step);
     }

@@ -36,6 +36,9 @@ InnerBatch::InnerBatch(const Profile& profile, Profile::Position head, Nest& nes
     for (const Term& term : state.registers)
       initial.registers.push_back(export_term(state, term, initial));
   };
+  const Predicate& block = nest.graph.get_predicate(state.predicate);
+  translation_.model.allows_scratch_arrays =
+      nest.graph.get_predicate(nest.graph.get_loops()[block.loop].entry).loop == Graph::kInvariant;
   translate_loop(profile, head, make_registers, translation_);
   schedule_ = schedule_loop(translation_);
   separate_results();

@@ -84,6 +84,12 @@ class Linearizer {
     return is_bounded(condition.operands[0]) || (has_small_term && is_bounded(sum.operands[0]));
   }
 
+  bool is_tag_test(NodeId mask, NodeId tag) const {
+    const uint64_t bits = graph_.get_constant(mask).value_or(-1);
+    return bits <= UINT16_MAX && std::has_single_bit(bits + 1) &&
+           static_cast<uint64_t>(graph_.get_constant(tag).value_or(-1)) <= bits;
+  }
+
   /// Appends the tests for `condition`, at a use in `block`. A comparison is repeated at each use,
   /// unless it has been hoisted. Only `allows_conjunction` permits several tests.
   void append_tests(NodeId condition, bool is_negated, PredicateId block, bool allows_conjunction,
@@ -99,11 +105,8 @@ class Linearizer {
         return;
       }
       if (simd::is_comparison(node.opcode)) test = {node, is_negated};
-      const auto is_tag = [&](NodeId id) {
-        return static_cast<uint64_t>(graph_.get_constant(id).value_or(-1)) <= UINT16_MAX;
-      };
-      if (node.opcode == kEqual && graph_[a].opcode == kAnd && is_tag(graph_[a].operands[1]) &&
-          is_tag(b)) {
+      if (node.opcode == kEqual && graph_[a].opcode == kAnd &&
+          is_tag_test(graph_[a].operands[1], b)) {
         test = {{kAnd, {graph_[a].operands[0], graph_[a].operands[1], b}}, is_negated};
       }
     }

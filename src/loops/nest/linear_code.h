@@ -6,7 +6,7 @@
 namespace alate::loops {
 
 /// A condition that machine code evaluates into the flags. Its opcode is a comparison, or kCopy for
-/// the mask a, or kAnd for whether a & b equals c, with constants b and c.
+/// the mask a, or kAnd for whether a & b equals c, for a constant c in the low bits b.
 struct Test : simd::Instruction {
   bool is_negated = false;
 };

@@ -262,7 +262,7 @@ class NestTranslator final : PathTranslator {
         flow_.add_constant(get_settings().is_eager ? 0 : batch.find_break_even_size(scalar_cost));
     batch.compile_stages(state);
     // Aligned stores save about a fifth, and cost four scalar iterations on average.
-    constexpr double kMinAlignedCostRatio = 25;
+    constexpr double kMinAlignedCostRatio = 80;
     if (batch.estimate_cost(expected_size) > kMinAlignedCostRatio * scalar_cost) {
       const NodeId misalignment = batch.add_misalignment();
       if (misalignment != Graph::kFalseNode)
