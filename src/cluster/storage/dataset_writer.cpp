@@ -103,20 +103,20 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     const auto& content = std::get<SharedBytes>(result);
     std::vector<NodeId> nodes = request_.holders;
     std::erase(nodes, context_.endpoint.get_node_id());
+    const auto write_replicas = [this,
+                                 write = writer_.files_.prepare_write(
+                                     request_.user, content, bind_step(&Put::handle_upload))] {
+      write(holder_stores_);
+    };
     // Inline content reaches them in the record, which saves a round trip.
     if (!metadata_.has_content || request_.has_fixed_holders ||
         content->size() > kMaxInlineFileSize)
-      return stage_on_nodes(nodes, std::bind_front(bind_step(&Put::write_file), content));
+      return stage_on_nodes(nodes, write_replicas);
     for (const NodeId node : nodes) {
       if (const Member* member = context_.membership.find_member(node))
         metadata_.holder_names.push_back(member->name);
     }
-    write_file(content);
-  }
-
-  void write_file(const SharedBytes& content) {
-    writer_.files_.write_file(request_.user, content, bind_step(&Put::handle_upload),
-                              holder_stores_);
+    write_replicas();
   }
 
   void handle_upload(const FileStore::WriteResult& result) {

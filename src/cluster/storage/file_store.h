@@ -55,6 +55,7 @@ class FileStore {
   /// cannot be determined, and kHoldersLost if no replica is readable.
   using ReadResult = std::variant<FileContent, Failure>;
   using WriteCallback = std::function<void(const WriteResult&)>;
+  using WriteContinuation = std::function<void(const std::vector<StoreId>& preferred_stores)>;
   using ReadCallback = std::function<void(const ReadResult&)>;
 
   using RecordResult = std::variant<FileRecord, Failure>;
@@ -62,10 +63,14 @@ class FileStore {
 
   explicit FileStore(const StorageContext& context);
 
-  /// Stores `content` for `user`, in `preferred_stores` if possible, and in others in place of
-  /// those that are full or fail. `on_done` may run during the call.
-  void write_file(const std::string& user, const SharedBytes& content, WriteCallback on_done,
-                  std::vector<StoreId> preferred_stores = {});
+  /// Stores `content` for `user`. `on_done` may run during the call.
+  void write_file(const std::string& user, const SharedBytes& content, WriteCallback on_done) {
+    prepare_write(user, content, std::move(on_done))({});
+  }
+  /// Starts the steps of write_file() that use no disk space. The result does the rest, or may be
+  /// discarded. It uses other stores in place of those preferred ones that are full or fail.
+  WriteContinuation prepare_write(const std::string& user, const SharedBytes& content,
+                                  WriteCallback on_done);
   /// If the catalog is slow or has no quorum, this uses a commit marker, so it may return a file
   /// that has been removed. Never reuse a key for different content.
   void read_file(const std::string& key, ReadCallback on_done);

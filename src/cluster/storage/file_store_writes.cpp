@@ -18,31 +18,37 @@ using namespace std::chrono_literals;
 /// Writes the replicas of one file.
 class FileStore::Write : public std::enable_shared_from_this<Write> {
  public:
-  Write(FileStore& store, FileRecord record, std::vector<StoreId> preferred_stores,
-        WriteCallback on_done)
+  Write(FileStore& store, FileRecord record, WriteCallback on_done)
       : store_(store),
         context_(store.context_),
         record_(std::move(record)),
-        preferred_stores_(std::move(preferred_stores)),
         on_done_(std::move(on_done)) {}
 
-  void start_write(const SharedBytes& content) {
+  WriteContinuation start_write(const SharedBytes& content) {
     // Each callback keeps this object alive through the barrier.
-    const auto arrive =
-        make_completion_barrier(3, [self = shared_from_this()] { self->rank_stores(); });
+    const auto arrive = make_completion_barrier(4, [this, self = shared_from_this()] {
+      catalog_failure_ ? finish_write(*catalog_failure_) : rank_stores();
+    });
     context_.disk.compute_hash(content, [=, this](const DiskResult& result) {
       record_.hash = result.hash;
       arrive();
     });
     store_.begin_upload(content, [=, this](const WriteResult& result) {
-      if (std::holds_alternative<Failure>(result)) return finish_write(result);
-      upload_ = std::get<UploadPtr>(result);
+      if (const auto* failure = std::get_if<Failure>(&result)) {
+        catalog_failure_ = *failure;
+      } else {
+        upload_ = std::get<UploadPtr>(result);
+      }
       arrive();
     });
     store_.stores_.refresh_stores([=, this](const std::optional<CatalogFailure>& failure) {
-      if (failure) return finish_write(make_catalog_failure("write a file", *failure));
+      if (failure) catalog_failure_ = make_catalog_failure("write a file", *failure);
       arrive();
     });
+    return [=, this](const std::vector<StoreId>& preferred_stores) {
+      preferred_stores_ = preferred_stores;
+      arrive();
+    };
   }
 
  private:
@@ -171,6 +177,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   std::vector<StoreId> preferred_stores_;
   WriteCallback on_done_;
   UploadPtr upload_;
+  std::optional<Failure> catalog_failure_;
   std::vector<Target> targets_;  // The best is first.
   size_t required_count_ = 1;
   Instant start_time_;
@@ -235,15 +242,17 @@ void FileStore::flush_announcements() {
   }
 }
 
-void FileStore::write_file(const std::string& user, const SharedBytes& content,
-                           WriteCallback on_done, std::vector<StoreId> preferred_stores) {
+FileStore::WriteContinuation FileStore::prepare_write(const std::string& user,
+                                                      const SharedBytes& content,
+                                                      WriteCallback on_done) {
   FileRecord record{.user = user, .size = content->size()};
   if (record.is_inline()) {
     record.id = generate_upload_id();
     record.inline_content = *content;
-    return on_done(std::make_shared<Upload>(Upload{std::move(record)}));
+    return [upload = std::make_shared<Upload>(Upload{std::move(record)}),
+            on_done = std::move(on_done)](const std::vector<StoreId>&) { on_done(upload); };
   }
-  std::make_shared<Write>(*this, std::move(record), std::move(preferred_stores), std::move(on_done))
+  return std::make_shared<Write>(*this, std::move(record), std::move(on_done))
       ->start_write(content);
 }
 

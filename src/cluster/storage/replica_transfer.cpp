@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kChunkSize = 256 << 10;
 constexpr size_t kMaxPendingChunkCount = 4;
+/// Content up to this size travels with the request for a copy, which saves a round trip.
+constexpr size_t kMaxPushedSize = 32 << 10;
 
 std::optional<TransferFailure> convert_write_failure(const DiskResult& result) {
   if (!result.failure) return std::nullopt;
@@ -35,15 +37,16 @@ ReplicaTransfer::ReplicaTransfer(const StorageContext& context) : context_(conte
   requests.register_method("file.chunk",
                            std::bind_front(&ReplicaTransfer::handle_chunk_request, this));
   requests.register_method("file.copy", [this](ReplyAddress address, ByteView request) {
-    const auto source = ByteReader(request).read_fixed<ReplicaSource>();
-    copy_to_disk(
-        source, source.upload_id, [=, this](const std::optional<TransferFailure>& failure) {
-          // The writer asks each machine once, so this replica is never committed.
-          if (failure)
-            context_.disk.remove_file(get_replica_path(source.upload_id), [](const DiskResult&) {});
-          context_.requests.send_reply(
-              address, failure ? encode_fields(failure->kind) + failure->message : "");
-        });
+    ByteReader reader(request);
+    const auto source = reader.read_fixed<ReplicaSource>();
+    const auto send_reply = [=, this](const std::optional<TransferFailure>& failure) {
+      // The writer asks each machine once, so this replica is never committed.
+      if (failure)
+        context_.disk.remove_file(get_replica_path(source.upload_id), [](const DiskResult&) {});
+      context_.requests.send_reply(address,
+                                   failure ? encode_fields(failure->kind) + failure->message : "");
+    };
+    copy_to_disk(source, source.upload_id, send_reply, reader.get_remaining());
   });
   requests.register_method("file.is_uploading", [this](ReplyAddress address, ByteView request) {
     const auto id = ByteReader(request).read_fixed<UploadId>();
@@ -103,7 +106,7 @@ void ReplicaTransfer::request_chunks(const std::shared_ptr<Download>& download) 
 }
 
 void ReplicaTransfer::copy_to_disk(const ReplicaSource& source, const UploadId& target_id,
-                                   const Callback& on_done) {
+                                   const Callback& on_done, ByteView content) {
   Disk& disk = context_.disk;
   const std::string path = get_replica_path(target_id);
   const auto write_chunk = [&disk, path](uint64_t offset, ByteView chunk,
@@ -116,13 +119,16 @@ void ReplicaTransfer::copy_to_disk(const ReplicaSource& source, const UploadId& 
     disk.commit_file(path, source.hash,
                      [=](const DiskResult& result) { on_done(convert_write_failure(result)); });
   };
+  if (!content.empty()) return write_chunk(0, content, commit_file);
   request_chunks(std::make_shared<Download>(Download{source, write_chunk, commit_file}));
 }
 
 void ReplicaTransfer::request_copy(NodeId target, const ReplicaSource& source,
                                    const Callback& on_done) {
+  Bytes request = encode_fields(source);
+  if (source.size <= kMaxPushedSize) request += *uploads_.at(source.upload_id);
   context_.requests.send_request(
-      target, "file.copy", encode_fields(source), [=, this](std::optional<ByteView> reply) {
+      target, "file.copy", request, [=, this](std::optional<ByteView> reply) {
         if (!reply) return on_done(make_node_down_failure(target));
         if (reply->empty()) return on_done(std::nullopt);
         ByteReader reader(*reply);

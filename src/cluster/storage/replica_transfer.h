@@ -39,10 +39,11 @@ class ReplicaTransfer {
   /// Returns the function that ends the upload. It may outlive this object.
   std::function<void()> make_upload_remover(const UploadId& id);
 
-  /// Makes `source` the synced replica `target_id` on this store's disk.
-  void copy_to_disk(const ReplicaSource& source, const UploadId& target_id,
-                    const Callback& on_done);
-  /// Has `target` run copy_to_disk(), keeping the upload id.
+  /// Makes `source` the synced replica `target_id` on this store's disk. `content` is all of it, or
+  /// is empty if it must be downloaded.
+  void copy_to_disk(const ReplicaSource& source, const UploadId& target_id, const Callback& on_done,
+                    ByteView content = {});
+  /// Has `target` run copy_to_disk() for an upload of this node, keeping its id.
   void request_copy(NodeId target, const ReplicaSource& source, const Callback& on_done);
   void read_to_memory(const ReplicaSource& source, const ContentCallback& on_done);
 
