@@ -53,9 +53,10 @@ void ReplicaReconciler::handle_tick() {
 }
 
 void ReplicaReconciler::record_damaged_replica(const std::string& key) {
-  if (damaged_keys_.empty()) log_warning("replica_damaged", {{"key", key}});
+  const bool is_first = damaged_keys_.empty();
   damaged_keys_.insert(key);
-  review_key(key);
+  review_key(key);  // Discards the report of a reader that has not heard of a drop or a move.
+  if (is_first && !damaged_keys_.empty()) log_warning("replica_damaged", {{"key", key}});
 }
 
 FileRecord ReplicaReconciler::remove_surplus_replicas(FileRecord record) const {
