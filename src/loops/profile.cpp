@@ -496,8 +496,10 @@ ProfileResult profile_iteration(CallContext& call, const Value* frame, int head,
 
 ProfileResult profile_remainder(CallContext& call, const Value* frame, int head,
                                 std::span<const Profile::Position> positions,
-                                int64_t instruction_count, Profile& profile) {
-  return Profiler(call, profile, true, instruction_count).run_iteration(frame, head, positions);
+                                int64_t instruction_count, Profile& profile,
+                                bool allows_new_callees) {
+  return Profiler(call, profile, allows_new_callees, instruction_count)
+      .run_iteration(frame, head, positions);
 }
 
 }  // namespace alate::loops

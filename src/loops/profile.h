@@ -104,6 +104,7 @@ ProfileResult profile_iteration(CallContext& call, const Value* frame, int head,
 /// `frame` and its callees on the stack stand at `positions`.
 ProfileResult profile_remainder(CallContext& call, const Value* frame, int head,
                                 std::span<const Profile::Position> positions,
-                                int64_t instruction_count, Profile& profile);
+                                int64_t instruction_count, Profile& profile,
+                                bool allows_new_callees = true);
 
 }  // namespace alate::loops

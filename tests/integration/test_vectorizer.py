@@ -123,11 +123,48 @@ def test_passes_give_the_expected_body(alate, body, stages, operations):
     "(map (lambda (i) (mean (map (lambda (j) (* j rate)) (iota (+ i 40))))) (iota 99))",
     "(map (lambda (i) (do ((j 0 (+ j 1)) (grid (f64vector-copy xs)"
     " (f64vector-map (lambda (x) (* x i rate)) grid))) ((= j 40) (mean grid)))) (iota 99))",
+    "(map (lambda (i) (f64vector-fill! ys rate) (do ((j 1 (+ j 1))) ((= j 200) (mean ys))"
+    " (f64vector-set! ys j (+ i (f64vector-ref ys (- j 1)))))) (iota 99))",
 ])
 def test_outer_loop_is_vectorized(alate, body):
     decision, programs = compile_kernel(alate, body)
     assert decision.startswith("vectorized")
     assert "end_loop" in programs["body"]
+
+
+def test_sliding_window_needs_no_gather(alate):
+    _, programs = compile_kernel(
+        alate, "(f64vector-tabulate (lambda (t) (do ((i t (+ i 1))"
+        " (sum 0.0 (+ sum (f64vector-ref xs i)))) ((= i (+ t 40)) sum))) 200)")
+    loads = [name for name in list_operations(programs["body"]).split() if name.startswith("load")]
+    assert loads == ["load_consecutive"]
+
+
+def compile_nest(alate, body):
+    """Returns the decision on the first nest in `body`, and the opcodes of its innermost loop."""
+    source = f"{DEFINITIONS} (define (kernel rate) {body}) (write (list (kernel 0.5) ys))"
+    result = run_source(alate, source, {**EAGER_NESTS, "ALATE_LOOP_LOG": "programs"})
+    assert result.stdout == run_source(alate, source, INTERPRETER).stdout
+    record = re.split(r"loop in kernel at line \d+: ", result.stderr)[1]
+    decision, *sections = re.split(r"\nb\d+: loop (\d+),.*", record)
+    innermost = max(sections[::2], key=int)
+    return decision, list_operations("".join(
+        block for loop, block in zip(sections[::2], sections[1::2]) if loop == innermost))
+
+
+def test_nest_hoists_checks_and_keeps_objects_virtual(alate):
+    decision, operations = compile_nest(alate, """
+        (do ((i 0 (+ i 1))) ((= i 9))
+          (let ((cell (list 1.0)))
+            (let loop ((j 1))
+              (when (< j 40)
+                (f64vector-set! ys j (car cell))
+                (do ((k 0 (+ k 1))) ((= k j))
+                  (set-car! cell (* (exp (- rate)) (+ (car cell) (f64vector-ref ys k)))))
+                (loop (+ j 1))))))""")
+    assert decision.startswith("nest with 1 vectorized inner loops")
+    scalar_iteration = operations.replace("phi ", "").split(" subtract if ")[0]
+    assert scalar_iteration == "if check load float_add float_multiply add add"
 
 
 @pytest.mark.parametrize("body, reason", [
@@ -142,9 +179,58 @@ def test_scalar_loop_has_a_reason(alate, body, reason):
 def assert_same_as_interpreter(alate, source, *options):
     expected = run_source(alate, source, INTERPRETER, *options).stdout
     assert run_source(alate, source, {}, *options).stdout == expected
+    assert run_source(alate, source, EAGER_NESTS, *options).stdout == expected
     result = run_source(alate, source, EAGER, *options)
     assert result.stdout == expected
     return result
+
+
+def test_nest_exit_rebuilds_inlined_frames(alate):
+    source = DEFINITIONS + """
+      (define (scale! index cell)
+        (f64vector-set! ys (modulo index 300) (unbox cell))
+        (+ 1.0 (f64vector-ref xs index)))
+      (define (sweep! start)
+        (let ((cell (box 0.0)))
+          (do ((j start (+ j 1))) ((= j (+ start 50)) (unbox cell))
+            (set-box! cell (scale! j cell)))))
+      (with-exception-handler
+        (lambda (error) (write (list total ys)) (raise error))
+        (lambda () (do ((i 0 (+ i 1))) (#f) (set! total (+ total (sweep! i))))))"""
+    path = alate.create_path("program.scm")
+    path.write_text(source)
+    outputs = []
+    for mode in [INTERPRETER, EAGER_NESTS]:
+        alate.environment.update(mode)
+        result = alate.run_command("run", path, check=False)
+        outputs.append((result.stdout, result.stderr))
+    assert "index 300 is outside" in outputs[0][1] and "sweep!" in outputs[0][1]
+    assert outputs[1] == outputs[0]
+
+
+def test_nest_is_preempted_and_collected_in_an_inner_loop(alate):
+    result = run_source(alate, """
+        (define (spin count)
+          (do ((j 0 (+ j 1)) (v (make-f64vector 200) (make-f64vector 200 0.5))) ((= j count) v)))
+        (define parent (self))
+        (define (work) (for-each spin '(9 9 9 9 -1)))
+        (define worker (spawn (lambda () (send parent 'started) (work))))
+        (recv ('started #t))
+        (for-each spin '(9 9 9 9 200000))
+        (write (and (process-info worker) #t))""", EAGER_NESTS, "--threads", 1)
+    assert result.stdout == "#t"
+    assert re.search(r"loop in work .*: nest with", result.stderr)
+
+
+def test_nest_serves_redefinitions_that_differ_in_literals(alate):
+    source = DEFINITIONS + """
+        (define (kernel)
+          (do ((i 0 (+ i 1)) (v xs (f64vector-map (lambda (x) (adjust x)) v)))
+              ((= i 5) (mean v))))""" + "".join(
+        f"(define (adjust x) (+ x {index}.5)) (write (kernel)) (newline)" for index in range(20))
+    result = run_source(alate, source, EAGER_NESTS)
+    assert result.stdout.split() == [str(152.0 + 5 * index) for index in range(20)]
+    assert 1 < len(re.findall(r"loop in kernel .*: nest with 1", result.stderr)) < 5
 
 
 def test_boxed_floats_are_stored_among_immediate_ones(alate):
@@ -221,7 +307,8 @@ def test_iteration_after_an_exit_may_never_end(alate):
     assert result.stdout == "1"
 
 
-def test_vectorized_loop_is_preempted_and_migrates(alate):
+@pytest.mark.parametrize("mode", [EAGER, EAGER_NESTS])
+def test_compiled_loop_is_preempted_and_migrates(alate, mode):
     result = run_source(alate, """
         (define stop? (box #f))
         (define (kernel)
@@ -232,7 +319,7 @@ def test_vectorized_loop_is_preempted_and_migrates(alate):
         (recv ('started #t))
         (for-each (lambda (node) (sleep 0.02) (migrate! worker node)) (append (nodes) (nodes)))
         (set-box! stop? #t)
-        (write (recv (result result)))""", EAGER, "--nodes", 2, "--threads", 1)
+        (write (recv (result result)))""", mode, "--nodes", 2, "--threads", 1)
     assert result.stdout == "#t"
 
 

@@ -41,6 +41,13 @@ std::span<const ElementOf<Array>> select_range(Array array, OptionalIndex start,
 template <typename Array>
 Array build_array(Heap& heap, size_t length, auto&& initialize) {
   constexpr size_t kUnit = std::same_as<Array, VectorRef> ? 1 : sizeof(ElementOf<Array>);
+  // A vectorized inner loop starts at element 1, and is a quarter faster if all of its arrays have
+  // a cache line boundary there. The collector never reads the skipped words.
+  constexpr size_t kMinAlignedLength = 96;
+  if (sizeof(ElementOf<Array>) == sizeof(Value) && length >= kMinAlignedLength) {
+    const auto second_element = reinterpret_cast<uintptr_t>(heap.registers.top + 2);
+    heap.allocate_words(-second_element % 64 / sizeof(Value));
+  }
   const Value array =
       heap.allocate_object(Array::kType, std::min(length, Header::kMaxLength) * kUnit);
   heap.charge_fuel(length / 4);

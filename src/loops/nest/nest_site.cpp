@@ -161,11 +161,18 @@ const CompiledNest* NestSite::adapt_nest(Machine& machine, const CompiledNest& n
                                          const Value* frame, const Exit& exit,
                                          std::span<const Profile::Position> positions) {
   if (&nest != nest_.load(kRelaxed)) return nullptr;
-  Profile profile = nest.get_profile();
-  const ProfileResult result =
-      profile_remainder(machine, frame, head_, positions, kMaxProfiledInstructionCount, profile);
+  Profile profile;
+  const auto extend_profile = [&](bool allows_new_callees) {
+    profile = nest.get_profile();
+    const ProfileResult result =
+        profile_remainder(machine, frame, head_, positions, kMaxProfiledInstructionCount, profile,
+                          allows_new_callees);
+    return result.has_grown && (result.obstacle.empty() || result.is_truncated);
+  };
+  // An invariant callee has usually been redefined, and one nest can serve all of its literals.
+  const bool has_grown = (exit.origin && extend_profile(false)) || extend_profile(true);
   if (take_cache_miss()) return nullptr;
-  if (!result.has_grown || (!result.obstacle.empty() && !result.is_truncated)) {
+  if (!has_grown) {
     if (!exit.origin) return nullptr;
     profile = nest.get_profile();
     profile.get_site(*exit.origin).pins_checks = true;
