@@ -15,8 +15,9 @@ using namespace x86::regs;
 
 namespace {
 
-constexpr size_t kPreciseBlockVersions = 3;
-constexpr size_t kPreciseLoopVersions = 5;
+/// The steady state of nested loops is the last context to arrive, after those of first iterations.
+constexpr size_t kPreciseVersionCount = 8;
+constexpr uint32_t kLoopAlignment = 64;
 
 }  // namespace
 
@@ -63,7 +64,7 @@ const uint8_t* Compiler::compile_path() {
   while (!is_finished_) {
     perf_map.set_procedure(code.get_address(), scope_->get_code());
     if (needs_merge_ && !is_trivial_instruction()) {
-      merge_paths(scope_->blocks[index_], kPreciseBlockVersions);
+      merge_paths(scope_->blocks[index_], false);
     }
     if (is_finished_) break;
     if (code.get_address() > limit) {
@@ -151,11 +152,12 @@ bool Compiler::is_trivial_instruction() {
   }
 }
 
-void Compiler::merge_paths(Block& block, size_t precise_count) {
+void Compiler::merge_paths(Block& block, bool is_loop_head) {
   needs_merge_ = false;
-  const auto [version, is_new] = select_version(block, state, precise_count);
+  const auto [version, is_new] = select_version(block, state, kPreciseVersionCount);
   if (is_new) {
     cache.account_metadata(sizeof(Block) + sizeof(Version) + version.slots.size() * sizeof(Slot));
+    if (is_loop_head) code.align(asmjit::AlignMode::kCode, kLoopAlignment);
     version.address = code.get_address();
     return;
   }
@@ -173,7 +175,7 @@ void Compiler::compile_loop_head() {
   needs_merge_ = false;
   Block& block = scope_->loop_heads[index_];
   const bool is_peeled = std::exchange(block.is_peeled, true);
-  if (is_peeled) merge_paths(block, kPreciseLoopVersions);
+  if (is_peeled) merge_paths(block, true);
   if (is_finished_) return;
   code.dec(kFuel);
   loops::LoopSite* loop = loops::find_site(scope_->get_code(), index_);

@@ -115,7 +115,7 @@ class Compiler {
   bool is_slot_live(int slot, int index) const;
   void release_dead_slots(int index);
   bool is_trivial_instruction();
-  void merge_paths(Block& block, size_t precise_count);
+  void merge_paths(Block& block, bool is_loop_head);
   Stub& emit_poll(Condition condition, loops::LoopSite* loop = nullptr);
   Stub& emit_stub(Stub::Kind kind, std::optional<Condition> condition, int index, int attempt = 0);
 

@@ -74,11 +74,15 @@ void FrameState::emit_tagged_load(const x86::Gp& destination, int slot) {
     code_.mov(rax, address_slot(slot));
   }
   Assembler& cold = cache_.get_cold_code();
-  constexpr uint64_t kInfinityBits =
-      std::bit_cast<uint64_t>(std::numeric_limits<double>::infinity());
-  code_.lea(rcx, x86::ptr(rax, rax));
-  code_.cmp(rcx, cache_.intern_constant(kInfinityBits << 1));
-  code_.ja(cold.get_address());
+  if (state.has_xmm()) {
+    code_.ucomisd(x86::xmm(state.xmm), x86::xmm(state.xmm));
+    code_.jp(cold.get_address());
+  } else {
+    constexpr auto kInfinityBits = std::bit_cast<uint64_t>(std::numeric_limits<double>::infinity());
+    code_.lea(rcx, x86::ptr(rax, rax));
+    code_.cmp(rcx, cache_.intern_constant(kInfinityBits << 1));
+    code_.ja(cold.get_address());
+  }
   cold.load_bits(rax, std::bit_cast<uint64_t>(std::numeric_limits<double>::quiet_NaN()));
   cold.jmp(code_.get_address());
   code_.add(rax, cache_.intern_constant(Value::kFloatBias));
@@ -92,8 +96,12 @@ void FrameState::emit_tagged_load(const x86::Gp& destination, int slot) {
 }
 
 void FrameState::emit_float_decoding(const x86::Xmm& destination, const x86::Gp& source) {
-  if (source != rax) code_.mov(rax, source);
-  code_.ror(rax, Value::kFloatRotation);
+  if (asmjit::CpuInfo::host().features().x86().hasBMI2()) {
+    code_.rorx(rax, source, Value::kFloatRotation);
+  } else {
+    if (source != rax) code_.mov(rax, source);
+    code_.ror(rax, Value::kFloatRotation);
+  }
   code_.sub(rax, cache_.intern_constant(Value::kFloatBias));
   code_.movq(destination, rax);
 }

@@ -177,6 +177,15 @@ void emit_length_load(Compiler& compiler, int array, ArrayLayout layout) {
   compiler.code.shr(rax, layout.get_length_shift());
 }
 
+/// As emit_length_load, as a fixnum.
+void emit_tagged_length_load(Compiler& compiler, int array, ArrayLayout layout) {
+  // The lowest bit of a size in bytes is zero if the elements are wider.
+  const bool is_size_even = layout.get_length_shift() > Header::kLengthShift;
+  layout.element_shift -= is_size_even;
+  emit_length_load(compiler, array, layout);
+  if (!is_size_even) compiler.code.add(rax, rax);
+}
+
 size_t get_sample_length(Value array, ArrayLayout layout) {
   if (classify_value(array) != layout.type) return 0;
   return get_header(array).get_word().get_bits() >> layout.get_length_shift();
@@ -211,8 +220,7 @@ std::optional<x86::Mem> address_element(Compiler& compiler, const Operation& ope
   if (is_store) guard_private(compiler, operation[0]);
   const x86::Gp array = compiler.state.load_gpr(operation[0]);
   const x86::Gp index = compiler.state.load_gpr(operation[1]);
-  emit_length_load(compiler, operation[0], layout);
-  compiler.code.add(rax, rax);
+  emit_tagged_length_load(compiler, operation[0], layout);
   compiler.code.cmp(index, rax);
   compiler.generalize_if(Condition::kAE);
   constexpr int kOffset = kWordSize - Value::kObjectTag;
@@ -227,8 +235,7 @@ std::optional<x86::Mem> address_element(Compiler& compiler, const Operation& ope
 template <ArrayLayout kLayout>
 bool compile_length(Compiler& compiler, const Operation& operation) {
   if (!expect_type(compiler, operation[0], kLayout.type)) return false;
-  emit_length_load(compiler, operation[0], kLayout);
-  compiler.code.add(rax, rax);
+  emit_tagged_length_load(compiler, operation[0], kLayout);
   const Value array = compiler.samples[operation[0]];
   compiler.define_gpr(
       operation.result, rax, Type::kFixnum,
@@ -269,6 +276,8 @@ bool expect_element(Compiler& compiler, int content, ArrayLayout layout) {
   if (type == Type::kUnknown) return true;
   if (specialize_type(compiler, content) != type) return false;
   if (type == Type::kFixnum) {
+    const Value constant = compiler.state[content].constant;
+    if (constant != kAbsent) return std::in_range<uint8_t>(constant.get_fixnum());
     compiler.code.cmp(compiler.state.load_gpr(content), Value::from_fixnum(UINT8_MAX).get_bits());
     compiler.generalize_if(Condition::kA);
   }
@@ -285,6 +294,8 @@ bool compile_element_store(Compiler& compiler, const Operation& operation) {
     emit_barrier_store(compiler, *address, content);
   } else if (kLayout.element_type == Type::kFloat) {
     compiler.code.movsd(*address, compiler.state.load_xmm(content));
+  } else if (compiler.state[content].constant.is_fixnum()) {
+    compiler.code.mov(*address, compiler.state[content].constant.get_fixnum());
   } else {
     const bool is_character = kLayout.element_type == Type::kCharacter;
     compiler.code.mov(rax, compiler.state.load_gpr(content));
@@ -407,6 +418,12 @@ void guard_private(Compiler& compiler, int object) {
 }
 
 void guard_bound(Compiler& compiler, int slot) {
+  // Nearly every use of these types tests for them, so the guard on the type costs nothing.
+  const Type type = classify_value(compiler.samples[slot]);
+  if (compiler.get_attempt() == 0 && (type == Type::kFixnum || type == Type::kVariable)) {
+    specialize_type(compiler, slot);
+    return;
+  }
   compiler.code.cmp(compiler.state.load_gpr(slot), kUnbound.get_bits());
   compiler.generalize_if(Condition::kE);
 }

@@ -137,6 +137,11 @@ class Tier final : public NativeTier {
     if (cache_ != nullptr) cache_->patch_loop_heads(loop);
   }
 
+  bool is_discarded(const Stub& stub) {
+    const std::lock_guard lock(mutex_);
+    return cache_ == nullptr || !cache_->contains(stub.jump_end);
+  }
+
   void forget_code(const Code& code) {
     const std::lock_guard lock(mutex_);
     if (cache_ == nullptr) return;
@@ -275,9 +280,8 @@ StubResult handle_stub(Machine& machine, Stub& stub, Value* slots, SavedRegister
   if (position != std::pair(stack.frame, stack.pc)) return {nullptr, NativeTier::Exit::kResume};
   if (!is_due && !stub.loop->is_armed()) {
     tier->patch_loop_heads(*stub.loop);
-    return {nullptr, NativeTier::Exit::kResume};  // The stub may be in a discarded cache.
-  }
-  if (stub.loop != nullptr) {
+    if (tier->is_discarded(stub)) return {nullptr, NativeTier::Exit::kResume};
+  } else if (stub.loop != nullptr) {
     // After a batch, the frame no longer has the constants and types of the stub's context.
     using loops::Progress;
     const Progress progress = stub.loop->run_batches(machine);

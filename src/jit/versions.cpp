@@ -6,7 +6,7 @@ namespace {
 /// Forgetting that a value is a float costs a conversion at each use, so it outweighs other losses.
 constexpr int kFloatLoss = 1000;
 /// The number of versions beyond the precise ones that may exist only to keep floats unboxed.
-constexpr size_t kFloatVersionCount = 6;
+constexpr size_t kFloatVersionCount = 16;
 
 /// Calls `visit(slot)` on each slot that shares a register with an earlier one in `source`, but not
 /// in `other`.
