@@ -1,8 +1,58 @@
 #include "math/random_generator.h"
 
 #include <algorithm>
+#include <cstring>
+
+#include "math/array_functions.h"
 
 namespace alate::math {
+namespace {
+
+/// The next draws of a long stream, which the array functions compute faster.
+struct Lookahead {
+  static constexpr uint64_t kSize = 128;
+
+  uint64_t seed = 0;
+  uint64_t stream = 0;
+  uint64_t last_position = 0;
+  /// Each use adds 1, and each refill costs kSize / 2, so streams that evict each other rarely
+  /// refill.
+  int64_t credit = 0;
+  uint64_t words[kSize] = {};
+  double normals[kSize] = {};
+
+  bool contains_draw(RandomGenerator::State state) const {
+    return last_position == (state[2] | (kSize - 1)) && seed == state[0] && stream == state[1];
+  }
+
+  [[gnu::noinline]] bool try_refill(RandomGenerator::State state) {
+    if (++credit < 0) return false;
+    credit = std::min<int64_t>(credit, kSize) - int64_t{kSize / 2};
+    seed = state[0];
+    stream = state[1];
+    last_position = state[2] | (kSize - 1);
+    static const ArrayFunctions& functions = get_array_functions(detect_instruction_set());
+    functions.generate_words(seed, stream, state[2] / kSize * kSize, words, kSize);
+    for (size_t index = 0; index < kSize; ++index)
+      normals[index] = convert_to_uniform(words[index]);
+    functions.normal_quantile(normals, normals, kSize);
+    return true;
+  }
+};
+
+thread_local constinit Lookahead lookahead;
+
+}  // namespace
+
+double RandomGenerator::draw_normal() {
+  const uint64_t index = position_ % Lookahead::kSize;
+  if (position_ < 2 * Lookahead::kSize || !(lookahead.contains_draw(get_state()) ||
+                                            (index == 0 && lookahead.try_refill(get_state())))) {
+    return normal_quantile(draw_uniform());
+  }
+  if (position_++ % 4 == 0) std::memcpy(block_.data(), lookahead.words + index, sizeof(block_));
+  return lookahead.normals[index];
+}
 
 uint64_t RandomGenerator::draw_integer(uint64_t bound) {
   // Lemire's method: rejects the 2^64 mod `bound` products that would bias the high word.

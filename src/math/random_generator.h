@@ -34,7 +34,7 @@ class RandomGenerator {
   double draw_uniform() { return convert_to_uniform(draw_word()); }
 
   /// Returns a standard normal variate by inversion. Consumes one word.
-  double draw_normal() { return normal_quantile(draw_uniform()); }
+  double draw_normal();
 
   /// Returns an unbiased integer in [0, bound). `bound` must be positive.
   uint64_t draw_integer(uint64_t bound);

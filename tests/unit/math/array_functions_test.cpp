@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <cstring>
 
 #include "instruction_sets.h"
 #include "math/random_generator.h"
@@ -146,6 +147,20 @@ TEST_P(ArrayFunctionsTest, SumsKeepTheRoundingErrorsAndExcludePadding) {
     const SumEstimate sum = functions_.sum_elements(terms.data(), terms.size());
     EXPECT_EQ(sum.high + sum.low, 3.0 * count);
     EXPECT_GE(sum.magnitude, 0x1p60);
+  }
+}
+
+TEST(NormalLookaheadTest, ChangesNeitherTheDrawsNorTheState) {
+  RandomGenerator choices(9, 0);
+  std::vector<RandomGenerator> generators = {
+      {0, 0}, {0, 1}, {1, 0}, RandomGenerator({1, 1, UINT64_MAX - 700})};
+  std::vector<RandomGenerator> references = generators;
+  for (int run = 0; run < 500; ++run) {
+    const size_t index = choices.draw_integer(generators.size());
+    ASSERT_EQ(generators[index].draw_word(), references[index].draw_word());
+    for (size_t count = choices.draw_integer(200); count > 0; --count)
+      ASSERT_EQ(generators[index].draw_normal(), normal_quantile(references[index].draw_uniform()));
+    ASSERT_EQ(std::memcmp(&generators[index], &references[index], sizeof(RandomGenerator)), 0);
   }
 }
 
