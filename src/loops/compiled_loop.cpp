@@ -17,15 +17,12 @@ constexpr int64_t kMaxBatchTime = 8'000'000;
 /// With fewer iterations, it is better to vectorize the inner loops.
 constexpr int64_t kMinOuterIterationCount = 7;
 
-/// The setup is often the largest program. It is not worth compiling if a batch takes much longer
-/// than interpreting it.
-simd::Executor choose_executor(const LoweredLoop& loop, Stage stage) {
-  constexpr double kMinBodyToSetupRatio = 10;
-  const Costs& costs = loop.costs;
-  const bool has_long_body =
-      costs.lane * kMinOuterIterationCount > kMinBodyToSetupRatio * costs.entry;
-  return stage == Stage::kSetup && has_long_body ? simd::Executor::kInterpreter
-                                                 : get_settings().executor;
+/// The setup is often the largest program, and runs only once per batch.
+simd::Executor choose_executor(Stage stage) {
+  const Settings& settings = get_settings();
+  const bool is_tiered = stage == Stage::kSetup &&
+                         settings.executor == simd::Executor::kFusedCode && !settings.is_eager;
+  return is_tiered ? simd::Executor::kTiered : settings.executor;
 }
 
 }  // namespace
@@ -50,7 +47,7 @@ const CompiledLoop& CompiledLoop::create(Profile profile, LoweredLoop loop) {
   for (size_t stage = 0; stage < kProgramCount; ++stage) {
     if (loop.programs[stage].instructions.empty()) continue;
     kernels[stage] =
-        simd::Kernel::create(loop.programs[stage], choose_executor(loop, static_cast<Stage>(stage)),
+        simd::Kernel::create(loop.programs[stage], choose_executor(static_cast<Stage>(stage)),
                              settings.instruction_set, static_cast<int>(costs.lane_count));
     if (kernels[stage] == nullptr) throw Unsupported{"is too large after inlining"};
   }

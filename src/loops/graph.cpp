@@ -35,6 +35,9 @@ Graph::Graph() {
   predicates_ = {{kInvariant, kInvariant, kTrueNode, kTrueNode},
                  {kInvariant, kEachIteration, kTrueNode, kTrueNode}};
   loops_ = {{}, {kInvariant, kEachIteration}};
+  constexpr size_t kTypicalNodeCount = 1500;
+  nodes_.reserve(kTypicalNodeCount);
+  latest_nodes_.reserve(kTypicalNodeCount);
   add_constant(0);
   add_constant(-1);
 }
@@ -43,17 +46,6 @@ bool Graph::is_in_loop(NodeId id, LoopId loop) const {
   LoopId inner = get_loop(id);
   while (inner > loop) inner = predicates_[loops_[inner].entry].loop;
   return inner == loop;
-}
-
-NodeId Graph::resolve_copies(NodeId id) const {
-  while (id != kNoNode && nodes_[id].opcode == kCopy) id = nodes_[id].operands[0];
-  return id;
-}
-
-std::optional<int64_t> Graph::get_constant(NodeId id) const {
-  id = resolve_copies(id);
-  if (id == kNoNode || nodes_[id].opcode != kConstant) return std::nullopt;
-  return nodes_[id].immediate;
 }
 
 bool Graph::implies(PredicateId predicate, PredicateId ancestor) const {

@@ -83,8 +83,15 @@ class Graph {
   bool is_in_inner_loop() const { return predicates_[current].loop > kEachIteration; }
   bool is_in_loop(NodeId id, LoopId loop) const;
   bool is_invariant(NodeId id) const { return nodes_[resolve_copies(id)].predicate == kInvariant; }
-  std::optional<int64_t> get_constant(NodeId id) const;
-  NodeId resolve_copies(NodeId id) const;
+  std::optional<int64_t> get_constant(NodeId id) const {
+    id = resolve_copies(id);
+    if (id == kNoNode || nodes_[id].opcode != Operation::kConstant) return std::nullopt;
+    return nodes_[id].immediate;
+  }
+  NodeId resolve_copies(NodeId id) const {
+    while (id != kNoNode && nodes_[id].opcode == Operation::kCopy) id = nodes_[id].operands[0];
+    return id;
+  }
   /// The operand of a negation, or kNoNode for another node.
   NodeId get_negated_operand(NodeId id) const;
   bool implies(PredicateId predicate, PredicateId ancestor) const;
@@ -98,7 +105,7 @@ class Graph {
   /// Adds a node that is never folded, reused or hoisted.
   NodeId add_pinned_node(const simd::Instruction& instruction);
   NodeId add_constant(int64_t bits) {
-    return add_node({.opcode = Operation::kConstant, .immediate = bits});
+    return intern_node({.opcode = Operation::kConstant, .immediate = bits}, kInvariant);
   }
   NodeId add_float(double number);
   NodeId add_argument(size_t index) {

@@ -117,7 +117,8 @@ bool LoopSite::record_sample(bool is_waiting, void (*on_armed)(const LoopSite&))
 Progress LoopSite::run_batches(Machine& machine) {
   Progress progress = Progress::kNone;
   if (nest_site_.is_active()) {
-    progress = nest_site_.run_nest(machine, variants_[0].load(), uses_batches());
+    progress = nest_site_.run_nest(machine, variants_[0].load(),
+                                   uses_batches() || is_profitable_.load(kRelaxed));
     if (progress != Progress::kNone) return progress;
   }
   const LoopCountdown& countdown = machine.get_loop_countdown();
@@ -142,7 +143,7 @@ Progress LoopSite::run_batches(Machine& machine) {
     // Polls sample a long batch only once.
     if (batch.scalar_time > kLongBatchTime)
       nest_site_.record_time(static_cast<int64_t>(batch.scalar_time - batch.gain));
-    record_gain(batch.gain, describe_loss(batch.outcome));
+    record_gain(batch.gain, batch.outcome);
     if (batch.outcome != Outcome::kContinues || countdown.site == this) break;
     if (machine.get_heap().registers.fuel < 0) return Progress::kPaused;
   }
@@ -193,8 +194,11 @@ bool LoopSite::finish_trial(Machine& machine) {
 
 void LoopSite::record_slow_batch() {
   if (add_approximately(slow_count_, 1) <= kMaxSlowCount) return;
-  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && uses_batches())
-    disarm_loop(describe_loss(Outcome::kContinues));
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || !uses_batches()) return;
+  disarm_loop(describe_loss(Outcome::kContinues));
+  add_approximately(arming_sample_count_,
+                    std::max<int64_t>(debt_.load(kRelaxed), 0) / kRepaymentPerSample);
 }
 
 bool LoopSite::is_warming_up() {
@@ -216,11 +220,13 @@ bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_varia
   constexpr int64_t kRejectedFailureCount = 32;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return false;
-  int64_t max_debt = compilation_count_ > kInitialCompilationCount ? kMaxDebt : kMaxInitialDebt;
-  if (failed_variant != nullptr && offered_count < kMinLongIterationCount &&
-      failed_variant->get_lowered_loop().costs.estimate_gain(offered_count) < kMinLongGain) {
-    max_debt = 0;
+  if (failed_variant != nullptr) {
+    is_short_ =
+        offered_count < kMinLongIterationCount &&
+        failed_variant->get_lowered_loop().costs.estimate_gain(offered_count) < kMinLongGain;
   }
+  int64_t max_debt = compilation_count_ > kInitialCompilationCount ? kMaxDebt : kMaxInitialDebt;
+  if (is_short_) max_debt = 0;
   const int64_t failure_count = add_approximately(failure_count_, 1);
   if ((failure_count > kAlwaysProfiledCount && !std::has_single_bit<uint64_t>(failure_count)) ||
       (debt_.load(kRelaxed) > max_debt && !get_settings().is_eager)) {
@@ -280,22 +286,28 @@ void LoopSite::add_debt(int64_t amount) {
   debt_.store(std::min(debt_.load(kRelaxed) + amount, kMaxInitialDebt + kMaxDebt), kRelaxed);
 }
 
-void LoopSite::record_gain(double gain, const char* obstacle) {
+void LoopSite::record_gain(double gain, Outcome outcome) {
   const auto amount = static_cast<int64_t>(gain);
   if (amount > 0 && debt_.load(kRelaxed) > 0) add_approximately(debt_, -kGainFactor * amount);
   // Threads that share a profitable loop rarely write to its site.
   const int64_t credit = credit_.load(kRelaxed);
   if (amount > 0 && credit > kMaxCredit / 2) return;
   credit_.store(std::min(credit + amount, kMaxCredit), kRelaxed);
-  if (credit + amount > kMaxCredit / 2) backoff_sample_count_.store(0, kRelaxed);
+  if (credit + amount > kMaxCredit / 2) {
+    backoff_sample_count_.store(0, kRelaxed);
+    is_profitable_.store(true, kRelaxed);
+  }
   if (credit + amount >= 0 || get_settings().is_eager) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return credit_.store(kInitialCredit, kRelaxed);  // Another thread is compiling.
   add_debt(-(credit + amount));
-  disarm_loop(obstacle_.empty() ? obstacle : obstacle_);
+  const bool awaits_compilation = outcome == Outcome::kMismatch && obstacle_.empty() &&
+                                  debt_.load(kRelaxed) > kMaxDebt && is_profitable_.load(kRelaxed);
+  disarm_loop(obstacle_.empty() ? describe_loss(outcome) : obstacle_, awaits_compilation);
 }
 
-void LoopSite::disarm_loop(std::string obstacle) {
+void LoopSite::disarm_loop(std::string obstacle, bool is_profitable) {
+  is_profitable_.store(is_profitable, kRelaxed);
   is_armed_.store(false, kRelaxed);
   const int64_t backoff = std::clamp(4 * backoff_sample_count_.load(kRelaxed),
                                      kMinBackoffSampleCount, kMaxBackoffSampleCount);

@@ -59,11 +59,13 @@ class LoopSite {
   bool adapt_variants(Machine& machine, const CompiledLoop* failed_variant, int64_t offered_count);
   bool compile_variant(Machine& machine, const CompiledLoop* base, bool is_mismatch);
   void add_debt(int64_t amount);
-  void record_gain(double gain, const char* obstacle);
-  void disarm_loop(std::string obstacle);
+  void record_gain(double gain, CompiledLoop::Outcome outcome);
+  void disarm_loop(std::string obstacle, bool is_profitable = false);
   void log_decision(std::string_view text) const;
 
   std::atomic<bool> is_armed_;
+  /// Keeps a nest from replacing the batches while the debt delays their next compilation.
+  std::atomic<bool> is_profitable_ = false;
   std::atomic<int64_t> sample_count_ = 0;
   std::atomic<int64_t> arming_sample_count_ = 1;
   std::atomic<int64_t> backoff_sample_count_ = 0;
@@ -85,6 +87,7 @@ class LoopSite {
 
   mutable std::mutex mutex_;  ///< Serializes compilation, and protects the following.
   int64_t compilation_count_ = 0;
+  bool is_short_ = false;  ///< At the last batch that failed.
   std::string obstacle_;
 };
 

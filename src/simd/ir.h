@@ -100,6 +100,7 @@ enum class Opcode : uint8_t {
   kCheck,            ///< Fails the batch unless the mask a is true
   kLoad,             ///< The word at a + 8 * b + immediate; b may be kNoValue
   kLoadConsecutive,  ///< The word at a + 8 * iteration + immediate, for a uniform a
+  kLoadDescending,   ///< The word at a - 8 * iteration + immediate, for a uniform a
   kLoadPrivate,      ///< Word a of the lane's private memory. A uniform a must always be in range.
   kStorePrivate,     ///< Stores b there. Not an effect: private memory lasts for one iteration.
   kCall,             ///< The Callback at the address `immediate`, applied to a, b and c
@@ -107,6 +108,7 @@ enum class Opcode : uint8_t {
   // Effects. Each processes its lanes in the order of their iterations.
   kStore,             ///< Stores c at a + 8 * b + immediate; b may be kNoValue
   kStoreConsecutive,  ///< Stores b at a + 8 * iteration + immediate, for a uniform a
+  kStoreDescending,   ///< Stores b at a - 8 * iteration + immediate, for a uniform a
   /// arguments[immediate] = reducer(arguments[immediate], a). The reducer is kAdd, kFloatAdd,
   /// kFloatSubtract, kFloatMultiply, kFloatMinimum, kFloatMaximum, or kCopy, which keeps a.
   kReduce,
@@ -170,6 +172,13 @@ constexpr bool has_float_result(Opcode opcode) {
 constexpr bool is_effect(Opcode opcode) {
   return opcode >= Opcode::kStore && opcode <= Opcode::kReduce;
 }
+constexpr bool is_descending(Opcode opcode) {
+  return opcode == Opcode::kLoadDescending || opcode == Opcode::kStoreDescending;
+}
+constexpr bool is_consecutive(Opcode opcode) {
+  return opcode == Opcode::kLoadConsecutive || opcode == Opcode::kStoreConsecutive ||
+         is_descending(opcode);
+}
 constexpr bool is_private_access(Opcode opcode) {
   return opcode == Opcode::kLoadPrivate || opcode == Opcode::kStorePrivate;
 }
@@ -182,7 +191,7 @@ constexpr bool has_result(Opcode opcode) {
 uint64_t evaluate_arithmetic(Opcode opcode, uint64_t a, uint64_t b, uint64_t c, int64_t immediate);
 
 /// For each instruction, whether it is varying: an effect after kBody, kIteration,
-/// kLoadConsecutive, a private access, or one with a varying operand. A varying `mask` does not
+/// a consecutive or private access, or one with a varying operand. A varying `mask` does not
 /// count: a uniform load or check runs if the mask is true in any lane.
 std::vector<bool> find_varying_values(const Program& program);
 

@@ -1,6 +1,7 @@
 #include "simd/kernel.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/check.h"
 #include "simd/code_generator.h"
@@ -26,7 +27,20 @@ int choose_lane_count(const Program& program) {
   return is_divergent ? kDivergentLaneCount : kDefaultLaneCount;
 }
 
+[[gnu::noinline]] Frame* create_thread_frame() {
+  thread_local const auto frame = std::make_unique_for_overwrite<Frame>();
+  return frame.get();
+}
+
 }  // namespace
+
+struct Kernel::NextTier {
+  Program program;
+  math::InstructionSet instruction_set;
+  std::atomic<int64_t> run_count = 0;
+  std::unique_ptr<Kernel> kernel;
+  std::atomic<bool> has_kernel = false;
+};
 
 std::unique_ptr<Kernel> Kernel::create(const Program& program, Executor executor,
                                        math::InstructionSet instruction_set, int max_lane_count) {
@@ -34,7 +48,7 @@ std::unique_ptr<Kernel> Kernel::create(const Program& program, Executor executor
     fail_check(("the validity of a loop (" + violation + ")").c_str(), __FILE__, __LINE__);
   }
   auto plan = std::make_unique<Plan>(
-      executor == Executor::kInterpreter
+      executor != Executor::kFusedCode
           ? lower_program(program)
           : lower_program(sink_comparisons(form_while_loops(propagate_conditions(program)))));
   plan->lane_count =
@@ -49,7 +63,23 @@ std::unique_ptr<Kernel> Kernel::create(const Program& program, Executor executor
   if (executor == Executor::kFusedCode && instruction_set != math::InstructionSet::kBaseline) {
     code = generate_code(*plan);
   }
-  return std::make_unique<Kernel>(std::move(plan), std::move(code));
+  auto kernel = std::make_unique<Kernel>(std::move(plan), std::move(code));
+  if (executor == Executor::kTiered)
+    kernel->next_tier_.reset(new NextTier{program, instruction_set});
+  return kernel;
+}
+
+const Kernel* Kernel::find_next_tier() const {
+  // Compiling an instruction takes about as long as interpreting it this often.
+  constexpr int64_t kHotRunCount = 64;
+  NextTier& next = *next_tier_;
+  if (!next.has_kernel) {
+    if (++next.run_count != kHotRunCount) return nullptr;
+    next.kernel =
+        create(next.program, Executor::kFusedCode, next.instruction_set, get_lane_count());
+    next.has_kernel = true;
+  }
+  return next.kernel.get();
 }
 
 Kernel::Kernel(std::unique_ptr<Plan> plan, std::unique_ptr<MachineCode> code)
@@ -58,7 +88,10 @@ Kernel::Kernel(std::unique_ptr<Plan> plan, std::unique_ptr<MachineCode> code)
 Kernel::~Kernel() = default;
 
 Outcome Kernel::run(Invocation& invocation) const {
-  thread_local const auto frame = std::make_unique_for_overwrite<Frame>();
+  if (const Kernel* next = next_tier_ ? find_next_tier() : nullptr) return next->run(invocation);
+  thread_local constinit Frame* frame = nullptr;
+  if (frame == nullptr) [[unlikely]]
+    frame = create_thread_frame();
   frame->invocation = &invocation;
   frame->lane_count = 1;
   invocation.failed_iteration = invocation.begin;
@@ -68,7 +101,8 @@ Outcome Kernel::run(Invocation& invocation) const {
 int Kernel::get_lane_count() const { return plan_->lane_count; }
 
 size_t Kernel::get_size() const {
-  return sizeof(Plan) + plan_->steps.capacity() * sizeof(Step) +
+  const size_t plan_count = next_tier_ ? 2 : 1;
+  return sizeof(Plan) + plan_count * plan_->steps.capacity() * sizeof(Step) +
          plan_->locations.capacity() * sizeof(Location) + (code_ ? code_->get_size() : 0);
 }
 

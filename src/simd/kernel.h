@@ -11,6 +11,7 @@ namespace alate::simd {
 enum class Executor : uint8_t {
   kInterpreter,  ///< Runs one precompiled primitive at a time over the batch.
   kFusedCode,    ///< Machine code. Without AVX2 or executable memory, it is kInterpreter.
+  kTiered,       ///< kInterpreter, until it has run often enough to repay kFusedCode.
 };
 
 /// The number of lanes in a register.
@@ -42,6 +43,12 @@ class Kernel {
   size_t get_size() const;
 
  private:
+  struct NextTier;
+
+  /// Counts a run. Returns nullptr until the next tier exists.
+  const Kernel* find_next_tier() const;
+
+  std::unique_ptr<NextTier> next_tier_;  // Only for Executor::kTiered.
   std::unique_ptr<Plan> plan_;
   std::unique_ptr<MachineCode> code_;  // Null for the interpreter. Points into `plan_`.
 };

@@ -38,10 +38,6 @@ constexpr auto kLanePatterns = [] {
 constexpr x86::Gpq kPatternRegister = x86::rdx;
 constexpr x86::Gpq kEndOffsetRegister = x86::rcx;
 
-bool is_consecutive(Opcode opcode) {
-  return opcode == kLoadConsecutive || opcode == kStoreConsecutive;
-}
-
 bool needs_lane_pattern(const Step* step) {
   return step->opcode == kIteration || step->opcode == kReduce || is_consecutive(step->opcode);
 }
@@ -68,7 +64,8 @@ const Pointer* find_pointer(const std::vector<Pointer>& pointers, const Step& st
   const auto found = std::ranges::find_if(pointers, [&](const Pointer& pointer) {
     const Step& other = *pointer.step;
     return other.operands[0] == step.operands[0] && other.immediate == step.immediate &&
-           is_private_access(other.opcode) == is_private_access(step.opcode);
+           is_private_access(other.opcode) == is_private_access(step.opcode) &&
+           is_descending(other.opcode) == is_descending(step.opcode);
   });
   return found == pointers.end() ? nullptr : &*found;
 }
@@ -210,14 +207,21 @@ class LaneLoop {
       case kLoad:
         return emit_gather(step, result, operands, mask);
       case kLoadConsecutive:
-        vectors_.load_lanes(result, address_lanes(step), exclude_padding(mask));
+      case kLoadDescending:
+        vectors_.load_lanes(result, address_lanes(step), get_memory_mask(step, mask));
+        if (is_descending(step.opcode)) vectors_.reverse_lanes(result, result);
         if (!is_tail_) return;
         vectors_.load_lanes(vectors_.get_scratch(),
                             x86::ptr(kPatternRegister, offsetof(LanePattern, permutation)));
         code_.vpermd(result, vectors_.get_scratch(), result);
         return;
       case kStoreConsecutive:
-        return vectors_.store_lanes(address_lanes(step), b, exclude_padding(mask));
+        return vectors_.store_lanes(address_lanes(step), b, get_memory_mask(step, mask));
+      case kStoreDescending: {
+        const x86::Vec reversed = registers_.allocate_temporary();
+        vectors_.reverse_lanes(reversed, b);
+        return vectors_.store_lanes(address_lanes(step), reversed, get_memory_mask(step, mask));
+      }
       case kLoadPrivate:
         return vectors_.load_lanes(result, address_lanes(step), mask);
       case kStorePrivate:
@@ -245,13 +249,26 @@ class LaneLoop {
     return lanes;
   }
 
-  /// The address of the first lane of the batch, for a consecutive or private access.
+  /// The lanes of a consecutive access, in the order of memory.
+  Mask get_memory_mask(const Step& step, const Mask& mask) {
+    Mask lanes = exclude_padding(mask);
+    if (!lanes || !is_descending(step.opcode)) return lanes;
+    vectors_.reverse_lanes(vectors_.get_scratch(), *lanes);
+    return vectors_.get_scratch();
+  }
+
+  /// The address of the first register of the batch, for a consecutive or private access.
   void compute_pointer(const Step& step, const x86::Gpq& pointer) {
     const auto immediate = static_cast<int32_t>(step.immediate);
     const asmjit::Operand home = code_.get_home(step.operands[0]);
     if (is_private_access(step.opcode)) {
       code_.emit(x86::Inst::kIdImul, pointer, home, 8 * immediate);
       code_.add(pointer, address_invocation(offsetof(Invocation, private_memory)));
+    } else if (is_descending(step.opcode)) {
+      code_.imul(pointer, kBeginRegister, -8);
+      code_.emit(x86::Inst::kIdAdd, pointer, home);
+      code_.add(pointer, immediate);
+      code_.sub(pointer, vectors_.get_register_size() - 8);
     } else {
       code_.emit(x86::Inst::kIdMov, pointer, home);
       code_.lea(pointer, x86::ptr(pointer, kBeginRegister, 3, immediate));
@@ -261,6 +278,11 @@ class LaneLoop {
   x86::Mem address_lanes(const Step& step) {
     const Pointer* pointer = find_pointer(pointers_, step);
     if (pointer == nullptr) compute_pointer(step, rax);
+    if (is_descending(step.opcode)) {
+      if (pointer != nullptr) code_.mov(rax, pointer->gpr);
+      code_.sub(rax, kLaneOffsetRegister);
+      return x86::ptr(rax);
+    }
     return x86::ptr(pointer == nullptr ? rax : pointer->gpr, kLaneOffsetRegister);
   }
 

@@ -52,11 +52,13 @@ uint64_t& get_word(uint64_t address, uint64_t index, int64_t offset) {
     case kArgument: return invocation.arguments[immediate];
     case kLoad: return get_word(a, b, immediate);
     case kLoadConsecutive: return get_word(a, invocation.begin + lane, immediate);
+    case kLoadDescending: return get_word(a, -invocation.begin - lane, immediate);
     case kLoadPrivate: return invocation.private_memory[a * immediate + lane];
     case kStorePrivate: return invocation.private_memory[a * immediate + lane] = b;
     case kCall: return reinterpret_cast<Callback>(immediate)(invocation.context, a, b, c);
     case kStore: return get_word(a, b, immediate) = c;
     case kStoreConsecutive: return get_word(a, invocation.begin + lane, immediate) = b;
+    case kStoreDescending: return get_word(a, -invocation.begin - lane, immediate) = b;
     default: return invocation.begin + lane;
       // clang-format on
   }

@@ -25,7 +25,9 @@ bool has_vector_instructions(const Step& step) {
       return false;
     case kLoad:
     case kLoadConsecutive:
+    case kLoadDescending:
     case kStoreConsecutive:
+    case kStoreDescending:
       return fits_int32(step.immediate);
     case kLoadPrivate:
     case kStorePrivate:
@@ -99,6 +101,17 @@ void VectorEmitter::gather_lanes(const x86::Vec& result, const x86::Vec& address
     if (index == 0) continue;
     has_avx512_ ? code_.vinsertf64x2(result, result, pair, index)
                 : code_.vinsertf128(result, result, pair, index);
+  }
+}
+
+void VectorEmitter::reverse_lanes(const x86::Vec& result, const x86::Vec& value) {
+  constexpr int kReversedQuarters = 0x1B;
+  constexpr int kReversedPairs = 0x55;
+  if (has_avx512_) {
+    code_.vshuff64x2(result, value, value, kReversedQuarters);
+    code_.vpermilpd(result, result, kReversedPairs);
+  } else {
+    code_.vpermpd(result, value, kReversedQuarters);
   }
 }
 

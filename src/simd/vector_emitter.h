@@ -38,6 +38,8 @@ class VectorEmitter {
   void store_lanes(const x86::Mem& destination, const x86::Vec& value, const Mask& mask = {});
   /// Uses scalar loads, which are as fast as a gather instruction. `result` may be `addresses`.
   void gather_lanes(const x86::Vec& result, const x86::Vec& addresses, int32_t offset);
+  /// `result` may be `value`.
+  void reverse_lanes(const x86::Vec& result, const x86::Vec& value);
   /// Sets a bit of eax for each true lane of `mask`.
   void extract_mask_bits(const x86::Vec& mask);
 

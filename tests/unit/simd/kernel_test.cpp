@@ -130,6 +130,50 @@ TEST(KernelTest, AccessesNoMemoryAfterLastIteration) {
   munmap(pages, 2 * page_size);
 }
 
+TEST(KernelTest, AccessesOnlyTheActiveLanesInDescendingOrder) {
+  constexpr int kSize = 300;
+  Program program;
+  const ValueId last_word = program.append(kArgument);
+  const ValueId masks = program.append({.opcode = kArgument, .immediate = 1});
+  program.append(kBody);
+  const ValueId mask = program.append(kLoadConsecutive, masks);
+  const ValueId lower =
+      program.append({kLoadDescending, {last_word, kNoValue, kNoValue}, mask, -8});
+  const ValueId sum = program.append(kAdd, lower, program.append(kLoadDescending, last_word));
+  program.append({kStoreDescending, {last_word, sum, kNoValue}, mask});
+  std::vector<uint64_t> mask_words(kSize), initial_words(kSize);
+  for (uint64_t index = 0; index < kSize; ++index) {
+    mask_words[index] = index % 3 == 1 ? 0 : kTrueMask;
+    initial_words[index] = index * index;
+  }
+  for (const auto& kernel : create_kernels(program)) {
+    std::vector<uint64_t> expected = initial_words;
+    for (int end = 2; end < kSize - 1; ++end) {
+      std::vector<uint64_t> words = initial_words;
+      uint64_t arguments[] = {reinterpret_cast<uint64_t>(&words.back()),
+                              reinterpret_cast<uint64_t>(mask_words.data())};
+      Invocation invocation = {.arguments = arguments, .begin = 2, .end = end};
+      ASSERT_EQ(kernel->run(invocation), Outcome::kFinished);
+      ASSERT_EQ(words, expected);
+      expected[kSize - 1 - end] += expected[kSize - 2 - end] & mask_words[end];
+    }
+  }
+}
+
+TEST(KernelTest, TieredKernelTakesEffectOnceInEachRun) {
+  Program program;
+  const ValueId step = program.append({.opcode = kConstant, .immediate = 3});
+  program.append({kReduce, {step, kNoValue, kNoValue}, kNoValue, 0, kAdd});
+  program.append(kBody);
+  const auto kernel = Kernel::create(program, Executor::kTiered, math::detect_instruction_set());
+  uint64_t total = 0;
+  for (int run = 0; run < 1000; ++run) {
+    Invocation invocation = {.arguments = &total};
+    ASSERT_EQ(kernel->run(invocation), Outcome::kFinished);
+  }
+  EXPECT_EQ(total, 3000);
+}
+
 /// Appends a loop of `pass_count` passes that costs 10 units of fuel per repetition, and calls
 /// `append_body` with the number of the pass.
 void append_counted_loop(Program& program, int64_t pass_count, auto append_body) {

@@ -95,6 +95,8 @@ class ReferenceEvaluator {
       case kStorePrivate: private_memory_[a] = b; break;
       case kCall: result = reinterpret_cast<Callback>(immediate)(invocation_.context, a, b, c); break;
       case kStore: get_word(b) = c; break;
+      case kLoadDescending: result = get_word(-invocation_.begin); break;
+      case kStoreDescending: get_word(-invocation_.begin) = b; break;
       case kStoreConsecutive: get_word(invocation_.begin) = b; break;
       // clang-format on
       case kReduce:

@@ -1,0 +1,33 @@
+#include "loops/scalar_trial.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace alate::loops {
+namespace {
+
+/// Acts as native code whose 100 timed iterations take at least 1 ms, with one poll among them.
+double run_trial(double batch_nanoseconds) {
+  LoopCountdown countdown;
+  start_trial(countdown, &countdown, 100, batch_nanoseconds);
+  countdown.iteration_count = 0;
+  EXPECT_FALSE(advance_trial(countdown));
+  EXPECT_EQ(countdown.iteration_count, 100);
+  countdown.iteration_count = 40;
+  EXPECT_FALSE(advance_trial(countdown));
+  EXPECT_EQ(countdown.site, &countdown);
+  std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  countdown.iteration_count = 0;
+  const double speedup = advance_trial(countdown).value();
+  EXPECT_EQ(countdown.site, nullptr);
+  return speedup;
+}
+
+TEST(ScalarTrialTest, ReportsTheSpeedupOfTheBatch) {
+  EXPECT_GT(run_trial(1e4), 99);
+  EXPECT_LT(run_trial(1e15), 1);
+}
+
+}  // namespace
+}  // namespace alate::loops
