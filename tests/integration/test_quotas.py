@@ -67,7 +67,7 @@ RUNAWAYS = {
                                                    (dataset-drop! index)
                                                    value))"""),
     "write-once names": """(do ((index 0 (+ index 1))) (#f)
-                             (let ((name (cons index (make-string 5000 #\\a))))
+                             (let ((name (cons index (make-string 50000 #\\a))))
                                (dataset-put! name index)
                                (dataset-drop! name)))""",
     "daemons": """(let loop ()
