@@ -22,7 +22,12 @@ constexpr size_t kMaxPassedDescriptors = 4;
 constexpr int kRetransmissionTimeoutMs = 2500;
 /// Data beyond this stays in user space, where the normal lane can overtake the bulk lane.
 constexpr int kMaxUnsentBytes = 128 << 10;
+/// With the default of 64 KiB, a job's first burst waits for delayed acknowledgements.
+constexpr int kInitialReceiveWindowBytes = 1 << 20;
 constexpr int kKeepAliveIdleSeconds = 60;
+/// Every user may select this algorithm. It does not pace, whereas BBR sends a burst at the rate of
+/// the connection's earlier, sparse traffic. See journal/job-latency.md.
+constexpr std::string_view kCongestionControl = "reno";
 
 void set_option(int socket, int level, int name, int value) {
   ::setsockopt(socket, level, name, &value, sizeof(value));
@@ -121,6 +126,7 @@ FileDescriptor listen_tcp(const std::string& address) {
   const SocketAddress socket_address = look_up_address(parse_host_port(address));
   FileDescriptor socket = create_socket(socket_address.storage.ss_family);
   set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  configure_tcp(socket.get());
   bind_and_listen(socket.get(), socket_address, address);
   return socket;
 }
@@ -138,6 +144,11 @@ FileDescriptor connect_tcp(const SocketAddress& address) {
 
 void configure_tcp(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+               kCongestionControl.size());
+  // This grows the receive buffer. SO_RCVBUF would be capped at rmem_max, and end autotuning.
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, kInitialReceiveWindowBytes);
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kRetransmissionTimeoutMs);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
