@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -70,6 +71,7 @@ class TransferReceiver {
     size_t received_chunk_count = 0;
     size_t requested_chunk_count = 0;
     Instant start_time;
+    std::optional<Instant> source_deadline;
     bool awaits_dependencies = false;
     bool is_completing = false;
   };

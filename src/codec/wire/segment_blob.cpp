@@ -10,6 +10,8 @@ namespace {
 // A compact segment travels on the normal lane with no round trip, and is stored twice.
 constexpr size_t kMaxCompactSegmentSize = size_t{512} << 10;
 constexpr size_t kMaxCompactEncodingSize = size_t{192} << 10;
+/// A capture is short-lived, and a job waits for it at every hop.
+constexpr size_t kCaptureSizeFactor = 3;
 
 }  // namespace
 
@@ -30,11 +32,12 @@ size_t SegmentLayout::add_object(size_t index, Value first_word) {
 }
 
 void encode_segment_blob(const SegmentInstance& segment) {
-  if (segment.is_in_traversal_order && segment.get_size() <= kMaxCompactSegmentSize) {
+  const size_t factor = segment.get_kind() == SegmentKind::kTaskCapture ? kCaptureSizeFactor : 1;
+  if (segment.is_in_traversal_order && segment.get_size() <= factor * kMaxCompactSegmentSize) {
     NodeBlob::Content content;
     ByteWriter(content.manifest.head).write_fixed(BlobFormat::kCompactSegment);
     GraphWriter(content.manifest.head, content.dependencies).write_segment(segment.get_words());
-    if (content.manifest.head.size() <= kMaxCompactEncodingSize) {
+    if (content.manifest.head.size() <= factor * kMaxCompactEncodingSize) {
       content.compute_hashes();
       segment.attach_blob(std::make_unique<SegmentBlob>(
           segment, std::move(content), SegmentLayout::compute(segment.get_words())));
