@@ -88,7 +88,7 @@ void TaskExecutor::make_direct(const AttemptId& id) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end() || std::exchange(entry->second.is_direct, true)) return;
   watch_caller(id.task.node);
-  relay_.detach_attempt(id);
+  relay_.detach_attempts(id.task.node, {&id, 1});
 }
 
 void TaskExecutor::watch_caller(NodeId caller) {
@@ -143,7 +143,8 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
                                                          dispatcher_.has_dependents(id));
   if (awaits_decision) make_direct(id);
   if (!attempt.is_direct && result.dependencies.is_empty() &&
-      (is_summand || result.bytes.size() <= kMaxRelayedResultSize)) {
+      (is_summand || id.task.node == services_.endpoint.get_node_id() ||
+       result.bytes.size() <= kMaxRelayedResultSize)) {
     relay_.report_attempt({.ids = {id}, .kind = kind, .value = std::move(result.bytes)});
   } else {
     unsent_results_[id.task.node].push_back(
@@ -267,9 +268,11 @@ void TaskExecutor::handle_flush() {
     ByteWriter writer(frame);
     writer.write_fixed(DispatcherFrame::kResults);
     std::vector<Result>& results = unsent_results_[caller];
+    std::vector<AttemptId> detached_ids;
     for (Result& result : results) {
-      if (std::exchange(result.needs_adoption, false)) relay_.detach_attempt(result.id);
+      if (std::exchange(result.needs_adoption, false)) detached_ids.push_back(result.id);
     }
+    relay_.detach_attempts(caller, detached_ids);
     const bool is_interactive = std::ranges::any_of(results, &Result::is_interactive);
     std::vector<Result> retained;
     const size_t sent_count = std::erase_if(results, [&](const Result& result) {

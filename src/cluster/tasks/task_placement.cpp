@@ -108,23 +108,24 @@ TaskPlacement::Decision TaskPlacement::select_executor(const AttemptRequest& req
   for (size_t offset = 0; offset < candidates.size() && sample_size > 0; ++offset) {
     const NodeId node = candidates[(start_index + offset) % candidates.size()];
     const bool has_room = pacer_.has_room({level, node});
-    const std::pair rank(compute_penalty(node, request.avoided_node, is_holder),
-                         has_room ? estimate_cost(node, transfer_cost) : kFullWindowCost);
+    const std::pair rank(
+        compute_penalty(node, request.avoided_node, is_holder),
+        has_room ? estimate_cost(node, level.account, transfer_cost) : kFullWindowCost);
     if (rank.first == 0 && has_room) --sample_size;
     if (rank < best_rank) std::tie(best_rank, best_node) = std::pair(rank, node);
   }
   if (best_node == kNoNode || (request.hedge_reason != HedgeReason::kNone && best_rank.first > 0))
     return {Outcome::kNoCandidate};
   if (request.hedge_reason == HedgeReason::kStraggler &&
-      !has_less_work(best_node, request.avoided_node))
+      !has_less_work(best_node, request.avoided_node, level.account))
     return {Outcome::kNoCandidate};
   return {best_rank.second == kFullWindowCost ? Outcome::kNoRoom : Outcome::kExecutor, best_node};
 }
 
 // This node no longer counts an attempt that has become direct, so `other` has at least one.
-bool TaskPlacement::has_less_work(NodeId node, NodeId other) {
-  return other != kNoNode && 2 * get_executor(node).attempt_count <
-                                 std::max<size_t>(get_executor(other).attempt_count, 1);
+bool TaskPlacement::has_less_work(NodeId node, NodeId other, uint64_t account) const {
+  return other != kNoNode && 2 * get_attempt_count(node, account) <
+                                 std::max<size_t>(get_attempt_count(other, account), 1);
 }
 
 int TaskPlacement::compute_penalty(NodeId node, NodeId avoided_node, bool is_holder) const {
@@ -150,7 +151,7 @@ double TaskPlacement::estimate_transfer_cost(const AttemptRequest& request,
 
 // CPU is shared per user, so the length of another user's queue does not matter. Only whether the
 // node has other work at all does.
-double TaskPlacement::estimate_cost(NodeId node, double transfer_cost) {
+double TaskPlacement::estimate_cost(NodeId node, uint64_t account, double transfer_cost) {
   if (!is_enabled(Safeguard::kLoadBalancing)) return 0;
   const Executor& executor = get_executor(node);
   const Endpoint& endpoint = services_.endpoint;
@@ -159,31 +160,32 @@ double TaskPlacement::estimate_cost(NodeId node, double transfer_cost) {
   if (node == endpoint.get_node_id()) transfer_cost = 0;
   const bool is_avoided = peers_.is_degraded(node) && services_.servers.list_executors().size() >=
                                                           kMinExecutorCountForAvoidance;
-  return (executor.attempt_count + kMachineWeight * *executor.machine_attempt_count) /
+  return (get_attempt_count(node, account) +
+          kMachineWeight * get_attempt_count(executor.machine_key, account)) /
              executor.thread_count +
          foreign_load + transfer_cost + (is_avoided ? kDegradedNodeCost : 0);
 }
 
 TaskPlacement::Executor& TaskPlacement::get_executor(NodeId node) {
   Executor& executor = executors_[node];
-  if (executor.machine_attempt_count == nullptr) {
+  if (executor.machine_key == 0) {
     const Member* member = services_.membership.find_member(node);
-    executor.machine_attempt_count = &machine_attempt_counts_[member ? member->machine : ""];
+    executor.machine_key = std::hash<std::string>()(member ? member->machine : "");
     executor.thread_count = member ? std::max(member->thread_count, 1U) : 1;
   }
   return executor;
 }
 
-void TaskPlacement::add_attempt(NodeId executor) {
-  Executor& entry = get_executor(executor);
-  ++entry.attempt_count;
-  ++*entry.machine_attempt_count;
+void TaskPlacement::count_attempts(NodeId executor, uint64_t account, int change) {
+  for (const uint64_t key : {executor, get_executor(executor).machine_key}) {
+    const auto entry = attempt_counts_.try_emplace({key, account}).first;
+    if ((entry->second += change) == 0) attempt_counts_.erase(entry);
+  }
 }
 
-void TaskPlacement::remove_attempt(NodeId executor) {
-  Executor& entry = get_executor(executor);
-  --entry.attempt_count;
-  --*entry.machine_attempt_count;
+size_t TaskPlacement::get_attempt_count(uint64_t node_or_machine, uint64_t account) const {
+  const auto entry = attempt_counts_.find({node_or_machine, account});
+  return entry != attempt_counts_.end() ? entry->second : 0;
 }
 
 void TaskPlacement::remove_local_attempt(const TaskLevel& level) {

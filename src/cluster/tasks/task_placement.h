@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered_map.hpp>
-#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,8 +34,8 @@ class TaskPlacement {
   void record_blockage(UnplacedAttempt& attempt, const TaskLevel& level);
   bool is_still_blocked(const UnplacedAttempt& attempt, const TaskLevel& level) const;
 
-  void add_attempt(NodeId executor);
-  void remove_attempt(NodeId executor);
+  /// Adds `change` to the number of attempts that this node has placed on `executor`.
+  void count_attempts(NodeId executor, uint64_t account, int change);
   /// For the attempts that this node executes, whoever placed them.
   void add_local_attempt(const TaskLevel& level) { ++local_attempt_counts_[level]; }
   void remove_local_attempt(const TaskLevel& level);
@@ -44,8 +43,7 @@ class TaskPlacement {
 
  private:
   struct Executor {
-    size_t attempt_count = 0;
-    size_t* machine_attempt_count = nullptr;
+    uint64_t machine_key = 0;
     uint32_t thread_count = 1;
     uint8_t load = 0;
     Instant load_time;
@@ -57,16 +55,18 @@ class TaskPlacement {
   Decision select_executor(const AttemptRequest& request, const TaskLevel& level);
   /// A node is used only if no candidate has a lower penalty.
   int compute_penalty(NodeId node, NodeId avoided_node, bool is_holder = false) const;
-  bool has_less_work(NodeId node, NodeId other);
+  bool has_less_work(NodeId node, NodeId other, uint64_t account) const;
   double estimate_transfer_cost(const AttemptRequest& request, const TaskLevel& level) const;
-  double estimate_cost(NodeId node, double transfer_cost);
+  double estimate_cost(NodeId node, uint64_t account, double transfer_cost);
+  size_t get_attempt_count(uint64_t node_or_machine, uint64_t account) const;
   Executor& get_executor(NodeId node);
 
   ClusterServices services_;
   PeerMonitor& peers_;
   const TaskPacer& pacer_;
   boost::unordered_map<NodeId, Executor> executors_;
-  std::map<std::string, size_t> machine_attempt_counts_;
+  /// By a node or Executor::machine_key, and an account. Never zero.
+  boost::unordered_flat_map<std::pair<uint64_t, uint64_t>, size_t> attempt_counts_;
   boost::unordered_flat_map<TaskLevel, size_t> local_attempt_counts_;
   std::vector<NodeId> executor_ids_;
   size_t rotation_ = 0;

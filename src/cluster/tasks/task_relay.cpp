@@ -260,9 +260,10 @@ void TaskRelay::forward_placed_attempts() {
 }
 
 void TaskRelay::set_route_executor(Route& route, NodeId executor) {
-  if (route.executor != kNoNode) placement_.remove_attempt(route.executor);
+  const uint64_t account = route.flow->level.account;
+  if (route.executor != kNoNode) placement_.count_attempts(route.executor, account, -1);
   route.executor = executor;
-  if (executor != kNoNode) placement_.add_attempt(executor);
+  if (executor != kNoNode) placement_.count_attempts(executor, account, 1);
 }
 
 void TaskRelay::set_next_hop(Route& route, NodeId next_hop) {

@@ -43,7 +43,8 @@ class TaskRelay final : public Service {
   class Executor {
    public:
     virtual ~Executor() = default;
-    /// A call of `report_attempt` or `detach_attempt` must follow, unless the attempt is cancelled.
+    /// A call of `report_attempt` or `detach_attempts` must follow, unless the attempt is
+    /// cancelled.
     virtual void start_attempt(AttemptRequest request) = 0;
     /// These do nothing if the attempt is direct or has ended.
     virtual void cancel_relayed_attempt(const AttemptId& id) = 0;
@@ -69,8 +70,8 @@ class TaskRelay final : public Service {
 
   void report_start(const AttemptId& id);
   void report_attempt(AttemptReport report) { accept_report(get_self(), std::move(report)); }
-  /// Asks the caller to adopt the attempt, ahead of any later frame to the caller.
-  void detach_attempt(const AttemptId& id);
+  /// Asks `caller` to adopt its attempts `ids`, ahead of any later frame to it.
+  void detach_attempts(NodeId caller, std::span<const AttemptId> ids);
   void request_urgency(NodeId node) { sender_.request_urgency(node); }
 
   TaskPacer& get_pacer() { return pacer_; }

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kResultDelay = 5ms;
 constexpr Duration kSummandDelay = 50ms;
 constexpr size_t kMaxDelayedResultSize = 32 << 10;
-constexpr size_t kMaxUnmergedSize = 1 << 20;
+constexpr size_t kMaxUnmergedSize = 256 << 10;
 
 }  // namespace
 
@@ -117,17 +117,20 @@ void TaskRelay::send_reports(TaskFlow& flow) {
   if (flow.is_interactive) request_urgency(flow.upstream);
 }
 
-void TaskRelay::detach_attempt(const AttemptId& id) {
-  const NodeId caller = id.task.node;
-  sender_.add_id(caller, RelayFrame::kAdopt, id);
+void TaskRelay::detach_attempts(NodeId caller, std::span<const AttemptId> ids) {
+  for (const AttemptId& id : ids) {
+    sender_.add_id(caller, RelayFrame::kAdopt, id);
+    const auto entry = routes_.find(id);
+    if (entry == routes_.end() || caller == get_self()) continue;
+    send_start_report(id, entry->second);
+    // Without a relay between them, the caller notices by itself if the frame is lost.
+    if (entry->second.flow->upstream == caller || !is_enabled(Safeguard::kAdoptionWait)) {
+      report_attempt({{id}, ResultKind::kAdopted});
+    } else {
+      detached_ids_[caller].push_back(id);
+    }
+  }
   sender_.send_ids(caller, RelayFrame::kAdopt);
-  const auto entry = routes_.find(id);
-  if (entry == routes_.end() || caller == get_self()) return;
-  send_start_report(id, entry->second);
-  // Without a relay between them, the caller notices by itself if the frame is lost.
-  if (entry->second.flow->upstream == caller || !is_enabled(Safeguard::kAdoptionWait))
-    return report_attempt({{id}, ResultKind::kAdopted});
-  detached_ids_[caller].push_back(id);
 }
 
 void TaskRelay::confirm_adoptions() {
