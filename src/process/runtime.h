@@ -64,6 +64,8 @@ struct Runtime {
 
   WorkerThreads workers;
   BackgroundPool background;
+  /// For short work that a job waits for.
+  BackgroundPool urgent_background{/*is_boosted=*/true};
   std::atomic<bool> are_long_calls_cancelled = false;
   std::unique_ptr<Watchdog> watchdog;
 

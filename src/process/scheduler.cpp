@@ -73,6 +73,7 @@ void Scheduler::stop_workers() {
   if (runtime_->watchdog) runtime_->watchdog->join_thread();
   runtime_->workers.join_threads();
   runtime_->background.stop_threads();
+  runtime_->urgent_background.stop_threads();
 }
 
 OwnerPtr Scheduler::intern_owner(const OwnerId& id) { return runtime_->owners.intern_owner(id); }

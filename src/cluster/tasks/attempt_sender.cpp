@@ -14,8 +14,12 @@ constexpr size_t kMaxFanOut = 16;
 
 }  // namespace
 
-AttemptSender::AttemptSender(Endpoint& endpoint, Transfer& transfer, Callbacks callbacks)
-    : endpoint_(endpoint), transfer_(transfer), callbacks_(std::move(callbacks)) {
+AttemptSender::AttemptSender(Endpoint& endpoint, Transfer& transfer, bool is_on_client,
+                             Callbacks callbacks)
+    : endpoint_(endpoint),
+      transfer_(transfer),
+      is_on_client_(is_on_client),
+      callbacks_(std::move(callbacks)) {
   transfer.add_ready_listener([this](NodeId node) {
     if (!unsent_requests_.contains(node)) return;
     nodes_to_flush_.insert(node);
@@ -90,8 +94,10 @@ bool AttemptSender::send_requests(NodeId node, std::vector<AttemptRequest>& requ
     if (!is_procedure_ready || !transfer_.prepare_dependencies(node, request.argument.dependencies))
       return false;
     if (frame.empty()) {
-      is_interactive = batch.account->is_interactive();
+      is_interactive = batch.account->get_service()->is_interactive();
       writer.write_fixed(RelayFrame::kRun);
+      // What a client computes on its own machine is no service of the cluster.
+      write_service(writer, is_on_client_ ? Duration() : batch.account->get_service()->get_time());
       write_attempt_batch(writer, transfer_, node, batch);
     }
     codec.write_request(writer, request);

@@ -18,7 +18,7 @@ class AttemptSender {
     std::function<void(const AttemptRequest&)> on_send;
   };
 
-  AttemptSender(Endpoint& endpoint, Transfer& transfer, Callbacks callbacks);
+  AttemptSender(Endpoint& endpoint, Transfer& transfer, bool is_on_client, Callbacks callbacks);
 
   void add_request(NodeId destination, AttemptRequest request);
   /// Sends `id` in a frame of `type`, once the ids in that frame weigh kStartReportWeight.
@@ -44,6 +44,7 @@ class AttemptSender {
 
   Endpoint& endpoint_;
   Transfer& transfer_;
+  const bool is_on_client_;
   Callbacks callbacks_;
   std::map<NodeId, std::vector<AttemptRequest>> unsent_requests_;
   std::set<NodeId> nodes_to_flush_;

@@ -48,6 +48,14 @@ const Bytes& read_difference(ByteReader& reader, Bytes& previous) {
 
 }  // namespace
 
+void write_service(ByteWriter& writer, Duration service) {
+  writer.write_fixed<uint32_t>(std::max<int64_t>(service / std::chrono::milliseconds(1), 0));
+}
+
+Duration read_service(ByteReader& reader) {
+  return std::chrono::milliseconds(reader.read_fixed<uint32_t>());
+}
+
 void write_attempt_batch(ByteWriter& writer, Transfer& transfer, NodeId destination,
                          const AttemptBatch& batch) {
   writer.write_raw(encode_fields(batch.group, batch.first_hop, batch.lineage, batch.is_pinned,

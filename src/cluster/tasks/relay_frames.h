@@ -12,11 +12,11 @@ class Transfer;
 
 /// Frames between TaskRelays. The first two go towards the executor, and the others back.
 enum class RelayFrame : uint8_t {
-  kRun,      ///< An AttemptBatch, and any number of its attempts.
+  kRun,      ///< The account's service, an AttemptBatch, and any number of its attempts.
   kCancel,   ///< Attempts to kill, unless they are direct.
   kStarted,  ///< Attempts that have left the sender's queue; see TaskPacer.
   kAdopt,    ///< From an executor to the caller: attempts that are now direct.
-  kReports,  ///< The sender's load, a caller, and any number of AttemptReports.
+  kReports,  ///< The sender's load, a caller, the flow's service, and AttemptReports.
 };
 
 /// What became of an attempt, or of the attempts of a partial sum.
@@ -34,6 +34,9 @@ struct AttemptReport {
 };
 
 // The readers throw DecodeError. A writer's payloads must have been prepared for `destination`.
+
+void write_service(ByteWriter& writer, Duration service);
+Duration read_service(ByteReader& reader);
 
 void write_attempt_batch(ByteWriter& writer, Transfer& transfer, NodeId destination,
                          const AttemptBatch& batch);

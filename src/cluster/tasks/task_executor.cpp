@@ -136,7 +136,7 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
   if (entry == attempts_.end() || !entry->second.batch) return;
   Attempt& attempt = entry->second;
   const bool is_summand = attempt.batch->is_sum && kind == ResultKind::kReturned;
-  const bool is_interactive = attempt.batch->account->is_interactive();
+  const bool is_interactive = attempt.batch->account->get_service()->is_interactive();
   const bool is_batch_done = --std::exchange(attempt.batch, nullptr)->running_count == 0;
   datasets_.record_task(attempt.dataset_name, services_.endpoint.get_now() - attempt.start_time);
   const bool awaits_decision = !attempt.is_permitted && (has_survivors || attempt.has_dependents ||

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <list>
 #include <memory>
 
@@ -19,6 +20,12 @@ struct UnplacedAttempt {
 /// added, because a partial sum cannot be split between paths on its way back.
 struct TaskFlow {
   bool awaits_summand() const { return route_count > silent_route_count; }
+  /// What the account has received on this node and on those to which it sent the attempts.
+  Duration compute_service() const {
+    Duration total = service->get_local_time();
+    for (const auto& entry : downstream_services) total += entry.second;
+    return total;
+  }
 
   GlobalId group;
   NodeId upstream = kNoNode;   ///< This node, if it is the caller.
@@ -28,7 +35,9 @@ struct TaskFlow {
   Instant start_time;
   ReportBuffer reports;
   bool is_pinned = false;
-  bool is_interactive = false;
+  std::shared_ptr<AttainedService> service;
+  /// The service that each next hop last reported, for itself and the nodes behind it.
+  boost::container::flat_map<NodeId, Duration> downstream_services;
 
   std::list<UnplacedAttempt> unplaced_requests;
   size_t route_count = 0;         ///< Its attempts without a final report, placed or not.

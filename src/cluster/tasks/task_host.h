@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/attained_service.h"
 #include "base/mix_bits.h"
 #include "base/payload.h"
 #include "cluster/tasks/task_frames.h"
@@ -29,8 +30,8 @@ class BatchAccount {
   virtual TaskLevel get_level() const = 0;
   /// The fraction of its share of this node's memory that is in use.
   virtual double get_memory_pressure() const = 0;
-  /// If so, its frames have their own UrgencyLimiter, which batch work cannot exhaust.
-  virtual bool is_interactive() const = 0;
+  /// The frames of interactive accounts have an UrgencyLimiter that batch work cannot exhaust.
+  virtual const std::shared_ptr<AttainedService>& get_service() const = 0;
   /// Ends the charge for the frame, none of whose attempts is still queued.
   virtual void release_queue_memory() = 0;
 };

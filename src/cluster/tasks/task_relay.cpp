@@ -24,7 +24,7 @@ TaskRelay::TaskRelay(const ClusterServices& services, TaskHost& host)
       peers_(services.endpoint, services.membership),
       pacer_(services.endpoint, std::bind_front(&TaskRelay::place_attempts, this)),
       placement_(services, peers_, pacer_),
-      sender_(services.endpoint, services.transfer,
+      sender_(services.endpoint, services.transfer, services.membership.get_self().is_client,
               {[this](const AttemptId& id) { return !routes_.contains(id); },
                std::bind_front(&TaskRelay::adopt_if_pinned, this)}) {
   services.endpoint.register_service(ServiceId::kTaskRelay, *this);
@@ -49,6 +49,7 @@ void TaskRelay::handle_frame(NodeId source, ByteView payload) {
 }
 
 void TaskRelay::handle_run(NodeId source, ByteReader& reader) {
+  const Duration service = read_service(reader);
   const auto batch = read_attempt_batch(reader, services_.transfer, source);
   if (batch->first_hop == kNoNode && is_enabled(Safeguard::kSumsPerPath))
     batch->first_hop = get_self();
@@ -57,6 +58,7 @@ void TaskRelay::handle_run(NodeId source, ByteReader& reader) {
   for (RequestCodec codec(services_.transfer, source); !reader.is_at_end();)
     byte_count += requests.emplace_back(codec.read_request(reader, batch)).argument.bytes.size();
   batch->account = host_.open_account(batch->context, byte_count);
+  batch->account->get_service()->inherit_time(service);
   placement_.record_load(get_self(), host_.get_load());
   for (AttemptRequest& request : requests) accept_attempt(source, std::move(request));
 }
@@ -94,7 +96,7 @@ const TaskFlowPtr& TaskRelay::obtain_flow(NodeId upstream, const AttemptBatch& b
                       ++flow_count_, services_.endpoint.get_now(),
                       ReportBuffer(batch.is_sum && upstream != get_self() &&
                                    is_enabled(Safeguard::kPartialSums)),
-                      batch.is_pinned, batch.account->is_interactive()});
+                      batch.is_pinned, batch.account->get_service()});
 }
 
 void TaskRelay::request_flush(const TaskFlowPtr& flow) {

@@ -125,6 +125,7 @@ class TaskRelay final : public Service {
   void send_start_report(const AttemptId& id, Route& route);
   void handle_start(const AttemptId& id);
   void handle_reports(NodeId source, ByteReader& reader);
+  void record_downstream_service(const AttemptId& id, NodeId next_hop, Duration service);
   /// Ignores the attempts whose next hop is not `source`, which is kNoNode for unsent ones.
   void accept_report(NodeId source, AttemptReport report);
   void queue_report(const TaskFlowPtr& flow, AttemptReport report, bool may_wait);

@@ -45,7 +45,20 @@ void TaskRelay::report_start(const AttemptId& id) {
 void TaskRelay::handle_reports(NodeId source, ByteReader& reader) {
   placement_.record_load(source, reader.read_byte());
   const auto caller = reader.read_fixed<NodeId>();
-  while (!reader.is_at_end()) accept_report(source, read_attempt_report(reader, caller));
+  const Duration service = read_service(reader);
+  for (bool is_first = true; !reader.is_at_end(); is_first = false) {
+    AttemptReport report = read_attempt_report(reader, caller);
+    if (is_first) record_downstream_service(report.ids.front(), source, service);
+    accept_report(source, std::move(report));
+  }
+}
+
+void TaskRelay::record_downstream_service(const AttemptId& id, NodeId next_hop, Duration service) {
+  const auto entry = routes_.find(id);
+  if (entry == routes_.end() || services_.servers.is_on_client()) return;
+  TaskFlow& flow = *entry->second.flow;
+  flow.downstream_services[next_hop] = service;
+  flow.service->inherit_time(flow.compute_service());
 }
 
 void TaskRelay::accept_report(NodeId source, AttemptReport report) {
@@ -112,9 +125,10 @@ void TaskRelay::send_reports(TaskFlow& flow) {
   }
   Bytes frame = encode_fields(RelayFrame::kReports, host_.get_load(), flow.group.node);
   ByteWriter writer(frame);
+  write_service(writer, flow.compute_service());
   for (const AttemptReport& report : reports) write_attempt_report(writer, report);
   services_.endpoint.send_frame(flow.upstream, ServiceId::kTaskRelay, frame);
-  if (flow.is_interactive) request_urgency(flow.upstream);
+  if (flow.service->is_interactive()) request_urgency(flow.upstream);
 }
 
 void TaskRelay::detach_attempts(NodeId caller, std::span<const AttemptId> ids) {

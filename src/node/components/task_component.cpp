@@ -25,10 +25,6 @@ constexpr size_t kAttemptBytes = 3072;
 constexpr size_t kMaxUnchargedResultBytes = 6 << 10;
 /// A smaller result is no part of the result backlog, because the windows of its tasks bound it.
 constexpr size_t kMaxUncountedResultBytes = 1 << 10;
-/// Of the attained service in a task context.
-constexpr Duration kServiceUnit = std::chrono::milliseconds(1);
-/// Beyond this attained service, a few milliseconds of batching no longer matter to an account.
-constexpr Duration kMaxUrgentService = std::chrono::milliseconds(200);
 
 AttemptId get_attempt_id(const OwnerId& owner) { return {owner.task, owner.attempt}; }
 
@@ -48,18 +44,18 @@ class ChargedAccount final : public BatchAccount {
   ChargedAccount(TaskLevel level, std::shared_ptr<Account> account, size_t byte_count)
       : level_(level),
         account_(std::move(account)),
+        service_(account_, &account_->get_service()),
         charge_(std::in_place, *account_, byte_count) {}
 
   TaskLevel get_level() const override { return level_; }
   double get_memory_pressure() const override { return account_->get_memory_pressure(); }
-  bool is_interactive() const override {
-    return account_->get_service().get_time() < kMaxUrgentService;
-  }
+  const std::shared_ptr<AttainedService>& get_service() const override { return service_; }
   void release_queue_memory() override { charge_.reset(); }
 
  private:
   TaskLevel level_;
   std::shared_ptr<Account> account_;
+  std::shared_ptr<AttainedService> service_;
   std::optional<MemoryCharge> charge_;
 };
 
@@ -107,11 +103,10 @@ bool acquire_exclusive_run(Exclusivity reason) {
   return false;
 }
 
-Bytes encode_task_context(const OwnerId& owner, Duration service, bool has_read_trailer) {
+Bytes encode_task_context(const OwnerId& owner, bool has_read_trailer) {
   Bytes context;
   ByteWriter writer(context);
   write_owner_id(writer, owner);
-  writer.write_fixed<uint16_t>(std::clamp<int64_t>(service / kServiceUnit, 0, UINT16_MAX));
   writer.write_fixed(has_read_trailer);
   return context;
 }
@@ -142,12 +137,7 @@ TaskComponent::TaskComponent(Node& node)
 
 void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& caller) {
   const OwnerId& owner = caller->get_id();
-  // What a client computes on its own machine is no service of the cluster.
-  group->context = encode_task_context(owner,
-                                       services_.servers.is_on_client()
-                                           ? Duration::zero()
-                                           : caller->get_account().get_service().get_time(),
-                                       true);
+  group->context = encode_task_context(owner, true);
   if (!owner.job.empty()) group->shared_counts = find_job_progress_(owner.job);
   if (owner.is_task()) group->parent = get_attempt_id(owner);
   if (!caller->may_cause_effects()) {
@@ -174,7 +164,10 @@ std::unique_ptr<BatchAccount> TaskComponent::open_account(ByteView context, size
   ByteReader reader(context);
   const OwnerId caller = read_owner_id(reader);
   std::shared_ptr<Account> account = get_runtime().owners.obtain_account(caller);
-  account->get_service().inherit_time(reader.read_fixed<uint16_t>() * kServiceUnit);
+  if (const AttainedService& service = account->get_service(); service.is_interactive()) {
+    get_runtime().pool.get_batch_limiter().record_interactive_task(&service,
+                                                                   services_.endpoint.get_now());
+  }
   return std::make_unique<ChargedAccount>(get_task_level(caller), std::move(account), byte_count);
 }
 
@@ -183,7 +176,6 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   static const Value kEntryPoint = find_named_procedure("%run-task").value();
   ByteReader reader(request.batch->context);
   OwnerId id = read_owner_id(reader);
-  reader.read_fixed<uint16_t>();  // The service, which open_account uses.
   const bool has_read_trailer = reader.read_byte() != 0;
   id.task = request.id.task;
   id.attempt = request.id.number;
@@ -256,7 +248,7 @@ void TaskComponent::kill_untracked_attempt(const AttemptId& id) {
 
 void TaskComponent::merge_sums(SumParts parts, SumCallback on_done) {
   const void* key = parts.get();
-  get_runtime().background.submit_work(
+  get_runtime().urgent_background.submit_work(
       key, [parts = std::move(parts), on_done = std::move(on_done)]() mutable {
         std::optional<Bytes> sum = merge_sums_and_reads(*parts);
         if (sum) parts->clear();

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <memory>
 
+#include "base/attained_service.h"
 #include "base/time.h"
-#include "process/accounting/attained_service.h"
 #include "process/accounting/memory_share.h"
 
 namespace alate {

@@ -3,14 +3,12 @@
 namespace alate {
 namespace {
 
-/// An account with more service is batch work, whose results must not queue ahead of others'
-/// frames.
-constexpr std::chrono::milliseconds kMaxInteractiveService{50};
 constexpr size_t kMaxInteractiveBacklog = 8 << 20;
+/// The results of batch work must not queue ahead of others' frames.
 constexpr size_t kMaxBatchBacklog = 256 << 10;
 
 size_t get_max_backlog(Account& account) {
-  const bool is_batch = account.get_service().get_time() > kMaxInteractiveService;
+  const bool is_batch = !account.get_service().is_interactive();
   return std::min(account.get_memory_limit() / 8,
                   is_batch ? kMaxBatchBacklog : kMaxInteractiveBacklog);
 }

@@ -79,6 +79,7 @@ bool BackgroundPool::has_work(const void* key) {
 
 void BackgroundPool::run_thread(bool is_permanent) {
   constexpr std::chrono::seconds kIdleTimeout{5};
+  if (is_boosted_) set_thread_boosted(true);
   const auto has_event = [this] { return is_stopping_ || !ready_keys_.empty(); };
   for (std::unique_lock guard(mutex_);;) {
     if (!work_added_.wait_for(guard, kIdleTimeout, has_event)) {

@@ -16,6 +16,8 @@ class BackgroundPool {
  public:
   static constexpr size_t kMaxThreadCount = 8;
 
+  /// See set_thread_boosted.
+  explicit BackgroundPool(bool is_boosted = false) : is_boosted_(is_boosted) {}
   ~BackgroundPool() { stop_threads(); }
 
   /// Functions with the same `key` run one at a time, in order. They may use Values as a built-in
@@ -33,6 +35,7 @@ class BackgroundPool {
   void start_thread(bool is_permanent);
   void run_thread(bool is_permanent);
 
+  const bool is_boosted_;
   std::mutex mutex_;
   std::condition_variable work_added_;
   std::map<const void*, std::deque<std::function<void()>>> queues_;

@@ -45,6 +45,7 @@ class CoreLease {
   /// Returns whether the worker holds a token. Always true if the table has no tokens.
   bool acquire_token(Duration service, Instant now, bool may_take_over = true);
   void release_token();
+  bool has_tokens() const { return !tokens_.empty(); }
   /// Moves the calling thread if it shares its CPU with another holder while some CPU has none.
   void move_to_unshared_cpu(Instant now);
   /// Whether over half of the tokens were held, as of the last move_to_unshared_cpu.

@@ -13,9 +13,9 @@ constexpr RunClass kClassRotation[] = {RunClass::kWoken, RunClass::kPreempted, R
 /// An account with less service, such as a feed, takes no core token from another.
 constexpr Duration kFeedService = 2ms;
 /// An account with less service runs even without a core token.
-constexpr Duration kInteractiveService = 20ms;
+constexpr Duration kMaxServiceWithoutToken = 20ms;
 /// An account with more runs in the OS's idle class.
-constexpr Duration kBatchService = 40ms;
+constexpr Duration kIdleClassService = 40ms;
 /// An account waits for its own stall for this long, so that ordinary collections do not give it
 /// more threads than `--threads`.
 constexpr Duration kOwnStallTimeout = 10ms;
@@ -53,8 +53,18 @@ void ProcessSelector::rebalance_work(const Account* running, Instant now) {
   // Linux wakes threads on a CPU in the idle class even if another is free, which delays them.
   // A starved worker may also hold a lock that the node's other workers need.
   const bool may_be_idle = core_lease_.is_machine_busy() && pool_.get_slots().size() == 1;
-  priority_.set_idle_class(may_be_idle && has_token && service > kBatchService, now);
-  policy_.service_limit = has_token ? Duration::max() : kInteractiveService;
+  priority_.set_idle_class(may_be_idle && has_token && service > kIdleClassService, now);
+  const bool is_admitted = admit_account(rank, now);
+  set_boosted(rank.is_interactive || !has_token || !is_admitted);
+  policy_.service_limit = is_admitted ? Duration::max() : kMaxInteractiveLocalService;
+  if (!has_token) policy_.service_limit = kMaxServiceWithoutToken;
+}
+
+bool ProcessSelector::admit_account(const ServiceRank& rank, Instant now) {
+  if (status_.is_spare) return true;
+  BatchLimiter& limiter = pool_.get_batch_limiter();
+  if (rank.is_interactive) limiter.release_worker(get_slot_index());
+  return rank.is_interactive || limiter.admit_worker(get_slot_index(), rank.account, now);
 }
 
 bool ProcessSelector::is_preemption_due(const Account& running) {
@@ -78,7 +88,14 @@ bool ProcessSelector::is_interrupt_delayed(Account& running) const {
 
 void ProcessSelector::begin_idle_period(Instant now) {
   core_lease_.release_token();
+  if (!status_.is_spare) pool_.get_batch_limiter().release_worker(get_slot_index());
   priority_.set_idle_class(false, now);
+  set_boosted(true);
+}
+
+// Of the nodes that share a machine's cores, only the executor has several workers.
+void ProcessSelector::set_boosted(bool is_boosted) {
+  priority_.set_boosted(is_boosted && core_lease_.has_tokens() && pool_.get_slots().size() > 1);
 }
 
 void ProcessSelector::end_idle_period(Instant now) { slice_end_ = now + kTimeSlice; }

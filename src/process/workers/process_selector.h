@@ -13,6 +13,7 @@ class ProcessSelector {
   ProcessSelector(Runtime& runtime, WorkerSlot& slot, const WorkerStatus& status)
       : pool_(runtime.pool), slot_(slot), status_(status), core_lease_(runtime.core_tokens) {}
 
+  size_t get_slot_index() const { return &slot_ - pool_.get_slots().data(); }
   /// See ThreadPriority for what other threads may call.
   ThreadPriority& get_priority() { return priority_; }
 
@@ -35,6 +36,10 @@ class ProcessSelector {
   /// Whether a process of `running` waits in a long queue to be killed or inspected.
   bool is_interrupt_delayed(Account& running) const;
 
+  /// An executor's worker precedes the machine's other nodes unless it runs batch work. This
+  /// applies until the next rebalance_work.
+  void set_boosted(bool is_boosted);
+
   void begin_idle_period(Instant now);
   void end_idle_period(Instant now);
   /// For an idle worker whose queue is not empty. Returns false if every queued process waits for a
@@ -48,6 +53,8 @@ class ProcessSelector {
   /// wait in order, instead of adding their children to the backlog.
   static constexpr size_t kMaxBacklogForStart = 16;
 
+  /// Whether the BatchLimiter lets this worker run the account with `rank`.
+  bool admit_account(const ServiceRank& rank, Instant now);
   ServiceRank get_first_rank(const Account* running);
 
   WorkerPool& pool_;

@@ -1,6 +1,7 @@
 #include "process/workers/thread_priority.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <future>
@@ -12,6 +13,7 @@ namespace alate {
 namespace {
 
 constexpr std::chrono::milliseconds kRestorationDuration{200};
+constexpr int kNicenessBoost = 10;
 
 bool set_scheduling_class(pid_t thread_id, int policy) {
   const sched_param parameters{};
@@ -33,6 +35,13 @@ bool can_leave_idle_class() {
 }
 
 }  // namespace
+
+void set_thread_boosted(bool is_boosted) {
+  static const int kProcessNiceness = getpriority(PRIO_PROCESS, getpid());
+  [[maybe_unused]] thread_local const bool resets_on_fork =
+      set_scheduling_class(0, sched_getscheduler(0) | SCHED_RESET_ON_FORK);
+  setpriority(PRIO_PROCESS, 0, kProcessNiceness - (is_boosted ? kNicenessBoost : 0));
+}
 
 void ThreadPriority::attach_thread() {
   thread_id_ = gettid();

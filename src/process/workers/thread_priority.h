@@ -4,14 +4,19 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <utility>
 
 #include "base/time.h"
 
 namespace alate {
 
-/// Puts a worker thread in the OS's idle scheduling class while it runs batch work, so that any
-/// other thread of the machine preempts it at once. Does nothing unless the OS process may leave
-/// that class again, which takes CAP_SYS_NICE or an RLIMIT_NICE of 20.
+/// Gives the calling thread a lower niceness than its OS process, or the same again. Threads that
+/// it creates do not inherit that. Does nothing without CAP_SYS_NICE or an RLIMIT_NICE of 30.
+void set_thread_boosted(bool is_boosted);
+
+/// The OS priority of a worker thread. In the idle scheduling class, any other thread of the
+/// machine preempts it at once. That class is used only if the OS process may leave it again, which
+/// takes CAP_SYS_NICE or an RLIMIT_NICE of 20.
 class ThreadPriority {
  public:
   /// The worker calls this before any other method is used.
@@ -21,6 +26,10 @@ class ThreadPriority {
   /// Whether the thread is running or waiting for a core.
   bool is_runnable() const;
 
+  /// Only for the worker itself.
+  void set_boosted(bool is_boosted) {
+    if (std::exchange(is_boosted_, is_boosted) != is_boosted) set_thread_boosted(is_boosted);
+  }
   /// Only for the worker itself.
   void set_idle_class(bool is_idle, Instant now);
   /// For another thread, while the worker is stalled.
@@ -35,6 +44,7 @@ class ThreadPriority {
 
   std::atomic<pid_t> thread_id_ = 0;
   clockid_t cpu_clock_ = 0;
+  bool is_boosted_ = false;
   std::atomic<bool> is_idle_ =
       false;  // The class that was last requested, other than by a restoration.
   std::atomic<Instant> normal_until_ = Instant();

@@ -27,7 +27,7 @@ class Worker final : public MachineHost, public CallLimits {
   Runtime& get_runtime() { return runtime_; }
   ThreadPriority& get_priority() { return selector_.get_priority(); }
   WorkerSlot& get_slot() { return slot_; }
-  size_t get_slot_index() const { return &slot_ - runtime_.pool.get_slots().data(); }
+  size_t get_slot_index() const { return selector_.get_slot_index(); }
   WorkerStatus& get_status() { return status_; }
   /// Expires when the worker is late for a safepoint. Thread-safe.
   const DeadlineTimer& get_stall_timer() const { return stall_reporter_.get_timer(); }

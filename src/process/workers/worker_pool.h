@@ -3,6 +3,7 @@
 #include <functional>
 #include <span>
 
+#include "process/workers/batch_limiter.h"
 #include "process/workers/run_queue.h"
 #include "process/workers/worker_status.h"
 
@@ -55,9 +56,10 @@ struct StealDeferral {
 /// steal, and so count as neither sleeping nor searching.
 class WorkerPool {
  public:
-  explicit WorkerPool(size_t worker_count) : slots_(worker_count) {}
+  explicit WorkerPool(size_t worker_count) : slots_(worker_count), batch_limiter_(worker_count) {}
 
   std::span<WorkerSlot> get_slots() { return slots_; }
+  BatchLimiter& get_batch_limiter() { return batch_limiter_; }
   void set_poller(EventPoller* poller) { poller_ = poller != nullptr ? poller : &default_poller_; }
   EventPoller& get_poller() { return *poller_; }
   void wake_slot(size_t slot_index) { wake_worker(slots_[slot_index].primary); }
@@ -113,6 +115,7 @@ class WorkerPool {
   WorkerSlot* find_slot(WorkerStatus::State state);
 
   std::vector<WorkerSlot> slots_;
+  BatchLimiter batch_limiter_;
   Parker default_poller_;
   EventPoller* poller_ = &default_poller_;
   alignas(64) std::atomic<bool> is_stopping_ = false;

@@ -1,4 +1,4 @@
-#include "process/accounting/attained_service.h"
+#include "base/attained_service.h"
 
 #include <gtest/gtest.h>
 

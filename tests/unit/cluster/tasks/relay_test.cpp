@@ -84,6 +84,20 @@ TEST(TaskRelay, SendsTheBytesThatArgumentsShareOnce) {
   EXPECT_LT(get_sent_size(*cluster.client) - initial_size, 15'000);
 }
 
+TEST(TaskRelay, GivesEachExecutorTheServiceOfAllServersAndNotThatOfTheClient) {
+  for (const int server_count : {4, 20}) {
+    TaskCluster cluster(server_count);
+    cluster.client->service->add_time(1h);
+    for (TaskNode* server : cluster.servers) server->service->add_time(100ms);
+    for (int count = 0; count < 3; ++count)
+      expect_success(cluster, cluster.submit_tasks({1ms}, 100));
+    for (const TaskNode* server : cluster.servers) {
+      EXPECT_EQ(server->service->get_time(), server_count * 100ms);
+      EXPECT_EQ(server->service->is_interactive(), server_count == 4);
+    }
+  }
+}
+
 TEST(TaskRelay, LocatesDatasetsForAClientThatKnowsNone) {
   TaskCluster cluster(5);
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));

@@ -58,7 +58,7 @@ class TaskNode::SoleAccount final : public BatchAccount {
   double get_memory_pressure() const override {
     return node_.running_count * node_.pressure_per_task;
   }
-  bool is_interactive() const override { return true; }
+  const std::shared_ptr<AttainedService>& get_service() const override { return node_.service; }
   void release_queue_memory() override {}
 
  private:

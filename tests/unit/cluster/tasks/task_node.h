@@ -70,6 +70,9 @@ class TaskNode final : private TaskHost {
   TaskExecutor executor{services, relay, dispatcher, datasets, *this};
   FakeJobHost job_host{node.endpoint};
   JobProtocol jobs{services, storage.get_cluster_quota(), dispatcher, job_host};
+  /// Of the only account.
+  std::shared_ptr<AttainedService> service =
+      std::make_shared<AttainedService>(std::make_shared<AttainedService::UserTotal>());
   size_t started_count = 0;
   size_t running_count = 0;
   size_t max_running_count = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <memory>
 
 #include "base/time.h"
@@ -11,12 +12,16 @@
 // 1. An account's *service* is the CPU time that it has received, which decays with
 //    kServiceHalfLife. A user's service is the sum over its accounts.
 // 2. A worker runs the user with the least service, and of that user the account with the least.
-// 3. A task raises its account's service to that on the server that submitted it.
+// 3. Service is cluster-wide: a relay raises it to the sum that the executors of a map report, and
+//    each frame of tasks raises it to that on the server that sends the frame.
 // 4. An account that runs out of work without having started a task is refunded; see RefundBudget.
 
 namespace alate {
 
 inline constexpr Seconds kServiceHalfLife{1};
+/// An account with more service on one node or in the cluster is *batch work*.
+inline constexpr std::chrono::milliseconds kMaxInteractiveLocalService{400};
+inline constexpr std::chrono::milliseconds kMaxInteractiveService{1500};
 
 /// An account's position in the order of scheduling. The default follows every account.
 struct ServiceRank {
@@ -30,9 +35,11 @@ struct ServiceRank {
   const void* user = nullptr;  ///< Only for comparison.
   Duration user_service = Duration::max();
   Duration account_service = Duration::max();
+  const void* account = nullptr;  ///< Only for comparison.
+  bool is_interactive = false;
 };
 
-/// The service of one account on this node. Thread-safe.
+/// The service of one account, as far as this node knows it. Thread-safe.
 class AttainedService {
  public:
   /// The sum over the accounts of one user, in units of Duration.
@@ -40,32 +47,46 @@ class AttainedService {
 
   explicit AttainedService(std::shared_ptr<UserTotal> user_total)
       : user_total_(std::move(user_total)) {}
-  ~AttainedService() { add_time(-get_time()); }
+  ~AttainedService() { change_time(-get_time()); }
 
   Duration get_time() const { return Duration(time_.load(kOrder)); }
+  /// The part of get_time() that the account has received on this node.
+  Duration get_local_time() const { return Duration(local_time_.load(kOrder)); }
+  bool is_interactive() const {
+    return get_local_time() <= kMaxInteractiveLocalService && get_time() <= kMaxInteractiveService;
+  }
   ServiceRank get_rank() const {
-    return {user_total_.get(), Duration(user_total_->load(kOrder)), get_time()};
+    return {user_total_.get(), Duration(user_total_->load(kOrder)), get_time(), this,
+            is_interactive()};
   }
 
   void add_time(Duration time) {
-    time_.fetch_add(time.count(), kOrder);
-    user_total_->fetch_add(time.count(), kOrder);
+    local_time_.fetch_add(time.count(), kOrder);
+    change_time(time);
   }
   /// Subtracts as much of `time` as the account has received, and returns that.
   Duration refund_time(Duration time) {
     time = std::min(time, get_time());
-    add_time(-time);
+    local_time_.fetch_sub(std::min(time, get_local_time()).count(), kOrder);
+    change_time(-time);
     return time;
   }
-  void inherit_time(Duration time) { add_time(std::max(time - get_time(), Duration::zero())); }
+  void inherit_time(Duration time) { change_time(std::max(time - get_time(), Duration::zero())); }
   void decay_time(double retained_fraction) {
-    add_time(std::chrono::duration_cast<Duration>(get_time() * (retained_fraction - 1)));
+    local_time_.fetch_add(std::llround(get_local_time().count() * (retained_fraction - 1)), kOrder);
+    change_time(std::chrono::duration_cast<Duration>(get_time() * (retained_fraction - 1)));
   }
 
  private:
   static constexpr std::memory_order kOrder = std::memory_order_relaxed;
 
+  void change_time(Duration change) {
+    time_.fetch_add(change.count(), kOrder);
+    user_total_->fetch_add(change.count(), kOrder);
+  }
+
   const std::shared_ptr<UserTotal> user_total_;
+  std::atomic<int64_t> local_time_ = 0;
   std::atomic<int64_t> time_ = 0;
 };
 
