@@ -75,7 +75,7 @@ The aim was that no program gets over 5% slower. `queens` of size 12 in `bench/c
 25 alternating runs. Its hot loop contains a recursive call, so it is compiled again for each depth, and the estimated gains of its batches
 pay for more compilations. About 10% of its time is outside native code; the rest may be the comparison at each loop head. Neither keeping
 the backoff after a profitable spell (22%) nor weighting the measured losses of short batches (14% by the median, 24% by the minimum) clearly helped, so both were dropped.
-The scalar time of a loop is only estimated; measuring it is the next thing to try.
+[scalar-regressions.md](scalar-regressions.md) has the causes.
 
 ## Not built
 

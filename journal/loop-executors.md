@@ -112,7 +112,7 @@ Timing `bench/compute` with and without the loop compiler did not resolve 5%: on
 binary differ by up to 1.8 times. Profiles do. The loop compiler, its sampling and all polls take under 2.6% of the user time of 17 of the
 20 programs that run in the scalar tier. They take 3.9% of n_body, 6.5% of queens and 7.5% of record_fold; the last two last 30-40 ms. A profile
 does not show the extra comparison at each loop head. early_exit is vectorized and 14% slower, because the cost model estimates 31 ns for a scalar
-iteration, and the check of measured batch times compares them with that estimate. The remedy, not built, is to measure the scalar rate.
+iteration, and the check of measured batch times compares them with that estimate. [scalar-regressions.md](scalar-regressions.md) has the remedy.
 
 ## Testing
 

@@ -42,4 +42,4 @@ compile the loop again at each evaluation of the definition.
 `read-char` and `write-char` took 38-55 ns, of which the mutex was 28%, and most of the rest the
 dispatch of a location-transparent operation. A string or bytevector port that has never been sent
 needs neither, and now takes 5-11 ns to read a byte and 7-16 to write one. A file port is always
-shared, and still takes 41-44 ns.
+shared, so it skips only the dispatch: reading went from 57 to 20 ns, and writing from 40 to 28-31. Its lock costs two atomic instructions.

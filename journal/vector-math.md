@@ -64,3 +64,42 @@ library's `fma` for each term. They use blocks of 24, to stay preemptible.
 | `make-f64vector` | 1.51 | 0.25 | Not addressed. At 2,000 elements, it and `mean` match NumPy. |
 | `sort` | 47 | 6.7 | Was 77, when long ranges were split by `nth_element` and not by a branchless partition. |
 | `matrix-transpose` | 5.8 | 1.0 | Was 10, through boxed elements. |
+
+## Interleaving and recorded offsets
+
+The minimum and the median of each function were nearly equal on a loaded host, so the kernels were bound by latency. The guess was that interleaving
+registers would remove that. With 2 or 4 it gained 0-15%, and at first lost up to 85% with AVX2: GCC 12 keeps a `const` struct in memory unless it has a `mutable` member.
+With constant table offsets the functions were another 20-45% faster, which identified the latency: storing the indexes and reloading them as integers.
+A first pass now stores the offsets of up to 256 elements. Alone, that made `exp` slower with AVX-512 (0.72); the gain needs both changes.
+
+| ns per element, minimum of 2,000 alternating samples | AVX2 before | After | AVX-512 before | After |
+| --- | --- | --- | --- | --- |
+| `exp` | 0.96 | 0.72 | 0.59 | 0.50 |
+| `log` | 2.04 | 1.27 | 1.06 | 0.73 |
+| `cos` | 1.97 | 1.40 | 1.04 | 0.82 |
+| `expt` | 5.44 | 3.48 | 2.69 | 2.01 |
+| `normal-cdf` in [-3, 3] | 2.31 | 1.76 | 1.36 | 1.04 |
+| `normal-quantile` | 2.76 | 1.94 | 1.66 | 1.13 |
+| Philox, per block of four | 10.1 | 10.1 | 6.09 | 4.04 |
+
+The medians are up to 50% higher. Padding table rows so that no load crosses a cache line gained nothing, and `-fschedule-insns` doubled the time of Philox.
+Four products in `exp` and `log` are exact, so fusing them changes no bit.
+
+A scalar `rng-normal!` past position 256 takes its draw from a per-thread buffer of 128, which the array functions fill.
+
+## Sums, sorts and copies
+
+| ms for a million floats, minima at a load of 30-70 | Before | After | NumPy |
+| --- | --- | --- | --- |
+| `mean` | 1.4 | 0.25 | 0.19 |
+| `variance` | 2.9 | 0.49 | 1.24 |
+| `sort` | 53 | 14 | 7.4 |
+| `matrix-transpose` | 4.4 | 2.7-3.7 | 1.3 |
+| `make-f64vector`, 500 of 2,000 | 0.38 | 0.14-0.18 | |
+| `make-f64vector` and `f64vector-copy` | 1.5 | 1.5 | 0.2 |
+
+- `mean` must keep the bits of a sequential compensated sum. A sum in lanes is within a known distance of that one before the last rounding, so it is used
+  whenever both ends of the interval round alike. A bound from the sum of the magnitudes failed on a million normal variates; one from the largest prefix sum is several hundred times tighter there.
+- The sort is a quicksort with a vectorized partition and a bitonic network of 16 registers. Highway's was not tried, to avoid a dependency.
+- A new vector of 2 MB or more is a new mapping, which the kernel zeroes; NumPy gets the block that it has just freed. A pool of mappings was not built,
+  because nothing would return its memory on an idle node.

@@ -196,6 +196,7 @@ void LoopSite::record_slow_batch() {
   if (add_approximately(slow_count_, 1) <= kMaxSlowCount) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !uses_batches()) return;
+  has_lost_ = true;
   disarm_loop(describe_loss(Outcome::kContinues));
   add_approximately(arming_sample_count_,
                     std::max<int64_t>(debt_.load(kRelaxed), 0) / kRepaymentPerSample);
@@ -226,7 +227,7 @@ bool LoopSite::adapt_variants(Machine& machine, const CompiledLoop* failed_varia
         failed_variant->get_lowered_loop().costs.estimate_gain(offered_count) < kMinLongGain;
   }
   int64_t max_debt = compilation_count_ > kInitialCompilationCount ? kMaxDebt : kMaxInitialDebt;
-  if (is_short_) max_debt = 0;
+  if (is_short_ || (has_lost_ && !is_profitable_.load(kRelaxed))) max_debt = 0;
   const int64_t failure_count = add_approximately(failure_count_, 1);
   if ((failure_count > kAlwaysProfiledCount && !std::has_single_bit<uint64_t>(failure_count)) ||
       (debt_.load(kRelaxed) > max_debt && !get_settings().is_eager)) {

@@ -88,6 +88,7 @@ class LoopSite {
   mutable std::mutex mutex_;  ///< Serializes compilation, and protects the following.
   int64_t compilation_count_ = 0;
   bool is_short_ = false;  ///< At the last batch that failed.
+  bool has_lost_ = false;  ///< Batches have been measured to be no faster.
   std::string obstacle_;
 };
 

@@ -259,6 +259,8 @@ class Profiler {
     }
 
     require(depth + 1 < kMaxCallDepth, "recurses too deeply");
+    // As in a backtracking search. Each depth would need its own compilation.
+    require(depth > 0 || &code != profile_.scopes[0].code, "calls the procedure that contains it");
     const int scope_index = record_callee(site, callee, &code);
     const size_t required_count = code.get_definition().required_count;
     std::vector<Value>& registers = frames_[depth + 1];
