@@ -118,8 +118,12 @@
 (define (with-dataset name proc)
   (car (%map-tasks 'with-dataset proc (list (list name)) %add-dataset-task!)))
 
+;; One port serves all names, because each port is work for the node's collector.
 (define (%read-names texts)
-  (map (lambda (text) (read (open-input-string text))) texts))
+  (let ((port (open-input-string (string-join texts " "))))
+    (do ((rest texts (cdr rest))
+         (names '() (cons (read port) names)))
+        ((null? rest) (reverse names)))))
 
 ;; Returns the names of the datasets, in the order of their first put. With a list as `prefix`, only
 ;; the lists that begin with its elements; with a string, only the strings that begin with it.

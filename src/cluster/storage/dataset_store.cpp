@@ -1,6 +1,7 @@
 #include "cluster/storage/dataset_store.h"
 
 #include <algorithm>
+#include <memory_resource>
 #include <utility>
 
 #include "base/completion_barrier.h"
@@ -17,6 +18,12 @@ constexpr Duration kAvoidanceDuration = 10s;
 constexpr Duration kReleaseTimeout = 500ms;
 /// Each task of a map may ask for the latest version of a dataset.
 constexpr Duration kMinListingInterval = 3ms;
+
+/// Freeing a million separate strings would hold the lock of the node's malloc arena for long.
+struct Listing {
+  std::pmr::monotonic_buffer_resource name_memory;
+  std::deque<ListedDataset> datasets;
+};
 
 }  // namespace
 
@@ -254,19 +261,21 @@ void DatasetStore::list_datasets(const std::string& prefix, const ListCallback& 
 }
 
 void DatasetStore::read_listing(const std::string& prefix, const ListCallback& on_done) {
-  const auto datasets = std::make_shared<std::deque<ListedDataset>>();
-  const auto add_dataset = [datasets,
+  const auto listing = std::make_shared<Listing>();
+  const auto add_dataset = [listing,
                             name_offset = get_dataset_key("").size()](const CatalogEntry& entry) {
     const std::optional<FileRecord> file = FileRecord::decode(entry.value, entry.revision);
-    datasets->push_back(
-        {file ? file->first_revision : entry.revision, entry.key.substr(name_offset)});
+    const std::string_view name = std::string_view(entry.key).substr(name_offset);
+    auto* const copy = static_cast<char*>(listing->name_memory.allocate(name.size(), 1));
+    listing->datasets.push_back(
+        {file ? file->first_revision : entry.revision, {copy, name.copy(copy, name.size())}});
   };
-  visit_catalog_entries(context_.catalog, {get_dataset_key(prefix)}, add_dataset,
-                        [=](const std::optional<CatalogFailure>& failure) {
-                          if (failure)
-                            return on_done(make_catalog_failure("list the datasets", *failure));
-                          on_done(datasets);
-                        });
+  visit_catalog_entries(
+      context_.catalog, {get_dataset_key(prefix)}, add_dataset,
+      [=](const std::optional<CatalogFailure>& failure) {
+        if (failure) return on_done(make_catalog_failure("list the datasets", *failure));
+        on_done(std::shared_ptr<const std::deque<ListedDataset>>(listing, &listing->datasets));
+      });
 }
 
 }  // namespace alate

@@ -17,7 +17,7 @@ namespace alate {
 
 struct ListedDataset {
   Revision first_revision;
-  std::string name;
+  std::string_view name;  ///< Valid while its ListResult exists.
 };
 
 /// The operations of this node's processes and tasks on datasets. A callback may run during the

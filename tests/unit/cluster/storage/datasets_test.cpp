@@ -331,11 +331,12 @@ TEST(Datasets, AreListedByPrefixWithTheRevisionOfTheirFirstPut) {
     ASSERT_FALSE(cluster.put_dataset(*cluster.client, name, name));
   for (const char* name : {"p2", "p3"}) ASSERT_FALSE(cluster.drop_dataset(name, "owner"));
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "p2", "p2"));
-  const auto listed = *std::get<0>(cluster.wait_for_result<DatasetStore::ListResult>(
+  const auto listed = std::get<0>(cluster.wait_for_result<DatasetStore::ListResult>(
       [&](auto on_done) { cluster.client->datasets.list_datasets("p", on_done); }));
-  ASSERT_EQ(listed.size(), 2);
-  EXPECT_EQ(listed[0].name + listed[1].name, "p1p2");
-  EXPECT_LT(listed[1].first_revision, listed[0].first_revision);
+  ASSERT_EQ(listed->size(), 2);
+  EXPECT_EQ(listed->front().name, "p1");
+  EXPECT_EQ(listed->back().name, "p2");
+  EXPECT_LT(listed->back().first_revision, listed->front().first_revision);
 }
 
 TEST(Datasets, ShareAListingOnlyIfItStartsAfterTheCall) {
