@@ -9,7 +9,7 @@ results, and a write-once name was bound twice. The replacement needs 15 ms per 
 
 Debian 12's libraft 0.15 lacks a commit-safety fix, and 0.22.1 showed five defects, one of which committed without a quorum.
 NuRaft, braft and FoundationDB are not packaged. etcd 3.4 is, and has a published Jepsen analysis. The price is a second
-executable, and consensus that the simulator models instead of running. Its HTTP/JSON gateway avoids linking gRPC.
+executable, and consensus that the simulator models instead of running. Its HTTP/JSON gateway was used at first, to avoid linking gRPC.
 
 ## Who talks to etcd
 
@@ -82,3 +82,49 @@ still took 371 ms, and its cause was not found.
 
 Publishing 20 MB shards leaves the machines 43% idle, and the top symbol is the kernel's zeroing of new pages. Evicting each replica from
 the page cache gained nothing (16.2 s against 14.9 s for 2.6 GB, one run each), and was reverted.
+
+## From JSON to gRPC
+
+900,000 puts and drops timed out on 8 cores. The tuning above had treated JSON as a given. A gRPC call is one HTTP/2 request, so
+nghttp2 and a reader and writer for two Protocol Buffers wire types suffice; the gRPC library and generated code were not tried.
+90,000 pairs on an idle machine of 8 cores, one run each:
+
+| | Elapsed | CPU of etcd | Of the routers and supervisors |
+| --- | --- | --- | --- |
+| JSON | 23.5 s | 88 s | 27 s |
+| gRPC | 11.5 s | 32 s | 13 s |
+
+900,000 pairs and the loss of a machine after them now take 176 s there.
+
+**The rewrite exposed a wrong answer.** The outcomes of a batch were indexed after "the fence's one write". One key in 512 has a second
+write, its sample, so on one store in 256 each transaction of a lane got its predecessor's outcome. No test had drawn such a store id.
+
+On the eight real machines, with the wait for the second holder restored. Each row includes those above it.
+
+| Change | Inline put, p50 | Puts/s | 8 KB put, p50 | Puts/s |
+| --- | --- | --- | --- | --- |
+| JSON, one run | 17.1 ms | 4,207 | 39.7 ms | 1,217 |
+| gRPC, one run | 16.7 ms | 5,173 | 39.8 ms | 1,232 |
+| The upload record overlaps the staging, and small content is pushed; three runs | 15.7-17.9 ms | 5,857-5,939 | 28.2-35.0 ms | 1,419-1,715 |
+
+A single put is round trips: one from the client, two for a commit through a follower or three from a machine that has no voter, and one to the
+second holder. Sending writes straight to the leader, and having the second holder answer the client, would save up to 1.5; neither was built.
+Inlining 8 KB was rejected by estimate: a user's share of the catalog would hold only 60,000 such values.
+
+With gRPC, listing a million names took 13-17 s, and the slowest other put of each of three listings 236-387 ms. Most slow puts fell in the last
+3 s, in which the listing node converts the names; a profile showed `malloc_consolidate`, page faults and the node collector there. With the names in one
+buffer and read through one port, the slowest took 130-280 ms, and the p99 fell from 56-109 ms to 39-42. Those listings took 25 s, on a newly
+formed cluster; the listing machine may have had no voter, which was not checked. The remaining delays are unexplained.
+
+## Publishing the fleet's shards
+
+On new virtual machines 1,200 shards took 112 s. The machines were 10-17% idle and the disks wrote only 30-70 MB/s, so CPU is the limit.
+The profile is flat: page faults 17%, the network tunnel 9%, SHA-256 6%. Later, on the same machines, one run each, with desk jobs at half
+the usual rate on the first 150 shards:
+
+| | 150 shards, then 1,050 | Desk p50 / p90 / p99 before (44 jobs) | Meanwhile (149 jobs) |
+| --- | --- | --- | --- |
+| As committed | 15 + 84 s | 32 / 63 / 93 ms | 124 / 262 / 719 ms |
+| A coordinator writes four values over 1 MB at a time, and a node's transfer window is 64 chunks instead of 256 | 13 + 81 s | 32 / 58 / 150 ms | 93 / 199 / 279 ms |
+
+The second row is promising, and is not committed: it is one run, its two changes were not separated, and its queue was not fair between users.

@@ -20,3 +20,29 @@ Anomalies:
 - **Throughput halved during the partition, and one put took 6.1 s.** The failed drops took nearly 4 s each. Probably a put whose coordinator
   is on the smaller side also waits out that node's timeout before it tries another; this was not traced.
 - `replica_damaged` was logged once, on the machine with the old disk, which lacked later files.
+
+## Partitions among the servers
+
+A later fleet run (fault-testing.md) broke guarantees 3 and 4 while clients reached servers that were split. The random scenarios had
+missed both: they waive availability under overlapping faults, and time no operation. `partition_test.cpp` now checks them, with 100 seeds each.
+
+| Cause | Fix |
+| --- | --- |
+| Any attempt numbered over 3, hedges included, fetched its dataset wherever it ran, and a failed fetch was the task's error. | The caller allows a fetch after three misplaced attempts, and a failed one returns the task to it. |
+| That was the only suspected cause, and with its fix seed 1 still failed: the client believed one side's gossip that the holders were down. | If no replica seems reachable, it probes the named holders. |
+| An entry on the smaller side could not look up a name that was put since. | After 200 ms the client looks it up, asking up to one server per machine. |
+| Puts and submissions checked for a quorum once, at 0.5 s. The steps of other job operations had separate timeouts (5.75 s for a cancellation). | `QuorumMonitor`. A fixed deadline was rejected, because it would end long uploads. |
+| An inline put returned when only its coordinator had the record. | It waits for the second holder, which costs a round trip. |
+
+The first fix leaked the route of the returned attempt, in 6 of 1,500 random seeds. It was committed after only the fixed seeds had run.
+
+In a fleet run with the first three fixes, about 55 of 230 jobs still failed in a split into four pairs (93-98 before). In all of them the
+map's caller was a server, whose side probably had no copy. Serving those would take a relay through a client, which was not built.
+A client whose two subscriptions are both on the smaller side also takes the whole majority for down.
+
+Checked and left:
+
+- With two machines an inline put is confirmed on the only voter's disk. So is the name of every file, and guarantee 1 promises no
+  tolerance of a machine's loss below three machines.
+- A cache serves a dropped dataset briefly. The value is still the name's only one, and a linearizable read would contradict guarantee 3.
+- Commit markers are synced every 0.5 s. After a power loss on every machine, a younger dataset needs the quorum to be found.

@@ -2,7 +2,7 @@
 ;;   alate run --connect ADDRESS bench/storage/names.scm
 (define run-id (current-jiffy))
 (define name-count 1000000)
-(define process-count 1000)
+(define process-count 3000)
 
 ;; Runs `thunk` in another process, and meanwhile puts one small value after another.
 (define (report-puts-during label thunk)
