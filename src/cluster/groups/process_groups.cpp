@@ -139,14 +139,21 @@ void ProcessGroups::publish_tombstone(const std::string& name, const Location& r
 void ProcessGroups::announce_self(std::function<void()> on_done) {
   std::vector<NodeId> servers = list_sources();
   std::erase_if(servers, [this](NodeId server) { return informed_servers_.contains(server); });
-  const auto arrive = make_completion_barrier(servers.size(), std::move(on_done));
+  // One retry for all failures. A retry for each would double the announcements with every epoch.
+  const auto needs_retry = std::make_shared<bool>(false);
+  const auto arrive =
+      make_completion_barrier(servers.size(), [this, needs_retry, on_done = std::move(on_done)] {
+        *needs_retry ? announce_self(on_done) : on_done();
+      });
   for (const NodeId server : servers) {
     if (is_unlisted_with_members_)
       endpoint_.send_frame(server, ServiceId::kGroups, encode_fields(FrameType::kAnnouncement));
-    endpoint_.call_when_acknowledged(server, [this, server, arrive](bool is_acknowledged) {
-      if (is_acknowledged) informed_servers_.insert(server);
-      is_acknowledged || membership_.is_down(server) ? arrive() : announce_self(arrive);
-    });
+    endpoint_.call_when_acknowledged(
+        server, [this, server, needs_retry, arrive](bool is_acknowledged) {
+          if (is_acknowledged) informed_servers_.insert(server);
+          *needs_retry |= !is_acknowledged && !membership_.is_down(server);
+          arrive();
+        });
   }
 }
 
