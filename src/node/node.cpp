@@ -129,12 +129,12 @@ void Node::stop() {
   if (options_.is_client) get_component<SignalComponent>().finish_sends();
   redirect_senders(*this);
   wait_for_acknowledgements();
+  heartbeat_responder_.reset();
   scheduler_->cancel_long_calls();
   get_component<CatalogComponent>().stop_thread();
   get_component<NodeCollector>().stop_thread();
   get_component<StorageComponent>().stop_threads();
   scheduler_->stop_workers();
-  heartbeat_responder_.reset();
   announce_exit();
 }
 

@@ -223,32 +223,18 @@ void Membership::apply_record(const Member& member, Duration age) {
       publish_self();
   } else if (member.is_client) {
     clients_[member.id] = member;
-  } else if (member.state == MemberState::kDown && may_refute(member.id)) {
+  } else if (const Member* current = servers_.find_member(member.id);
+             member.state == MemberState::kDown && current != nullptr && current->is_live()) {
+    // The report may come from the other side of a partition, so allow a refutation.
     Member suspect = member;
     suspect.state = MemberState::kSuspect;
     store_server(suspect, {});
-    if (!self_.is_client) return;
-    return_newer_record(member);
-    probe_suspect(suspect);
+    if (self_.is_client) return_newer_record(member);
   } else {
     store_server(member, age);
     if (endpoint_.has_exited(member.id)) set_member_state(member.id, MemberState::kExited);
     if (self_.is_client) return_newer_record(member);
   }
-}
-
-/// A report may come from the other side of a partition. It reaches a client late, so a client
-/// waits for a refutation only if it has evidence of its own.
-bool Membership::may_refute(NodeId server) const {
-  const Member* current = servers_.find_member(server);
-  if (current == nullptr) return false;
-  if (!self_.is_client) return current->is_live();
-  return current->state == MemberState::kSuspect &&
-         endpoint_.has_answered_since(server, endpoint_.get_now() - get_suspicion_timeout());
-}
-
-Duration Membership::get_suspicion_timeout() const {
-  return std::max(kMinSuspicionTimeout, kSuspicionTimeoutPerServer * std::ssize(get_servers()));
 }
 
 /// The server that gave this client a newer record may have failed before it told any other.
@@ -280,7 +266,9 @@ void Membership::store_server(const Member& member, Duration age) {
     endpoint_.request_flush(ServiceId::kMembership);
   }
   if (member.state == MemberState::kExited) endpoint_.report_peer_exit(member.id);
-  if (member.state == MemberState::kSuspect) schedule_suspect_probe(member);
+  if (member.state == MemberState::kSuspect) {
+    endpoint_.start_timer(kSuspectProbeDelay, [this, member] { probe_suspect(member); });
+  }
   if (was_live == member.is_live() && (!was_live || was_draining == member.is_draining)) return;
 
   if (was_live && !member.is_live()) {
@@ -299,24 +287,17 @@ bool Membership::is_unrefuted(const Member& suspect) const {
          current->state == MemberState::kSuspect;
 }
 
-void Membership::schedule_suspect_probe(const Member& suspect) {
-  endpoint_.start_timer(kSuspectProbeDelay, [this, suspect] {
-    if (!is_unrefuted(suspect)) return;
-    self_.is_client ? endpoint_.probe_peer(suspect.id) : probe_suspect(suspect);
-  });
-}
-
 /// A refutation waits for the backlog and the lock of every node on its path. A probe does not.
-void Membership::probe_suspect(Member suspect) {
+void Membership::probe_suspect(const Member& suspect) {
+  if (!is_unrefuted(suspect)) return;
   endpoint_.probe_peer(suspect.id);
-  endpoint_.start_timer(
-      get_suspicion_timeout() - kSuspectProbeDelay,
-      [this, suspect = std::move(suspect), probe_time = endpoint_.get_now()]() mutable {
-        if (!is_unrefuted(suspect)) return;
-        if (endpoint_.has_answered_since(suspect.id, probe_time)) return probe_suspect(suspect);
-        suspect.state = MemberState::kDown;
-        store_server(suspect, {});
-      });
+  const auto check_answer = [this, suspect, probe_time = endpoint_.get_now()] {
+    if (endpoint_.has_answered_since(suspect.id, probe_time)) return probe_suspect(suspect);
+    if (is_unrefuted(suspect)) set_member_state(suspect.id, MemberState::kDown);
+  };
+  const Duration timeout =
+      std::max(kMinSuspicionTimeout, kSuspicionTimeoutPerServer * std::ssize(get_servers()));
+  endpoint_.start_timer(timeout - kSuspectProbeDelay, check_answer);
 }
 
 void Membership::publish_self() {

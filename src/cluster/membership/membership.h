@@ -102,11 +102,8 @@ class Membership final : public Service {
   void apply_record(const Member& member, Duration age = {});
   void return_newer_record(const Member& received);
   void store_server(const Member& member, Duration age);
-  bool may_refute(NodeId server) const;
-  Duration get_suspicion_timeout() const;
   bool is_unrefuted(const Member& suspect) const;
-  void schedule_suspect_probe(const Member& suspect);
-  void probe_suspect(Member suspect);
+  void probe_suspect(const Member& suspect);
   void set_member_state(NodeId node, MemberState state);
   void check_name_conflict(const Member& member);
   void flood_changes();
