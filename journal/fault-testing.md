@@ -260,7 +260,7 @@ Run 4 is the last. Later commits have not been checked on real machines.
 Not fixed:
 
 - Live nodes are reported as down, mostly after a pause or partition and during a drain. In run 4 one that is no executor stayed
-  down for 75 s after its machine's pause. Its probable cause was fixed later (stalls-after-a-pause.md); that of the others is unknown. The machines were saturated, and in a profile a resumed executor got 0.3 cores.
+  down for 75 s after its machine's pause. The causes were found later (stalls-after-a-pause.md). The machines were saturated, and in a profile a resumed executor got 0.3 cores.
 - A map can fail with "no replica is readable" although its client reaches every holder. From the code, untested: a task's fourth
   attempt may run on a node that is no holder, and a failed fetch there is final.
 - Under these faults and the added load, desk VaR took 731 ms at the median and 27.7 s at p99. Single maps took up to 48 s, and

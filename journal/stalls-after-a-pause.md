@@ -26,8 +26,7 @@ listed every owner, and is now a lookup. The exit of a client did so too, and no
 
 The risk workload on 6 cores, with 6 nodes and 60 clients or 30 nodes and 200 clients, had no dominant runtime function after a pause of 8 s.
 90,000 claimed tasks of one client caused no stall either. So **it is not established that these scans caused the reports on 8 machines**. A profile there,
-from the run without reports, showed an executor that got 0.3 cores of a saturated machine while it reloaded shards. `HoldTable::restart_holds` and
-`TaskDispatcher::handle_epoch_end` also still scan all entries for each peer.
+from the run without reports, showed an executor that got 0.3 cores of a saturated machine while it reloaded shards.
 
 ## Priority inversion on nodes with one worker
 
@@ -41,7 +40,7 @@ Two had, for about 10 s, a runnable worker in `SCHED_IDLE` that gained no CPU ti
 
 **Cause.** A worker in the idle class is preempted while it holds the node's lock. Only the watchdog restores the normal class, and not on its first sample.
 Directly after that sample it found the poll overdue, polled, and blocked on the same lock. The node then sent no heartbeat until the kernel ran the worker again,
-which takes seconds while the other nodes of the machine work off their backlogs. No thread states were recorded on the 8 machines, so that this caused the 75 s is inferred.
+which takes seconds while the other nodes of the machine work off their backlogs. No thread states were recorded on the 8 machines, and the stacks below suggest another cause for the 75 s.
 
 **Fix.** While a worker is in the idle class, the watchdog keeps sampling instead of polling. After 50 ms without a poll it restores the class, and then polls.
 
@@ -62,3 +61,58 @@ Options that were not built:
 
 Executors with several workers never use the idle class, so this does not explain their reports. The 6 reports in the table, of three nodes that were
 neither paused nor sampled, came 3.3 to 3.5 s after the pause. Such early reports are also unexplained.
+
+## Stacks from 8 machines
+
+The fault test was repeated on 150 nodes under the fleet load with 2 MB shards, for 140 s: pauses of an executor, a machine and a router, a killed router,
+a full and a one-way partition, a split into four pairs, a kill of 4 nodes, and the drain of a machine beside a SIGTERM. A temporary thread logged
+the stacks of every node that had not polled for a second. That should have been done first: reading the code had found none of the main causes.
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| A group join announces itself to every server, and each failed announcement started them all again. When all epochs of a node end together, that is exponential. | One node stalled repeatedly for 5 to 21 s after its machine's pause, in two runs. In the one with stacks, most were in `announce_self` or its callbacks. The 75 s above look the same. | One retry for all failures. |
+| A poll applied 0.5 ms of the backlog, however rare polls were. | An executor got 0.15 cores, and its top function was `push_packet`. That this delayed spawns and messages is inferred. | The backlog gets as much time as has passed since its last turn, up to 100 ms. |
+| A worker that waited 20 ms for a core or the lock got a spare, which then waited too. | 41 spares on one node, and up to 100 runnable threads on 4 cores. | No spare in either case. |
+| Departures, leases and blob pins were scanned in full for each ended epoch; departures and holds also for each settled transfer. | 9 of 17 samples of a draining executor. Holds appeared in none. | `PeerIndex`. |
+| A refutation waits for every node on its path, and a client believed the servers on one side of a split. | Clients reported servers that they reached. | Each node probes a suspect itself. |
+
+### Heartbeats without the lock
+
+Stalls of 1 to 2 s remain on a saturated machine, so liveness must not depend on the lock.
+
+| Option | Verdict |
+| --- | --- |
+| A longer timeout | No room within 5 s. |
+| The router answers for its nodes | It cannot tell a frozen node from a slow one, and `alate node` and clients have no router process. |
+| The watchdog answers | It polls too, and was often the thread that held or awaited the lock. |
+| A thread per node that peeks at the transport | Chosen. It costs a wake-up every 0.6 s. |
+
+The thread cannot know the epoch, so its notice must not confirm one: a group's cached copy is valid only while the epoch is confirmed. It stops after
+30 s, or a deadlock would never be reported. It does need the transport's lock. The grace after a node's own stall was 1 s, which a second stall used up; it is now five ticks.
+With ticks a second apart that probably caused the late reports of run 3, so a late tick counts twice.
+
+### Spawns that never started
+
+The recorder now notes the reason that each monitor reports. All such spawns but 4 were reported as node-down: they waited at a stalled or draining node until
+its epoch ended. The 4 got no report, in run 1. From the code, the recorder looped because a drain had moved another node's port server to theirs; it has not recurred since that was fixed.
+Two sends in run 1 were neither received nor reported within 6 and 9 s, when their receivers exited. One receiver was on the starved executor, and one had left a draining node. Delay, not loss, is inferred.
+
+### Results
+
+| Run | Code | False node-downs | Spawns that never started | Slowest report |
+| --- | --- | --- | --- | --- |
+| 1 | Before | 154 | 80 | 3.99 s |
+| 2 | Before | 533 | 212 | 5.28 s |
+| 3 | Stall notices, backlog time, fewer spares, probes by servers | 6 | 0 | 8.28 s |
+| 4 | Also indexes, the shorter grace, and probes by clients | 145 | 5 | 3.94 s |
+| 5, five machine pauses only | A client decides by its own probe | 19 | 0 | 3.76 s |
+| 6 | Also the fix for group joins | 5 | 0 | 4.09 s |
+
+In run 4, 118 were for a node that had left after SIGTERM and took 6 s to exit, which the schedule did not record as a fault. Two were a client's during the split.
+The rest, and those of run 5, involved the one node with a group join. The changes of run 3 were not measured separately.
+
+In run 6 no stall exceeded 2 s, and its five reports are not fixed. Three were one client's during the split; a single probe that was not answered in 0.8 s would explain them.
+One was a link to a migrating process during the drain, perhaps from the 3.5 s in which a former node must confirm a moved watch. Neither guess was checked.
+One was a put whose outcome became unknown when a paused router was replaced together with its etcd.
+
+Still under the lock in the samples: `read_machine_memory`, the review of datasets after a membership change, and `check_settling_senders` in a drain.

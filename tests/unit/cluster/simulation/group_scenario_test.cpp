@@ -70,6 +70,26 @@ TEST_F(GroupScenario, JoinOnANewServerReturnsOnceEveryServerKnowsIt) {
   EXPECT_EQ(list_members(get_server(3)), Members{member});
 }
 
+TEST_F(GroupScenario, JoinDuringAPauseIsRepeatedOncePerServer) {
+  for (int count = 0; count < 12; ++count) simulation_.add_server();
+  network_.run_for(5s);
+  SimulatedNode& client = get_node(first_client_).get_node();
+  const GlobalId member = create_process(first_client_);
+  for (const Member* server : client.membership.get_servers())
+    get_node(server->id).get_node().endpoint.watch_peer(first_client_);
+  network_.pause_node(client);
+  network_.run_for(5s);
+  bool is_done = false;
+  get_node(first_client_).set_membership(get_process(member), kGroupName, true, [&] {
+    is_done = true;
+  });
+  const uint64_t byte_count = client.endpoint.get_counters().sent_byte_count;
+  network_.resume_node(client);
+  ASSERT_TRUE(network_.run_until([&] { return is_done; }));
+  EXPECT_LT(client.endpoint.get_counters().sent_byte_count - byte_count, 16 * 1000);
+  EXPECT_EQ(list_members(second_client_), Members{member});
+}
+
 TEST_F(GroupScenario, JoinOnALeavingServerIsListed) {
   set_membership(create_member(get_server(0)), false);  // It has announced itself while listed.
   SimulatedNode& server = get_node(get_server(0)).get_node();
