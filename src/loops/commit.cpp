@@ -24,6 +24,11 @@ class Committer {
     const CommitPlan::Store& store = plan_.stores.front();
     const Location mask = store.mask;
     for (int64_t iteration = 0; iteration < iteration_count; ++iteration) {
+      if (mask.stride == 1) {
+        const uint64_t* column = memory_.words + mask.offset;
+        iteration =
+            std::find(column + iteration, column + iteration_count - 1, simd::kTrueMask) - column;
+      }
       if (mask.read_word(memory_.words, iteration) == 0) continue;
       iteration_ = iteration;
       store_value(store.destination, store.content);

@@ -202,14 +202,18 @@ class StageEmitter {
             : simd::Instruction{kStore, {workspace_, iteration_, get_value(id)}, kNoNode, offset});
   }
 
-  /// Whether `index` is a uniform value plus the number of the iteration.
-  bool is_consecutive(NodeId index) const {
-    if (index == kNoNode || !is_varying(index)) return false;
+  /// 1 or -1 if `index` is a uniform value plus or minus the number of the iteration, and else 0.
+  int find_direction(NodeId index) const {
+    if (index == kNoNode || !is_varying(index)) return 0;
     const Node& node = graph_[graph_.resolve_copies(index)];
     const auto [a, b, c] = node.operands;
-    if (node.opcode == kIteration) return graph_.get_constant(b) == 1;
-    if (node.opcode == kAdd && !is_varying(a)) return is_consecutive(b);
-    return (node.opcode == kAdd || node.opcode == kSubtract) && !is_varying(b) && is_consecutive(a);
+    if (node.opcode == kIteration) {
+      const int64_t step = graph_.get_constant(b).value_or(0);
+      return std::abs(step) == 1 ? static_cast<int>(step) : 0;
+    }
+    if ((node.opcode != kAdd && node.opcode != kSubtract) || is_varying(a) == is_varying(b))
+      return 0;
+    return find_direction(a) + (node.opcode == kAdd ? 1 : -1) * find_direction(b);
   }
 
   ValueId emit_first_index(NodeId index) {
@@ -223,10 +227,13 @@ class StageEmitter {
 
   /// Turns the kLoad or kStore `instruction` into a consecutive one, if possible.
   void select_addressing(simd::Instruction& instruction, NodeId object, NodeId index) {
-    if (is_varying(object) || !is_consecutive(index)) return;
+    const int direction = find_direction(index);
+    if (is_varying(object) || direction == 0) return;
     const ValueId offset =
         program_.append({kShiftLeft, {emit_first_index(index), kNoNode, kNoNode}, kNoNode, 3});
-    instruction.opcode = instruction.opcode == kLoad ? kLoadConsecutive : kStoreConsecutive;
+    const Operation load = direction > 0 ? kLoadConsecutive : kLoadDescending;
+    const Operation store = direction > 0 ? kStoreConsecutive : kStoreDescending;
+    instruction.opcode = instruction.opcode == kLoad ? load : store;
     instruction.operands = {program_.append(kAdd, get_value(object), offset),
                             instruction.operands[2], kNoNode};
   }
@@ -273,10 +280,41 @@ class StageEmitter {
     }
   }
 
+  /// Words are all immediate floats if their conjunction has that tag, so one check serves a
+  /// region.
+  bool try_defer_tag_check(NodeId id) {
+    if (graph_[id].opcode != kCheck || !is_varying(id)) return false;
+    const auto has_tag_operand = [&](NodeId user, Operation operation) {
+      return graph_[user].opcode == operation &&
+             graph_.get_constant(graph_[user].operands[1]) == int64_t{kFloatTag};
+    };
+    const NodeId condition = graph_[id].operands[0];
+    const NodeId tag = graph_[condition].operands[0];
+    if (!has_tag_operand(condition, kEqual) || !has_tag_operand(tag, kAnd)) return false;
+    const ValueId word = get_value(graph_[tag].operands[0]);
+    unchecked_tags_ =
+        unchecked_tags_ == simd::kNoValue ? word : program_.append(kAnd, unchecked_tags_, word);
+    unchecked_mask_ = get_mask(graph_[id].predicate);
+    return true;
+  }
+
+  void emit_tag_check() {
+    if (unchecked_tags_ == simd::kNoValue) return;
+    const ValueId tag = emit_constant(kFloatTag);
+    const ValueId bits = program_.append(kAnd, std::exchange(unchecked_tags_, simd::kNoValue), tag);
+    program_.append({kCheck,
+                     {program_.append(kEqual, bits, tag), kNoNode, kNoNode},
+                     is_varying(unchecked_mask_) ? get_value(unchecked_mask_) : simd::kNoValue});
+  }
+
   /// `is_reached` says that some lane satisfies the node's predicate.
   void emit_node(NodeId id, bool is_reached) {
     const Node& node = graph_[id];
-    if (node.opcode == kEndLoop) return emit_inner_loop(graph_.get_loop(id));
+    if (is_reached && try_defer_tag_check(id)) return;
+    if (node.opcode == kEndLoop) {
+      emit_tag_check();
+      return emit_inner_loop(graph_.get_loop(id));
+    }
     const auto [a, b, c] = node.operands;
     simd::Instruction instruction{
         node.opcode, {get_value(a), get_value(b), get_value(c)}, kNoNode, node.immediate};
@@ -338,6 +376,7 @@ class StageEmitter {
         emit_node(*begin,
                   (is_unconditional || is_skipped) && mask == get_mask(graph_[*begin].predicate));
       }
+      emit_tag_check();
       if (is_skipped) program_.append(kEndIf);
     }
     for (const NodeId phi : phis)
@@ -373,6 +412,8 @@ class StageEmitter {
   std::vector<NodeId> float_loads_;
   std::vector<const Access*> stores_;
   std::map<NodeId, PredicateId> checked_conditions_;
+  ValueId unchecked_tags_ = simd::kNoValue;
+  NodeId unchecked_mask_ = kNoNode;
   ValueId workspace_ = simd::kNoValue;
   ValueId iteration_ = simd::kNoValue;
 };

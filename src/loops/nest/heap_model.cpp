@@ -34,10 +34,11 @@ uint64_t store_with_barrier(void* context, uint64_t object, uint64_t index, uint
   return 0;
 }
 
-uint64_t draw_generator_word(void* /*context*/, uint64_t generator, uint64_t /*b*/,
-                             uint64_t /*c*/) {
-  return reinterpret_cast<math::RandomGenerator*>(Value::from_bits(generator).get_address() + 1)
-      ->draw_word();
+template <auto kDraw>
+uint64_t draw_from_generator(void* /*context*/, uint64_t object, uint64_t /*b*/, uint64_t /*c*/) {
+  auto* generator =
+      reinterpret_cast<math::RandomGenerator*>(Value::from_bits(object).get_address() + 1);
+  return std::bit_cast<uint64_t>((generator->*kDraw)());
 }
 
 uint64_t invoke_builtin(void* context, uint64_t builtin, uint64_t words, uint64_t count) {
@@ -137,9 +138,13 @@ void HeapModel::store_field(State& state, const Term& object, ObjectType type, N
 }
 
 NodeId HeapModel::draw_word(State& state, const Term& generator) {
+  return add_draw(state, generator, draw_from_generator<&math::RandomGenerator::draw_word>);
+}
+
+NodeId HeapModel::add_draw(State& state, const Term& generator, simd::Callback draw) {
   graph_.add_check(test_type(state, generator, ObjectType::kRng));
   graph_.add_check(test_unshared(generator.get_node()));
-  const NodeId word = graph_.add_call(draw_generator_word, 4, generator.get_node());
+  const NodeId word = graph_.add_call(draw, 4, generator.get_node());
   record_effect(state, ObjectType::kRng, 0, word);
   return word;
 }
@@ -243,6 +248,11 @@ Term HeapModel::call_builtin(IntrinsicCall& call) {
 }
 
 Term HeapModel::call_intrinsic(const Intrinsic& intrinsic, IntrinsicCall& call) {
+  // The generator computes many variates at once.
+  if (intrinsic.name == "rng-normal!") {
+    return Term::make_float(add_draw(call.state, call.arguments[0],
+                                     draw_from_generator<&math::RandomGenerator::draw_normal>));
+  }
   if (intrinsic.name == "vector")
     return make_object(call.state, ObjectType::kVector,
                        {call.arguments.begin(), call.arguments.end()});

@@ -51,6 +51,7 @@ class HeapModel final : public ObjectModel {
   NodeId make_value(State& state, const Term& term);
   NodeId make_float(NodeId number);
   NodeId load_heap_register(size_t offset);
+  NodeId add_draw(State& state, const Term& generator, simd::Callback draw);
   Term call_builtin(IntrinsicCall& call);
 
   FlowGraph& graph_;
