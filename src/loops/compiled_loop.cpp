@@ -64,7 +64,7 @@ CompiledLoop::CompiledLoop(Profile profile, LoweredLoop loop, Kernels kernels)
       kernels_(std::move(kernels)) {
   const Costs& costs = loop_.costs;
   adapt_batch_size(costs);
-  if (!get_settings().is_eager) {
+  if (!get_settings().is_eager && get_kernel(Stage::kSetup) != nullptr) {
     if (loop_.has_inner_loops) min_iteration_count_ = kMinOuterIterationCount;
     // Each iteration that is left to the scalar tier pays for another entry.
     while (min_iteration_count_ < costs.lane_count &&

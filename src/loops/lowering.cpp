@@ -96,18 +96,23 @@ LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, 
   return loop;
 }
 
-std::string describe_loop(const LoweredLoop& loop) {
+std::string print_stages(const LoweredLoop& loop) {
   constexpr std::string_view kStageNames[] = {"setup", "head", "body", "tail"};
-  std::string text = fmt::format(
-      "vectorized: about {:.1f} ns per iteration instead of {:.1f}",
-      loop.costs.lane + loop.costs.lane_group / static_cast<double>(loop.costs.lane_count),
-      loop.costs.scalar_iteration);
+  std::string text;
   for (size_t stage = 0; stage < kProgramCount; ++stage) {
     if (loop.programs[stage].instructions.empty()) continue;
     text +=
         fmt::format("\n[{}]\n{}", kStageNames[stage], simd::print_program(loop.programs[stage]));
   }
   return text;
+}
+
+std::string describe_loop(const LoweredLoop& loop) {
+  return fmt::format(
+             "vectorized: about {:.1f} ns per iteration instead of {:.1f}",
+             loop.costs.lane + loop.costs.lane_group / static_cast<double>(loop.costs.lane_count),
+             loop.costs.scalar_iteration) +
+         print_stages(loop);
 }
 
 }  // namespace alate::loops

@@ -28,6 +28,7 @@ struct LoweredLoop {
 /// Runs all passes on the loop at `head` of the profile's first scope. Throws Unsupported.
 LoweredLoop lower_loop(const Profile& profile, int head, int vector_width);
 
+std::string print_stages(const LoweredLoop& loop);
 /// The estimated costs, and the programs.
 std::string describe_loop(const LoweredLoop& loop);
 

@@ -93,7 +93,7 @@ void PathTranslator::require_complete_translation() const {
 
 double PathTranslator::get_frequency(const Frame& frame, int index) const {
   return static_cast<double>(frame.scope.sites[index].count) /
-         static_cast<double>(profile_.iteration_count);
+         static_cast<double>(iteration_count_);
 }
 
 /// Calls `translate`, and leaves the lanes of `predicate` to the scalar tier if that fails.
@@ -138,12 +138,20 @@ Edges PathTranslator::translate_region(const Frame& frame, const Region& region,
 
 Edges PathTranslator::translate_branch(const Frame& frame, State state, NodeId condition,
                                        int if_true, int if_false) {
-  if (condition == Graph::kTrueNode ||
-      (condition != Graph::kFalseNode && !is_viable(frame, if_false))) {
+  const auto is_pruned = [&](int target) {
+    // Only the count of the next instruction excludes other paths.
+    const int next = std::min(if_true, if_false);
+    const double frequency = target == next ? get_frequency(frame, next)
+                                            : graph_.get_predicate(state.predicate).frequency -
+                                                  get_frequency(frame, next);
+    return !is_viable(frame, target) || (is_viable(frame, if_true + if_false - target) &&
+                                         is_negligible_branch(condition, frequency));
+  };
+  if (condition == Graph::kTrueNode || (condition != Graph::kFalseNode && is_pruned(if_false))) {
     graph_.add_check(condition);
     return make_edge(if_true, std::move(state));
   }
-  if (condition == Graph::kFalseNode || !is_viable(frame, if_true)) {
+  if (condition == Graph::kFalseNode || is_pruned(if_true)) {
     graph_.add_check(graph_.add_not(condition));
     return make_edge(if_false, std::move(state));
   }

@@ -1,6 +1,7 @@
 // A loop is translated repeatedly, until the shapes of its variables stop changing.
 #include "loops/translator.h"
 
+#include "loops/linear_sum.h"
 #include "loops/loop_variables.h"
 #include "loops/natural_loops.h"
 #include "loops/path_translator.h"
@@ -119,6 +120,21 @@ class Translator final : PathTranslator {
       if (promotion.initial.types == 0) promotion.initial.types = kOtherType;
     }
     return std::erase_if(promotions, std::not_fn(&Promotion::is_written)) > 0 || has_new_promotions;
+  }
+
+  bool is_negligible_branch(NodeId condition, double frequency) const override {
+    constexpr double kMaxFrequency = 1.0 / 16;
+    if (!translation_.excludes_boundaries || graph_.current != Graph::kEachIteration ||
+        frequency > kMaxFrequency)
+      return false;
+    const NodeId negated = graph_.get_negated_operand(condition);
+    const Node& test = graph_[negated == kNoNode ? condition : negated];
+    const auto is_index = [&](const auto& term) {
+      return graph_.is_invariant(term.first) || graph_[term.first].opcode == Operation::kPhi;
+    };
+    return (test.opcode == Operation::kEqual || test.opcode == Operation::kLess) &&
+           std::ranges::all_of(LinearSum(graph_, test.operands[0], test.operands[1]).terms,
+                               is_index);
   }
 
   // Loops in general.

@@ -146,7 +146,7 @@ def compile_nest(alate, body):
     result = run_source(alate, source, {**EAGER_NESTS, "ALATE_LOOP_LOG": "programs"})
     assert result.stdout == run_source(alate, source, INTERPRETER).stdout
     record = re.split(r"loop in kernel at line \d+: ", result.stderr)[1]
-    decision, *sections = re.split(r"\nb\d+: loop (\d+),.*", record)
+    decision, *sections = re.split(r"\nb\d+: loop (\d+),.*", record.split("\n[")[0])
     innermost = max(sections[::2], key=int)
     return decision, list_operations("".join(
         block for loop, block in zip(sections[::2], sections[1::2]) if loop == innermost))

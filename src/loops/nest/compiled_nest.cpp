@@ -32,7 +32,11 @@ CompiledNest::CompiledNest(Profile profile, const Nest& nest, LinearCode code,
       is_fallback_(nest.is_slower_than_batches),
       description_(fmt::format("nest with {} vectorized inner loops: about {:.1f} ns per iteration",
                                batches_.size(), nest.iteration_cost)) {
-  if (get_settings().logs_programs) description_ += print_nest(nest.graph, code);
+  if (get_settings().logs_programs) {
+    description_ += print_nest(nest.graph, code);
+    for (const CompiledLoop* batch : batches_)
+      description_ += print_stages(batch->get_lowered_loop());
+  }
   exits_ = std::move(code.exits);
   exit_states_ = std::move(code.exit_states);
   for (NodeId id = 0; id < nest.graph.get_node_count(); ++id) {

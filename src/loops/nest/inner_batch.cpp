@@ -39,6 +39,7 @@ InnerBatch::InnerBatch(const Profile& profile, Profile::Position head, Nest& nes
   const Predicate& block = nest.graph.get_predicate(state.predicate);
   translation_.model.allows_scratch_arrays =
       nest.graph.get_predicate(nest.graph.get_loops()[block.loop].entry).loop == Graph::kInvariant;
+  translation_.excludes_boundaries = !translation_.model.allows_scratch_arrays;
   translate_loop(profile, head, make_registers, translation_);
   schedule_ = schedule_loop(translation_);
   separate_results();

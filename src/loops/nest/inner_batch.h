@@ -16,6 +16,7 @@ class InnerBatch {
                                             Nest& nest, const State& state);
   InnerBatch(const Profile& profile, Profile::Position head, Nest& nest, const State& state);
 
+  bool has_inner_loops() const { return loop_.has_inner_loops; }
   double estimate_cost(double iteration_count) const;
   /// The most iterations that run faster at `scalar_cost` each.
   int64_t find_break_even_size(double scalar_cost) const;

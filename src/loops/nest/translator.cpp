@@ -172,7 +172,9 @@ class NestTranslator final : PathTranslator {
     const NodeId countdown = flow_.add_phi(flow_.add_constant(1));
     const int allocation_count = nest_.model.allocation_count;
     Edges exits = translate_region(frame, region, header);
-    if (auto back_edges = exits.extract(region.start)) {
+    auto back_edges = exits.extract(region.start);
+    const std::vector<double> frequencies = list_frequencies(exits);  // A batch scales them.
+    if (back_edges) {
       State last = merge_paths(frame, region.start, std::move(back_edges.mapped()));
       if (!variables.cover_state(last, hints)) return std::nullopt;
       const double cost = frequency > 0 ? flow_.estimate_cost(loop) / frequency : 1;
@@ -188,14 +190,23 @@ class NestTranslator final : PathTranslator {
       variables.close_phis(last);
       flow_.close_loop(loop);
     }
+    size_t exit_index = 0;
     for (auto& [target, states] : exits) {
       for (State& state : states) {
         flow_.current = state.predicate;
         state.predicate =
-            flow_.add_jump(outer.loop, outer.frequency / static_cast<double>(states.size()));
+            flow_.add_jump(outer.loop, frequencies[exit_index++]);
       }
     }
     return exits;
+  }
+
+  std::vector<double> list_frequencies(const Edges& edges) const {
+    std::vector<double> frequencies;
+    for (const auto& [target, states] : edges) {
+      for (const State& state : states) frequencies.push_back(flow_.get_predicate(state.predicate).frequency);
+    }
+    return frequencies;
   }
 
   void add_ticks(State& state, NodeId iteration_count, double iteration_cost) {
@@ -237,14 +248,15 @@ class NestTranslator final : PathTranslator {
       throw std::length_error("has an inner loop with long batches");
     flow_.scale_frequencies(loop, 1 / (batch_size + 1));
     state = merge_paths(make_frame(head.scope_index), head.instruction_index,
-                        add_batch_paths(*batch, batch_size, scalar_cost, countdown, state));
+                        add_batch_paths(head, *batch, batch_size, scalar_cost, countdown, state));
     flow_[countdown].operands[1] = state.registers.back().get_node();
     state.registers.pop_back();
   }
 
   /// Returns the paths that run or skip `batch`. The last register of each is the next countdown.
-  std::vector<State> add_batch_paths(InnerBatch& batch, double expected_size, double scalar_cost,
-                                     NodeId countdown, State state) {
+  std::vector<State> add_batch_paths(Profile::Position head, InnerBatch& batch,
+                                     double expected_size, double scalar_cost, NodeId countdown,
+                                     State state) {
     std::vector<State> paths;
     const auto add_path = [&](NodeId next_countdown) {
       paths.push_back(state);
@@ -271,7 +283,15 @@ class NestTranslator final : PathTranslator {
     const auto [is_valid, limit] = batch.add_setup();
     skip_unless(flow_.add_and(flow_.add_node(kLess, break_even, limit), is_valid), interval);
     const NodeId count = batch.add_call(state, limit, expected_size);
-    skip_unless(flow_.add_node(kLess, Graph::kFalseNode, count), interval);
+    const NodeId has_progressed = flow_.add_node(kLess, Graph::kFalseNode, count);
+    if (batch.has_inner_loops()) {
+      // It speculates on more than scalar code does, and only an exit extends the profile.
+      take_snapshot(make_frame(head.scope_index), head.instruction_index, state);
+      flow_.exit_unless(has_progressed, ExitKind::kFailed);
+      flow_.invalidate_snapshot();
+    } else {
+      skip_unless(has_progressed, interval);
+    }
     batch.load_results(state, count);
     add_ticks(state, count, batch.estimate_cost(kMinLaneCount) / kMinLaneCount);
     add_path(flow_.add_select(flow_.add_node(kLess, break_even, count), flow_.add_constant(1),
