@@ -85,7 +85,8 @@ A first pass now stores the offsets of up to 256 elements. Alone, that made `exp
 The medians are up to 50% higher. Padding table rows so that no load crosses a cache line gained nothing, and `-fschedule-insns` doubled the time of Philox.
 Four products in `exp` and `log` are exact, so fusing them changes no bit.
 
-A scalar `rng-normal!` past position 256 takes its draw from a per-thread buffer of 128, which the array functions fill.
+A scalar `rng-normal!` past position 256 takes its draw from a per-thread buffer of 128, which the array functions fill: 7 ns instead of 13-21 in a loop on a busy
+core. Its first version never credited a hit, so it refilled one block in 64; the tests compare only values, and did not show that.
 
 ## Sums, sorts and copies
 

@@ -51,6 +51,7 @@ double RandomGenerator::draw_normal() {
     return normal_quantile(draw_uniform());
   }
   if (position_++ % 4 == 0) std::memcpy(block_.data(), lookahead.words + index, sizeof(block_));
+  ++lookahead.credit;
   return lookahead.normals[index];
 }
 
