@@ -79,6 +79,8 @@ the backoff after a profitable spell (22%) nor weighting the measured losses of 
 
 ## Not built
 
+[loop-nests.md](loop-nests.md) has since covered the second and the last of these.
+
 - Updates of a hash table, and recursions that are not tail calls and are over 24 deep.
 - An inner loop that reads back what it stores in an existing matrix. The inner loop is vectorized instead, for a gain of about 2x.
 - A varying number of draws from one generator. Each path's position then depends on all earlier paths.
