@@ -1,5 +1,6 @@
 """A call of one built-in procedure, however long, stops no other work, and a kill ends it."""
 
+import re
 import signal
 from contextlib import suppress
 from pathlib import Path
@@ -170,7 +171,7 @@ def test_temporary_buffers_are_limited_by_the_memory_share(alate, expression):
           (define text (make-string 100000 #\\x))
           (define numerals (make-list 10000 "#e1e50000"))
           (guard (error ((limit-error? error) (error-object-message error))) {expression}))))""")
-    assert "available memory" in message or "limit of 16 MiB" in message
+    assert re.search("available memory|limit of 1[56] MiB", message)  # The share less its use.
 
 
 def test_equal_needs_little_memory_for_long_cyclic_vectors(alate):
