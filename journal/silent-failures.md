@@ -44,7 +44,7 @@ The backlog and the notices were only in the sender's node, so SIGTERM or a cras
 | Make a drain wait for the client | Rejected. One laptop would delay each step of an upgrade by 5 minutes. |
 | Move the messages in a drain | Not built. Receipts and fences are per pair of nodes, and a lost answer to the handover could double a message. |
 | Move the notices in a drain | Chosen. A repeated notice is harmless. The price: a client that wakes after the drain, but before the stop, gets an error instead of the message. |
-| A client that wakes reports a crashed server to all of its processes | Chosen. Nobody knows which pids that server had, so the report can be needless. It is limited to a sleep, since otherwise each restart of a cluster would raise in every attached REPL. |
+| A client that wakes reports a crashed server to all of its processes | Built (9421998), then removed. Nobody knows which pids that server had. In the fault test, one killed node during a client's pause ended 22 processes in `recv`, among them a port server that only had local senders, and the main program. On 150 nodes nearly every such report is needless. A crash of the sender's node now means what it means for a client that is awake. |
 
 ## A large message whose sender has exited
 

@@ -43,7 +43,6 @@ class ProcessServices final : private SignalHost,
   NodeId find_client(GlobalId) override { return kNoNode; }
   void wake_sender(GlobalId) override {}
   void report_loss(GlobalId, GlobalId, NodeId) override {}
-  void report_stopped_server(NodeId) override {}
   void set_direct_delivery(GlobalId, bool) override {}
   uint64_t lease_serials(uint32_t) override { return 1; }
   bool prepare_dependencies(NodeId, const Dependencies&) override { return true; }

@@ -70,8 +70,7 @@ def test_recv_raises_once_for_a_send_that_failed_in_a_sleep(cluster, spawn, send
     assert repl.evaluate("(begin (spawn 'n1 (lambda () (send parent 'next))) (recv))") == "next"
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_recv_raises_if_the_sending_node_stops_in_a_sleep(cluster, signal_number):
+def test_recv_raises_if_the_sending_node_is_drained_in_a_sleep(cluster):
     repl = cluster.start_repl()
     repl.evaluate("""
         (define parent (self))
@@ -80,7 +79,7 @@ def test_recv_raises_if_the_sending_node_stops_in_a_sleep(cluster, signal_number
         (recv)""")
     repl.process.send_signal(signal.SIGSTOP)
     wait_until(lambda: cluster.evaluate("(pid? (whereis 'has-sent 'n1))") == "#t")
-    cluster.signal_node("n1", signal_number)
+    cluster.signal_node("n1", signal.SIGTERM)
     wait_until(lambda: not cluster.get_nodes()["n1"]["up"])
     repl.process.send_signal(signal.SIGCONT)
     assert repl.evaluate(

@@ -44,8 +44,6 @@ class SignalHost {
   /// A message from `sender` to `target` on `node` may have been lost. If `node` is kNoNode, the
   /// message was refused for its size.
   virtual void report_loss(GlobalId sender, GlobalId target, NodeId node) = 0;
-  /// `server` may have stopped with undelivered messages for any process of this client.
-  virtual void report_stopped_server(NodeId server) = 0;
   /// `sender` has exited without learning that its message to `target` was refused for its size.
   /// `client` is that of `sender`, or kNoNode.
   virtual void report_unraised_refusal(GlobalId /*sender*/, GlobalId /*target*/,

@@ -24,9 +24,7 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                .undelivered{endpoint, membership, requests,
                             std::bind_front(&LossReporter::handle_removed_backlog, &reporter_)},
                .missed{endpoint, membership, requests, context_.undelivered,
-                       std::bind_front(&SignalService::report_missed_message, this)}},
-      stopped_servers_(endpoint, membership,
-                       std::bind_front(&SignalHost::report_stopped_server, &host)) {
+                       std::bind_front(&SignalService::report_missed_message, this)}} {
   endpoint.register_service(ServiceId::kSignals, *this);
   endpoint.register_service(ServiceId::kRoutes, receiver_);
   resolver_.sweep_routes();

@@ -7,7 +7,6 @@
 #include "cluster/routing/signal_receiver.h"
 #include "cluster/routing/signal_retries.h"
 #include "cluster/routing/signal_sender.h"
-#include "cluster/routing/stopped_servers.h"
 
 namespace alate {
 
@@ -38,16 +37,12 @@ class SignalService final : public Service {
     receiver_.handle_signal_frame(source, payload);
   }
   void finish_frames() override { context_.host.finish_all_deliveries(); }
-  void handle_epoch_end(NodeId peer) override {
-    reporter_.fail_epoch(peer);
-    stopped_servers_.start_checks();
-  }
+  void handle_epoch_end(NodeId peer) override { reporter_.fail_epoch(peer); }
   void handle_peer_exit(NodeId peer) override;
   void handle_peer_reachable(NodeId peer) override { retries_.retry_lost_signals(peer); }
   void handle_member_change(const Member& member) override {
     context_.gate.close_node(member.id);
     retries_.retry_lost_signals(member.id);
-    stopped_servers_.handle_member_change(member);
   }
   void handle_writable(NodeId peer) override { sender_.wake_blocked_senders(peer); }
   void handle_flush() override;
@@ -67,7 +62,6 @@ class SignalService final : public Service {
   RetainedSignals retained_{context_};
   LossReporter reporter_{context_};
   SignalRetries retries_{context_};
-  StoppedServers stopped_servers_;
 };
 
 }  // namespace alate

@@ -62,12 +62,6 @@ Answer make_whereis_answer(std::optional<ByteView> reply) {
   return {.message = make_message(pid.node == kNoNode ? kFalse : make_pid(pid))};
 }
 
-/// Whether `pid` traps exits and is not a main process. Its links report failures to it.
-bool is_supervisor(Value pid) {
-  const LockedProcess process = get_runtime().processes.find_process(pid);
-  return process && process->flags.traps_exits && !process->is_root();
-}
-
 }  // namespace
 
 SignalComponent::SignalComponent(Node& node)
@@ -360,12 +354,6 @@ void SignalComponent::wake_sender(GlobalId sender) { scheduler_.wake_process(mak
 void SignalComponent::report_loss(GlobalId sender, GlobalId target, NodeId node) {
   scheduler_.report_loss(make_pid(sender), make_pid(target),
                          node == kNoNode ? kFalse : intern_node_name(node));
-}
-
-void SignalComponent::report_stopped_server(NodeId server) {
-  for (const Scheduler::ListedProcess& process : scheduler_.list_processes()) {
-    if (!is_supervisor(process.pid)) report_loss(get_global_id(process.pid), {server, 0}, server);
-  }
 }
 
 void SignalComponent::report_unraised_refusal(GlobalId sender, GlobalId target, NodeId client) {

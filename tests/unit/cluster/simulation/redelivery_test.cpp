@@ -212,25 +212,11 @@ class SleepingClient : public Redelivery {
   std::set<GlobalId> wake_client() {
     network_.run_for(20s);
     network_.resume_node(get_node(first_client_).get_node());
-    heal_after(network_delay_);
+    heal_after(0s);
     network_.run_for(15s);
     return get_process(receiver_).unraised_losses;
   }
-
-  const std::set<GlobalId> any_sender_ = {{sender_.node, 0}};
-  Duration network_delay_{};
 };
-
-TEST_F(SleepingClient, IsToldOfTheCrashOfAServerWithItsBacklog) {
-  network_.crash_node(get_node(sender_.node).get_node());
-  EXPECT_EQ(wake_client(), any_sender_);
-}
-
-TEST_F(SleepingClient, IsToldOfACrashIfItsNetworkReturnsLate) {
-  network_.crash_node(get_node(sender_.node).get_node());
-  network_delay_ = 60s;
-  EXPECT_EQ(wake_client(), any_sender_);
-}
 
 TEST_F(SleepingClient, GetsANoticeThatTwoDrainsHaveHandedOver) {
   exit_sender();
