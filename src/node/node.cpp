@@ -88,6 +88,7 @@ Node::Node(NodeOptions options, std::unique_ptr<Transport> transport)
 
 Node::~Node() {
   stop();
+  scheduler_->discard_requests();  // Their destructors call components.
   while (!components_.empty()) components_.pop_back();
   scheduler_.reset();
   current_node = nullptr;

@@ -76,6 +76,12 @@ void Scheduler::stop_workers() {
   runtime_->urgent_background.stop_threads();
 }
 
+void Scheduler::discard_requests() {
+  for (Process& process : runtime_->processes.get_records()) {
+    if (process.get_pid().is_pid()) process.request.reset();
+  }
+}
+
 OwnerPtr Scheduler::intern_owner(const OwnerId& id) { return runtime_->owners.intern_owner(id); }
 
 void Scheduler::signal_processes(Owner& owner, void (Scheduler::*signal)(Value pid)) {

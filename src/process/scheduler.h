@@ -113,6 +113,8 @@ class Scheduler {
   void cancel_long_calls();
   /// Joins the threads. Remaining processes are discarded without signals or callbacks.
   void stop_workers();
+  /// After stop_workers: destroys what the suspended processes wait for.
+  void discard_requests();
 
   OwnerPtr intern_owner(const OwnerId& id);
   /// Kills the owner's processes on this node. Exit callbacks run later, on workers.

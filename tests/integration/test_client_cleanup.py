@@ -85,3 +85,15 @@ def test_a_name_for_a_remote_daemon_outlives_the_registering_client(cluster):
         (register! 'service (spawn-daemon 'n1 (lambda () (reply (cadr (recv)) 'served)))))))""")
     wait_until(lambda: cluster.evaluate("(whereis 'marker 'n0)") == "#f")
     assert cluster.evaluate("(call (whereis 'service 'n0) 'request)") == "served"
+
+
+def test_client_exits_cleanly_while_its_processes_wait_for_requests(cluster):
+    assert cluster.evaluate("""
+        (define parent (self))
+        (define (block-forever . _) (send parent 'started) (recv))
+        (for-each (lambda (wait) (spawn wait) (recv ('started #t)))
+                  (list (lambda () (parallel-map block-forever '(1)))
+                        (lambda () (parallel-sum block-forever '(1)))
+                        (lambda () (await (async block-forever)))
+                        (lambda () (job-result (job-submit 'blocked block-forever)))))
+        'done""") == "done"
