@@ -16,6 +16,7 @@
 #include "node/node_collector.h"
 #include "node/storage/storage_component.h"
 #include "process/scheduler.h"
+#include "process/workers/worker.h"
 #include "value/identity.h"
 
 namespace alate {
@@ -32,6 +33,7 @@ Node* current_node = nullptr;
 Node& get_node() { return *current_node; }
 
 NodeLock::NodeLock() {
+  if (Worker* worker = Worker::find_current()) worker->boost_priority();
   EventLoop& event_loop = get_node().get_event_loop();
   event_loop.lock();
   event_loop.get_endpoint().advance_time(Clock::now());

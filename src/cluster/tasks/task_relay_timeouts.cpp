@@ -16,6 +16,8 @@ constexpr Duration kMaxTickDelay = 6ms;
 /// A longer hold of the node's lock would make this node seem silent to others.
 constexpr size_t kMaxRoutesPerTick = 2048;
 constexpr Duration kMaxLinkDelay = 1s;
+/// Hedging whole windows of batch work after each brief stall would prolong the stall.
+constexpr Duration kMinBatchSilence = 200ms;
 /// By then, a short hedge has finished. A longer one is cancelled.
 constexpr Duration kRecoveryDelay = 50ms;
 /// The failure of a relay loses at most this much of each attempt's work.
@@ -67,7 +69,8 @@ void TaskRelay::report_silent_hops() {
                      : (now - route.start_time - 2 * peers_.get_probe_timeout()) / 4;
     if (silence > Duration::zero()) {
       route.silence_time = now;
-      if (silence >= std::max(min_silence, link_delay)) {
+      if (silence >= std::max(min_silence, link_delay) &&
+          (silence >= kMinBatchSilence || route.flow->service->is_interactive())) {
         route.reported_silence = silence;
         set_silent(route, true);
         queue_report(route.flow, {{id}, ResultKind::kSilent, route.next_hop}, false);

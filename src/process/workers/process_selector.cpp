@@ -49,15 +49,18 @@ void ProcessSelector::rebalance_work(const Account* running, Instant now) {
   const Duration service = rank.account_service;
   const bool is_long_work = service > kFeedService;
   const bool has_token = core_lease_.acquire_token(service, now, is_long_work);
+  if (pool_.get_slots().size() > 1) {
+    const bool may_run = (has_token || rank.is_interactive) && admit_account(rank, now);
+    set_boosted(rank.is_interactive || !may_run);
+    policy_.service_limit = may_run ? Duration::max() : kMaxInteractiveLocalService;
+    return;
+  }
+  // A worker that is moved or starved could hold a lock, so these are only for a node's sole one.
   if (is_long_work) core_lease_.move_to_unshared_cpu(now);
   // Linux wakes threads on a CPU in the idle class even if another is free, which delays them.
-  // A starved worker may also hold a lock that the node's other workers need.
-  const bool may_be_idle = core_lease_.is_machine_busy() && pool_.get_slots().size() == 1;
-  priority_.set_idle_class(may_be_idle && has_token && service > kIdleClassService, now);
-  const bool is_admitted = admit_account(rank, now);
-  set_boosted(rank.is_interactive || !has_token || !is_admitted);
-  policy_.service_limit = is_admitted ? Duration::max() : kMaxInteractiveLocalService;
-  if (!has_token) policy_.service_limit = kMaxServiceWithoutToken;
+  priority_.set_idle_class(
+      core_lease_.is_machine_busy() && has_token && service > kIdleClassService, now);
+  policy_.service_limit = has_token ? Duration::max() : kMaxServiceWithoutToken;
 }
 
 bool ProcessSelector::admit_account(const ServiceRank& rank, Instant now) {

@@ -78,7 +78,7 @@ void Worker::serve_node(Instant now) {
   stall_reporter_.update_timer(meter_, now);
   runtime_.owners.decay_usage(now);
   runtime_.expire_timers(now);
-  selector_.set_boosted(true);
+  boost_priority();
   serve_network(now);
 
   update_allocation_limit();

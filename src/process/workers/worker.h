@@ -27,6 +27,8 @@ class Worker final : public MachineHost, public CallLimits {
   Runtime& get_runtime() { return runtime_; }
   ThreadPriority& get_priority() { return selector_.get_priority(); }
   WorkerSlot& get_slot() { return slot_; }
+  /// Call before taking a lock that interactive work needs. Lasts until the next service.
+  void boost_priority() { selector_.set_boosted(true); }
   size_t get_slot_index() const { return selector_.get_slot_index(); }
   WorkerStatus& get_status() { return status_; }
   /// Expires when the worker is late for a safepoint. Thread-safe.

@@ -250,6 +250,17 @@ TEST(PeerMonitor, AvoidsTheMachineOfANodeThatHasTimedOut) {
   }
 }
 
+TEST(TaskHedger, WaitsLongerForASilentNodeInBatchWork) {
+  TaskCluster cluster(4);
+  for (TaskNode* server : cluster.servers) server->service->add_time(10s);
+  cluster.client = cluster.servers[0];
+  cluster.network.pause_node(cluster.servers[1]->node);
+  const TaskGroupPtr group = cluster.submit_tasks({5ms}, 400);
+  cluster.network.run_for(25ms);
+  EXPECT_EQ(cluster.client->dispatcher.get_counters().hedged_count, 0);
+  expect_success(cluster, group, 400ms);
+}
+
 TEST(TaskHedger, StaysWithinItsBudget) {
   HedgeBudget budget;
   size_t hedge_count = 0;
