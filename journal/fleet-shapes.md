@@ -77,7 +77,7 @@ One warm client on the idle cluster, at 5cdb4a9, p50 of 25:
   A first touch of memory costs 0.7-1.4 ms per MB here, so such jobs took about twice as long with 400 cold clients as with 8 warm ones. Decoding all results in one
   call would save an estimated quarter of the touched memory; it was not built. `M_TOP_PAD` and a single malloc arena removed under 10% of a first job's 730 page faults.
 - **Load.** Ticks and batch jobs together double the p50, and each alone adds 15-30%. One node per machine is no faster, so the 18 other nodes of a machine are not the cause.
-  Removing the large graph changed nothing (desk 93 / 264). The cause is not established; the executor's threads wait in the OS's run queue about as long as they run.
+  Removing the large graph changed nothing (desk 93 / 264). job-latency.md has the cause: the executor's threads wait in the OS's run queue about as long as they run.
 - **Valuations.** On these machines, in ns per valuation for positions x scenarios: 7.4 at 100 x 500, 8.9 at 4 x 500, 16 at 1 x 500, 17 at 2,000 x 10.
   Mixed instruments took 88 at 2,000 x 10, until outer loops were vectorized from seven iterations on (then 27 on the development machine). Batches that are split by scenario are still the slowest, and
   since two always run, slow shapes take most of the batch time. The ticks use a quarter of the nodes' CPU.

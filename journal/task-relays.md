@@ -67,6 +67,6 @@ tick over all groups.
 
 ## Not solved
 
-- A captured value of over 192 KB is fetched from an earlier recipient. If that one is silent, the download waits for the failure timeout.
+- A captured value of over 192 KB is fetched from an earlier recipient. If that one is silent, the download waited for the failure timeout; see job-latency.md.
 - A task still costs 16-30 µs of server CPU, with no single large item in the profile.
 - An entry does not count attempts that have become direct, so it balances later tasks against long ones only by reported load.

@@ -1,0 +1,84 @@
+# Where a job waits on the servers
+
+## Problem
+
+Under the fleet load a desk VaR took 91 / 369 ms (p50 / p99), although its valuations are about 10 ms of one core. fleet-shapes.md had not
+established why.
+
+## Method
+
+150 nodes on 8 virtual machines of 4 cores, with shards of 1 MB. A temporary build wrote a timestamp to shared memory for each task frame sent and
+received, each group, each task's start and exit, and each long gap in a worker's service. Frames were matched by stream offset, and the clocks aligned by the
+fastest frame in each direction. `perf record --switch-events` then showed what ran in each gap.
+
+**Consecutive runs cannot be compared.** The hosts' speed drifts: client code that had not changed took 1.8 ms in one run and 2.6 in the one before. That made a constant
+boost of the executor look like a gain of 25%. So the builds below switched their setting every 1.1 s within one run, and jobs were grouped by their start time.
+
+Stages of a desk VaR at 9515964, p50 / p99 in ms:
+
+| Until | Jobs alone | Full load | Roofline |
+| --- | --- | --- | --- |
+| The client submits | 6 / 40 | 7 / 46 | |
+| The entry has the tasks | 6 / 40 | 9 / 53 | 1.1, one hop |
+| The first task starts | 2 / 8 | 4 / 28 | 0 |
+| The last executor starts | 6 / 41 | 13 / 95 | 1.1 |
+| The last task exits | 11 / 67 | 31 / 169 | 0.3 for the valuations; 2 / 9 for the 64 / 283 ms of CPU that the tasks used |
+| The client has all results | 4 / 88 | 4 / 79 | 1.1 |
+| The answer | 2 / 87 | 2 / 74 | |
+
+The slowest jobs are bound by their client, which receives and decodes 5-11 MB of lists or hash tables. On the servers, a hop between executors took 3 / 40 ms
+under load, and a job waits for the slowest of about 20 hops. The causes:
+
+- An executor's threads waited in the OS's run queue as long as they ran, mostly behind the 18 other nodes, which the router wakes together. A preempted thread often held the node's lock
+  or the compiler's.
+- All CPUs of a busy machine stop for 10 ms at intervals of exactly 100 ms, which looks like a CPU quota on the host.
+- Those stalls caused 80,000 requests for hedges in 30 s.
+- The machines' default congestion control is BBR.
+
+## Priority
+
+What-if p50 / p90, about 300 jobs per cell, in one run at twice the arrival rates:
+
+| Workers for batch work | Equal niceness | Executor at -10 | At -10 except in batch work |
+| --- | --- | --- | --- |
+| 4 | 45 / 72 | | 39 / 68 |
+| 3 | | 39 / 72 | 35 / 60 |
+| 2 | 40 / 71 | 36 / 61 | **31 / 56** |
+
+The last was built. Raising the other nodes' niceness would need no privilege, but they could not return, and would starve beside other programs. The reserved workers rotate (`BatchLimiter`), because
+with fewer core tokens the processes in the queue of a worker without one would never run beside an endless loop. The price: in separate runs, two workers completed 22% fewer
+batch valuations than four, and the boost raised the tick p99 from 18 to 24 ms.
+
+Each part removed by itself, in one run at 2.5 times the rates, p50 / p90. There were about 320 what-ifs and 75 desk VaRs per row, so only the former resolve 10%.
+
+| | What-if | Desk VaR |
+| --- | --- | --- |
+| All parts | 38 / 70 | 75 / 176 |
+| No boost before a batch worker takes the node's lock | 37 / 78 | 77 / 221 |
+| Interactive work on an executor needs a core token | 40 / 92 | 91 / 192 |
+| No `BatchLimiter` | 41 / 86 | 90 / 224 |
+| No boost | 52 / 99 | 95 / 203 |
+| None of the four | 56 / 103 | 105 / 210 |
+| All parts, and an executor's workers never move to another CPU (kept) | 37 / 64 | 64 / 179 |
+
+Pinning each worker to a CPU gained nothing (38 against 36, consecutive runs).
+
+## Changes without a measurement of their own
+
+- **Reno, and a receive buffer of 1 MB.** In the next run the slowest hop between executors fell from 305 to 108 ms and its p99 from 40 to 22, which may partly be the hosts. I also expected
+  clients to receive faster than 30-50 MB/s, and they did not: they are bound by page faults. Unlike CUBIC, Reno is always available without privileges.
+- **Cluster-wide service.** A batch that was bound by its caller had only 230-400 ms of service on each executor, as a Monte Carlo VaR has. Reports now carry the service of their
+  subtree. Adding CPU time to results was rejected on paper: a map over 12 sub-books has no result until it ends. An executor learns the sum only from a later frame of tasks, so local service has a threshold too.
+- **One definition of batch work.** The result backlog had its own, 50 ms, so a desk VaR on few shards was limited to 256 KB in transit.
+- **Placement counts per account.** An entry also counted the batch tasks that it had placed: one job's tasks were split 197 to 8.
+- **Captures** of up to 576 KB travel with the first frame. A download of up to 4 MB leaves a silent earlier recipient after 30 ms plus 50 ms per MB, where it waited 3.5 s.
+- Sums are merged on boosted threads, large results are adopted in one frame, and batch work waits 200 ms for a silent node.
+
+## Not built
+
+Running a range of tasks in one process. A task costs 16-30 µs of overhead, so 500 are 10-15 of a desk VaR's 64 ms of CPU, spread over 8 machines. Stalls and clients were ten times that.
+
+## What remains
+
+The stops of 10 ms still occur in about a third of the periods on the machine that I examined. Ticks use about 1.3 of its 4 cores, in the nodes, the router and the tunnel, so cheaper ticks would help every job.
+Nested tasks of 20 µs are still shared with the second holder, for two more hops; keeping them for one round trip first is untried. So is placement by a client that knows the holders.
