@@ -180,7 +180,7 @@ class Translator final : PathTranslator {
     get_pass_counter().write_term(state, Term::make_fixnum(total));
   }
 
-  Edges translate_inner_loop(const Frame& frame, int head, const State& entry) {
+  Edges translate_inner_loop(const Frame& frame, int head, const State& entry) override {
     const std::vector<bool> members = find_loop_members(frame.code, head);
     const Region region{head, &members};
     const Checkpoint checkpoint = make_checkpoint();

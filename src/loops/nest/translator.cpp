@@ -194,8 +194,7 @@ class NestTranslator final : PathTranslator {
     for (auto& [target, states] : exits) {
       for (State& state : states) {
         flow_.current = state.predicate;
-        state.predicate =
-            flow_.add_jump(outer.loop, frequencies[exit_index++]);
+        state.predicate = flow_.add_jump(outer.loop, frequencies[exit_index++]);
       }
     }
     return exits;
@@ -204,7 +203,8 @@ class NestTranslator final : PathTranslator {
   std::vector<double> list_frequencies(const Edges& edges) const {
     std::vector<double> frequencies;
     for (const auto& [target, states] : edges) {
-      for (const State& state : states) frequencies.push_back(flow_.get_predicate(state.predicate).frequency);
+      for (const State& state : states)
+        frequencies.push_back(flow_.get_predicate(state.predicate).frequency);
     }
     return frequencies;
   }
