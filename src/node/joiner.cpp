@@ -62,6 +62,9 @@ void Joiner::resolve_seeds() {
       }
     }
   }
+  // handle_member_change() omits a server that was already down when this node joined.
+  for (const Member* server : membership_.list_servers_to_probe())
+    transport_.set_node_address(server->id, server->address);
   endpoint_.start_timer(retry_delay_, [this] { resolve_seeds(); });
   retry_delay_ = is_joining ? std::min(2 * retry_delay_, kMaxJoinRetryDelay) : kMergeRetryDelay;
 }

@@ -470,12 +470,26 @@ NodeId Membership::select_random_server() {
   return kNoNode;
 }
 
+std::vector<const Member*> Membership::list_servers_to_probe() const {
+  std::vector<const Member*> members;
+  if (get_servers().empty() || get_servers().front()->id != self_.id) return members;
+  for (const NodeId server : servers_.select_newer_records({})) {
+    const Member* member = servers_.find_member(server);
+    if (member->state == MemberState::kDown && servers_.find_member(member->name) == member)
+      members.push_back(member);
+  }
+  return members;
+}
+
 /// Repairs what flooding missed while neighbors changed.
 void Membership::run_anti_entropy() {
   servers_.remove_members_down_since(endpoint_.get_now() - kDownRetention);
   if (!neighbors_.empty()) {
     synchronize_with(
         *std::next(neighbors_.begin(), endpoint_.generate_random() % neighbors_.size()));
+  }
+  for (const Member* server : list_servers_to_probe()) {
+    if (!endpoint_.is_unreachable(server->id)) synchronize_with(server->id);
   }
   schedule_anti_entropy(std::min(2 * anti_entropy_delay_, kMaxAntiEntropyDelay));
 }

@@ -75,6 +75,9 @@ class Membership final : public Service {
   bool is_seeking_server() {
     return self_.is_client && (is_subscription_unanswered_ || select_random_server() == kNoNode);
   }
+  /// The down servers that this one keeps contacting. One that was cut off while all others were
+  /// replaced knows no current server. Empty except on the first live server.
+  std::vector<const Member*> list_servers_to_probe() const;
 
   void set_draining(bool is_draining);
   /// Gossips this node's record with a new version.
