@@ -135,6 +135,8 @@ class Endpoint {
   bool is_unreachable(NodeId peer) const {
     return silent_peers_.contains(peer) || has_exited(peer);
   }
+  /// Whether the channel to `peer` has received a packet since it was last dormant.
+  bool has_received_from(NodeId peer) const;
   /// Whether `peer` has exited, or has been unreachable for kAbandonmentTimeout.
   bool is_abandoned(NodeId peer) const;
   /// The peers that this node has had a channel with, unless they are abandoned.

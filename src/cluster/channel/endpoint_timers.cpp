@@ -110,6 +110,11 @@ void Endpoint::mark_active(Channel& channel) {
                                                                    : kTickInterval);
 }
 
+bool Endpoint::has_received_from(NodeId peer) const {
+  const Channel* channel = find_channel(peer);
+  return channel != nullptr && channel->peer_timestamp_ms != 0;
+}
+
 bool Endpoint::is_abandoned(NodeId peer) const {
   const auto silence = silent_peers_.find(peer);
   return silence == silent_peers_.end() ? has_exited(peer)

@@ -157,8 +157,12 @@ NodeId HoldTable::transmit_held_signals(GlobalId pid, Hold& hold) {
     const RouteStatus status = is_spawn(hold.queued.front().signal.kind)
                                    ? RouteStatus::kUsable
                                    : context_.resolver.resolve_route(pid, route);
-    if (status == RouteStatus::kLookingUp) holds_awaiting_lookup_.push_back(pid);
-    if (status == RouteStatus::kLookingUp || hold.is_settling) return kNoNode;
+    if (status == RouteStatus::kLookingUp) {
+      holds_awaiting_lookup_.push_back(pid);
+      // The client's failure timeout runs during the lookup, so that a report takes no longer.
+      return context_.resolver.is_unconfirmed_client(route.node) ? route.node : kNoNode;
+    }
+    if (hold.is_settling) return kNoNode;
     if (status == RouteStatus::kDown) {
       // Gossip can precede the end of the epoch, and a pair's losses must be recorded in order.
       if (!context_.endpoint.is_unreachable(route.node) &&

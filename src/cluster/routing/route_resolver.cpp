@@ -16,7 +16,18 @@ constexpr auto kClientProbeInterval = std::chrono::seconds(2);
 
 bool RouteResolver::needs_lookup(NodeId node) const {
   return node != context_.self &&
-         (context_.membership.is_down(node) || context_.membership.is_draining(node));
+         (context_.membership.is_down(node) || context_.membership.is_draining(node) ||
+          is_unconfirmed_client(node));
+}
+
+bool RouteResolver::is_unconfirmed_client(NodeId node) const {
+  return !context_.endpoint.has_received_from(node) && !context_.membership.is_down(node) &&
+         may_be_client(node);
+}
+
+bool RouteResolver::may_be_client(NodeId node) const {
+  const Member* member = context_.membership.find_member(node);
+  return member == nullptr || member->is_client;
 }
 
 RouteStatus RouteResolver::resolve_route(GlobalId pid, Route& route) {
@@ -104,9 +115,8 @@ void RouteResolver::unfreeze_process(GlobalId pid, Route route) {
 
 void RouteResolver::track_client_route(GlobalId pid, NodeId node) {
   client_routes_.erase(pid);
-  if (node == context_.self || !is_enabled(Safeguard::kClientRouteProbe)) return;
-  const Member* member = context_.membership.find_member(node);
-  if (member != nullptr && !member->is_client) return;
+  if (node == context_.self || !is_enabled(Safeguard::kClientRouteProbe) || !may_be_client(node))
+    return;
   client_routes_[pid] = node;
   schedule_client_probes();
 }

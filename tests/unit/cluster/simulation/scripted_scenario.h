@@ -14,6 +14,8 @@ class ScriptedScenario : public testing::Test {
   ScriptedScenario() {
     world_.dependency_probability = 0;
     network_.conditions.min_delay = network_.conditions.max_delay = std::chrono::milliseconds(2);
+    // Without a channel, the first signal between the clients would wait for a lookup.
+    get_node(first_client_).get_node().endpoint.call_when_acknowledged(second_client_, [](bool) {});
     network_.run_for(std::chrono::seconds(1));
   }
 

@@ -57,5 +57,29 @@ TEST_F(StrandedClient, TellsARestartedClusterThatItsEarlierServersAreDown) {
   EXPECT_EQ(world_.delivery_count, 1);
 }
 
+using StoppedClient = ScriptedScenario;
+
+TEST_F(StoppedClient, FirstSendFromANewServerReachesAProcessThatHasLeftIt) {
+  const GlobalId target = create_process(first_client_);
+  migrate_process(target, get_server(0));
+  network_.stop_node(get_node(first_client_).get_node());
+  network_.run_for(1s);
+  simulation_.add_server();
+  ASSERT_TRUE(network_.run_until_converged(1s));
+  send_message(simulation_.get_nodes().back()->create_process().pid, target);
+  network_.run_for(100ms);
+  EXPECT_EQ(world_.delivery_count, 1);
+}
+
+TEST_F(StoppedClient, IsReportedWithinFiveSecondsIfNoRegistrarAnswers) {
+  const GlobalId target = create_process(first_client_);
+  network_.stop_node(get_node(first_client_).get_node());
+  const GlobalId watcher = simulation_.get_late_client().create_process().pid;
+  network_.isolate_node(watcher.node);
+  start_monitor(watcher, target);
+  EXPECT_TRUE(network_.run_until([&] { return get_process(watcher).watches.empty(); }, 5s));
+  network_.heal_partitions();
+}
+
 }  // namespace
 }  // namespace alate
