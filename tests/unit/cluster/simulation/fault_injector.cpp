@@ -1,6 +1,7 @@
 #include "unit/cluster/simulation/fault_injector.h"
 
 #include <array>
+#include <span>
 
 #include "base/log.h"
 
@@ -49,6 +50,7 @@ void FaultInjector::configure_network() {
   SimulatedQuorum& quorum = simulation_.get_world().storage.quorum;
   quorum.max_delay = network_.draw_element(kDelays);
   if (has_overlapping_faults() && network_.draw_boolean(0.5)) quorum.failure_probability = 0.05;
+  exceeds_one_failure_ = quorum.failure_probability > 0;
   if (profile_ == FaultProfile::kOneFailure || profile_ == FaultProfile::kShortPartition ||
       profile_ == FaultProfile::kRollingRestart)
     return;
@@ -95,6 +97,31 @@ void FaultInjector::schedule_faults(Duration duration) {
   }
 }
 
+bool FaultInjector::is_affected(NodeId node) const {
+  // A later node may have joined through an affected one.
+  const auto later_nodes = std::span(network_.get_nodes()).subspan(initial_node_count_);
+  return affected_nodes_.contains(node) ||
+         (has_overlapping_faults() &&
+          std::ranges::count(later_nodes, node, &SimulatedNode::get_id) > 0);
+}
+
+void FaultInjector::record_fault(Fault fault, NodeId node, NodeId other) {
+  using enum Fault;
+  if (fault == kReset || fault == kJoin) return;
+  const bool affects_all = fault == kSplit || fault == kPowerLoss;
+  exceeds_one_failure_ |= !affected_nodes_.empty() || affects_all || fault == kCatalogOutage;
+  affected_nodes_.insert(node);
+  if (fault == kPairPartition || fault == kOneWayPartition || fault == kStall)
+    affected_nodes_.insert(other);
+  if (!affects_all) return;
+  for (const auto& peer : network_.get_nodes()) affected_nodes_.insert(peer->get_id());
+}
+
+void FaultInjector::crash_node(SimulatedNode& node) {
+  affected_nodes_.insert(node.get_id());
+  network_.crash_node(node);
+}
+
 void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration duration) {
   const NodeId other = draw_node().get_id();
   log_info("fault", {{"ms", network_.get_elapsed_ms()},
@@ -103,7 +130,7 @@ void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration durat
                      {"other", node.membership.get_name(other)},
                      {"duration_ms", duration / 1ms}});
   std::set<NodeId> side{node.get_id()};
-  if (fault != Fault::kReset) affected_nodes_.insert(node.get_id());
+  record_fault(fault, node.get_id(), other);
   SimulatedStorage& storage = simulation_.get_world().storage;
   SimulatedDrive& drive = storage.get_drive(node);
   switch (fault) {
@@ -127,7 +154,6 @@ void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration durat
     case Fault::kIsolation:
       return partition_nodes(side, duration);
     case Fault::kPairPartition:
-      affected_nodes_.insert(other);
       block_link(other, node.get_id(), duration);
       [[fallthrough]];
     case Fault::kOneWayPartition:
@@ -174,7 +200,7 @@ void FaultInjector::partition_nodes(const std::set<NodeId>& side, Duration durat
 
 void FaultInjector::end_incarnation(Fault fault, SimulatedNode& node, Duration restart_delay) {
   if (!node.is_running() || ++crash_count_ >= simulation_.get_server_count()) return;
-  fault == Fault::kCrash ? network_.crash_node(node) : network_.stop_node(node);
+  fault == Fault::kCrash ? crash_node(node) : network_.stop_node(node);
   if (node.membership.get_self().is_client || network_.draw_boolean(0.5)) return;
   network_.schedule_event(restart_delay, [this, &node] { simulation_.restart_node(node); });
 }
@@ -184,7 +210,7 @@ void FaultInjector::lose_power(const std::string& machine, Duration restart_dela
     const Member& member = node->membership.get_self();
     if (node->is_crashed || member.is_client || (!machine.empty() && member.machine != machine))
       continue;
-    network_.crash_node(*node);
+    crash_node(*node);
     network_.schedule_event(restart_delay + network_.draw_duration({}, 2s),
                             [this, &crashed = *node] { simulation_.restart_node(crashed); });
   }

@@ -29,17 +29,21 @@ class FaultInjector {
   /// Whether several nodes or links may have failed at once.
   bool has_overlapping_faults() const { return profile_ == FaultProfile::kMixed; }
   /// Whether `node` has been cut off from some other node, or has stopped.
-  bool is_affected(NodeId node) const {
-    return has_overlapping_faults() || affected_nodes_.contains(node);
-  }
+  bool is_affected(NodeId node) const;
+  bool exceeds_one_failure() const { return exceeds_one_failure_; }
+  /// Whether the faults so far may have denied `node` the catalog, or a majority of the servers or
+  /// of some replicas.
+  bool may_lack_majority(NodeId node) const { return exceeds_one_failure_ || is_affected(node); }
 
  private:
   enum class Fault : uint8_t;
 
   void configure_network();
   void start_fault(Fault fault, SimulatedNode& node, Duration duration);
+  void record_fault(Fault fault, NodeId node, NodeId other);
   void block_link(NodeId source, NodeId destination, Duration duration);
   void partition_nodes(const std::set<NodeId>& side, Duration duration);
+  void crash_node(SimulatedNode& node);
   void end_incarnation(Fault fault, SimulatedNode& node, Duration restart_delay);
   /// Cuts the power of `machine`, or if that is empty, of every machine.
   void lose_power(const std::string& machine, Duration restart_delay);
@@ -51,7 +55,9 @@ class FaultInjector {
   SimulatedNetwork& network_;
   FaultProfile profile_;
   std::set<NodeId> affected_nodes_;
+  size_t initial_node_count_ = network_.get_nodes().size();
   size_t crash_count_ = 0;
+  bool exceeds_one_failure_ = false;
   bool has_damaged_drive_ = false;
 };
 

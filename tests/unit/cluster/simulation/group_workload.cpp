@@ -57,7 +57,8 @@ class GroupWorkload final : public Workload {
     const auto handle_members = [=, this, initial_phases = phases_](const auto& members) {
       finish();
       const bool is_connected = is_final || !may_be_unreachable(caller);
-      history_.check(members || !is_connected, "groups: a lookup on a connected node failed");
+      history_.check(members || !is_connected || (!is_final && faults_.exceeds_one_failure()),
+                     "groups: a lookup on a connected node failed");
       for (const auto& [pid, phase] : initial_phases) {
         if (!members || phase % 2 != 0 || phases_[pid] != phase) continue;
         if (phase % 4 == 0) {

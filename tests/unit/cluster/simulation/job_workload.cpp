@@ -83,7 +83,7 @@ class JobWorkload final : public Workload {
   void record_failure(const ModelNode& caller, const std::optional<Failure>& failure) {
     if (!failure || failure->kind == FailureKind::kInvalidName) return;
     ++world_.node_down_count;
-    history_.check(faults_.is_affected(caller.get_member().id) && !have_faults_ended_,
+    history_.check(faults_.may_lack_majority(caller.get_member().id) && !have_faults_ended_,
                    "jobs: an operation failed although its caller had a quorum");
   }
 

@@ -96,7 +96,7 @@ class TaskWorkload final : public Workload {
     // A server can always run its own tasks.
     const bool is_client = world_.nodes.at(submission.caller)->get_member().is_client;
     history_.check(submission.script.has_effect != 0 || group.pinned_node != kNoNode ||
-                       (is_client && faults_.is_affected(submission.caller)),
+                       (is_client && faults_.may_lack_majority(submission.caller)),
                    "tasks: a task without effects failed");
   }
 
