@@ -33,8 +33,12 @@ void GroupCache::publish_record(std::string_view name, const Location& record,
     endpoint_.send_frame(subscriber, ServiceId::kGroupCache,
                          encode_fields(FrameType::kChange, index, record), Lane::kNormal, name);
   }
-  if (!on_done) return;
+  if (on_done) call_when_published(name, std::move(on_done));
+}
+
+void GroupCache::call_when_published(std::string_view name, std::function<void()> on_done) {
   if (!is_enabled(Safeguard::kGroupChangeWait)) return on_done();
+  const Shard& shard = shards_[compute_group_shard(name)];
   const auto arrive = make_completion_barrier(shard.subscribers.size(), std::move(on_done));
   for (const NodeId subscriber : shard.subscribers) {
     endpoint_.call_when_acknowledged(subscriber, [arrive](bool) { arrive(); });

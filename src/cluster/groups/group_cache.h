@@ -24,6 +24,8 @@ class GroupCache final : public Service {
 
   /// Changes a record of this node, as store_group_record() does. `on_done` may be null.
   void publish_record(std::string_view name, const Location& record, std::function<void()> on_done);
+  /// Calls `on_done` once every subscriber has this node's current records of the group `name`.
+  void call_when_published(std::string_view name, std::function<void()> on_done);
   /// Caches the shard of the group `name` from each of `nodes`, until a minute after the last call.
   void subscribe_to_shard(std::string_view name, const std::vector<NodeId>& nodes);
   /// The current records of `node` for the group `name`, or null if they are not cached. Never null

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/completion_barrier.h"
+#include "base/format_count.h"
 #include "base/mix_bits.h"
 #include "cluster/wire_format.h"
 
@@ -18,6 +19,7 @@ enum class FrameType : uint8_t {
 };
 
 constexpr std::string_view kLookupMethod = "groups.lookup";
+constexpr std::string_view kPublishArrivalMethod = "groups.publish_arrival";
 constexpr Duration kLookupTimeout = 20s;
 constexpr Duration kTombstoneLifetime = kLookupTimeout + 10s;
 
@@ -72,7 +74,7 @@ struct ProcessGroups::Lookup {
   std::set<NodeId> answered_nodes;
   std::set<NodeId> sources;
   size_t pending_count = 0;
-  bool has_failed_request = false;
+  bool needs_restart = false;
 };
 
 ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, RequestService& requests,
@@ -86,6 +88,8 @@ ProcessGroups::ProcessGroups(Endpoint& endpoint, Membership& membership, Request
   endpoint.register_service(ServiceId::kGroups, *this);
   requests.register_method(std::string(kLookupMethod),
                            std::bind_front(&ProcessGroups::answer_lookup, this));
+  requests.register_method(std::string(kPublishArrivalMethod),
+                           std::bind_front(&ProcessGroups::publish_arrival, this));
 }
 
 void ProcessGroups::add_member(const std::string& name, GlobalId pid,
@@ -118,6 +122,24 @@ void ProcessGroups::record_departure(const std::string& name, const Location& lo
   });
   publish_tombstone(name, location, arrive);
   arrival_table_.call_when_confirmed(name, location.pid, location.route.version, arrive);
+  ++unpublished_departure_count_;
+  requests_.send_request(location.route.node, kPublishArrivalMethod, encode_fields(location) + name,
+                         [this](std::optional<ByteView>) { --unpublished_departure_count_; });
+}
+
+void ProcessGroups::publish_arrival(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto [pid, route] = reader.read_fixed<Location>();
+  signal_service_.get_resolver().update_route(pid, route);
+  const auto arrive =
+      make_completion_barrier(2, [this, address] { requests_.send_reply(address, {}); });
+  cache_.call_when_published(reader.get_remaining(), arrive);
+  announce_self(arrive);
+}
+
+void ProcessGroups::continue_drain(std::vector<std::string>& remaining) {
+  if (unpublished_departure_count_ > 0)
+    remaining.push_back(format_count(unpublished_departure_count_, "unconfirmed group membership"));
 }
 
 void ProcessGroups::publish_tombstone(const std::string& name, const Location& record,
@@ -223,7 +245,7 @@ void ProcessGroups::request_records(const LookupPtr& lookup, NodeId node, bool i
   ++lookup->pending_count;
   requests_.send_request(node, kLookupMethod, request + lookup->name,
                          [this, lookup](std::optional<ByteView> reply) {
-                           lookup->has_failed_request |= !reply;
+                           lookup->needs_restart |= !reply;
                            if (reply) merge_reply(*lookup, *reply);
                            if (--lookup->pending_count == 0) continue_lookup(lookup);
                          });
@@ -232,7 +254,8 @@ void ProcessGroups::request_records(const LookupPtr& lookup, NodeId node, bool i
 void ProcessGroups::merge_reply(Lookup& lookup, ByteView reply) {
   for (ByteReader reader(reply); !reader.is_at_end();) {
     const auto node = reader.read_fixed<NodeId>();
-    lookup.sources.insert(node);
+    if (lookup.sources.insert(node).second && !membership_.may_answer(node))
+      lookup.needs_restart = true;
     if (reader.read_byte() == 0) continue;
     const GroupRecords records = read_group_records(reader);
     if (node != endpoint_.get_node_id() && membership_.may_answer(node))
@@ -242,7 +265,7 @@ void ProcessGroups::merge_reply(Lookup& lookup, ByteView reply) {
 
 void ProcessGroups::continue_lookup(const LookupPtr& lookup) {
   if (endpoint_.get_now() > lookup->deadline) return lookup->on_done(std::nullopt);
-  if (std::exchange(lookup->has_failed_request, false)) {
+  if (std::exchange(lookup->needs_restart, false)) {
     lookup->answered_nodes.clear();
     lookup->observations.clear();
   }

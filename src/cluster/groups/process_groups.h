@@ -24,7 +24,8 @@ namespace alate {
 /// 3. A migrated member that leaves records its version, which overrides its former nodes' records.
 ///    A lookup may not reach that record, so the leave also waits until its arrival is confirmed.
 ///    The former node confirms it once the departure is complete and its own arrival is confirmed.
-/// 4. A node that fails to answer may have had such a record, so the lookup starts again.
+/// 4. A node that fails to answer, or is down when its cached records arrive, may have had such a
+///    record, so the lookup starts again. A drain waits until the caches have each arrival.
 /// 5. A lookup that reaches no server, or under half of the live ones, has no result.
 class ProcessGroups final : public Service {
  public:
@@ -47,6 +48,7 @@ class ProcessGroups final : public Service {
   void handle_peer_exit(NodeId peer) override;
   void handle_peer_reachable(NodeId peer) override;
   void handle_member_change(const Member& member) override;
+  void continue_drain(std::vector<std::string>& remaining) override;
   void handle_flush() override {
     announce_self([] {});
   }
@@ -65,6 +67,7 @@ class ProcessGroups final : public Service {
   std::vector<NodeId> list_sources() const;
   NodeId select_registrar(const std::string& name) const;
 
+  void publish_arrival(ReplyAddress address, ByteView request);
   void answer_lookup(ReplyAddress address, ByteView request);
   void request_records(const LookupPtr& lookup, NodeId node, bool is_registrar,
                        const std::vector<Location>& arrivals);
@@ -81,6 +84,7 @@ class ProcessGroups final : public Service {
   std::set<NodeId> clients_;           // On a server: those with members. They are watched.
   std::set<NodeId> informed_servers_;  // Those that list this node as a source.
   Instant last_change_time_ = endpoint_.get_now();  // Of this node's own membership record.
+  size_t unpublished_departure_count_ = 0;
   bool is_unlisted_with_members_ = false;
   bool has_seen_server_ = false;
 };

@@ -102,6 +102,28 @@ TEST_F(GroupScenario, JoinOnALeavingServerIsListed) {
   EXPECT_EQ(list_members(get_server(3)), Members{member});
 }
 
+TEST_F(GroupScenario, DrainWaitsUntilTheRegistrarHasTheArrival) {
+  const GlobalId member = create_member(get_server(0));
+  fill_cache();
+  for (const size_t index : {1, 2, 3})
+    network_.stall_link(second_client_, get_server(index), 600ms);
+  migrate_process(member, second_client_);
+  bool has_stopped = false;
+  simulation_.drain_and_stop_node(get_node(get_server(0)), [&] { has_stopped = true; });
+  ASSERT_TRUE(network_.run_until([&] { return has_stopped; }));
+  EXPECT_EQ(list_members(first_client_), Members{member});
+}
+
+TEST_F(GroupScenario, LookupRestartsIfASourceExitsWhileItsCachedRecordsAreInTransit) {
+  const GlobalId member = create_member(second_client_);
+  fill_cache();
+  stall_links_to_servers(get_server(0));
+  migrate_process(member, get_server(0));
+  stall_links_to_servers(second_client_);
+  network_.stop_node(get_node(second_client_).get_node());
+  EXPECT_EQ(list_members(first_client_), Members{member});
+}
+
 TEST_F(GroupScenario, MembersOnLiveNodesAreListed) {
   Members expected{create_member(get_server(0)), create_member(get_server(1))};
   Members all_members = expected;
