@@ -18,6 +18,7 @@ constexpr Duration kMinAntiEntropyDelay = 1s;
 constexpr Duration kMaxAntiEntropyDelay = 30s;
 constexpr auto kDownRetention = 24h;
 constexpr size_t kSubscriptionCount = 2;
+constexpr size_t kMaxRecentClientExitCount = 512;
 /// Neighbors are recomputed at most this often, which matters while hundreds of nodes join.
 constexpr Duration kMinNeighborUpdateDelay = 20ms;
 constexpr Duration kNeighborUpdateDelayPerServer = 200us;
@@ -335,7 +336,7 @@ bool Membership::is_update_source(NodeId peer) const {
 
 void Membership::handle_epoch_end(NodeId peer) {
   subscribers_.erase(peer);
-  if (is_update_source(peer) && !endpoint_.is_unreachable(peer)) return synchronize_with(peer);
+  if (is_update_source(peer) && !endpoint_.is_unreachable(peer)) return resynchronize_with(peer);
   if (!neighbors_.contains(peer)) return;
   // A client's view is not gossiped, so the server could not refute its suspicion.
   is_subscription_unanswered_ = self_.is_client;
@@ -348,13 +349,15 @@ void Membership::handle_peer_exit(NodeId peer) {
   clients_.erase(peer);
   if (self_.is_client) return;
   exited_clients_.push_back(peer);
+  recent_client_exits_.push_back(peer);
+  if (recent_client_exits_.size() > kMaxRecentClientExitCount) recent_client_exits_.pop_front();
   endpoint_.request_flush(ServiceId::kMembership);
 }
 
 void Membership::handle_peer_reachable(NodeId peer) {
   if (servers_.find_member(peer) == nullptr) return;
   if (self_.is_client) schedule_neighbor_update();
-  if (is_update_source(peer)) return synchronize_with(peer);
+  if (is_update_source(peer)) return resynchronize_with(peer);
   if (self_.is_client) return;
   regained_servers_.insert(peer);
   if (!is_merge_paused_) merge_with_regained_server();
@@ -367,9 +370,9 @@ void Membership::merge_with_regained_server() {
   if (!is_merge_paused_) return;
   const NodeId any_server = *regained_servers_.begin();
   std::erase_if(regained_servers_, [this](NodeId server) { return !servers_.is_down(server); });
-  synchronize_with(regained_servers_.empty()
-                       ? any_server
-                       : regained_servers_.extract(regained_servers_.begin()).value());
+  resynchronize_with(regained_servers_.empty()
+                         ? any_server
+                         : regained_servers_.extract(regained_servers_.begin()).value());
   endpoint_.start_timer(kMergeIntervalPerServer * std::ssize(get_servers()),
                         [this] { merge_with_regained_server(); });
 }
@@ -418,6 +421,13 @@ void Membership::update_subscribers() {
 void Membership::synchronize_with(NodeId server) {
   if (self_.is_client) return send_frame(server, FrameType::kJoin, encode_member(self_));
   send_frame(server, FrameType::kChecksum, encode_words({servers_.compute_checksum()}));
+}
+
+void Membership::resynchronize_with(NodeId server) {
+  synchronize_with(server);
+  if (recent_client_exits_.empty()) return;
+  send_frame(server, FrameType::kClientExits,
+             encode_words({recent_client_exits_.begin(), recent_client_exits_.end()}));
 }
 
 void Membership::schedule_neighbor_update() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -113,6 +114,8 @@ class Membership final : public Service {
   void update_subscribers();
   void merge_with_regained_server();
   void synchronize_with(NodeId server);
+  /// Also sends the client exits that `server` may have missed, which no checksum covers.
+  void resynchronize_with(NodeId server);
   void schedule_neighbor_update();
   std::set<NodeId> select_subscriptions();
   bool is_update_source(NodeId peer) const;
@@ -132,7 +135,8 @@ class Membership final : public Service {
   std::set<NodeId> unpublished_servers_;  // Changed since the subscribers' last update.
   std::set<NodeId> regained_servers_;     // Reachable again, and not synchronized with since.
   std::vector<NodeId> exited_clients_;
-  std::vector<Member> deferred_joins_;  // Received before this node itself joined.
+  std::deque<NodeId> recent_client_exits_;  // For a server that missed their flood.
+  std::vector<Member> deferred_joins_;      // Received before this node itself joined.
   Instant next_flood_time_;
   TimerId flood_timer_;
   TimerId subscriber_timer_;

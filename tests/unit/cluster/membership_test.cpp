@@ -153,6 +153,15 @@ TEST_F(MembershipTest, ClientExitReachesEveryServer) {
   for (SimulatedNode* server : servers_) EXPECT_TRUE(server->endpoint.has_exited(client_.get_id()));
 }
 
+TEST_F(MembershipTest, ClientExitReachesAServerThatWasIsolated) {
+  const Endpoint& endpoint = servers_[9]->endpoint;
+  network_.isolate_node(endpoint.get_node_id());
+  network_.stop_node(client_);
+  network_.run_for(10s);
+  network_.heal_partitions();
+  EXPECT_TRUE(network_.run_until([&] { return endpoint.has_exited(client_.get_id()); }, 5s));
+}
+
 TEST_F(MembershipTest, IdleTrafficDoesNotGrowWithTheCluster) {
   network_.add_servers(260);
   ASSERT_TRUE(network_.run_until_converged(2s));
