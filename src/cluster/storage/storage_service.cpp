@@ -73,6 +73,8 @@ void StorageService::handle_frame(NodeId /*source*/, ByteView payload) {
 
 void StorageService::handle_member_change(const Member& member) {
   placement_.record_member_change(member);
+  const bool has_joined = member.id == context_.endpoint.get_node_id() && member.version == 1;
+  if (has_joined && context_.host.is_durable()) files_.get_store_table().register_store();
   if (leader_) leader_->reassign_datasets(member.id);
 }
 

@@ -99,6 +99,15 @@ StoreId StoreTable::select_repair_target(const FileRecord& record) const {
   return std::get<2>(best);
 }
 
+void StoreTable::register_store() {
+  const std::string key = make_store_key(kCapacityPrefix, context_.get_store());
+  const Store unmeasured;
+  const CapacityRecord record{unmeasured.free_bytes, unmeasured.total_bytes,
+                              context_.membership.get_self().machine};
+  context_.catalog.commit_transaction({{{key}}, {{key, record.encode()}}},
+                                      [](const CatalogResult&) {});
+}
+
 void StoreTable::publish_capacity(uint64_t free_bytes, uint64_t total_bytes) {
   const auto are_similar = [](uint64_t left, uint64_t right) {
     const auto [low, high] = std::minmax(left, right);

@@ -48,6 +48,8 @@ class StoreTable {
 
   /// Updates the record of this node's store, if it differs much from the last one.
   void publish_capacity(uint64_t free_bytes, uint64_t total_bytes);
+  /// Makes this store count in every write's majority before its leader has measured it.
+  void register_store();
 
  private:
   void finish_refresh(const std::optional<CatalogFailure>& failure);

@@ -214,6 +214,17 @@ TEST(Datasets, AreNotBoundByAMinority) {
   EXPECT_EQ(cluster.fetch_dataset(*cluster.servers[4], "a"), "first");
 }
 
+TEST(Datasets, AreNotBoundByOneMachineAfterAPowerLossJustAfterTheJoin) {
+  TaskCluster cluster(1);
+  cluster.add_server();
+  cluster.add_server();
+  cluster.network.run_for(100ms);
+  for (TaskNode* server : cluster.servers) cluster.network.crash_node(server->node);
+  TaskNode& restarted = cluster.add_server({.name = "n0", .machine = "m0"});
+  cluster.network.run_for(1s);
+  EXPECT_TRUE(cluster.put_dataset(restarted, "a", Bytes(2 * kMaxInlineFileSize, 'x')));
+}
+
 TEST(Datasets, AreFoundByAReadThatJoinsALookupFromBeforeThePut) {
   TaskCluster cluster(3);
   TaskNode& reader = cluster.add_client();
