@@ -66,24 +66,53 @@ A notice now has a reply, which the holder sends once the former home has answer
 Test: `DrainWaitsForARequestThatIsHeldForABlob`. The drain still does not wait for a node whose registration has not reached the home,
 and which learns of the move only from a forwarder.
 
+## A live process was unreachable
+
+In seed 60053202 of 02e1b91, three of six restarted servers had no record of any former server, 30 s after the clients had reported
+those as down. They had missed the flood while they joined, and the anti-entropy checksum covered only live records. A send to a pid of a
+former server then timed out, instead of asking the registrars. The checksum now covers every record.
+Test: `DownRecordReachesAServerThatMissedItsFlood`. Seed 32056942 of aac7c5c had the same faults and report, but was not traced.
+
+In seeds 31005670 (a branch of c84c407) and 33095805 (6d67f3b), the pid's home was a client that had stopped before the sender's node started.
+A node now asks the registrars before its first signal to a client with which it has no channel, which costs one round trip. A lookup alone
+would let an isolated watcher wait for two timeouts in turn, so the client is watched meanwhile. Tests: `StoppedClient`. Rejected:
+
+- Sending during the lookup. If the route has changed, the outcome of that message is unknown.
+- Listing exited clients in an admission. The list has no bound, and omits those that crashed.
+
+## A node that was not a holder kept a dropped dataset
+
+In seeds 60004321, 60068626 and 60098497 of 02e1b91, a node had loaded a dataset whose drop preceded its watch. Only a holder read an
+unconfirmed record again. Any other node tried to hand its copy over, which fails after a drop. It now reads the record after a handover.
+That fix moves the schedule, so the diagnosis was checked with a variant that acts only after 60 s: all three seeds pass with unchanged
+operation counts. Test: `AreReleasedByANonHolderThatLoadsThemAfterTheirDrop`.
+
+## The member lists did not converge
+
+In seed 33063366 of 6d67f3b, one of three servers was reported down during a split, and both others restarted before it refuted that. It
+probed only their former ids, and they did not contact a server that their admission listed as down. The first live server now probes those.
+Resolving the addresses of down members was rejected, because another cluster with the same secret may have taken the port.
+Test: `MergesWithADownServerThatKnowsOnlyFormerServers`. `Joiner` gives the transport their addresses, which no test covers.
+
+## A read reported a drop that a put had undone
+
+In seed 61055094 of d07b8ac, a server's watch caught up after a partition. It reported a drop, which failed a waiting read, although the value
+had been put again before that read started. A read now confirms a load's "dropped" in the catalog.
+Test: `AreFoundByAServerThatLearnsOfADropFromBeforeTheLatestPut`. A first test, with a real partition, failed with the fix too:
+just after it ends, a read may raise node-down.
+
+## Three failures in the 102,400 seeds from 62000000
+
+These ran on a branch of 298e4bf.
+
+| Seed | Cause | Fix | Tests |
+| --- | --- | --- | --- |
+| 62055062 | A group member left a draining server, which exited 25 ms later. A lookup discarded that server's cached forwarding record, and the registrar's copy of the destination was older than the arrival. | The lookup restarts. The registrar may also drop the server first, so a drain waits until the arrival is published. Waiting only for subscribers failed the test: a client must also have announced itself. | `LookupRestartsIfASourceExitsWhileItsCachedRecordsAreInTransit`, `DrainWaitsUntilTheRegistrarHasTheArrival` |
+| 62072742 | Power was lost before any store's first tick, at 500 ms, had recorded it in the catalog. One restarted machine confirmed a put with one replica, and then lost its disk. | A server registers its store when it joins. If that transaction fails, the store still counts only from its leader's first measurement. | `AreNotBoundByOneMachineAfterAPowerLossJustAfterTheJoin` |
+| 62082761 | An isolated server missed the only flood of a client's exit, and kept a prepared snapshot from it. | A server resends the last 512 exits to one that is reachable again. | `ClientExitReachesAServerThatWasIsolated` |
+
 ## Open
 
-| Seed | Report | Finding |
-| --- | --- | --- |
-| 30054828 of 038a3c1 | A request got no answer | After a power loss on all nine servers, a client rejoined only when the simulator gave it the new servers, 40 s later. Until then no registrar knew its process. The answer then arrived. |
-| 31005670 on a branch of c84c407 | A live process is unreachable | The pid's home was a client that had stopped before the sender's node started, so the first send failed. The guarantees allow that, and the check does not. |
-| 32056942 of aac7c5c | The same | It follows a power loss and a split. Not diagnosed. |
-| 32051341 of aac7c5c | A cell operation failed during a rolling restart | The request was in flight when the drained former home exited, and raised node-down with the outcome `unknown`. That matches 33022812 above, but the seed was not traced again. |
-
-With all of these fixes, on a branch before 01b587c, 6 of 163,600 seeds from 33000000 failed. They replay on 6d67f3b. Three are fixed above, and these are the others.
-
-| Seed | Report | Finding |
-| --- | --- | --- |
-| 33139019 | A request got no answer | As 30054828: after a power loss, the caller's client rejoined only after the check. `is_seeking_server` has since been added for that case, but the seed does not replay with it. |
-| 33095805 | A live process is unreachable | As 31005670: the pid's home was a stopped client, and a restarted server found the new route only 3.5 s into the check. |
-| 33063366 | The member lists did not converge | Of three servers, n1 was reported down during a split, and both others restarted before it refuted that. It probed only their former ids, and the new servers do not contact one that their admission lists as down. A real node's `Joiner` resolves its seeds again while they are down, which the simulator does not model for servers. |
-
-## The last sweep
-
-At 02e1b91, 4 of the 102,400 seeds from 60000000 fail. None was diagnosed: 60004321, 60068626 and 60098497 ("the holders were not
-reconciled"), and 60053202 ("a live process is unreachable").
+In seeds 30054828 of 038a3c1 and 33139019 of 6d67f3b, a request got no answer in time: after a power loss on all servers, its client rejoined only
+when the simulator next gave it the new servers, 40 s later. A real client retries its seeds every 3 s. `is_seeking_server` has since been added for
+that case, but neither seed replays with it.
