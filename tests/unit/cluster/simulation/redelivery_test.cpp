@@ -53,7 +53,11 @@ TEST_F(Redelivery, MessageWhoseAcknowledgementWasLostArrivesOnce) {
 TEST_F(Redelivery, HeldMessageFollowsAnUnacknowledgedOne) {
   ModelNode& client = get_node(second_client_);
   const GlobalId sender = create_process(second_client_);
-  const GlobalId receiver = create_process(get_server(3));
+  // The channel to a server that the client subscribes to would time out before the report.
+  const std::array servers{get_server(1), get_server(2), get_server(3)};
+  const GlobalId receiver = create_process(std::ranges::min(servers, {}, [&](NodeId server) {
+    return client.get_node().endpoint.get_unconfirmed_duration(server);
+  }));
   const auto wait_for_report = [&](NodeId observer) {
     return network_.run_until(
         [&] { return get_node(observer).get_node().membership.is_down(receiver.node); });

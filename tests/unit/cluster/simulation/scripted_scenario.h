@@ -15,8 +15,10 @@ class ScriptedScenario : public testing::Test {
     world_.dependency_probability = 0;
     network_.conditions.min_delay = network_.conditions.max_delay = std::chrono::milliseconds(2);
     // Without a channel, the first signal between the clients would wait for a lookup.
-    get_node(first_client_).get_node().endpoint.call_when_acknowledged(second_client_, [](bool) {});
+    Endpoint& endpoint = get_node(first_client_).get_node().endpoint;
+    endpoint.watch_peer(second_client_);
     network_.run_for(std::chrono::seconds(1));
+    endpoint.unwatch_peer(second_client_);
   }
 
   void TearDown() override {
