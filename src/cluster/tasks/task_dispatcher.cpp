@@ -282,9 +282,9 @@ void TaskDispatcher::store_result(TaskGroup& group, size_t index, Payload result
 }
 
 void TaskDispatcher::handle_progress(const TaskGroupPtr& group) {
+  merge_results(group);
   if (group->completed_count < group->tasks.size()) {
     hedger_.handle_progress(group);
-    merge_results(group);
   } else if (!group->is_merging) {
     finish_group(group);
   }
