@@ -116,3 +116,11 @@ These ran on a branch of 298e4bf.
 In seeds 30054828 of 038a3c1 and 33139019 of 6d67f3b, a request got no answer in time: after a power loss on all servers, its client rejoined only
 when the simulator next gave it the new servers, 40 s later. A real client retries its seeds every 3 s. `is_seeking_server` has since been added for
 that case, but neither seed replays with it.
+
+The 102,400 seeds from 63000000 ran with all of these fixes, on a branch of 01e984c. As an experiment, they also checked the 5 s limit on
+reports after every crash, not only under a single fault. That check is not in the simulator, because the system does not yet pass it.
+
+| Seeds | Report | Finding |
+| --- | --- | --- |
+| 31, such as 63001863 | A failure was not reported within 5 s | In 13 of the 14 inspected, the watcher was on a client that knew the target's node to be down, and still held the signal, presumably for a lookup whose registrars had failed too. A lookup has no deadline before its first reply. 63085191 had no hold, and was not diagnosed. |
+| 63049774 | The member lists did not converge | A client kept three live servers as suspect, which every server listed as alive. A suspect is still used. Not traced further. |
