@@ -84,6 +84,8 @@ A first pass now stores the offsets of up to 256 elements. Alone, that made `exp
 
 The medians are up to 50% higher. Padding table rows so that no load crosses a cache line gained nothing, and `-fschedule-insns` doubled the time of Philox.
 Four products in `exp` and `log` are exact, so fusing them changes no bit.
+Whole kernels gained far less on a busy host. In one paired run of CPU times, with other changes too, asian_barrier gained 8%, implied_volatility 6%,
+swap_book 3% and historical_var nothing. The reason was not found.
 
 A scalar `rng-normal!` past position 256 takes its draw from a per-thread buffer of 128, which the array functions fill: 7 ns instead of 13-21 in a loop on a busy
 core. Its first version never credited a hit, so it refilled one block in 64; the tests compare only values, and did not show that.
