@@ -49,6 +49,8 @@ Over all 62 kernels, including `bench/pricing`, the mean went from 0.79 to 1.16.
 - Aligning a store by up to seven scalar iterations lost more than it gained at 250 elements, and gained a third at 1,000. It is kept for long loops only.
 - In an assembly copy of the tree's loop, folding the loads, a masked maximum instead of `vfixupimmpd` and a 64-byte loop head seemed to gain up to 30%.
   In the product, with a pinned tail mask too, the medians of 45 runs were 2.99 against 2.87. Dropped.
+- A nest was preferred to batches that were estimated up to 1.5 times faster, because the private arrays of 32 lanes exceed the L1 cache. For arrays of 126
+  elements that doubled the time. The preference now needs inner loops of 150 iterations.
 - Nests of integer and list loops cost `queens` 4 ms and gained nothing measurable. A nest now needs float arithmetic.
 - Outer loops were never sampled if their inner batches used all the fuel, because the interpreter polled first.
 - The differential test found two faults before they were committed: cold code that referred to a temporary, and an invalid register that passed `isGp`.

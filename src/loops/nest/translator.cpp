@@ -227,7 +227,7 @@ class NestTranslator final : PathTranslator {
   /// `countdown` runs out. The first iteration thus makes the checks that the batch would repeat.
   void vectorize_loop(Profile::Position head, LoopId loop, double scalar_cost, NodeId countdown,
                       State& state) {
-    const Predicate& entry = flow_.get_predicate(flow_.get_loops()[loop].entry);
+    const Predicate entry = flow_.get_predicate(flow_.get_loops()[loop].entry);
     const bool is_outermost = entry.loop == Graph::kInvariant;
     const bool is_eager = get_settings().is_eager;
     const double pass_count =
@@ -239,13 +239,16 @@ class NestTranslator final : PathTranslator {
     const std::unique_ptr<InnerBatch> batch = InnerBatch::create(profile_, head, nest_, state);
     if (batch == nullptr) return;
     const double speedup = batch_size * scalar_cost / batch->estimate_cost(batch_size);
-    // The cost model ignores that the private arrays of all lanes rarely fit the L1 cache.
+    // The cost model ignores that long private arrays of all lanes exceed the L1 cache.
+    constexpr double kMaxCachedLength = 150;
     constexpr double kLocalityFactor = 1.5;
     if (is_outermost)
-      nest_.is_slower_than_batches = speedup > (nest_.batches.empty() ? 1 : kLocalityFactor);
+      nest_.is_slower_than_batches =
+          speedup > (max_batch_size_ < kMaxCachedLength ? 1 : kLocalityFactor);
     if (is_outermost || (is_eager ? batch->needs_own_site(0) : speedup <= 1)) return;
     if (!is_eager && batch->needs_own_site(batch_size))
       throw std::length_error("has an inner loop with long batches");
+    if (entry.frequency > 1) max_batch_size_ = std::max(max_batch_size_, batch_size);
     flow_.scale_frequencies(loop, 1 / (batch_size + 1));
     state = merge_paths(make_frame(head.scope_index), head.instruction_index,
                         add_batch_paths(head, *batch, batch_size, scalar_cost, countdown, state));
@@ -303,6 +306,7 @@ class NestTranslator final : PathTranslator {
   FlowGraph& flow_;
   LoopHints& hints_;
   const bool is_draft_;
+  double max_batch_size_ = 0;  ///< Of the vectorized loops that an iteration enters repeatedly.
   std::vector<Profile::Position> call_positions_;
   std::vector<int> caller_objects_;
 };
