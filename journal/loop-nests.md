@@ -54,6 +54,7 @@ Over all 62 kernels, including `bench/pricing`, the mean went from 0.79 to 1.16.
 - Nests of integer and list loops cost `queens` 4 ms and gained nothing measurable. A nest now needs float arithmetic.
 - Outer loops were never sampled if their inner batches used all the fuel, because the interpreter polled first.
 - The differential test found two faults before they were committed: cold code that referred to a temporary, and an invalid register that passed `isGp`.
+- A new random program took 3 s to translate, also in the previous build: a test of a value that many branches had merged visited each path. The visits are now limited.
 
 ## What remains
 

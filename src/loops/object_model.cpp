@@ -62,6 +62,10 @@ std::vector<Term> ObjectModel::get_elements(const State& state, Term list) {
 NodeId ObjectModel::test_choices(const State& state, const Term& term, const auto& test) {
   require_inspectable(term);
   if (!term.is_virtual() || objects[term.index].layout != kChoice) return test(term);
+  // Nested choices share their parts, so the paths through them can be exponentially many.
+  constexpr int kMaxChoiceTestCount = 20'000;
+  if (++choice_test_count_ > kMaxChoiceTestCount)
+    throw std::length_error("is too large after inlining");
   const State::Fields& fields = state.get_fields(term);
   return graph_.add_select(fields[0].get_node(), test_choices(state, fields[1], test),
                            test_choices(state, fields[2], test));

@@ -232,6 +232,7 @@ class ObjectModel {
   std::optional<size_t> find_promotion(const Address& address) const;
 
   Graph& graph_;
+  int choice_test_count_ = 0;
 };
 
 }  // namespace alate::loops
