@@ -38,9 +38,10 @@ bool can_leave_idle_class() {
 
 void set_thread_boosted(bool is_boosted) {
   static const int kProcessNiceness = getpriority(PRIO_PROCESS, getpid());
+  if (kProcessNiceness != 0) return;
   [[maybe_unused]] thread_local const bool resets_on_fork =
       set_scheduling_class(0, sched_getscheduler(0) | SCHED_RESET_ON_FORK);
-  setpriority(PRIO_PROCESS, 0, kProcessNiceness - (is_boosted ? kNicenessBoost : 0));
+  setpriority(PRIO_PROCESS, 0, is_boosted ? -kNicenessBoost : 0);
 }
 
 void ThreadPriority::attach_thread() {

@@ -10,8 +10,8 @@
 
 namespace alate {
 
-/// Gives the calling thread a lower niceness than its OS process, or the same again. Threads that
-/// it creates do not inherit that. Does nothing without CAP_SYS_NICE or an RLIMIT_NICE of 30.
+/// Sets the calling thread's niceness to -10, which new threads do not inherit, or back to 0. Does
+/// nothing in an OS process with another niceness, or without CAP_SYS_NICE or an RLIMIT_NICE of 30.
 void set_thread_boosted(bool is_boosted);
 
 /// The OS priority of a worker thread. In the idle scheduling class, any other thread of the
