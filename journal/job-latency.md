@@ -78,6 +78,15 @@ Pinning each worker to a CPU gained nothing (38 against 36, consecutive runs).
 
 Running a range of tasks in one process. A task costs 16-30 µs of overhead, so 500 are 10-15 of a desk VaR's 64 ms of CPU, spread over 8 machines. Stalls and clients were ten times that.
 
+## Final runs
+
+With shards of 20 MB and seeds 1 to 3, a desk VaR took 67 / 318, 65 / 229 and 60 / 213. The first two runs had the tracing build of 7f9a227 and continued into the faults. Three runs of the old code on the
+same machines, 70 minutes earlier, with seed 1 and shards of 1 MB, gave 91 / 369, 84 / 303 and 96 / 325. So the median fell by 30%, and the gain in p99 is within what seeds and hosts cause. The slow link
+gained nothing: 55 ms, against 50 on other machines.
+
+Cutting off a machine was worse than before, at 1,363 against 510, in one run each. Jobs were slow only after the machine was declared down: workers of the surviving executors were then
+off their CPUs for 70-160 ms at a time, and one job's tasks, which read a second dataset, were blocked for 640 ms. I did not establish whether the repair of 6 GB or the ending of epochs causes that.
+
 ## What remains
 
 The stops of 10 ms still occur in about a third of the periods on the machine that I examined. Ticks use about 1.3 of its 4 cores, in the nodes, the router and the tunnel, so cheaper ticks would help every job.
