@@ -120,13 +120,19 @@
 
 ;; Calls `(procedure key value)`, in insertion order, on the entries that `table` has at the start.
 (define (hash-table-walk table procedure)
-  (for-each (lambda (entry) (procedure (car entry) (cdr entry))) (hash-table->alist table)))
+  (let* ((end (* 2 (hash-table-size table)))
+         (entries (%hash-table-copy-entries table)))
+    (do ((index 0 (+ index 2)))
+        ((>= index end))
+      (procedure (vector-ref entries index) (vector-ref entries (+ index 1))))))
 
 ;; Folds `(combine key value state)` over `table` in insertion order, starting from `initial`.
 (define (hash-table-fold table combine initial)
-  (fold (lambda (entry state) (combine (car entry) (cdr entry) state))
-        initial
-        (hash-table->alist table)))
+  (let* ((end (* 2 (hash-table-size table)))
+         (entries (%hash-table-copy-entries table)))
+    (do ((index 0 (+ index 2))
+         (state initial (combine (vector-ref entries index) (vector-ref entries (+ index 1)) state)))
+        ((>= index end) state))))
 
 ;; Stores every entry of `source` into `target`, and returns `target`.
 (define (hash-table-merge! target source)

@@ -9,23 +9,6 @@
 namespace alate {
 namespace {
 
-/// Gives the process an instance of each of `segments` that it does not already refer to, since two
-/// receipts of a mutable value must be distinct objects.
-[[gnu::noinline]] Value bind_segments(Heap& heap, std::span<const SegmentInstance* const> segments,
-                                      Value root, std::span<Value> words) {
-  SegmentUse& use = heap.get_segment_use();
-  use.is_freshly_collected = false;
-  SegmentRebinding rebinding;
-  for (const SegmentInstance* segment : segments) {
-    const SegmentInstance& instance = segment->obtain_instance(
-        SegmentKind::kCopyOnWrite,
-        [&](const SegmentInstance& candidate) { return use.held_segments.contains(&candidate); });
-    use.held_segments.insert(&instance);
-    rebinding.add_replacement(*segment, instance);
-  }
-  return rebinding.rebind_graph(root, words);
-}
-
 [[gnu::flatten, gnu::noinline]] MessagePtr copy_graph(Heap& heap, Value value,
                                                       SendOptions options) {
   GraphCopy copy(make_send_policy(options));
@@ -44,6 +27,21 @@ namespace {
 bool is_sent_unchanged(Value value) { return !value.is_pointer() || is_node_object(value); }
 
 }  // namespace
+
+[[gnu::noinline]] Value bind_segments(Heap& heap, std::span<const SegmentInstance* const> segments,
+                                      Value root, std::span<Value> words) {
+  SegmentUse& use = heap.get_segment_use();
+  use.is_freshly_collected = false;
+  SegmentRebinding rebinding;
+  for (const SegmentInstance* segment : segments) {
+    const SegmentInstance& instance = segment->obtain_instance(
+        SegmentKind::kCopyOnWrite,
+        [&](const SegmentInstance& candidate) { return use.held_segments.contains(&candidate); });
+    use.held_segments.insert(&instance);
+    rebinding.add_replacement(*segment, instance);
+  }
+  return rebinding.rebind_graph(root, words);
+}
 
 inline MessagePtr Message::try_copy_atom_list(Value list) {
   constexpr size_t kMaxWordCount = 16;

@@ -140,6 +140,11 @@ inline Value unpack_message(Heap& heap, const Message& message) {
   return message.place_small_value(words, reinterpret_cast<uint64_t>(words));
 }
 
+/// Gives the process an instance of each of `segments` that it does not already refer to, since two
+/// receipts of a mutable value must be distinct objects. Updates `words`, and returns the new root.
+Value bind_segments(Heap& heap, std::span<const SegmentInstance* const> segments, Value root,
+                    std::span<Value> words);
+
 /// Whether a major collection is likely to save unpack_message a copy of a large segment, by
 /// showing that the process has dropped an earlier receipt. It is false just after such a
 /// collection.

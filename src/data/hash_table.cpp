@@ -38,6 +38,10 @@ uint64_t reduce_to_mask(uint64_t number, uint64_t mask) {
 uint64_t hash_fixnum(Value number) { return reduce_to_mask(number.get_fixnum(), kHashMask); }
 uint64_t hash_address(Value pointer) { return reduce_to_mask(pointer.get_bits() >> 4, kHashMask); }
 
+bool has_derivable_hash(Value key) {
+  return key.is_fixnum() || (is_shared_pointer(key) && is_symbol(key));
+}
+
 /// For each table in one segment, the entries of the keys that are hashed by address.
 struct SideIndexes {
   using Index = boost::unordered_flat_map<Value, size_t>;
@@ -337,6 +341,31 @@ void HashTableRef::index_placed_entries() const {
     link = Link{static_cast<uint32_t>(hash & kHashMask), bucket}.encode_word();
     bucket = entry + 1;
   }
+}
+
+bool HashTableRef::has_derivable_index() const {
+  const Value* words = get_entry_words(0);
+  for (size_t count = get_entry_limit(); count > 0; --count, words += kWordsPerEntry) {
+    if (!has_derivable_hash(words[kKeyWord])) return false;
+  }
+  return get_equivalence() != KeyEquivalence::kCustom;
+}
+
+bool HashTableRef::try_derive_index(VectorRef entries, BucketsRef buckets, size_t entry_count) {
+  const size_t capacity = buckets.get_length();
+  if (entry_count > capacity || entries.get_length() != kWordsPerEntry * capacity) return false;
+  auto* const newest_entries = const_cast<uint32_t*>(buckets.get_elements().data());
+  std::fill_n(newest_entries, capacity, 0);
+  Value* words = entries.get_value().get_address() + 1;
+  for (size_t entry = 0; entry < entry_count; ++entry, words += kWordsPerEntry) {
+    const Value key = words[kKeyWord];
+    if (!has_derivable_hash(key)) return false;
+    const auto hash = static_cast<uint32_t>(
+        key.is_fixnum() ? hash_fixnum(key) : Symbol::from_value(key).get_hash() & kHashMask);
+    uint32_t& bucket = newest_entries[reduce_to_mask(hash, capacity - 1)];
+    words[kLinkWord] = Link{hash, std::exchange(bucket, entry + 1)}.encode_word();
+  }
+  return true;
 }
 
 void HashTableRef::rebuild_storage(Heap& heap) const {

@@ -12,7 +12,7 @@ namespace alate {
 enum class KeyEquivalence : uint8_t { kEqv, kEqual, kCustom };
 
 /// A hash table that iterates in insertion order. It consists of ordinary heap objects, so the
-/// collector and the codec need no special case.
+/// collector and a copy need no special case.
 ///
 /// Entries are appended to a vector as (key, value, link), where the link is a fixnum with the
 /// key's hash and the previous entry in the same bucket. A deleted entry is unlinked and has the
@@ -55,8 +55,9 @@ class HashTableRef : public ValueRef {
 
   /// Calls `visit(key, value)` in insertion order. `visit` must not change the table.
   void visit_entries(auto&& visit) const {
-    for (size_t entry = 0; entry < get_field(kEntryCount); ++entry) {
-      if (has_entry(entry)) visit(get_entry_key(entry), get_entry_value(entry));
+    const Value* const end = get_entry_words(get_field(kEntryCount));
+    for (const Value* words = get_entry_words(0); words != end; words += kWordsPerEntry) {
+      if (words[kKeyWord] != kAbsent) visit(words[kKeyWord], words[kValueWord]);
     }
   }
 
@@ -83,6 +84,21 @@ class HashTableRef : public ValueRef {
   void place_entry(size_t entry, Value key, Value value, uint64_t custom_hash) const;
   void index_placed_entries() const;
 
+  // The storage is the vector of entries and then that of buckets. A sender may omit the links and
+  // the buckets if they follow from the keys.
+
+  enum EntryWord : uint8_t { kKeyWord, kValueWord, kLinkWord, kWordsPerEntry };
+  using BucketsRef = ArrayRef<ObjectType::kU32Vector, uint32_t>;
+
+  VectorRef get_entries() const { return VectorRef(load_slot(value_, kEntries)); }
+  BucketsRef get_buckets() const { return BucketsRef(load_slot(value_, kBuckets)); }
+  /// Whether each entry has a fixnum or symbol as its key, and a built-in hash. Reads no key that
+  /// is outside the shared space.
+  bool has_derivable_index() const;
+  /// Computes that index for the first `entry_count` entries. Returns false if the lengths of the
+  /// vectors do not match or a key has another type.
+  static bool try_derive_index(VectorRef entries, BucketsRef buckets, size_t entry_count);
+
  private:
   enum Slot : uint8_t {
     kEquivalence,
@@ -99,15 +115,11 @@ class HashTableRef : public ValueRef {
     kFirstYoungEntry,  // No earlier entry has a young key that is hashed by address.
     kSlotCount,
   };
-  enum EntryWord : uint8_t { kKeyWord, kValueWord, kLinkWord, kWordsPerEntry };
-  using BucketsRef = ArrayRef<ObjectType::kU32Vector, uint32_t>;
 
   size_t get_field(Slot slot) const { return load_slot(value_, slot).get_fixnum(); }
   void set_field(Heap& heap, Slot slot, size_t number) const {
     heap.store_immediate(value_, slot, Value::from_fixnum(static_cast<int64_t>(number)));
   }
-  VectorRef get_entries() const { return VectorRef(load_slot(value_, kEntries)); }
-  BucketsRef get_buckets() const { return BucketsRef(load_slot(value_, kBuckets)); }
   size_t get_capacity() const { return get_buckets().get_length(); }
   Value* get_entry_words(size_t entry) const {
     return get_entries().get_value().get_address() + 1 + kWordsPerEntry * entry;

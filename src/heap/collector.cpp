@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kMinChunkWords = 4;
 /// Below the allocator's mmap threshold, so that freed chunks are reused without page faults.
 constexpr size_t kMaxChunkWords = 15 * 1024;
-/// For heaps of several times this size.
+/// For heaps of many times this size: in a virtual machine, a huge page that the host has to supply
+/// takes several milliseconds.
 constexpr size_t kMappedChunkWords = (Chunk::kMappedSize - sizeof(Chunk)) / sizeof(Value);
 
 }  // namespace
@@ -153,7 +154,7 @@ void Collector::add_chunk(size_t min_word_count) {
   if (old.chunks_ != nullptr) old.chunks_->set_end(top_);
   if (scan_ < top_) unscanned_ranges_.emplace_back(scan_, top_);
   const size_t word_count =
-      next_chunk_words_ >= 2 * kMappedChunkWords
+      next_chunk_words_ >= 8 * kMappedChunkWords
           ? kMappedChunkWords
           : std::max(min_word_count,
                      std::clamp(next_chunk_words_ & ~size_t{1}, kMinChunkWords, kMaxChunkWords));

@@ -68,14 +68,28 @@ void Heap::lower_soft_limit(size_t word_count) {
   if (needs_collection()) registers.fuel = -1;
 }
 
+Chunk::Pointer Heap::create_full_chunk(size_t word_count) {
+  check_allocation_limit(word_count);
+  Chunk::Pointer chunk = Chunk::create(word_count);
+  chunk->set_end(chunk->get_limit());
+  return chunk;
+}
+
+void Heap::add_live_chunk(Chunk::Pointer chunk, size_t live_size) {
+  direct_size_ += chunk->get_size();
+  lower_soft_limit(chunk->get_size() / sizeof(Value));
+  // The first chunk keeps receiving survivors.
+  old_->insert_chunk(old_->chunks_ == nullptr ? old_->chunks_ : old_->chunks_->next,
+                     std::move(chunk));
+  old_->live_size_ = std::max(old_->live_size_, live_size);
+}
+
 Value Heap::allocate_long_object(ObjectType type, size_t length) {
   const Header header(type, std::min(length, Header::kMaxLength));
   const size_t word_count = header.get_word_count();
   if (word_count < kLargeObjectWords) return initialize_object(allocate_words(word_count), header);
 
-  check_allocation_limit(word_count);
-  Chunk* chunk = old_->insert_chunk(old_->large_objects_, Chunk::create(word_count));
-  chunk->set_end(chunk->get_limit());
+  Chunk* chunk = old_->insert_chunk(old_->large_objects_, create_full_chunk(word_count));
   direct_size_ += chunk->get_size();
   lower_soft_limit(word_count);
   if (header.has_slots()) {

@@ -128,6 +128,14 @@ class Heap {
   StringRef make_string(std::string_view utf8);
   BytevectorRef make_bytevector(std::string_view bytes);
 
+  /// Returns a chunk for add_live_chunk, whose `word_count` words the caller must fill.
+  Chunk::Pointer create_full_chunk(size_t word_count);
+  /// Adds objects that are known to survive to the old generation, which saves the collections that
+  /// would copy them. They must point to no other private object.
+  /// `live_size` is a lower bound of the heap's reachable bytes. Requires can_add_live_chunk.
+  void add_live_chunk(Chunk::Pointer chunk, size_t live_size);
+  bool can_add_live_chunk() const { return !has_referrer_index(); }
+
   // The write barrier. Each function may throw a read-only error or a CopyOnWriteRequest, after
   // which the built-in procedure is executed again, so call ensure_writable before other effects.
 

@@ -90,6 +90,18 @@ Value list_pairs(Heap& heap, HashTableRef table) {
                       [&](Value key, Value value) { return heap.make_pair(key, value); });
 }
 
+Value copy_entries(Heap& heap, HashTableRef table) {
+  const Value entries = heap.allocate_object(ObjectType::kVector, 2 * table.get_entry_limit());
+  Value* slot = entries.get_address() + 1;
+  Value* const end = slot + 2 * table.get_entry_limit();
+  table.visit_entries([&](Value key, Value value) {
+    *slot++ = key;
+    *slot++ = value;
+  });
+  std::fill(slot, end, kFalse);
+  return entries;
+}
+
 uint64_t convert_custom_hash(Value hash) {
   if (!is_integer(hash)) throw_type_error("an integer from the table's hash function", hash);
   return compute_equal_hash(hash);
@@ -186,6 +198,9 @@ constexpr Builtin kHashTableBuiltins[] = {
     {.signature = "(%hash-table-delete! table key)",
      .summary = "Removes `key` and returns #t, or returns #f for a custom table.",
      .entry = invoke_builtin<try_delete_key>},
+    {.signature = "(%hash-table-copy-entries table)",
+     .summary = "Returns a vector that starts with each key and its value, in insertion order.",
+     .entry = invoke_builtin<copy_entries>},
     {.signature = "(%hash-table-candidates table hash)",
      .summary = "Returns the numbers of the entries that were appended with `hash`.",
      .entry = invoke_builtin<list_candidates>},

@@ -76,6 +76,7 @@ struct AwaitedGroup : TaskGroup {
   /// gone.
   std::shared_ptr<std::atomic<size_t>> held_bytes = std::make_shared<std::atomic<size_t>>();
   size_t uncharged_bytes = 0;
+  size_t decoded_bytes = 0;
   std::vector<RequestToken> waiters;   // Guarded by the NodeLock.
   std::optional<MemoryCharge> charge;  // For an `async` that has not finished.
 };
@@ -288,7 +289,8 @@ Value run_group(CallContext& call, TaskHandle& handle, bool is_sum) {
 Value take_last_result(Heap& heap, TaskHandle& handle) {
   std::vector<Task>& tasks = handle.group->tasks;
   set_migration_deferred(false);  // In case decoding raises.
-  const Value result = decode_value(heap, tasks.back().result);
+  const Value result =
+      decode_surviving_value(heap, tasks.back().result, handle.group->decoded_bytes);
   if (tasks.size() > 1) set_migration_deferred(true);
   std::vector<Task>
       storage;  // Unmapping that of a large map takes milliseconds, so not under the lock.

@@ -39,6 +39,16 @@ class BufferedWriter {
     write_raw(bytes);
   }
 
+  /// Calls `write(UncheckedWriter&)`, which writes at most `max_size` bytes of short fields.
+  void write_unchecked(size_t max_size, auto&& write) {
+    UncheckedWriter writer(reserve_bytes(max_size));
+    write(writer);
+    cursor_ = writer.get_cursor();
+  }
+
+  /// The size that the output has after flush_bytes.
+  size_t get_size() const { return output_.size() + (cursor_ - buffer_); }
+
   [[gnu::noinline]] void flush_bytes() {
     output_.append(buffer_, cursor_ - buffer_);
     cursor_ = buffer_;

@@ -6,6 +6,7 @@
 #include "codec/wire/code_blob.h"
 #include "codec/wire/leaf_encoding.h"
 #include "codec/wire/segment_blob.h"
+#include "data/hash_table.h"
 #include "objects/bound_object.h"
 
 namespace alate {
@@ -25,7 +26,7 @@ inline Value GraphReader::introduce_object(size_t word_count, uint8_t tag) {
   if (word_count > words_.size() - index) throw DecodeError("an object exceeds its graph");
   introduced_word_count_ += word_count;
   tags_[index / 2] = tag;
-  return Value::from_bits(index * sizeof(Value) + tag);
+  return Value::from_address(base_, index * sizeof(Value) + tag);
 }
 
 inline Value GraphReader::read_value() {
@@ -35,7 +36,7 @@ inline Value GraphReader::read_value() {
   if (token != Token::kBackReference) return read_external_value(token);
   const uint8_t& tag = read_element(reader_, tags_);
   if (tag == 0) throw DecodeError("a back-reference does not name an object");
-  return Value::from_bits((&tag - tags_.data()) * 2 * sizeof(Value) + tag);
+  return Value::from_address(base_, (&tag - tags_.data()) * 2 * sizeof(Value) + tag);
 }
 
 FlatGraph GraphReader::read_graph() {
@@ -44,16 +45,18 @@ FlatGraph GraphReader::read_graph() {
 }
 
 void GraphReader::allocate_words(size_t word_count) {
-  if (word_count <= kInlineWordCount) {
-    words_ = {inline_words_, word_count};
-    tags_ = {inline_tags_, word_count / 2};
-    return;
+  Value* own_words = inline_words_;
+  tags_ = {inline_tags_, std::min(word_count, kInlineWordCount) / 2};
+  if (word_count > kInlineWordCount) {
+    static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16);
+    const size_t tag_word_count = word_count / 32 * 2 + 2;
+    allocated_words_ = std::make_unique_for_overwrite<Value[]>(tag_word_count +
+                                                               (base_ == nullptr ? word_count : 0));
+    own_words = allocated_words_.get() + tag_word_count;
+    tags_ = {reinterpret_cast<uint8_t*>(allocated_words_.get()), word_count / 2};
+    std::ranges::fill(tags_, 0);
   }
-  static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16);
-  allocated_words_ = std::make_unique_for_overwrite<Value[]>(word_count + word_count / 16 + 1);
-  words_ = {allocated_words_.get(), word_count};
-  tags_ = {reinterpret_cast<uint8_t*>(&allocated_words_[word_count]), word_count / 2};
-  std::ranges::fill(tags_, 0);
+  if (base_ == nullptr) words_ = {own_words, word_count};
 }
 
 [[gnu::flatten]] std::span<const Value> GraphReader::read_objects() {
@@ -63,22 +66,79 @@ void GraphReader::allocate_words(size_t word_count) {
   for (size_t index = 0; index < word_count;) {
     if (index == introduced_word_count_) read_value();
     if (index == introduced_word_count_) throw DecodeError("a graph ends before its word count");
-    Value* object = &words_[index];
     if (tags_[index / 2] == Value::kPairTag) {
-      object[0] = read_value();
-      object[1] = read_value();
-    } else if (const Header header(*object); header.has_slots()) {
-      for (Value& slot : std::span(object + 1, header.get_length())) slot = read_value();
-    } else {
-      read_raw_contents(reader_, object);
+      if (index + 2 == introduced_word_count_) index = read_list_cells(index);
+      words_[index++] = read_value();
+      words_[index++] = read_value();
+      continue;
     }
-    index += get_object_word_count(*object);
+    Value* object = &words_[index];
+    const Header header(*object);
+    if (!header.has_slots()) {
+      read_raw_contents(reader_, object);
+    } else if (header.get_length() != 0 &&
+               reader_.get_remaining().starts_with(static_cast<char>(Token::kTableStorage))) {
+      index = read_table_storage(index);
+      continue;
+    } else {
+      for (Value& slot : std::span(object + 1, header.get_length())) slot = read_value();
+    }
+    index += header.get_word_count();
   }
   for (size_t index = 0; needs_content_check_ && index < word_count;
        index += get_object_word_count(words_[index])) {
-    check_contents(&words_[index], words_.data());
+    check_contents(&words_[index], base_ == nullptr ? words_.data() : nullptr);
   }
   return {words_.data(), word_count};
+}
+
+/// Reads the last introduced pair, at `index`, and its successors, for as long as each has an
+/// immediate car and a new pair as its cdr. Returns the index of the first that is left unread.
+inline size_t GraphReader::read_list_cells(size_t index) {
+  const size_t first_index = index;
+  const std::span<Value> words = words_;
+  const Value* const base = base_;
+  ByteReader unread = reader_;
+  for (ByteReader input = unread; index + 2 < words.size(); index += 2, unread = input) {
+    const auto token = static_cast<Token>(input.read_byte());
+    if (!is_immediate_token(token)) break;
+    words[index] = read_immediate(input, token);
+    if (static_cast<Token>(input.read_byte()) != Token::kNewPair) break;
+    words[index + 1] = Value::from_address(base, (index + 2) * sizeof(Value) + Value::kPairTag);
+  }
+  if (index == first_index) return index;
+  reader_ = unread;
+  introduced_word_count_ = index + 2;
+  std::fill_n(&tags_[first_index / 2 + 1], (index - first_index) / 2, uint8_t{Value::kPairTag});
+  return index;
+}
+
+/// Reads Token::kTableStorage for the object at `index`, and returns the index after the buckets.
+[[gnu::flatten, gnu::noinline]] size_t GraphReader::read_table_storage(size_t index) {
+  const size_t buckets_index = index + get_object_word_count(words_[index]);
+  const Value entries = Value::from_address(&words_[index], Value::kObjectTag);
+  const Value buckets = Value::from_address(words_.data() + buckets_index, Value::kObjectTag);
+  if (!VectorRef::matches(entries) || buckets_index == introduced_word_count_ ||
+      tags_[buckets_index / 2] != Value::kObjectTag || !HashTableRef::BucketsRef::matches(buckets))
+    throw DecodeError("the storage of a hash table has objects of the wrong types");
+  const size_t end_index = buckets_index + get_object_word_count(words_[buckets_index]);
+  const size_t initial_size = reader_.get_remaining().size();
+  read_token();
+  const size_t entry_count = reader_.read_varint();
+  if (entry_count > VectorRef(entries).get_length() / HashTableRef::kWordsPerEntry)
+    throw DecodeError("the entry count of a hash table exceeds its capacity");
+  Value* words = &words_[index + 1];
+  for (size_t entry = 0; entry < entry_count; ++entry, words += HashTableRef::kWordsPerEntry) {
+    words[HashTableRef::kKeyWord] = read_value();
+    words[HashTableRef::kValueWord] = read_value();
+  }
+  std::fill(words, &words_[buckets_index], Value{});
+  if (!HashTableRef::try_derive_index(VectorRef(entries), HashTableRef::BucketsRef(buckets),
+                                      entry_count))
+    throw DecodeError("the index of a hash table cannot be derived from its keys");
+  const size_t read_size = initial_size - reader_.get_remaining().size();
+  reader_.read_raw(std::max(end_index - index, read_size) - read_size);
+  return end_index;
 }
 
 Value GraphReader::read_new_object() {

@@ -28,6 +28,12 @@ class GraphReader {
   // At most one call of either; the words belong to the reader.
   FlatGraph read_graph();
   std::span<const Value> read_objects();
+  /// Makes those two put the objects in `words`, with pointers in place of offsets. Its size must
+  /// be the graph's word count.
+  void set_destination(std::span<Value> words) {
+    words_ = words;
+    base_ = words.data();
+  }
 
   Value read_external_value() { return read_external_value(read_token()); }
   std::vector<Value> read_external_values();
@@ -41,6 +47,8 @@ class GraphReader {
   void allocate_words(size_t word_count);
   Token read_token() { return static_cast<Token>(reader_.read_byte()); }
   Value read_value();
+  size_t read_list_cells(size_t index);
+  size_t read_table_storage(size_t index);
   Value introduce_object(size_t word_count, uint8_t tag);
   Value read_new_object();
   Value read_external_value(Token token);
@@ -55,8 +63,9 @@ class GraphReader {
   bool needs_content_check_ = false;
   size_t introduced_word_count_ = 0;
   std::span<Value> words_;
+  const Value* base_ = nullptr;  ///< Added to each offset.
   alignas(16) Value inline_words_[kInlineWordCount];
-  std::unique_ptr<Value[]> allocated_words_;  ///< For a larger graph, followed by its tags.
+  std::unique_ptr<Value[]> allocated_words_;  ///< For a larger graph: its tags, then any words.
   /// Per unit of two words, the tag of the object that starts there, or zero.
   std::span<uint8_t> tags_;
   uint8_t inline_tags_[kInlineWordCount / 2] = {};

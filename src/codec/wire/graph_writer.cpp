@@ -7,6 +7,7 @@
 #include "bytecode/named_procedure.h"
 #include "codec/wire/code_blob.h"
 #include "codec/wire/leaf_encoding.h"
+#include "data/hash_table.h"
 #include "objects/bound_object.h"
 #include "value/error.h"
 
@@ -44,23 +45,69 @@ void GraphWriter::write_segment(std::span<const Value> words) {
 
 [[gnu::flatten]] void GraphWriter::write_objects() {
   writer_.write_varint(words_.size());
-  for (size_t index = 0; index < words_.size(); index += get_object_word_count(words_[index])) {
+  size_t storage_index = 0;
+  for (size_t index = 0; index < words_.size();) {
     if (index == introduced_word_count_) introduce_next_object();
     const Value* object = &words_[index];
     if (!object->is_header()) {
       write_value(object[0]);
       write_value(object[1]);
-    } else if (const Header header(*object); header.has_slots()) {
+      index += 2;
+      continue;
+    }
+    if (storage_index < table_storages_.size() && table_storages_[storage_index].first == index) {
+      index += write_table_storage(object, table_storages_[storage_index++].second);
+      continue;
+    }
+    const Header header(*object);
+    if (header.get_type() == ObjectType::kHashTable && base_ == 0) note_hash_table(object);
+    if (header.has_slots()) {
       for (const Value slot : std::span(object + 1, header.get_length())) write_value(slot);
     } else {
       write_raw_contents(writer_, object);
     }
+    index += header.get_word_count();
   }
+}
+
+/// Precedes the slots of a table in a flat graph, which introduce its storage.
+[[gnu::noinline]] void GraphWriter::note_hash_table(const Value* object) {
+  constexpr size_t kMinEntryCount = 8;
+  alignas(16) std::array<Value, 16> resolved_words{};
+  std::transform(object, object + std::min(get_object_word_count(*object), resolved_words.size()),
+                 resolved_words.begin(),
+                 [this](Value word) { return resolve_offset(word, words_.data()); });
+  const HashTableRef table(Value::from_address(resolved_words.data(), Value::kObjectTag));
+  if (!HashTableRef::matches(table) || table.get_entry_limit() < kMinEntryCount) return;
+  const Value* entries = table.get_entries().get_value().get_address();
+  if (entries == words_.data() + introduced_word_count_ &&
+      table.get_buckets().get_value().get_address() == entries + get_object_word_count(*entries) &&
+      table.has_derivable_index()) {
+    table_storages_.emplace_back(introduced_word_count_, table.get_entry_limit());
+  }
+}
+
+/// Returns the word count of the entries and the buckets.
+[[gnu::flatten, gnu::noinline]] size_t GraphWriter::write_table_storage(const Value* entries,
+                                                                        size_t entry_count) {
+  size_t word_count = get_object_word_count(*entries);
+  word_count += get_object_word_count(entries[word_count]);
+  const size_t min_size = writer_.get_size() + word_count;
+  write_token(writer_, Token::kTableStorage);
+  writer_.write_varint(entry_count);
+  for (size_t entry = 0; entry < entry_count; ++entry) {
+    const Value* words = entries + 1 + entry * HashTableRef::kWordsPerEntry;
+    write_value(words[HashTableRef::kKeyWord]);
+    write_value(words[HashTableRef::kValueWord]);
+  }
+  while (writer_.get_size() < min_size) writer_.write_byte(0);
+  return word_count;
 }
 
 void GraphWriter::write_leaf(Value value) {
   if (value.is_pointer() || value.is_pid() || value.is_ref()) return write_identity(value);
-  write_immediate(writer_, value);
+  writer_.write_unchecked(1 + kMaxVarintSize,
+                          [value](UncheckedWriter& writer) { write_immediate(writer, value); });
 }
 
 void GraphWriter::write_external_values(std::span<const Value> values) {

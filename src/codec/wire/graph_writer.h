@@ -31,6 +31,8 @@ class GraphWriter {
 
  private:
   void write_objects();
+  void note_hash_table(const Value* object);
+  size_t write_table_storage(const Value* entries, size_t entry_count);
   void write_value(Value value);
   void write_leaf(Value value);
   void introduce_next_object();
@@ -45,6 +47,8 @@ class GraphWriter {
   std::span<const Value> words_;
   uint64_t base_ = 0;  ///< What a pointer to the first of words_ is, without its tag.
   size_t introduced_word_count_ = 0;
+  /// The word index and entry count of each storage to write as Token::kTableStorage, in order.
+  std::vector<std::pair<size_t, size_t>> table_storages_;
   ValueNumbering identities_;
   ValueNumbering segments_;
   ValueNumbering blobs_;

@@ -57,6 +57,41 @@ void write_with_merged_cell_contents(GraphCopy& copy, Value root, Bytes& output,
   return Message::create(graph, reader.get_mutable_segments());
 }
 
+size_t read_word_count(ByteView encoding) {
+  return ByteReader(encoding).read_count() / 2 * 2;  // GraphReader rejects an odd one.
+}
+
+/// Returns the root of `encoding`, whose objects it puts in `words`.
+[[gnu::noinline]] Value place_graph(Heap& heap, ByteView encoding, const Dependencies& dependencies,
+                                    std::span<Value> words) {
+  ByteReader input(encoding);
+  GraphReader reader(input, dependencies, SegmentKind::kCopyOnWrite);
+  reader.set_destination(words);
+  const Value root = reader.read_graph().root;
+  if (NodeObject::is_collecting()) {
+    mark_if_collecting(root);
+    scan_slots(words, mark_if_collecting);
+  }
+  if (reader.get_mutable_segments().empty()) return root;
+  return bind_segments(heap, reader.get_mutable_segments(), root, words);
+}
+
+inline Value decode_in_nursery(Heap& heap, ByteView encoding, const Dependencies& dependencies) {
+  // After a failure the words are unreachable, and the nursery is never scanned linearly.
+  const size_t word_count = read_word_count(encoding);
+  const std::span<Value> words(heap.allocate_words(word_count), word_count);
+  if (peek_small_word_count(encoding) <= kMaxSmallWordCount && dependencies.is_empty()) {
+    const Value root = try_decode_small_value(encoding, words, words.data());
+    if (root != kSignal) return root;
+  }
+  return place_graph(heap, encoding, dependencies, words);
+}
+
+ByteView resolve_accepted_encoding(const Payload& payload) {
+  if (payload.dependencies.is_refused) throw_refusal_error();
+  return resolve_encoding(payload.bytes, payload.dependencies);
+}
+
 [[gnu::noinline]] Dependencies encode_graph(Heap& heap, Value value, Bytes& output,
                                             SendOptions options) {
   const size_t start_offset = output.size();
@@ -116,19 +151,23 @@ MessagePtr decode_to_message(ByteView bytes, const Dependencies& dependencies) {
 
 void throw_refusal_error() { throw SchemeError(ErrorKind::kLimit, kRefusalMessage); }
 
-Value decode_value(Heap& heap, ByteView bytes) {
-  if (const size_t word_count = peek_small_word_count(bytes); word_count <= kMaxSmallWordCount) {
-    // After a failure the words are unreachable, and the nursery is never scanned linearly.
-    Value* const words = heap.allocate_words(word_count);
-    const Value root = try_decode_small_value(bytes, {words, word_count}, words);
-    if (root != kSignal) return root;
-  }
-  return unpack_message(heap, *decode_graph(bytes, {}));
-}
+Value decode_value(Heap& heap, ByteView bytes) { return decode_in_nursery(heap, bytes, {}); }
 
 Value decode_value(Heap& heap, const Payload& payload) {
-  if (payload.dependencies.is_refused) throw_refusal_error();
-  return unpack_message(heap, *decode_to_message(payload));
+  return decode_in_nursery(heap, resolve_accepted_encoding(payload), payload.dependencies);
+}
+
+Value decode_surviving_value(Heap& heap, const Payload& payload, size_t& live_size) {
+  const ByteView encoding = resolve_accepted_encoding(payload);
+  const size_t word_count = read_word_count(encoding);
+  if (word_count <= kMaxSmallWordCount || !heap.can_add_live_chunk())
+    return decode_value(heap, payload);
+  Chunk::Pointer chunk = heap.create_full_chunk(word_count);
+  const Value root =
+      place_graph(heap, encoding, payload.dependencies, {chunk->get_begin(), word_count});
+  live_size += chunk->get_size();
+  heap.add_live_chunk(std::move(chunk), live_size);
+  return root;
 }
 
 Value decode_frozen(const Payload& payload, SegmentKind kind, std::string_view subject) {

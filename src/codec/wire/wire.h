@@ -30,6 +30,9 @@ inline MessagePtr decode_to_message(const Payload& payload) {
 Value decode_value(Heap& heap, const Payload& payload);
 /// For `bytes` that have no dependencies.
 Value decode_value(Heap& heap, ByteView bytes);
+/// As decode_value, for one of many values that the process keeps, which no collection then has to
+/// copy. `live_size` accumulates their size.
+Value decode_surviving_value(Heap& heap, const Payload& payload, size_t& live_size);
 
 /// Decodes any payload to a shared pointer or non-pointer. Whatever would be mutable is put in a
 /// read-only segment, as by freeze_value. For a result of encode_frozen it takes constant time.

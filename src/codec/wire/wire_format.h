@@ -33,6 +33,9 @@ enum class Token : uint8_t {
   /// The number of a segment instance; at its first use, an index in Dependencies::blobs and a
   /// SegmentKind; then an offset in units of two words.
   kSegmentObject,
+  /// In place of the contents of a hash table's entries and of its buckets, which are the next
+  /// object: an entry count, each key and value, and padding up to one byte per word of the two.
+  kTableStorage,
   kFirstSmallFixnum = 32,  ///< This and higher tokens are the fixnums from zero.
 };
 

@@ -4,10 +4,12 @@
 
 #include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
+#include "data/hash_table.h"
 #include "unit/codec/payload_archive.h"
 #include "unit/codec/random_graph.h"
 #include "unit/codec/test_process.h"
 #include "value/error.h"
+#include "value/symbol.h"
 
 namespace alate {
 namespace {
@@ -58,7 +60,58 @@ TEST_P(WireTest, ADatasetHashDependsOnlyOnStructure) {
   EXPECT_NE(hash_dataset(sender_.heap, generate_graph(sender_.heap, 2, GetParam())), hash);
 }
 
+TEST_P(WireTest, SurvivingValuesAreIntactAfterCollections) {
+  size_t live_size = 0;
+  std::vector<const Value*> copies;
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    const Value& graph = sender_.add_root(generate_graph(sender_.heap, seed, GetParam()));
+    const Payload payload = encode_root(graph, {.moves_large_graphs = seed == 0});
+    copies.push_back(
+        &receiver_.add_root(decode_surviving_value(receiver_.heap, payload, live_size)));
+  }
+  receiver_.deschedule();  // A minor collection.
+  receiver_.reschedule();
+  for (const bool needs_major_collection : {false, true}) {
+    if (needs_major_collection) receiver_.collect_heap();
+    for (uint64_t seed = 0; seed < copies.size(); ++seed)
+      EXPECT_TRUE(are_isomorphic(generate_graph(sender_.heap, seed, GetParam()), *copies[seed]));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(ValueCounts, WireTest, testing::Values(20, 400, 120000));
+
+HashTableRef make_table(Heap& heap, int entry_count) {
+  const HashTableRef table = HashTableRef::create(heap, KeyEquivalence::kEqual);
+  for (int index = 0; index < entry_count; ++index) {
+    const Value key = index % 50 == 3 ? intern_permanent_symbol("key" + std::to_string(index))
+                                      : Value::from_fixnum(int64_t{index} * 13 - 40);
+    table.store_value(heap, key,
+                      index == 5 ? heap.make_pair(key, table) : heap.make_float(index + 0.5));
+  }
+  return table;
+}
+
+TEST_F(WireTest, PreservesHashTablesWithAndWithoutADerivableIndex) {
+  Heap& heap = sender_.heap;
+  for (int entry_count = 0; entry_count < 300; ++entry_count) {
+    const HashTableRef table = make_table(heap, entry_count);
+    const Value tables = heap.make_list({make_table(heap, 20), table, make_table(heap, 9)});
+    EXPECT_TRUE(are_isomorphic(tables, decode_elsewhere(encode_root(tables)))) << entry_count;
+    if (entry_count % 2 == 0) {
+      table.delete_key(heap, Value::from_fixnum(-40));
+    } else {
+      table.store_value(heap, heap.make_string("key"), kTrue);
+    }
+    EXPECT_TRUE(are_isomorphic(tables, decode_elsewhere(encode_root(tables)))) << entry_count;
+  }
+}
+
+TEST_F(WireTest, OmitsTheDerivableIndexOfAHashTable) {
+  const Payload payload = encode_root(make_table(sender_.heap, 500));
+  EXPECT_LT(payload.bytes.size(), 500 * 13);
+  for (size_t size = 0; size < payload.bytes.size(); size += 7)
+    EXPECT_THROW(decode_to_message(payload.bytes.substr(0, size), {}), DecodeError);
+}
 
 TEST_F(WireTest, RejectsEveryTruncation) {
   const Payload payload = encode_root(generate_graph(sender_.heap, 3, 60));
