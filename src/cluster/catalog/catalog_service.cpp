@@ -141,7 +141,11 @@ void CatalogService::handle_member_change(const Member& /*member*/) {
 }
 
 void CatalogService::continue_drain(std::vector<std::string>& remaining) {
-  if (status_.members.size() < 2 || !remote_catalog_->is_connected()) return;
+  // Of two machines, the former leader is briefly no member before it becomes the learner.
+  const bool has_other_member = std::ranges::any_of(status_.members, [this](const auto& member) {
+    return member.store_id != membership_.get_self().store_id;
+  });
+  if (!has_other_member || remote_catalog_ == nullptr || !remote_catalog_->is_connected()) return;
   if (!status_.is_draining || !status_.is_settled) remaining.emplace_back("catalog leadership");
 }
 
