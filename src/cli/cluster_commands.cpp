@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/format_count.h"
@@ -52,24 +53,35 @@ nlohmann::ordered_json convert_pid(pid_t pid) {
   return pid != 0 ? nlohmann::ordered_json(pid) : nlohmann::ordered_json();
 }
 
+bool is_process_stopped(pid_t pid) {
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/{}/status", pid)), status, '\0');
+  return status.find("State:\tT") != std::string::npos;
+}
+
 /// Adds the fields `nodes` and `router` to `status`, and returns the same as text.
 std::string describe_processes(const ClusterDirectory& directory, nlohmann::ordered_json& status) {
-  constexpr auto kRowFormat = "{:<16} {:<24} {:>8}  {}\n";
+  static constexpr auto kRowFormat = "{:<16} {:<24} {:>8}  {}\n";
   const ClusterConfiguration configuration = directory.read_configuration();
   std::string table = fmt::format(kRowFormat, "NAME", "ADDRESS", "OS PID", "STATE");
+  const auto add_row = [&table](nlohmann::ordered_json& fields, pid_t pid, bool is_running) {
+    const bool is_paused = is_running && is_process_stopped(pid);
+    fields["os_pid"] = convert_pid(pid);
+    fields["up"] = is_running && !is_paused;
+    fields["paused"] = is_paused;
+    const char* const running_state = is_paused ? "down (paused)" : "up";
+    table += fmt::format(kRowFormat, fields.value("name", "(router)"), fields.value("address", ""),
+                         pid, is_running ? running_state : "down");
+  };
   for (int index = 0; index < configuration.node_count; ++index) {
     const std::string name = configuration.get_node_name(index);
-    const std::string address = configuration.get_node_address(index);
-    const pid_t running_pid = directory.find_running_process(name);
-    const bool is_up = running_pid != 0;
-    const pid_t pid = is_up ? running_pid : directory.read_start_record(name).pid;
-    status["nodes"].push_back(
-        {{"name", name}, {"address", address}, {"os_pid", convert_pid(pid)}, {"up", is_up}});
-    table += fmt::format(kRowFormat, name, address, pid, is_up ? "up" : "down");
+    const pid_t pid = directory.find_running_process(name);
+    status["nodes"].push_back({{"name", name}, {"address", configuration.get_node_address(index)}});
+    add_row(status["nodes"].back(), pid != 0 ? pid : directory.read_start_record(name).pid,
+            pid != 0);
   }
   const pid_t router_pid = directory.find_running_process(ClusterDirectory::kRouterName);
-  status["router"] = {{"os_pid", convert_pid(router_pid)}, {"up", router_pid != 0}};
-  table += fmt::format(kRowFormat, "(router)", "", router_pid, router_pid != 0 ? "up" : "down");
+  add_row(status["router"], router_pid, router_pid != 0);
   return table;
 }
 

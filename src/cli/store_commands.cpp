@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/format_size.h"
 #include "cluster/catalog/store_registry.h"
 #include "etcd/gateway_status.h"
 #include "etcd/recovery.h"
@@ -14,10 +15,6 @@ namespace fs = std::filesystem;
 using nlohmann::ordered_json;
 
 constexpr std::array kRoleNames = {"learner", "voter", "leader"};
-
-std::string format_mebibytes(uint64_t byte_count) {
-  return fmt::format("{:.1f} MiB", static_cast<double>(byte_count) / (1 << 20));
-}
 
 std::string describe_catalog(const CatalogStatus& catalog, ordered_json& fields) {
   constexpr auto kRowFormat = "{:<16} {:<24} {:>8}  {}\n";
@@ -38,8 +35,7 @@ std::string describe_catalog(const CatalogStatus& catalog, ordered_json& fields)
   return text + fmt::format("\nCatalog: {}, {} of {} voters up, {}, cluster id {}\n",
                             catalog.has_quorum ? "quorum" : "NO QUORUM",
                             catalog.count_live_voters(), catalog.count_voters(),
-                            format_mebibytes(catalog.database_bytes),
-                            format_id(catalog.cluster_id));
+                            format_size(catalog.database_bytes), format_id(catalog.cluster_id));
 }
 
 std::string describe_usage(const StoreUsage& usage, ordered_json& fields) {
@@ -49,8 +45,8 @@ std::string describe_usage(const StoreUsage& usage, ordered_json& fields) {
             {"under_replicated_files", usage.under_replicated_count}};
   return fmt::format(
       "Storage: {} used and {} free here; {} of the cluster's {} files under-replicated\n",
-      format_mebibytes(usage.stored_bytes), format_mebibytes(usage.free_bytes),
-      usage.under_replicated_count, usage.file_count);
+      format_size(usage.stored_bytes), format_size(usage.free_bytes), usage.under_replicated_count,
+      usage.file_count);
 }
 
 }  // namespace

@@ -170,8 +170,9 @@ class Cluster(ClientRunner):
         os.kill(self.get_nodes()[name]["os_pid"], signal_number)
 
     def kill_node(self, name):
-        self.signal_node(name, signal.SIGKILL)
-        wait_until(lambda: not self.get_nodes()[name]["up"])
+        pid = self.get_nodes()[name]["os_pid"]
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not is_process_running(pid))
 
     def pause_node(self, name):
         """Returns once every thread has stopped, which on a busy machine is not at once."""

@@ -227,7 +227,10 @@ def test_decommissioned_machine_can_be_destroyed(machines):
     machines.start_machine("b", "a")
     assert "the machines are a, b" in decommission("z").stderr
     assert decommission("a").stdout == "a is decommissioned\n"
-    machines.kill_machines("ab")
+    machines.kill_machines("a")
+    top_arguments = ["top", "--connect", machines.get_addresses("b")]
+    wait_until(lambda: "a0" not in machines.alate.run_command(*top_arguments).stdout)
+    machines.kill_machines("b")
     machines.start_machine("b")
     assert machines.get_roles("b") == {"b": "leader"}
     assert machines.evaluate("b", READ_VALUES) == EXPECTED_VALUES

@@ -1,7 +1,9 @@
 """`alate top`, `alate kill` and --http."""
 
 import json
+import re
 import shutil
+import signal
 import socket
 import subprocess
 import urllib.error
@@ -56,6 +58,30 @@ def test_top_shows_each_view(server):
     assert [row["job"] for row in read_top(server, "job")] == ["<b>nightly</b>"]
     assert read_top(server, "cell")[0]["cell"] == "hit-count"
     assert server.run_client("top").stdout.split()[:4] == ["NAME", "MACHINE", "STATUS", "CPU%"]
+
+
+def test_failed_nodes_stay_listed_as_down_until_they_return(alate):
+    http_address = f"127.0.0.1:{alate.allocate_ports(4)}"
+    cluster = alate.start_cluster(4, "--http", http_address)
+
+    def fetch_statuses():
+        rows = json.loads(fetch_text(http_address, "/cluster.json"))["nodes"]
+        return {row["name"]: row["status"] for row in rows}
+
+    cluster.signal_node("n3", signal.SIGTERM)
+    wait_until(lambda: "n3" not in fetch_statuses())
+    cluster.kill_node("n1")
+    cluster.pause_node("n2")
+    expected = {"n0": "up", "n1": "down", "n2": "down"}
+    wait_until(lambda: fetch_statuses() == expected)
+    assert {row["name"]: row["status"] for row in read_top(cluster, "node")} == expected
+    assert [node["up"] for node in cluster.get_nodes().values()] == [True, False, False, False]
+    gauges = re.findall(r'alate_server_up{server="(\w+)".*} (\d)',
+                        fetch_text(http_address, "/metrics"))
+    assert dict(gauges) == {"n0": "1", "n1": "0", "n2": "0"}
+    cluster.resume_node("n2")
+    cluster.restart_node("n1")
+    wait_until(lambda: fetch_statuses() == dict.fromkeys(expected, "up"))
 
 
 def test_kill_stops_one_job_or_user(server):

@@ -58,7 +58,8 @@ class NodeGroup:
         """Maps the name of each running node, and then "router", to its OS pid."""
         status = self.get_status()
         entries = [*status["nodes"], {**status["router"], "name": "router"}]
-        return {entry["name"]: entry["os_pid"] for entry in entries if entry["up"]}
+        return {entry["name"]: entry["os_pid"] for entry in entries
+                if entry["up"] or entry.get("paused")}
 
     def restart_node(self, name: str) -> None:
         self._run_cluster_command("restart", name)

@@ -44,6 +44,17 @@ const Member* MemberTable::find_member(std::string_view name) const {
   return latest;
 }
 
+std::vector<Member> MemberTable::list_failed_members() const {
+  std::vector<Member> members;
+  for (const NodeId node : down_nodes_) {
+    const Member* member = find_member(node);
+    const bool has_left = member->is_draining && member->state >= MemberState::kLeaving;
+    if (!has_left && find_member(member->name) == member) members.push_back(*member);
+  }
+  std::ranges::sort(members, {}, &Member::name);
+  return members;
+}
+
 bool MemberTable::merge_member(const Member& member, Instant change_time) {
   const auto [entry, is_new] = records_.try_emplace(member.id);
   const Member* stored = &entry->second.member;

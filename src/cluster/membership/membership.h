@@ -44,6 +44,7 @@ class Membership final : public Service {
   /// The live servers, draining ones included, sorted by name. Empty on a client that is alone.
   /// The vector is valid until the endpoint is next driven; so is every Member pointer.
   const std::vector<const Member*>& get_servers() const { return servers_.get_live_members(); }
+  std::vector<Member> list_failed_servers() const { return servers_.list_failed_members(); }
   /// Increases whenever the record of a server changes.
   uint64_t get_table_version() const { return servers_.get_version(); }
   /// This node, a server seen in the last day, or a client that has sent a frame here; else null.

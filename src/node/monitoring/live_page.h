@@ -20,6 +20,7 @@ inline constexpr std::string_view kLivePage = R"html(<!doctype html>
   th, td { padding: 0.3rem 0.7rem; text-align: left; border-bottom: 1px solid #8884; }
   th { position: sticky; top: 0; background: Canvas; }
   .number { text-align: right; }
+  #summary { position: sticky; top: 0; z-index: 1; padding: 0.5rem 0; background: Canvas; }
   .failed { color: #d33; }
 </style>
 <h1>Alate</h1>
@@ -32,14 +33,27 @@ inline constexpr std::string_view kLivePage = R"html(<!doctype html>
 <script>
 function formatHeading(column) {
   const text = column.replace("_bytes", "").replace("_per_second", "/s")
-    .replace("cpu_percent", "CPU %");
+    .replace("cpu_percent", "CPU %").replaceAll("_", " ");
   return text[0].toUpperCase() + text.slice(1);
+}
+
+function formatSize(size) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
+  let unitIndex = 0;
+  for (; size >= 1024 && unitIndex + 1 < units.length; ++unitIndex) size /= 1024;
+  return `${size.toFixed(unitIndex === 0 ? 0 : 1)} ${units[unitIndex]}`;
 }
 
 function formatField(column, value) {
   if (value === undefined) return "";
-  if (column.includes("_bytes")) return `${(value / 2 ** 20).toFixed(1)} MiB`;
-  return value.toLocaleString("en");
+  return column.includes("_bytes") ? formatSize(value) : value.toLocaleString("en");
+}
+
+const hasFailed = row => ["down", "unreachable"].includes(row.status) || row.state === "failed";
+
+function hasSelection(element) {
+  const selection = getSelection();
+  return !selection.isCollapsed && selection.containsNode(element, true);
 }
 
 function renderTable(table, rows) {
@@ -52,28 +66,42 @@ function renderTable(table, rows) {
     header.append(Object.assign(document.createElement("th"),
                                 {className, textContent: formatHeading(column)}));
     rows.forEach((row, index) => {
-      lines[index].classList.toggle("failed", row.status === "unreachable" || row.state === "failed");
+      lines[index].classList.toggle("failed", hasFailed(row));
       Object.assign(lines[index].insertCell(),
                     {className, textContent: formatField(column, row[column])});
     });
   }
 }
 
+function formatSummary(nodes) {
+  const formatTotal = column =>
+    formatField(column, nodes.reduce((total, row) => total + (row[column] ?? 0), 0));
+  const downCount = nodes.filter(hasFailed).length;
+  return `${nodes.length} nodes${downCount ? ` (${downCount} down)` : ""}, ` +
+    `${formatTotal("processes")} processes, ${formatTotal("messages_per_second")} messages/s`;
+}
+
+let sampleTime = Date.now();
+
 async function refreshPage() {
   const summary = document.getElementById("summary");
   try {
     const response = await fetch("cluster.json", {signal: AbortSignal.timeout(5000)});
     const tables = await response.json();
+    sampleTime = Date.now();
+    let text = formatSummary(tables.nodes);
+    let isPaused = false;
     for (const [name, rows] of Object.entries(tables)) {
-      renderTable(document.getElementById(name), rows);
+      const table = document.getElementById(name);
+      if (hasSelection(table)) isPaused = true; else renderTable(table, rows);
     }
-    const formatTotal = column =>
-      formatField(column, tables.nodes.reduce((total, row) => total + (row[column] ?? 0), 0));
-    summary.textContent = `${tables.nodes.length} nodes, ${formatTotal("processes")} processes, ` +
-      `${formatTotal("messages_per_second")} messages/s`;
-    summary.className = "";
+    if (isPaused) text += ". A table with selected text is not refreshed.";
+    if (!hasSelection(summary)) summary.textContent = text;
+    summary.classList.toggle("failed", tables.nodes.some(hasFailed));
   } catch (error) {
-    summary.textContent = `The node does not answer, so these figures are stale: ${error.message}`;
+    const age = Math.round((Date.now() - sampleTime) / 1000);
+    summary.textContent =
+      `The node does not answer, so these figures are stale by ${age} s: ${error.message}`;
     summary.className = "failed";
   }
   setTimeout(refreshPage, 1000);

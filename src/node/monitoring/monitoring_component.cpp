@@ -1,5 +1,7 @@
 #include "node/monitoring/monitoring_component.h"
 
+#include <thread>
+
 #include "cluster/membership/membership.h"
 #include "node/monitoring/live_page.h"
 #include "node/monitoring/prometheus.h"
@@ -11,6 +13,8 @@ namespace {
 /// Bounds the load on the cluster, however many pages are open.
 constexpr std::chrono::milliseconds kMinSampleInterval{900};
 constexpr std::chrono::milliseconds kSampleTimeout{500};
+/// An older sample is from an earlier viewer, and rates since then would not be current.
+constexpr std::chrono::seconds kMaxSampleInterval{3};
 
 HttpResponse check_health() {
   const NodeLock lock;
@@ -19,6 +23,13 @@ HttpResponse check_health() {
     return {.status = 503, .body = "joining\n"};
   if (membership.get_self().is_draining) return {.status = 503, .body = "draining\n"};
   return {.body = "ok\n"};
+}
+
+std::vector<Member> list_all_servers() {
+  const NodeLock lock;
+  std::vector<Member> servers = list_down_servers();
+  for (const Member* server : get_node().get_membership().get_servers()) servers.push_back(*server);
+  return servers;
 }
 
 bool has_joined() {
@@ -43,13 +54,18 @@ HttpResponse MonitoringComponent::handle_request(std::string_view path) {
     return {.content_type = "application/json", .body = get_cluster_json()};
   if (path == "/metrics") {
     return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
-            .body = format_prometheus_metrics(get_node().get_name(), read_local_usage())};
+            .body = format_prometheus_metrics(get_node().get_name(), read_local_usage()) +
+                    format_server_metrics(list_all_servers())};
   }
   return {.status = 404,
           .body = "not found; the paths are /, /cluster.json, /health and /metrics\n"};
 }
 
 const std::string& MonitoringComponent::get_cluster_json() {
+  if (Clock::now() - last_sample_time_ > kMaxSampleInterval) {
+    last_usage_ = fetch_cluster_usage(kSampleTimeout);
+    std::this_thread::sleep_for(kMinSampleInterval / 3);
+  }
   if (Clock::now() - last_sample_time_ >= kMinSampleInterval) {
     ClusterUsage usage = fetch_cluster_usage(kSampleTimeout);
     cluster_json_ = format_usage_json(last_usage_, usage, "");

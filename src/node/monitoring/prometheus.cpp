@@ -49,6 +49,16 @@ std::string format_user_metric(const UsageReport& report, std::string_view metri
 
 }  // namespace
 
+std::string format_server_metrics(const std::vector<Member>& servers) {
+  std::string text =
+      format_header("alate_server_up", "1 or 0 for each server, as this node sees the cluster.");
+  for (const Member& server : servers) {
+    text += fmt::format("alate_server_up{{{},{}}} {:d}\n", format_label("server", server.name),
+                        format_label("machine", server.machine), server.is_live());
+  }
+  return text;
+}
+
 std::string format_prometheus_metrics(const std::string& node_name, const UsageReport& report) {
   std::string text = format_header("alate_node_info", "The name and version of the node.");
   text += fmt::format("alate_node_info{{{},{}}} 1\n", format_label("node", node_name),

@@ -4,6 +4,7 @@
 #include "node/components/job_component.h"
 #include "node/components/statistics_component.h"
 #include "node/monitoring/server_query.h"
+#include "node/storage/storage_component.h"
 
 namespace alate {
 namespace {
@@ -85,8 +86,22 @@ void register_usage_method(Node& node) {
   });
 }
 
+std::vector<Member> list_down_servers() {
+  const NodeLock lock;
+  std::vector<Member> servers = get_node().get_membership().list_failed_servers();
+  StoreTable& stores =
+      get_node().get_component<StorageComponent>().get_service().get_files().get_store_table();
+  if (!servers.empty()) stores.refresh_stores([](const auto&) {});  // For the next call.
+  std::erase_if(servers, [&](const Member& server) {
+    const auto entry = stores.get_stores().find(server.store_id);
+    return entry != stores.get_stores().end() && entry->second.is_decommissioned;
+  });
+  return servers;
+}
+
 ClusterUsage fetch_cluster_usage(Duration timeout) {
   ClusterUsage usage;
+  for (Member& server : list_down_servers()) usage.push_back({std::move(server)});
   for (auto& [server, reply] : query_servers(kUsageMethod, {}, timeout)) {
     usage.push_back(
         {std::move(server), reply ? std::optional(decode_report(*reply)) : std::nullopt});

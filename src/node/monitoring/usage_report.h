@@ -31,7 +31,9 @@ using ClusterUsage = std::vector<ServerUsage>;
 UsageReport read_local_usage();
 /// Makes `node` answer fetch_cluster_usage.
 void register_usage_method(Node& node);
-/// Blocks for at most `timeout`. Not for a worker thread.
+/// The servers that have failed, and have neither returned nor been decommissioned.
+std::vector<Member> list_down_servers();
+/// The down servers, then the live ones. Blocks for at most `timeout`. Not for a worker thread.
 ClusterUsage fetch_cluster_usage(Duration timeout);
 
 }  // namespace alate

@@ -1,9 +1,11 @@
 #include "node/monitoring/usage_tables.h"
-#include "base/ascii.h"
 
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+
+#include "base/ascii.h"
+#include "base/format_size.h"
 
 namespace alate {
 namespace {
@@ -50,13 +52,18 @@ Rows sort_descending(Rows rows, const char* column) {
   return rows;
 }
 
+const char* get_status(const ServerUsage& usage) {
+  if (!usage.server.is_live()) return "down";
+  if (!usage.report) return "unreachable";
+  return usage.server.is_draining ? "draining" : "up";
+}
+
 Rows list_node_rows(const ClusterUsage& previous, const ClusterUsage& current) {
   Rows rows;
   for (const ServerUsage& usage : current) {
-    const char* status = usage.server.is_draining ? "draining" : "up";
     Json& row = rows.emplace_back(Json{{"name", usage.server.name},
                                        {"machine", usage.server.machine},
-                                       {"status", usage.report ? status : "unreachable"}});
+                                       {"status", get_status(usage)}});
     if (!usage.report) continue;
     const Interval interval(previous, usage);
     const auto get_gauge = [&](const char* name) {
@@ -183,8 +190,7 @@ std::string format_heading(std::string column) {
 std::string format_field(const Json& row, const std::string& column) {
   if (!row.contains(column)) return "-";
   const Json& field = row[column];
-  if (column.find("_bytes") != std::string::npos)
-    return fmt::format("{:.1f}M", field.get<double>() / (1 << 20));
+  if (column.find("_bytes") != std::string::npos) return format_size(field);
   if (!field.is_string()) return field.dump();
   // Names come from other users, and must not control the terminal.
   std::string text = field;
