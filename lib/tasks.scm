@@ -72,7 +72,8 @@
 ;; (add-task! group elements) adds the task for the elements at one position.
 (define (%make-map-group caller proc lists add-task!)
   (for-each (lambda (elements)
-              (unless (list? elements) (%raise-argument-error caller "a list" elements)))
+              (unless (list? elements) (%raise-argument-error caller "a list" elements))
+              (%share-task-arguments! elements))
             lists)
   (let ((group (%make-checked-task-group caller proc #f)))
     (apply for-each (lambda elements (add-task! group elements)) lists)

@@ -5,6 +5,7 @@
 #include "builtins/data/random.h"
 #include "builtins/tasks/task_support.h"
 #include "bytecode/closure.h"
+#include "codec/segments/large_graph.h"
 #include "codec/sums/partial_sum.h"
 #include "codec/wire/deferred_message.h"
 #include "codec/wire/node_blob.h"
@@ -153,6 +154,10 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
   };
   set_migration_deferred(true);
   return (new TaskHandle(group))->get_value();
+}
+
+void share_arguments(Heap& heap, Value elements) {
+  move_common_parts(heap, get_list_elements(elements));
 }
 
 /// The task of a seeded process gets #(seed arguments) in place of the list.
@@ -407,6 +412,8 @@ constexpr Builtin kTaskBuiltins[] = {
      invoke_builtin<create_group>, BuiltinEffect::kUnobservable},
     {"(%add-task! group arguments [dataset-name])", "Adds a task to a group before it is started.",
      invoke_builtin<add_task>, BuiltinEffect::kUnobservable},
+    {"(%share-task-arguments! elements)", "Lets what consecutive elements share be encoded once.",
+     invoke_builtin<share_arguments>, BuiltinEffect::kUnobservable},
     {"(%start-task-group! group)", "Starts the tasks.", invoke_builtin<start_group>,
      BuiltinEffect::kUnobservable},
     {"(%run-task-group! group sum?)",

@@ -1,5 +1,7 @@
 #include "codec/segments/large_graph.h"
 
+#include <boost/container/static_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
@@ -143,12 +145,12 @@ size_t move_into_segment(Heap& heap, std::span<const Value> parts) {
 }
 
 /// Throws CollectionRequest unless none of `parts` can move.
-void move_parts(Heap& heap, const std::vector<Value>& parts) {
+void move_parts(Heap& heap, const std::vector<Value>& parts, bool are_disjoint = false) {
   size_t moved_size = 0;
   const auto is_pointer_free = [](Value part) {
     return !part.is_pair() && !get_header(part).has_slots();
   };
-  if (std::ranges::all_of(parts, is_pointer_free)) {
+  if (are_disjoint || std::ranges::all_of(parts, is_pointer_free)) {
     for (const Value& part : parts) moved_size += move_into_segment(heap, {&part, 1});
   } else {
     moved_size = move_into_segment(heap, parts);
@@ -156,6 +158,40 @@ void move_parts(Heap& heap, const std::vector<Value>& parts) {
   if (moved_size == 0) return;
   record_move(heap.get_segment_use(), moved_size);
   throw CollectionRequest{};
+}
+
+using RepetitionCounts = boost::unordered_flat_map<Value, size_t>;
+
+/// Counts each private object that `first` and `second` have at the same position, below a bounded
+/// number of small containers.
+void count_common_objects(Value first, Value second, RepetitionCounts& counts) {
+  boost::container::static_vector<std::pair<Value, Value>, kMaxExpandedContainerCount> queue;
+  const auto compare_slots = [&](Value left, Value right) {
+    if (!left.is_pointer() || !right.is_pointer() || left.is_closure() || is_in_shared_space(left))
+      return;
+    if (left == right) {
+      ++counts[left];
+    } else if (queue.size() < queue.capacity() && is_small_container(left) &&
+               is_small_container(right)) {
+      queue.emplace_back(left, right);
+    }
+  };
+  compare_slots(first, second);
+  for (size_t queue_index = 0; queue_index < queue.size(); ++queue_index) {
+    const std::span<const Value> left = get_sent_slots(queue[queue_index].first);
+    const std::span<const Value> right = get_sent_slots(queue[queue_index].second);
+    for (size_t index = 0; index < std::min(left.size(), right.size()); ++index)
+      compare_slots(left[index], right[index]);
+  }
+}
+
+/// Returns the private bytes that `parts` reach, or nothing if they reach a cell, an environment or
+/// a copy-on-write segment.
+std::optional<size_t> measure_movable_size(std::span<const Value> parts) {
+  GraphCopy copy({});
+  for (const Value part : parts) copy.add_root(part);
+  if (copy.has_findings() || copy.has_copied_environment()) return std::nullopt;
+  return copy.get_size();
 }
 
 }  // namespace
@@ -206,6 +242,28 @@ void move_large_parts(Heap& heap, Value value) {
   if (++use.consecutive_move_count > kMaxConsecutiveMoveCount) return;
   move_parts(heap, find_large_parts(value, std::clamp(heap.get_size() / 512, kMinMovedSize / 2,
                                                       kImmediateMoveSize / 4)));
+}
+
+void move_common_parts(Heap& heap, std::span<const Value> values) {
+  RepetitionCounts counts;
+  for (size_t index = 1; index < values.size(); ++index)
+    count_common_objects(values[index - 1], values[index], counts);
+  std::vector<Value> parts;
+  size_t total_size = 0;
+  size_t saved_size = 0;
+  for (const auto& [part, repetition_count] : counts) {
+    const std::optional<size_t> size = measure_movable_size({&part, 1});
+    // Returning here keeps the time linear when many parts reach one large graph.
+    if (!size || total_size > heap.get_size()) return;
+    if (*size < kMinRepeatedPartSize || *size * repetition_count < kMinMovedSize) continue;
+    parts.push_back(part);
+    total_size += *size;
+    saved_size += *size * repetition_count;
+  }
+  if (!parts.empty() && saved_size >= get_amortized_move_size(heap) &&
+      measure_movable_size(parts) == total_size) {
+    move_parts(heap, parts, /*are_disjoint=*/true);
+  }
 }
 
 void move_repeated_parts(Heap& heap, Value value, size_t copied_size) {

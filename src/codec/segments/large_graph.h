@@ -27,6 +27,9 @@ void record_conflict(Heap& heap, const SegmentInstance& referenced,
 void move_large_parts(Heap& heap, Value value);
 /// Likewise for smaller structures, if the `copied_size` bytes of their sends so far pay for it.
 void move_repeated_parts(Heap& heap, Value value, size_t copied_size);
+/// Likewise for the structures that consecutive `values` share, before each value is sent by
+/// itself. Each structure gets its own segment, so none is moved if two of them overlap.
+void move_common_parts(Heap& heap, std::span<const Value> values);
 
 /// Throws a CollectionRequest that moves the process's view of `segment` back into its heap.
 [[noreturn]] void request_private_copy(Heap& heap, const SegmentInstance& segment);

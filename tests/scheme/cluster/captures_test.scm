@@ -40,3 +40,20 @@
                     (check-equal (map dataset-ref (list name name name)) (make-list 3 (list index)))
                     (dataset-drop! name)
                     (check-raises dataset-error? (dataset-ref name)))))))
+
+;; Arguments that share a structure still give each task, and the caller, a copy of its own.
+(for-each
+ (lambda (derive-book)
+   (let* ((book (make-book))
+          (books (append (make-list 30 book) (make-list 30 (derive-book book))))
+          (results (parallel-map (lambda (argument)
+                                   (let ((position (cadr (cdr argument))))
+                                     (vector-set! position 0 (+ (vector-ref position 0) (car argument)))
+                                     (cdr argument)))
+                                 (map cons (iota 60) books))))
+     (check-equal (map (lambda (book) (vector-ref (cadr book) 0)) books) (make-list 60 1))
+     (vector-set! (car book) 0 'changed)
+     (check-equal (vector-ref (caar books) 0) 'changed)
+     (check-equal (map (lambda (result) (vector-ref (cadr result) 0)) results) (iota 60 1))
+     (check-equal (map (lambda (result) (vector-ref (car result) 0)) results) (make-list 60 0))))
+ (list (lambda (book) (make-book)) list-copy))
