@@ -82,6 +82,11 @@ std::optional<Bytes> make_stall_notice(ByteView packet);
 /// One node's channels to all others: reliable ordered frames within an epoch, failure detection
 /// and timers, for a set of services. It has no clock, socket or thread, and is not thread-safe.
 /// A channel needs no handshake, so the first frame to a peer arrives after one one-way delay.
+///
+/// Invariants:
+/// 1. Within an epoch, each lane delivers a prefix of the sent frames, once and in order.
+/// 2. A packet of an ended epoch is never applied.
+/// 3. Every service learns of the end of an epoch before it gets a frame of the next.
 class Endpoint {
  public:
   /// `sink` must outlive the endpoint.

@@ -44,6 +44,11 @@ class MigrationHost {
 ///
 /// A kMigrate signal is answered with a kResult whose payload is the NodeId where the process then
 /// is. That differs from the requested one if the process cannot migrate.
+///
+/// Invariants:
+/// 1. Only the source decides, and it never changes a decision.
+/// 2. The destination starts a process only after it learns of the commit.
+/// 3. A signal is accepted only at the route version that it names, so never at both nodes.
 class Migration final : public Service, private RouteListener {
  public:
   Migration(Endpoint& endpoint, Membership& membership, SignalService& signal_service,

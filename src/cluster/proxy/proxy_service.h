@@ -33,6 +33,10 @@ struct ProxyRequest {
 /// Carries requests to the home of a node-bound object, and their replies. A request is applied at
 /// most once, and is never answered from a cache. It is sent again only if it certainly was not
 /// applied and its cell has moved.
+///
+/// Invariants:
+/// 1. Only the home applies a request, so all requests for one object have one order.
+/// 2. A request fails as `not-applied` only if the home can never apply it.
 class ProxyService final : public Service {
  public:
   using ReplyCallback = std::function<void(const ProxyReply&)>;

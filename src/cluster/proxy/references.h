@@ -19,6 +19,10 @@ namespace alate {
 /// latest one received, so it never cancels a grant in transit, and repeating either is harmless.
 /// After the end of an epoch every grant is repeated, which makes up for lost grants and lost
 /// releases.
+///
+/// Invariants:
+/// 1. A chain of grants leads from the home to each proxy, and to each reference in transit.
+/// 2. A grant ends only by its release, or when its holder has exited or is abandoned.
 class ReferenceService final : public Service {
  public:
   /// A holder that is unreachable for this long loses its grants.

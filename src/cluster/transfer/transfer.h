@@ -25,6 +25,10 @@ class Membership;
 ///
 /// A destination that is short of memory delays a download and asks for releases. If it refuses a
 /// blob, the frames that need it still arrive, with Dependencies::is_refused.
+///
+/// Invariants:
+/// 1. A frame is sent only after the destination has, or has refused, each of its blobs.
+/// 2. A blob stays pinned at the destination while the sender relies on it.
 class Transfer final : public Service, private TransferHost {
  public:
   /// Registers itself with `endpoint`. The arguments must outlive it.
