@@ -31,9 +31,7 @@
 ;; header, header-rows, skip-rows, footer-rows, total-rows and encoding. A missing number is #f.
 (define (read-csv source #!optional (column-types '()) (options '()))
   (let* ((label (if (string? source) (string-append "read-csv: " source) "read-csv"))
-         (bytes (cond ((string? source) (%read-file-bytes source))
-                      ((input-port? source) (%read-remaining-bytes source))
-                      (else (%raise-argument-error 'read-csv "a path or an input port" source))))
+         (bytes (%read-source-bytes 'read-csv source))
          (reader (%open-csv-reader label bytes (or column-types '()) options)))
     (let loop ()
       (cond ((%advance-csv-reader! label reader) => make-table)

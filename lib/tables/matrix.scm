@@ -154,12 +154,16 @@
      size)
     (%convert-matrix-like series result)))
 
-(define (%check-symmetric rows)
+(define (%check-square caller rows)
+  (let ((column-count (%get-row-length (vector-ref rows 0))))
+    (unless (= (vector-length rows) column-count)
+      (error (format "~a: expected a square matrix, got ~a rows and ~a columns"
+                     caller (vector-length rows) column-count)))))
+
+(define (%check-symmetric caller rows)
+  (%check-square caller rows)
   (let ((size (vector-length rows))
         (get-element (lambda (row column) (%get-row-element (vector-ref rows row) column))))
-    (unless (= size (%get-row-length (vector-ref rows 0)))
-      (error (format "cholesky: expected a square matrix, got ~a rows and ~a columns"
-                     size (%get-row-length (vector-ref rows 0)))))
     (%for-each-lower-index
      (lambda (row column)
        (let ((lower (get-element row column))
@@ -169,7 +173,8 @@
                      (<= (abs (- lower upper))
                          (* 1e-9
                             (sqrt (abs (* (get-element row row) (get-element column column)))))))
-           (error (format "cholesky: the matrix is not symmetric at row ~a, column ~a:" row column)
+           (error (format "~a: the matrix is not symmetric at row ~a, column ~a:"
+                          caller row column)
                   lower
                   upper))))
      size)))
@@ -193,9 +198,43 @@
 ;; `matrix` is symmetric and positive definite.
 (define (cholesky matrix)
   (let* ((rows (%get-matrix-rows 'cholesky matrix))
-         (size (begin (%check-symmetric rows) (vector-length rows)))
+         (size (begin (%check-symmetric 'cholesky rows) (vector-length rows)))
          (factor (vector-map (lambda (row) (if (vector? row) (%pack-row row) (f64vector-copy row)))
                              rows)))
     (%factor-columns! factor 0 size)
     (do ((row 0 (+ row 1))) ((>= row size) (%convert-matrix-like matrix factor))
       (f64vector-fill! (vector-ref factor row) 0.0 (+ row 1)))))
+
+(define (%get-finite-rows caller matrix)
+  (vector-map (lambda (row) (%pack-finite-numbers caller row)) (%get-matrix-rows caller matrix)))
+
+;; Calls `solve` on `right-side` as a matrix, and gives the solution the form of `right-side`.
+(define (%solve-for-right-side caller solve rows right-side)
+  (let ((elements (%sequence->vector caller right-side)))
+    (if (vector-every %sequence? elements)
+        (%convert-matrix-like right-side (solve rows (%get-finite-rows caller right-side)))
+        (let ((column (%transpose-packed-rows (%get-finite-rows caller (vector elements)))))
+          (%convert-row-like right-side
+                             (vector-ref (%transpose-packed-rows (solve rows column)) 0))))))
+
+;; Returns x for which the square `matrix` times x is `right-side`, a sequence of numbers or a
+;; matrix. x has the containers of `right-side`. Raises if `matrix` is singular.
+(define (linear-solve matrix right-side)
+  (let ((rows (%get-finite-rows 'linear-solve matrix)))
+    (%check-square 'linear-solve rows)
+    (%solve-for-right-side 'linear-solve %linear-solve rows right-side)))
+
+;; Returns x that minimizes the Euclidean norm of `matrix` times x minus `right-side`, a sequence of
+;; numbers or a matrix. Raises if the columns of `matrix` are linearly dependent.
+(define (least-squares matrix right-side)
+  (let ((rows (%get-finite-rows 'least-squares matrix)))
+    (%solve-for-right-side 'least-squares %least-squares rows right-side)))
+
+;; Returns two values: the eigenvalues of the symmetric `matrix` in ascending order, and a matrix
+;; whose rows are the corresponding unit eigenvectors.
+(define (symmetric-eigen matrix)
+  (let ((rows (%get-finite-rows 'symmetric-eigen matrix)))
+    (%check-symmetric 'symmetric-eigen rows)
+    (let ((result (%symmetric-eigen rows)))
+      (values (%convert-row-like (%get-first-element matrix) (car result))
+              (%convert-matrix-like matrix (cdr result))))))

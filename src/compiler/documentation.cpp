@@ -39,6 +39,8 @@ constexpr std::pair<std::string_view, std::string_view> kLibraryTopics[] = {
     {"supervisor", "Links and monitors"},
     {"syntax", "Syntax"},
     {"tables/matrix", "Linear algebra"},
+    {"tables/numerical_methods", "Numerical methods"},
+    {"tables/data_files", "Ports and files"},
     {"tables/", "Tables"},
     {"tasks", "Tasks"},
     {"weak_tables", "Weak tables"},

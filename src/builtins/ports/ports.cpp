@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <filesystem>
+
 #include "builtins/ports/port_arguments.h"
 #include "objects/input_port.h"
 #include "objects/output_port.h"
@@ -86,6 +88,19 @@ Value open_output_file(CallContext& call, const std::string& path) {
 
 bool has_file(const std::string& path) { return access(check_path(path).c_str(), F_OK) == 0; }
 
+Value list_directory(Heap& heap, const std::string& path) {
+  std::vector<Value> names;
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(check_path(path))) {
+      names.push_back(heap.make_string(entry.path().filename().string()));
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw SchemeError(ErrorKind::kFile, "cannot list " + path + ": " + error.code().message());
+  }
+  std::ranges::sort(names, {}, [](Value name) { return get_text(StringRef(name)); });
+  return heap.make_list(names);
+}
+
 Value delete_file(CallContext& call, const std::string& path) {
   if (!acquire_effect_permission()) return call.suspend();
   if (unlink(check_path(path).c_str()) != 0) throw_file_error("delete", path);
@@ -140,6 +155,8 @@ constexpr Builtin kPortBuiltins[] = {
      invoke_builtin<open_output_file<true>>},
     {"(file-exists? path)", "Returns whether this node has a file at `path`.",
      invoke_builtin<has_file>},
+    {"(directory-files path)", "Returns the sorted list of the names in a directory of this node.",
+     invoke_builtin<list_directory>},
     {"(delete-file path)", "Deletes a file of this node.", invoke_builtin<delete_file>},
 };
 

@@ -1,0 +1,151 @@
+// The steps of lib/tables/numerical_methods.scm, and Sobol sequences.
+
+#include <boost/math/tools/toms748_solve.hpp>
+#include <boost/random/sobol.hpp>
+
+#include "builtins/data/nested_arrays.h"
+
+namespace alate {
+namespace {
+
+struct Sample {
+  double argument;
+  double magnitude;
+};
+
+/// C++ cannot call a Scheme procedure, so each step replays the solver on `results`, the function's
+/// values at `lower`, `upper` and each argument that an earlier step returned. Returns the next
+/// argument, or a list of the root.
+Value advance_root_search(Heap& heap, double lower, double upper, double tolerance,
+                          F64VectorRef results) {
+  using Limits = std::numeric_limits<double>;
+  const std::span<const double> initial = select_range(results, 0, 2);
+  const std::span<const double> values = results.get_elements();
+  std::vector<Sample> samples = {{lower, std::abs(initial[0])}, {upper, std::abs(initial[1])}};
+  std::optional<double> next_argument;
+  const auto replay_function = [&](double argument) {
+    if (samples.size() == values.size()) {
+      next_argument = next_argument.value_or(argument);
+      return 0.0;  // Terminates the solver.
+    }
+    const double value = values[samples.size()];
+    samples.push_back({argument, std::abs(value)});
+    return value;
+  };
+  const auto has_converged = [&](double left, double right) {
+    return right - left <=
+           std::max({tolerance, 4 * Limits::epsilon() * std::abs(left), Limits::min()});
+  };
+  std::uintmax_t evaluation_count = 10'000;
+  const auto [left, right] = boost::math::tools::toms748_solve(
+      replay_function, lower, upper, initial[0], initial[1], has_converged, evaluation_count);
+  heap.charge_fuel(32 * values.size());
+  if (next_argument) return heap.make_float(*next_argument);
+  if (!has_converged(left, right)) throw_error("no convergence in [{}, {}]", left, right);
+
+  const auto find_sample = [&](double argument) {
+    return *std::ranges::find(samples, argument, &Sample::argument);
+  };
+  const auto [best, worst] =
+      std::ranges::minmax({find_sample(left), find_sample(right)}, {}, &Sample::magnitude);
+  if (best.magnitude > std::max(samples[0].magnitude, samples[1].magnitude) &&
+      worst.magnitude == std::ranges::max(samples, {}, &Sample::magnitude).magnitude) {
+    throw_error("the sign changes at a pole near {}, which is not a root", best.argument);
+  }
+  return heap.make_list({heap.make_float(best.argument)});
+}
+
+/// Returns the second derivatives of the natural cubic spline, by the Thomas algorithm.
+std::vector<double> compute_curvatures(std::span<const double> xs, std::span<const double> ys) {
+  std::vector<double> curvatures(xs.size()), factors(xs.size());
+  for (size_t index = 1; index + 1 < xs.size(); ++index) {
+    const double left_width = xs[index] - xs[index - 1], right_width = xs[index + 1] - xs[index];
+    const double slope_change =
+        (ys[index + 1] - ys[index]) / right_width - (ys[index] - ys[index - 1]) / left_width;
+    const double pivot = 2 * (left_width + right_width) - left_width * factors[index - 1];
+    factors[index] = right_width / pivot;
+    curvatures[index] = (6 * slope_change - left_width * curvatures[index - 1]) / pivot;
+  }
+  for (size_t index = xs.size() - 2; index > 0; --index) {
+    curvatures[index] -= factors[index] * curvatures[index + 1];
+  }
+  return curvatures;
+}
+
+void check_knots(std::span<const double> xs, std::span<const double> ys) {
+  if (xs.size() != ys.size() || xs.size() < 2) {
+    throw_error("expected xs and ys of the same length, at least 2, but got lengths {} and {}",
+                xs.size(), ys.size());
+  }
+  const auto unsorted = std::ranges::adjacent_find(xs, std::greater_equal());
+  if (unsorted != xs.end()) {
+    throw_error("xs must be strictly increasing, but {} at index {} follows {}", unsorted[1],
+                unsorted - xs.begin() + 1, unsorted[0]);
+  }
+}
+
+F64VectorRef interpolate_points(Heap& heap, F64VectorRef knots, F64VectorRef values,
+                                F64VectorRef points, bool is_cubic) {
+  const std::span<const double> xs = knots.get_elements(), ys = values.get_elements();
+  check_knots(xs, ys);
+  const auto curvatures = is_cubic ? compute_curvatures(xs, ys) : std::vector<double>();
+  const auto interpolate_point = [&](double x) {
+    const bool is_in_range = x >= xs.front() && x <= xs.back();
+    if (!is_in_range)
+      throw_error("{} is outside the range of xs, [{}, {}]", x, xs.front(), xs.back());
+    const size_t index = std::ranges::upper_bound(xs, x) - xs.begin() - 1;
+    if (x == xs[index]) return ys[index];
+    const double width = xs[index + 1] - xs[index], offset = x - xs[index];
+    double y = (ys[index + 1] - ys[index]) / width * offset + ys[index];
+    if (is_cubic) {
+      y -= offset * (width - offset) / (6 * width) *
+           ((2 * width - offset) * curvatures[index] + (width + offset) * curvatures[index + 1]);
+    }
+    if (!std::isfinite(y) || !std::isfinite(width)) throw_error("a float overflows at {}", x);
+    return y;
+  };
+  heap.charge_fuel(8 * (xs.size() + points.get_length()));
+  return build_array<F64VectorRef>(heap, points.get_length(), [&](double* results) {
+    std::ranges::transform(points.get_elements(), results, interpolate_point);
+  });
+}
+
+VectorRef make_sobol_points(Heap& heap, size_t count, size_t dimension, OptionalIndex start) {
+  constexpr size_t kMaxDimension = boost::random::default_sobol_table::max_dimension;
+  constexpr int kBitCount = std::numeric_limits<double>::digits;
+  if (dimension == 0 || dimension > kMaxDimension) {
+    throw_error("expected a dimension from 1 to {}, but got {}", kMaxDimension, dimension);
+  }
+  const size_t first_index = start.value_or(1);
+  if ((first_index + count) >> kBitCount != 0) {
+    throw_error("start + count must be less than 2^{}", kBitCount);
+  }
+  // The engine omits the origin, which has index 0.
+  boost::random::sobol_engine<uint64_t, kBitCount> engine(dimension);
+  engine.seed(std::max<uint64_t>(first_index, 1) - 1);
+  heap.charge_fuel(dimension * (count + kBitCount));
+  return tabulate_vector(heap, count, [&](size_t index) {
+    return build_array<F64VectorRef>(heap, dimension, [&](double* coordinates) {
+      std::generate_n(coordinates, dimension, [&] {
+        return first_index + index == 0 ? 0.0 : static_cast<double>(engine()) * 0x1p-53;
+      });
+    });
+  });
+}
+
+constexpr Builtin kNumericalBuiltins[] = {
+    {"(%find-root lower upper tolerance results)",
+     "Returns the next argument to evaluate after `results`, or a list of the root.",
+     invoke_builtin<advance_root_search>},
+    {"(%interpolate xs ys points cubic?)", "Returns the interpolated value at each of `points`.",
+     invoke_builtin<interpolate_points>},
+    {"(sobol-points count dimension [start])",
+     "Returns a vector of `count` points of the Sobol sequence, each an f64vector. `start` is the "
+     "index of the first, by default 1; point 0 is the origin.",
+     invoke_builtin<make_sobol_points>},
+};
+
+const BuiltinTopic kTopic("Numerical methods", kNumericalBuiltins, BuiltinEffect::kComputes);
+
+}  // namespace
+}  // namespace alate

@@ -1,0 +1,31 @@
+(load "tests/scheme/check.scm")
+
+(define (parse-json text) (read-json (open-input-string text)))
+(define (format-json value)
+  (let ((port (open-output-string))) (write-json value port) (get-output-string port)))
+
+(check-equal (parse-json "{\"a\": [1, 2.0, null], \"b\": {}}") '((a . #(1 2.0 null)) (b)))
+(check-equal (format-json (list 1/2 'buy #s8(-1) (alist->hash-table '(("k" . #f)))))
+             "[0.5,\"buy\",[-1],{\"k\":false}]\n")
+(check-error-message (parse-json "[1,\n]") "read-json: parse error at line 2")
+(check-error-message (parse-json "1 2") "expected end of input")
+(check-error-message (parse-json "1\x0;2") "null byte")
+(check-error-message (parse-json (make-string 400 #\9)) "number overflow")
+(check-error-message (parse-json "{\"a\": 1, \"a\": 2}") "duplicate key")
+(check-raises limit-error? (parse-json (make-string 100000 #\[)))
+(check-raises limit-error?
+              (let ((cycle (vector 0))) (vector-set! cycle 0 cycle) (format-json cycle)))
+(check-error-message (format-json +nan.0) "a value that JSON can represent")
+
+(define (parse-npy bytes) (read-npy (open-input-bytevector bytes)))
+(define (format-npy array)
+  (let ((port (open-output-bytevector))) (write-npy array port) (get-output-bytevector port)))
+
+(let ((bytes (format-npy '((1 2) (3 4)))))
+  (check-equal (parse-npy bytes) '#(#s64(1 2) #s64(3 4)))
+  (do ((end 0 (+ end 1))) ((= end (bytevector-length bytes)))
+    (check-error-message (parse-npy (bytevector-copy bytes 0 end)) "read-npy: ")))
+(check-error-message (format-npy '((1 2) (3))) "a row of 2 elements")
+(check-error-message (format-npy '(((1) (2)) ((3)))) "differ in length")
+(check-raises error-object? (format-npy (list (expt 2 63))))
+(check-raises file-error? (directory-files "/nonexistent"))
