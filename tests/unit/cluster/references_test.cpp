@@ -129,6 +129,36 @@ TEST(ReferenceTest, ForwardedReferenceOutlivesItsForwarderDuringAPartition) {
   EXPECT_EQ(home.service.list_holders(), std::vector{holder.node.get_id()});
 }
 
+TEST(ReferenceTest, ForwarderKeepsItsReferenceUntilTheHolderHasRegistered) {
+  ReferenceCluster cluster(1);
+  ReferenceHolder& home = cluster.get_holder(0);
+  ReferenceHolder& forwarder = cluster.get_holder(1);
+  const NodeId holder = cluster.get_holder(2).node.get_id();
+  home.send_reference(home.intern_reference({home.node.get_id(), 1}, {}), forwarder.node.get_id());
+  cluster.network.run_for(1s);
+  cluster.network.partition_pair(home.node.get_id(), holder);
+  forwarder.send_reference(forwarder.held.at(0), holder);
+  forwarder.held.clear();
+  cluster.network.run_for(1s);
+  forwarder.collect_garbage();
+  cluster.network.run_for(1s);
+  EXPECT_EQ(home.collect_garbage(), 1);
+}
+
+TEST(ReferenceTest, ReleaseDoesNotCancelALaterGrant) {
+  ReferenceCluster cluster(1);
+  ReferenceHolder& home = cluster.get_holder(0);
+  ReferenceHolder& holder = cluster.get_holder(1);
+  const GlobalId id{home.node.get_id(), 1};
+  home.send_reference(home.intern_reference(id, {}), holder.node.get_id());
+  cluster.network.run_for(1s);
+  holder.held.clear();
+  ASSERT_EQ(holder.collect_garbage(), 0);
+  home.send_reference(home.find_reference(id), holder.node.get_id());
+  cluster.network.run_for(1s);
+  EXPECT_EQ(home.collect_garbage(), 1);
+}
+
 TEST(ReferenceTest, ExitedHolderIsDroppedWithinSecondsIfEveryNodeIsReachable) {
   ReferenceCluster cluster(1);
   ReferenceHolder& home = cluster.get_holder(0);

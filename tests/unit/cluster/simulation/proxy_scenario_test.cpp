@@ -44,6 +44,20 @@ TEST_F(ProxyScenario, FailedWriteIsNotAppliedAfterALaterOne) {
   EXPECT_EQ(world_.cell_history.get_version(get_handle(cell).get_id()), 1);
 }
 
+TEST_F(ProxyScenario, WriteWhoseReplyIsLostHasAnUnknownOutcome) {
+  ModelNode& writer = get_node(first_client_);
+  ModelNode& home = get_node(get_server(0));
+  const BoundReference cell = home.get_memory().create_cell();
+  home.share_payload(writer, seal_payload({}, {{}, {cell}}));
+  network_.run_for(1s);
+  network_.block_link(get_server(0), first_client_);
+  writer.get_cells().start_operation(writer.get_memory().draw_reference(), /*is_write=*/true);
+  network_.run_for(5s);
+  network_.heal_partitions();
+  // TearDown() fails if this write was reported as not applied.
+  EXPECT_EQ(world_.cell_history.get_version(get_handle(cell).get_id()), 1);
+}
+
 TEST_F(ProxyScenario, ResumableWriteIsAppliedOnceAcrossAnOutage) {
   ModelNode& writer = get_node(get_server(0));
   ModelNode& home = get_node(first_client_);
