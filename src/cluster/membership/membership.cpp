@@ -293,6 +293,10 @@ void Membership::probe_suspect(const Member& suspect) {
   if (!is_unrefuted(suspect)) return;
   endpoint_.probe_peer(suspect.id);
   const auto check_answer = [this, suspect, probe_time = endpoint_.get_now()] {
+    // A client runs no anti-entropy, and the sender of the suspicion may have told no server.
+    if (self_.is_client && is_unrefuted(suspect) &&
+        endpoint_.has_answered_since(suspect.id, probe_time))
+      send_records(suspect.id, FrameType::kRecords, {suspect.id});
     if (endpoint_.has_answered_since(suspect.id, probe_time)) return probe_suspect(suspect);
     if (is_unrefuted(suspect)) set_member_state(suspect.id, MemberState::kDown);
   };

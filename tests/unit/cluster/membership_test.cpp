@@ -207,6 +207,22 @@ TEST(Membership, DownRecordReachesAServerThatMissedItsFlood) {
       [&] { return late_server.membership.is_down(former_server.get_id()); }, 5s));
 }
 
+TEST(Membership, ClientObtainsTheRefutationOfASuspicionThatNoServerReceived) {
+  SimulatedNetwork network(1);
+  SimulatedNode& leaving_server = *network.add_servers(1)[0];
+  const Membership& client_membership = network.add_client().membership;
+  const NodeId suspect = network.add_servers(1)[0]->get_id();
+  ASSERT_TRUE(network.run_until_converged(1s));
+  // The client still gets that server's updates, but does not resubscribe after its crash.
+  leaving_server.membership.leave_cluster();
+  network.run_for(1s);
+  network.partition_pair(leaving_server.get_id(), suspect);
+  ASSERT_TRUE(network.run_until(
+      [&] { return client_membership.find_member(suspect)->state == MemberState::kSuspect; }));
+  network.crash_node(leaving_server);
+  EXPECT_TRUE(network.run_until_converged(5s));
+}
+
 TEST(Membership, MergesWithADownServerThatKnowsOnlyFormerServers) {
   SimulatedNetwork network(1);
   const std::vector<SimulatedNode*> servers = network.add_servers(2);
