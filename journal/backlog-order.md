@@ -118,7 +118,7 @@ when the simulator next gave it the new servers, 40 s later. A real client retri
 that case, but neither seed replays with it.
 
 The 102,400 seeds from 63000000 ran with all of these fixes, on a branch of 01e984c. As an experiment, they also checked the 5 s limit on
-reports after every crash, not only under a single fault. That check is not in the simulator, because the system does not yet pass it.
+reports after every crash, not only under a single fault. Both findings have since been [fixed](overlapping-failure-reports.md).
 
 | Seeds | Report | Finding |
 | --- | --- | --- |

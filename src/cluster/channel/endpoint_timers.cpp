@@ -38,6 +38,7 @@ uint64_t get_silent_probe_period(Duration duration) {
 uint64_t Endpoint::get_timestamp_ms() const { return (now_ - options_.start_time) / 1ms + 1; }
 
 Duration Endpoint::get_age(uint64_t timestamp_ms) const {
+  if (timestamp_ms == 0) return Duration::max();  // Unset, which must not mean this node's start.
   return 1ms * static_cast<int64_t>(get_timestamp_ms() - timestamp_ms);
 }
 

@@ -96,6 +96,7 @@ class Migration final : public Service, private RouteListener {
   };
   struct PreparedState {
     NodeId source;
+    Instant preparation_time;
     MigrationState state;
     Payload snapshot;
     std::shared_ptr<void> memory_reservation;

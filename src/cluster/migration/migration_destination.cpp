@@ -32,7 +32,7 @@ void Migration::handle_frame(NodeId source, ByteView payload) {
 }
 
 void Migration::handle_state(NodeId source, ByteReader& reader) {
-  PreparedState prepared{source};
+  PreparedState prepared{source, endpoint_.get_now()};
   prepared.snapshot.dependencies = signal_host_.decode_dependencies(source, reader.read_bytes());
   prepared.state = MigrationState::read(reader);
   prepared.snapshot.bytes = reader.get_remaining();
@@ -87,7 +87,10 @@ void Migration::start_arrival(const PreparedState& prepared) {
   signal_service_.get_resolver().set_route_retained(state.pid, true);
   signal_service_.get_registry().add_resident(state.pid, state.version);
   signal_service_.get_loss_reporter().restore_losses(state.pid, state.losses);
-  for (const MigrationState::Watch& watch : state.watches) restore_watch(watch);
+  for (MigrationState::Watch watch : state.watches) {
+    watch.unconfirmed_duration += endpoint_.get_now() - prepared.preparation_time;
+    restore_watch(watch);
+  }
   host_.resume_process(state.pid);
   add_requests(state.pid, state.requests);
 }

@@ -8,11 +8,18 @@
 #include "cluster/routing/signal_sender.h"
 
 namespace alate {
+namespace {
+
+/// What a lookup may add to kFailureTimeout, so that a failure is still reported within 5 s.
+constexpr Duration kMinLookupTimeout = std::chrono::milliseconds(750);
+
+}  // namespace
 
 Hold& HoldTable::get_hold(GlobalId pid) {
   std::unique_ptr<Hold>& hold = holds_[pid];
   if (hold == nullptr) {
     hold = std::make_unique<Hold>();
+    hold->creation_time = context_.endpoint.get_now();
     context_.gate.add_exclusion(pid);
     schedule_hold(pid);
   }
@@ -23,6 +30,13 @@ void HoldTable::add_awaited_node(GlobalId pid, Hold& hold, NodeId node) {
   if (std::ranges::count(hold.awaited_nodes, node) > 0) return;
   hold.awaited_nodes.push_back(node);
   pids_by_awaited_node_.add_key(node, pid);
+}
+
+void HoldTable::set_watched_node(Hold& hold, NodeId node) {
+  if (node == context_.self) node = kNoNode;
+  if (node != kNoNode) context_.endpoint.watch_peer(node);
+  if (hold.watched_node != kNoNode) context_.endpoint.unwatch_peer(hold.watched_node);
+  hold.watched_node = node;
 }
 
 void HoldTable::hold_signal(const RoutedSignal& signal, ByteView bytes,
@@ -89,10 +103,15 @@ void HoldTable::settle_route(GlobalId pid, NodeId old_node) {
   Hold& hold = get_hold(pid);
   if (!is_enabled(Safeguard::kRouteSettling)) return schedule_hold(pid);
   if (std::exchange(hold.is_settling, true)) return;
-  context_.endpoint.call_when_acknowledged(old_node, [this, pid, &hold](bool /*is_acknowledged*/) {
-    hold.is_settling = false;
-    schedule_hold(pid);
-  });
+  context_.endpoint.call_when_acknowledged(
+      old_node, [this, pid, old_node, &hold](bool /*is_acknowledged*/) {
+        hold.is_settling = false;
+        schedule_hold(pid);
+        if (context_.endpoint.is_unreachable(old_node) && !context_.endpoint.has_exited(old_node) &&
+            timed_out_hold_times_.emplace(pid, hold.creation_time).second)
+          context_.endpoint.start_timer(kMinLookupTimeout,
+                                        [this, pid] { timed_out_hold_times_.erase(pid); });
+      });
 }
 
 void HoldTable::handle_bounce(NodeId source, uint64_t frame_offset, Route route) {
@@ -126,20 +145,46 @@ void HoldTable::handle_lookup_end() {
   for (const GlobalId pid : std::exchange(holds_awaiting_lookup_, {})) schedule_hold(pid);
 }
 
+/// A hold that has already waited for a node must not wait a full timeout for registrars that
+/// failed together with it.
+void HoldTable::start_lookup_timer(GlobalId pid, Hold& hold, Route route) {
+  const Duration age = context_.endpoint.get_now() - hold.creation_time;
+  if (age < kMinLookupTimeout || context_.membership.may_answer(route.node) ||
+      std::exchange(hold.timed_lookup_version, route.version) == route.version)
+    return;
+  context_.registry.call_if_registrars_are_silent(
+      pid, std::max(kMinLookupTimeout, kFailureTimeout - age), [this, pid, route] {
+        Hold* current = find_hold(pid);
+        if (current == nullptr || current->timed_lookup_version != route.version) return;
+        current->expired_lookup_version = route.version;
+        schedule_hold(pid);
+      });
+}
+
+bool HoldTable::has_lookup_expired(const Hold& hold, Route route) const {
+  return hold.expired_lookup_version == route.version &&
+         !context_.membership.may_answer(route.node);
+}
+
+/// A bounce just after the old node's timeout can name a third node, which has failed with it.
+void HoldTable::inherit_timeout(GlobalId pid, NodeId node) {
+  if (const auto time = timed_out_hold_times_.find(pid); time != timed_out_hold_times_.end())
+    context_.endpoint.inherit_unconfirmed_duration(node,
+                                                   context_.endpoint.get_now() - time->second);
+}
+
 void HoldTable::advance_hold(GlobalId pid) {
   Hold* hold = find_hold(pid);
-  if (hold == nullptr || hold->is_settling) return;
+  if (hold == nullptr) return;
+  // The failure timeouts of the old and the new node run concurrently.
+  if (hold->is_settling) return set_watched_node(*hold, context_.routes.get_route(pid).node);
   for (; !hold->bounced.empty(); hold->bounced.pop_back()) {
     hold->queued.push_front(std::move(hold->bounced.back()));
   }
 
   const NodeId awaited_node = transmit_held_signals(pid, *hold);
-  if (awaited_node != kNoNode) {
-    context_.endpoint.watch_peer(awaited_node);
-    add_awaited_node(pid, *hold, awaited_node);
-  }
-  if (hold->watched_node != kNoNode) context_.endpoint.unwatch_peer(hold->watched_node);
-  hold->watched_node = awaited_node;
+  if (awaited_node != kNoNode) add_awaited_node(pid, *hold, awaited_node);
+  set_watched_node(*hold, awaited_node);
   if (!hold->queued.empty() || hold->is_settling) return;
 
   const auto callbacks = std::move(hold->release_callbacks);
@@ -157,13 +202,14 @@ NodeId HoldTable::transmit_held_signals(GlobalId pid, Hold& hold) {
     const RouteStatus status = is_spawn(hold.queued.front().signal.kind)
                                    ? RouteStatus::kUsable
                                    : context_.resolver.resolve_route(pid, route);
-    if (status == RouteStatus::kLookingUp) {
+    if (status == RouteStatus::kLookingUp && !has_lookup_expired(hold, route)) {
       holds_awaiting_lookup_.push_back(pid);
-      // The client's failure timeout runs during the lookup, so that a report takes no longer.
-      return context_.resolver.is_unconfirmed_client(route.node) ? route.node : kNoNode;
+      start_lookup_timer(pid, hold, route);
+      // The node's failure timeout runs during the lookup, so that a report takes no longer.
+      return context_.membership.may_answer(route.node) ? route.node : kNoNode;
     }
     if (hold.is_settling) return kNoNode;
-    if (status == RouteStatus::kDown) {
+    if (status != RouteStatus::kUsable) {
       // Gossip can precede the end of the epoch, and a pair's losses must be recorded in order.
       if (!context_.endpoint.is_unreachable(route.node) &&
           context_.retained.may_have_signals_in_flight(pid, route.node)) {
@@ -173,6 +219,7 @@ NodeId HoldTable::transmit_held_signals(GlobalId pid, Hold& hold) {
       context_.reporter.fail_held_signals(pid, route.node);
       continue;
     }
+    inherit_timeout(pid, route.node);
     if (hold.frozen_version == route.version) return route.node;
 
     HeldSignal held = std::move(hold.queued.front());

@@ -20,6 +20,10 @@ struct Hold {
   bool is_settling = false;      ///< Signals on the old route may still bounce.
   /// The target was frozen at this version. Its node reports the decision.
   std::optional<uint64_t> frozen_version;
+  Instant creation_time;
+  /// The route versions for which the timer of a lookup has started, and has expired.
+  std::optional<uint64_t> timed_lookup_version;
+  std::optional<uint64_t> expired_lookup_version;
   NodeId watched_node = kNoNode;
   std::vector<NodeId> awaited_nodes;  ///< Every node that it has waited for.
   std::vector<std::function<void()>> release_callbacks;
@@ -56,6 +60,10 @@ class HoldTable {
 
  private:
   void add_awaited_node(GlobalId pid, Hold& hold, NodeId node);
+  void set_watched_node(Hold& hold, NodeId node);
+  void start_lookup_timer(GlobalId pid, Hold& hold, Route route);
+  bool has_lookup_expired(const Hold& hold, Route route) const;
+  void inherit_timeout(GlobalId pid, NodeId node);
   void advance_hold(GlobalId pid);
   /// Returns the node that the remaining signals wait for, if any.
   NodeId transmit_held_signals(GlobalId pid, Hold& hold);
@@ -65,6 +73,8 @@ class HoldTable {
   PeerIndex<GlobalId> pids_by_awaited_node_;
   std::vector<GlobalId> scheduled_holds_;
   std::vector<GlobalId> holds_awaiting_lookup_;
+  /// The creation times of the holds whose old node has just timed out. They outlive those holds.
+  boost::unordered_flat_map<GlobalId, Instant> timed_out_hold_times_;
 };
 
 }  // namespace alate

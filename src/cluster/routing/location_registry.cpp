@@ -114,6 +114,20 @@ std::optional<Route> LocationRegistry::find_route(GlobalId pid, NodeId last_node
   return route == lookup->routes.end() ? Route() : route->second;
 }
 
+void LocationRegistry::call_if_registrars_are_silent(GlobalId pid, Duration timeout,
+                                                     std::function<void()> callback) {
+  const std::vector<NodeId> registrars = select_registrars(pid.node);
+  // This node has replied to itself, so kLateReplyTimeout applies.
+  if (std::ranges::count(registrars, endpoint_.get_node_id()) > 0) return;
+  for (const NodeId registrar : registrars) endpoint_.probe_peer(registrar);
+  const auto has_answered = [this, probe_time = endpoint_.get_now()](NodeId registrar) {
+    return endpoint_.has_answered_since(registrar, probe_time);
+  };
+  endpoint_.start_timer(timeout, [registrars, has_answered, callback = std::move(callback)] {
+    if (std::ranges::none_of(registrars, has_answered)) callback();
+  });
+}
+
 const LocationRegistry::Lookup& LocationRegistry::find_or_start_lookup(const LookupKey& key) {
   std::shared_ptr<Lookup>& lookup = lookups_[key];
   if (lookup != nullptr) return *lookup;

@@ -35,6 +35,10 @@ class LocationRegistry final : public Service {
   /// Returns the registrars' route for `pid`, fetched since `last_node` last changed its state; its
   /// version is zero if they have none. Returns nothing while the lookup is pending.
   std::optional<Route> find_route(GlobalId pid, NodeId last_node);
+  /// Probes the registrars of `pid`, and calls `callback` after `timeout` if none has answered. An
+  /// overloaded registrar answers a probe although its reply to a lookup is delayed.
+  void call_if_registrars_are_silent(GlobalId pid, Duration timeout,
+                                     std::function<void()> callback);
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;

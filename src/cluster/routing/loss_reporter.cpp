@@ -171,7 +171,13 @@ void LossReporter::report_watch_failure(const RoutedSignal& watch, NodeId node,
     context_.membership.is_down(node) ? context_.retries.park_signal(withdrawal, node)
                                       : context_.sender.route_signal(withdrawal);
   }
-  context_.sender.route_signal(make_failure_answer(watch, failure, node));
+  // A hold for a local watcher may wait for a failed node, and has no signal from a remote target.
+  const RoutedSignal answer = make_failure_answer(watch, failure, node);
+  const Route route = context_.routes.get_route(watch.sender);
+  const bool may_bypass_hold =
+      route.node == context_.self && context_.routes.get_route(watch.target).node != context_.self;
+  if (!may_bypass_hold || !context_.sender.transmit_signal(answer, route, {}, {}))
+    context_.sender.route_signal(answer);
 }
 
 void LossReporter::clear_loss_mark(GlobalId sender, GlobalId target) {

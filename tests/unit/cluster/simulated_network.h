@@ -35,6 +35,7 @@ class SimulatedNode final : private PacketSink {
 
   NodeId get_id() const { return endpoint.get_node_id(); }
   bool is_running() const { return !is_crashed && !is_paused; }
+  bool has_run_since(Instant time) const { return is_running() && resume_time_ <= time; }
 
   Endpoint endpoint;
   Membership membership;
@@ -51,6 +52,7 @@ class SimulatedNode final : private PacketSink {
 
   SimulatedNetwork& network_;
   Instant start_time_;
+  Instant resume_time_;
   Instant wake_time_ = Instant::max();
   std::vector<std::function<void()>> deferred_actions_;  // Arrived during a pause.
 };

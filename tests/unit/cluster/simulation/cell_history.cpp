@@ -71,7 +71,7 @@ void CellHistory::check_lifetime(GlobalId cell, bool may_have_successor) {
 void CellHistory::check_failure_reports(NodeId home, Instant time,
                                         const HomeResolver& find_awaited_home) {
   for (const Operation& operation : operations_) {
-    if (operation.caller->is_crashed) continue;
+    if (!operation.caller->has_run_since(time)) continue;
     history_.check(operation.status || operation.target.node != home ||
                        operation.start_time > time ||
                        find_awaited_home(operation.caller->get_id(), operation.target) != home,

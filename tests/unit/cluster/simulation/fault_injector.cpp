@@ -71,8 +71,7 @@ void FaultInjector::schedule_faults(Duration duration) {
     return schedule([this] {
       SimulatedNode& node = draw_node();
       start_fault(network_.draw_boolean(0.5) ? Fault::kCrash : Fault::kIsolation, node, 5500ms);
-      network_.schedule_event(5s,
-                              [this, &node] { simulation_.check_failure_reports(node.get_id()); });
+      schedule_report_check(node.get_id());
     });
   }
   if (profile_ == FaultProfile::kShortPartition) {
@@ -120,6 +119,11 @@ void FaultInjector::record_fault(Fault fault, NodeId node, NodeId other) {
 void FaultInjector::crash_node(SimulatedNode& node) {
   affected_nodes_.insert(node.get_id());
   network_.crash_node(node);
+  if (has_overlapping_faults()) schedule_report_check(node.get_id());
+}
+
+void FaultInjector::schedule_report_check(NodeId node) {
+  network_.schedule_event(5s, [this, node] { simulation_.check_failure_reports(node); });
 }
 
 void FaultInjector::start_fault(Fault fault, SimulatedNode& node, Duration duration) {

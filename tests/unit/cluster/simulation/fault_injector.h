@@ -44,6 +44,7 @@ class FaultInjector {
   void block_link(NodeId source, NodeId destination, Duration duration);
   void partition_nodes(const std::set<NodeId>& side, Duration duration);
   void crash_node(SimulatedNode& node);
+  void schedule_report_check(NodeId node);
   void end_incarnation(Fault fault, SimulatedNode& node, Duration restart_delay);
   /// Cuts the power of `machine`, or if that is empty, of every machine.
   void lose_power(const std::string& machine, Duration restart_delay);

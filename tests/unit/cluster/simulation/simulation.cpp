@@ -177,7 +177,9 @@ void Simulation::check_failure_reports(NodeId node) {
       });
   for_each_process([&](ModelNode& host, ModelProcess& process) {
     // A paused watcher could not see a report, and gets it just after it resumes.
-    if (&host == &failed || process.is_paused || process.resume_time > failure_time + 4s) return;
+    if (&host == &failed || !host.get_node().has_run_since(failure_time) || process.is_paused ||
+        process.resume_time > failure_time + 4s)
+      return;
     for (const auto& [key, watch] : process.watches) {
       world_.history.check(
           watch.start_time > failure_time || failed.find_process(watch.signal.target) == nullptr,

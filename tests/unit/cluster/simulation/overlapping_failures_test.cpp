@@ -1,0 +1,100 @@
+// A failure report does not wait for two failure timeouts in sequence.
+
+#include "unit/cluster/simulation/scripted_scenario.h"
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+class OverlappingFailures : public ScriptedScenario {
+ protected:
+  void crash_node(NodeId node) { network_.crash_node(get_node(node).get_node()); }
+  bool wait_for_report(GlobalId watcher, Duration timeout) {
+    return network_.run_until([&] { return get_process(watcher).watches.empty(); }, timeout);
+  }
+  /// Returns a process on the third client. The node of `watcher` holds the signals for it until
+  /// the second client, which it has left and which has just crashed, times out.
+  GlobalId create_settling_target(GlobalId watcher) {
+    network_.run_for(1s);
+    const GlobalId target = create_process(second_client_);
+    migrate_process(target, third_client_);
+    crash_node(second_client_);
+    send_message(create_process(watcher.node), target);
+    send_message(target, watcher);  // Carries the new route.
+    network_.run_for(50ms);
+    return target;
+  }
+
+  const NodeId third_client_ = simulation_.add_client();
+};
+
+TEST_F(OverlappingFailures, FailureTimeoutRunsWhileTheWatcherAwaitsItsCommit) {
+  const GlobalId watcher = create_process(get_server(0));
+  start_monitor(watcher, create_process(first_client_));
+  network_.run_for(1s);
+  prepare_migration(watcher, third_client_);
+  for (size_t index = 0; index < 4; ++index)
+    network_.stall_link(get_server(index), third_client_, 2600ms);
+  crash_node(first_client_);
+  network_.run_for(5s);
+  EXPECT_TRUE(get_process(watcher).watches.empty());
+}
+
+TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfTheRegistrarsCrashToo) {
+  const GlobalId watcher = create_process(first_client_);
+  const GlobalId target = create_process(get_server(0));
+  network_.stall_link(get_server(1), get_server(0), 1s);
+  prepare_migration(target, get_server(1));
+  start_monitor(watcher, target);
+  network_.run_for(100ms);
+  for (size_t index = 0; index < 4; ++index) crash_node(get_server(index));
+  EXPECT_TRUE(wait_for_report(watcher, 5s));
+}
+
+TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfBothNodesOfAMoveCrash) {
+  const GlobalId watcher = create_process(first_client_);
+  start_monitor(watcher, create_settling_target(watcher));
+  crash_node(third_client_);
+  EXPECT_TRUE(wait_for_report(watcher, 5s));
+}
+
+TEST_F(OverlappingFailures, HeldMonitorFailsWithinFiveSecondsIfItBouncesToACrashedNode) {
+  const GlobalId watcher = create_process(first_client_);
+  const NodeId last_node = simulation_.add_client();
+  const GlobalId target = create_settling_target(watcher);
+  start_monitor(watcher, target);
+  migrate_process(target, last_node);
+  crash_node(last_node);
+  EXPECT_TRUE(wait_for_report(watcher, 5s));
+}
+
+TEST_F(OverlappingFailures, ReportDoesNotWaitForTheWatchersCrashedFormerNode) {
+  const GlobalId watcher = create_process(second_client_);
+  start_monitor(watcher, create_process(third_client_));
+  network_.run_for(1s);
+  crash_node(third_client_);
+  network_.run_for(2500ms);
+  prepare_migration(watcher, first_client_);
+  network_.run_for(3ms);  // The commit is in transit.
+  send_message(create_process(first_client_), watcher);
+  network_.block_link(second_client_, first_client_);
+  network_.run_for(10ms);
+  crash_node(second_client_);
+  EXPECT_TRUE(wait_for_report(watcher, 2400ms));
+}
+
+TEST_F(OverlappingFailures, FailureTimeoutDoesNotRestartOnANodeThatHasJustStarted) {
+  const GlobalId watcher = create_process(get_server(0));
+  start_monitor(watcher, create_process(first_client_));
+  network_.run_for(1s);
+  crash_node(first_client_);
+  network_.run_for(2400ms);
+  const NodeId destination = simulation_.add_client();
+  network_.run_for(100ms);
+  migrate_process(watcher, destination);
+  EXPECT_TRUE(wait_for_report(watcher, 2400ms));
+}
+
+}  // namespace
+}  // namespace alate
