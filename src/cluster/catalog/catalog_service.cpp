@@ -90,6 +90,7 @@ void CatalogService::schedule_host_check() {
     return;
   endpoint_.start_timer(kHostChangeDelay, [this] {
     is_host_change_scheduled_ = false;
+    if (!status_.has_quorum) membership_.request_refutations();
     leave_unsuitable_host();
     if (remote_catalog_->has_pending_request()) schedule_host_check();
   });

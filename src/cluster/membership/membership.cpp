@@ -198,12 +198,32 @@ void Membership::report_unlisted_servers(NodeId source, ByteReader records) {
   }
 }
 
+std::set<NodeId> Membership::select_unreplaced_down_servers() const {
+  std::set<NodeId> servers = servers_.select_newer_records({});
+  std::erase_if(servers, [this](NodeId server) {
+    const Member* member = servers_.find_member(server);
+    return member->state != MemberState::kDown || servers_.find_member(member->name) != member;
+  });
+  return servers;
+}
+
+void Membership::request_refutations() {
+  for (const NodeId server : select_unreplaced_down_servers()) {
+    if (endpoint_.is_unreachable(server)) continue;
+    send_records(server, FrameType::kRecords, {server});
+    send_frame(server, FrameType::kDigest,
+               servers_.encode_digest());  // It may have refuted before.
+  }
+}
+
 void Membership::handle_admission(NodeId source, ByteReader& reader) {
   is_subscription_unanswered_ = false;
   if (self_.is_client) report_unlisted_servers(source, reader);
   handle_records(source, reader);
   if (join_state_ != JoinState::kJoining) return;
   found_cluster();
+  if (self_.is_client && select_unreplaced_down_servers().size() >= get_servers().size())
+    request_refutations();
   // The seed is the first neighbor: it floods a server's record and has a client's subscription.
   if (neighbors_.insert(source).second) endpoint_.watch_peer(source);
 }

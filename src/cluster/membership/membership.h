@@ -81,6 +81,10 @@ class Membership final : public Service {
   /// replaced knows no current server. Empty except on the first live server.
   std::vector<const Member*> list_servers_to_probe() const;
 
+  /// Sends each server that is recorded as down, and has not been replaced, that record. One that
+  /// is only partitioned from this client's subscriptions refutes it.
+  void request_refutations();
+
   void set_draining(bool is_draining);
   /// Gossips this node's record with a new version.
   void publish_self();
@@ -101,6 +105,7 @@ class Membership final : public Service {
   void handle_join(const Member& member);
   void admit_member(const Member& member);
   void report_unlisted_servers(NodeId source, ByteReader records);
+  std::set<NodeId> select_unreplaced_down_servers() const;
   void handle_admission(NodeId source, ByteReader& reader);
   void handle_records(NodeId source, ByteReader& reader);
 
