@@ -30,7 +30,10 @@ struct Listing {
 struct DatasetStore::Put {
   PutRequest request;
   Payload value;
+  Instant start_time;
   CompletionCallback on_done;
+  PutLimiter::ReleaseFunction release_slot;
+  size_t failure_count = 0;
   bool is_done = false;
   std::set<NodeId> failed_nodes;
   bool has_unknown_outcome = false;
@@ -59,16 +62,28 @@ void DatasetStore::put_dataset(const std::string& name, const ContentHash& diges
                                const Payload& value, const std::string& user,
                                const std::vector<NodeId>& holders,
                                const CompletionCallback& on_done) {
-  const auto put =
-      std::make_shared<Put>(Put{{name, user, digest, !holders.empty(), holders}, value});
+  const auto put = std::make_shared<Put>(
+      Put{{name, user, digest, !holders.empty(), holders}, value, context_.endpoint.get_now()});
   const CompletionCallback finish_put = [weak_put = std::weak_ptr(put),
-                                         on_done](const std::optional<Failure>& failure) {
-    if (const auto pending = weak_put.lock()) pending->is_done = true;
+                                         on_done](std::optional<Failure> failure) {
+    if (const auto pending = weak_put.lock()) {
+      pending->is_done = true;
+      if (pending->release_slot) {
+        pending->release_slot();
+      } else {
+        failure.value().kind = FailureKind::kNodeDownNotApplied;
+      }
+    }
     on_done(failure);
   };
   put->on_done = quorum_monitor_.guard_operation(FailureKind::kNodeDownUnknown,
                                                  "put dataset " + name, finish_put);
-  send_put(put);
+  put_limiter_.acquire_slot(user, name, value,
+                            [this, put](PutLimiter::ReleaseFunction release_slot) {
+                              if (put->is_done) return release_slot();
+                              put->release_slot = std::move(release_slot);
+                              send_put(put);
+                            });
 }
 
 // Among the nodes that got the fewest copies from this one, this node is first: it needs no
@@ -101,14 +116,15 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
   const auto handle_reply = [=, this](std::optional<ByteView> reply) {
     awaited_attempt_ids_.erase(put->request.attempt_id);
     if (!reply) {
-      return handle_put_failure(put, {FailureKind::kNodeDownUnknown,
-                                      "cannot store dataset " + put->request.name + ": node " +
-                                          context_.membership.get_name(coordinator) + " is down",
-                                      coordinator});
+      return handle_put_failure(put, coordinator,
+                                {FailureKind::kNodeDownUnknown,
+                                 "cannot store dataset " + put->request.name + ": node " +
+                                     context_.membership.get_name(coordinator) + " is down",
+                                 coordinator});
     }
     ByteReader reader(*reply);
     if (std::optional<Failure> failure = read_completion(reader))
-      return handle_put_failure(put, std::move(*failure));
+      return handle_put_failure(put, coordinator, std::move(*failure));
     locator_.add_record(DatasetRecord::read(reader), false);
     put->on_done(std::nullopt);
   };
@@ -116,23 +132,36 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
                                          request.encode(), handle_reply);
 }
 
+bool DatasetStore::replace_holders(Put& put, NodeId failed_node) {
+  if (put.request.has_fixed_holders) return false;
+  placement_history_[failed_node].avoidance_end_time =
+      context_.endpoint.get_now() + kAvoidanceDuration;
+  put.failed_nodes.insert(failed_node);
+  for (const NodeId node : put.request.holders) {
+    uint32_t& copy_count = placement_history_[node].copy_count;
+    if (copy_count > 0) --copy_count;
+  }
+  std::vector<NodeId> holders = select_holders(put.failed_nodes);
+  const auto has_failed = [&](NodeId node) { return put.failed_nodes.contains(node); };
+  if (holders.empty() || std::ranges::any_of(holders, has_failed)) return false;
+  put.request.holders = std::move(holders);
+  return true;
+}
+
 // A retry is safe after an unknown outcome, because putting an equal value again succeeds.
-void DatasetStore::handle_put_failure(const std::shared_ptr<Put>& put, Failure failure) {
-  put->has_unknown_outcome |= failure.kind == FailureKind::kNodeDownUnknown;
-  if (failure.node != kNoNode && !put->is_done && !put->request.has_fixed_holders) {
-    placement_history_[failure.node].avoidance_end_time =
-        context_.endpoint.get_now() + kAvoidanceDuration;
-    put->failed_nodes.insert(failure.node);
-    for (const NodeId node : put->request.holders) {
-      uint32_t& copy_count = placement_history_[node].copy_count;
-      if (copy_count > 0) --copy_count;
-    }
-    put->request.holders = select_holders(put->failed_nodes);
-    const auto has_failed = [&](NodeId node) { return put->failed_nodes.contains(node); };
-    if (!put->request.holders.empty() && put->failed_nodes.size() < kMaxPutAttemptCount &&
-        std::ranges::none_of(put->request.holders, has_failed)) {
-      return send_put(put);
-    }
+void DatasetStore::handle_put_failure(const std::shared_ptr<Put>& put, NodeId coordinator,
+                                      Failure failure) {
+  if (put->is_done) return;
+  const bool is_unknown = failure.kind == FailureKind::kNodeDownUnknown;
+  put->has_unknown_outcome |= is_unknown;
+  // The coordinator has lost its catalog gateway or its quorum, which other nodes may still have.
+  const bool is_local_outage = failure.node == kNoNode &&
+                               (is_unknown || failure.kind == FailureKind::kNodeDownNotApplied) &&
+                               !quorum_monitor_.is_quorum_overdue(put->start_time);
+  const NodeId failed_node = is_local_outage ? coordinator : failure.node;
+  if (failed_node != kNoNode && ++put->failure_count < kMaxPutAttemptCount &&
+      (replace_holders(*put, failed_node) || (is_local_outage && is_unknown))) {
+    return send_put(put);
   }
   if (put->has_unknown_outcome && failure.kind != FailureKind::kInvalidName)
     failure.kind = FailureKind::kNodeDownUnknown;

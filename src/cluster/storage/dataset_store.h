@@ -70,7 +70,9 @@ class DatasetStore {
 
   std::vector<NodeId> select_holders(const std::set<NodeId>& failed_nodes);
   void send_put(const std::shared_ptr<Put>& put);
-  void handle_put_failure(const std::shared_ptr<Put>& put, Failure failure);
+  void handle_put_failure(const std::shared_ptr<Put>& put, NodeId coordinator, Failure failure);
+  /// Gives `put` holders on which it has not failed. Returns false if there are too few.
+  bool replace_holders(Put& put, NodeId failed_node);
   void drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done);
   void release_holders(const DatasetRecord& record, Revision revision,
                        const CompletionCallback& on_done);
@@ -86,6 +88,7 @@ class DatasetStore {
   ExtraHolders& extra_holders_;
   DatasetCache cache_;
   QuorumMonitor quorum_monitor_{context_.endpoint, context_.catalog};
+  PutLimiter put_limiter_{context_.endpoint, {{0, 512}, {kMaxInlineFileSize, 192}, {1 << 20, 32}}};
   std::atomic<uint64_t> removal_count_ = 0;
   std::map<std::string, std::vector<ListCallback>> waiting_listings_;
   uint64_t attempt_count_ = 0;

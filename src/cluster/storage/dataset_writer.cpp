@@ -65,7 +65,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     if (value_.dependencies.is_refused)
       return finish_put(writer_.holder_.make_memory_failure(name_, request_.user));
     is_staged_ = true;
-    stage_on_nodes({context_.endpoint.get_node_id()}, bind_step(&Put::encode_value));
+    stage_on_nodes({context_.endpoint.get_node_id()}, bind_step(&Put::acquire_write_slot));
   }
 
   void stage_on_nodes(const std::vector<NodeId>& nodes, const std::function<void()>& on_staged) {
@@ -76,10 +76,14 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
       const auto handle_reply = [=, this](std::optional<ByteView> reply) {
         ByteReader reader(reply.value_or(ByteView()));
         if (!reply) {
+          // In a minority, the caller must replace this coordinator rather than `node`.
+          const NodeId failed_node = context_.placement.get_servers().reaches_majority()
+                                         ? node
+                                         : context_.endpoint.get_node_id();
           stage_failure_ = Failure{FailureKind::kNodeDownNotApplied,
                                    "cannot store dataset " + name_ + ": node " +
                                        context_.membership.get_name(node) + " is down",
-                                   node};
+                                   failed_node};
         } else if (std::optional<Failure> failure = read_completion(reader)) {
           stage_failure_ = std::move(failure);
         } else {
@@ -93,8 +97,14 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     }
   }
 
-  void encode_value() {
+  void acquire_write_slot() {
     if (!metadata_.has_content) return stage_on_other_holders(share_bytes({}));
+    writer_.write_limiter_.acquire_slot(request_.user, name_, value_,
+                                        bind_step(&Put::encode_value));
+  }
+
+  void encode_value(PutLimiter::ReleaseFunction release_slot) {
+    release_slot_ = std::move(release_slot);
     context_.host.encode_dataset(value_, bind_step(&Put::stage_on_other_holders));
   }
 
@@ -201,9 +211,16 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
           if (loaded_nodes.size() < (request_.has_fixed_holders ? holders.size() : 1)) {
             return upload_ ? commit_upload() : stage_value();
           }
-          if (!request_.has_fixed_holders) return finish_put(record);
-          DatasetMetadata metadata{request_.digest, record->metadata.has_content, true,
-                                   record->metadata.has_tombstone};
+          // The named holders may have been cut off before they learned of their own commit.
+          const auto is_named = [&](NodeId node) {
+            return std::ranges::count(record->metadata.holder_names,
+                                      context_.membership.get_name(node)) > 0;
+          };
+          if (!request_.has_fixed_holders &&
+              (record->metadata.has_fixed_holders || std::ranges::any_of(holders, is_named)))
+            return finish_put(record);
+          DatasetMetadata metadata{request_.digest, record->metadata.has_content,
+                                   request_.has_fixed_holders, record->metadata.has_tombstone};
           for (const NodeId node : holders)
             metadata.holder_names.push_back(context_.membership.get_name(node));
           submit_transaction({conditions_, record->make_update(metadata).writes});
@@ -212,6 +229,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
 
   void finish_put(const DatasetLocator::LookupResult& result) {
     ++writer_.finished_put_count_;
+    if (release_slot_) release_slot_();
     const auto* record = std::get_if<DatasetRecordPtr>(&result);
     const bool keeps_staged_value =
         record != nullptr && upload_ && (*record)->file.id == upload_->record.id;
@@ -248,6 +266,7 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   bool is_staged_ = false;
   std::optional<Failure> stage_failure_;
   UploadPtr upload_;
+  PutLimiter::ReleaseFunction release_slot_;
 };
 
 DatasetWriter::DatasetWriter(const StorageContext& context, FileStore& files,

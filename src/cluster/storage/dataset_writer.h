@@ -7,6 +7,7 @@
 
 #include "cluster/storage/cluster_quota.h"
 #include "cluster/storage/dataset_holder.h"
+#include "cluster/storage/put_limiter.h"
 
 namespace alate {
 
@@ -58,6 +59,8 @@ class DatasetWriter {
   DatasetLocator& locator_;
   DatasetHolder& holder_;
   ClusterQuota& cluster_quota_;
+  // More large writes add no throughput, and take cores and bandwidth from interactive work.
+  PutLimiter write_limiter_{context_.endpoint, {{0, SIZE_MAX}, {1 << 20, 4}, {64 << 20, 4}}};
   StageMap stages_;
   std::multiset<std::string> staged_names_;
   uint64_t put_count_ = 0;

@@ -115,6 +115,16 @@ TEST(Durability, WithoutAQuorumOperationsFailWithinFiveSecondsAndDenyNothing) {
                                                   FailureKind::kNodeDownUnknown)));
 }
 
+TEST(Durability, APutResolvesAnUnknownOutcomeWhileTheQuorumExists) {
+  DurableCluster cluster(8);
+  cluster.storage.quorum.request_timeout = 100ms;
+  cluster.storage.quorum.failure_probability = 0.03;
+  for (size_t index = 0; index < 200; ++index) {
+    const Bytes value(index % 2 * kMaxInlineFileSize + 1, 'x');
+    EXPECT_FALSE(cluster.put_dataset(*cluster.client, std::to_string(index), value)) << index;
+  }
+}
+
 TEST(Durability, TwoOfFiveMachinesAreLostAndTheirReplicasReplaced) {
   DurableCluster cluster(5);
   ASSERT_FALSE(cluster.put_value());

@@ -33,7 +33,8 @@ class PartitionedCluster : public TaskCluster {
     std::vector<std::string> names;
     while (names.size() < 8) {
       const std::string& name = names.emplace_back(std::to_string(names.size()));
-      EXPECT_FALSE(put_dataset(caller, name, Bytes(names.size() * 1000, 'x') + name));
+      if (const auto failure = put_dataset(caller, name, Bytes(names.size() * 1000, 'x') + name))
+        ADD_FAILURE() << failure->message;
     }
     return names;
   }
@@ -69,9 +70,34 @@ TEST(Partition, AMapFindsDatasetsThatWerePutWhileItsEntryWasCutOff) {
   for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     PartitionedCluster cluster(seed);
-    cluster.partition_servers(7, false);
+    cluster.partition_servers(5, false);
     cluster.network.run_for(15s);
     cluster.expect_values(cluster.submit_map(cluster.put_datasets(*cluster.servers[0])), 1s);
+  }
+}
+
+TEST(Partition, AClientThatJoinsThroughTheMinorityUsesTheMajority) {
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    PartitionedCluster cluster(seed);
+    cluster.partition_servers(5, false);
+    cluster.network.run_for(15s);
+    const std::vector<std::string> names = cluster.put_datasets(*cluster.servers[0]);
+    // It joins through a random server.
+    cluster.client = &cluster.attach_services(cluster.network.add_client());
+    cluster.network.run_for(100ms);
+    cluster.expect_values(cluster.submit_map(names), 1s);
+  }
+}
+
+TEST(Partition, APutLeavesCoordinatorsInTheMinority) {
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    PartitionedCluster cluster(seed);
+    cluster.partition_servers(5, false);
+    cluster.network.run_for(15s);
+    const std::vector<std::string> names = cluster.put_datasets(*cluster.client);
+    cluster.expect_values(cluster.submit_map(names), kFailureTimeout + 1s);
   }
 }
 

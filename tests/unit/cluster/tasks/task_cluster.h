@@ -21,6 +21,7 @@ class TaskCluster {
   TaskNode& add_server();
   TaskNode& add_server(const Member& member);
   TaskNode& add_client();
+  TaskNode& attach_services(SimulatedNode& node);
   TaskNode& get_node(NodeId id) { return *nodes_.at(id); }
 
   /// Submits `task_count` tasks from the client. Their arguments are distinct over all calls.
@@ -54,8 +55,6 @@ class TaskCluster {
   TaskNode* client = nullptr;
 
  private:
-  TaskNode& attach_services(SimulatedNode& node);
-
   std::deque<FakeBlobStore> blob_stores_;
   std::map<NodeId, std::unique_ptr<TaskNode>> nodes_;
   size_t task_count_ = 0;
