@@ -127,4 +127,29 @@ the usual rate on the first 150 shards:
 | As committed | 15 + 84 s | 32 / 63 / 93 ms | 124 / 262 / 719 ms |
 | A coordinator writes four values over 1 MB at a time, and a node's transfer window is 64 chunks instead of 256 | 13 + 81 s | 32 / 58 / 150 ms | 93 / 199 / 279 ms |
 
-The second row is promising, and is not committed: it is one run, its two changes were not separated, and its queue was not fair between users.
+That gain in p99 did not reproduce. On other machines, in this order, with 112 desk jobs during the first 60 s of each publication:
+
+| | 150 shards, then 1,050 | Desk p50 / p99 before (jobs) | Meanwhile |
+| --- | --- | --- | --- |
+| No limits | 19 + 96 s | 47 / 134 ms (75) | 134 / 347 ms |
+| Both limits, and niceness 10 for hashing and writing large replicas | 18 + 109 s | 57 / 289 ms (26) | 117 / 292 ms |
+| No limits | 13 + 96 s | 49 / 215 ms (26) | 135 / 293 ms |
+| **Both limits** (kept) | 13 + 92 s | 35 / 65 ms (9) | 112 / 332 ms |
+
+The limits lower p50 by about 15%, and do nothing for p99; the builds also differ in unrelated commits. The niceness was removed, because
+that run was slower and gained nothing. It could cover little: background threads take 13% of a machine, workers 30%, the router 12% and the
+network tunnel 10%. Both targets are still missed. Not tried: a lower priority for a put's freezing and digest on its worker, and for bulk TLS.
+
+## A flood of puts
+
+`PutLimiter` keeps a caller's backlog out of the FIFO queues. Fairness by process was rejected, because one process among 3,000 then still waits
+for 3,000 puts; so were users alone, because a client has one. The queue is a prefix tree of user and name, descended at random.
+
+While 3,000 processes put 8 KB each, three other puts of each size took, in one run each:
+
+| | Inline | 8 KB | The flood of 12,000 | `puts.scm`: inline p50, puts/s, 12 shards of 40 MB |
+| --- | --- | --- | --- | --- |
+| Before | 69-107 ms | 192-377 ms | 8.7 s | 18.5 ms, 4,633, 130 MB/s |
+| After, with the niceness above | 37-44 ms | 76-105 ms | 8.0 s | 20.7 ms, 4,846, 100 MB/s |
+
+The delay of 3 s that prompted this did not reproduce with that flood.

@@ -46,3 +46,37 @@ Checked and left:
   tolerance of a machine's loss below three machines.
 - A cache serves a dropped dataset briefly. The value is still the name's only one, and a linearizable read would contradict guarantee 3.
 - Commit markers are synced every 0.5 s. After a power loss on every machine, a younger dataset needs the quorum to be found.
+
+## A client on the minority side
+
+The test of a map whose entry is cut off had been narrowed to a split of 7 and 1, because a client subscribed to the minority took the
+majority for down. It passes with 5 and 3 since clients probe suspects themselves. Two further tests, of 100 seeds each, found more:
+
+| Cause | Fix |
+| --- | --- |
+| A client that joined through the minority accepted its down records. | `Membership::request_refutations`. Sending a server its record did not suffice, because one that has refuted before does not answer; a digest follows it. Treating all down records as suspicions was rejected: every new client would use dead servers for 1 s. |
+| A coordinator's catalog failure named no node, so the caller never retried. By the code, that is also why a put raised `unknown` when a paused router was replaced. | The caller retries unless its own quorum probes are overdue. A drop is still not retried. |
+| A coordinator in the minority blamed the second holder, so the caller excluded the majority node by node. | It names itself. |
+| A late commit named two holders in the minority, which never got the record. A map over that dataset ran for over 20 s. | The retry names the holders that have loaded it. A put that is not retried can still leave such a record. |
+
+## Rerun with gRPC
+
+The same workload, on machines of one core and two nodes. No list of faults was given to the checker, so its check for unexplained
+failures reported all 288 of run 3, and they were compared with the fault times instead.
+
+| Run | Faults, in order | Confirmed puts, jobs, drops | Reads | Lost or wrong values |
+| --- | --- | --- | --- | --- |
+| 3 | Eight machines start at once. The leader, another voter and a third machine are cut off for 5.2 minutes. Power loss on all. Two voters lose power and return, one with the disk of its previous start and one with an empty one. | 18,699, 18,337, 4,733 | 41,569 | 0 |
+| 4 | Growth from one machine to five. A rolling upgrade with drains from 3714486, whose clients stay connected. The first machine and the leader are destroyed within about a second. | 20,505, 19,968, 5,235 | 42,713 | 0 |
+
+No operation of run 4 raised an error; the slowest took 5.9 s, at the destruction. In run 3, 17 raised during the power loss, within 4.4 s.
+
+Anomalies:
+
+- **269 puts and 2 drops failed during the partition**, although the clients reached the majority, and some puts took 13.6 s to do so. Run 3
+  preceded the fixes of the previous section. 56 submissions took 5-11 s and succeeded.
+- Two clients of run 4 were killed by the 232 s limit of the final round while still reading, so part of their values was listed but not read.
+- `etcd_failed` was logged as the partition healed, by the two voters that the majority had replaced. The one whose log was read retired and became a spare.
+- `replica_damaged` was logged once on the machine with the old disk, and once on each of two others. One of those came 55 ms after
+  its put had returned, during the first sweep after the restart. A sweep that lists a partial file and compares it after the commit reports
+  it as missing, which costs a needless copy. That was read from the code, and neither reproduced nor fixed. No file was under-replicated at the end.

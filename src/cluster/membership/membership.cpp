@@ -507,11 +507,8 @@ NodeId Membership::select_random_server() {
 std::vector<const Member*> Membership::list_servers_to_probe() const {
   std::vector<const Member*> members;
   if (get_servers().empty() || get_servers().front()->id != self_.id) return members;
-  for (const NodeId server : servers_.select_newer_records({})) {
-    const Member* member = servers_.find_member(server);
-    if (member->state == MemberState::kDown && servers_.find_member(member->name) == member)
-      members.push_back(member);
-  }
+  for (const NodeId server : select_unreplaced_down_servers())
+    members.push_back(servers_.find_member(server));
   return members;
 }
 

@@ -8,8 +8,8 @@ namespace alate {
 namespace {
 
 constexpr Duration kAdmissionRetryInterval = std::chrono::milliseconds(25);
-/// Hundreds of full windows would arrive in one step, and delay heartbeats.
-constexpr size_t kTotalWindowChunkCount = 256;
+/// Hundreds of full windows would arrive in one step, and delay heartbeats and tasks.
+constexpr size_t kTotalWindowChunkCount = 64;
 constexpr uint64_t kMinReclaimedSize = 1 << 20;
 /// Roughly what a node keeps for a pin.
 constexpr uint64_t kPinOverheadSize = 256;
