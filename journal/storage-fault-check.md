@@ -80,3 +80,6 @@ Anomalies:
 - `replica_damaged` was logged once on the machine with the old disk, and once on each of two others. One of those came 55 ms after
   its put had returned, during the first sweep after the restart. A sweep that lists a partial file and compares it after the commit reports
   it as missing, which costs a needless copy. That was read from the code, and neither reproduced nor fixed. No file was under-replicated at the end.
+
+With the fixes, a 45 s partition of the same shape failed none of 512 puts, 483 submissions and 148 drops. But 20 puts took 5-26 s, and one
+job result 24 s. Probably each retry that draws another node of the minority waits out its own timeout; this was not traced.
