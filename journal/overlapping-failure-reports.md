@@ -23,6 +23,17 @@ Rejected:
 
 An inherited timeout has a cost: a live node that pauses for 700 ms just then, with no recent heartbeat, is reported as down.
 
+### Still open
+
+With these fixes, 3 of the 102,400 seeds from 71000000 failed. One was a defect of the check: in 71017051 a cell had returned to its first
+home, which crashed while the request waited at the live intermediate one. In the other two, a short partition hid the crashed node from
+the watcher's node, so its timeout started late. They are not waived, and are listed under "Known departures".
+
+| Seed | Finding | Possible fix |
+| --- | --- | --- |
+| 71048296 | The watcher arrived 1.7 s after the crash, when its destination's isolation ended, and inherited only 108 ms. | Count the state's time in transit, which only the source can measure. |
+| 71046397 | A `send/ack` learned its target's route 1.8 s after the crash, and then settled on an old node that did not answer. | Fail a hold's watches once the new node is down, without waiting for the old one. |
+
 ## A client kept live servers as suspect
 
 In seed 63049774 of 452d747, an isolated server sent its suspicions to a client that had already replaced that subscription, and then

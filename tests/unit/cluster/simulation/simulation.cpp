@@ -165,15 +165,17 @@ void Simulation::check_failure_reports(NodeId node) {
   world_.cell_history.check_failure_reports(
       node, failure_time, [this](NodeId caller, GlobalId cell) {
         ModelNode& host = *world_.nodes.at(caller);
+        const GlobalId first_target = cell;
         for (BoundReference reference = host.get_memory().find_reference(cell); reference;
              reference = get_handle(reference).get_successor()) {
           cell = get_handle(reference).get_id();
           // A notice of the move does not end a request to the former home.
           if (std::ranges::count(host.get_cells().get_service().list_requested_objects(cell.node),
                                  cell) > 0)
-            break;
+            return cell.node;
         }
-        return cell.node;
+        // A cell can return to its first home while the request waits at an intermediate one.
+        return cell == first_target ? cell.node : kNoNode;
       });
   for_each_process([&](ModelNode& host, ModelProcess& process) {
     // A paused watcher could not see a report, and gets it just after it resumes.
