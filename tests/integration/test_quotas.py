@@ -470,15 +470,15 @@ def test_job_results_in_memory_are_kept_until_dropped_and_later_ones_refused(ala
 
 
 def test_refused_puts_bind_no_names(server):
-    # The 4,000 refused names would exceed the limit on names.
+    # The 400 refused names would exceed the limit on names.
     assert server.evaluate(f"""
-        (define (make-name index) (cons index (make-string 5000 #\\a)))
+        (define (make-name index) (cons index (make-string 50000 #\\a)))
         {catch_limit(retain_forever("(dataset-put! index (make-vector 100000 index))"))}
-        (do ((index 0 (+ index 1))) ((= index 4000))
+        (do ((index 0 (+ index 1))) ((= index 400))
           {catch_limit("(dataset-put! (make-name index) (make-vector 10000 index) '(server))")})
         (for-each dataset-drop! (iota 5))
-        (dataset-put! (make-name 3999) 'other)
-        (dataset-ref (make-name 3999))""") == "other"
+        (dataset-put! (make-name 399) 'other)
+        (dataset-ref (make-name 399))""") == "other"
 
 
 def test_daemon_is_charged_for_what_departed_clients_have_left_with_it(server, other_client):
