@@ -71,7 +71,8 @@ Pinning each worker to a CPU gained nothing (38 against 36, consecutive runs).
   subtree. Adding CPU time to results was rejected on paper: a map over 12 sub-books has no result until it ends. An executor learns the sum only from a later frame of tasks, so local service has a threshold too.
 - **One definition of batch work.** The result backlog had its own, 50 ms, so a desk VaR on few shards was limited to 256 KB in transit.
 - **Placement counts per account.** An entry also counted the batch tasks that it had placed: one job's tasks were split 197 to 8.
-- **Captures** of up to 576 KB travel with the first frame. A download of up to 4 MB leaves a silent earlier recipient after 30 ms plus 50 ms per MB, where it waited 3.5 s.
+- **Captures** of up to 576 KB travel with the first frame. A larger one can wait 3.5 s for a silent earlier recipient. Commit 500afea fell back to the sender
+  after 30 ms plus 50 ms per MB, and was reverted: on slow nodes every recipient fell back, and the sender of a 4 MB graph sent 7 copies to 8 nodes (limit 5). A fallback needs evidence that the source is silent, not only late.
 - Sums are merged on boosted threads, large results are adopted in one frame, and batch work waits 200 ms for a silent node.
 
 ## Not built

@@ -14,16 +14,6 @@ constexpr uint64_t kMinReclaimedSize = 1 << 20;
 /// Roughly what a node keeps for a pin.
 constexpr uint64_t kPinOverheadSize = 256;
 
-/// A download from an earlier recipient that takes longer continues from the sender, so that a
-/// silent recipient does not delay a small blob until the failure timeout.
-Duration compute_source_timeout(const BlobManifest& manifest) {
-  constexpr std::chrono::nanoseconds kTimePerByte{50};
-  constexpr std::chrono::milliseconds kMinTimeout{30};
-  return kMinTimeout + kTimePerByte * manifest.body_size;
-}
-/// Uploading a larger body to every recipient could take longer than the failure timeout.
-constexpr uint64_t kMaxTimedBodySize = 4 << 20;
-
 }  // namespace
 
 void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
@@ -46,11 +36,6 @@ void TransferReceiver::handle_define(NodeId peer, ByteReader& reader) {
     return;
   }
   definition.start_time = host_.get_time();
-  if (definition.source != peer && definition.manifest.body_size <= kMaxTimedBodySize) {
-    definition.source_deadline =
-        definition.start_time + compute_source_timeout(definition.manifest);
-    host_.request_timeout(*definition.source_deadline);
-  }
   const auto entry = downloads_.try_emplace(hash, std::move(definition)).first;
   entry->second.senders[peer] = needs_answer;
   if (entry->second.manifest.body_size > 0) body_hashes_.insert(hash);
@@ -129,7 +114,6 @@ void TransferReceiver::request_chunks(const ContentHash& hash, Download& downloa
 
 void TransferReceiver::fetch_from_sender(const ContentHash& hash, Download& download) {
   download.source = download.senders.begin()->first;
-  download.source_deadline.reset();
   download.requested_chunk_count = download.received_chunk_count;
   request_chunks(hash, download);
 }
@@ -313,15 +297,6 @@ void TransferReceiver::handle_epoch_end(NodeId peer) {
 }
 
 void TransferReceiver::handle_timeout() {
-  for (const ContentHash& hash : body_hashes_) {
-    Download& download = downloads_.at(hash);
-    if (!download.source_deadline || !is_enabled(Safeguard::kSourceFallback)) continue;
-    if (host_.get_time() < *download.source_deadline) {
-      host_.request_timeout(*download.source_deadline);
-    } else {
-      fetch_from_sender(hash, download);
-    }
-  }
   advance_downloads({body_hashes_.begin(), body_hashes_.end()});
 }
 

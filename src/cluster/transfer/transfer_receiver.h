@@ -4,7 +4,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -71,7 +70,6 @@ class TransferReceiver {
     size_t received_chunk_count = 0;
     size_t requested_chunk_count = 0;
     Instant start_time;
-    std::optional<Instant> source_deadline;
     bool awaits_dependencies = false;
     bool is_completing = false;
   };

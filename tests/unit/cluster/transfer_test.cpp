@@ -217,15 +217,6 @@ TEST_F(TransferTest, FetchesFromTheSenderWhenItsSourceCrashes) {
   EXPECT_TRUE(nodes_[0].ended_epochs.contains(nodes_[1].node.get_id()));
 }
 
-TEST_F(TransferTest, FetchesASmallBlobFromTheSenderWhileItsSourceIsSilent) {
-  start_nodes(4, 1);
-  network_.pause_node(nodes_[1].node);
-  const BlobPtr blob = nodes_[0].store.create_blob("book", body_.substr(0, 600'000));
-  for (int index : {1, 2, 3}) nodes_[0].send_blob(nodes_[index], "frame", blob);
-  network_.run_for(milliseconds(100));
-  for (int index : {2, 3}) EXPECT_THAT(nodes_[index].labels, ElementsAre("frame"));
-}
-
 TEST_F(TransferTest, DropsPinsAndDownloadsOfACrashedSender) {
   start_nodes(2);
   nodes_[0].send_blob(nodes_[1], "frame", nodes_[0].store.create_blob("small"));
