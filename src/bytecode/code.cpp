@@ -48,7 +48,8 @@ size_t Code::get_size() const {
   const size_t word_count = liveness_.size() + definition_.instructions.size() +
                             definition_.constants.size() + definition_.global_names.size() +
                             definition_.children.size();
-  return sizeof(Code) + word_count * sizeof(Value) + definition_.lines.size() * sizeof(uint32_t);
+  return sizeof(Code) + word_count * sizeof(Value) + definition_.lines.size() * sizeof(uint32_t) +
+         definition_.library_calls.size() * sizeof(LibraryCallRange);
 }
 
 void Code::trace() const {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "bytecode/instruction.h"
@@ -14,6 +15,13 @@ struct Builtin;
 class Code;
 
 inline constexpr size_t kMaxRegisterCount = 16384;
+
+/// The instructions from `start` up to the next range call, or are inlined from, a procedure of
+/// lib/.
+struct LibraryCallRange {
+  uint32_t start;
+  std::string procedure_name;  ///< Empty for the program's own instructions.
+};
 
 /// Everything that defines the code of one lambda. The compiler and the decoder fill it in.
 struct CodeDefinition {
@@ -39,6 +47,8 @@ struct CodeDefinition {
   std::vector<Value> free_names;
   /// The source line of each instruction, or empty.
   std::vector<uint32_t> lines;
+  /// In order of `start`. Empty in lib/, and omitted from the stored format.
+  std::vector<LibraryCallRange> library_calls;
 };
 
 /// Data that a higher layer derives from a Code and that is deleted with it.

@@ -11,7 +11,7 @@ void Assembler::emit_instruction(Opcode opcode, size_t a, size_t b, int64_t c) {
   if (!is_reachable_ || (opcode == Opcode::kMove && a == b)) return;
   if (c > Instruction::kMaxC) throw_compiler_limit_error({}, "the procedure is too large");
   code_.instructions.emplace_back(opcode, a, b, c);
-  code_.lines.push_back(line_);
+  origins_.push_back(origin_);
   is_reachable_ = can_fall_through(opcode);
 }
 
@@ -29,7 +29,7 @@ void Assembler::bind_label(Label label) {
   std::vector<Instruction>& instructions = code_.instructions;
   if (!instructions.empty() && instructions.back() == Instruction(Opcode::kJump, 0, 0, label)) {
     instructions.pop_back();
-    code_.lines.pop_back();
+    origins_.pop_back();
     for (Label other : boost::adaptors::reverse(bound_labels_)) {
       if (labels_[other].index <= instructions.size()) break;
       labels_[other].index = instructions.size();
@@ -70,6 +70,16 @@ size_t Assembler::find_final_target(Label label) const {
   return index;
 }
 
+void Assembler::record_origins() {
+  for (uint32_t index = 0; const auto& [line, name] : origins_) {
+    if (!code_.file.is_false()) code_.lines.push_back(line);
+    if (index == 0 || code_.library_calls.back().procedure_name != name) {
+      code_.library_calls.push_back({index, std::string(name)});
+    }
+    ++index;
+  }
+}
+
 void Assembler::finish_code() {
   std::vector<Instruction> resolved = code_.instructions;
   for (size_t index = 0; index < resolved.size(); ++index) {
@@ -79,7 +89,6 @@ void Assembler::finish_code() {
     resolved[index] = Instruction(jump.get_opcode(), jump.get_a(), 0, offset);
   }
   code_.instructions = std::move(resolved);
-  if (code_.file.is_false()) code_.lines = {};
   if (literals_.empty()) return;
   const VectorRef values = freeze_literals(literals_);
   for (size_t index = 0; index < literals_.size(); ++index) {

@@ -16,9 +16,14 @@ class Assembler {
 
   explicit Assembler(CodeDefinition& code) : code_(code) {}
 
-  /// Sets the source line of the following instructions.
-  void set_line(uint32_t line) { line_ = line; }
-  uint32_t get_line() const { return line_; }
+  struct Origin {
+    uint32_t line = 0;
+    std::string_view library_procedure_name;  ///< See LibraryCallRange.
+  };
+
+  /// Sets the origin of the following instructions.
+  void set_origin(Origin origin) { origin_ = origin; }
+  Origin get_origin() const { return origin_; }
 
   void emit_instruction(Opcode opcode, size_t a = 0, size_t b = 0, int64_t c = 0);
   void emit_jump(Label target, Opcode opcode = Opcode::kJump, size_t tested_register = 0);
@@ -31,6 +36,8 @@ class Assembler {
   size_t add_constant(Value value);
   size_t add_literal(const Syntax& datum);
 
+  /// Fills in the lines and library calls, which the code of lib/ omits.
+  void record_origins();
   /// Resolves the labels and freezes the literals.
   void finish_code();
 
@@ -43,7 +50,8 @@ class Assembler {
   size_t find_final_target(Label label) const;
 
   CodeDefinition& code_;
-  uint32_t line_ = 0;
+  Origin origin_;
+  std::vector<Origin> origins_;  // Of each instruction.
   bool is_reachable_ = true;
   std::vector<LabelState> labels_;   // Until finish_code, a jump's operand c is its Label.
   std::vector<Label> bound_labels_;  // In order of index.

@@ -85,6 +85,7 @@ class LambdaGenerator {
       code_.free_names.push_back(intern_symbol(variable->name));
     }
     code_.free_count = result_.free_variables.size();
+    if (origin_ == CodeOrigin::kProgram) assembler_.record_origins();
     assembler_.finish_code();
     result_.code = &Code::create(std::move(code_));
     return std::move(result_);
@@ -165,10 +166,10 @@ class LambdaGenerator {
   void generate_expression(const Expression& expression, Context context) {
     check_stack_depth(expression.position);
     const Register first_free_register = next_register_;
-    const uint32_t outer_line = assembler_.get_line();
-    assembler_.set_line(expression.position.line);
+    const Assembler::Origin outer_origin = assembler_.get_origin();
+    assembler_.set_origin({expression.position.line, get_library_procedure_name(expression)});
     dispatch_expression(expression, context);
-    assembler_.set_line(outer_line);
+    assembler_.set_origin(outer_origin);
     next_register_ = first_free_register;
   }
 
@@ -367,6 +368,16 @@ class LambdaGenerator {
     const Register first = push_values(call.operands);
     next_register_ = return_link;
     deliver_result(context, Opcode::kCall, first, arguments.size());
+  }
+
+  /// Returns the procedure of lib/ that an error in `expression` should name, or an empty string.
+  std::string_view get_library_procedure_name(const Expression& expression) const {
+    if (expression.kind != kCall || expression.operands[0]->kind != kBuiltin) return {};
+    const Expression& callee = *expression.operands[0];
+    if (is_private_name(callee.inlined_procedure_name)) return {};
+    if (!callee.inlined_procedure_name.empty()) return callee.inlined_procedure_name;
+    if (!callee.builtin->form || !should_keep_frame(*callee.builtin)) return {};
+    return remove_clause_index(callee.builtin->name);
   }
 
   bool should_keep_frame(const BuiltinDefinition& callee) const {

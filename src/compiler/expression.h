@@ -65,6 +65,8 @@ struct Expression {
   BuiltinDefinition* builtin = nullptr;
   const Syntax* datum = nullptr;
   std::string_view name;
+  /// For a part of an inlined procedure of lib/, the name of the outermost one.
+  std::string_view inlined_procedure_name;
   /// For an atomic assignment (set! x (builtin ... x ...)), the index of `x` among the arguments.
   /// The operands are then the other arguments.
   uint32_t cell_operand_index = 0;

@@ -16,7 +16,8 @@ class OptionalParameters {
       : expander_(expander),
         builder_(expander.get_builder(formals)),
         remaining_(lambda.variables.emplace_back(builder_.make_variable("optional"))),
-        body_(&lambda.get_body()) {
+        body_(&lambda.get_body()),
+        max_count_(std::ssize(lambda.variables) - 1) {
     lambda.has_rest = true;
   }
 
@@ -34,27 +35,33 @@ class OptionalParameters {
         {select_part("car", default_value), select_part("cdr", builder_.make_constant(kNull))}, {});
     body_ = &(*body_)->get_body();
     remaining_ = next;
+    ++max_count_;
   }
 
   /// Binds `rest` to the surplus arguments, or rejects them if it is null.
   void set_body(Variable* rest, Expression* body) {
     Expression* surplus = builder_.make_reference(remaining_);
     *body_ = rest ? builder_.make_let({rest}, {surplus}, body)
-                  : select_part("%raise-surplus-argument-error", body);
+                  : select_part("%raise-surplus-argument-error", body,
+                                {builder_.make_constant(Value::from_fixnum(max_count_))});
   }
 
  private:
-  /// Applies `accessor` to the remaining arguments, or evaluates `fallback` if there are none.
-  Expression* select_part(std::string_view accessor, Expression* fallback) const {
+  /// Applies `accessor` to the remaining arguments and `operands`, or evaluates `fallback` if none
+  /// remain.
+  Expression* select_part(std::string_view accessor, Expression* fallback,
+                          std::vector<Expression*> operands = {}) const {
+    operands.insert(operands.begin(), builder_.make_reference(remaining_));
     return builder_.make_if(
         builder_.make_builtin_call("pair?", {builder_.make_reference(remaining_)}),
-        builder_.make_builtin_call(accessor, {builder_.make_reference(remaining_)}), fallback);
+        builder_.make_builtin_call(accessor, operands), fallback);
   }
 
   Expander expander_;
   ExpressionBuilder builder_;
   Variable* remaining_;
   Expression** body_;
+  int64_t max_count_;
 };
 
 Expression* expand_case_lambda(const Expander& expander, const Syntax& form) {

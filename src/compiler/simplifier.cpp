@@ -193,8 +193,12 @@ class Simplifier {
     if (clause != clauses.end()) definition = *clause;
     if (!is_applicable(definition) || !should_inline(*definition)) return nullptr;
     Expression* lambda = instantiate_definition(*definition, call);
-    // A backtrace shows an inner procedure under the name that the user called.
-    visit_expressions(*lambda, [&](Expression& part) { part.name = lambda->name; });
+    // Backtraces and error messages show the name that the user called.
+    const std::string_view outer_name = call->operands[0]->inlined_procedure_name;
+    const std::string_view name =
+        outer_name.empty() ? remove_clause_index(definition->name) : outer_name;
+    visit_expressions(*lambda,
+                      [&](Expression& part) { part.name = part.inlined_procedure_name = name; });
     ++inline_depth_;
     Expression* result = inline_lambda(*lambda, call);
     --inline_depth_;

@@ -106,6 +106,10 @@ class CallContext {
   /// procedure's name (a symbol or #f), the file (a symbol) and the line.
   virtual Value capture_backtrace() = 0;
 
+  /// If the current operation is part of a procedure of lib/ that the program called, makes
+  /// `message` start with the name of that procedure instead of another's, and returns true.
+  virtual bool attribute_to_library_call(std::string& message) const = 0;
+
   /// Lets the argument at `index` be #f when this call is executed again, so that a suspended
   /// process need not keep it.
   virtual void drop_argument(size_t index) = 0;

@@ -197,6 +197,33 @@ Value Machine::capture_backtrace() {
   return heap_.make_object(ObjectType::kVector, std::span(trace.elements, trace.element_count));
 }
 
+bool Machine::attribute_to_library_call(std::string& message) const {
+  // A built-in procedure that is called as a value is a callback, which keeps its own name.
+  const Opcode opcode = stack_.pc->get_opcode();
+  const bool is_indirect =
+      opcode == Opcode::kCall || opcode == Opcode::kTailCall || opcode == Opcode::kTailApply;
+  if (is_indirect && !get_current_builtin_name().empty()) return false;
+
+  std::string_view name;
+  size_t frame_count = 0;
+  stack_.visit_frames([&](const Code& code, size_t index) {
+    const CodeDefinition& definition = code.get_definition();
+    for (const LibraryCallRange& range : definition.library_calls) {
+      if (range.start <= index) name = range.procedure_name;
+    }
+    const bool is_library = definition.file.is_false() && definition.library_calls.empty();
+    return is_library && ++frame_count < kMaxBacktraceSearch;
+  });
+  if (name.empty() || message.starts_with(std::string(name) + " expects ")) return false;
+  const size_t prefix_length = message.find(": ");
+  if (prefix_length != std::string::npos &&
+      find_named_procedure(message.substr(0, prefix_length))) {
+    message.erase(0, prefix_length + 2);
+  }
+  add_procedure_name(message, name);
+  return true;
+}
+
 void Machine::drop_argument(size_t index) {
   const Instruction instruction = *stack_.pc;
   const Opcode opcode = instruction.get_opcode();
@@ -374,6 +401,7 @@ Machine::Step Machine::handle_request() {
 void Machine::raise_error() {
   const UnlimitedAllocation unlimited(heap_);
   add_procedure_name(error_->message, get_current_builtin_name());
+  attribute_to_library_call(error_->message);
   inject_raise(make_condition(heap_, *error_, capture_backtrace()));
   error_.reset();
 }

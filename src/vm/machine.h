@@ -97,6 +97,7 @@ class Machine final : public CallContext, private RootScanner {
   /// See Stack::visit_frames.
   void visit_frames(const auto& visit) { stack_.visit_frames(visit); }
   Value capture_backtrace() override;
+  bool attribute_to_library_call(std::string& message) const override;
   void drop_argument(size_t index) override;
 
   /// Makes the Machine poll soon after the current built-in call. A watchdog uses it against calls

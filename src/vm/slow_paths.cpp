@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <set>
 
 #include "base/check.h"
 #include "base/format_count.h"
@@ -17,26 +18,52 @@ namespace {
 /// Also ends the traversal of a circular argument list.
 constexpr size_t kMaxSpreadCount = size_t{1} << 25;
 
-std::string describe_arity(const Code& code) {
-  const CodeDefinition& definition = code.get_definition();
-  if (definition.is_dispatcher) return "a different number of arguments";
-  uint32_t min_count = definition.required_count;
-  uint32_t max_count = definition.has_rest ? BuiltinEntry::kUnlimited : min_count;
+/// The minimum and maximum.
+using ArgumentCounts = std::pair<uint32_t, uint32_t>;
+
+ArgumentCounts get_argument_counts(const Code& code) {
   if (code.builtin != nullptr) {
-    min_count = code.builtin->entry.min_argument_count;
-    max_count = code.builtin->entry.max_argument_count;
+    return {code.builtin->entry.min_argument_count, code.builtin->entry.max_argument_count};
   }
+  const uint32_t required_count = code.get_definition().required_count;
+  return {required_count,
+          code.get_definition().has_rest ? BuiltinEntry::kUnlimited : required_count};
+}
+
+std::string describe_argument_counts(ArgumentCounts counts) {
+  const auto [min_count, max_count] = counts;
   if (min_count != max_count && max_count != BuiltinEntry::kUnlimited) {
     return fmt::format("{} to {} arguments", min_count, max_count);
   }
   return (min_count == max_count ? "" : "at least ") + format_count(min_count, "argument");
 }
 
-[[noreturn]] void throw_arity_error(const Code& code, size_t argument_count) {
-  const Value name = code.get_definition().name;
+std::string describe_arity(ClosureRef closure) {
+  const Code& code = closure.get_code();
+  if (!code.get_definition().is_dispatcher)
+    return describe_argument_counts(get_argument_counts(code));
+  std::set<ArgumentCounts> clauses;
+  for (size_t index = 0; index < closure.get_free_count(); ++index) {
+    const Value clause = closure.get_free_variable(index);
+    if (clause.is_closure()) clauses.insert(get_argument_counts(ClosureRef(clause).get_code()));
+  }
+  if (clauses.empty()) return "a different number of arguments";
+  std::string text;
+  ArgumentCounts merged = *clauses.begin();
+  for (const ArgumentCounts& counts : clauses) {
+    if (counts.first > uint64_t{merged.second} + 1) {
+      text += describe_argument_counts(std::exchange(merged, counts)) + " or ";
+    }
+    merged.second = std::max(merged.second, counts.second);
+  }
+  return text + describe_argument_counts(merged);
+}
+
+[[noreturn]] void throw_arity_error(ClosureRef closure, size_t argument_count) {
+  const Value name = closure.get_code().get_definition().name;
   throw SchemeError(fmt::format("{} expects {}, but got {}",
                                 name.is_false() ? "the procedure" : get_symbol_name(name),
-                                describe_arity(code), argument_count));
+                                describe_arity(closure), argument_count));
 }
 
 /// The slot of field `index` of `record`.
@@ -140,7 +167,7 @@ Machine::Step Machine::call_procedure(Value callee, std::span<const Value> argum
     throw SchemeError("attempt to call a value that is not a procedure", {callee});
   const ClosureRef closure = select_clause(ClosureRef(callee), arguments.size());
   const Code& code = closure.get_code();
-  if (!code.accepts(arguments.size())) throw_arity_error(code, arguments.size());
+  if (!code.accepts(arguments.size())) throw_arity_error(closure, arguments.size());
   if (code.builtin != nullptr) {
     return complete_instruction(
         code.builtin->entry.function(*this, arguments.data(), arguments.size()));

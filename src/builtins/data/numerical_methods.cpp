@@ -46,8 +46,8 @@ Value advance_root_search(Heap& heap, double lower, double upper, double toleran
   const auto find_sample = [&](double argument) {
     return *std::ranges::find(samples, argument, &Sample::argument);
   };
-  const auto [best, worst] =
-      std::ranges::minmax({find_sample(left), find_sample(right)}, {}, &Sample::magnitude);
+  Sample best = find_sample(left), worst = find_sample(right);
+  if (best.magnitude > worst.magnitude) std::swap(best, worst);
   if (best.magnitude > std::max(samples[0].magnitude, samples[1].magnitude) &&
       worst.magnitude == std::ranges::max(samples, {}, &Sample::magnitude).magnitude) {
     throw_error("the sign changes at a pole near {}, which is not a root", best.argument);

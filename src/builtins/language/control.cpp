@@ -70,8 +70,9 @@ void require_cell(Value content, Symbol& name) {
 
 void raise_match_error(Value subject) { throw SchemeError("match: no pattern matches", {subject}); }
 
-void raise_surplus_argument_error(Value arguments) {
-  throw SchemeError("too many arguments; the surplus ones are", {arguments});
+void raise_surplus_argument_error(Value arguments, std::optional<size_t> max_count) {
+  const std::string limit = max_count ? fmt::format(" (expected at most {})", *max_count) : "";
+  throw SchemeError("too many arguments" + limit + "; the surplus ones are", {arguments});
 }
 
 constexpr Builtin kControlBuiltins[] = {
@@ -92,7 +93,8 @@ constexpr Builtin kControlBuiltins[] = {
     {"(%unshared-variable? cell)", "", invoke_builtin<has_object_type<ObjectType::kVariable>>},
     {"(%require-cell content name)", "", invoke_builtin<require_cell>},
     {"(%raise-match-error subject)", "", invoke_builtin<raise_match_error>},
-    {"(%raise-surplus-argument-error arguments)", "", invoke_builtin<raise_surplus_argument_error>},
+    {"(%raise-surplus-argument-error arguments [max-count])", "",
+     invoke_builtin<raise_surplus_argument_error>},
 };
 
 const BuiltinTopic kTopic("Control", kControlBuiltins, BuiltinEffect::kComputes);

@@ -9,6 +9,10 @@ namespace {
 
 Value raise_error(CallContext& call, Value message, RestArguments irritants) {
   Heap& heap = call.get_heap();
+  if (StringRef::matches(message)) {
+    std::string text = encode_utf8(StringRef(message));
+    if (call.attribute_to_library_call(text)) message = heap.make_string(text);
+  }
   return call.raise(make_condition(heap, ErrorKind::kGeneral, message, heap.make_list(irritants),
                                    call.capture_backtrace()));
 }

@@ -65,6 +65,11 @@ void encode_code_blob(const Code& code) {
   writer.write_fixed(definition.free_count);
   write_array(writer, definition.instructions);
   write_array(writer, definition.lines);
+  writer.write_varint(definition.library_calls.size());
+  for (const LibraryCallRange& range : definition.library_calls) {
+    writer.write_varint(range.start);
+    writer.write_bytes(range.procedure_name);
+  }
 
   GraphWriter values(content.manifest.head, content.dependencies);
   values.write_external_values(definition.constants);
@@ -89,6 +94,11 @@ const NodeBlob& decode_code_blob(NodeBlob::Content content) {
   definition.free_count = reader.read_fixed<uint16_t>();
   definition.instructions = read_array<Instruction>(reader);
   definition.lines = read_array<uint32_t>(reader);
+  definition.library_calls.resize(reader.read_count());
+  for (LibraryCallRange& range : definition.library_calls) {
+    range.start = reader.read_varint();
+    range.procedure_name = reader.read_bytes();
+  }
 
   GraphReader values(reader, content.dependencies);
   definition.constants = values.read_external_values();
