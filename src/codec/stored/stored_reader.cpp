@@ -7,6 +7,7 @@
 #include "codec/stored/stored_tags.h"
 #include "codec/wire/object_validation.h"
 #include "codec/wire/wire.h"
+#include "codec/zigzag.h"
 #include "heap/condition.h"
 #include "math/random_generator.h"
 #include "objects/bound_object.h"
@@ -93,10 +94,7 @@ class StoredReader {
     return table[index];
   }
 
-  int64_t read_signed() {
-    const uint64_t zigzag = reader_.read_varint();
-    return static_cast<int64_t>(zigzag >> 1 ^ -(zigzag & 1));
-  }
+  int64_t read_signed() { return decode_zigzag(reader_.read_varint()); }
 
   GlobalId read_global_id() { return {reader_.read_fixed<NodeId>(), reader_.read_varint()}; }
 

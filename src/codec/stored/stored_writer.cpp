@@ -10,6 +10,7 @@
 #include "codec/stored/stored_tags.h"
 #include "codec/wire/buffered_writer.h"
 #include "codec/wire/wire.h"
+#include "codec/zigzag.h"
 #include "data/hash_table.h"
 #include "heap/condition.h"
 #include "math/random_generator.h"
@@ -178,9 +179,7 @@ class StoredWriter {
  private:
   using Definition = DefinitionSet::Definition;
 
-  void write_signed(int64_t number) {
-    writer_.write_varint(static_cast<uint64_t>(number) << 1 ^ static_cast<uint64_t>(number >> 63));
-  }
+  void write_signed(int64_t number) { writer_.write_varint(encode_zigzag(number)); }
 
   void write_global_id(GlobalId id) {
     writer_.write_fixed(id.node);

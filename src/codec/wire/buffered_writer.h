@@ -14,10 +14,9 @@ class BufferedWriter {
 
   void write_byte(uint8_t byte) { write_fixed(byte); }
   void write_varint(uint64_t number) {
-    char* cursor = reserve_bytes(10);
-    for (; number >= 0x80; number >>= 7) *cursor++ = static_cast<char>(number | 0x80);
-    *cursor = static_cast<char>(number);
-    cursor_ = cursor + 1;
+    UncheckedWriter writer(reserve_bytes(10));
+    writer.write_varint(number);
+    cursor_ = writer.get_cursor();
   }
   template <typename T>
   void write_fixed(T field) {

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "codec/wire/object_validation.h"
 #include "codec/wire/wire_format.h"
+#include "codec/zigzag.h"
 #include "value/generated_symbol.h"
 #include "value/identity.h"
 #include "value/object.h"
@@ -31,7 +32,7 @@ void write_immediate(Writer& writer, Value value) {
       return writer.write_byte(static_cast<uint8_t>(Token::kFirstSmallFixnum) + number);
     }
     write_token(writer, Token::kFixnum);
-    writer.write_varint(static_cast<uint64_t>(number) << 1 ^ static_cast<uint64_t>(number >> 63));
+    writer.write_varint(encode_zigzag(number));
   } else if (value.is_immediate_float()) {
     write_token(writer, Token::kFloat);
     writer.write_fixed(value);
@@ -54,8 +55,7 @@ inline Value read_immediate(ByteReader& reader, Token token) {
     return Value::from_fixnum(token_number - static_cast<int64_t>(Token::kFirstSmallFixnum));
   }
   if (token == Token::kFixnum) {
-    const uint64_t zigzag = reader.read_varint();
-    return Value::from_fixnum(static_cast<int64_t>(zigzag >> 1 ^ -(zigzag & 1)));
+    return Value::from_fixnum(decode_zigzag(reader.read_varint()));
   }
   if (token == Token::kFloat) return Value::from_bits(reader.read_fixed<uint64_t>() | 3);
   if (token == Token::kCharacter) {
