@@ -29,7 +29,5 @@ std::span<const Intrinsic> get_sequence_intrinsics();
 
 /// For a procedure of one or two arguments that returns no new mutable object.
 Term add_builtin_callback(IntrinsicCall& call, simd::Callback callback);
-/// Generic +, -, *, /, min or max. `operation` is the one that applies to floats.
-Term combine_numbers(Graph& graph, Operation operation, const Term& first, const Term& second);
 
 }  // namespace alate::loops

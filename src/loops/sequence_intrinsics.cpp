@@ -2,6 +2,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "loops/callbacks.h"
+#include "loops/generic_arithmetic.h"
 #include "loops/intrinsics.h"
 #include "loops/private_lists.h"
 
