@@ -12,6 +12,9 @@
 
 namespace alate {
 
+/// Roughly what the protocol costs the caller of a task, and again its executor.
+inline constexpr size_t kFuelPerTask = 2000;
+
 /// Blocks the builtin on a protocol. `start` runs once, under the NodeLock, and gets the callback
 /// that takes the Result. Nothing is returned while the builtin must suspend.
 template <typename Result, typename Start>

@@ -1,0 +1,79 @@
+// The primitives under lib/tasks.scm that the first process of a task calls on its executor.
+#include <vector>
+
+#include "builtins/data/random.h"
+#include "builtins/tasks/task_support.h"
+#include "codec/wire/wire.h"
+#include "data/lists.h"
+#include "process/accounting/result_backlog.h"
+#include "process/symbols.h"
+
+namespace alate {
+namespace {
+
+AttemptRequest& get_current_attempt() {
+  return *static_cast<AttemptRequest*>(get_current_attachment());
+}
+
+Value get_task_procedure(CallContext& call) {
+  if (wait_for_result_backlog(get_process(call).get_account(), get_current_pid())) {
+    return call.suspend();
+  }
+  const AttemptRequest& attempt = get_current_attempt();
+  call.get_heap().charge_fuel(kFuelPerTask);
+  post_to_node([level = attempt.batch->account->get_level(), id = attempt.id] {
+    get_task_component().get_executor().get_admission().report_running(level, id);
+  });
+  return install_task_procedure(call, attempt.batch->procedure);
+}
+
+Value get_task_arguments(CallContext& call) {
+  Heap& heap = call.get_heap();
+  AttemptRequest& attempt = get_current_attempt();
+  const auto take_arguments = [&] {
+    const Payload argument = std::exchange(attempt.argument, {});
+    const Value arguments = argument.bytes.empty() ? kNull : decode_value(heap, argument);
+    if (!VectorRef::matches(arguments) || VectorRef(arguments).get_length() != 2) return arguments;
+    seed_default_generator(call, load_slot(arguments, 0));
+    return load_slot(arguments, 1);
+  };
+  if (attempt.dataset_name.empty()) return take_arguments();
+  const auto dataset =
+      attempt.dataset_value
+          ? DatasetStore::FetchResult(*std::exchange(attempt.dataset_value, std::nullopt))
+          : await_result<DatasetStore::FetchResult>([&](auto on_done) {
+              get_task_component().get_executor().fetch_dataset(attempt, on_done);
+            });
+  if (!dataset) return call.suspend();
+  if (const auto* failure = std::get_if<Failure>(&*dataset)) throw make_failure_error(*failure);
+  return heap.make_pair(decode_frozen(std::get<Payload>(*dataset), SegmentKind::kDataset),
+                        take_arguments());
+}
+
+/// `reason` is that of a monitor with ProcessExtension::result_ref.
+Value exit_like_process(CallContext& call, PidRef pid, Value reason) {
+  if (!reason.is_pair()) throw_node_down_error(find_process_node_name(pid), ErrorOutcome::kUnknown);
+  const std::vector<Value> fields = get_list_elements(reason);
+  const auto kind = static_cast<ExitKind>(convert_argument<size_t>(fields.at(0)));
+  const Value value = fields.at(1);
+  call.set_process_local(get_process_symbols().cell_access_log, fields.at(2));
+  if (kind == ExitKind::kReturned) return call.finish(value);
+  if (kind != ExitKind::kKilled && kind != ExitKind::kMemoryLimit) return call.fail(value);
+  MessagePtr message = copy_to_message(call.get_heap(), value);
+  const std::lock_guard guard(get_process(call).lock);
+  get_runtime().request_exit(get_process(call), kind, std::move(message));
+  return call.suspend();
+}
+
+constexpr Builtin kAttemptBuiltins[] = {
+    {"(%get-task-procedure)", "Installs the task's parameter bindings and returns its procedure.",
+     invoke_builtin<get_task_procedure>},
+    {"(%get-task-arguments)", "Returns the task's arguments, preceded by its dataset if any.",
+     invoke_builtin<get_task_arguments>, BuiltinEffect::kUnobservable},
+    {"(%exit-like-process pid reason)", "Ends as the migrated first process of this task did.",
+     invoke_builtin<exit_like_process>},
+};
+const BuiltinTopic kTopic("Tasks", kAttemptBuiltins);
+
+}  // namespace
+}  // namespace alate
