@@ -1,6 +1,5 @@
 #include "process/workers/watchdog.h"
 
-#include <malloc.h>
 #include <poll.h>
 
 #include <utility>
@@ -26,7 +25,6 @@ constexpr Duration kMaxInteractiveStall = 30ms;
 /// While a worker is in the idle class, the watchdog polls only after this time without a poll.
 constexpr Duration kMaxPollDelay = 50ms;
 constexpr Duration kSpareRetryInterval = 5s;
-constexpr Duration kTrimInterval = 20ms;
 
 }  // namespace
 
@@ -49,7 +47,8 @@ void Watchdog::run_until_stopped() {
     timeout = kIdleInterval;
     for (size_t index = 0; index < workers.size(); ++index)
       timeout = std::min(timeout, check_worker(*workers[index], samples[index], now));
-    trim_if_over_budget(now);
+    // A collection that enlarges an arena is a stall, so this thread is awake after it.
+    arena_trimmer_.trim_if_over_budget(now);
     if (poll_if_overdue(now)) timeout = std::min(timeout, kBusyInterval);
   }
 }
@@ -134,21 +133,6 @@ void Watchdog::add_spare_worker(WorkerSlot& slot) {
     next_spare_attempt_ = Clock::now() + kSpareRetryInterval;
     log_warning("spare_worker_unavailable", {{"reason", error.what()}});
   }
-}
-
-// The malloc arena of each thread keeps the largest heap that the thread has collected. Such a
-// collection is a stall, so the watchdog is awake when that adds up.
-void Watchdog::trim_if_over_budget(Instant now) {
-  if (now < next_trim_time_->load()) return;
-  *next_trim_time_ = now + kTrimInterval;
-  MemoryBudget::is_memory_scarce =
-      std::cmp_greater(read_resident_bytes(), runtime_.owners.get_budget()->max_bytes / 4 * 3);
-  if (!MemoryBudget::is_memory_scarce) return;
-  *next_trim_time_ = Instant::max();
-  runtime_.background.submit_work(this, [now, next_time = next_trim_time_] {
-    malloc_trim(0);
-    *next_time = now + kTrimInterval + 2 * (Clock::now() - now);
-  });
 }
 
 // Heartbeats continue even when every worker is stalled.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "process/accounting/arena_trimmer.h"
 #include "process/runtime.h"
 #include "process/workers/deadline_timer.h"
 
@@ -40,7 +41,6 @@ class Watchdog {
   void adjust_priority(Worker& worker, const Sample& previous, const Sample& current);
   void relieve_worker(Worker& worker);
   void add_spare_worker(WorkerSlot& slot);
-  void trim_if_over_budget(Instant now);
   /// Returns whether a poll was overdue.
   bool poll_if_overdue(Instant now);
 
@@ -48,8 +48,7 @@ class Watchdog {
   DeadlineTimer wake_timer_;
   std::mutex poll_mutex_;
   Instant next_spare_attempt_;
-  const std::shared_ptr<std::atomic<Instant>> next_trim_time_ =
-      std::make_shared<std::atomic<Instant>>();
+  ArenaTrimmer arena_trimmer_{runtime_};
   std::thread thread_;
 };
 

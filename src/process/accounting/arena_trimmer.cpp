@@ -1,0 +1,29 @@
+#include "process/accounting/arena_trimmer.h"
+
+#include <malloc.h>
+
+#include <utility>
+
+#include "base/resource_usage.h"
+
+namespace alate {
+namespace {
+
+constexpr Duration kTrimInterval = std::chrono::milliseconds(20);
+
+}  // namespace
+
+void ArenaTrimmer::trim_if_over_budget(Instant now) {
+  if (now < next_trim_time_->load()) return;
+  *next_trim_time_ = now + kTrimInterval;
+  MemoryBudget::is_memory_scarce =
+      std::cmp_greater(read_resident_bytes(), runtime_.owners.get_budget()->max_bytes / 4 * 3);
+  if (!MemoryBudget::is_memory_scarce) return;
+  *next_trim_time_ = Instant::max();
+  runtime_.background.submit_work(this, [now, next_time = next_trim_time_] {
+    malloc_trim(0);
+    *next_time = now + kTrimInterval + 2 * (Clock::now() - now);
+  });
+}
+
+}  // namespace alate
