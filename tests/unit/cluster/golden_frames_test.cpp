@@ -1,7 +1,11 @@
 // Pins each kind of frame that the simulator produces. A line of the golden file is the kind and
 // the bytes of its commonest size, with `..` for those that vary between frames.
+//
+// A change of timing replaces every schedule, so only what many seeds agree on is pinned, and any
+// one frame satisfies a pattern. The frames of one seed are correlated, so seeds are counted.
 
 #include <map>
+#include <set>
 
 #include "cluster/frame_observer.h"
 #include "unit/cluster/simulation/random_scenario.h"
@@ -10,57 +14,65 @@
 namespace alate {
 namespace {
 
-/// With fewer frames of a size, a byte may be constant by chance, and only the size is pinned.
-constexpr size_t kMinFrameCount = 50;
+constexpr uint64_t kSeedCount = 150;
+/// What occurs in this many seeds is absent from other schedules with a probability below 10^-6.
+constexpr size_t kMinSeedCount = 20;
+/// The pattern of a kind that has no common size.
+constexpr char kUnpinnedPattern[] = "-";
 
-struct FrameShape {
-  std::vector<std::map<uint8_t, size_t>> byte_counts;  ///< By offset and value.
-  size_t count = 0;
+bool matches_pattern(ByteView frame, std::string_view pattern) {
+  if (pattern.size() != 2 * frame.size()) return false;
+  return std::ranges::equal(
+      boost::algorithm::hex_lower(Bytes(frame)), pattern,
+      [](char actual, char expected) { return expected == '.' || actual == expected; });
+}
 
-  void add_frame(ByteView frame) {
-    ++count;
-    byte_counts.resize(frame.size());
-    for (size_t index = 0; index < frame.size(); ++index) ++byte_counts[index][frame[index]];
-  }
+/// The frames of one kind and size.
+struct FrameSample {
+  std::set<uint64_t> seeds;
+  std::set<Bytes> frames;
+
   std::string format_pattern() const {
+    if (seeds.size() < kMinSeedCount) return kUnpinnedPattern;
+    const Bytes& first_frame = *frames.begin();
     std::string pattern;
-    for (const auto& counts : byte_counts) {
-      const bool is_constant = counts.size() == 1 && count >= kMinFrameCount;
-      pattern += is_constant ? fmt::format("{:02x}", counts.begin()->first) : "..";
+    for (size_t index = 0; index < first_frame.size(); ++index) {
+      const bool is_constant = std::ranges::all_of(
+          frames, [&](const Bytes& frame) { return frame[index] == first_frame[index]; });
+      pattern +=
+          is_constant ? fmt::format("{:02x}", static_cast<uint8_t>(first_frame[index])) : "..";
     }
     return pattern;
   }
-  /// Another schedule may add rare values, so most frames must have each pinned byte, not all.
-  bool matches_pattern(const std::string& pattern) {
-    for (size_t index = 0; index < byte_counts.size(); ++index) {
-      const std::string expected = pattern.substr(2 * index, 2);
-      if (expected != ".." && 2 * byte_counts[index][std::stoi(expected, nullptr, 16)] <= count)
-        return false;
-    }
-    return count > 0;
+  bool has_matching_frame(std::string_view pattern) const {
+    return std::ranges::any_of(frames,
+                               [&](const Bytes& frame) { return matches_pattern(frame, pattern); });
   }
 };
 
 class FrameSurvey {
  public:
-  using ShapesBySize = std::map<size_t, FrameShape>;
+  using SamplesBySize = std::map<size_t, FrameSample>;
 
   FrameSurvey() {
-    const auto previous = std::exchange(observe_frame, [this](const ObservedFrame& frame) {
-      if (!frame.payload.empty())
-        shapes[get_kind(frame)][frame.payload.size()].add_frame(frame.payload);
+    uint64_t seed = 0;
+    const auto previous = std::exchange(observe_frame, [&](const ObservedFrame& frame) {
+      if (frame.payload.empty()) return;
+      FrameSample& sample = samples[get_kind(frame)][frame.payload.size()];
+      sample.seeds.insert(seed);
+      sample.frames.emplace(frame.payload);
     });
-    for (uint64_t seed = 0; seed < 150; ++seed) run_random_scenario({seed});
+    for (; seed < kSeedCount; ++seed) run_random_scenario({seed});
     observe_frame = previous;
   }
 
-  static const FrameShape& find_commonest(const ShapesBySize& shapes) {
-    return std::ranges::max_element(shapes, {},
-                                    [](const auto& entry) { return entry.second.count; })
-        ->second;
+  std::string format_pattern(const std::string& kind) const {
+    return std::ranges::max_element(samples.at(kind), {},
+                                    [](const auto& entry) { return entry.second.seeds.size(); })
+        ->second.format_pattern();
   }
 
-  std::map<std::string, ShapesBySize> shapes;
+  std::map<std::string, SamplesBySize> samples;
 
  private:
   /// The service and the first byte, and for a request or its reply also the method.
@@ -81,18 +93,16 @@ class FrameSurvey {
 TEST(GoldenFrames, MatchTheWireVersion) {
   FrameSurvey survey;
   std::string actual;
-  for (const auto& [kind, shapes] : survey.shapes) {
-    actual += fmt::format("{} {}\n", kind, FrameSurvey::find_commonest(shapes).format_pattern());
-  }
+  for (const auto& [kind, samples] : survey.samples)
+    actual += fmt::format("{} {}\n", kind, survey.format_pattern(kind));
   std::istringstream golden(read_wire_golden_file("frames.txt", actual));
-  for (std::string kind, pattern; golden >> kind >> pattern;) {
-    const auto entry = survey.shapes.extract(kind);
-    const bool is_rare = pattern.starts_with("..");
-    EXPECT_TRUE(entry ? entry.mapped()[pattern.size() / 2].matches_pattern(pattern) : is_rare)
+  for (std::string kind, pattern; golden >> kind >> pattern; survey.samples.erase(kind)) {
+    if (pattern == kUnpinnedPattern) continue;
+    EXPECT_TRUE(survey.samples[kind][pattern.size() / 2].has_matching_frame(pattern))
         << "frame " << kind << ": " << kWireChangeAdvice;
   }
-  for (const auto& [kind, shapes] : survey.shapes) {
-    EXPECT_LT(FrameSurvey::find_commonest(shapes).count, kMinFrameCount)
+  for (const auto& [kind, samples] : survey.samples) {
+    EXPECT_EQ(survey.format_pattern(kind), kUnpinnedPattern)
         << "new frame " << kind << ": " << kWireChangeAdvice;
   }
 }
