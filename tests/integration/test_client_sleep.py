@@ -86,6 +86,20 @@ def test_recv_raises_if_the_sending_node_is_drained_in_a_sleep(cluster):
         "(guard (raised ((node-down-error? raised) (error-node raised))) (recv))") == "n1"
 
 
+def test_crash_in_a_sleep_is_reported_only_to_monitors(cluster):
+    repl = cluster.start_repl()
+    repl.evaluate("""
+        (define parent (self))
+        (define unrelated (spawn (current-node) (lambda () (reply (cadr (recv)) 'alive))))
+        (spawn-monitor 'n1 (lambda () (send parent 'ready) (recv)))
+        (recv)""")
+    repl.process.send_signal(signal.SIGSTOP)
+    cluster.signal_node("n1", signal.SIGKILL)
+    suspend_client(repl)
+    assert repl.evaluate("(recv (('down _ _ reason) reason))") == "node-down"
+    assert repl.evaluate("(call unrelated 'status)") == "alive"
+
+
 def test_output_from_a_sleep_precedes_the_result_of_its_task(cluster):
     repl = cluster.start_repl()
     repl.send_input("""(await (async 'n1 (lambda ()

@@ -26,6 +26,7 @@ TEST(MemoryShareTest, OthersCannotPushItOverItsLimit) {
   EXPECT_EQ(late.get_limit(), 100);
   runaway.set_retained_bytes(5000);
   EXPECT_EQ(steady.get_limit(), 3150);
+  EXPECT_EQ(late.get_limit(), 6400 / 4096);  // The minimum, because the reserve is exhausted.
   // A reservation does not grow while the node is full.
   steady.charge_memory(600);
   steady.update_reservation(INT32_MAX);
