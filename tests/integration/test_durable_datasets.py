@@ -47,6 +47,18 @@ def test_datasets_and_tombstones_survive_a_restart(alate):
     wait_until(lambda: not list_replicas(cluster.directories[0]))
 
 
+def test_error_of_an_unreadable_dataset_reaches_the_caller_of_a_task(alate):
+    cluster = alate.start_cluster(2, thread_count=1)
+    cluster.evaluate(PUT_DATASETS)
+    cluster.machines[0].close()
+    list_replicas(cluster.directories[0])[0].unlink()
+    cluster.machines[0].start_nodes(2, int(cluster.address.split(":")[1]), "--threads=1")
+    assert "(book large)" in cluster.evaluate("""
+        (guard (raised ((and (dataset-error? raised) (node-down-error? raised))
+                        (error-object-message raised)))
+          (parallel-map dataset-ref '((book large))))""")
+
+
 def test_a_store_of_format_1_opens(alate):
     """The archive is a stopped store on which the user `ann` ran PUT_DATASETS and store_1.scm."""
     cluster = alate.start_cluster(1, thread_count=1)

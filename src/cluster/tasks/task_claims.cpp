@@ -19,6 +19,7 @@ void TaskDispatcher::adopt_attempt(const AttemptId& id, NodeId executor, bool is
   };
   if (location.attempt == nullptr) return send(ExecutorFrame::kCancel);
   location.attempt->node = executor;
+  attempts_by_peer_.add_key(executor, id);
   if (!relay_.make_route_direct(id, executor))
     return handle_lost_attempt(location, ResultKind::kAbandoned, kNoNode);
   // A process on another node may have obtained a decision first.
@@ -48,6 +49,7 @@ void TaskDispatcher::handle_join(NodeId source, const AttemptId& id, bool is_cla
   if (source != location.attempt->node && std::ranges::count(joined_nodes, source) == 0) {
     joined_nodes.push_back(source);
     endpoint.watch_peer(source);
+    attempts_by_peer_.add_key(source, id);
   }
   TaskGroup& group = *location.group;
   Task& task = group.tasks[location.index];
@@ -95,16 +97,20 @@ void TaskDispatcher::send_decision(const AttemptId& id, const TaskAttempt& attem
 }
 
 void TaskDispatcher::cancel_attempt(TaskGroup& group, size_t index, const TaskAttempt& attempt) {
-  unwatch_joined_nodes(attempt);
   const AttemptId id = get_attempt_id(group, index, attempt);
+  release_peers(id, attempt);
   relay_.remove_attempt(id);
   const bool is_claimed = group.tasks[index].is_claimed;
   send_decision(id, attempt, is_claimed ? ExecutorFrame::kCancelPermitted : ExecutorFrame::kCancel);
   record_cancellation(id);
 }
 
-void TaskDispatcher::unwatch_joined_nodes(const TaskAttempt& attempt) {
-  for (const NodeId node : attempt.joined_nodes) services_.endpoint.unwatch_peer(node);
+void TaskDispatcher::release_peers(const AttemptId& id, const TaskAttempt& attempt) {
+  if (attempt.is_direct()) attempts_by_peer_.remove_key(attempt.node, id);
+  for (const NodeId node : attempt.joined_nodes) {
+    services_.endpoint.unwatch_peer(node);
+    attempts_by_peer_.remove_key(node, id);
+  }
 }
 
 void TaskDispatcher::record_cancellation(const AttemptId& id) {

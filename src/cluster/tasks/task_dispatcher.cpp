@@ -74,6 +74,14 @@ void TaskDispatcher::supply_attempts(uint64_t group_serial) {
 
 void TaskDispatcher::start_attempt(TaskGroup& group, size_t index, NodeId avoided_node,
                                    HedgeReason hedge_reason) {
+  AttemptRequest request = create_attempt(group, index);
+  request.avoided_node = avoided_node;
+  request.hedge_reason = hedge_reason;
+  if (hedge_reason != HedgeReason::kNone) ++counters_.hedged_count;
+  relay_.add_attempt(std::move(request));
+}
+
+AttemptRequest TaskDispatcher::create_attempt(TaskGroup& group, size_t index) {
   Task& task = group.tasks[index];
   task.live_attempts.push_back({.number = ++task.attempt_count});
   AttemptRequest request{.id = get_attempt_id(group, index, task.live_attempts.back()),
@@ -81,16 +89,13 @@ void TaskDispatcher::start_attempt(TaskGroup& group, size_t index, NodeId avoide
                          .dataset_name = *task.dataset_name,
                          .argument = task.argument,
                          .executor = group.pinned_node,
-                         .avoided_node = avoided_node,
-                         .hedge_reason = hedge_reason,
                          .bypasses_entry = task.bypasses_entry,
                          .may_fetch_dataset = task.misplaced_count >= kMisplacedCountBeforeFetch};
   if (!request.dataset_name.empty() && services_.servers.is_on_client()) {
     if (const DatasetRecordPtr record = services_.locator.find_record(request.dataset_name))
       request.dataset_hash = record->metadata.digest;
   }
-  if (hedge_reason != HedgeReason::kNone) ++counters_.hedged_count;
-  relay_.add_attempt(std::move(request));
+  return request;
 }
 
 void TaskDispatcher::cancel_group(const TaskGroupPtr& group) {
@@ -147,13 +152,6 @@ void TaskDispatcher::finish_group(const TaskGroupPtr& group) {
   const std::function<void()> on_done = std::exchange(group->on_done, nullptr);
   if (!group->failed_index) groups_.erase(group->first_serial);
   if (on_done) on_done();
-}
-
-std::vector<TaskGroupPtr> TaskDispatcher::list_groups() const {
-  std::vector<TaskGroupPtr> groups;
-  groups.reserve(groups_.size());
-  for (const auto& entry : groups_) groups.push_back(entry.second);
-  return groups;
 }
 
 TaskCounts TaskDispatcher::count_map_progress(Duration min_age) const {
@@ -245,11 +243,43 @@ void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind k
     return fail_group(group, location.index,
                       Failure{FailureKind::kCancelled, "the task was killed"});
   }
+  if (kind == ResultKind::kDatasetUnreachable && rerun_outside_partition(location, result.bytes))
+    return;
   accept_attempt(location, has_survivors);
   store_result(*group, location.index, std::move(result));
   if (kind == ResultKind::kReturned) return handle_progress(group);
   if (group->shared_counts) --group->shared_counts->completed;
   fail_group(group, location.index, std::nullopt);
+}
+
+bool TaskDispatcher::rerun_outside_partition(const AttemptLocation& location, Bytes& result) {
+  ByteReader reader(result);
+  const auto executor = reader.read_fixed<NodeId>();
+  const auto server_count = reader.read_fixed<uint32_t>();
+  result = Bytes(reader.get_remaining());
+  TaskGroup& group = *location.group;
+  Task& task = group.tasks[location.index];
+  if (group.pinned_node != kNoNode || task.is_claimed ||
+      task.exclusivity == Exclusivity::kDatasetPut ||
+      server_count >= services_.servers.list_reachable_servers().size()) {
+    return false;
+  }
+  std::vector<NodeId>& failed_executors = group.partitioned_executors[location.index];
+  failed_executors.push_back(executor);
+  const NodeId next_executor = services_.servers.select_random_server(failed_executors);
+  if (next_executor == kNoNode || failed_executors.size() >= kMaxLossCount) return false;
+
+  cancel_attempt(group, location.index, remove_attempt(location));
+  task.exclusivity = Exclusivity::kNone;
+  task.bypasses_entry = true;  // The entry may be on the same side of the partition.
+  if (!task.live_attempts.empty()) return true;
+  AttemptRequest request = create_attempt(group, location.index);
+  request.avoided_node = executor;
+  // Placement would prefer the partitioned executors, which are idle.
+  if (request.dataset_name.empty()) request.executor = next_executor;
+  relay_.add_attempt(std::move(request));
+  ++counters_.rerun_count;
+  return true;
 }
 
 void TaskDispatcher::accept_attempt(const AttemptLocation& location, bool has_survivors) {
@@ -260,8 +290,8 @@ void TaskDispatcher::accept_attempt(const AttemptLocation& location, bool has_su
   Task& task = group.tasks[location.index];
   task.is_bound |= !nodes.empty();
   group.may_have_caused_effects |= !nodes.empty();
-  unwatch_joined_nodes(winner);
   const AttemptId id = get_attempt_id(group, location.index, winner);
+  release_peers(id, winner);
   permit_survivors(group, id, std::move(nodes));
   relay_.remove_attempt(id);
   task.live_attempts.clear();
@@ -293,6 +323,8 @@ void TaskDispatcher::handle_progress(const TaskGroupPtr& group) {
 TaskAttempt TaskDispatcher::remove_attempt(const AttemptLocation& location) {
   auto& attempts = location.group->tasks[location.index].live_attempts;
   TaskAttempt removed = *location.attempt;
+  attempts_by_peer_.remove_key(removed.node,
+                               get_attempt_id(*location.group, location.index, removed));
   attempts.erase(std::ranges::find(attempts, removed.number, &TaskAttempt::number));
   return removed;
 }
@@ -384,24 +416,17 @@ void TaskDispatcher::handle_epoch_end(NodeId peer) {
   const bool may_resume = may_resume_attempts(peer);
   Bytes resumed_ids;
   ByteWriter writer(resumed_ids);
-  for (const TaskGroupPtr& group : list_groups()) {
-    for (size_t index = 0; !group->is_done && index < group->tasks.size(); ++index) {
-      Task& task = group->tasks[index];
-      if (may_resume && (task.is_claimed || group->pinned_node != kNoNode)) {
-        if (!task.live_attempts.empty() && task.live_attempts.front().node == peer)
-          write_attempt_id(writer, get_attempt_id(*group, index, task.live_attempts.front()));
-        continue;
-      }
-      // An attempt may be waiting for its process on a joined node that has failed.
-      const auto is_lost = [&](const TaskAttempt& attempt) {
-        return attempt.node == peer || (!task.is_claimed && group->pinned_node == kNoNode &&
-                                        std::ranges::count(attempt.joined_nodes, peer) > 0);
-      };
-      for (auto attempt = std::ranges::find_if(task.live_attempts, is_lost);
-           !group->is_done && attempt != task.live_attempts.end();
-           attempt = std::ranges::find_if(task.live_attempts, is_lost)) {
-        handle_lost_attempt({group, index, &*attempt}, ResultKind::kLost, peer);
-      }
+  for (const AttemptId& id : attempts_by_peer_.list_keys(peer)) {
+    const AttemptLocation location = find_attempt(id);
+    if (location.attempt == nullptr) continue;
+    const bool is_resumable =
+        location.group->tasks[location.index].is_claimed || location.group->pinned_node != kNoNode;
+    // Any other attempt may be waiting for its process on a joined node that has failed.
+    if (is_resumable && location.attempt->node != peer) continue;
+    if (is_resumable && may_resume) {
+      write_attempt_id(writer, id);
+    } else {
+      handle_lost_attempt(location, ResultKind::kLost, peer);
     }
   }
   if (resumed_ids.empty()) return;

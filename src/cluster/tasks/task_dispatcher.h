@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/cluster_services.h"
+#include "cluster/peer_index.h"
 #include "cluster/tasks/task_hedger.h"
 #include "cluster/tasks/task_relay.h"
 
@@ -29,6 +30,8 @@ struct DispatcherCounters {
 /// 3. An exclusive attempt is its task's only live attempt until its node fails.
 /// 4. A client does not fail a claimed or pinned task for an epoch that ended while it slept.
 /// 5. The results of a sum cover each task exactly once.
+/// 6. A task that raised is rerun only if it had no effect, and its executor reached no holder of a
+///    dataset and fewer servers than this node does.
 class TaskDispatcher final : public Service, private TaskRelay::Caller {
  public:
   TaskDispatcher(const ClusterServices& services, TaskRelay& relay, TaskHost& host);
@@ -79,15 +82,18 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   AttemptId get_attempt_id(const TaskGroup& group, size_t index, const TaskAttempt& attempt) const;
   void start_attempt(TaskGroup& group, size_t index, NodeId avoided_node = kNoNode,
                      HedgeReason hedge_reason = HedgeReason::kNone);
+  AttemptRequest create_attempt(TaskGroup& group, size_t index);
   void handle_results(NodeId source, ByteReader& reader);
   void complete_task(const AttemptLocation& location, ResultKind kind, Payload result,
                      bool has_survivors);
+  /// Removes the header of a kDatasetUnreachable result. Returns whether the task continues.
+  bool rerun_outside_partition(const AttemptLocation& location, Bytes& result);
   /// Ends the attempt as the one that counts, and cancels the others.
   void accept_attempt(const AttemptLocation& location, bool has_survivors);
   static void store_result(TaskGroup& group, size_t index, Payload result);
   void handle_progress(const TaskGroupPtr& group);
   /// Returns a live attempt, which no longer is.
-  static TaskAttempt remove_attempt(const AttemptLocation& location);
+  TaskAttempt remove_attempt(const AttemptLocation& location);
   void handle_misplaced_attempt(const AttemptLocation& location, NodeId node,
                                 std::optional<Failure> fetch_failure);
   void handle_unplaced_attempt(const AttemptLocation& location, Failure failure);
@@ -100,13 +106,12 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void cancel_tasks(const TaskGroupPtr& group, size_t first_index);
   void cancel_task(TaskGroup& group, size_t index);
   void finish_group(const TaskGroupPtr& group);
-  std::vector<TaskGroupPtr> list_groups() const;
 
   // In task_claims.cpp.
   void handle_join(NodeId source, const AttemptId& id, bool is_claim);
   void send_decision(const AttemptId& id, const TaskAttempt& attempt, ExecutorFrame decision);
   void cancel_attempt(TaskGroup& group, size_t index, const TaskAttempt& attempt);
-  void unwatch_joined_nodes(const TaskAttempt& attempt);
+  void release_peers(const AttemptId& id, const TaskAttempt& attempt);
   void record_cancellation(const AttemptId& id);
   TaskAttempt& cancel_other_attempts(const AttemptLocation& location);
   void permit_survivors(const TaskGroup& group, const AttemptId& id, std::set<NodeId> nodes);
@@ -122,6 +127,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   /// By the serial of their first task. One that has failed stays until its tasks are cancelled.
   std::map<uint64_t, TaskGroupPtr> groups_;
   uint64_t next_serial_ = 1;
+  PeerIndex<AttemptId> attempts_by_peer_;  ///< By direct executor, and by joined node.
   std::map<AttemptId, Dependents> dependents_;
   std::map<AttemptId, UndecidedAttempt> undecided_attempts_;
   boost::unordered_flat_set<AttemptId> cancelled_attempts_;

@@ -135,6 +135,10 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end() || !entry->second.batch) return;
   Attempt& attempt = entry->second;
+  if (kind == ResultKind::kDatasetUnreachable) {
+    const uint32_t server_count = services_.servers.list_reachable_servers().size();
+    result.bytes.insert(0, encode_fields(services_.endpoint.get_node_id(), server_count));
+  }
   const bool is_summand = attempt.batch->is_sum && kind == ResultKind::kReturned;
   const bool is_interactive = attempt.batch->account->get_service()->is_interactive();
   const bool is_batch_done = --std::exchange(attempt.batch, nullptr)->running_count == 0;

@@ -37,6 +37,9 @@ enum class DispatcherFrame : uint8_t {
 enum class ResultKind : uint8_t {
   kReturned,
   kRaised,
+  /// Raised because no holder of a dataset was reachable. The value starts with the executor's id
+  /// and the number of servers that it reaches.
+  kDatasetUnreachable,
   kKilled,
   kAbandoned,  ///< Given up before any effect: by a draining node, or as a hedge with no room.
   kNotFound,   ///< Answers kResume: the attempt never started, or was killed before any effect.

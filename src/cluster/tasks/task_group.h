@@ -97,6 +97,8 @@ struct TaskGroup {
   Instant start_time;
   std::shared_ptr<AttemptBatch> batch;
   TimerId straggler_timer;
+  /// By task index, the executors on which a partition kept the task from reading a dataset.
+  std::map<size_t, std::vector<NodeId>> partitioned_executors;
 
   bool has_unsubmitted_task() const { return !submission_order.empty(); }
   /// Alternates between the datasets, so that all holders of a large map have work.

@@ -59,6 +59,12 @@ class ChargedAccount final : public BatchAccount {
   std::optional<MemoryCharge> charge_;
 };
 
+ResultKind classify_raised_value(Value raised) {
+  return ConditionRef::matches(raised) && ConditionRef(raised).has_kind(ErrorKind::kDatasetLost)
+             ? ResultKind::kDatasetUnreachable
+             : ResultKind::kRaised;
+}
+
 std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value value,
                                              std::optional<size_t> summand_index) {
   if (kind == ExitKind::kReturned && summand_index) {
@@ -69,7 +75,7 @@ std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value va
     value = make_condition(
         heap, {ErrorKind::kLimit, "the task exceeded its client's share of --max-memory"});
   }
-  return {kind == ExitKind::kReturned ? ResultKind::kReturned : ResultKind::kRaised,
+  return {kind == ExitKind::kReturned ? ResultKind::kReturned : classify_raised_value(value),
           encode_value(heap, value, {.moves_large_graphs = false})};
 }
 

@@ -142,6 +142,55 @@ TEST(TaskRelay, ThatCannotReachAHolderIsBypassed) {
   }
 }
 
+/// The clients reach all six servers, and three of those reach no copy of the dataset.
+class PartitionedExecutors : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_FALSE(cluster_.put_dataset(*cluster_.client, "a", Bytes(100'000, 'x')));
+    for (int count = 0; count < 3; ++count) cluster_.add_server();
+    for (int count = 0; count < 6; ++count) clients_.push_back(&cluster_.add_client());
+    ASSERT_TRUE(cluster_.network.run_until_converged());
+    for (TaskNode* server : cluster_.servers) server->nested_dataset_name = "a";
+    for (const size_t first : {0, 1, 2}) {
+      for (const size_t second : {3, 4, 5})
+        cluster_.network.partition_pair(get_server(first), get_server(second));
+    }
+    cluster_.network.run_for(12s);
+  }
+  NodeId get_server(size_t index) const { return cluster_.servers[index]->get_id(); }
+  void expect_failure_without_rerun(const TaskGroupPtr& group) {
+    ASSERT_TRUE(cluster_.wait_for_group(cluster_.submit_tasks(kScript, 1, "", group)));
+    EXPECT_EQ(group->failed_index, 0);
+    EXPECT_EQ(cluster_.client->dispatcher.get_counters().rerun_count, 0);
+  }
+
+  static constexpr TaskScript kScript{.nesting_depth = 1, .returns_dataset = 1};
+  TaskCluster cluster_{3};
+  std::vector<TaskNode*> clients_;  ///< They have entries on both sides.
+};
+
+TEST_F(PartitionedExecutors, TaskIsRerunWhereItsNestedTasksReachTheirDataset) {
+  uint64_t rerun_count = 0;
+  for (TaskNode* client : clients_) {
+    cluster_.client = client;
+    expect_success(cluster_, cluster_.submit_tasks(kScript, 12));
+    rerun_count += client->dispatcher.get_counters().rerun_count;
+  }
+  EXPECT_GT(rerun_count, 0);
+}
+
+TEST_F(PartitionedExecutors, PinnedTaskIsNotRerun) {
+  const auto group = std::make_shared<TaskGroup>();
+  group->pinned_node = get_server(3);
+  expect_failure_without_rerun(group);
+}
+
+TEST_F(PartitionedExecutors, TaskIsNotRerunIfTheClientHasLostTheHoldersToo) {
+  for (const size_t index : {0, 1, 2}) cluster_.network.crash_node(cluster_.servers[index]->node);
+  cluster_.network.run_for(12s);
+  expect_failure_without_rerun(std::make_shared<TaskGroup>());
+}
+
 TEST(TaskRelay, AvoidsAMachineThatOftenAnswersLate) {
   TaskCluster cluster(5);
   TaskNode& slow_server = find_other_server(cluster, find_entry(cluster));

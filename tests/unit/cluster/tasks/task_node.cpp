@@ -114,10 +114,15 @@ void TaskNode::merge_sums(SumParts parts, SumCallback on_done) {
 void TaskNode::run_process(const std::shared_ptr<Process>& process) {
   const TaskScript& script = process->script;
   if (process->is_killed) return finish_process(process, ResultKind::kKilled);
-  if (script.returns_dataset != 0) return read_dataset(process);
   if (script.nesting_depth > 0) return run_nested_task(process);
+  if (script.returns_dataset != 0) return read_dataset(process);
   if (script.child_node != kNoNode && script.child_node != get_id()) return spawn_child(process);
   cause_effect(process);
+}
+
+static ResultKind classify_failure(const std::optional<Failure>& failure) {
+  return failure && failure->kind == FailureKind::kHoldersLost ? ResultKind::kDatasetUnreachable
+                                                               : ResultKind::kRaised;
 }
 
 void TaskNode::read_dataset(const std::shared_ptr<Process>& process) {
@@ -125,7 +130,8 @@ void TaskNode::read_dataset(const std::shared_ptr<Process>& process) {
   const auto return_value = [=, this](const DatasetStore::FetchResult& result) {
     const auto* value = std::get_if<Payload>(&result);
     if (value != nullptr) process->request.argument = *value;
-    finish_process(process, value != nullptr ? ResultKind::kReturned : ResultKind::kRaised);
+    finish_process(process, value != nullptr ? ResultKind::kReturned
+                                             : classify_failure(std::get<Failure>(result)));
   };
   executor.fetch_dataset(request, return_value);
 }
@@ -182,7 +188,7 @@ void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
   group->procedure = script.encode();
   group->context = process->request.batch->context + '+';
   for (size_t count = 0; count < script.nested_count; ++count) {
-    group->add_task(process->request.argument, "");
+    group->add_task(process->request.argument, nested_dataset_name);
   }
   group->parent = id;
   if (!process->is_permitted) {
@@ -190,7 +196,8 @@ void TaskNode::run_nested_task(const std::shared_ptr<Process>& process) {
     group->request_parent_claim = [=, this] { executor.request_claim(id); };
   }
   group->on_done = [this, process, &nested = *group] {
-    finish_process(process, nested.failed_index ? ResultKind::kRaised : ResultKind::kReturned);
+    finish_process(process,
+                   nested.failed_index ? classify_failure(nested.failure) : ResultKind::kReturned);
   };
   dispatcher.submit_group(group);
 }

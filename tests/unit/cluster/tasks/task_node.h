@@ -70,6 +70,7 @@ class TaskNode final : private TaskHost {
   TaskExecutor executor{services, relay, dispatcher, datasets, *this};
   FakeJobHost job_host{node.endpoint};
   JobProtocol jobs{services, storage.get_cluster_quota(), dispatcher, job_host};
+  std::string nested_dataset_name;  ///< The dataset of the nested tasks that start here.
   /// Of the only account.
   std::shared_ptr<AttainedService> service =
       std::make_shared<AttainedService>(std::make_shared<AttainedService::UserTotal>());
