@@ -111,8 +111,39 @@ Two sends in run 1 were neither received nor reported within 6 and 9 s, when the
 In run 4, 118 were for a node that had left after SIGTERM and took 6 s to exit, which the schedule did not record as a fault. Two were a client's during the split.
 The rest, and those of run 5, involved the one node with a group join. The changes of run 3 were not measured separately.
 
-In run 6 no stall exceeded 2 s, and its five reports are not fixed. Three were one client's during the split; a single probe that was not answered in 0.8 s would explain them.
+In run 6 no stall exceeded 2 s, and five reports remained. Three were one client's during the split; a single probe that was not answered in 0.8 s would explain them.
 One was a link to a migrating process during the drain, perhaps from the 3.5 s in which a former node must confirm a moved watch. Neither guess was checked.
 One was a put whose outcome became unknown when a paused router was replaced together with its etcd.
 
 Still under the lock in the samples: `read_machine_memory`, the review of datasets after a membership change, and `check_settling_senders` in a drain.
+
+## The remaining reports
+
+| Run | Code | Reachable servers that a client took for down | Failed watches of a migrating process | Spawns that never started | Failed fleet jobs, of 3,200 | Slowest report |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7 | A newer scheduler and task protocol | 4 | 1 | 0 | 52 | 4.37 s |
+| 8 | With the fixes below | 0 | 0 | 17 | 0 | 4.22 s |
+| 9, another seed | The same fixes | 0 | 1 | 0 | 0 | 4.17 s |
+
+The first two causes are inferred from the histories and load samples. Each has a simulated scenario that fails without its fix.
+
+- **Probes.** In the split, 400 clients probe over 100 suspects each, and their machine had up to 300 runnable threads on 8 cores. One answer later than 0.8 s
+  made a server down. Now any answer in the last 3.5 s counts. That alone would miss the reports in the first round of probes, so a client that
+  reaches another suspect also waits 3.5 s for a first answer. Always waiting that long was rejected: `(nodes)` would list a crashed server for 7 s.
+  A server that crashes while it is cut off from all others stayed listed on a client for 10 s in one scenario. Watches do not depend on that.
+- **Confirmations.** The failed call of run 7 was on a node that stalled repeatedly, while the former node of its target was healthy. The 3.5 s for a confirmation
+  ignored stalls and backlogs. A watch now also waits for a round trip to the former node, which queues behind the confirmation.
+- **Nested maps.** A task that raises the node-down error of a dataset now reports how many servers its node reaches, and a caller that reaches more reruns it.
+  Rerunning always would repeat long tasks after a real loss. The caller picks the next executor at random, because placement prefers the idle ones, which are the partitioned ones.
+
+`TaskDispatcher` also scanned every task for each ended epoch, and now has a `PeerIndex` of its direct and joined attempts. That was not measured by itself.
+
+Not fixed:
+
+- The 17 spawns of run 8 were those of two clients, each on one machine, within about 2 s during or just after the split. All were reported as node-down, and no call of those clients
+  named a node of those machines as down. A stalled TCP connection, after which the servers ended their epochs, would fit. No packets were captured.
+- Both ends of the link in run 9 were migrating through draining nodes, and one move took 5 s. A confirmation for a watcher that is moving waits in a hold, which the round trip does not cover. That is a guess.
+
+Other events: two catalog writes in each of runs 8 and 9 had an unknown outcome when a router was replaced together with its etcd. In run 8, three nodes took one healthy server
+for down within 2 s of the end of their own pause, and no operation failed. Run 7 logged one `replica_damaged` during the one-way partition, for a name of the workload that puts and drops.
+A missing file counts as damage, so a read that raced with the drop would explain it; that was not checked.

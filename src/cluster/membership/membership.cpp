@@ -288,7 +288,8 @@ void Membership::store_server(const Member& member, Duration age) {
   }
   if (member.state == MemberState::kExited) endpoint_.report_peer_exit(member.id);
   if (member.state == MemberState::kSuspect) {
-    endpoint_.start_timer(kSuspectProbeDelay, [this, member] { probe_suspect(member); });
+    endpoint_.start_timer(kSuspectProbeDelay,
+                          [this, member] { probe_suspect(member, endpoint_.get_now()); });
   }
   if (was_live == member.is_live() && (!was_live || was_draining == member.is_draining)) return;
 
@@ -308,16 +309,35 @@ bool Membership::is_unrefuted(const Member& suspect) const {
          current->state == MemberState::kSuspect;
 }
 
+bool Membership::has_answered_recently(NodeId server) const {
+  return endpoint_.has_answered_since(server, endpoint_.get_now() - kFailureTimeout);
+}
+
+/// Whether this node reaches a server that others suspect, or did so until its recent refutation.
+bool Membership::are_servers_split() const {
+  if (endpoint_.get_now() < split_expiry_time_) return true;
+  return std::ranges::any_of(get_servers(), [this](const Member* server) {
+    return server->state == MemberState::kSuspect && has_answered_recently(server->id);
+  });
+}
+
 /// A refutation waits for the backlog and the lock of every node on its path. A probe does not.
-void Membership::probe_suspect(const Member& suspect) {
+/// The short timeout relies on the silence that another node has seen. In a split that says nothing
+/// about a client's own path, so the client allows the whole failure timeout.
+void Membership::probe_suspect(const Member& suspect, Instant first_probe_time) {
   if (!is_unrefuted(suspect)) return;
   endpoint_.probe_peer(suspect.id);
-  const auto check_answer = [this, suspect, probe_time = endpoint_.get_now()] {
+  const auto check_answer = [this, suspect, first_probe_time, probe_time = endpoint_.get_now()] {
     // A client runs no anti-entropy, and the sender of the suspicion may have told no server.
     if (self_.is_client && is_unrefuted(suspect) &&
-        endpoint_.has_answered_since(suspect.id, probe_time))
+        endpoint_.has_answered_since(suspect.id, probe_time)) {
       send_records(suspect.id, FrameType::kRecords, {suspect.id});
-    if (endpoint_.has_answered_since(suspect.id, probe_time)) return probe_suspect(suspect);
+      split_expiry_time_ = endpoint_.get_now() + kFailureTimeout;
+    }
+    const bool may_wait =
+        self_.is_client && endpoint_.get_now() - first_probe_time < kFailureTimeout;
+    if (has_answered_recently(suspect.id) || (may_wait && are_servers_split()))
+      return probe_suspect(suspect, first_probe_time);
     if (is_unrefuted(suspect)) set_member_state(suspect.id, MemberState::kDown);
   };
   const Duration timeout =

@@ -113,7 +113,9 @@ class Membership final : public Service {
   void return_newer_record(const Member& received);
   void store_server(const Member& member, Duration age);
   bool is_unrefuted(const Member& suspect) const;
-  void probe_suspect(const Member& suspect);
+  bool has_answered_recently(NodeId server) const;
+  bool are_servers_split() const;
+  void probe_suspect(const Member& suspect, Instant first_probe_time);
   void set_member_state(NodeId node, MemberState state);
   void check_name_conflict(const Member& member);
   void flood_changes();
@@ -143,6 +145,7 @@ class Membership final : public Service {
   std::vector<NodeId> exited_clients_;
   std::deque<NodeId> recent_client_exits_;  // For a server that missed their flood.
   std::vector<Member> deferred_joins_;      // Received before this node itself joined.
+  Instant split_expiry_time_;
   Instant next_flood_time_;
   TimerId flood_timer_;
   TimerId subscriber_timer_;

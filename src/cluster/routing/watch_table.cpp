@@ -5,6 +5,7 @@
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index_container.hpp>
 #include <deque>
+#include <map>
 
 namespace alate {
 namespace {
@@ -26,6 +27,9 @@ WatchKey make_key(const RoutedSignal& watch) {
   const bool is_link = starts_link(watch.kind);
   return {watch.sender, is_link ? watch.target : watch.ref, is_link};
 }
+
+/// Nearly all watches are confirmed by then, and need no round trip to the former node.
+constexpr std::chrono::milliseconds kRoundTripDelay{250};
 
 constexpr int kByTarget = 1;
 constexpr int kByNode = 2;
@@ -86,9 +90,9 @@ void WatchTable::insert_entry(Entry entry) {
     entry.route = entry.confirmed_route;
     if (entry.route.node == endpoint_.get_node_id()) return;
   } else if (!entry.deadline) {
-    entry.deadline = endpoint_.get_now() + kFailureTimeout;
+    entry.deadline = endpoint_.get_now() + kRoundTripDelay;
     if (entries_->deadlines.empty()) {
-      endpoint_.start_timer(kFailureTimeout, [this] { expire_unconfirmed_watches(); });
+      endpoint_.start_timer(kRoundTripDelay, [this] { expire_unconfirmed_watches(); });
     }
     entries_->deadlines.emplace_back(*entry.deadline, entry.get_key());
   }
@@ -111,18 +115,35 @@ std::optional<Route> WatchTable::find_confirmed_route(const RoutedSignal& watch)
 
 void WatchTable::expire_unconfirmed_watches() {
   constexpr auto kMinTimerDelay = std::chrono::milliseconds(100);
+  std::map<NodeId, std::vector<Entry>> overdue_entries;
   for (auto& deadlines = entries_->deadlines; !deadlines.empty(); deadlines.pop_front()) {
     const auto [deadline, key] = deadlines.front();
     if (deadline > endpoint_.get_now()) {
       endpoint_.start_timer(std::max<Duration>(deadline - endpoint_.get_now(), kMinTimerDelay),
                             [this] { expire_unconfirmed_watches(); });
-      return;
+      break;
     }
-    const Entry* found = entries_->find_entry(key);
-    if (found == nullptr || found->deadline != deadline) continue;
-    const Entry entry = *found;
-    fail_watch_(entry.watch, entry.confirmed_route.node);
+    const Entry* entry = entries_->find_entry(key);
+    if (entry != nullptr && entry->deadline == deadline)
+      overdue_entries[entry->confirmed_route.node].push_back(*entry);
   }
+  for (auto& [node, entries] : overdue_entries) await_confirmations(node, std::move(entries));
+}
+
+void WatchTable::await_confirmations(NodeId former_node, std::vector<Entry> entries) {
+  auto fail_unconfirmed = [this, former_node, entries = std::move(entries)] {
+    for (const Entry& entry : entries) {
+      const Entry* current = entries_->find_entry(entry.get_key());
+      if (current != nullptr && current->deadline == entry.deadline)
+        fail_watch_(entry.watch, former_node);
+    }
+  };
+  const Instant failure_time = endpoint_.get_now() + kFailureTimeout - kRoundTripDelay;
+  endpoint_.call_when_acknowledged(
+      former_node, [this, failure_time, fail_unconfirmed = std::move(fail_unconfirmed)](bool) {
+        endpoint_.start_timer(std::max(failure_time - endpoint_.get_now(), Duration::zero()),
+                              fail_unconfirmed);
+      });
 }
 
 void WatchTable::remove_watch(const RoutedSignal& watch) {

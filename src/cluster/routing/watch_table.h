@@ -16,7 +16,8 @@ namespace alate {
 ///
 /// When a target migrates, the answer to a watch may already have left its old node and been lost
 /// there. So a watch that follows its target fails unless a kMoved confirms, within
-/// kFailureTimeout, that the target took it along.
+/// kFailureTimeout, that the target took it along. It also waits for a round trip to the old node,
+/// or for the end of that epoch, because a stall or backlog at either end can delay the kMoved.
 class WatchTable {
  public:
   /// `fail_watch` gets each watch that was not confirmed in time, and the node that owed the
@@ -46,6 +47,7 @@ class WatchTable {
 
   void insert_entry(Entry entry);
   void expire_unconfirmed_watches();
+  void await_confirmations(NodeId former_node, std::vector<Entry> entries);
 
   Endpoint& endpoint_;
   std::unique_ptr<Entries> entries_;

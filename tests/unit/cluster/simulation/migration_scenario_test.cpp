@@ -222,6 +222,25 @@ TEST_F(MigrationScenario, WatchThatFailsBeforeTheCommitIsReportedAtTheDestinatio
   network_.heal_partitions();
 }
 
+TEST_F(MigrationScenario, WatchWaitsForTheConfirmationOfAStalledFormerNode) {
+  const GlobalId watcher = create_process(get_server(2));
+  const GlobalId target = create_process(get_server(0));
+  start_monitor(watcher, target);
+  network_.run_for(1s);
+  network_.block_link(get_server(0), get_server(2));  // The kMoved must be retransmitted.
+  migrate_process(target, get_server(1));
+  const Route route = get_node(get_server(1)).get_signal_service().get_route(target);
+  ASSERT_EQ(route.node, get_server(1));
+  get_node(get_server(2)).get_signal_service().get_resolver().update_route(target, route);
+  SimulatedNode& former_node = get_node(get_server(0)).get_node();
+  network_.stall_node(former_node);
+  network_.heal_partitions();
+  network_.run_for(6s);
+  network_.resume_node(former_node);
+  network_.run_for(6s);
+  EXPECT_EQ(get_process(watcher).watches.size(), 1);
+}
+
 TEST_F(MigrationScenario, LateArrivalAtALeavingNodeStaysReachable) {
   const GlobalId sender = create_process(get_server(0));
   const GlobalId receiver = create_process(get_server(1));

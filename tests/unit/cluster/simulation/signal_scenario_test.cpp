@@ -114,6 +114,37 @@ TEST_F(SignalScenario, MonitorOfALostSpawnFires) {
   EXPECT_FALSE(world_.reported_exits.contains(child));
 }
 
+TEST_F(SignalScenario, ClientKeepsASuspectThatAnswersOneProbeLate) {
+  const NodeId suspect = get_server(3);
+  const GlobalId watcher = create_process(first_client_);
+  start_monitor(watcher, create_process(suspect));
+  for (const size_t index : {0, 1, 2}) network_.partition_pair(suspect, get_server(index));
+  const Membership& membership = get_node(first_client_).get_node().membership;
+  ASSERT_TRUE(network_.run_until(
+      [&] { return membership.find_member(suspect)->state == MemberState::kSuspect; }));
+  network_.run_for(500ms);
+  network_.stall_link(suspect, first_client_, 2s);
+  EXPECT_FALSE(network_.run_until([&] { return membership.is_down(suspect); }, 5s));
+  EXPECT_EQ(get_process(watcher).watches.size(), 1);
+}
+
+TEST_F(SignalScenario, ClientWaitsLongerForAFirstAnswerWhileOtherSuspectsAnswer) {
+  for (size_t first = 0; first < 4; ++first) {
+    for (size_t second = 0; second < first; ++second)
+      network_.partition_pair(get_server(first), get_server(second));
+  }
+  const Membership& membership = get_node(first_client_).get_node().membership;
+  const NodeId suspect = get_server(3);
+  ASSERT_TRUE(network_.run_until(
+      [&] { return membership.find_member(suspect)->state == MemberState::kSuspect; }));
+  network_.stall_link(suspect, first_client_, 2s);
+  EXPECT_FALSE(network_.run_until([&] { return membership.is_down(suspect); }, 5s));
+  network_.crash_node(get_node(suspect).get_node());
+  // Its last refutation must first reach a server, which then needs a failure timeout.
+  EXPECT_TRUE(network_.run_until([&] { return membership.is_down(suspect); }, 15s));
+  network_.heal_partitions();
+}
+
 TEST_F(SignalScenario, GossipDoesNotBreakAWorkingChannel) {
   const GlobalId watcher = create_process(first_client_);
   start_monitor(watcher, create_process(get_server(0)));
@@ -127,6 +158,23 @@ TEST_F(SignalScenario, GossipDoesNotBreakAWorkingChannel) {
   }
   EXPECT_FALSE(client.membership.is_down(get_server(0)));
   EXPECT_EQ(get_process(watcher).watches.size(), 1);
+}
+
+// No probe overrides a record that says that the server has left, so this gossip is accepted.
+TEST_F(SignalScenario, AcceptedGossipDoesNotBreakAWorkingChannel) {
+  const GlobalId watcher = create_process(first_client_);
+  start_monitor(watcher, create_process(get_server(0)));
+  network_.run_for(100ms);
+  SimulatedNode& server = get_node(get_server(0)).get_node();
+  server.membership.leave_cluster();
+  SimulatedNode& client = get_node(first_client_).get_node();
+  for (int step = 0; step < 100; ++step) {
+    client.endpoint.call_when_acknowledged(get_server(0), [](bool) {});
+    network_.run_for(100ms);
+  }
+  EXPECT_TRUE(client.membership.is_down(get_server(0)));
+  EXPECT_EQ(get_process(watcher).watches.size(), 1);
+  network_.stop_node(server);
 }
 
 }  // namespace
