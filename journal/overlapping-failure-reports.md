@@ -9,6 +9,7 @@ for every watcher whose node has run since.
 | A hold waited for a node, and then for registrars that had failed too (23 seeds). | 63001863 | It probes them, and fails after 750 ms if none answers. | `HeldMonitorFailsWithinFiveSecondsIfTheRegistrarsCrashToo` |
 | A hold settled on the old node before anything watched the new one. | 63074447 | It watches the new node meanwhile. | `HeldMonitorFailsWithinFiveSecondsIfBothNodesOfAMoveCrash` |
 | After that timeout, the signal bounced to a third, crashed node. | 70064743 | That node inherits the hold's age, and has 700 ms to answer. | `HeldMonitorFailsWithinFiveSecondsIfItBouncesToACrashedNode` |
+| The notice of a move waited for a frozen watcher while the new node timed out, and the watch then started another timeout. | 73077872 | An unreachable node has 700 ms to answer. | `FailureTimeoutDoesNotRestartWithADelayedMovedNotice` |
 | The report was queued in the hold of a watcher that had just arrived from a failed node. | 63047777 | It bypasses that hold. | `ReportDoesNotWaitForTheWatchersCrashedFormerNode` |
 | An unset timestamp had the age of the node, which capped an inherited timeout just after a restart. | 63008342, 63073802 | Its age is infinite. | `FailureTimeoutDoesNotRestartOnANodeThatHasJustStarted` |
 | The inherited timeout omitted the time between *prepared* and the commit. | None | It is added. | `FailureTimeoutRunsWhileTheWatcherAwaitsItsCommit` |
@@ -25,14 +26,16 @@ An inherited timeout has a cost: a live node that pauses for 700 ms just then, w
 
 ### Still open
 
-With these fixes, 3 of the 102,400 seeds from 71000000 failed. One was a defect of the check: in 71017051 a cell had returned to its first
-home, which crashed while the request waited at the live intermediate one. In the other two, a short partition hid the crashed node from
+Besides 73077872, four seeds failed in the three sweeps of 102,400 from 71000000, 72000000 and 73000000.
+One was a defect of the check: in 71017051 a cell had returned to its first
+home, which crashed while the request waited at the live intermediate one. In the others, a short partition hid the crashed node from
 the watcher's node, so its timeout started late. They are not waived, and are listed under "Known departures".
 
 | Seed | Finding | Possible fix |
 | --- | --- | --- |
 | 71048296 | The watcher arrived 1.7 s after the crash, when its destination's isolation ended, and inherited only 108 ms. | Count the state's time in transit, which only the source can measure. |
 | 71046397 | A `send/ack` learned its target's route 1.8 s after the crash, and then settled on an old node that did not answer. | Fail a hold's watches once the new node is down, without waiting for the old one. |
+| 72043710 | A held monitor learned its target's route 2.9 s after a power loss, when its isolation ended. | Its lookup did not expire, for a reason that was not traced. |
 
 ## A client kept live servers as suspect
 

@@ -143,6 +143,9 @@ void SignalReceiver::apply_moved_notice(const RoutedSignal& notice, Route route)
   // A resent notice has the latest route, to which the watch may not have moved.
   if (notice.failure == SignalFailure::kNone) {
     context_.watches.confirm_watch({kind, notice.target, notice.sender, notice.ref}, route);
+    // The notice may have waited for a frozen watcher while the new node timed out.
+    if (context_.endpoint.is_unreachable(route.node))
+      context_.endpoint.inherit_unconfirmed_duration(route.node, kFailureTimeout);
   }
   context_.resolver.update_route(notice.sender, route);
 }

@@ -84,6 +84,21 @@ TEST_F(OverlappingFailures, ReportDoesNotWaitForTheWatchersCrashedFormerNode) {
   EXPECT_TRUE(wait_for_report(watcher, 2400ms));
 }
 
+TEST_F(OverlappingFailures, FailureTimeoutDoesNotRestartWithADelayedMovedNotice) {
+  const GlobalId watcher = create_process(first_client_);
+  const GlobalId target = create_process(second_client_);
+  start_monitor(watcher, target);
+  start_monitor(create_process(first_client_), create_process(third_client_));
+  network_.run_for(1s);
+  // The watcher stays frozen, and its notice held, until its destination times out.
+  const NodeId destination = simulation_.add_client();
+  crash_node(destination);
+  ASSERT_TRUE(start_migration(watcher, destination));
+  migrate_process(target, third_client_);
+  crash_node(third_client_);
+  EXPECT_TRUE(wait_for_report(watcher, 5s));
+}
+
 TEST_F(OverlappingFailures, FailureTimeoutDoesNotRestartOnANodeThatHasJustStarted) {
   const GlobalId watcher = create_process(get_server(0));
   start_monitor(watcher, create_process(first_client_));
