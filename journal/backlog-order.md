@@ -1,6 +1,7 @@
 # The order of a backlog, and other rare simulator failures
 
-A seed replays only on the commit that it ran on, so each fixed cause has a scripted test.
+A seed replays only on the commit that it ran on, so each fixed cause has a scripted test. Commit 6d67f3b is not in the history: a rebase
+made it 01b587c.
 
 ## Redelivery reordered messages
 

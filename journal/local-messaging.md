@@ -12,7 +12,7 @@ server with 100 clients was half as fast on 4 workers as on one.
 The machine has no hardware counters. Instruction counts come from single-stepping a worker with `ptrace`, with the
 clock frozen by a preloaded `clock_gettime`; without that, the trace is all periodic service. Gains on one worker
 are ratios of CPU seconds of consecutive builds that ran at once on one CPU, three times. Consecutive builds also
-contain other people's changes, some of which added instructions to these paths. Figures for 4 workers are from a
+contain unrelated changes, some of which added instructions to these paths. Figures for 4 workers are from a
 machine with a load average of 40 to 270.
 
 ## Roofline

@@ -39,7 +39,7 @@ the watcher's node, so its timeout started late. They are not waived, and are li
 
 ## A client kept live servers as suspect
 
-In seed 63049774 of 452d747, an isolated server sent its suspicions to a client that had already replaced that subscription, and then
+In seed 63049774 of 444505c before its rebase, an isolated server sent its suspicions to a client that had already replaced that subscription, and then
 crashed. No server heard of them, so none was refuted, and a client runs no anti-entropy. A client now sends an unrefuted suspicion to
 a suspect that answers its probe. Sending it with the first probe failed `HalvesMergeAfterLongPartition`: a server listed the other
 half as live. Test: `ClientObtainsTheRefutationOfASuspicionThatNoServerReceived`.

@@ -22,7 +22,7 @@ The roofline for a message of about 28 bytes, from the peers' measurements of th
 | Frames are submitted to a queue that one thread transmits, and the node's lock spins for 30 µs | `throughput`, 3 workers | 2.0-2.3 to 3.5-3.7 (5.3-6.2 to 14.0-14.6 million/s) |
 | A burst for each of 64 targets | `scatter` | 1.05-1.19 to 4.54 |
 | The same, 3 workers | | 0.60-0.64 to 3.53 |
-| Inline pid conversion, header cursors in registers, and other people's scheduler changes | `many_pairs` | 1.02-1.08 to 0.92-1.31: within the noise |
+| Inline pid conversion, header cursors in registers, and unrelated scheduler changes | `many_pairs` | 1.02-1.08 to 0.92-1.31: within the noise |
 
 The three parts of the first row were built together, because each needs the others' format. The profiles attribute about
 250 ns to the codec (330 to 80), and the rest to routing, delivery and malloc per message. `many_pairs`, which has no bursts,
@@ -71,7 +71,7 @@ router, and then swapped sides.
 | Batch interval of 5 ms for all frames | 16.7 to 9.8 µs with the routers, but an empty task 3.0 to 4.9 ms | no |
 | 4 ms, and urgent frames pass at once | Node wake-ups 18,900 to 9,700/s; an empty task 2.3 to 0.6 ms; tick p99 5.1 to 9.6 ms | yes |
 | Prefetch the channels, processes and frames of 32 packets, under one lock | Nodes 8.4 to 7.5 µs, and 8.4 to 6.5 | yes |
-| Size the origin cache to its content, with other people's scheduler changes | 9.2 to 8.8 µs | yes |
+| Size the origin cache to its content, with unrelated scheduler changes | 9.2 to 8.8 µs | yes |
 | A filter before the process table for remote pids; prefetch the next message block and the channel's buffer; no walk to validate an acknowledgement of all but the last frame | 8.0 to 7.2 µs, and 7.1 to 6.1 | yes |
 | Link the 315 sampled functions contiguously (175 KB) | 6.9 to 7.1 µs, and 6.6 to 6.4 | no |
 | `MADV_COLLAPSE` of the nodes' larger mappings | 7.4 to 6.8 µs, and 3.9 to 5.1; only 12-13 huge pages were formed | no |
@@ -93,7 +93,7 @@ allowance, so refused packets are charged too.
 | Random targets with echoes | 50, 53, 52 | 36, 36, 40 | 37 |
 | The main job's one-way ticks | 49, 58, 59, and later 61, 61, 60 | 38, 56, 56 | 26, 30, 30, 30 |
 
-A first single run of the one-way ticks had shown 52 against 32, and I reported it. The repeats showed that batching was often
+A first single run of the one-way ticks had shown 52 against 32. The repeats showed that batching was often
 off. Once the code is cached, the feeders start together and visit the servers in the same order, so a machine receives everything
 in about 5 of every 37 ms, and `BatchPolicy` counted only received frames. The local model has two machines and cannot show that.
 

@@ -1,6 +1,6 @@
 # Silence and untrue outcomes
 
-Users reported hangs and wrong errors that the promises allowed, so no checker had seen them: each loss was reported, but to a
+Some programs hung or got wrong errors in ways that the guarantees allowed, so no checker had seen them: each loss was reported, but to a
 process that could do nothing with it.
 
 ## A client that sleeps
