@@ -37,6 +37,10 @@ the watcher's node, so its timeout started late. They are not waived, and are li
 | 71046397 | A `send/ack` learned its target's route 1.8 s after the crash, and then settled on an old node that did not answer. | Fail a hold's watches once the new node is down, without waiting for the old one. |
 | 72043710 | A held monitor learned its target's route 2.9 s after a power loss, when its isolation ended. | Its lookup did not expire, for a reason that was not traced. |
 
+Two more failed in the 102,400 from 74000000. In 74081482, a request waited for a node that its target had passed through, and which
+crashed 2 s after the target's node. In 74092907, a watcher resumed from an aborted move 3 s after a power loss, without having heard of its
+target's move. Neither was traced further.
+
 ## A client kept live servers as suspect
 
 In seed 63049774 of 444505c before its rebase, an isolated server sent its suspicions to a client that had already replaced that subscription, and then
