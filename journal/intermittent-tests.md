@@ -1,0 +1,20 @@
+# Tests that failed intermittently
+
+CI runs about 800 integration tests in three builds, so a test that fails once in a hundred runs matters. The suite was run repeatedly on a
+machine with a load of 20 to 60, and each failure was traced instead of rerun. More were faults of the system than expected.
+
+| Failure | Cause | Fault of |
+| --- | --- | --- |
+| `cluster recover` found the directory of a killed machine in use | The harness took a zombie main thread for the end of a process. Its last thread releases the lock. It now waits on a pidfd. | The test |
+| A sleeping client's `recv` raised | The client stopped before the server had fetched the spawned code. Pausing the server reproduces it every time. The spawn fails explicitly, which is now documented. | The test |
+| A client aborted with a double free at exit | A process that waited for a map cancelled it after the task component was destroyed. The first guesses, the heartbeat thread and file ports, were wrong; ending the workload early under AddressSanitizer showed it at once. | The system |
+| 22 processes of a paused client ended with node-down | The report of a crashed server to every process ([silent failures](silent-failures.md)) | The system |
+| A drained machine of two was no catalog member | Between its removal and its return as the learner, the one-member list looked like a lone machine's. Read from the code, not reproduced. | The system |
+| A broadcast sent 7 copies under ThreadSanitizer | A timed fallback to the sender ([job latency](job-latency.md)) | The system |
+| Two tests of the limit on names timed out under ThreadSanitizer | Thousands of serial durable puts. Names ten times as long reach the same limit. | The test |
+
+## The duration of CI
+
+A clean AddressSanitizer build took 68 CPU-minutes on the loaded machine, and its integration tests 11 minutes with 6 workers; ThreadSanitizer's took 15.
+Random programs were a large share of that, although a sanitizer does not see generated code, so those runs now use 4 seeds in place of 24.
+The linters run beside the fuzzers, and the two sanitized suites beside each other. Compilers never run beside integration tests, which have timeouts.
