@@ -225,15 +225,15 @@ bool is_missing_marker(std::string_view text) {
   return normalized.find_first_of(".e") == std::string::npos ? traits : traits | kCellFractional;
 }
 
-/// Calls `visit(word, is_remark)` for each word of `text`. A remark starts at a parenthesis.
+/// Calls `visit(word, is_annotation)` for each word of `text`. An annotation starts at "(".
 void visit_words(std::string_view text, const auto& visit) {
   const auto is_word_byte = [](char byte) {
     return is_ascii_letter(byte) || is_ascii_digit(byte) || static_cast<uint8_t>(byte) >= 0x80;
   };
-  const auto remark = std::ranges::find(text, '(');
+  const auto annotation_start = std::ranges::find(text, '(');
   for (auto start = std::ranges::find_if(text, is_word_byte); start != text.end();) {
     const std::string_view word(start, std::find_if_not(start, text.end(), is_word_byte));
-    visit(word, start > remark);
+    visit(word, start > annotation_start);
     start = std::find_if(word.end(), text.end(), is_word_byte);
   }
 }
@@ -264,10 +264,10 @@ TotalLabel classify_total_label(std::string_view text) {
   if (matches_ignoring_case(text, kAmbiguousTotalWords)) return TotalLabel::kWord;
   bool has_total_word = false;
   bool has_other_word = false;
-  visit_words(text, [&](std::string_view word, bool is_remark) {
+  visit_words(text, [&](std::string_view word, bool is_annotation) {
     if (matches_ignoring_case(word, kTotalWords)) {
       has_total_word = true;
-    } else if (!is_remark) {
+    } else if (!is_annotation) {
       has_other_word |= !matches_ignoring_case(word, kTotalQualifiers);
     }
   });
@@ -278,10 +278,10 @@ TotalLabel classify_total_label(std::string_view text) {
 SummaryLabel classify_summary_label(std::string_view text) {
   if (text == "All" || text == "Net") return SummaryLabel::kSuffix;
   SummaryLabel label = SummaryLabel::kNone;
-  visit_words(text, [&](std::string_view word, bool is_remark) {
+  visit_words(text, [&](std::string_view word, bool is_annotation) {
     if (matches_ignoring_case(word, kTotalWords) || matches_ignoring_case(word, kStatisticWords)) {
       label = SummaryLabel::kSuffix;
-    } else if (!is_remark) {
+    } else if (!is_annotation) {
       label = std::min(label, SummaryLabel::kPhrase);
     }
   });

@@ -124,11 +124,11 @@ class TotalRowFinder {
       section_starts.push_back(sums);
     }
     // Where most such labels are names, such as "Total Return Swap", a few match by chance.
-    const auto is_doubtful = [&](const TotalRow& total) {
+    const auto is_ambiguous = [&](const TotalRow& total) {
       return labels_[total.row_index] == TotalLabel::kPhrase && !is_last(total.row_index);
     };
     if (std::ranges::count(labels_, TotalLabel::kPhrase) > 2 * std::ssize(totals))
-      std::erase_if(totals, is_doubtful);
+      std::erase_if(totals, is_ambiguous);
     if (blank_count > 2 * totals.size()) {
       std::erase_if(totals, [&](const TotalRow& total) {
         return has_blank_texts(total.row_index) && !is_last(total.row_index);
@@ -305,14 +305,14 @@ class TotalRowFinder {
                              : is_at_end && !is_weak ? kLabelledEndTolerance
                                                      : kLabelledTolerance;
     const Agreement agreement = compare_row(row, end, start, tolerance);
-    if (agreement.match_count == 0 || (is_weak && !is_convincing(row, agreement)))
+    if (agreement.match_count == 0 || (is_weak && !is_significant(row, agreement)))
       return std::nullopt;
     return TotalRow{row, agreement.first_column, get_label(row)};
   }
 
   /// Whether `agreement` is no chance, as it is for a fund named "Total Bond" with a round
   /// quantity.
-  bool is_convincing(size_t row, const Agreement& agreement) const {
+  bool is_significant(size_t row, const Agreement& agreement) const {
     const std::string label = get_label(row);
     if (is_labelled(row)) {
       const bool may_be_security =

@@ -194,15 +194,15 @@ TEST(Membership, DownRecordReachesAServerThatMissedItsFlood) {
   SimulatedNode& client = network.add_client();
   ASSERT_TRUE(network.run_until_converged(1s));
   network.crash_node(former_server);
-  const SimulatedNode& founder = *network.add_servers(1)[0];
+  const SimulatedNode& first_server = *network.add_servers(1)[0];
   network.run_for(10s);
 
   // The client reports `former_server` while the admission of `late_server` is in transit.
   const SimulatedNode& late_server = *network.add_servers(1)[0];
-  network.stall_link(founder.get_id(), late_server.get_id(), 200ms);
+  network.stall_link(first_server.get_id(), late_server.get_id(), 200ms);
   network.partition_pair(client.get_id(), late_server.get_id());
   network.run_for(50ms);
-  client.membership.join_cluster(founder.get_id());
+  client.membership.join_cluster(first_server.get_id());
   EXPECT_TRUE(network.run_until(
       [&] { return late_server.membership.is_down(former_server.get_id()); }, 5s));
 }
