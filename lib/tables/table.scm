@@ -99,12 +99,15 @@
                     (map (lambda (entry) (if (eq? (car entry) name) new-entry entry)) alist)
                     (append alist (list new-entry))))))
 
-(define (%select-rows table row-indexes)
-  (let ((row-indexes (list->vector row-indexes)))
-    (%make-table (%table-names table)
-                 (map (lambda (column)
-                        (vector-map (lambda (index) (vector-ref column index)) row-indexes))
-                      (%table-columns table)))))
+(define (%gather-rows table row-indexes)
+  (%make-table (%table-names table)
+               (map (lambda (column) (%gather-cells column row-indexes)) (%table-columns table))))
+
+(define (%select-rows table row-indexes) (%gather-rows table (list->u32vector row-indexes)))
+
+;; `grouping` is a result of %assign-group-indexes.
+(define (%split-by-group column grouping)
+  (%split-column column (car grouping) (u32vector-length (cdr grouping))))
 
 ;; Returns a table of the first `row-count` rows of `table`, or of all if it has fewer.
 (define (table-head table #!optional (row-count 10))
@@ -127,12 +130,12 @@
 ;; Returns an alist from each distinct value in the column `name`, in order of first appearance, to
 ;; the table of the rows that have it.
 (define (table-group-by table name)
-  (let ((column (table-column table name)) (groups (make-hash-table)))
-    (do ((index 0 (+ index 1))) ((>= index (vector-length column)))
-      (hash-table-update!/default
-       groups (vector-ref column index) (lambda (indexes) (cons index indexes)) '()))
-    (map (lambda (group) (cons (car group) (%select-rows table (reverse (cdr group)))))
-         (hash-table->alist groups))))
+  (let* ((keys (table-column table name)) (grouping (%assign-group-indexes (list keys))))
+    (vector->list
+     (apply vector-map
+            (lambda (key . columns) (cons key (%make-table (%table-names table) columns)))
+            (%gather-cells keys (cdr grouping))
+            (map (lambda (column) (%split-by-group column grouping)) (%table-columns table))))))
 
 ;; Returns the name and the first `row-count` values of a column as strings of equal length.
 (define (%format-column name column row-count)

@@ -59,7 +59,77 @@ Value parse_dates(Heap& heap, Value dates, std::optional<Value> order_name) {
                                    : heap.make_list(cells);
 }
 
+/// The result refers to `text`.
+ParsedDate convert_date(const std::string& text) {
+  const std::optional<ParsedDate> parsed = parse_date(text, DateOrder::kMonthFirst);
+  if (!parsed || parsed != parse_date(text, DateOrder::kDayFirst)) {
+    throw_error("\"{:.60}\" is not a date of the form YYYY-MM-DD{}", text,
+                is_date(text) ? "; convert its column with parse-dates" : "");
+  }
+  return *parsed;
+}
+
+int64_t count_days(std::chrono::sys_days start, std::chrono::sys_days end) {
+  return (end - start).count();
+}
+
+Value count_days_between(const std::string& start, const std::string& end) {
+  return Value::from_fixnum(count_days(convert_date(start).date, convert_date(end).date));
+}
+
+std::string add_days(const std::string& text, int64_t day_count) {
+  ParsedDate parsed = convert_date(text);
+  if (day_count < count_days(parsed.date, std::chrono::year(0) / 1 / 1) ||
+      day_count > count_days(parsed.date, std::chrono::year(9999) / 12 / 31)) {
+    throw_error("{} plus {} days is outside the years [0, 9999]", text, day_count);
+  }
+  parsed.date = std::chrono::sys_days(parsed.date) + std::chrono::days(day_count);
+  return format_date(parsed);
+}
+
+double compute_elapsed_year_fraction(std::chrono::year_month_day date) {
+  return static_cast<double>(count_days(date.year() / 1 / 1, date)) /
+         (date.year().is_leap() ? 366 : 365);
+}
+
+double compute_year_fraction(const std::string& start_text, const std::string& end_text,
+                             Symbol& convention) {
+  auto start = convert_date(start_text).date;
+  auto end = convert_date(end_text).date;
+  const double sign = end < start ? -1 : 1;
+  if (end < start) std::swap(start, end);
+  const std::string_view name = convention.get_name();
+  if (name == "actual/360" || name == "actual/365") {
+    return sign * static_cast<double>(count_days(start, end)) / (name == "actual/360" ? 360 : 365);
+  }
+  const double year_count = int{end.year()} - int{start.year()};
+  if (name == "actual/actual") {
+    return sign * (year_count +
+                   (compute_elapsed_year_fraction(end) - compute_elapsed_year_fraction(start)));
+  }
+  if (name != "thirty/360" && name != "thirty-e/360") {
+    throw_type_error("actual/360, actual/365, actual/actual, thirty/360 or thirty-e/360",
+                     convention.get_value());
+  }
+  const auto get_day_of_year = [](std::chrono::year_month_day date, unsigned max_day) {
+    return 30.0 * (unsigned{date.month()} - 1) + std::min(unsigned{date.day()}, max_day);
+  };
+  const unsigned max_end_day = name == "thirty/360" && unsigned{start.day()} < 30 ? 31 : 30;
+  return sign *
+         (360 * year_count + get_day_of_year(end, max_end_day) - get_day_of_year(start, 30)) / 360;
+}
+
 constexpr Builtin kDateBuiltins[] = {
+    {.signature = "(date-add-days date day-count)",
+     .summary = "Returns the date `day-count` days after `date`, a string of the form YYYY-MM-DD.",
+     .entry = invoke_builtin<add_days>},
+    {.signature = "(days-between start end)",
+     .summary = "Returns the number of calendar days from the date `start` to the date `end`.",
+     .entry = invoke_builtin<count_days_between>},
+    {.signature = "(year-fraction start end convention)",
+     .summary = "Returns the years from the date `start` to the date `end`. `convention` is "
+                "'actual/360, 'actual/365, 'actual/actual, 'thirty/360 or 'thirty-e/360.",
+     .entry = invoke_builtin<compute_year_fraction>},
     {.signature = "(parse-dates dates [order])",
      .summary = "Converts a list or vector of dates as files write them to strings of the form "
                 "YYYY-MM-DD. `order`, 'month-first or 'day-first, is needed if no date shows it.",

@@ -7,3 +7,12 @@
 (check-error-message (parse-dates '("1/2/2027")) "ambiguous")
 (check-error-message (parse-dates '("1/13/2027" "13/1/2027")) "at index 1")
 (check-error-message (parse-dates '("2027-02-29")) "is not a date")
+
+(check-equal (date-add-days "2028-03-01" -1) "2028-02-29")
+(check-equal (days-between "2027-01-08" "2029-01-08") 731)
+(check-equal (map (lambda (convention) (year-fraction "2027-01-15" "2027-03-31" convention))
+                  '(actual/360 actual/365 thirty/360 thirty-e/360))
+             (map inexact '(75/360 75/365 76/360 75/360)))
+(check-equal (year-fraction "2028-07-02" "2027-01-01" 'actual/actual) -1.5)
+(check-error-message (days-between "1/2/2027" "2027-03-01") "parse-dates")
+(check-error-message (date-add-days "9999-12-31" 1) "outside the years")

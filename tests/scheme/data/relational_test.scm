@@ -1,0 +1,27 @@
+(load "tests/scheme/check.scm")
+
+(define trades (make-table '((desk "fx" "rates" "fx" #f "fx") (book 1 1 2 1 1) (pnl 10 20 30 40 50))))
+(define limits (make-table '((desk "fx" #f "fx" "rates") (book 1.0 1.0 1.0 2.0) (limit 7 8 9 6))))
+(define empty-trades (table-head trades 0))
+
+(check-equal (table->rows (table-join trades limits '(desk book)))
+             '(("fx" 1 10 7) ("fx" 1 10 9) ("fx" 1 50 7) ("fx" 1 50 9)))
+(check-equal (table-column (table-join trades limits '(desk book) 'left) 'limit) #(7 9 #f #f #f 7 9))
+(check-equal (table-column (table-join limits empty-trades '(desk book) 'left) 'pnl) #(#f #f #f #f))
+(check-equal (table->rows (table-join empty-trades limits '(desk book))) '())
+(check-error-message (table-join trades limits 'desk) "both tables have these columns")
+(check-error-message (table-join trades limits '(desk book pnl)) "no column is named pnl")
+(check-error-message (table-join trades limits '(desk book) 'outer) "inner or left")
+
+(check-equal (table->rows (table-aggregate trades '(desk book)
+                                           (list 'total column-sum 'pnl)
+                                           (list 'weighted dot-product 'pnl 'book)))
+             '(("fx" 1 60 60) ("rates" 1 20 20) ("fx" 2 30 60) (#f 1 40 40)))
+(check-equal (table->alist (table-aggregate empty-trades 'desk (list 'average mean 'pnl)))
+             '((desk . #()) (average . #())))
+(check-error-message (table-aggregate trades 'desk (list 'desk mean 'pnl)) "duplicate column name")
+(check-error-message (column-sum '(1 #f)) "index 1 is missing")
+
+(check-equal (table->alist (table-pivot trades 'book 'desk 'pnl column-sum))
+             '((book . #(1 2)) (fx . #(60 30)) (rates . #(20 #f)) (missing . #(40 #f))))
+(check-equal (table->alist (table-pivot empty-trades 'book 'desk 'pnl mean)) '((book . #())))
