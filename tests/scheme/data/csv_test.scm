@@ -231,3 +231,8 @@
             (hidden_rows Symbol #("A" "B") (total-rows . drop))))
 (check-raises (lambda (raised) (string-suffix? "(Open . string)" (error-object-message raised)))
               (read-export 'dividend_row))
+
+;; The output of write-csv, after pandas' read_csv and to_csv.
+(check-equal (parse-csv ",text,pnl,active,date\n0,'-a,-2.5,True,2027-01-08\n1,'=b,,,2027-01-09\n"
+                        '((column-1 . skip) (active . boolean)))
+             '((text pnl active date) ("-a" -2.5 #t "2027-01-08") ("=b" #f #f "2027-01-09")))

@@ -1,0 +1,23 @@
+# Joins, aggregates and pivots
+
+Tables had no join or pivot, and `table-group-by` built a list of row indexes per group in Scheme.
+
+Four built-ins do the work per row: assign group indexes, match rows, gather a column and split a column. The rest is Scheme, so
+an aggregate is any procedure of vectors, and is preemptible. No other design was measured. A join counts its rows before it allocates,
+so an accidental many-to-many join raises a limit error at once.
+
+2 million rows, 41 string keys, 13 integer keys, and 100,000 integer keys for the join. Range of three runs in ms, with equal
+spot-checked results, at a load average of 58 on 32 cores, so the ratios are rough.
+
+| Operation | Alate | pandas |
+| --- | --- | --- |
+| Quantile by desk, `table-aggregate` | 130-189 | 239-328 |
+| Quantile by desk, `table-group-by` | 196-401 | 239-328 |
+| Sum by two keys | 146-150 | 130-163 |
+| Pivot | 150-168 | 193-353 |
+| Inner join | 336-548 | 137-162 |
+
+The join misses the target of 2x, and has not been profiled.
+
+Dates stay ISO strings and booleans are not inferred, because existing programs treat such columns as strings. Open: `read-csv` has no
+`date` column type, spreadsheet serial dates read as integers, and a row of units above `date,desk,pnl` data was read as a data row.
