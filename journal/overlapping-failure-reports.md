@@ -39,7 +39,7 @@ the watcher's node, so its timeout started late. They are not waived, and are li
 
 Two more failed in the 102,400 from 74000000. In 74081482, a request waited for a node that its target had passed through, and which
 crashed 2 s after the target's node. In 74092907, a watcher resumed from an aborted move 3 s after a power loss, without having heard of its
-target's move. Neither was traced further.
+target's move. Neither was traced further; both pass with a limit of 9 s. None of the 102,400 from 75000000 failed on ae9d4b5.
 
 ## A client kept live servers as suspect
 
