@@ -17,7 +17,8 @@ spot-checked results, at a load average of 58 on 32 cores, so the ratios are rou
 | Pivot | 150-168 | 193-353 |
 | Inner join | 336-548 | 137-162 |
 
-The join misses the target of 2x, and has not been profiled.
+The join misses the target of 2x; later runs took 356-749 ms. A profile shows 41% in `match_rows`, 31% in the kernel initializing
+new pages, and 6% in the collector.
 
-Dates stay ISO strings and booleans are not inferred, because existing programs treat such columns as strings. Open: `read-csv` has no
-`date` column type, spreadsheet serial dates read as integers, and a row of units above `date,desk,pnl` data was read as a data row.
+Dates stay ISO strings and booleans are not inferred, because existing programs treat such columns as strings. The column type `date` converts
+on request. Open: spreadsheet serial dates read as integers, and the row of units `,,-` reads as a row of missing values.

@@ -27,7 +27,7 @@
 ;; Reads a table from `source`, a path or an input port. The delimiter, the decimal separator, title
 ;; rows and each column's type are detected; an ambiguous file raises with the row and column.
 ;; `column-types` is an alist such as '((ticker . string)), with the types number, integer, float,
-;; exact, string, symbol, boolean and skip. `options` is an alist with any of delimiter, decimal,
+;; exact, string, symbol, boolean, date and skip. `options` is an alist of delimiter, decimal,
 ;; header, header-rows, skip-rows, footer-rows, total-rows and encoding. A missing number is #f.
 (define (read-csv source #!optional (column-types '()) (options '()))
   (let* ((label (if (string? source) (string-append "read-csv: " source) "read-csv"))

@@ -13,7 +13,7 @@ namespace {
 
 /// In the order of CsvColumnType.
 constexpr std::string_view kTypeNames[] = {"auto",   "number", "integer", "float", "exact",
-                                           "string", "symbol", "boolean", "skip"};
+                                           "string", "symbol", "boolean", "date",  "skip"};
 
 constexpr auto kPowersOfTen = [] {
   std::array<double, 19> powers{1};
@@ -59,7 +59,7 @@ Value convert_number(Heap& heap, std::string_view text, CsvColumn& column) {
   std::string buffer;
   const std::string_view text = remove_formula_guard(field.unescape_text(buffer));
   if (find_invalid_utf8(text)) return kAbsent;
-  if (type == CsvColumnType::kString) return heap.make_string(text);
+  if (type == CsvColumnType::kString || type == CsvColumnType::kDate) return heap.make_string(text);
   if (type == CsvColumnType::kSymbol) return text.empty() ? kFalse : intern_symbol(text);
   const std::optional<bool> truth = parse_boolean_cell(text);
   return truth ? Value::from_boolean(*truth) : kAbsent;

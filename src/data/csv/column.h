@@ -18,6 +18,7 @@ enum class CsvColumnType : uint8_t {
   kString,
   kSymbol,
   kBoolean,
+  kDate,  ///< Read as strings, and normalized once the whole column is known.
   kSkip,
 };
 

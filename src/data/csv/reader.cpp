@@ -8,6 +8,7 @@
 #include "data/csv/header_rows.h"
 #include "data/csv/total_rows.h"
 #include "data/csv/type_inference.h"
+#include "data/date_column.h"
 #include "data/errors.h"
 #include "data/lists.h"
 #include "data/printer.h"
@@ -331,10 +332,15 @@ class CsvReader {
     for (size_t index = 0; index < table_.columns.size(); ++index) {
       if (table_.columns[index].type == CsvColumnType::kSkip) continue;
       Value vector = vectors_.load_slot(index);
-      if (row_count < progress_.row_count) {
+      const bool has_dates = table_.columns[index].type == CsvColumnType::kDate;
+      if (has_dates || row_count < progress_.row_count) {
         std::vector<Value> cells(get_filled_cells(index).begin(), get_filled_cells(index).end());
         for (const TotalRow& total : dropped_rows) cells[total.row_index] = kAbsent;
         std::erase(cells, kAbsent);
+        if (has_dates) {
+          prefix_errors(fmt::format("column {}", get_symbol_name(table_.get_name(index))),
+                        [&] { normalize_dates(heap_, cells, std::nullopt); });
+        }
         vector = heap_.make_object(ObjectType::kVector, cells);
       }
       builder.append_element(heap_.make_pair(table_.get_name(index), vector));

@@ -236,3 +236,7 @@
 (check-equal (parse-csv ",text,pnl,active,date\n0,'-a,-2.5,True,2027-01-08\n1,'=b,,,2027-01-09\n"
                         '((column-1 . skip) (active . boolean)))
              '((text pnl active date) ("-a" -2.5 #t "2027-01-08") ("=b" #f #f "2027-01-09")))
+
+(check-equal (parse-csv "day,pnl\n1/2/2027,1\n13/2/2027,5\n,2\n" '((day . date)))
+             '((day pnl) ("2027-02-01" 1) ("2027-02-13" 5) (#f 2)))
+(check-error-message (parse-csv "day,pnl\n1/2/2027,1\n" '(date)) "column day: \"1/2/2027\" is ambiguous")
