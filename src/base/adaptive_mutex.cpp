@@ -10,7 +10,8 @@
 
 namespace alate {
 
-void AdaptiveMutex::lock_contended() {
+bool AdaptiveMutex::try_lock_spinning() {
+  if (try_lock()) return true;
   constexpr Duration kSpinDuration = std::chrono::microseconds(30);
   constexpr int kMaxPauseCount = 128;
   const Instant deadline = Clock::now() + kSpinDuration;
@@ -18,8 +19,13 @@ void AdaptiveMutex::lock_contended() {
   for (int pause_count = 8; Clock::now() < deadline;
        pause_count = std::min(2 * pause_count, kMaxPauseCount)) {
     for (int index = 0; index < pause_count; ++index) relax_cpu();
-    if (state_.load(std::memory_order_relaxed) == kUnlocked && try_lock()) return;
+    if (state_.load(std::memory_order_relaxed) == kUnlocked && try_lock()) return true;
   }
+  return false;
+}
+
+void AdaptiveMutex::lock_contended() {
+  if (try_lock_spinning()) return;
   while (state_.exchange(kLockedWithSleepers) != kUnlocked) {
     ::syscall(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kLockedWithSleepers, nullptr);
   }

@@ -25,6 +25,8 @@ class AdaptiveMutex {
     State expected = kUnlocked;
     return state_.compare_exchange_strong(expected, kLocked);
   }
+  /// As lock(), but returns false instead of sleeping.
+  bool try_lock_spinning();
   void unlock() {
     if (state_.exchange(kUnlocked) == kLockedWithSleepers) [[unlikely]] {
       wake_sleeper();

@@ -103,7 +103,8 @@ void EventLoop::publish_and_unlock() {
 void EventLoop::poll_events(Duration timeout) {
   if (!backlog_.is_empty()) timeout = Duration::zero();
   if (timeout > Duration::zero() && (has_output() || has_batch_)) {
-    flush_output();
+    flush_batch(lock_for_poll());
+    transport_->flush_frames();
     timeout = Duration::zero();  // It may have woken a process.
   }
   if (timeout > Duration::zero()) {
@@ -148,10 +149,13 @@ void EventLoop::flush_after_poll(Instant now) {
   transport_->flush_frames();
 }
 
-bool EventLoop::has_output() const {
+bool EventLoop::has_own_signals() const {
   const Worker* worker = Worker::find_current();
-  return (worker != nullptr && outboxes_.has_signals(worker->get_slot_index())) ||
-         needs_flush_.load(std::memory_order_relaxed) || has_callbacks_;
+  return worker != nullptr && outboxes_.has_signals(worker->get_slot_index());
+}
+
+bool EventLoop::has_output() const {
+  return has_own_signals() || needs_flush_.load(std::memory_order_relaxed) || has_callbacks_;
 }
 
 void EventLoop::flush_endpoint() {
@@ -165,12 +169,19 @@ void EventLoop::drain_own_outbox() {
     outboxes_.drain_outbox(worker->get_slot_index());
 }
 
+void EventLoop::flush_batch(const PollLock& /*lock*/) {
+  drain_own_outbox();
+  endpoint_.release_batch();
+  flush_endpoint();
+}
+
+// A worker that sleeps on the mutex cannot steal the processes that the holder starts. So it leaves
+// the flush to the poller, unless its own outbox has signals.
 void EventLoop::flush_output() {
-  if (has_output() || has_batch_) {
-    const PollLock lock = lock_for_poll();
-    drain_own_outbox();
-    endpoint_.release_batch();
-    flush_endpoint();
+  if (has_own_signals()) {
+    flush_batch(lock_for_poll());
+  } else if (has_output() || has_batch_) {
+    mutex_.try_lock_spinning() ? flush_batch(adopt_mutex()) : interrupt_poll();
   }
   transport_->flush_frames();
 }

@@ -77,9 +77,11 @@ class EventLoop final : public EventPoller, private TransportHandler, private Pa
   /// For the thread that has just locked `mutex_`.
   PollLock adopt_mutex();
   void run_callbacks();
+  bool has_own_signals() const;
   bool has_output() const;
   void drain_own_outbox();
   void flush_endpoint();
+  void flush_batch(const PollLock& lock);
   void flush_after_poll(Instant now);
   void publish_and_unlock();
   bool has_packet_time();

@@ -64,6 +64,7 @@ struct AwaitedGroup : TaskGroup {
                               : decode_value(heap, tasks[index].result);
   }
 
+  std::atomic<bool> has_finished = false;  ///< `is_done`, for readers without the NodeLock.
   TaskReads reads;
   bool has_reads = false;
   MessagePtr result_message;  ///< Only the handle traces it.
@@ -75,7 +76,7 @@ struct AwaitedGroup : TaskGroup {
   std::shared_ptr<std::atomic<size_t>> held_bytes = std::make_shared<std::atomic<size_t>>();
   size_t uncharged_bytes = 0;
   size_t decoded_bytes = 0;
-  std::vector<RequestToken> waiters;   // Guarded by the NodeLock.
+  std::vector<RequestToken> waiters;   // Guarded by the NodeLock once submitted.
   std::optional<MemoryCharge> charge;  // For an `async` that has not finished.
 };
 
@@ -147,6 +148,7 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
       done.unpin_result();
     }
     done.charge.reset();
+    done.has_finished = true;
     for (const RequestToken& waiter : std::exchange(done.waiters, {})) waiter.complete();
   };
   set_migration_deferred(true);
@@ -177,8 +179,9 @@ void add_task(CallContext& call, TaskHandle& handle, Value arguments,
 }
 
 void submit_group(TaskHandle& handle) {
-  const NodeLock lock;
-  get_task_component().submit_group(handle.group, get_current_owner().shared_from_this());
+  post_to_node([group = handle.group, caller = get_current_owner().shared_from_this()] {
+    get_task_component().submit_group(group, caller);
+  });
 }
 
 Value start_group(CallContext& call, TaskHandle& handle) {
@@ -195,7 +198,8 @@ Value start_group(CallContext& call, TaskHandle& handle) {
   return kUnspecified;
 }
 
-void cancel_group(const TaskGroupPtr& group) {
+void cancel_group(const std::shared_ptr<AwaitedGroup>& group) {
+  if (group->has_finished) return;
   const NodeLock lock;
   get_task_component().get_dispatcher().cancel_group(group);
 }
@@ -215,6 +219,10 @@ Value cancel_task(Value task, Value proxy_marker) {
 }
 
 void add_waiter(AwaitedGroup& group, RequestToken token) {
+  if (group.has_finished) {
+    token.complete();
+    return;
+  }
   const NodeLock lock;
   std::erase_if(group.waiters, std::not_fn(&RequestToken::is_pending));
   if (group.is_done) {
@@ -267,7 +275,7 @@ Value run_group(CallContext& call, TaskHandle& handle, bool is_sum) {
     // The tasks of a map end with their caller.
     set_request_state({nullptr, [group = handle.group](void*) { cancel_group(group); }});
     handle.group->is_sum = is_sum;
-    add_waiter(*handle.group, token);
+    handle.group->waiters.push_back(token);
     submit_group(handle);
   });
   if (!answer) return call.suspend();
@@ -294,25 +302,16 @@ Value take_last_result(Heap& heap, TaskHandle& handle) {
   const Value result =
       decode_surviving_value(heap, tasks.back().result, handle.group->decoded_bytes);
   if (tasks.size() > 1) set_migration_deferred(true);
-  std::vector<Task>
-      storage;  // Unmapping that of a large map takes milliseconds, so not under the lock.
-  const NodeLock lock;
   *handle.group->held_bytes -= tasks.back().result.bytes.size();
   tasks.pop_back();
-  if (tasks.empty()) {
-    storage.swap(tasks);
-    handle.release_group();
-  }
+  if (tasks.empty()) handle.release_group();
   return result;
 }
 
 Value take_sum(Heap& heap, TaskHandle& handle) {
   set_migration_deferred(false);
   std::vector<Task> tasks = std::move(handle.group->tasks);
-  {
-    const NodeLock lock;
-    handle.release_group();
-  }
+  handle.release_group();
   std::vector<Payload> parts;
   for (Task& task : tasks) {
     if (!task.result.bytes.empty()) parts.push_back(std::move(task.result));
