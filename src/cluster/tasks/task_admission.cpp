@@ -57,6 +57,7 @@ std::unique_ptr<AttemptProcesses> TaskAdmission::add_attempt(AttemptRequest requ
   auto& batches = accounts_[level.account].queues[level.depth].batches;
   if (batches.empty() || batches.back().batch != request.batch) {
     batches.push_back({request.batch, endpoint_.get_now()});
+    accounts_[level.account].service = request.batch->account->get_service();
     pending_accounts_.insert(level.account);
     endpoint_.request_flush(ServiceId::kTaskExecutor);
   }
@@ -73,6 +74,12 @@ void TaskAdmission::start_attempts() {
 void TaskAdmission::report_running(const TaskLevel& level, const AttemptId& id) {
   std::erase(accounts_[level.account].starting_attempts, id);
   start_account_attempts(level.account);
+}
+
+bool TaskAdmission::has_interactive_backlog() const {
+  return std::ranges::any_of(accounts_, [](const auto& entry) {
+    return !entry.second.starting_attempts.empty() && entry.second.service->is_interactive();
+  });
 }
 
 void TaskAdmission::start_account_attempts(uint64_t account_key) {

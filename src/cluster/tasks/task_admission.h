@@ -38,6 +38,8 @@ class TaskAdmission {
   void start_attempts();
   /// The attempt's process has begun to run. May start other attempts.
   void report_running(const TaskLevel& level, const AttemptId& id);
+  /// Whether a process of an account that is not batch work has yet to run.
+  bool has_interactive_backlog() const;
 
  private:
   struct Attempt;
@@ -55,6 +57,7 @@ class TaskAdmission {
   struct Account {
     std::map<uint32_t, Queue, std::greater<>> queues;  // By depth. Each has an attempt.
     std::vector<AttemptId> starting_attempts;
+    std::shared_ptr<AttainedService> service;  // Set if there is a starting attempt.
   };
   struct RunningAttempts {
     size_t count = 0;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/unordered_map.hpp>
 #include <map>
 #include <memory>
 #include <optional>
@@ -89,6 +88,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   void start_attempt(AttemptRequest request) override;
   void cancel_relayed_attempt(const AttemptId& id) override;
   void make_direct(const AttemptId& id) override;
+  bool has_interactive_backlog() const override { return admission_.has_interactive_backlog(); }
 
   bool is_misplaced(const AttemptRequest& request) const;
   void watch_caller(NodeId caller);
@@ -114,7 +114,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   DatasetStore& datasets_;
   TaskHost& host_;
   TaskAdmission admission_;
-  boost::unordered_map<AttemptId, Attempt> attempts_;
+  std::map<AttemptId, Attempt> attempts_;  // Not a hash table, whose growth would stall the node.
   std::map<NodeId, size_t> direct_attempt_counts_;  // By caller. Never zero.
   std::map<NodeId, std::vector<Result>> unsent_results_;
   std::map<AttemptId, KeptResult> kept_results_;

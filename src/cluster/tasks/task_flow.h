@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <list>
 #include <memory>
 
@@ -8,12 +9,17 @@
 
 namespace alate {
 
+struct FlowTicket;
+
+/// The candidates whose windows were full. Checking those is far cheaper than placing.
+struct Blockage {
+  boost::container::small_flat_set<NodeId, 2> nodes;
+  Instant expiry_time = Instant::max();
+};
+
 struct UnplacedAttempt {
   AttemptRequest request;
-  /// The holders whose windows were full at `block_time`. Checking those is far cheaper than
-  /// placing.
-  boost::container::small_vector<NodeId, 2> full_nodes;
-  Instant block_time;
+  Blockage blockage;
 };
 
 /// The attempts of one group that have reached a TaskRelay along one path. Only their results are
@@ -40,11 +46,14 @@ struct TaskFlow {
   boost::container::flat_map<NodeId, Duration> downstream_services;
 
   std::list<UnplacedAttempt> unplaced_requests;
-  size_t route_count = 0;         ///< Its attempts without a final report, placed or not.
+  Blockage blockage;       ///< The union over the attempts that the last placement found blocked.
+  size_t route_count = 0;  ///< Its attempts without a final report, placed or not.
   size_t local_route_count = 0;   ///< Those of them that this node executes.
   size_t silent_route_count = 0;  ///< Those that a partial sum does not wait for.
   TimerId report_timer;
   bool are_reports_due = false;
+  std::shared_ptr<FlowTicket> ticket;
+  bool is_held = false;      ///< It waits in the FlowLimiter.
   bool is_deferred = false;  ///< It waits in the TaskPacer.
   bool needs_flush = false;
 };

@@ -18,6 +18,8 @@ static_assert(kExecutorWindowWeight / 2 + kMaxAttemptWeight + 2 * kStartReportWe
 constexpr size_t kMaxWaitingFlowCount = 1024;
 /// A level's windows count as full once this many of its flows have found no room.
 constexpr size_t kMaxBlockedFlowCount = 16;
+/// One in this many resumptions does not begin with the oldest flow.
+constexpr uint64_t kRotationPeriod = 4;
 
 size_t get_capacity(const TaskWindow& window) {
   return window.is_entry ? kEntryWindowWeight : kExecutorWindowWeight;
@@ -131,6 +133,7 @@ void TaskPacer::run_step() {
 }
 
 void TaskPacer::resume_flows(const TaskLevel& level) {
+  bool is_first_flow = true;
   for (size_t blocked_count = 0; !is_step_full();) {
     const auto entry = backlogs_.find(level);
     if (entry == backlogs_.end()) return;
@@ -138,8 +141,10 @@ void TaskPacer::resume_flows(const TaskLevel& level) {
     backlog.is_resumption_due = false;
     if (blocked_count >= std::min(backlog.flows.size(), kMaxBlockedFlowCount)) return;
     const size_t previous_count = step_task_count_;
-    place_tasks_(backlog.select_next_flow());
-    blocked_count = step_task_count_ == previous_count ? blocked_count + 1 : 0;
+    const bool takes_oldest = std::exchange(is_first_flow, false) && backlog.flows.size() > 1 &&
+                              backlog.resumption_count++ % kRotationPeriod != 0;
+    place_tasks_(takes_oldest ? backlog.flows.begin()->second : backlog.select_next_flow());
+    blocked_count = step_task_count_ == previous_count && !takes_oldest ? blocked_count + 1 : 0;
   }
   schedule_resumption(level);
 }

@@ -35,6 +35,8 @@ uint8_t compute_window_weight(const AttemptRequest& request);
 ///    none. Started attempts never fill a window, so tasks that wait for each other cannot block
 ///    it.
 /// 2. One step places a bounded number of tasks, so no flow holds the node's lock for long.
+/// 3. A level's oldest flow gets most of the room, so a backlog of maps finishes in order. The rest
+///    rotates, so a small map passes a large one.
 class TaskPacer {
  public:
   /// How often a waiting attempt is considered afresh.
@@ -74,6 +76,7 @@ class TaskPacer {
     TaskFlowPtr select_next_flow();
 
     std::map<uint64_t, TaskFlowPtr> flows;  // By serial, so the first is the oldest.
+    uint64_t resumption_count = 0;
     uint64_t selected_serial = 0;
     uint64_t round_end_serial = 0;
     std::vector<std::function<void()>> blocked_callers;

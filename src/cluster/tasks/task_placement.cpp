@@ -10,6 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLoadLifetime = 500ms;
+/// A waiting attempt notices a new candidate after at most this long.
+constexpr Duration kBlockageLifetime = 1s;
 constexpr Duration kEntryLifetime = 100ms;
 /// A larger argument belongs to one task, so a relay would only add a copy.
 constexpr size_t kMaxRelayedArgumentSize = 64 << 10;
@@ -44,18 +46,21 @@ TaskPlacement::Decision TaskPlacement::place_attempt(const AttemptRequest& reque
 }
 
 void TaskPlacement::record_blockage(UnplacedAttempt& attempt, const TaskLevel& level) {
-  attempt.full_nodes.clear();
-  attempt.block_time = services_.endpoint.get_now();
-  if (attempt.request.dataset_name.empty() || needs_entry(attempt.request)) return;
-  for (const NodeId node : list_candidates(attempt.request)) {
-    if (!pacer_.has_room({level, node})) attempt.full_nodes.push_back(node);
+  const Instant now = services_.endpoint.get_now();
+  Blockage& blockage = attempt.blockage = {.expiry_time = now};
+  if (needs_entry(attempt.request)) return;
+  const std::span<const NodeId> candidates = list_candidates(attempt.request);
+  for (const NodeId node : candidates) {
+    if (!pacer_.has_room({level, node})) blockage.nodes.insert(node);
   }
+  // A candidate with room has a penalty, which may end soon.
+  blockage.expiry_time +=
+      blockage.nodes.size() < candidates.size() ? TaskPacer::kRetryInterval : kBlockageLifetime;
 }
 
-bool TaskPlacement::is_still_blocked(const UnplacedAttempt& attempt, const TaskLevel& level) const {
-  return !attempt.full_nodes.empty() &&
-         services_.endpoint.get_now() - attempt.block_time < TaskPacer::kRetryInterval &&
-         std::ranges::none_of(attempt.full_nodes, [&](NodeId node) {
+bool TaskPlacement::is_still_blocked(const Blockage& blockage, const TaskLevel& level) const {
+  return !blockage.nodes.empty() && services_.endpoint.get_now() < blockage.expiry_time &&
+         std::ranges::none_of(blockage.nodes, [&](NodeId node) {
            return pacer_.has_room({level, node});
          });
 }

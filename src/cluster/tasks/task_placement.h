@@ -32,7 +32,7 @@ class TaskPlacement {
   Decision place_attempt(const AttemptRequest& request, const TaskLevel& level);
   /// Call after Outcome::kNoRoom.
   void record_blockage(UnplacedAttempt& attempt, const TaskLevel& level);
-  bool is_still_blocked(const UnplacedAttempt& attempt, const TaskLevel& level) const;
+  bool is_still_blocked(const Blockage& blockage, const TaskLevel& level) const;
 
   /// Adds `change` to the number of attempts that this node has placed on `executor`.
   void count_attempts(NodeId executor, uint64_t account, int change);

@@ -24,6 +24,12 @@ TaskRelay::TaskRelay(const ClusterServices& services, TaskHost& host)
       peers_(services.endpoint, services.membership),
       pacer_(services.endpoint, std::bind_front(&TaskRelay::place_attempts, this)),
       placement_(services, peers_, pacer_),
+      limiter_(services.endpoint, services.membership.get_self().thread_count,
+               {[this] {
+                  return executor_->has_interactive_backlog() ||
+                         peers_.are_several_machines_silent();
+                },
+                std::bind_front(&TaskRelay::place_attempts, this)}),
       sender_(services.endpoint, services.transfer, services.membership.get_self().is_client,
               {[this](const AttemptId& id) { return !routes_.contains(id); },
                std::bind_front(&TaskRelay::adopt_if_pinned, this)}) {
@@ -73,9 +79,13 @@ void TaskRelay::accept_attempt(NodeId source, AttemptRequest request) {
   ++flow->route_count;
   ++route_counts_[source];
   request_flush(flow);
-  if (source == get_self() || request.executor == kNoNode) {
+  if (request.executor == kNoNode && request.hedge_reason != HedgeReason::kNone &&
+      limiter_.has_waiting_ticket()) {
+    accept_report(kNoNode, {{request.id}, ResultKind::kAbandoned});
+  } else if (source == get_self() || request.executor == kNoNode) {
     // Other tasks may be waiting for a later attempt of an earlier one.
     auto& queue = flow->unplaced_requests;
+    flow->blockage = {};
     request.id.number > 1 ? queue.push_front({std::move(request)})
                           : queue.push_back({std::move(request)});
   } else if (request.executor != get_self()) {
@@ -108,12 +118,17 @@ void TaskRelay::request_flush(const TaskFlowPtr& flow) {
 void TaskRelay::handle_flush() {
   for (const TaskFlowPtr& flow : std::exchange(flows_to_flush_, {})) {
     if (!flow->is_deferred && !flow->unplaced_requests.empty()) place_attempts(flow);
+    if (flow->is_held && flow->route_count == 0) {  // All of its attempts are cancelled.
+      flow->is_held = false;
+      place_attempts(flow);
+    }
     flow->needs_flush = false;
     flush_reports(flow);
     if (flow->route_count > 0 || flow->needs_flush || !flow->reports.is_empty() ||
         !flow->unplaced_requests.empty())
       continue;
     if (flow->upstream != get_self()) services_.endpoint.unwatch_peer(flow->upstream);
+    if (flow->ticket) limiter_.remove_flow(*flow);
     flows_.erase({flow->group, flow->upstream, flow->first_hop});
   }
   forward_placed_attempts();
@@ -127,24 +142,36 @@ void TaskRelay::handle_flush() {
 }
 
 void TaskRelay::place_attempts(const TaskFlowPtr& flow) {
+  if (!flow->ticket && flow->level.depth == 0 && !flow->is_pinned &&
+      !services_.servers.is_on_client())
+    limiter_.add_flow(flow);
+  if (flow->is_held) return pacer_.defer_flow(flow);
+  if (placement_.is_still_blocked(flow->blockage, flow->level)) return;
   request_flush(flow);
   auto& queue = flow->unplaced_requests;
+  Blockage blockage;
   for (size_t blocked_count = 0;
        blocked_count < std::min(queue.size(), kMaxBlockedAttemptCount) && !pacer_.is_step_full();) {
     if (try_place_attempt(flow, queue.front())) {
       queue.pop_front();
       pacer_.count_step_task();
       blocked_count = 0;
+      blockage = {};
       if (flow->upstream == get_self() && queue.size() % kMinQueueLength == 0 &&
           queue.size() <= kMinQueueLength)
         caller_->supply_attempts(flow->group.serial);
-    } else if (queue.front().request.dataset_name.empty()) {
-      break;
-    } else {
-      queue.splice(queue.end(), queue, queue.begin());  // Another dataset's holders may have room.
-      ++blocked_count;
+      continue;
     }
+    for (const NodeId node : queue.front().blockage.nodes) blockage.nodes.insert(node);
+    blockage.expiry_time = std::min(blockage.expiry_time, queue.front().blockage.expiry_time);
+    if (queue.front().request.dataset_name.empty()) break;
+    queue.splice(queue.end(), queue, queue.begin());  // Another dataset's holders may have room.
+    ++blocked_count;
   }
+  // An attempt that was not visited may have other candidates.
+  const bool is_complete = queue.size() <= kMaxBlockedAttemptCount ||
+                           blockage.nodes.size() >= services_.servers.list_executors().size();
+  flow->blockage = is_complete && !pacer_.is_step_full() ? std::move(blockage) : Blockage();
   if (!queue.empty()) return pacer_.defer_flow(flow);
   if (std::exchange(flow->is_deferred, false)) pacer_.remove_flow(*flow);
 }
@@ -152,7 +179,7 @@ void TaskRelay::place_attempts(const TaskFlowPtr& flow) {
 // Returns false if the attempt must wait for room.
 bool TaskRelay::try_place_attempt(const TaskFlowPtr& flow, UnplacedAttempt& attempt) {
   using enum TaskPlacement::Outcome;
-  if (placement_.is_still_blocked(attempt, flow->level)) return false;
+  if (placement_.is_still_blocked(attempt.blockage, flow->level)) return false;
   AttemptRequest& request = attempt.request;
   const auto entry = routes_.find(request.id);
   if (entry == routes_.end()) return true;
@@ -224,6 +251,7 @@ void TaskRelay::handle_missing_candidate(const TaskFlowPtr& flow, AttemptRequest
         if (failure) return report_failure(*failure);
         if (!routes_.contains(request.id)) return;
         flow->unplaced_requests.push_back({request});
+        flow->blockage = {};
         request_flush(flow);
       });
 }

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered_map.hpp>
 #include <deque>
 #include <map>
 #include <tuple>
 #include <vector>
 
 #include "cluster/tasks/attempt_sender.h"
+#include "cluster/tasks/flow_limiter.h"
 #include "cluster/tasks/hedge_budget.h"
 #include "cluster/tasks/task_placement.h"
 
@@ -49,6 +49,8 @@ class TaskRelay final : public Service {
     /// These do nothing if the attempt is direct or has ended.
     virtual void cancel_relayed_attempt(const AttemptId& id) = 0;
     virtual void make_direct(const AttemptId& id) = 0;
+    /// Whether a task that is not batch work waits for a worker.
+    virtual bool has_interactive_backlog() const = 0;
   };
 
   TaskRelay(const ClusterServices& services, TaskHost& host);
@@ -99,7 +101,8 @@ class TaskRelay final : public Service {
     Duration reported_silence{};
     Instant silence_time;  // When `next_hop` was last found silent.
   };
-  using RouteMap = boost::unordered_map<AttemptId, Route>;
+  /// Not a hash table, whose growth would stall the node.
+  using RouteMap = std::map<AttemptId, Route>;
 
   NodeId get_self() const { return services_.endpoint.get_node_id(); }
 
@@ -148,6 +151,7 @@ class TaskRelay final : public Service {
   PeerMonitor peers_;
   TaskPacer pacer_;
   TaskPlacement placement_;
+  FlowLimiter limiter_;
   HedgeBudget hedge_budget_;
   AttemptSender sender_;
 
@@ -164,8 +168,8 @@ class TaskRelay final : public Service {
   std::deque<std::pair<Instant, AttemptId>> local_starts_;
   bool is_detachment_scheduled_ = false;
   TimerId tick_timer_;
-  Instant send_time_;                     // Of the latest attempt.
-  std::vector<AttemptId> unchecked_ids_;  // The rest of report_silent_hops's pass.
+  Instant send_time_;                      // Of the latest attempt.
+  std::optional<AttemptId> unchecked_id_;  // Where report_silent_hops continues its pass.
   bool has_reported_silence_ = false;
 };
 

@@ -40,7 +40,9 @@ void TaskRelay::handle_tick() {
   // After a stall of this node, the answers may be among the packets that it has not read yet.
   const bool is_on_time =
       services_.endpoint.get_now() - std::exchange(tick_timer_, {}).first < kMaxTickDelay;
-  if ((peers_.probe_busy_peers() || has_reported_silence_ || !unchecked_ids_.empty()) && is_on_time)
+  // Under overload, silence is no sign of a failure, and a hedge would be dropped.
+  if ((peers_.probe_busy_peers() || has_reported_silence_ || unchecked_id_) && is_on_time &&
+      !limiter_.has_waiting_ticket())
     report_silent_hops();
   schedule_tick();
 }
@@ -49,17 +51,11 @@ void TaskRelay::report_silent_hops() {
   const Instant now = services_.endpoint.get_now();
   // On a client's slow link, an answer can wait behind the results of other nodes.
   const Duration link_delay = peers_.is_client_link_busy() ? kMaxLinkDelay : Duration::zero();
-  if (unchecked_ids_.empty()) {
-    has_reported_silence_ = false;
-    for (const auto& [id, route] : routes_) {
-      if (route.next_hop != kNoNode && route.next_hop != get_self()) unchecked_ids_.push_back(id);
-    }
-  }
-  for (size_t count = 0; !unchecked_ids_.empty() && count < kMaxRoutesPerTick; ++count) {
-    const auto entry = routes_.find(unchecked_ids_.back());
-    unchecked_ids_.pop_back();
-    if (entry == routes_.end()) continue;
+  if (!unchecked_id_) has_reported_silence_ = false;
+  auto entry = unchecked_id_ ? routes_.lower_bound(*unchecked_id_) : routes_.begin();
+  for (size_t count = 0; entry != routes_.end() && count < kMaxRoutesPerTick; ++count, ++entry) {
     auto& [id, route] = *entry;
+    if (route.next_hop == kNoNode || route.next_hop == get_self()) continue;
     const Duration silence = peers_.get_overdue_duration(route.next_hop);
     const bool was_reported = route.reported_silence > Duration::zero();
     // The longer a task has run, the longer a silence it takes to start it again. The report is
@@ -82,6 +78,7 @@ void TaskRelay::report_silent_hops() {
     }
     has_reported_silence_ |= route.reported_silence > Duration::zero();
   }
+  unchecked_id_ = entry != routes_.end() ? std::optional(entry->first) : std::nullopt;
 }
 
 void TaskRelay::set_silent(Route& route, bool is_silent) {

@@ -12,7 +12,10 @@ class TaskWorkload final : public Workload {
   using Workload::Workload;
 
   Duration start_operation() override {
-    run_on_random_node([this](ModelNode& node) { submit_group(node); });
+    run_on_random_node([this](ModelNode& node) {
+      // A burst has more accounts than a FlowLimiter admits.
+      for (int count = ++operation_count_ % 8 == 0 ? 6 : 1; count > 0; --count) submit_group(node);
+    });
     return 600ms;
   }
 
@@ -39,6 +42,7 @@ class TaskWorkload final : public Workload {
     Submission& submission = submissions_.emplace_back(Submission{
         node.get_node().get_id(), simulation_.draw_script(500ms), network_.draw_boolean(0.1)});
     const auto group = std::make_shared<TaskGroup>();
+    group->context = Bytes(submissions_.size() % 8, '@');
     group->procedure = world_.draw_payload(node.get_memory(), submission.script.encode().bytes);
     group->is_idempotent = submission.is_idempotent;
     group->is_sum = network_.draw_boolean(0.4);
@@ -113,6 +117,7 @@ class TaskWorkload final : public Workload {
   }
 
   std::deque<Submission> submissions_;
+  size_t operation_count_ = 0;
 };
 
 }  // namespace

@@ -53,6 +53,14 @@ TEST(TaskPacer, BlocksCallersWhileManyGroupsWait) {
   EXPECT_TRUE(has_resumed);
 }
 
+TEST(TaskPacer, FinishesTheOldestOfEqualMapsFirst) {
+  TaskCluster cluster(1);
+  std::vector<TaskGroupPtr> groups(4);
+  for (TaskGroupPtr& group : groups) group = cluster.submit_tasks({}, 10'000);
+  ASSERT_TRUE(cluster.wait_for_group(groups.front()));
+  EXPECT_LT(groups.back()->completed_count, 3000);
+}
+
 TEST(TaskAdmission, StartsTheTasksOfAMapInOrder) {
   TaskCluster cluster(1);
   cluster.servers[0]->pressure_per_task = 0.1;

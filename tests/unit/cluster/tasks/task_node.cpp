@@ -49,12 +49,15 @@ class TaskNode::ProcessHandle final : public AttemptProcesses {
   std::shared_ptr<Process> process_;
 };
 
-/// The length of a context is the depth of its tasks.
-class TaskNode::SoleAccount final : public BatchAccount {
+/// A context's account is its number of '@' characters, and its depth the number of others.
+class TaskNode::FakeAccount final : public BatchAccount {
  public:
-  SoleAccount(TaskNode& node, ByteView context) : node_(node), depth_(context.size()) {}
+  FakeAccount(TaskNode& node, ByteView context) : node_(node) {
+    level_.account = std::ranges::count(context, '@');
+    level_.depth = context.size() - level_.account;
+  }
 
-  TaskLevel get_level() const override { return {.depth = depth_}; }
+  TaskLevel get_level() const override { return level_; }
   double get_memory_pressure() const override {
     return node_.running_count * node_.pressure_per_task;
   }
@@ -63,7 +66,7 @@ class TaskNode::SoleAccount final : public BatchAccount {
 
  private:
   TaskNode& node_;
-  uint32_t depth_;
+  TaskLevel level_;
 };
 
 TaskNode::TaskNode(SimulatedNode& simulated, SimulatedStorage& simulated_storage,
@@ -84,7 +87,7 @@ bool TaskNode::continue_drain() {
 }
 
 std::unique_ptr<BatchAccount> TaskNode::open_account(ByteView context, size_t /*byte_count*/) {
-  return std::make_unique<SoleAccount>(*this, context);
+  return std::make_unique<FakeAccount>(*this, context);
 }
 
 std::unique_ptr<AttemptProcesses> TaskNode::start_attempt(AttemptRequest request,

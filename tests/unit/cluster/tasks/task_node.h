@@ -71,7 +71,7 @@ class TaskNode final : private TaskHost {
   FakeJobHost job_host{node.endpoint};
   JobProtocol jobs{services, storage.get_cluster_quota(), dispatcher, job_host};
   std::string nested_dataset_name;  ///< The dataset of the nested tasks that start here.
-  /// Of the only account.
+  /// Shared by all accounts.
   std::shared_ptr<AttainedService> service =
       std::make_shared<AttainedService>(std::make_shared<AttainedService::UserTotal>());
   size_t started_count = 0;
@@ -87,7 +87,7 @@ class TaskNode final : private TaskHost {
  private:
   struct Process;
   class ProcessHandle;
-  class SoleAccount;
+  class FakeAccount;
 
   std::unique_ptr<BatchAccount> open_account(ByteView context, size_t byte_count) override;
   std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,

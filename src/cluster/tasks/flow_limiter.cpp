@@ -1,0 +1,133 @@
+#include "cluster/tasks/flow_limiter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace alate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kAccountsPerThread = 3;
+/// A flow joins a ticket of its account that is at most this old, as those of an `async` loop do.
+constexpr Duration kTicketJoinDuration = 50ms;
+constexpr Duration kUnsaturatedTicketLifetime = 100ms;
+constexpr Duration kMaxTicketLifetime = 1s;
+constexpr Duration kRetryInterval = 10ms;
+/// One in this many admissions takes the oldest ticket.
+constexpr uint64_t kOldestTicketPeriod = 4;
+
+}  // namespace
+
+FlowLimiter::FlowLimiter(Endpoint& endpoint, size_t thread_count, Callbacks callbacks)
+    : endpoint_(endpoint),
+      max_account_count_(kAccountsPerThread * std::max<size_t>(thread_count, 1)),
+      callbacks_(std::move(callbacks)) {}
+
+void FlowLimiter::add_flow(const TaskFlowPtr& flow) {
+  TicketPtr& ticket = latest_tickets_[flow->level.account];
+  if (!ticket || endpoint_.get_now() - ticket->creation_time > kTicketJoinDuration)
+    ticket = create_ticket(*flow);
+  flow->ticket = ticket;
+  const bool is_exempt = ++ticket->flow_count == 1 && flow->route_count == 1;
+  flow->is_held = !is_exempt && waiting_tickets_.contains(ticket->serial);
+  if (flow->is_held) ticket->held_flows.push_back(flow);
+}
+
+FlowLimiter::TicketPtr FlowLimiter::create_ticket(const TaskFlow& flow) {
+  auto ticket =
+      std::make_shared<FlowTicket>(FlowTicket{flow.serial, flow.level.account, flow.service,
+                                              flow.service->get_rank().user, endpoint_.get_now()});
+  if (waiting_tickets_.empty() && admitted_tickets_.size() >= max_account_count_) expire_tickets();
+  if (is_admissible(*ticket) ||
+      (waiting_tickets_.empty() && admitted_tickets_.contains(ticket->account))) {
+    admit_ticket(ticket);
+  } else {
+    waiting_tickets_.emplace(ticket->serial, ticket);
+    schedule_admission(kRetryInterval);
+  }
+  return ticket;
+}
+
+void FlowLimiter::remove_flow(TaskFlow& flow) {
+  flow.is_held = false;
+  const TicketPtr ticket = std::move(flow.ticket);
+  if (--ticket->flow_count > 0) return;
+  for (TicketMap* tickets : {&latest_tickets_, &admitted_tickets_}) {
+    const auto entry = tickets->find(ticket->account);
+    if (entry != tickets->end() && entry->second == ticket) tickets->erase(entry);
+  }
+  waiting_tickets_.erase(ticket->serial);
+  count_accounts();
+  schedule_admission(Duration::zero());
+}
+
+bool FlowLimiter::is_admissible(const FlowTicket& ticket) const {
+  if (admitted_tickets_.size() < max_account_count_) return true;
+  const auto entry = account_counts_.find(ticket.user);
+  if (entry != account_counts_.end()) return entry->second + 2 <= max_user_account_count_;
+  return account_counts_.size() < max_account_count_;
+}
+
+void FlowLimiter::admit_ticket(const TicketPtr& ticket) {
+  ticket->admission_time = endpoint_.get_now();
+  admitted_tickets_[ticket->account] = ticket;
+  count_accounts();
+  for (const auto& weak_flow : std::exchange(ticket->held_flows, {})) {
+    const TaskFlowPtr flow = weak_flow.lock();
+    if (flow && std::exchange(flow->is_held, false)) callbacks_.on_release(flow);
+  }
+}
+
+void FlowLimiter::admit_waiting_tickets() {
+  expire_tickets();
+  const auto find_admissible = [this](auto begin, auto end) {
+    const auto entry =
+        std::find_if(begin, end, [this](const auto& item) { return is_admissible(*item.second); });
+    return entry != end ? entry->second : nullptr;
+  };
+  while (const TicketPtr ticket =
+             admission_count_ % kOldestTicketPeriod == 0
+                 ? find_admissible(waiting_tickets_.begin(), waiting_tickets_.end())
+                 : find_admissible(waiting_tickets_.rbegin(), waiting_tickets_.rend())) {
+    ++admission_count_;
+    waiting_tickets_.erase(ticket->serial);
+    admit_ticket(ticket);
+  }
+  schedule_admission(kRetryInterval);
+}
+
+// Saturation is only sampled, so a call ends at most one ticket for the lack of it.
+void FlowLimiter::expire_tickets() {
+  const auto get_age = [now = endpoint_.get_now()](const TicketMap::value_type& entry) {
+    return now - entry.second->admission_time;
+  };
+  std::erase_if(admitted_tickets_, [&](const auto& entry) {
+    return get_age(entry) >= kMaxTicketLifetime || !entry.second->service->is_interactive();
+  });
+  const auto oldest = std::ranges::max_element(admitted_tickets_, {}, get_age);
+  if (oldest != admitted_tickets_.end() && get_age(*oldest) >= kUnsaturatedTicketLifetime &&
+      !callbacks_.is_saturated())
+    admitted_tickets_.erase(oldest);
+  count_accounts();
+}
+
+void FlowLimiter::count_accounts() {
+  account_counts_.clear();
+  max_user_account_count_ = 0;
+  for (const auto& [account, ticket] : admitted_tickets_)
+    max_user_account_count_ = std::max(max_user_account_count_, ++account_counts_[ticket->user]);
+}
+
+void FlowLimiter::schedule_admission(Duration delay) {
+  if (waiting_tickets_.empty() ||
+      (admission_timer_ != TimerId() && admission_timer_.first <= endpoint_.get_now() + delay))
+    return;
+  endpoint_.cancel_timer(admission_timer_);
+  admission_timer_ = endpoint_.start_timer(delay, [this] {
+    admission_timer_ = {};
+    admit_waiting_tickets();
+  });
+}
+
+}  // namespace alate
