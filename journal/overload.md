@@ -1,0 +1,47 @@
+# Holding jobs at their first server
+
+## Problem
+
+A burst above capacity stopped almost all work, and the cluster did not recover while the ordinary load continued.
+
+## Method
+
+Four virtual machines of 4 cores with 19 nodes each, and 100-200 clients on two more of 8. `bench/main_job` ran every shape on shards of
+0.5 MB, without ticks or batch jobs: 50-100 jobs/s, and 8-10 times that for 5 s. One answer in 97 was checked. Each row is one run.
+Peak capacity was not measured separately; the best rate at which a backlog drained was about 230 jobs/s.
+
+| Build, cumulative | Offered in the burst, jobs/s | Finished in it, jobs/s | What-if p50 in the second second after it |
+| --- | --- | --- | --- |
+| Before | 980 | 21 | No answer in 25 s |
+| Cheap retries, and workers that do not sleep on the lock; 5 nodes per machine | 480 | 14 | Not recorded |
+| `FlowLimiter` | 590 | 215 | 170 ms |
+| With the pacer fix below, on a restarted cluster | 590 | 177 | 130-650 ms |
+
+The last row did not stay recovered: its desk p50 was seconds until the backlog had drained, 18 s after the burst. The cause was not
+found. One guess is that saturation is sampled locally, so an entry with idle workers keeps admitting jobs for a slow executor.
+
+## Causes
+
+- Each resumption of a level retried up to 16 flows of 64 blocked attempts, and their cached candidates expired after 50 ms. That took
+  about a quarter of an executor's samples. A flow now remembers its full windows, for up to a second.
+- Idle workers and the parents of nested maps slept on the node's lock, so an executor of four threads used 1.2 cores.
+- Fixing those two was not enough. With 20 executors of one thread, two thirds of the samples were in the event loop, mostly for the code, captures
+  and attempts of new jobs. The scheduler cannot order that work, because it precedes the tasks.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| First in, first out in the scheduler | Not built. It does not reduce the cost of receiving jobs, and a what-if would wait behind a Monte Carlo job. |
+| One window per executor for all accounts | Not built. Batch work would fill it, and by attained service each new job precedes the admitted ones. |
+| Refusing jobs | Not built. A refusal is a failure to the user. |
+| A limit on the accounts that an entry distributes | Built. Three per thread is an estimate by Little's law, and was not tuned. |
+
+Oldest-first admission would delay every job until the backlog has drained, so most admissions take the newest.
+
+The pacer now prefers a level's oldest flow. Its first version could fill a step without clearing `is_resumption_due`, which stopped a large map.
+
+## Task floods
+
+`routes_` and `attempts_` are ordered maps, which never rehash. With that, `measure_isolation.py --only task-flood` gave a p99 of 6.5-7.7 ms in three
+runs, and 10.6 on one CPU; the target is 5. During the flood, the longest runs of samples are first touches of memory, at 4-6 ms each.
