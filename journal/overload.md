@@ -16,8 +16,9 @@ Peak capacity was not measured separately; the best rate at which a backlog drai
 | Cheap retries, and workers that do not sleep on the lock; 5 nodes per machine | 480 | 14 | Not recorded |
 | `FlowLimiter` | 590 | 215 | 170 ms |
 | With the pacer fix below, on a restarted cluster | 590 | 177 | 130-650 ms |
+| The same on a later commit | 590 | 209 | 190-210 ms |
 
-The last row did not stay recovered: its desk p50 was seconds until the backlog had drained, 18 s after the burst. The cause was not
+Counted in valuations, the three bursts finished 45, 65 and 94 million/s, and a backlog drained at about 110. The fourth row did not stay recovered: its desk p50 was seconds until the backlog had drained, 18 s after the burst. The cause was not
 found. One guess is that saturation is sampled locally, so an entry with idle workers keeps admitting jobs for a slow executor.
 
 ## Causes
