@@ -24,6 +24,7 @@ struct VectorRow {
     }
   }
 
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): Real is a Vector unless it is a Bundle.
   mutable Vector columns[sizeof(Real) / sizeof(Vector)][kColumnCount];  ///< See Bundle.
 };
 

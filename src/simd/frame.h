@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 
 #include "simd/invocation.h"
 
@@ -26,7 +27,7 @@ struct RandomBlocks {
 
 /// The words of one generator that kRandomWord generated last for lanes that share it.
 struct RandomWords {
-  alignas(64) std::array<uint64_t, size_t{8} * kMaxLaneCount> words;
+  alignas(64) std::array<uint64_t, std::size_t{8} * kMaxLaneCount> words;
   uint64_t seed = 0;
   uint64_t stream = 0;
   uint64_t first_position = 0;
