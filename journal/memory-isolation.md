@@ -153,3 +153,9 @@ which a review stops processes. Printing the share at each stop showed 40 MB of 
 heaps. The draining node charged each snapshot to its process's user. It is now charged to nobody, like other network buffers, so a drain can
 briefly double that user's memory on the source.
 After that, 144 of 144 runs passed, 36 at a time; at that concurrency the first failure had come within the first 36.
+
+## A larger default for `alate node`: reverted
+
+Half of a machine's memory does not hold its share of the fleet's datasets, so f3930470 made the default 7/8. On a 4 GiB machine, 1, 3 and 20 runaway
+clients then took the node to 52%, 70% and 89% of the memory (one run; 3 of the 20 had not ended after 80 s). It survived, but the rest cannot hold
+an etcd with a million names, which takes 1 GB. The default is half again. A separate allowance for datasets would give both.

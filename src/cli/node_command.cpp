@@ -5,7 +5,6 @@
 
 #include "base/log.h"
 #include "base/machine_cores.h"
-#include "base/machine_memory.h"
 #include "cli/child_process.h"
 #include "cli/cluster_launcher.h"
 #include "cli/cluster_secret.h"
@@ -58,14 +57,11 @@ sigset_t get_stop_signals() {
 NodeOptions make_node_options(const std::string& name, const ServerOptions& server) {
   for (const std::string& address : server.join_addresses) parse_host_port(address);
   const int thread_count = server.thread_count > 0 ? server.thread_count : count_available_cores();
-  // A server is usually alone on its machine. If not, MachineLimit applies first.
-  const uint64_t default_memory_bytes = read_machine_memory().total_bytes / 8 * 7;
   return {.name = name,
           .machine = server.get_machine_label(),
           .user = get_login_name(),
           .thread_count = static_cast<size_t>(thread_count),
-          .max_memory_bytes =
-              server.max_memory_bytes != 0 ? server.max_memory_bytes : default_memory_bytes,
+          .max_memory_bytes = server.max_memory_bytes,
           .join_addresses = server.join_addresses,
           .http_address = server.http_address};
 }
