@@ -88,6 +88,29 @@ gained nothing: 55 ms, against 50 on other machines.
 Cutting off a machine was worse than before, at 1,363 against 510, in one run each. Jobs were slow only after the machine was declared down: workers of the surviving executors were then
 off their CPUs for 70-160 ms at a time, and one job's tasks, which read a second dataset, were blocked for 640 ms. I did not establish whether the repair of 6 GB or the ending of epochs causes that.
 
+## Slow first jobs
+
+The first job of `worker_pool` in `bench/shapes` took 490-850 ms on 150 idle nodes, and later ones 22-49. That resembled the 500 ms of `kUnknownBlobTimeout`, which was a wrong guess.
+The first `spawn` on a node blocks for one round trip to lease pids, and a loop over 150 nodes does so 150 times. In a new client, such a loop with an almost empty closure took 631 and 725 ms, and a second loop 1.3.
+
+Tried, and not merged: once a node uses four leases, each blocked first spawn also requests leases from the following servers, until it holds four times as many as it uses. Requesting all of them
+would open a channel between every pair of 1,000 nodes. In the simulator a loop over 30 servers then blocked 5 times. It was not timed on real machines.
+
+The first job of `memoized_market` over 640 datasets took 2,496 ms when they had just been created, and 33 ms from the next client. That is 3.9 ms per dataset, which fits one round trip for each
+`dataset-ref` of its sequential `map`; it was not traced.
+
+## After a machine is declared down
+
+A profile of 5 s, from about 3 s after the cut, with the jobs already ended: on each surviving machine one node's background threads used 1.0-1.3 of the 4 cores, at normal priority. They were decoding the datasets
+for which the node had become a substitute holder. About half of that time was the kernel clearing new huge pages, and a fifth SHA-256. The ending of epochs was not among the top symbols. The machine
+that was cut off used 1.6 cores in the same way, presumably for loads that it queued before it had lost its majority. Disk repair is limited to 50 MB/s, but these loads have no rate limit.
+They are the likely cause of the stalls; no run without them confirms it.
+
+Tried, and not merged: a limit of 40 MB/s per node on substitute loads that no task waits for. With it and the prefetch, 2,000 simulator seeds passed. Its effect on latency was not measured.
+
+Unexplained: that cut coincided with the driver's `node-stats` calls to all nodes, from a client, and their result never arrived in 600 s, although the network healed after a minute. A new client
+then got the statistics of all 150 nodes. The build was from commit 514a811 or slightly earlier, before several fixes of late failure reports. It was seen once, and not retried.
+
 ## What remains
 
 The stops of 10 ms still occur in about a third of the periods on the machine that I examined. Ticks use about 1.3 of its 4 cores, in the nodes, the router and the tunnel, so cheaper ticks would help every job.
