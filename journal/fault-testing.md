@@ -266,3 +266,79 @@ Not fixed:
 - Under these faults and the added load, desk VaR took 731 ms at the median and 27.7 s at p99. Single maps took up to 48 s, and
   puts that succeeded up to 42 s (run 3).
 - In run 3 a node logged `replica_damaged` 12 s after its pause, with no damage injected. Nothing was lost, and the cause was not examined.
+
+## The fourth check
+
+A fourth model that had written none of the runtime repeated the check after the changes to the scheduler, the task protocol and failure
+detection. It changed no code or test. 150 nodes on 8 virtual machines of 4 cores carried the fleet load and 4 recording clients, which shared
+a ninth machine of 8 cores. The third check's extra calls ran too, with three new probes of cached reads: a map after another task's write,
+a nested map after a write to a cell on a server, and a read after a message. The scripts are not in the repository.
+
+| Run | Commit | Seed | Shards | Faults | History violations | Slowest report | Fleet jobs: wrong / failed / all |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | ae9d4b52 | 44711 | 2 MB | Delay and loss, kills, pauses, one-way and partial partitions, no quorum, a drain | 0 | 3.75 s | 0 / 0 / 3,678 |
+| 2 | 9b9c7e87 | 44712 | 2 MB | Kills, a damaged disk, pauses, one-way and partial partitions, a split, a drain | 0 | 3.90 s | 0 / 2 / 3,680 |
+| 3 | cd52636a | 44713 | 2 MB | See below | 70 | 3.81 s | 0 / 4 / 4,418 |
+
+A first attempt at run 2 with 20 MB shards was stopped before any fault: the disks had 8 GB, and a put raised the quota's error.
+
+Run 3 followed the last change of code. The fleet load ended at 198 s, and the recording at 270 s.
+
+| Seconds | Faults of run 3 |
+| --- | --- |
+| 2-23 | One machine's packets are delayed by 30 ms, and 3% are lost. This excuses no error. |
+| 30-44 | Kill of a machine, which returns with 908 corrupted files |
+| 47-82 | 7 s each: a one-way partition out, a pause of a machine, a one-way partition in |
+| 89-122 | Pause of every etcd (8 s), kill of 3 nodes (6 s), a partition between the clients and two machines (7 s) |
+| 128-149 | Drain (18 s), stop and start of a machine |
+| 154-163 | The servers split into 3 and 5 machines, all of which the clients reach |
+| 170-188 | Pause of 2 nodes, kill of a machine (6 s each) |
+| 236-249 | Power loss on all servers, which discards unsynced writes |
+
+| Guarantee | Checked in run 3 | Violations |
+| --- | --- | --- |
+| Message order, acknowledgements, reported losses, structural equality | 459,334 recorded messages and 22.4 million in streams | 0 |
+| Proxies | 644,368 operations that returned and 7,670 that did not | 0 |
+| Migration | 45,621 that returned and 1,009 that did not | 0 |
+| Reports within 5 s | 1,649, and 68 with a migrating watcher or target | 0 |
+| No node-down without a fault | Every recorded operation, including 35,087 spawns that returned | 65 spawns and 1 read |
+| A cell shared by 20,000 processes | 17 rounds. The load on its home was not measured. | 0 |
+| A cyclic graph of 50 MB | 99 sends. The servers grew from 14 to 19 GB under all loads, so this does not show flat memory. | 0 |
+| New symbols and code on every node | 85 rounds | 0 |
+| Durability | 10,223 confirmed puts and submissions, 1,316 drops, 11,373 reads, 110 listings | 0 |
+| One value per name, and one outcome per job | 10,228 operations on contended names, and those reads | 0 |
+| Maps over datasets, and finished jobs | 3,366 maps and 1,096 reads over the whole run, and the fleet jobs | 0 while etcd was paused; 2 fleet jobs failed in the split |
+| Node-down within 5 s without a quorum, and never "empty" | 160 failed puts, submissions, drops and listings, and the failed lookups | No wrong answer. 8 of the 160 raised after 5.0-10.0 s, and at least 5 lookups after 5.0-6.3 s. |
+| No result lost or added twice | 9,310 maps and sums | 0 |
+| No stale setting | 4,426 of those, and 863 rounds of reads after a message | 0 |
+| Effects and console output once | 83,823 effects and 12,964 lines | 0 |
+
+Not checked: a client's sleep, an old or empty disk, the permanent loss of machines, and etcd's votes.
+
+### Anomalies
+
+| Observation | Explanation |
+| --- | --- |
+| Run 3: 65 spawns and one read of one client failed with node-down on one machine, 5 s into the split. | **Unexplained**, as in stalls-after-a-pause.md. The client machine had up to 198 runnable threads in the 2 s before, and the server at most 13. Every monitor reported its spawn. |
+| Runs 2 and 3: two fleet jobs each failed in the split, because a dataset was unreachable. Three were detached. | A job's runner reaches only its own side. In run 2 the logs show that the error became the job's permanent outcome, once after the heal, although the job had no effects. The fourth was a client's `async` loop, and the client reached every holder. Why no rerun reached one is **unexplained**. |
+| Run 3: the late catalog errors. | All but one submission (5.14 s, in the split) were in the power loss, when no server answered. Which timeouts add up was not examined. |
+| Run 3: 4 sums failed, which the checker counts. | They raised "no server is reachable" 12 s into the power loss, which is right. |
+| Run 3: two more fleet jobs failed. | One awaited a running job while etcd was paused, as documented. The other had its result, and `job-drop!` raised node-down 3 s after a machine was killed. That the request was on that machine is a guess. |
+| "Every holder is lost or unreachable; put the same value again to restore it", in a split and in the power loss. | The advice is misleading: the files were intact, and the datasets were read again afterwards. |
+| Run 3: desk VaR took 266 ms at the median and 5.3 s at p99; ticks 31 ms and 19 s. | A fault began about every 14 s. These are not the conditions of the targets. |
+
+### Exceptions in the checkers
+
+A second script listed what each exception had excused in runs 1 to 3.
+
+| Exception | What it excused |
+| --- | --- |
+| Only listings and drops must raise within 5 s. | **The late errors above.** |
+| A failed job is excused by two overlapping faults, and a partition that each machine records counts as several. | Seven `job-result` errors. Five had no quorum. **Two came 4-5 s into a split**, in which the client reached a majority of the voters. |
+| A lost last message needs no report if its receiver never started or was closing. | Nine messages. Three were sent after the receiver had exited, and six to receivers that never started, on a partitioned or paused machine. |
+| Any recent fault excuses a node-down of a migrating process. | Among links, monitors and migrations, none without a fault on a node that the process used or the error named. |
+| A process that never ends is excused by any later kill of its node. | None had been silent for over 17 s before the kill; the workload waits for up to 16 s. |
+| Reports are not timed for migrating processes. | None was late, of 131 after kills. |
+| Any recent fault excuses a stale group, and a partial partition excuses a client's node-down. | Nothing |
+| The fleet load allows lost ticks under faults, and omits the feeders of restarted nodes. | In run 3 only 359,000 of 2 million positions reported, so the ticks are not counted as evidence. |
+| Crashes are found by text in the logs, which misses a signal, and the power loss discarded most logs of run 3. | Nothing: all 150 nodes were up at the end of each run, and just before the power loss. |
