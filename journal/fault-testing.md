@@ -279,10 +279,11 @@ a nested map after a write to a cell on a server, and a read after a message. Th
 | 1 | ae9d4b52 | 44711 | 2 MB | Delay and loss, kills, pauses, one-way and partial partitions, no quorum, a drain | 0 | 3.75 s | 0 / 0 / 3,678 |
 | 2 | 9b9c7e87 | 44712 | 2 MB | Kills, a damaged disk, pauses, one-way and partial partitions, a split, a drain | 0 | 3.90 s | 0 / 2 / 3,680 |
 | 3 | cd52636a | 44713 | 2 MB | See below | 70 | 3.81 s | 0 / 4 / 4,418 |
+| 4 | cd52636a | 44714 | 20 MB | Delay and loss, a pause, a one-way partition, a split into four pairs (10 s), a kill, a drain | 34 | 4.08 s | 0 / 6 / 3,042 |
 
 A first attempt at run 2 with 20 MB shards was stopped before any fault: the disks had 8 GB, and a put raised the quota's error.
 
-Run 3 followed the last change of code. The fleet load ended at 198 s, and the recording at 270 s.
+After runs 3 and 4, only the default memory limit of `alate node` changed. In run 3 the fleet load ended at 198 s, and the recording at 270 s.
 
 | Seconds | Faults of run 3 |
 | --- | --- |
@@ -325,6 +326,10 @@ Not checked: a client's sleep, an old or empty disk, the permanent loss of machi
 | Run 3: 4 sums failed, which the checker counts. | They raised "no server is reachable" 12 s into the power loss, which is right. |
 | Run 3: two more fleet jobs failed. | One awaited a running job while etcd was paused, as documented. The other had its result, and `job-drop!` raised node-down 3 s after a machine was killed. That the request was on that machine is a guess. |
 | "Every holder is lost or unreachable; put the same value again to restore it", in a split and in the power loss. | The advice is misleading: the files were intact, and the datasets were read again afterwards. |
+| Run 4: 30 spawns, 3 pinned tasks and one read of three clients failed with node-down on two machines, in the split. | **Unexplained**, as in run 3. |
+| Run 4: 45 interactive jobs that began in the split took over 15 s, and 24 of them over 100 s. Three failed when the cluster was stopped, 120 s after the heal. | **Unexplained.** All were `async` loops or sub-books, and the others' answers were right. In run 3, with 2 MB shards, the slowest desk VaR took 12 s. Tasks that were placed on a side without their shards, and then fetched them, would fit; that is a guess. |
+| Run 4: a dataset read that a server began as the split started had not returned when its machine was killed 21 s later. | **Unexplained.** The checker excuses it because of the kill. |
+| Run 4: three detached fleet jobs raised node-down in the split, and the ticks have no report. | No side had a quorum. The script stopped the cluster while the driver still waited for the slow jobs. |
 | Run 3: desk VaR took 266 ms at the median and 5.3 s at p99; ticks 31 ms and 19 s. | A fault began about every 14 s. These are not the conditions of the targets. |
 
 ### Exceptions in the checkers
