@@ -115,3 +115,15 @@ then got the statistics of all 150 nodes. The build was from commit 514a811 or s
 
 The stops of 10 ms still occur in about a third of the periods on the machine that I examined. Ticks use about 1.3 of its 4 cores, in the nodes, the router and the tunnel, so cheaper ticks would help every job.
 Nested tasks of 20 µs are still shared with the second holder, for two more hops; keeping them for one round trip first is untried. So is placement by a client that knows the holders.
+
+## With the client's and the overload changes
+
+Three calm runs of a minute each, as ranges in ms. The two rows are from different sets of machines and were not alternated, so it is not known whether
+the later commits or the machines made it slower. The ticks, which no admission delays, are slower too.
+
+| Build | What-if p50 / p99 | Desk VaR p50 / p99 | Monte Carlo p99 | Tick p99 |
+| --- | --- | --- | --- | --- |
+| Before 8761e04 | 28-30 / 80-101 | 60-67 / 213-318 | 399-958 | 23-24 |
+| 4105278b | 33-45 / 110-166 | 75-91 / 258-387 | 293-466 | 30-36 |
+
+The driver's wait for `node-stats` across a cut-off did not reproduce on nine local nodes: for a paused machine the call raised after 3.7 s.
