@@ -347,3 +347,6 @@ A second script listed what each exception had excused in runs 1 to 3.
 | Any recent fault excuses a stale group, and a partial partition excuses a client's node-down. | Nothing |
 | The fleet load allows lost ticks under faults, and omits the feeders of restarted nodes. | In run 3 only 359,000 of 2 million positions reported, so the ticks are not counted as evidence. |
 | Crashes are found by text in the logs, which misses a signal, and the power loss discarded most logs of run 3. | Nothing: all 150 nodes were up at the end of each run, and just before the power loss. |
+
+The slow jobs of run 4 may come from fa18d439, which holds jobs at their first server and drops hedges meanwhile. No earlier run showed them, but none
+combined 20 MB shards with a four-way split. A repeat of run 4 without that commit was invalid: the disks were too small for the shards, so the fleet load never started.
