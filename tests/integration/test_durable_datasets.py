@@ -59,14 +59,26 @@ def test_error_of_an_unreadable_dataset_reaches_the_caller_of_a_task(alate):
           (parallel-map dataset-ref '((book large))))""")
 
 
-def test_a_store_of_format_1_opens(alate):
-    """The archive is a stopped store on which the user `ann` ran PUT_DATASETS and store_1.scm."""
+def start_golden_store(alate, archive_name):
     cluster = alate.start_cluster(1, thread_count=1)
     cluster.machines[0].close()
     shutil.rmtree(cluster.directories[0] / "data")
-    with tarfile.open(REPOSITORY_ROOT / "tests/golden/store_1.tar.xz") as archive:
+    with tarfile.open(REPOSITORY_ROOT / "tests/golden" / archive_name) as archive:
         archive.extractall(cluster.directories[0])
     cluster.machines[0].start_nodes(1, int(cluster.address.split(":")[1]), "--threads=1")
+    return cluster
+
+
+def test_stored_code_runs_and_stored_values_can_be_put_again(alate):
+    cluster = start_golden_store(alate, "stored_digests_1.tar.xz")
+    assert cluster.evaluate("""(load "tests/golden/stored_digests.scm")
+                               (check-golden-store)
+                               'checked""", "--user=ann") == "checked"
+
+
+def test_a_store_of_format_1_opens(alate):
+    """The archive is a stopped store on which the user `ann` ran PUT_DATASETS and store_1.scm."""
+    cluster = start_golden_store(alate, "store_1.tar.xz")
     assert cluster.evaluate(READ_DATASETS) == EXPECTED_VALUES
     assert cluster.evaluate("""
       (define (is-refused? thunk) (guard (raised (#t (not (node-down-error? raised)))) (thunk) #f))
