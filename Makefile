@@ -3,8 +3,8 @@ JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
 SANITIZED_TARGET ?= test
 
-.PHONY: all configure test test-unit test-integration test-address test-thread demo reference \
-  package lint clean
+.PHONY: all configure test test-unit test-integration test-cases test-address test-thread demo \
+  reference package lint clean
 
 all: configure
 	cmake --build $(BUILD) -j $(JOBS) --target alate
@@ -27,12 +27,19 @@ test-integration: all
 	ALATE=$(abspath $(BUILD))/alate /usr/bin/python3 -m pytest -q -n $$(( ($(JOBS) + 3) / 4 )) \
 	  --dist loadgroup
 
+# Each case starts its own cluster, and many check a time limit, so a case gets three cores.
+test-cases: all
+	@scripts/install_packages.sh test
+	ALATE=$(BUILD)/alate /usr/bin/python3 tests/cases/run_cases.py \
+	  --jobs $$(( ($(JOBS) + 2) / 3 )) $(CASE_FLAGS)
+
 .NOTPARALLEL:
 
 # Removing a safeguard checks the tests, not memory or threads, and its search of seeds would take
 # over ten times as long. Sanitizers do not see generated code, so few random programs suffice.
 test-address test-thread: export CTEST_FLAGS = -E SafeguardTest
 test-address test-thread: export ALATE_RANDOM_PROGRAM_COUNT = 4
+test-address test-thread: export CASE_FLAGS = --sanitized
 
 test-address:
 	$(MAKE) $(SANITIZED_TARGET) BUILD=build-address CMAKE_FLAGS=-DALATE_SANITIZE=address,undefined

@@ -1,0 +1,21 @@
+# When a put of a value of under 2 KiB returns, two holders have it in memory, although one
+# of three nodes is full.
+# case: severity=3
+from harness import IS_CONTROL, Cluster, check_equal
+
+cluster = Cluster("abc", max_memory="64M", has_namespaces=True)
+if not IS_CONTROL:
+    cluster.connect_client().run_setup("""
+      (define (fill-node element-count)
+        (do ((index 0 (+ index 1)))
+            ((captured-error?
+              (capture-error (dataset-put! (list 'filler element-count index)
+                                           (make-f64vector element-count (inexact index))
+                                           '(c0)))))))
+      (for-each fill-node '(500000 10000 200))""")
+# A client avoids a node that has refused a put, so each put has its own client.
+for index in range(20):
+    result = cluster.run_command("eval", "--user=alice", f"""
+      (dataset-put! {index} (make-f64vector 240 {index}.5))
+      (length (dataset-nodes {index}))""")
+    check_equal(f"number of holders of dataset {index}", "2", result.stdout.strip())

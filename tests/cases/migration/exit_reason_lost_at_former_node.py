@@ -1,0 +1,22 @@
+# A monitor reports the real exit reason while the nodes of the watcher and the target are
+# both healthy, also if a node that the watcher has left fails at that time.
+# case: severity=2
+import time
+
+from harness import IS_CONTROL, Cluster, check_equal, pause_processes
+
+cluster = Cluster("abc", has_namespaces=True)
+client = cluster.connect_client()
+client.run_setup("""
+  (define main (self))
+  (define target (spawn 'c0 (lambda () (recv))))
+  (spawn 'a0 (lambda ()
+               (monitor target)
+               (migrate! 'b0)
+               (send main 'moved)
+               (recv (('down _ _ reason) (send main reason)))))
+  (recv ('moved #t))""")
+time.sleep(5)
+with pause_processes([] if IS_CONTROL else cluster.get_pids("a")):
+    reason = client.evaluate_source("(begin (send target 'exit) (recv))")
+check_equal("the exit reason", "normal", reason)
