@@ -4,21 +4,29 @@ import os
 import random
 import resource
 import socket
+import subprocess
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from harness import wait_until
 
+MAX_IDLE_ETCD_CONNECTION_COUNT = 16
 
-def count_descriptors(server):
-    """Omits Unix sockets: clients use TCP, and the pool of connections to etcd grows on demand."""
+
+def list_descriptors(server):
+    """Returns the server's connections to etcd, whose pool grows on demand, and the others."""
     targets = []
     for path in Path(f"/proc/{server.process.pid}/fd").iterdir():
         with suppress(FileNotFoundError):
             targets.append(os.readlink(path))
-    unix_sockets = {f"socket:[{line.split()[6]}]"
-                    for line in Path("/proc/net/unix").read_text().splitlines()}
-    return sum(target not in unix_sockets for target in targets)
+    lines = subprocess.check_output(["ss", "-xnH"], text=True).splitlines()
+    etcd_peers = {f"socket:[{line.split()[7]}]" for line in lines if " client:0 " in line}
+    return ([target for target in targets if target in etcd_peers],
+            [target for target in targets if target not in etcd_peers])
+
+
+def count_descriptors(server):
+    return len(list_descriptors(server)[1])
 
 
 def test_idle_and_malformed_connections_are_closed_and_lock_no_client_out(alate):
@@ -46,14 +54,12 @@ def test_departed_clients_leave_no_processes_exports_or_descriptors(alate):
                       (map (lambda (key) (assq key stats)) '(process-count exported-objects)))"""
     expected = observer.evaluate(get_counts)
     initial_count = count_descriptors(server)
-    descriptor_directory = f"/proc/{server.process.pid}/fd"
-    initial_total_count = len(os.listdir(descriptor_directory))
-    client_count = 20
-    for index in range(client_count):
+    initial_etcd_count = len(list_descriptors(server)[0])
+    for index in range(100):
         server.evaluate(f"""
             (define parent (self))
             (spawn 'server (lambda () (group-join! {index}) (send parent (box {index})) (recv)))
             (unbox (recv))""")
     wait_until(lambda: observer.evaluate(get_counts) == expected)
     wait_until(lambda: count_descriptors(server) <= initial_count)
-    assert len(os.listdir(descriptor_directory)) < initial_total_count + client_count
+    assert len(list_descriptors(server)[0]) <= initial_etcd_count + MAX_IDLE_ETCD_CONNECTION_COUNT

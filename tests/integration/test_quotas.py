@@ -9,6 +9,9 @@ import pytest
 
 from harness import DEFAULT_TIMEOUT, EXECUTABLE, IS_SANITIZED, wait_until
 
+# Longer names reach the limit on names in fewer puts, which are slow under a sanitizer.
+NAME_LENGTH = 50_000 if IS_SANITIZED else 5_000
+
 
 def retain_forever(expression):
     return f"(do ((index 0 (+ index 1)) (items '() (cons {expression} items))) (#f))"
@@ -66,8 +69,8 @@ RUNAWAYS = {
                                                  (let ((value (dataset-ref index)))
                                                    (dataset-drop! index)
                                                    value))"""),
-    "write-once names": """(do ((index 0 (+ index 1))) (#f)
-                             (let ((name (cons index (make-string 50000 #\\a))))
+    "write-once names": f"""(do ((index 0 (+ index 1))) (#f)
+                             (let ((name (cons index (make-string {NAME_LENGTH} #\\a))))
                                (dataset-put! name index)
                                (dataset-drop! name)))""",
     "daemons": """(let loop ()
@@ -470,15 +473,15 @@ def test_job_results_in_memory_are_kept_until_dropped_and_later_ones_refused(ala
 
 
 def test_refused_puts_bind_no_names(server):
-    # The 400 refused names would exceed the limit on names.
+    name_count = 20_000_000 // NAME_LENGTH  # Together they would exceed the limit on names.
     assert server.evaluate(f"""
-        (define (make-name index) (cons index (make-string 50000 #\\a)))
+        (define (make-name index) (cons index (make-string {NAME_LENGTH} #\\a)))
         {catch_limit(retain_forever("(dataset-put! index (make-vector 100000 index))"))}
-        (do ((index 0 (+ index 1))) ((= index 400))
+        (do ((index 0 (+ index 1))) ((= index {name_count}))
           {catch_limit("(dataset-put! (make-name index) (make-vector 10000 index) '(server))")})
         (for-each dataset-drop! (iota 5))
-        (dataset-put! (make-name 399) 'other)
-        (dataset-ref (make-name 399))""") == "other"
+        (dataset-put! (make-name {name_count - 1}) 'other)
+        (dataset-ref (make-name {name_count - 1}))""") == "other"
 
 
 def test_daemon_is_charged_for_what_departed_clients_have_left_with_it(server, other_client):
