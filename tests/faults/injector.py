@@ -145,10 +145,13 @@ class FaultInjector:
                 for name in set(machine.node_names) - set(machine.get_pids())]
 
     def inject_faults(self, names, duration, mean_gap):
-        """Injects every fault in `names` in random order, repeatedly, for `duration` seconds."""
+        """Injects every fault in `names` in random order, repeatedly, for `duration` seconds, or
+        longer until each has occurred."""
         deadline = time.monotonic() + duration
         pending_names = []
-        while time.monotonic() < deadline:
+        fault_count = 0
+        while time.monotonic() < deadline or fault_count < len(names):
+            fault_count += 1
             time.sleep(self._random.uniform(0, 2 * mean_gap))
             if self.find_crashed_nodes():
                 return

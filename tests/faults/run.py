@@ -18,6 +18,7 @@ from pathlib import Path
 from check import add_check_options, check_directory
 from checkers.failures import RECOVERY_TIMEOUT
 from clients import ClientGroup
+from history import FAULT_FILE_NAME, read_json_lines
 from injector import FAULT_TYPES, NETWORK_FAULT_TYPES, FaultInjector
 from machines import Machine, SimulatedCluster
 from network import LoopbackNetwork, NamespaceNetwork
@@ -25,7 +26,7 @@ from network import LoopbackNetwork, NamespaceNetwork
 # Name, type, default, description.
 NUMERIC_OPTIONS = (
     ("seed", int, 1, "selects the faults and the operations, but not their interleaving"),
-    ("duration", float, 90, "seconds of faults"),
+    ("duration", float, 90, "minimum seconds of faults"),
     ("machines", int, 3, "simulated machines"),
     ("nodes-per-machine", int, 3, "server nodes on each"),
     ("base-port", int, 7600, "first of one port per node"),
@@ -100,6 +101,8 @@ def record_simulated_cluster(options, stack):
             future.result()
     time.sleep(options.recovery_time)
     failures = clients.finish_workloads()
+    injected_names = {fault["name"] for fault in read_json_lines(directory / FAULT_FILE_NAME)}
+    failures += [f"no {name} fault occurred" for name in set(options.faults) - injected_names]
     return failures + [f"the node {name} crashed" for injector in injectors
                        for name in injector.find_crashed_nodes()]
 

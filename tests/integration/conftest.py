@@ -1,14 +1,25 @@
 """Fixtures for tests on real processes. $ALATE selects the executable (default: build/alate)."""
 
+import os
 from contextlib import closing
 
 import pytest
 
-from harness import Alate
+from harness import IS_SANITIZED, Alate
 
 
 def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: item.get_closest_marker("slow") is None)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    """In CI, the release build must run every test."""
+    report = (yield).get_result()
+    if (os.environ.get("CI") and not IS_SANITIZED and report.skipped
+            and not hasattr(report, "wasxfail")):
+        report.outcome = "failed"
+        report.longrepr = f"a test may not be skipped in CI: {report.longrepr}"
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from harness import EXECUTABLE, REPOSITORY_ROOT
+from harness import EXECUTABLE, IS_SANITIZED, REPOSITORY_ROOT
 from network import are_namespaces_available
 
 pytestmark = pytest.mark.slow
@@ -13,6 +13,8 @@ requires_namespaces = pytest.mark.skipif(not are_namespaces_available(),
                                          reason="this user cannot create network namespaces")
 SMALL_LOAD_OPTIONS = ["--nodes-per-machine=1", "--clients=1", "--round-duration=4",
                       "--operation-interval=0.2", "--hot-cell-processes=10", "--timeout=200"]
+# A sanitizer starves the nodes when all workloads run.
+TIMING_OPTIONS = ["--skip-timing-checks"] if IS_SANITIZED else []
 
 
 def run_fault_test(alate, *options):
@@ -25,13 +27,13 @@ def run_fault_test(alate, *options):
 
 
 def test_kills_and_pauses_break_no_guarantee(alate):
-    run_fault_test(alate, "--duration=12", "--fault-gap=1", "--skip-timing-checks",
+    run_fault_test(alate, "--duration=12", "--fault-gap=1", *TIMING_OPTIONS,
                    "--faults", "kill-node", "pause-node", "pause-client")
 
 
 @requires_namespaces
 def test_partitions_break_no_guarantee(alate):
-    run_fault_test(alate, "--duration=12", "--fault-gap=1", "--skip-timing-checks",
+    run_fault_test(alate, "--duration=12", "--fault-gap=1", *TIMING_OPTIONS,
                    "--faults", "partition", "partition-one-way")
 
 
