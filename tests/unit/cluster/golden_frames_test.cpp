@@ -1,8 +1,14 @@
-// Pins each kind of frame that the simulator produces. A line of the golden file is the kind and
-// the bytes of its commonest size, with `..` for those that vary between frames.
+// Pins each kind of frame that the simulator produces, in two golden files.
 //
-// A change of timing replaces every schedule, so only what many seeds agree on is pinned, and any
-// one frame satisfies a pattern. The frames of one seed are correlated, so seeds are counted.
+// A line of the frames file is the kind and the bytes of its commonest size, with `..` for those
+// that vary between frames. It survives a change of timing: only what many seeds agree on is
+// pinned, and any one frame satisfies a pattern. The frames of one seed are correlated, so seeds
+// are counted.
+//
+// A line of the snapshot file is the kind, a hash of all its frames, and its shortest frame. It
+// covers the rare kinds too, but a change of timing replaces it.
+
+#include <xxhash.h>
 
 #include <map>
 #include <set>
@@ -72,6 +78,20 @@ class FrameSurvey {
         ->second.format_pattern();
   }
 
+  std::string format_snapshot() const {
+    std::string snapshot;
+    for (const auto& [kind, samples_by_size] : samples) {
+      Bytes all_frames;
+      for (const auto& [size, sample] : samples_by_size)
+        for (const Bytes& frame : sample.frames) ByteWriter(all_frames).write_bytes(frame);
+      const Bytes& shortest_frame = *samples_by_size.begin()->second.frames.begin();
+      snapshot +=
+          fmt::format("{} {:016x} {}\n", kind, XXH3_64bits(all_frames.data(), all_frames.size()),
+                      boost::algorithm::hex_lower(shortest_frame));
+    }
+    return snapshot;
+  }
+
   std::map<std::string, SamplesBySize> samples;
 
  private:
@@ -92,6 +112,11 @@ class FrameSurvey {
 
 TEST(GoldenFrames, MatchTheWireVersion) {
   FrameSurvey survey;
+  const std::string snapshot = survey.format_snapshot();
+  EXPECT_EQ(snapshot, read_wire_golden_file("snapshot.txt", snapshot))
+      << "if only the timing has changed, delete the snapshot file and run the test to create it; "
+         "otherwise "
+      << kWireChangeAdvice;
   std::string actual;
   for (const auto& [kind, samples] : survey.samples)
     actual += fmt::format("{} {}\n", kind, survey.format_pattern(kind));
