@@ -1,5 +1,7 @@
 # Reads of shared cells without a round trip
 
+This design was removed, because it served stale reads: see [the bug](bug-migration-causes-stale-cell-read.md).
+
 ## The problem
 
 A library that exports a setter makes its variable a cell. A Monte Carlo task that read it once per path took 1.087 s in place of

@@ -24,7 +24,7 @@
   (let* ((handlers (%get-handlers))
          (results (%call-handler object)))
     (%set-handlers! handlers)
-    (%stop-sharing-memos!) ; A memoized call in progress now depends on this task's handler.
+    (%stop-sharing-memos!) ; No effect. Stored continuations depend on this body's instructions.
     results))
 
 ;; (guard (variable clause ...) body ...) evaluates `body`. If it raises an object, that is bound to

@@ -1,9 +1,7 @@
 ;;; Memoization.
 
 ;; Returns a procedure that calls `procedure` once for each list of `equal?` arguments, and then
-;; returns the stored result. Each process has a cache of its own, which is never sent. The tasks of
-;; one map on a node also reuse a copy of each other's result, if its call had no effect and read no
-;; cell, clock or random source.
+;; returns the stored result. Each process has a cache of its own, which is never sent.
 (define (memoize procedure)
   (%check-procedure 'memoize procedure)
   (let ((owner (list (make-ref))))
@@ -16,6 +14,7 @@
               result)
             stored)))))
 
+;;; Only the first clause is taken. Stored continuations resume in the last, by instruction index.
 (define (%call-memoized owner procedure arguments)
   (match (%begin-memoized-call owner arguments)
     (#f (apply procedure arguments))

@@ -8,12 +8,6 @@
 namespace alate {
 namespace {
 
-BuiltinTraits compute_traits(BuiltinEffect effect) {
-  using enum BuiltinEffect;
-  return {.is_computation = effect >= kMakesUniqueName,
-          .is_interaction = effect == kInteracts || effect == kMakesUniqueName};
-}
-
 struct Registry {
   std::vector<const BuiltinTopic*> topics;
   boost::unordered_flat_map<std::string_view, const Builtin*> builtins;
@@ -32,8 +26,9 @@ BuiltinTopic::BuiltinTopic(std::string_view title, std::span<const Builtin> buil
   Registry& registry = get_registry();
   registry.topics.push_back(this);
   for (const Builtin& builtin : builtins) {
-    *builtin.entry.traits =
-        compute_traits(builtin.effect == BuiltinEffect::kDefault ? default_effect : builtin.effect);
+    builtin.entry.traits->is_computation =
+        (builtin.effect == BuiltinEffect::kDefault ? default_effect : builtin.effect) >=
+        BuiltinEffect::kComputes;
     if (!registry.builtins.emplace(builtin.get_name(), &builtin).second) {
       fail_check((std::string(builtin.signature) + " is unique").c_str(), __FILE__, __LINE__);
     }

@@ -12,11 +12,9 @@ class CallContext;
 
 /// What a built-in procedure may do.
 enum class BuiltinEffect : uint8_t {
-  kDefault,          ///< That of its BuiltinTopic.
-  kInteracts,        ///< It may observe or affect the world outside its process.
-  kUnobservable,     ///< It is no computation, but nobody can tell at what time it ran.
-  kMakesUniqueName,  ///< A computation, except that its result shows when it ran.
-  kComputes,         ///< It acts only on its arguments.
+  kDefault,    ///< That of its BuiltinTopic.
+  kInteracts,  ///< It may observe or affect the world outside its process.
+  kComputes,   ///< It acts only on its arguments.
 
   // Computations, by what they do to their first argument. A procedure that has a loops::Intrinsic
   // must declare the one that applies.
@@ -31,8 +29,6 @@ enum class BuiltinEffect : uint8_t {
 /// A BuiltinTopic derives this from the BuiltinEffect.
 struct BuiltinTraits {
   bool is_computation = false;  ///< It acts only on its arguments.
-  /// It may observe or affect the world outside its process; see node/proxy/cell_reads.h.
-  bool is_interaction = true;
 };
 
 /// How the VM calls a procedure that is written in C++. vm/invoke_builtin.h derives one from a

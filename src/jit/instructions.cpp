@@ -1,5 +1,4 @@
 #include "bytecode/closure.h"
-#include "jit/cached_reads.h"
 #include "jit/operations.h"
 #include "value/record_type.h"
 #include "vm/machine_layout.h"
@@ -42,7 +41,6 @@ bool compile_global_load(Compiler& compiler, int result, size_t index) {
   if (!compiler.can_speculate() || !compiler.require_sample(closure)) return false;
   const int content = compiler.get_temporary();
   load_environment_slot(compiler, content, EnvironmentRef::kFirstGlobalSlot + index);
-  if (compile_cached_read(compiler, result, content, ObjectType::kSharedVariable)) return true;
   const Value sample = compiler.samples[content];
   if (has_type(sample, ObjectType::kVariable)) {
     specialize_type(compiler, content);

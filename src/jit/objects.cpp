@@ -1,5 +1,4 @@
 // Allocation, loads and stores.
-#include "jit/cached_reads.h"
 #include "jit/operations.h"
 #include "value/object.h"
 #include "value/shared_space.h"
@@ -139,14 +138,7 @@ bool compile_setter(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
-bool compile_box_load(Compiler& compiler, const Operation& operation) {
-  return compile_cached_read(compiler, operation.result, operation[0], ObjectType::kSharedBox) ||
-         compile_getter<Type::kBox, 1>(compiler, operation);
-}
-
 bool compile_variable_load(Compiler& compiler, const Operation& operation) {
-  if (compile_cached_read(compiler, operation.result, operation[0], ObjectType::kSharedVariable))
-    return true;
   const int content = compiler.get_temporary();
   if (!compile_getter<Type::kVariable, 1>(compiler, {operation.arguments, content})) return false;
   guard_bound(compiler, content);
@@ -355,7 +347,7 @@ constexpr Intrinsic kIntrinsics[] = {
     {"box", 1, compile_constructor<ObjectType::kBox>},
     {"car", 1, compile_getter<Type::kPair, 0>},
     {"cdr", 1, compile_getter<Type::kPair, 1>},
-    {"unbox", 1, compile_box_load},
+    {"unbox", 1, compile_getter<Type::kBox, 1>},
     {"%variable-ref", 1, compile_variable_load},
     {"set-car!", 2, compile_setter<Type::kPair, 0>},
     {"set-cdr!", 2, compile_setter<Type::kPair, 1>},

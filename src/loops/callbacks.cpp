@@ -7,8 +7,6 @@
 namespace alate::loops {
 namespace {
 
-thread_local constinit bool has_cache_miss = false;
-
 using Operands = std::array<Value, 3>;
 
 template <Value (*kFunction)(CallContext&, const Operands&)>
@@ -60,10 +58,6 @@ Value get_dynamic_register(CallContext& call, const Operands& operands) {
   return call.get_dynamic(static_cast<DynamicRegister>(operands[0].get_fixnum()));
 }
 
-Value read_shared_cell(CallContext& call, const Operands& operands) {
-  return is_node_object(operands[0]) ? read_cached_cell(call, operands[0]) : kSignal;
-}
-
 Value test_code_structure(CallContext& /*call*/, const Operands& operands) {
   return Value::from_boolean(
       Code::matches(operands[0]) &&
@@ -93,14 +87,6 @@ Term add_callback(Graph& graph, simd::Callback callback, TypeSet types, NodeId a
                                         .immediate = reinterpret_cast<int64_t>(callback)});
   check_different(graph, result, kSignal);
   return Term::make_tagged(result, types);
-}
-
-bool take_cache_miss() { return std::exchange(has_cache_miss, false); }
-
-Value read_cached_cell(CallContext& call, Value cell) {
-  const Value content = call.find_cached_read(cell);
-  has_cache_miss |= content == kAbsent;
-  return content == kAbsent ? kSignal : content;
 }
 
 bool is_variable_literal(Value constant) {
@@ -134,7 +120,6 @@ const simd::Callback kFindTableValue = adapt_function<find_table_value>;
 const simd::Callback kFindParameterValue = adapt_function<find_parameter_value>;
 const simd::Callback kFindProcessLocal = adapt_function<find_process_local>;
 const simd::Callback kGetDynamicRegister = adapt_function<get_dynamic_register>;
-const simd::Callback kReadSharedCell = adapt_function<read_shared_cell>;
 const simd::Callback kTestCodeStructure = adapt_function<test_code_structure>;
 const simd::Callback kGetCodeChild = adapt_function<get_code_child>;
 const simd::Callback kGetCodeConstant = adapt_function<get_code_constant>;

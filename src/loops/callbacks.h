@@ -10,12 +10,6 @@ namespace alate::loops {
 Term add_callback(Graph& graph, simd::Callback callback, TypeSet types, NodeId a,
                   NodeId b = Graph::kFalseNode, NodeId c = Graph::kFalseNode);
 
-/// Whether this thread has found a shared cell missing from the ReadCache since the last call. A
-/// scalar iteration puts it there.
-bool take_cache_miss();
-/// The content of a shared cell, or kSignal after a cache miss.
-Value read_cached_cell(CallContext& call, Value cell);
-
 /// Whether the constant is a float, a string, a list or the like.
 bool is_variable_literal(Value constant);
 /// Whether the two differ at most in names, source positions and such literals.
@@ -31,7 +25,6 @@ extern const simd::Callback kFindTableValue;      ///< table, key; kAbsent for a
 extern const simd::Callback kFindParameterValue;  ///< parameter
 extern const simd::Callback kFindProcessLocal;    ///< key
 extern const simd::Callback kGetDynamicRegister;  ///< fixnum index
-extern const simd::Callback kReadSharedCell;      ///< cell
 extern const simd::Callback kTestCodeStructure;   ///< code, code
 extern const simd::Callback kGetCodeConstant;     ///< code, fixnum index
 extern const simd::Callback kGetCodeChild;        ///< code, fixnum index

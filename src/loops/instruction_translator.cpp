@@ -133,7 +133,6 @@ Term InstructionTranslator::translate_instruction(const Profile::Scope& scope,
           parameters != Term{} && static_cast<DynamicRegister>(c) == DynamicRegister::kParameters) {
         return parameters;
       }
-      model_.loads_read_clock |= static_cast<DynamicRegister>(c) == DynamicRegister::kReadClock;
       return load_dynamic_register(c, site.types);
     case Opcode::kMakeClosure:
       return make_closure(scope, instruction, state);

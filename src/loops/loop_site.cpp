@@ -138,8 +138,7 @@ Progress LoopSite::run_batches(Machine& machine) {
     if (batch.iteration_count > 0) progress = Progress::kNeedsScalar;
     const bool has_failed =
         batch.outcome == Outcome::kMismatch || batch.outcome == Outcome::kFailed;
-    if (has_failed && !take_cache_miss() && adapt_variants(machine, variant, batch.offered_count))
-      continue;
+    if (has_failed && adapt_variants(machine, variant, batch.offered_count)) continue;
     // Polls sample a long batch only once.
     if (batch.scalar_time > kLongBatchTime)
       nest_site_.record_time(static_cast<int64_t>(batch.scalar_time - batch.gain));
@@ -263,10 +262,9 @@ bool LoopSite::compile_variant(Machine& machine, const CompiledLoop* base, bool 
   ProfileResult result =
       profile_iteration(machine, machine.get_stack().frame, head_, profile, !is_mismatch);
   if (!result.obstacle.empty() && !is_mismatch) throw Unsupported{std::move(result.obstacle)};
-  if (take_cache_miss()) failure_count_.store(0, kRelaxed);
   if (!result.is_complete || !result.has_grown) return false;
   const CompiledLoop* variant = &CompiledLoop::create(std::move(profile), head_);
-  if (!variant->matches_frame(machine, machine.get_stack().frame) && !take_cache_miss()) {
+  if (!variant->matches_frame(machine, machine.get_stack().frame)) {
     if (base != nullptr) return false;
     throw Unsupported{
         "has overlapping vectors, or invariant operands outside the supported ranges"};

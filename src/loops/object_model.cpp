@@ -232,14 +232,6 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
 
 Term ObjectModel::load_cell(const State& state, const Term& cell, ObjectType type,
                             const Profile::Site& site) {
-  if (site.reads_shared_cell) {
-    has_shared_read = true;
-    graph_.add_check(
-        test_type(state, cell,
-                  type == ObjectType::kBox ? ObjectType::kSharedBox : ObjectType::kSharedVariable));
-    return add_callback(graph_, callbacks::kReadSharedCell, site.types,
-                        convert_to_tagged_node(graph_, cell));
-  }
   const Term content = load_slot(state, cell, type, 0, site.types);
   if (content.is_tagged()) check_different(graph_, content.get_node(), kUnbound);
   return content;

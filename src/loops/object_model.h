@@ -202,8 +202,6 @@ class ObjectModel {
   size_t promoted_count = 0;
   bool has_list_search = false;          ///< A kCall reads pairs.
   std::vector<ObjectType> copied_types;  ///< A store to an existing object would miss its copy.
-  bool has_shared_read = false;
-  bool loads_read_clock = false;
   /// To keep their order, all stores to varying addresses of these types go to the store log.
   std::vector<ObjectType> logged_types;
   int64_t log_capacity = 0;  ///< In words.

@@ -86,9 +86,6 @@ std::vector<int> list_written_registers(const Frame& frame, const Region& region
 
 void PathTranslator::require_complete_translation() const {
   if (!obstacle_.empty()) throw Unsupported{obstacle_};
-  // The clock would not advance between its loads, which would hide a lost update.
-  if (model_.loads_read_clock && model_.has_shared_read)
-    throw Unsupported{"both reads a shared variable and assigns a variable"};
 }
 
 double PathTranslator::get_frequency(const Frame& frame, int index) const {

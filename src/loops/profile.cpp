@@ -120,12 +120,8 @@ class Profiler {
       undo_log_.emplace_back(words + index, words[index]);
   }
 
-  Value read_shared_cell(Profile::Site& site, Value cell) {
-    require(site.reads_shared_cell || site.count == 1, "reads both shared and private cells");
-    record_bits(site.reads_shared_cell, true);
-    const Value content = read_cached_cell(call_, cell);
-    require(content != kSignal, "");
-    return content;
+  void require_unshared_cell(Value cell) {
+    require(!is_shared_cell(cell), "reads a shared variable or box");
   }
 
   void record_length(Profile::Site& site, int64_t length) {
@@ -180,7 +176,7 @@ class Profiler {
         record_position(site, arguments[1], arguments[0]);
         break;
       case BuiltinEffect::kReadsCell:
-        if (is_shared_cell(arguments[0])) return read_shared_cell(site, arguments[0]);
+        require_unshared_cell(arguments[0]);
         break;
       case BuiltinEffect::kWritesObject:
         require(arguments[0].is_pointer());
@@ -289,7 +285,8 @@ class Profiler {
     Value content = load_global_slot(registers, instruction.get_c());
     if (instruction.get_opcode() == Opcode::kLoadGlobal && is_variable_cell(content)) {
       record_bits(site.reads_cell, true);
-      content = is_shared_cell(content) ? read_shared_cell(site, content) : load_slot(content, 0);
+      require_unshared_cell(content);
+      content = load_slot(content, 0);
     }
     require(content != kUnbound);
     return content;

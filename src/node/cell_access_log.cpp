@@ -10,8 +10,6 @@
 namespace alate {
 namespace {
 
-constexpr int64_t kUnloggedReadTime = Value::kMaxFixnum;
-
 int64_t convert_time(Value time) { return time.is_fixnum() ? time.get_fixnum() : 0; }
 
 int64_t get_read_clock(const CallContext& call) {
@@ -50,10 +48,6 @@ class CellAccessLog::Table {
     if (Entry& entry = find_slot(cell_hash); entry.cell_hash != 0) return entry;
     if (4 * (get_integer(kSize) + 1) > 3 * std::ssize(get_entries())) rebuild_table(time);
     return insert_entry({.cell_hash = cell_hash, .creation_time = time});
-  }
-
-  void expire_versions() {
-    for (Entry& entry : get_entries()) entry.interaction_count = -1;
   }
 
   static TaskReads export_reads(Value state) {
@@ -137,7 +131,6 @@ class CellAccessLog::Table {
       for (const Entry& entry : std::span(entries).subspan(kRetainedCount))
         set_eviction_time(std::min(time, entry.get_last_use_time()));
       entries.resize(kRetainedCount);
-      call_.record_interaction();  // Ends the unlogged reads of the evicted cells.
     }
     heap_.store_slot(state_, kEntries, new_entries);
     set_integer(kSize, 0);
@@ -178,7 +171,6 @@ void CellAccessLog::record_read(int64_t version) {
 
 void CellAccessLog::append_read(int64_t foreign_write_count) {
   const int64_t time = advance_read_clock(call_);
-  if (entry_->read_times[0] == kUnloggedReadTime) entry_->read_times.fill(time - 1);
   if (entry_->exported_read_time == 0) {
     entry_->exported_read_time = time;
     entry_->exported_foreign_write_count = foreign_write_count;
@@ -219,38 +211,6 @@ void CellAccessLog::import_read(int64_t version) {
   entry_->exported_foreign_write_count = -1;
   entry_->stale_read_time = std::max(
       entry_->stale_read_time, std::exchange(entry_->stale_import_time, entry_->read_times[0]));
-}
-
-bool CellAccessLog::try_begin_unlogged_reads() {
-  constexpr int64_t kMinRepeatCount = 16;
-  if (++entry_->repeat_count < kMinRepeatCount) return false;
-  entry_->read_times.fill(kUnloggedReadTime);
-  return true;
-}
-
-void CellAccessLog::confirm_version(int64_t version) {
-  if (version != entry_->confirmed_version) call_.record_interaction();
-  set_current_version(version);
-}
-
-void CellAccessLog::set_current_version(int64_t version) {
-  const int64_t count = call_.count_interactions();
-  if (std::exchange(entry_->interaction_count, count) != count) entry_->repeat_count = 0;
-  entry_->confirmed_version = version;
-}
-
-std::optional<int64_t> CellAccessLog::find_current_version() const {
-  if (entry_->interaction_count != call_.count_interactions()) return std::nullopt;
-  return entry_->confirmed_version;
-}
-
-void CellAccessLog::expire_versions(CallContext& call) {
-  if (has_used_cells(call)) Table(call).expire_versions();
-  call.invalidate_cached_reads();
-}
-
-bool CellAccessLog::has_used_cells(const CallContext& call) {
-  return get_read_clock(call) != 0 || !call.get_process_local(get_table_key()).is_false();
 }
 
 std::optional<int64_t> CellAccessLog::find_expected_version(Value reads) const {

@@ -44,20 +44,6 @@ class CellAccessLog {
   /// May throw a request to retry, and is idempotent.
   static void import_reads(CallContext& call, const TaskReads& reads);
   void record_write() { ++entry_->own_write_count; }
-  /// Call after record_read. Returns true once the process has read one version many times with no
-  /// interaction. Each advance of the clock until the next record_read then counts as a read.
-  bool try_begin_unlogged_reads();
-
-  /// Records that the cell had `version` at some time since the process last interacted.
-  void confirm_version(int64_t version);
-  /// As confirm_version, for a cell that had `version` exactly when the process last interacted.
-  void set_current_version(int64_t version);
-  /// Returns the version that the cell had when the process last interacted, if that is known.
-  std::optional<int64_t> find_current_version() const;
-  /// Makes no version of the running process current, as an interaction does.
-  static void expire_versions(CallContext& call);
-  /// Whether the running process has ever shared or used a shared cell.
-  static bool has_used_cells(const CallContext& call);
 
   /// Returns the version that the cell has unless another process wrote it after a read in the read
   /// set `reads`; a negative one if that is known. Returns nothing if there was no such read.
@@ -72,9 +58,6 @@ class CellAccessLog {
     int64_t stale_read_time = 0;      ///< Of the last read that saw a lower count.
     int64_t creation_time = 0;
     std::array<int64_t, 5> read_times{};  ///< The last ones, newest first.
-    int64_t confirmed_version = 0;
-    int64_t interaction_count = -1;  ///< Of the process, when that version was last confirmed.
-    int64_t repeat_count = 0;        ///< The number of reads since then.
     /// At least `min_foreign_write_count` writes up to this version were by other processes.
     int64_t foreign_write_version = 0;
     int64_t min_foreign_write_count = 0;

@@ -8,7 +8,6 @@ namespace alate {
 enum class OperationKind : uint8_t {
   // Cells. The operands are read-only.
   kRead,
-  kReadVersion,
   kWrite,             ///< (content)
   kSwap,              ///< (content); returns the old content.
   kAdd,               ///< (number); returns the new content.
@@ -48,9 +47,8 @@ struct Operation {
   /// Whether it can change the object.
   bool has_effect() const {
     using enum OperationKind;
-    return kind != kRead && kind != kReadVersion && kind != kIsOpen && kind != kFlush &&
-           kind != kGetOutput && kind != kIsReady && kind != kPeekElement && kind != kLookUp &&
-           kind != kCount;
+    return kind != kRead && kind != kIsOpen && kind != kFlush && kind != kGetOutput &&
+           kind != kIsReady && kind != kPeekElement && kind != kLookUp && kind != kCount;
   }
 };
 

@@ -15,7 +15,6 @@ Proxy::Proxy(GlobalId id, ByteView descriptor) : BoundObject(id, descriptor) {
 size_t Proxy::get_live_count() { return live_count; }
 
 Proxy::~Proxy() {
-  delete state_;
   live_count -= !has_flag(kConsole);
   if (collection_listener) collection_listener(get_id());
 }

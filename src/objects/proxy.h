@@ -22,28 +22,16 @@ class Proxy final : public BoundObject {
   /// only while the collector is stopped.
   static void set_collection_listener(std::function<void(GlobalId)> listener);
 
-  /// State of a higher layer.
-  class State {
-   public:
-    virtual ~State() = default;
-    virtual void trace() = 0;
-  };
-
-  /// Creates the state on first use. Every call must name the same type.
-  template <typename Derived>
-  Derived& get_state() {
-    std::call_once(state_flag_, [&] { state_ = new Derived; });
-    return static_cast<Derived&>(*state_);
-  }
-
-  void trace() const override {
-    BoundObject::trace();
-    if (State* state = state_) state->trace();
+  /// State of a higher layer, created on first use. Every call must name the same type.
+  template <typename State>
+  State& get_state() {
+    std::call_once(state_flag_, [&] { state_ = std::make_shared<State>(); });
+    return *static_cast<State*>(state_.get());
   }
 
  private:
   std::once_flag state_flag_;
-  std::atomic<State*> state_ = nullptr;
+  std::shared_ptr<void> state_;
 };
 
 }  // namespace alate

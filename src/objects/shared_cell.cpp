@@ -17,8 +17,6 @@ std::pair<Value, Value> evaluate_operation(Heap& heap, CellState state,
                                            const Operation& operation) {
   const Value content = state.content;
   if (operation.kind == OperationKind::kWrite) return {operation.first, kUnspecified};
-  if (operation.kind == OperationKind::kReadVersion)
-    return {content, Value::from_fixnum(state.version)};
   if (content == kUnbound) return {content, content};
   switch (operation.kind) {
     case OperationKind::kRead:
@@ -106,7 +104,6 @@ std::optional<Value> SharedCell::apply(const OperationContext& context,
                                        const Operation& operation) {
   count_cell_operations(*this, 1);
   if (operation.kind == OperationKind::kRead) return get_content();
-  if (operation.kind == OperationKind::kReadVersion) return Value::from_fixnum(get_state().version);
   const std::lock_guard lock(mutex_);
   if (is_updating_ || load_successor() != nullptr) return std::nullopt;
   const auto [state, result] = compute_transition(context.heap, get_state(), operation);

@@ -1,6 +1,5 @@
 #include "vm/call_context.h"
 
-#include "value/symbol.h"
 #include "vm/association.h"
 
 namespace alate {
@@ -16,24 +15,6 @@ void CallContext::set_process_local(Value key, Value content) {
   if (entry.is_pair()) return heap_.store_cdr(entry, content);
   set_dynamic(DynamicRegister::kProcessLocals,
               heap_.make_pair(heap_.make_pair(key, content), locals));
-}
-
-int64_t CallContext::count_interactions() {
-  static const Value key = intern_permanent_symbol("%interaction-count");
-  const Value old_count = get_process_local(key);
-  const int64_t count = old_count.is_fixnum() ? old_count.get_fixnum() : 0;
-  if (read_cache_.epoch % 2 == 0) return count;
-  set_process_local(key, Value::from_fixnum(count + 1));
-  ++read_cache_.epoch;
-  return count + 1;
-}
-
-Value CallContext::find_cached_read(Value cell) {
-  const ReadCache::Entry& entry = read_cache_.get_entry(cell);
-  if (entry.cell != cell || entry.epoch != read_cache_.epoch) return kAbsent;
-  set_dynamic(DynamicRegister::kReadClock,
-              Value::from_fixnum(get_dynamic(DynamicRegister::kReadClock).get_fixnum() + 2));
-  return entry.content;
 }
 
 Value CallContext::handle_current_exception() noexcept {

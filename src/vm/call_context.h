@@ -6,7 +6,6 @@
 #include "bytecode/instruction.h"
 #include "heap/heap.h"
 #include "value/error.h"
-#include "vm/read_cache.h"
 
 namespace alate {
 
@@ -89,19 +88,6 @@ class CallContext {
     return content;
   }
 
-  void record_interaction() { read_cache_.epoch |= 1; }
-  /// Returns a number that has increased since the last call exactly if the process has interacted.
-  int64_t count_interactions();
-
-  /// Reads the shared cell `cell` if it is in the ReadCache, and otherwise returns kAbsent. The
-  /// result may stand for all reads until the next poll or interaction.
-  Value find_cached_read(Value cell);
-  void invalidate_cached_reads() { read_cache_.invalidate_entries(); }
-  /// Needs a preceding count_interactions. `content` is a shared pointer or no pointer.
-  void cache_read(Value cell, Value content) {
-    read_cache_.get_entry(cell) = {cell, content, read_cache_.epoch};
-  }
-
   /// A vector with three elements for each of the innermost frames that have a file: the
   /// procedure's name (a symbol or #f), the file (a symbol) and the line.
   virtual Value capture_backtrace() = 0;
@@ -135,7 +121,6 @@ class CallContext {
   CollectionKind collection_kind_ = CollectionKind::kMinor;
   const Segment* written_segment_ = nullptr;
   std::optional<SchemeError> error_;
-  ReadCache read_cache_;
 };
 
 }  // namespace alate

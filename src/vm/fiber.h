@@ -35,9 +35,6 @@ class Fiber {
   /// In bytes, excluding sizeof(Fiber).
   size_t get_memory_size() const { return heap_.get_size() + capacity_ * sizeof(Value); }
 
-  /// Since the last CallContext::count_interactions.
-  bool has_interacted() const { return has_interacted_; }
-
   void prefetch_frames() const { prefetch_bytes(words_, 3 * kCacheLineSize); }
 
   /// Calls `visit(Value)` on each pointer into the shared space, including those in garbage. To
@@ -75,7 +72,6 @@ class Fiber {
   uint16_t capacity_ = 0;  ///< A few callers and one frame of at most kMaxRegisterCount.
   uint8_t detach_count_ = 0;
   bool is_packed_ : 1 = false;
-  bool has_interacted_ : 1 = true;  ///< Bit 0 of ReadCache::epoch.
 };
 
 }  // namespace alate

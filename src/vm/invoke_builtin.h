@@ -131,7 +131,6 @@ struct Adapter {
 
   static Value invoke(CallContext& call, const Value* arguments, size_t count) noexcept {
     constexpr std::index_sequence_for<Parameters...> kIndexes;
-    if (traits.is_interaction) call.record_interaction();
     try {
       if constexpr (std::is_void_v<Result>) {
         apply(call, arguments, count, kIndexes);

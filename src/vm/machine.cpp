@@ -298,7 +298,6 @@ bool Machine::poll() {
     enforce_recursion_limit();
   }
   heap_.registers.fuel = kFuelPerPoll;
-  read_cache_.invalidate_entries();
   is_interrupted_.store(false, std::memory_order_relaxed);
   const bool should_yield = host_.should_yield();
   if (const auto listener = poll_listener.load(std::memory_order_relaxed)) listener(*this);

@@ -34,7 +34,6 @@ class Machine final : public CallContext, private RootScanner {
   void attach(Fiber& fiber) {
     fiber_ = &fiber;
     heap_.attach(fiber.heap_);
-    read_cache_.epoch = (read_cache_.epoch | 1) + 1 + fiber.has_interacted_;
     heap_.registers.fuel = kFuelPerPoll;
     operand_ = kFalse;
     if (fiber.is_packed_) {
@@ -50,7 +49,6 @@ class Machine final : public CallContext, private RootScanner {
   void detach(bool has_young_root = true) {
     if (++fiber_->detach_count_ == 0) [[unlikely]]
       tune_busy_fiber();
-    fiber_->has_interacted_ = read_cache_.epoch % 2 != 0;
     operand_ = kFalse;
     // A process that has handled a message usually keeps nothing of it, and needs no collection.
     if (has_young_root || !(try_repack_state() || try_pack_state()) ||

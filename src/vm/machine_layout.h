@@ -17,8 +17,6 @@ struct MachineLayout {
   static constexpr size_t kNurseryBegin = offsetof(Machine, heap_.registers.nursery_begin);
   static constexpr size_t kRememberedRange = offsetof(Machine, heap_.registers.remembered_range);
   static constexpr size_t kDynamicRegisters = offsetof(Machine, dynamic_);
-  static constexpr size_t kReadEpoch = offsetof(Machine, read_cache_.epoch);
-  static constexpr size_t kReadEntries = offsetof(Machine, read_cache_.entries);
   static constexpr size_t kFrame = offsetof(Machine, stack_.frame);
   static constexpr size_t kPc = offsetof(Machine, stack_.pc);
   static constexpr size_t kStackLimit = offsetof(Machine, stack_.limit);

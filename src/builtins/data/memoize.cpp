@@ -41,10 +41,16 @@ Value get_memo_cache(CallContext& call, PairRef owner) {
   return cache;
 }
 
+/// The code and continuations in stored datasets and jobs call the three built-ins that use this.
+bool ignore_arguments(RestArguments /*arguments*/) { return false; }
+
 constexpr Builtin kMemoizeBuiltins[] = {
     {.signature = "(%get-memo-cache owner)",
      .summary = "Returns this process's hash table for `owner`, a pair whose car is a ref.",
      .entry = invoke_builtin<get_memo_cache>},
+    {"(%begin-memoized-call argument ...)", "Returns #f.", invoke_builtin<ignore_arguments>},
+    {"(%end-memoized-call argument ...)", "Returns #f.", invoke_builtin<ignore_arguments>},
+    {"(%stop-sharing-memos! argument ...)", "Returns #f.", invoke_builtin<ignore_arguments>},
 };
 
 const BuiltinTopic kTopic("Hash tables", kMemoizeBuiltins, BuiltinEffect::kComputes);

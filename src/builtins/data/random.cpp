@@ -131,7 +131,7 @@ constexpr Builtin kRandomBuiltins[] = {
      "Draws an integer in [0, `bound`), or returns #f unless `bound` is a positive fixnum.",
      invoke_builtin<draw_fixnum>},
     {"(%default-rng)", "Returns the running process's default generator.",
-     invoke_builtin<get_default_generator>, BuiltinEffect::kUnobservable},
+     invoke_builtin<get_default_generator>, BuiltinEffect::kInteracts},
     {"(%seed-default-rng! seed)", "Seeds the running process as a child of a seeded one.",
      invoke_builtin<seed_default_generator>},
     {"(%get-base-seed)", "Returns a number that identifies the running process's seed, or #f.",

@@ -48,8 +48,7 @@ constexpr Builtin kSymbolBuiltins[] = {
     {.signature = "(gensym [prefix])",
      .summary = "Returns a symbol that differs from every other in the cluster. `prefix` is a "
                 "string or symbol.",
-     .entry = invoke_builtin<generate_symbol>,
-     .effect = BuiltinEffect::kMakesUniqueName},
+     .entry = invoke_builtin<generate_symbol>},
 };
 
 const BuiltinTopic kTopic("Symbols", kSymbolBuiltins, BuiltinEffect::kComputes);

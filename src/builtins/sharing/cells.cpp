@@ -1,7 +1,6 @@
 #include "builtins/sharing/effect_analysis.h"
 #include "bytecode/closure.h"
 #include "node/cell_access_log.h"
-#include "node/proxy/cell_reads.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/operations.h"
 #include "objects/cell_activity.h"
@@ -30,10 +29,16 @@ struct CellRef : BoxRef {
   static bool matches(Value value) { return is_private_cell(value) || is_shared_cell(value); }
 };
 
+Value read_shared_cell(CallContext& call, BoundObject& cell) {
+  CellAccessLog log(call, cell);
+  const CellState state = read_cell_at_home(call, cell);
+  if (state.content != kSignal) log.record_read(state.version);
+  return state.content;
+}
+
 Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation& operation) {
   if (operation.kind == kRead) return read_shared_cell(call, cell);
   CellAccessLog log(call, cell);
-  call.record_interaction();
   const Value result = perform_operation(call, cell, operation);
   if (result != kSignal && has_written_cell(operation.kind, result)) log.record_write();
   return result;
@@ -132,7 +137,6 @@ SharedCell& get_home_cell(BoxRef box) {
 /// Returns #f if `box` is not, or after a migration no longer, a shared box at its home.
 Value begin_update(CallContext& call, CellRef box) {
   if (!is_shared_cell(box)) return kFalse;
-  call.record_interaction();
   BoundObject& target = BoundObject::from_value(box).resolve_moves();
   if (target.is_proxy()) return has_started_request() ? wait_until_ready(call, target) : kFalse;
   auto& cell = static_cast<SharedCell&>(target);

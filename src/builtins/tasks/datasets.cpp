@@ -7,7 +7,6 @@
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "node/profiling/sampler.h"
-#include "node/proxy/cell_reads.h"
 #include "node/storage/storage_component.h"
 
 namespace alate {
@@ -58,17 +57,12 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
                            }));
 }
 
-struct RecentDataset {
-  Value value;
-  Revision revision;
-};
-
 /// The values that this thread has just fetched, which it may use again without the NodeLock. It
 /// holds them weakly, so it forgets them when the node collector starts a cycle.
-std::map<std::string, RecentDataset>& get_recent_datasets() {
+std::map<std::string, Value>& get_recent_datasets() {
   /// The store must still see that a value is in use.
   constexpr Duration kLifetime = std::chrono::milliseconds(50);
-  thread_local std::map<std::string, RecentDataset> values;
+  thread_local std::map<std::string, Value> values;
   thread_local std::tuple<uint32_t, uint64_t, int64_t> last_epoch;
   const std::tuple epoch(NodeObject::get_current_mark(), get_datasets().get_removal_count(),
                          Clock::now().time_since_epoch() / kLifetime);
@@ -90,25 +84,21 @@ void fetch_with_revision(const std::string& name,
 
 Value get_dataset(CallContext& call, Value name) {
   const std::string written_name = format_datum_name(name);
-  std::map<std::string, RecentDataset>& recent_values = get_recent_datasets();
+  std::map<std::string, Value>& recent_values = get_recent_datasets();
   const bool has_waited = has_started_request();
   if (const auto entry = recent_values.find(written_name);
       entry != recent_values.end() && !has_waited && !is_in_critical_section()) {
-    observe_revision(call, entry->second.revision);
-    return entry->second.value;
+    return entry->second;
   }
   const auto answer = await_result<FetchAnswer>(
       [&](auto on_done) { fetch_with_revision(written_name, on_done); }, {.is_restartable = true});
   if (!answer) return call.suspend();
   const auto& [result, revision] = *answer;
-  const auto* failure = std::get_if<Failure>(&result);
-  if (failure != nullptr || revision == kAbsentRevision) call.record_interaction();
-  if (failure != nullptr) throw make_failure_error(*failure);
-  observe_revision(call, revision);
+  if (const auto* failure = std::get_if<Failure>(&result)) throw make_failure_error(*failure);
   const Value value = decode_frozen(std::get<Payload>(result), SegmentKind::kDataset);
   mark_if_collecting(value);
   // A drop may have intervened during a wait.
-  if (!has_waited && revision != kAbsentRevision) recent_values[written_name] = {value, revision};
+  if (!has_waited && revision != kAbsentRevision) recent_values[written_name] = value;
   return value;
 }
 
@@ -168,7 +158,7 @@ constexpr Builtin kDatasetBuiltins[] = {
      invoke_builtin<put_dataset>},
     {"(dataset-ref name)",
      "Returns the dataset's read-only value: in place on a holder, fetched and cached elsewhere.",
-     invoke_builtin<get_dataset>, BuiltinEffect::kUnobservable},
+     invoke_builtin<get_dataset>},
     {"(dataset-nodes name)", "Returns the sorted names of the live nodes that hold the dataset.",
      invoke_builtin<list_holders>},
     {"(dataset-drop! name)", "Frees the dataset. Only the user who put it may do so.",

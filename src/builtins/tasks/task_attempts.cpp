@@ -69,7 +69,7 @@ constexpr Builtin kAttemptBuiltins[] = {
     {"(%get-task-procedure)", "Installs the task's parameter bindings and returns its procedure.",
      invoke_builtin<get_task_procedure>},
     {"(%get-task-arguments)", "Returns the task's arguments, preceded by its dataset if any.",
-     invoke_builtin<get_task_arguments>, BuiltinEffect::kUnobservable},
+     invoke_builtin<get_task_arguments>},
     {"(%exit-like-process pid reason)", "Ends as the migrated first process of this task did.",
      invoke_builtin<exit_like_process>},
 };

@@ -2,13 +2,10 @@
 
 #include <vector>
 
-#include "builtins/tasks/shared_memos.h"
 #include "codec/segments/freeze.h"
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "data/printer.h"
-#include "node/proxy/cell_reads.h"
-#include "value/identity.h"
 
 namespace alate {
 namespace {
@@ -69,23 +66,18 @@ NodeId resolve_node_name(NodeNameRef name) {
   return node;
 }
 
-Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters,
-                              bool carries_cell_states) {
+Payload encode_task_procedure(CallContext& call, Value procedure, Value parameters) {
   Heap& heap = call.get_heap();
   const Value frozen = freeze_value(heap, procedure, SegmentKind::kTaskCapture);
-  const Value start = heap.make_list(
-      {frozen, parameters, carries_cell_states ? capture_cell_states(call, frozen) : kNull,
-       make_ref(generate_global_id())});
-  return encode_value(heap, start, {.keeps_read_only = true});
+  return encode_value(heap, heap.make_list({frozen, parameters}), {.keeps_read_only = true});
 }
 
 Value install_task_procedure(CallContext& call, const Payload& payload) {
   const Value start = decode_value(call.get_heap(), payload);
   const std::vector<Value> fields = get_list_elements(start);
-  if (fields.size() != 4) throw_type_error("a task's procedure and context", start);
+  // The thunk of a stored job may have further fields, which are unused.
+  if (fields.size() < 2) throw_type_error("a task's procedure and context", start);
   call.set_dynamic(DynamicRegister::kParameters, fields[1]);
-  install_cell_states(call, fields[2]);
-  join_memo_group(call, fields[3]);
   return fields[0];
 }
 

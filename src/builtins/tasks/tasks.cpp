@@ -128,10 +128,8 @@ Value wait_for_task_room(CallContext& call) {
 Value create_group(CallContext& call, Value procedure, Value node, bool is_idempotent) {
   const auto group = std::make_shared<AwaitedGroup>();
   if (!node.is_false()) group->pinned_node = resolve_node_name(convert_argument<NodeNameRef>(node));
-  // The rerun of an idempotent task must see the writes of the lost attempt.
   group->procedure =
-      encode_task_procedure(call, procedure, call.get_dynamic(DynamicRegister::kParameters),
-                            node.is_false() && !is_idempotent);
+      encode_task_procedure(call, procedure, call.get_dynamic(DynamicRegister::kParameters));
   count_external_allocation(kTaskOverheadBytes + group->procedure.bytes.size());
   group->lineage = take_child_lineage();
   group->is_idempotent = is_idempotent;
@@ -347,15 +345,14 @@ constexpr Builtin kTaskBuiltins[] = {
      invoke_builtin<get_task_index>},
     {"(task? value)", "Returns whether `value` is a result of `async`.", invoke_builtin<is_task>},
     {"(%wait-for-task-room)", "Blocks while many tasks of the caller's level are unplaced.",
-     invoke_builtin<wait_for_task_room>, BuiltinEffect::kUnobservable},
+     invoke_builtin<wait_for_task_room>},
     {"(%make-task-group proc node idempotent?)", "Returns an empty group. `node` may be #f.",
-     invoke_builtin<create_group>, BuiltinEffect::kUnobservable},
+     invoke_builtin<create_group>},
     {"(%add-task! group arguments [dataset-name])", "Adds a task to a group before it is started.",
-     invoke_builtin<add_task>, BuiltinEffect::kUnobservable},
+     invoke_builtin<add_task>},
     {"(%share-task-arguments! elements)", "Lets what consecutive elements share be encoded once.",
-     invoke_builtin<share_arguments>, BuiltinEffect::kUnobservable},
-    {"(%start-task-group! group)", "Starts the tasks.", invoke_builtin<start_group>,
-     BuiltinEffect::kUnobservable},
+     invoke_builtin<share_arguments>},
+    {"(%start-task-group! group)", "Starts the tasks.", invoke_builtin<start_group>},
     {"(%run-task-group! group sum?)",
      "Starts the tasks, waits for them and raises the first error.", invoke_builtin<run_group>},
     {"(%take-last-task-result! group)", "Removes the last task of a group and returns its result.",
@@ -367,7 +364,7 @@ constexpr Builtin kTaskBuiltins[] = {
     {"(%import-reads! reads)", "Counts a result of `%export-reads` as reads of this process.",
      invoke_builtin<import_reads>},
     {"(%same-code? first second)", "Returns whether two values are closures of one lambda.",
-     invoke_builtin<have_same_code>, BuiltinEffect::kUnobservable},
+     invoke_builtin<have_same_code>},
 };
 const BuiltinTopic kTopic("Tasks", kTaskBuiltins);
 

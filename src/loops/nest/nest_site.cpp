@@ -81,7 +81,7 @@ Progress NestSite::run_nest(Machine& machine, const CompiledLoop* variant, bool 
   heap.charge_fuel(1 + run.nanoseconds / kNanosecondsPerFuel);
 
   int64_t gain = kind == ExitKind::kAbandoned ? -kMaxCredit / 2 : run.nanoseconds / 3 - kExitCost;
-  if (kind == ExitKind::kFailed && !take_cache_miss()) {
+  if (kind == ExitKind::kFailed) {
     gain -= kFailureCost;
     // Most failures that recur, such as errors, show nothing new.
     if (std::has_single_bit<uint64_t>(failure_count_.fetch_add(1, kRelaxed) + 1))
@@ -150,7 +150,6 @@ const CompiledNest* NestSite::compile_first_nest(Machine& machine, const Compile
       throw Unsupported{"has no float arithmetic"};
     if (!result.is_truncated) break;
   }
-  take_cache_miss();
   if (!result.obstacle.empty()) throw Unsupported{std::move(result.obstacle)};
   if (result.is_complete) return &CompiledNest::create(std::move(profile), head_, false);
   if (++compilation_count_ > kMaxCompilationCount) throw Unsupported{"rarely repeats"};
@@ -171,7 +170,6 @@ const CompiledNest* NestSite::adapt_nest(Machine& machine, const CompiledNest& n
   };
   // An invariant callee has usually been redefined, and one nest can serve all of its literals.
   const bool has_grown = (exit.origin && extend_profile(false)) || extend_profile(true);
-  if (take_cache_miss()) return nullptr;
   if (!has_grown) {
     if (!exit.origin) return nullptr;
     profile = nest.get_profile();

@@ -3,7 +3,6 @@
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/node.h"
-#include "node/proxy/cell_reads.h"
 #include "node/proxy/home.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/work_estimate.h"
@@ -67,7 +66,6 @@ Bytes OperationBatch::encode_details() const {
   Bytes details;
   ByteWriter writer(details);
   writer.write_fixed(ProxyHome::RequestKind::kOperations);
-  writer.write_varint(get_observed_revision());
   writer.write_varint(readers_.empty() ? 0 : readers_.size() - 1);
   return details;
 }
@@ -118,7 +116,6 @@ void OperationBatch::answer_all(const std::any& failure) const {
 }
 
 Value convert_answer(CallContext& call, const Answer& answer) {
-  call.record_interaction();
   if (const auto* immediate = std::any_cast<Value>(&answer.data)) return *immediate;
   if (std::any_cast<TooLarge>(&answer.data) != nullptr) throw_refusal_error();
   if (const auto* failure = std::any_cast<NodeDown>(&answer.data)) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "cluster/proxy/request_combiner.h"
 #include "node/proxy/batch.h"
 #include "process/spin_lock.h"
@@ -14,11 +16,23 @@ class CellCombiner final : private RequestCombiner<OperationBatch, SpinLock> {
   /// `proxy` owns this combiner.
   void submit_operation(Proxy& proxy, const Operation& operation, RequestToken token);
 
+  /// Returns true once, when many consecutive requests have only read the same value.
+  bool take_read_loop_notice() {
+    return has_read_loop_notice_.load(std::memory_order_relaxed) &&
+           has_read_loop_notice_.exchange(false);
+  }
+
  private:
   // These run under the NodeLock.
   std::optional<EncodedBatch> encode_batch(OperationBatch& batch) override;
   void complete_batch(const BoundReference& proxy, const OperationBatch& batch,
                       const ProxyReply& reply) override;
+  void count_repeated_reply(const ProxyReply& reply);
+
+  bool has_written_ = false;
+  size_t last_reply_hash_ = 0;
+  size_t repeated_reply_count_ = 0;
+  std::atomic<bool> has_read_loop_notice_ = false;
 };
 
 }  // namespace alate

@@ -5,7 +5,6 @@
 #include "codec/wire/node_blob.h"
 #include "heap/condition.h"
 #include "node/node.h"
-#include "node/proxy/cell_reads.h"
 #include "node/proxy/work_estimate.h"
 #include "objects/cell_activity.h"
 #include "objects/shared_cell.h"
@@ -143,7 +142,6 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   const ScratchHeap scratch;
   Heap& heap = scratch.get_heap();
   heap.set_allocation_limit(get_runtime().owners.get_budget()->max_bytes / 2);
-  raise_observed_revision(details.read_varint());
   const size_t combined_read_count = details.read_varint();
   const std::vector<Operation> operations = decode_operations(heap, request.payload);
   const bool is_cell = is_shared_cell(object.get_value());

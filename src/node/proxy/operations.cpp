@@ -1,11 +1,13 @@
 #include "node/proxy/operations.h"
 
+#include <fmt/format.h>
+
 #include "cluster/membership/membership.h"
 #include "codec/wire/wire.h"
 #include "node/components/task_component.h"
 #include "node/profiling/sampler.h"
+#include "node/proxy/cell_combiner.h"
 #include "node/proxy/proxy_component.h"
-#include "node/proxy/remote_cell.h"
 #include "objects/cell_activity.h"
 #include "objects/console_port.h"
 #include "objects/shared_cell.h"
@@ -16,6 +18,12 @@
 
 namespace alate {
 namespace {
+
+/// Separate, so that no operation that must fail within 5 s waits behind a resumable one.
+struct CellCombiners {
+  CellCombiner plain{false};
+  CellCombiner resumable{true};
+};
 
 /// A client's work must finish although the client sleeps, so it waits for the client's objects.
 bool is_resumable(const BoundObject& proxy) {
@@ -34,6 +42,24 @@ bool has_effect_permission(const BoundObject& object) {
 bool may_change(const BoundObject& object) {
   return has_effect_permission(object) || object.has_flag(BoundObject::kConsole) ||
          acquire_effect_permission();
+}
+
+/// Tells the client, once per variable, that a loop pays a round trip for each read.
+void report_read_loop(Heap& heap, const Proxy& variable) {
+  const std::string text = fmt::format(
+      "alate: the variable {0} is assigned with set!, so each read from another node is a round "
+      "trip to its home. If it does not change, use define in place of set!, or read it once "
+      "outside the loop: (let (({0} {0})) ...)\n",
+      variable.get_name());
+  const auto writer = static_cast<int64_t>(std::hash<std::string>()(text));
+  BoundObject& port = get_console_port(StandardStream::kError);
+  if (!port.is_proxy()) {
+    port.apply({heap, freeze_content}, ConsolePort::make_write(heap, text, writer, 0));
+    return;
+  }
+  const NodeLock lock;
+  get_node().get_component<ProxyComponent>().get_console_relay().write_text(
+      {port.get_reference(), text, writer}, [] {});
 }
 
 void send_single_request(BoundObject& proxy, ByteView details, const Payload& payload,
@@ -56,7 +82,10 @@ void send_operation(Heap& heap, Proxy& proxy, const Operation& operation, Reques
                                encode_operations(heap, {&operation, 1}), token);
   }
   if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
-  CellCombiner& combiner = proxy.get_state<RemoteCell>().get_combiner(is_resumable(proxy));
+  auto& combiners = proxy.get_state<CellCombiners>();
+  CellCombiner& combiner = is_resumable(proxy) ? combiners.resumable : combiners.plain;
+  if (combiner.take_read_loop_notice() && proxy.get_type() == ObjectType::kSharedVariable)
+    report_read_loop(heap, proxy);
   combiner.submit_operation(proxy, operation, token);
 }
 

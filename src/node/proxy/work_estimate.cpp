@@ -27,7 +27,7 @@ void charge_segment(const SegmentInstance* segment, ptrdiff_t& budget) {
 
 /// Whether the operation neither examines nor returns the content of its cell.
 bool ignores_content(const Operation& operation) {
-  return operation.kind == OperationKind::kWrite || operation.kind == OperationKind::kReadVersion ||
+  return operation.kind == OperationKind::kWrite ||
          operation.kind == OperationKind::kWriteIfUnchanged ||
          (operation.kind == OperationKind::kCombine &&
           Combination::decode(operation.first).op == Combination::Operator::kCons);

@@ -2,9 +2,9 @@
 ;;; A constructor returns methods (operation procedure); the first one only reads. A procedure takes
 ;;; the value to write.
 
-;; Returns the last of many reads, most of which use the node's replica of the cell.
+;; Returns the last of several reads, each of which is a request to the cell's home.
 (define (read-repeatedly cell)
-  (do ((index 0 (+ index 1)) (content #f (unbox cell))) ((= index 20000) content)))
+  (do ((index 0 (+ index 1)) (content #f (unbox cell))) ((= index 20) content)))
 
 (define (make-counter-methods)
   (let ((cell (box 0)))
@@ -55,7 +55,7 @@
                           (vector-ref content (- (vector-length content) 1)))))
       (register-write ,(lambda (value)
                          (set! variable
-                               (make-vector (if (zero? (remainder value 7)) 20000 2) value))
+                               (make-vector (if (zero? (remainder value 7)) 20 2) value))
                          #t)))))
 
 (define (make-weak-table-methods)

@@ -33,7 +33,6 @@ void CellHistory::record_result(size_t index, ProxyReply::Status status, uint64_
   Operation& operation = operations_.at(index);
   history_.check(!std::exchange(operation.status, status), "P3: an operation returned twice");
   operation.end_index = operations_.size();
-  operation.read_version = status == kApplied ? static_cast<int64_t>(version) : -1;
   if (status != kApplied) {
     history_.check(status == kUnknown || !operation.written_version,
                    "P3: an applied write raised not-applied");

@@ -27,10 +27,6 @@ class CellHistory {
   uint64_t record_write(size_t index);
   /// The caller gets `status`, and with kApplied also `version`.
   void record_result(size_t index, ProxyReply::Status status, uint64_t version);
-  /// Returns the version that the read `index` has returned, -1 if it has failed, or else nothing.
-  std::optional<int64_t> find_read_version(size_t index) const {
-    return operations_.at(index).read_version;
-  }
   uint64_t get_version(GlobalId cell) { return cells_[cell].version; }
 
   /// `node` has made `cell` or a proxy of it.
@@ -57,7 +53,6 @@ class CellHistory {
     uint64_t start_version;
     std::optional<uint64_t> written_version;
     std::optional<ProxyReply::Status> status;
-    std::optional<int64_t> read_version;
     size_t end_index = SIZE_MAX;  ///< Of the first operation that started after this one returned.
   };
   struct Cell {

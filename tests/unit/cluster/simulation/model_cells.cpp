@@ -83,13 +83,12 @@ ModelCells::ModelCells(ModelWorld& world, SimulatedNode& node, ModelMemory& memo
       migration_(node.endpoint, node.membership, transfer, memory.get_references(), service_,
                  *this) {}
 
-size_t ModelCells::start_operation(const BoundReference& cell, bool is_write) {
+void ModelCells::start_operation(const BoundReference& cell, bool is_write) {
   const BoundReference successor = get_handle(cell).get_successor();
   const size_t index =
       world_.cell_history.record_start(node_, get_handle(cell).get_id(),
                                        get_handle(successor ? successor : cell).get_id(), is_write);
   continue_operation(cell, index, is_write);
-  return index;
 }
 
 void ModelCells::continue_operation(const BoundReference& cell, size_t index, bool is_write) {

@@ -13,8 +13,8 @@ class ModelCells final : private CellMigrationHost {
  public:
   ModelCells(ModelWorld& world, SimulatedNode& node, ModelMemory& memory, Transfer& transfer);
 
-  /// Reads `cell`, or replaces its content. CellHistory gets the result, under the returned index.
-  size_t start_operation(const BoundReference& cell, bool is_write);
+  /// Reads `cell`, or replaces its content. CellHistory gets the result.
+  void start_operation(const BoundReference& cell, bool is_write);
   /// Makes the next request wait for `delay` at this node.
   void delay_next_request(Duration delay) { next_delay_ = delay; }
   ProxyService& get_service() { return service_; }

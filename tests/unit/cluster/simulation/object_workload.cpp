@@ -1,4 +1,3 @@
-#include "unit/cluster/simulation/replica_reader.h"
 #include "unit/cluster/simulation/workload.h"
 
 namespace alate {
@@ -6,16 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-enum class Action : uint8_t {
-  kRead,
-  kReadAndWrite,
-  kShare,
-  kBroadcast,
-  kDrop,
-  kMove,
-  kReadReplica,
-  kCount
-};
+enum class Action : uint8_t { kRead, kReadAndWrite, kShare, kBroadcast, kDrop, kMove, kCount };
 
 class ObjectWorkload final : public Workload {
  public:
@@ -58,8 +48,6 @@ class ObjectWorkload final : public Workload {
     } else if (action == Action::kMove) {
       node.get_cells().get_migration().evict_cells(
           node.get_node().membership.select_random_server());
-    } else if (action == Action::kReadReplica) {
-      start_replica_reader(world_, node, memory.draw_reference());
     } else if (action == Action::kShare || action == Action::kBroadcast) {
       Dependencies dependencies = memory.draw_dependencies();
       dependencies.references.push_back(memory.draw_reference());

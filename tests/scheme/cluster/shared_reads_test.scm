@@ -1,4 +1,4 @@
-;; Reads of a shared cell use the node's replica, but no process can observe a stale content.
+;; Every read of a shared cell is served by its home, so no process observes a stale content.
 
 (load "tests/scheme/cluster/support.scm")
 
@@ -10,23 +10,30 @@
 (do ((round 1 (+ round 1))) ((= round 30))
   (set! rate round)
   (check-equal (parallel-sum (lambda (count) (+ rate (parallel-sum sum-rates (list count count))))
-                             '(5000 10 1))
-               (* round 10025)))
+                             '(50 10 1))
+               (* round 125)))
 
-;; A content that is too large to travel with the task.
+;; A large content.
 (let ((curve (make-vector 100000 1)))
   (do ((round 1 (+ round 1))) ((= round 4))
     (set! curve (make-vector 100000 round))
     (check-equal (parallel-sum (lambda (index) (vector-ref curve index)) (iota 10)) (* 10 round))))
 
+;; The home serves each read of a loop.
+(let* ((home (get-server 0))
+       (cell (run-on home (lambda () (box 1))))
+       (old-count (get-statistic 'proxy-requests-served home)))
+  (check-equal (do ((index 0 (+ index 1)) (sum 0 (+ sum (unbox cell)))) ((= index 300) sum)) 300)
+  (check-true (>= (get-statistic 'proxy-requests-served home) (+ old-count 300))))
+
 ;; A task sees a write once it has learned of it in any way.
 (define (check-fresh-read prepare write-rate!)
   (set! rate 1)
   (check-equal (await (async (lambda ()
-                               (let* ((state (prepare)) (before (sum-rates 5000)))
+                               (let* ((state (prepare)) (before (sum-rates 50)))
                                  (write-rate! state)
-                                 (list before (sum-rates 5000))))))
-               '(5000 10000)))
+                                 (list before (sum-rates 50))))))
+               '(50 100)))
 (check-fresh-read list (lambda (_) (set! rate 2)))
 (check-fresh-read list (lambda (_) (await (async (lambda () (set! rate 2))))))
 (check-fresh-read list (lambda (_) (run-on (get-server 0) (lambda () (set! rate 2)))))
@@ -64,9 +71,9 @@
   (let ((write-time (current-second)))
     (check-true (<= (await reader) write-time))))
 
-;; A store that depends on a cached read is still checked.
+;; A store that depends on a repeated read is still checked.
 (check-error-message (await (async (lambda ()
-                                     (sum-rates 5000)
+                                     (sum-rates 50)
                                      (let ((old (sum-rates 1)))
                                        (await (async (lambda () (set! rate 7))))
                                        (set! rate (+ old 1))))))
@@ -75,7 +82,7 @@
 
 ;; A task that finds a dataset sees the writes that preceded its put.
 (let ((task (async (lambda ()
-                     (sum-rates 3000000)
+                     (sum-rates 300)
                      (guard (raised ((dataset-error? raised) 8))
                        (dataset-ref 'after-write)
                        rate)))))
@@ -83,28 +90,28 @@
   (dataset-put! 'after-write #t)
   (check-equal (await task) 8))
 
-;; A vectorized loop treats a read as invariant, but sees a write, and a dependent store is checked.
+;; A numeric loop sees a write, and a dependent store is checked.
 (define (sum-discounts get-rate count)
   (do ((index 0 (+ index 1)) (sum 0.0 (+ sum (exp (* -1e-6 index (get-rate)))))) ((= index count) sum)))
 (do ((round 1 (+ round 1))) ((= round 6))
   (set! rate (* 0.5 round))
-  (check-equal (parallel-map (lambda (count) (sum-discounts (lambda () rate) count)) '(300000 300000))
-               (make-list 2 (sum-discounts (lambda () (* 0.5 round)) 300000))))
+  (check-equal (parallel-map (lambda (count) (sum-discounts (lambda () rate) count)) '(300 300))
+               (make-list 2 (sum-discounts (lambda () (* 0.5 round)) 300))))
 (let ((task (async (lambda ()
                      (let repeat ()
-                       (unless (= (sum-discounts (lambda () rate) 5000) 5000) (repeat)))
+                       (unless (= (sum-discounts (lambda () rate) 50) 50) (repeat)))
                      rate))))
   (sleep 0.05)
   (set! rate 0.0)
   (check-equal (await task) 0.0))
 (check-error-message (await (async (lambda ()
-                                     (let ((old (sum-discounts (lambda () rate) 300000)))
+                                     (let ((old (sum-discounts (lambda () rate) 300)))
                                        (await (async (lambda () (set! rate 7.0))))
                                        (set! rate old)))))
                      "would be lost")
 (define (store-discounts! before-store)
   (do ((index 0 (+ index 1)) (sum 0.0 (+ sum (exp (* -1e-6 index rate)))))
-      ((= index 65536) (before-store) (set! rate sum))))
+      ((= index 256) (before-store) (set! rate sum))))
 (do ((round 0 (+ round 1))) ((= round 30))
   (check-error-message (store-discounts! (lambda () (await (async (lambda () (set! rate 7.0))))))
                        "would be lost"))

@@ -1,4 +1,4 @@
-;; The tasks of a map share the results of memoized calls that depend only on their arguments.
+;; Each task of a map has its own cache for a memoized procedure.
 
 (load "tests/scheme/cluster/support.scm")
 
@@ -7,13 +7,12 @@
   (let ((memoized (memoize procedure)))
     (length (delete-duplicates (parallel-map (lambda (_) (memoized 1)) indexes)))))
 
-;; A reused result is a copy, so it contains the caller's own argument only where it was computed.
+;; Each task makes the call, so the result contains its own argument.
 (dataset-put! 'curve 1)
 (let ((wrap (memoize (lambda (key) (list key (dataset-ref 'curve))))))
-  (check-true (<= (parallel-sum (lambda (_)
-                                  (let ((key (list 1))) (if (eq? (car (wrap key)) key) 1 0)))
-                                indexes)
-                  (length (nodes)))))
+  (check-equal (parallel-sum (lambda (_) (let ((key (list 1))) (if (eq? (car (wrap key)) key) 1 0)))
+                             indexes)
+               60))
 (let ((make-counter (memoize (lambda (start) (vector start)))))
   (check-equal (parallel-map (lambda (index)
                                (let ((counter (make-counter 0)))
@@ -52,7 +51,7 @@
                              (iota 40))
                (iota 40)))
 
-;; A task that reuses a dataset's value sees the writes that preceded its put.
+;; A task that memoizes a dataset's value sees the writes that preceded its put.
 (define published-version 0)
 (let ((get-version (memoize (lambda (version) (dataset-ref (list 'memoized version))))))
   (define (is-setting-current? version)
