@@ -156,9 +156,9 @@ def test_sigterm_waits_for_a_job_that_cannot_be_rerun(cluster):
 
 def test_processes_that_arrive_after_a_drain_stay_reachable_while_the_node_stops(cluster):
     repl = cluster.start_repl()
-    repl.evaluate(COUNTERS + "(define counters (start-counters 'n0 200))")
+    repl.evaluate(COUNTERS)
     assert cluster.run_client("drain", "n1").stdout == "n1 is drained\n"
-    repl.evaluate("(for-each (lambda (counter) (migrate! counter 'n1)) counters)")
+    repl.evaluate("(define counters (start-counters 'n1 200))")
     cluster.signal_node("n1", signal.SIGTERM)
     wait_until(lambda: "n1" not in repl.evaluate("(list-counter-nodes counters)")
                and not cluster.get_nodes()["n1"]["up"])

@@ -10,7 +10,8 @@ namespace alate {
 
 /// Delivers the commit or abort of each migration to its destination. A decision is resent,
 /// directly and through other servers, until the destination acknowledges it or exits, so a
-/// partition of the two nodes alone cannot strand a process.
+/// partition of the two nodes alone cannot strand a process. A draining node delegates the
+/// decisions for a destination that is down to another server.
 class DecisionSender final : public Service {
  public:
   DecisionSender(Endpoint& endpoint, Membership& membership, SignalService& signal_service);
@@ -30,6 +31,8 @@ class DecisionSender final : public Service {
 
   void schedule_resend();
   void resend_decisions();
+  void delegate_decisions(NodeId destination);
+  void remove_decision(NodeId destination, const Location& decision);
 
   Endpoint& endpoint_;
   Membership& membership_;

@@ -43,7 +43,8 @@ class MigrationHost {
 /// Moves processes between nodes so that each runs on one node. docs/protocols.md has the steps.
 ///
 /// A kMigrate signal is answered with a kResult whose payload is the NodeId where the process then
-/// is. That differs from the requested one if the process cannot migrate.
+/// is. That differs from the requested one if the process cannot migrate. A draining destination
+/// refuses the process, and the answer is as if the process had arrived and been evicted at once.
 ///
 /// Invariants:
 /// 1. Only the source decides, and it never changes a decision.
@@ -109,14 +110,18 @@ class Migration final : public Service, private RouteListener {
 
   // migration_source.cpp
   void add_requests(GlobalId pid, const std::vector<MigrationRequest>& requests);
-  void answer_request(GlobalId pid, const MigrationRequest& request, SignalFailure failure);
+  /// `location` defaults to this node.
+  void answer_request(GlobalId pid, const MigrationRequest& request, SignalFailure failure,
+                      NodeId location = kNoNode);
   void take_snapshot(GlobalId pid);
   MigrationState::Watch export_watch(const RoutedSignal& watch);
   void send_state(GlobalId pid, Departure& departure);
   void handle_vote(NodeId destination, const Location& location, FrameType vote);
   void commit_departure(GlobalId pid, Route route);
   void notify_watchers(GlobalId pid, Route route, const Departure& departure);
-  void abort_departure(GlobalId pid, SignalFailure failure);
+  void release_watches(GlobalId pid, Route route, const Departure& departure);
+  /// Answers the first request with `failure` and `location`.
+  void abort_departure(GlobalId pid, SignalFailure failure, NodeId location = kNoNode);
 
   // migration_destination.cpp
   void handle_state(NodeId source, ByteReader& reader);

@@ -48,16 +48,15 @@ void Migration::handle_state(NodeId source, ByteReader& reader) {
   if (location.route.version <= known_version && is_enabled(Safeguard::kStateVersionCheck)) {
     return;
   }
+  if (membership_.get_self().is_draining) {
+    return endpoint_.send_frame(source, ServiceId::kMigration,
+                                encode_fields(FrameType::kRefused, location));
+  }
   if (!prepared.snapshot.dependencies.is_refused)
     prepared.memory_reservation = host_.reserve_memory(prepared.snapshot);
   if (!prepared.memory_reservation) {
     return endpoint_.send_frame(source, ServiceId::kMigration,
                                 encode_fields(FrameType::kTooLarge, location));
-  }
-  const bool is_eviction = prepared.state.requests.front().requester.node == kNoNode;
-  if (is_eviction && membership_.get_self().is_draining) {
-    return endpoint_.send_frame(source, ServiceId::kMigration,
-                                encode_fields(FrameType::kRefused, location));
   }
   prepared_states_.insert_or_assign(location.pid, std::move(prepared));
   schedule_orphan_sweep();
@@ -152,10 +151,15 @@ void Migration::schedule_orphan_sweep() {
 }
 
 void Migration::continue_drain(std::vector<std::string>& remaining) {
-  const auto count = std::ranges::count_if(prepared_states_, [this](const auto& entry) {
-    return !membership_.is_down(entry.second.source);
-  });
-  if (count > 0) remaining.push_back(format_count(count, "arriving process"));
+  // A source that is down may have committed, and the snapshot is then the only copy.
+  std::map<NodeId, size_t> counts_by_source;
+  for (const auto& [pid, prepared] : prepared_states_) ++counts_by_source[prepared.source];
+  for (const auto& [source, count] : counts_by_source) {
+    if (endpoint_.has_exited(source)) continue;
+    remaining.push_back(format_count(count, "arriving process") + " from " +
+                        membership_.get_name(source) +
+                        (membership_.is_down(source) ? ", which is down" : ""));
+  }
 }
 
 void Migration::discard_prepared_states(NodeId source) {

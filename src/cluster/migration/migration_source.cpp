@@ -52,12 +52,12 @@ void Migration::add_requests(GlobalId pid, const std::vector<MigrationRequest>& 
   }
 }
 
-void Migration::answer_request(GlobalId pid, const MigrationRequest& request,
-                               SignalFailure failure) {
+void Migration::answer_request(GlobalId pid, const MigrationRequest& request, SignalFailure failure,
+                               NodeId location) {
   if (request.requester.node == kNoNode) return;
   signal_service_.get_sender().send_signal(
       {SignalKind::kResult, pid, request.requester, request.ref, failure, request.destination},
-      encode_fields(self_));
+      encode_fields(location != kNoNode ? location : self_));
 }
 
 void Migration::handle_pause(GlobalId pid, PauseOutcome outcome) {
@@ -82,14 +82,14 @@ void Migration::take_snapshot(GlobalId pid) {
 
 void Migration::handle_snapshot(GlobalId pid, std::optional<Payload> snapshot,
                                 std::vector<RoutedSignal> watches) {
-  if (!snapshot) return abort_departure(pid, SignalFailure::kNone);
   Departure& departure = departures_.at(pid);
+  departure.watches = std::move(watches);
+  if (!snapshot) return abort_departure(pid, SignalFailure::kNone);
   if (membership_.is_down(departure.get_destination())) {
     return abort_departure(pid, SignalFailure::kNodeDownNotApplied);
   }
   departure.phase = Phase::kTransferring;
   departure.snapshot = std::move(*snapshot);
-  departure.watches = std::move(watches);
   endpoint_.watch_peer(departure.get_destination());
   outbound_pids_.add_key(departure.get_destination(), pid);
   send_state(pid, departure);
@@ -150,7 +150,8 @@ void Migration::handle_vote(NodeId destination, const Location& location, FrameT
       location.route.version != signal_service_.get_route(location.pid).version + 1) {
     return;
   }
-  if (vote == FrameType::kRefused) return abort_departure(location.pid, SignalFailure::kNone);
+  if (vote == FrameType::kRefused)
+    return abort_departure(location.pid, SignalFailure::kNone, destination);
   if (vote == FrameType::kTooLarge) {
     recently_refused_pids_.insert(location.pid);
     endpoint_.start_timer(kEvictionRetryDelay,
@@ -179,6 +180,22 @@ void Migration::commit_departure(GlobalId pid, Route route) {
   signal_service_.get_resolver().set_route_retained(pid, is_enabled(Safeguard::kLocationRetention));
   signal_service_.get_resolver().update_route(pid, route);
   notify_watchers(pid, route, departure.mapped());
+  release_watches(pid, route, departure.mapped());
+}
+
+void Migration::release_watches(GlobalId pid, Route route, const Departure& departure) {
+  std::set<NodeId> target_nodes;
+  for (const RoutedSignal& watch : departure.watches) {
+    if (watch.sender != pid) continue;
+    signal_service_.get_watches().remove_watch(watch);
+    if (watch.kind != SignalKind::kLink && watch.target.serial != 0)
+      target_nodes.insert(signal_service_.get_route(watch.target).node);
+  }
+  // The answers to its monitors and calls then do not depend on this node.
+  for (const NodeId node : target_nodes) {
+    if (node != self_ && !membership_.is_down(node))
+      signal_service_.get_resolver().send_route(node, {pid, route});
+  }
 }
 
 void Migration::notify_watchers(GlobalId pid, Route route, const Departure& departure) {
@@ -193,10 +210,9 @@ void Migration::notify_watchers(GlobalId pid, Route route, const Departure& depa
   for (const RoutedSignal& watch : departure.watches) {
     if (watch.sender != pid) {
       notify_watcher(watch);
-      continue;
+    } else if (watch.kind == SignalKind::kLink) {
+      notify_watcher({SignalKind::kLink, watch.target, pid});
     }
-    watches.remove_watch(watch);
-    if (watch.kind == SignalKind::kLink) notify_watcher({SignalKind::kLink, watch.target, pid});
   }
   for (const MigrationRequest& request : departure.requests) {
     if (request.requester.node == kNoNode) continue;
@@ -204,7 +220,7 @@ void Migration::notify_watchers(GlobalId pid, Route route, const Departure& depa
   }
 }
 
-void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
+void Migration::abort_departure(GlobalId pid, SignalFailure failure, NodeId location) {
   Departure departure = std::move(departures_.extract(pid).mapped());
   const uint64_t increment = is_enabled(Safeguard::kAbortIncrement) ? 2 : 1;
   const Route route{self_, signal_service_.get_route(pid).version + increment};
@@ -219,8 +235,11 @@ void Migration::abort_departure(GlobalId pid, SignalFailure failure) {
   host_.resume_process(pid);
   signal_service_.get_resolver().update_route(pid, route);
 
-  answer_request(pid, departure.requests.front(), failure);
-  add_requests(pid, {departure.requests.begin() + 1, departure.requests.end()});
+  answer_request(pid, departure.requests.front(), failure, location);
+  departure.requests.erase(departure.requests.begin());
+  // A watcher that learns of the new version fails its watch unless a notice confirms it.
+  notify_watchers(pid, route, departure);
+  add_requests(pid, departure.requests);
 }
 
 void Migration::handle_epoch_end(NodeId peer) {

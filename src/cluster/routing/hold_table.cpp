@@ -73,6 +73,18 @@ void HoldTable::call_when_released(GlobalId target, std::function<void()> callba
   hold->release_callbacks.push_back(std::move(callback));
 }
 
+void HoldTable::call_when_all_released(std::vector<GlobalId> targets,
+                                       std::function<void()> callback) {
+  while (!targets.empty() && find_hold(targets.back()) == nullptr) targets.pop_back();
+  if (targets.empty()) return callback();
+  const GlobalId target = targets.back();
+  targets.pop_back();
+  call_when_released(
+      target, [this, targets = std::move(targets), callback = std::move(callback)]() mutable {
+        call_when_all_released(std::move(targets), std::move(callback));
+      });
+}
+
 void HoldTable::schedule_hold(GlobalId pid) {
   scheduled_holds_.push_back(pid);
   context_.endpoint.request_flush(ServiceId::kSignals);

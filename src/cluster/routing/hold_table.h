@@ -46,6 +46,8 @@ class HoldTable {
       GlobalId pid, const std::function<bool(const RoutedSignal&)>& matches);
   /// Calls `callback`, possibly at once, when no signal for `target` is held.
   void call_when_released(GlobalId target, std::function<void()> callback);
+  /// Likewise for each of `targets` in turn.
+  void call_when_all_released(std::vector<GlobalId> targets, std::function<void()> callback);
   /// Holds advance only in a flush, so no caller sees one disappear.
   void schedule_hold(GlobalId pid);
   void advance_scheduled_holds();

@@ -77,6 +77,7 @@ bool RetainedSignals::has_held_message() const {
 }
 
 void RetainedSignals::call_when_settled(GlobalId sender, std::function<void()> callback) {
+  context_.host.drain_outboxes();  // These have signals from before the pause.
   settling_senders_[sender] = std::move(callback);
   context_.endpoint.request_flush(ServiceId::kSignals);
 }
@@ -86,6 +87,7 @@ void RetainedSignals::check_settling_senders() {
   auto settled = std::exchange(settling_senders_, {});
   const auto keep_waiting = [&](const RoutedSignal& signal) {
     if (signal.kind == SignalKind::kMoved) return false;  // Left over from an earlier departure.
+    if (signal.is_sent_during_pause) return false;
     settling_senders_.insert(settled.extract(signal.sender));
     return settling_senders_.contains(signal.sender);
   };

@@ -24,8 +24,9 @@ class RetainedSignals {
   /// Whether a message or spawn waits for a transfer, a lookup or a migration.
   bool has_held_message() const;
   /// Calls `callback` once no signal from `sender` is unacknowledged, held or bounced, and none for
-  /// it is held here.
+  /// it is held here. It ignores the answers that the node sends for `sender` from now on.
   void call_when_settled(GlobalId sender, std::function<void()> callback);
+  bool is_settling(GlobalId sender) const { return settling_senders_.contains(sender); }
   /// One pass over the unsettled signals serves every waiting sender, so sending counts nothing.
   void check_settling_senders();
   /// Asks `peer` to acknowledge at once, and then checks the settling senders again.

@@ -11,6 +11,7 @@ enum HeaderFlag : uint8_t {
   kHasDependencies = 16,
   kIsLossSilent = 32,
   kIsBurst = 64,
+  kIsSentDuringPause = 128,
 };
 
 }  // namespace
@@ -37,7 +38,8 @@ void SignalHeader::write(HeaderBuffer& output, NodeId source, NodeId destination
                         ((target_version | sender_version) != 0 ? kHasVersions : 0) |
                         (signal.failure != SignalFailure::kNone ? kHasFailure : 0) |
                         (has_dependencies ? kHasDependencies : 0) |
-                        (signal.is_loss_silent ? kIsLossSilent : 0) | (is_burst ? kIsBurst : 0);
+                        (signal.is_loss_silent ? kIsLossSilent : 0) | (is_burst ? kIsBurst : 0) |
+                        (signal.is_sent_during_pause ? kIsSentDuringPause : 0);
   buffer.write_fixed(signal.kind);
   buffer.write_fixed(flags);
   buffer.write_varint(signal.sender.serial);
@@ -81,6 +83,7 @@ void SignalHeader::write(HeaderBuffer& output, NodeId source, NodeId destination
   }
   header.has_dependencies = (flags & kHasDependencies) != 0;
   signal.is_loss_silent = (flags & kIsLossSilent) != 0;
+  signal.is_sent_during_pause = (flags & kIsSentDuringPause) != 0;
   header.is_burst = (flags & kIsBurst) != 0;
   if (header.is_burst &&
       (signal.kind != SignalKind::kMessage || header.has_dependencies || reader.is_at_end())) {

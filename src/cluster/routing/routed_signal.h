@@ -19,6 +19,8 @@ struct RoutedSignal {
   SignalFailure failure = SignalFailure::kNone;
   NodeId failed_node = kNoNode;  ///< Set with a node-down `failure`.
   bool is_loss_silent = false;   ///< A loss leaves a loss mark, but is not reported to the sender.
+  /// The node sent it in the name of a paused `sender`, whose migration does not wait for it.
+  bool is_sent_during_pause = false;
   /// Of a message with blobs: the client that is told of a refusal if the sender exits. Not sent.
   NodeId sender_client = kNoNode;
 };

@@ -165,8 +165,8 @@ bool SignalReceiver::apply_signal(const RoutedSignal& signal, NodeId source, Byt
       return true;
     case SignalKind::kLocate:
       if (!context_.host.has_process(signal.target)) return false;
-      context_.sender.route_signal({SignalKind::kResult, signal.target, signal.sender, signal.ref},
-                                   encode_fields(context_.self));
+      context_.sender.send_signal({SignalKind::kResult, signal.target, signal.sender, signal.ref},
+                                  encode_fields(context_.self));
       return true;
     case SignalKind::kMigrate:
       if (!context_.host.has_process(signal.target)) return false;

@@ -4,6 +4,7 @@
 
 #include "cluster/routing/hold_table.h"
 #include "cluster/routing/loss_reporter.h"
+#include "cluster/routing/retained_signals.h"
 #include "cluster/routing/route_resolver.h"
 #include "cluster/routing/signal_receiver.h"
 #include "cluster/wire_format.h"
@@ -44,6 +45,11 @@ bool SignalSender::has_open_burst(GlobalId target) const {
 SendResult SignalSender::send_signal(const RoutedSignal& signal, ByteView bytes,
                                      const Dependencies& dependencies, size_t expansion_factor) {
   if (!is_message(signal.kind)) {
+    if (!signal.is_sent_during_pause && context_.retained.is_settling(signal.sender)) {
+      RoutedSignal marked = signal;
+      marked.is_sent_during_pause = true;
+      return send_signal(marked, bytes, dependencies, expansion_factor);
+    }
     context_.watches.remove_ended_watch(signal, /*is_outgoing=*/true);
     LossMark* mark = context_.losses.find_mark(signal.sender, signal.target);
     if (mark != nullptr && is_answer(signal.kind) &&

@@ -1,6 +1,7 @@
 #include "cluster/routing/signal_service.h"
 
 #include "base/format_count.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 
@@ -17,7 +18,8 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                .retained = retained_,
                .reporter = reporter_,
                .retries = retries_,
-               .watches{endpoint, std::bind_front(&SignalService::fail_unconfirmed_watch, this)},
+               .watches{endpoint, requests,
+                        std::bind_front(&SignalService::fail_unconfirmed_watch, this)},
                .leases{endpoint, host, std::bind_front(&SignalService::abandon_early_signal, this)},
                .registry{endpoint, membership, requests,
                          std::bind_front(&SignalService::handle_lookup_end, this)},
@@ -27,6 +29,13 @@ SignalService::SignalService(Endpoint& endpoint, Membership& membership, Request
                        std::bind_front(&SignalService::report_missed_message, this)}} {
   endpoint.register_service(ServiceId::kSignals, *this);
   endpoint.register_service(ServiceId::kRoutes, receiver_);
+  requests.register_method(std::string(WatchTable::kAwaitReleaseMethod),
+                           [this, &requests](ReplyAddress address, ByteView request) {
+                             ByteReader reader(request);
+                             holds_.call_when_all_released(
+                                 read_fixed_list<GlobalId>(reader),
+                                 [&requests, address] { requests.send_reply(address, {}); });
+                           });
   resolver_.sweep_routes();
 }
 

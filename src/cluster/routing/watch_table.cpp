@@ -7,6 +7,8 @@
 #include <deque>
 #include <map>
 
+#include "cluster/wire_format.h"
+
 namespace alate {
 namespace {
 
@@ -73,9 +75,10 @@ struct WatchTable::Entries {
   std::deque<std::pair<Instant, WatchKey>> deadlines;
 };
 
-WatchTable::WatchTable(Endpoint& endpoint,
+WatchTable::WatchTable(Endpoint& endpoint, RequestService& requests,
                        std::function<void(const RoutedSignal&, NodeId)> fail_watch)
     : endpoint_(endpoint),
+      requests_(requests),
       entries_(std::make_unique<Entries>()),
       fail_watch_(std::move(fail_watch)) {}
 
@@ -130,20 +133,36 @@ void WatchTable::expire_unconfirmed_watches() {
   for (auto& [node, entries] : overdue_entries) await_confirmations(node, std::move(entries));
 }
 
+bool WatchTable::is_still_unconfirmed(const Entry& entry) const {
+  const Entry* current = entries_->find_entry(entry.get_key());
+  return current != nullptr && current->deadline == entry.deadline;
+}
+
 void WatchTable::await_confirmations(NodeId former_node, std::vector<Entry> entries) {
-  auto fail_unconfirmed = [this, former_node, entries = std::move(entries)] {
-    for (const Entry& entry : entries) {
-      const Entry* current = entries_->find_entry(entry.get_key());
-      if (current != nullptr && current->deadline == entry.deadline)
-        fail_watch_(entry.watch, former_node);
-    }
-  };
+  const auto overdue = std::make_shared<const std::vector<Entry>>(std::move(entries));
   const Instant failure_time = endpoint_.get_now() + kFailureTimeout - kRoundTripDelay;
-  endpoint_.call_when_acknowledged(
-      former_node, [this, failure_time, fail_unconfirmed = std::move(fail_unconfirmed)](bool) {
-        endpoint_.start_timer(std::max(failure_time - endpoint_.get_now(), Duration::zero()),
-                              fail_unconfirmed);
-      });
+  const auto schedule_failure = [this, former_node, overdue, failure_time] {
+    endpoint_.start_timer(std::max(failure_time - endpoint_.get_now(), Duration::zero()),
+                          [this, former_node, overdue] {
+                            for (const Entry& entry : *overdue) {
+                              if (is_still_unconfirmed(entry))
+                                fail_watch_(entry.watch, former_node);
+                            }
+                          });
+  };
+  endpoint_.call_when_acknowledged(former_node, [=, this](bool is_acknowledged) {
+    std::vector<GlobalId> watchers;
+    for (const Entry& entry : *overdue) {
+      if (is_still_unconfirmed(entry)) watchers.push_back(entry.watch.sender);
+    }
+    if (watchers.empty()) return;
+    if (!is_acknowledged) return schedule_failure();
+    Bytes request;
+    ByteWriter writer(request);
+    write_fixed_list(writer, watchers);
+    requests_.send_request(former_node, kAwaitReleaseMethod, request,
+                           [schedule_failure](std::optional<ByteView>) { schedule_failure(); });
+  });
 }
 
 void WatchTable::remove_watch(const RoutedSignal& watch) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/channel/endpoint.h"
+#include "cluster/request_service.h"
 #include "cluster/routing/route_table.h"
 #include "cluster/routing/routed_signal.h"
 
@@ -17,12 +18,17 @@ namespace alate {
 /// When a target migrates, the answer to a watch may already have left its old node and been lost
 /// there. So a watch that follows its target fails unless a kMoved confirms, within
 /// kFailureTimeout, that the target took it along. It also waits for a round trip to the old node,
-/// or for the end of that epoch, because a stall or backlog at either end can delay the kMoved.
+/// or for the end of that epoch, because a stall or backlog at either end can delay the kMoved, and
+/// then until that node holds no signal for the watcher, which may be migrating itself.
 class WatchTable {
  public:
+  /// The request is a list of pids. The reply follows the signals that are held for them.
+  static constexpr std::string_view kAwaitReleaseMethod = "signals.await-release";
+
   /// `fail_watch` gets each watch that was not confirmed in time, and the node that owed the
   /// answer.
-  WatchTable(Endpoint& endpoint, std::function<void(const RoutedSignal&, NodeId)> fail_watch);
+  WatchTable(Endpoint& endpoint, RequestService& requests,
+             std::function<void(const RoutedSignal&, NodeId)> fail_watch);
   ~WatchTable();
 
   /// Does nothing if the watch exists, or is confirmed at this node.
@@ -47,9 +53,11 @@ class WatchTable {
 
   void insert_entry(Entry entry);
   void expire_unconfirmed_watches();
+  bool is_still_unconfirmed(const Entry& entry) const;
   void await_confirmations(NodeId former_node, std::vector<Entry> entries);
 
   Endpoint& endpoint_;
+  RequestService& requests_;
   std::unique_ptr<Entries> entries_;
   std::function<void(const RoutedSignal&, NodeId)> fail_watch_;
 };

@@ -245,9 +245,8 @@ TEST_F(MigrationScenario, LateArrivalAtALeavingNodeStaysReachable) {
   const GlobalId sender = create_process(get_server(0));
   const GlobalId receiver = create_process(get_server(1));
   Membership& membership = get_node(get_server(2)).get_node().membership;
+  prepare_migration(receiver, get_server(2));
   membership.set_draining(true);
-  get_node(get_server(1))
-      .start_watch(get_process(receiver), SignalKind::kMigrate, receiver, get_server(2));
   network_.run_for(1s);
   ASSERT_EQ(world_.last_nodes[receiver], get_server(2));
   send_message(sender, receiver);

@@ -32,6 +32,7 @@ TEST_F(StrandedClient, AnswersAProcessThatHasLeftItsLastServer) {
   const GlobalId target = create_process(first_client_);
   start_monitor(watcher, target);
   migrate_process(watcher, second_client_);
+  network_.run_for(5min);  // The node of `target` discards its unused route to `watcher`.
   split_cluster();
   crash_server_and_heal();
   get_node(first_client_).exit_process(get_process(target));
