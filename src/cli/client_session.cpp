@@ -77,7 +77,7 @@ ClientSession::ClientSession(const ClientOptions& options) {
   if (node_count > 0) node_->wait_until_joined(node_count, kTemporaryJoinTimeout);
   if (is_connecting) {
     termination_watcher_ = std::make_unique<TerminationWatcher>([this] {
-      node_->get_component<AdminComponent>().kill_scope(std::nullopt);
+      node_->get_component<AdminComponent>().kill_own_processes();
       node_->wait_for_acknowledgements();
       node_->announce_exit();
     });
@@ -86,7 +86,7 @@ ClientSession::ClientSession(const ClientOptions& options) {
 
 ClientSession::~ClientSession() {
   termination_watcher_.reset();
-  node_->get_component<AdminComponent>().kill_scope(std::nullopt);
+  node_->get_component<AdminComponent>().kill_own_processes();
   node_->stop();
 }
 

@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <set>
 #include <sstream>
 #include <thread>
 
@@ -11,6 +12,7 @@
 #include "cli/client_session.h"
 #include "cli/commands.h"
 #include "cli/shared_options.h"
+#include "cluster/wire_format.h"
 #include "node/components/admin_component.h"
 #include "node/monitoring/server_query.h"
 #include "node/monitoring/usage_tables.h"
@@ -20,7 +22,8 @@ namespace {
 
 constexpr std::chrono::seconds kSampleInterval{1};
 constexpr std::chrono::seconds kSampleTimeout{2};
-constexpr std::chrono::seconds kKillTimeout{30};
+constexpr std::chrono::seconds kKillRoundTimeout{15};
+constexpr std::chrono::milliseconds kKillRoundInterval{20};
 
 struct TopOptions {
   ClientOptions client{.thread_count = 1};
@@ -69,26 +72,46 @@ int run_top(const TopOptions& options) {
   }
 }
 
+/// Returns the number of processes that the servers found. Adds those that did not answer to
+/// `silent_names`.
+uint64_t run_kill_round(const KillOptions& options, AdminComponent::KillRound round,
+                        std::set<std::string>& silent_names) {
+  const Fence::Kind kind = options.job.empty() ? Fence::Kind::kUser : Fence::Kind::kJob;
+  const Bytes request = encode_fields(round, kind) + options.user + options.job;
+  uint64_t process_count = 0;
+  for (const auto& [server, reply] :
+       query_servers(AdminComponent::kKillMethod, request, kKillRoundTimeout)) {
+    if (reply) process_count += std::stoull(*reply);
+    if (!reply) silent_names.insert(server.name);
+  }
+  return process_count;
+}
+
 int run_kill(const KillOptions& options) {
   if (options.user.empty() == options.job.empty())
     throw std::runtime_error("exactly one of --user and --job is required");
+  using enum AdminComponent::KillRound;
   const ClientSession session(options.client);
-  const auto replies =
-      options.job.empty()
-          ? query_servers(AdminComponent::kKillUserMethod, options.user, kKillTimeout)
-          : query_servers(AdminComponent::kKillJobMethod, options.job, kKillTimeout);
-  int exit_status = 0;
-  uint64_t process_count = 0;
-  for (const auto& [server, reply] : replies) {
-    if (reply) {
-      process_count += std::stoull(*reply);
-    } else {
-      fmt::print(stderr, "alate: node {} did not answer\n", server.name);
-      exit_status = 1;
-    }
+  const Instant deadline = Clock::now() + AdminComponent::kMaxKillDuration - kKillRoundTimeout;
+  std::set<std::string> silent_names;
+  const uint64_t process_count = run_kill_round(options, kFence, silent_names);
+  // A process in transit is on no server during one round, and has arrived by the next.
+  size_t empty_round_count = process_count == 0 ? 1 : 0;
+  while (empty_round_count < 2 && silent_names.empty() && Clock::now() < deadline) {
+    std::this_thread::sleep_for(kKillRoundInterval);
+    empty_round_count =
+        run_kill_round(options, kFence, silent_names) == 0 ? empty_round_count + 1 : 0;
   }
+  run_kill_round(options, kRelease, silent_names);
+  for (const Member& server : list_down_servers()) {
+    if (server.state != MemberState::kExited) silent_names.insert(server.name);
+  }
+  for (const std::string& name : silent_names)
+    fmt::print(stderr, "alate: node {} did not answer\n", name);
+  if (silent_names.empty() && empty_round_count < 2)
+    fmt::print(stderr, "alate: matching processes are still starting or exiting\n");
   fmt::print("killed {}\n", format_count(process_count, "process"));
-  return exit_status;
+  return silent_names.empty() && empty_round_count == 2 ? 0 : 1;
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ enum class ServiceId : uint8_t {
   kTaskDispatcher,
   kTaskExecutor,
   kJobs,
+  kFences,
   kClients,
   kMembership,
   kCount,

@@ -1,6 +1,7 @@
 #include "node/components/admin_component.h"
 #include "node/components/catalog_component.h"
 #include "node/components/drain_component.h"
+#include "node/components/fence_component.h"
 #include "node/components/group_component.h"
 #include "node/components/job_component.h"
 #include "node/components/migration_component.h"
@@ -32,6 +33,7 @@ void add_node_components(Node& node) {
   node.add_component<CellMigrationComponent>();
 
   // Processes.
+  node.add_component<FenceComponent>();
   node.add_component<SignalComponent>();
   node.add_component<GroupComponent>();
   node.add_component<NameComponent>();

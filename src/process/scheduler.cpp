@@ -107,11 +107,10 @@ size_t Scheduler::kill_owners(const std::function<bool(const OwnerId&)>& matches
   return process_count;
 }
 
-void Scheduler::kill_client(NodeId client, std::optional<uint64_t> scope) {
-  runtime_->owners.record_killed_scope(client, scope);
+void Scheduler::kill_client(NodeId client) {
+  runtime_->owners.record_killed_client(client);
   if (!runtime_->owners.may_have_owners(client)) return;
-  kill_owners(
-      [&](const OwnerId& id) { return id.client == client && (!scope || id.scope == *scope); });
+  kill_owners([&](const OwnerId& id) { return id.client == client; });
 }
 
 void Scheduler::permit_effects(Owner& owner) {

@@ -121,8 +121,8 @@ class Scheduler {
   void kill_owner(Owner& owner);
   /// Applies kill_owner to each matching owner, and returns the number of their processes.
   size_t kill_owners(const std::function<bool(const OwnerId&)>& matches);
-  /// Kills a client's processes on this node, or those of one scope, and any that arrive later.
-  void kill_client(NodeId client, std::optional<uint64_t> scope);
+  /// Kills a client's processes on this node, and any that arrive later.
+  void kill_client(NodeId client);
   void permit_effects(Owner& owner);
 
   /// Starts a process and returns its pid. The root of `start` is a thunk, or the list

@@ -273,6 +273,7 @@ Value run_group(CallContext& call, TaskHandle& handle, bool is_sum) {
     // The tasks of a map end with their caller.
     set_request_state({nullptr, [group = handle.group](void*) { cancel_group(group); }});
     handle.group->is_sum = is_sum;
+    handle.group->ends_with_caller = true;
     handle.group->waiters.push_back(token);
     submit_group(handle);
   });

@@ -90,7 +90,7 @@ void Endpoint::finish_frames() {
 
 void Endpoint::append_frame(Channel& channel, ServiceId service, ByteView payload, Lane lane,
                             ByteView payload_suffix) {
-  if (!std::exchange(channel.has_sent_greeting, true) && !greeting_.empty()) {
+  if (!greeting_.empty() && !std::exchange(channel.has_sent_greeting, true)) {
     channel.get_lane(Lane::kNormal).output.append_frame(ServiceId::kMembership, greeting_, {});
   }
   channel.has_used_bulk_lane |= lane == Lane::kBulk;

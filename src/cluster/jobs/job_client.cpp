@@ -242,6 +242,7 @@ void JobClient::commit_cancellation(const JobEntry& job, const CompletionCallbac
     if (current.record && current.record->state == JobState::kRunning)
       return commit_cancellation(current, on_done);
     notify_runner(services_.endpoint, cancelled.run);
+    if (current.record) services_.fence_if_stopped(*current.record);
     on_done(std::nullopt);
   });
 }

@@ -107,6 +107,7 @@ std::shared_ptr<JobRun> JobRunner::add_run(JobRecord record, Revision revision) 
 
 void JobRunner::record_ended_job(JobRecord record) {
   if (record.state == JobState::kRunning || record.state == JobState::kDropped) return;
+  services_.fence_if_stopped(record);
   if (!record.failure.empty()) {
     log_info("job_failed",
              {{"job", record.name}, {"user", record.user}, {"reason", record.failure}});

@@ -22,6 +22,8 @@ class JobHost {
   virtual Bytes encode_job_context(const JobRecord& job) = 0;
   /// One short line for what a job has raised.
   virtual std::string describe_raised_value(const Payload& value) = 0;
+  /// Kills the processes of every run of the job `name`, on every node.
+  virtual void fence_job(const std::string& name) = 0;
   /// Whether `user` may start the processes of another job on this node.
   virtual bool can_start_job(const std::string& user) = 0;
 };
@@ -31,6 +33,11 @@ struct JobServices : ClusterServices {
   const ClusterQuota& cluster_quota;
   JobStore& store;
   JobHost& host;
+
+  /// Kills what the runs of `job`, a committed record, have started, if it was cancelled or lost.
+  void fence_if_stopped(const JobRecord& job) const {
+    if (job.state == JobState::kCancelled || job.state == JobState::kLost) host.fence_job(job.name);
+  }
 };
 
 }  // namespace alate

@@ -14,31 +14,26 @@ ClientTracker::ClientTracker(Endpoint& endpoint, Membership& membership, Host& h
   endpoint.start_timer(kCheckInterval, [this] { check_clients(); });
 }
 
-void ClientTracker::end_own_scope(std::optional<uint64_t> scope) {
-  host_.kill_scope(endpoint_.get_node_id(), scope);
-  Bytes frame;
-  if (scope) ByteWriter(frame).write_varint(*scope);
+void ClientTracker::end_own_processes() {
+  host_.kill_client(endpoint_.get_node_id());
   // A process may have spawned children on servers that this node has never contacted.
   for (const Member* server : membership_.get_servers()) {
-    send_until_acknowledged(server->id, frame, endpoint_.get_now() + kAbandonmentTimeout);
+    send_until_acknowledged(server->id, endpoint_.get_now() + kAbandonmentTimeout);
   }
 }
 
-void ClientTracker::send_until_acknowledged(NodeId server, const Bytes& frame, Instant deadline) {
+void ClientTracker::send_until_acknowledged(NodeId server, Instant deadline) {
   if (endpoint_.has_exited(server) || endpoint_.get_now() > deadline) return;
-  endpoint_.send_frame(server, ServiceId::kClients, frame);
+  endpoint_.send_frame(server, ServiceId::kClients, {});
   endpoint_.call_when_acknowledged(server, [=, this](bool is_acknowledged) {
-    if (!is_acknowledged) send_until_acknowledged(server, frame, deadline);
+    if (!is_acknowledged) send_until_acknowledged(server, deadline);
   });
 }
 
-void ClientTracker::handle_frame(NodeId source, ByteView payload) {
-  host_.kill_scope(
-      source, payload.empty() ? std::nullopt : std::optional(ByteReader(payload).read_varint()));
-}
+void ClientTracker::handle_frame(NodeId source, ByteView /*payload*/) { host_.kill_client(source); }
 
 void ClientTracker::handle_peer_exit(NodeId peer) {
-  if (last_reachable_.contains(peer)) host_.kill_scope(peer, std::nullopt);
+  if (last_reachable_.contains(peer)) host_.kill_client(peer);
 }
 
 void ClientTracker::handle_peer_reachable(NodeId peer) {
@@ -60,7 +55,7 @@ void ClientTracker::check_clients() {
     const auto [entry, is_new] = last_reachable_.emplace(client, now);
     if (is_new && is_enabled(Safeguard::kClientHeartbeats)) endpoint_.watch_peer(client);
     if (endpoint_.has_exited(client)) {
-      host_.kill_scope(client, std::nullopt);
+      host_.kill_client(client);
     } else if (!endpoint_.is_unreachable(client)) {
       entry->second = now;
     } else if (now - entry->second >= kAbandonmentTimeout) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 
 #include "cluster/channel/endpoint.h"
@@ -9,16 +8,16 @@
 
 namespace alate {
 
-/// Ends a client's processes on every node: when it exits, when it has been unreachable for
-/// kAbandonmentTimeout, and, for one evaluation scope, when it asks.
+/// Ends a client's processes on every node: when it exits, and when it has been unreachable for
+/// kAbandonmentTimeout.
 class ClientTracker final : public Service {
  public:
   class Host {
    public:
     /// The clients that have a process on this node.
     virtual std::set<NodeId> list_hosted_clients() = 0;
-    /// Kills the processes of `scope`, by default all, and any that arrive later.
-    virtual void kill_scope(NodeId client, std::optional<uint64_t> scope) = 0;
+    /// Kills the processes of `client`, and any that arrive later.
+    virtual void kill_client(NodeId client) = 0;
     /// Kills the present processes of a client that may return.
     virtual void kill_abandoned_processes(NodeId client) = 0;
 
@@ -29,15 +28,15 @@ class ClientTracker final : public Service {
   /// The arguments must outlive the tracker.
   ClientTracker(Endpoint& endpoint, Membership& membership, Host& host);
 
-  /// Kills one of this node's own scopes, by default all, here and on every server.
-  void end_own_scope(std::optional<uint64_t> scope);
+  /// Kills this client's processes, here and on every server.
+  void end_own_processes();
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_peer_exit(NodeId peer) override;
   void handle_peer_reachable(NodeId peer) override;
 
  private:
-  void send_until_acknowledged(NodeId server, const Bytes& frame, Instant deadline);
+  void send_until_acknowledged(NodeId server, Instant deadline);
   void check_clients();
 
   Endpoint& endpoint_;

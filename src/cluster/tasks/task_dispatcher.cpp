@@ -57,6 +57,7 @@ void TaskDispatcher::submit_group(const TaskGroupPtr& group) {
                    // A task that is never hedged needs no round trip for its claim.
                    .is_permitted = is_pinned && !group->request_parent_claim,
                    .is_sum = group->is_sum,
+                   .ends_with_caller = group->ends_with_caller,
                    .context = group->context,
                    .procedure = std::exchange(group->procedure, {}),
                    .account = host_.open_account(group->context, 0)});
@@ -99,7 +100,17 @@ AttemptRequest TaskDispatcher::create_attempt(TaskGroup& group, size_t index) {
 }
 
 void TaskDispatcher::cancel_group(const TaskGroupPtr& group) {
+  // A task that has failed with its node may still be running there.
+  if (group->failure && group->failure->kind == FailureKind::kNodeDownUnknown)
+    fence_task(*group, *group->failed_index);
   fail_group(group, 0, kCancellation);
+}
+
+// An attempt without the claim needs no fence, because each node that has it waits for a decision.
+void TaskDispatcher::fence_task(const TaskGroup& group, size_t index) {
+  const Task& task = group.tasks[index];
+  if ((task.is_claimed || task.had_claim) && !task.is_complete)
+    host_.fence_task({services_.endpoint.get_node_id(), group.first_serial + index});
 }
 
 void TaskDispatcher::fail_group(const TaskGroupPtr& group, size_t index,
@@ -119,7 +130,10 @@ void TaskDispatcher::fail_group(const TaskGroupPtr& group, size_t index,
 
 void TaskDispatcher::cancel_tasks(const TaskGroupPtr& group, size_t first_index) {
   const size_t end_index = std::min(first_index + kTasksPerStep, group->tasks.size());
+  const bool is_cancelled = group->ends_with_caller ||
+                            (group->failure && group->failure->kind == FailureKind::kCancelled);
   for (size_t index = first_index; index < end_index; ++index) {
+    if (is_cancelled) fence_task(*group, index);
     cancel_task(*group, index);
     group->tasks[index].argument = {};
     if (index != group->failed_index) group->tasks[index].result = {};
@@ -394,7 +408,8 @@ void TaskDispatcher::handle_lost_attempt(const AttemptLocation& location, Result
   if (!task.live_attempts.empty()) return;
   if (cause != ResultKind::kAbandoned && !is_reconnecting() && ++task.loss_count >= kMaxLossCount)
     return fail("was lost too often to be rerun");
-  group->may_have_caused_effects |= std::exchange(task.is_claimed, false);
+  task.had_claim |= std::exchange(task.is_claimed, false);
+  group->may_have_caused_effects |= task.had_claim;
   start_attempt(*group, location.index, node);
   ++counters_.rerun_count;
 }

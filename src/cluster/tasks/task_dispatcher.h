@@ -38,7 +38,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
 
   /// `group->on_done` runs exactly once, possibly during this call.
   void submit_group(const TaskGroupPtr& group);
-  /// Kills the group's attempts, unless it is done.
+  /// Kills the group's unfinished tasks, and what they have started.
   void cancel_group(const TaskGroupPtr& group);
   /// Permits or cancels the groups whose `parent` this is, and the processes that they left behind.
   void apply_parent_decision(const AttemptId& parent, bool is_permitted);
@@ -105,6 +105,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void fail_group(const TaskGroupPtr& group, size_t index, std::optional<Failure> failure);
   void cancel_tasks(const TaskGroupPtr& group, size_t first_index);
   void cancel_task(TaskGroup& group, size_t index);
+  void fence_task(const TaskGroup& group, size_t index);
   void finish_group(const TaskGroupPtr& group);
 
   // In task_claims.cpp.

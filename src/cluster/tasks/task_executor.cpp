@@ -175,7 +175,8 @@ void TaskExecutor::track_attempt(const AttemptId& id, std::unique_ptr<AttemptPro
 }
 
 void TaskExecutor::report_permitted_arrival(const AttemptId& id) {
-  if (services_.endpoint.has_exited(id.task.node)) return;
+  permit_attempt(id);
+  if (services_.endpoint.is_unreachable(id.task.node)) return;
   send_attempt_frame(services_.endpoint, id.task.node, DispatcherFrame::kJoin, id);
 }
 
@@ -194,11 +195,14 @@ void TaskExecutor::request_exclusive_run(const AttemptId& id, Exclusivity reason
   ByteWriter writer(request);
   write_attempt_id(writer, id);
   writer.write_fixed(reason);
-  // Without a reply there has been a failure, after which a rerun is allowed.
-  services_.requests.send_request(id.task.node, kExclusiveRunMethod, request,
-                                  [on_done = std::move(on_done)](std::optional<ByteView> reply) {
-                                    on_done(reply != encode_fields(false));
-                                  });
+  const auto handle_reply = [=, this, on_done = std::move(on_done)](std::optional<ByteView> reply) {
+    // Without a reply there has been a failure, after which a rerun may repeat output. A put must
+    // wait, because a caller that does not know of it would report the outcome not-applied.
+    if (reply || reason != Exclusivity::kDatasetPut) return on_done(reply != encode_fields(false));
+    if (services_.endpoint.is_abandoned(id.task.node)) return on_done(false);
+    request_exclusive_run(id, reason, on_done);
+  };
+  services_.requests.send_request(id.task.node, kExclusiveRunMethod, request, handle_reply);
 }
 
 void TaskExecutor::handle_exclusive_run_request(ReplyAddress address, ByteView request) {
@@ -312,7 +316,10 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
   std::set<AttemptId> abandoned;
   size_t running_count = 0;
   for (const auto& [id, attempt] : attempts_) {
-    if (!attempt.batch || services_.endpoint.is_unreachable(id.task.node)) continue;
+    const NodeId caller = id.task.node;
+    const bool is_awaited = may_be_client(caller) ? !services_.endpoint.is_abandoned(caller)
+                                                  : !services_.endpoint.is_unreachable(caller);
+    if (!attempt.batch || !is_awaited) continue;
     ++running_count;
     const bool needs_this_holder = id.number > kMaxAbandonedAttemptNumber &&
                                    datasets_.find_held_value(attempt.dataset_name) != nullptr;
@@ -325,6 +332,10 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
   for (const AttemptId& id : abandoned) abandon_attempt({id, ResultKind::kAbandoned});
   for (const auto& entry : unsent_results_) running_count += entry.second.size();
   if (running_count > 0) remaining.push_back(format_count(running_count, "running task"));
+  if (!kept_results_.empty()) {
+    remaining.push_back(format_count(kept_results_.size(), "task result") +
+                        " for unreachable clients");
+  }
 }
 
 }  // namespace alate

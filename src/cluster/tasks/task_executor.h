@@ -40,10 +40,11 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   /// Asks the caller to permit a tracked attempt, which forbids other attempts of its task.
   void request_claim(const AttemptId& id);
   /// Asks the callers of `id` and of its ancestors to cancel all other attempts, and to start none
-  /// except after a failure. `on_done` gets false if `id` itself has been cancelled.
+  /// except after a failure. `on_done` gets false if `id` itself has been cancelled or abandoned.
   void request_exclusive_run(const AttemptId& id, Exclusivity reason,
                              std::function<void(bool)> on_done);
-  /// Asks to be told of the cancellation of a permitted attempt whose process has migrated here.
+  /// Call when a process of a permitted attempt is spawned on this node or migrates here. Asks to
+  /// be told if the attempt is lost.
   void report_permitted_arrival(const AttemptId& id);
 
   size_t get_attempt_count() const { return attempts_.size(); }
@@ -104,6 +105,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   void handle_exclusive_run_request(ReplyAddress address, ByteView request);
 
   // In task_resumption.cpp.
+  bool may_be_client(NodeId peer) const;
   void keep_unacknowledged_results(NodeId client);
   void keep_result(Result result);
   void handle_resume(NodeId client, ByteReader& reader);

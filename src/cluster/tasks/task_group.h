@@ -47,6 +47,7 @@ struct Task {
   uint8_t loss_count = 0;
   uint8_t misplaced_count = 0;
   bool is_claimed = false;  ///< Its one live attempt may have caused an outside effect.
+  bool had_claim = false;   ///< So may an attempt that was lost.
   bool is_complete = false;
   bool bypasses_entry = false;  ///< An entry has failed to find a holder of its dataset.
   /// Only a live attempt may supply its result, because one had effects or output, or was merged.
@@ -71,7 +72,8 @@ struct TaskGroup {
   uint64_t lineage = 0;  ///< Must be the same when the caller itself is rerun.
   NodeId pinned_node = kNoNode;
   bool is_idempotent = false;
-  bool is_sum = false;  ///< Results are parts for TaskHost::merge_sums.
+  bool is_sum = false;            ///< Results are parts for TaskHost::merge_sums.
+  bool ends_with_caller = false;  ///< True for a map, whose tasks nobody can await or cancel later.
   /// The attempt or job that the caller belongs to. Cancelling that cancels the group.
   std::optional<AttemptId> parent;
   /// Set until the parent may cause outside effects, which the group's tasks then may too.

@@ -44,6 +44,7 @@ struct AttemptBatch {
   bool is_pinned = false;
   bool is_permitted = false;
   bool is_sum = false;  ///< Results are parts for TaskHost::merge_sums.
+  bool ends_with_caller = false;
   Bytes context;
   Payload procedure;
   std::unique_ptr<BatchAccount> account;
@@ -89,6 +90,8 @@ class TaskHost {
                                                           bool is_permitted) = 0;
   /// Kills any processes of an attempt that the executor no longer tracks. May be slow.
   virtual void kill_untracked_attempt(const AttemptId& id) = 0;
+  /// Kills the processes of every attempt of `task`, and of its nested tasks, on every node.
+  virtual void fence_task(GlobalId task) = 0;
   /// From zero to kFullLoad.
   virtual uint8_t get_load() = 0;
   /// Adds `parts` without the node's lock, and calls `on_done` with it, after this call returns.

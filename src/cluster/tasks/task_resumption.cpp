@@ -5,10 +5,16 @@
 
 namespace alate {
 
+// ResultKind::kNotFound is a proof only if no permitted attempt of a client is ever forgotten.
+bool TaskExecutor::may_be_client(NodeId peer) const {
+  const Member* member = services_.membership.find_member(peer);
+  return member == nullptr || member->is_client;
+}
+
 void TaskExecutor::handle_epoch_end(NodeId peer) {
   Endpoint& endpoint = services_.endpoint;
-  const bool may_resume =
-      services_.membership.get_clients().contains(peer) && !endpoint.has_exited(peer);
+  const bool is_client = may_be_client(peer);
+  const bool may_resume = is_client && !endpoint.has_exited(peer);
   if (may_resume) keep_unacknowledged_results(peer);
   for (const Result& result : unsent_results_[peer]) {
     if (result.needs_adoption)
@@ -24,7 +30,12 @@ void TaskExecutor::handle_epoch_end(NodeId peer) {
   }
   for (const AttemptId& id : ids) {
     const Attempt& attempt = attempts_.at(id);
-    if (attempt.is_permitted && !may_resume) {
+    const bool ends_with_caller = !is_client && attempt.batch && attempt.batch->ends_with_caller;
+    if (attempt.is_permitted && ends_with_caller) {
+      if (!endpoint.is_abandoned(peer)) continue;  // If the caller returns, it decides.
+      host_.fence_task(id.task);
+      cancel_attempt(id);
+    } else if (attempt.is_permitted && !may_resume) {
       forget_attempt(id);  // It runs on, so that its effects are not cut short.
     } else if (!attempt.is_permitted && (attempt.batch || endpoint.is_abandoned(peer))) {
       cancel_attempt(id);

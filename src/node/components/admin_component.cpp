@@ -1,47 +1,79 @@
 #include "node/components/admin_component.h"
 
-#include "cluster/request_service.h"
+#include "base/completion_barrier.h"
+#include "cluster/wire_format.h"
+#include "node/components/fence_component.h"
 #include "process/runtime.h"
 #include "process/scheduler.h"
 
 namespace alate {
-namespace {
-
-void register_kill_method(RequestService& requests, std::string_view method,
-                          std::string OwnerId::*field) {
-  requests.register_method(
-      std::string(method), [&requests, field](ReplyAddress address, ByteView name) {
-        const std::string quoted_name =
-            '"' + std::string(name) + '"';  // A job may be named by a string.
-        const size_t process_count = get_scheduler().kill_owners([&](const OwnerId& owner) {
-          return !name.empty() && (owner.*field == name || owner.*field == quoted_name);
-        });
-        requests.send_reply(address, std::to_string(process_count));
-      });
-}
-
-}  // namespace
 
 AdminComponent::AdminComponent(Node& node)
-    : tracker_(node.get_endpoint(), node.get_membership(), *this), error_reporter_(node) {
-  register_kill_method(node.get_requests(), kKillUserMethod, &OwnerId::user);
-  register_kill_method(node.get_requests(), kKillJobMethod, &OwnerId::job);
+    : node_(node),
+      tracker_(node.get_endpoint(), node.get_membership(), *this),
+      error_reporter_(node) {
+  node.get_requests().register_method(std::string(kKillMethod),
+                                      std::bind_front(&AdminComponent::handle_kill_request, this));
   node.get_scheduler().set_error_logger(
       std::bind_front(&ErrorReporter::report_error, &error_reporter_));
 }
 
-void AdminComponent::kill_scope(std::optional<uint64_t> scope) {
+void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const KillRound round = read_enum(reader, KillRound::kRelease);
+  const Fence::Kind kind = read_enum(reader, Fence::Kind::kUser);
+  const std::string name(reader.get_remaining());
+  if (kind < Fence::Kind::kJob || name.empty())
+    throw DecodeError("a kill request names neither a user nor a job");
+  const std::string quoted_name = '"' + name + '"';  // A job may be named by a string.
+
+  Endpoint& endpoint = node_.get_endpoint();
+  if (round == KillRound::kFence && !kill_commands_.contains(address.node)) {
+    const KillCommand& command = kill_commands_[address.node] = {
+        {{kind, {}, name}, {kind, {}, quoted_name}},
+        endpoint.start_timer(kMaxKillDuration, [=, this] { end_kill_command(address.node); })};
+    for (const Fence& fence : command.fences) get_runtime().owners.add_fence(fence);
+  }
+  const size_t process_count = get_scheduler().kill_owners([&](const OwnerId& owner) {
+    const std::string& owner_name = kind == Fence::Kind::kJob ? owner.job : owner.user;
+    return owner_name == name || owner_name == quoted_name;
+  });
+  if (round == KillRound::kRelease) end_kill_command(address.node);
+
+  std::vector<NodeId> peers = endpoint.list_peers_with_retained_frames();
+  std::erase_if(peers, [&](NodeId peer) {
+    const Member* member = node_.get_membership().find_member(peer);
+    return member == nullptr || member->is_client || node_.get_membership().is_down(peer);
+  });
+  const auto arrive = make_completion_barrier(peers.size(), [=, this] {
+    node_.get_requests().send_reply(address, std::to_string(process_count));
+  });
+  for (const NodeId peer : peers) endpoint.call_when_acknowledged(peer, [=](bool) { arrive(); });
+}
+
+void AdminComponent::end_kill_command(NodeId issuer) {
+  const auto command = kill_commands_.extract(issuer);
+  if (command.empty()) return;
+  node_.get_endpoint().cancel_timer(command.mapped().expiry_timer);
+  for (const Fence& fence : command.mapped().fences) get_runtime().owners.remove_fence(fence);
+}
+
+void AdminComponent::kill_scope(uint64_t scope) {
   const NodeLock lock;
-  tracker_.end_own_scope(scope);
+  get_fence_service().issue_fence(
+      {Fence::Kind::kScope, {node_.get_endpoint().get_node_id(), scope}});
+}
+
+void AdminComponent::kill_own_processes() {
+  const NodeLock lock;
+  tracker_.end_own_processes();
 }
 
 std::set<NodeId> AdminComponent::list_hosted_clients() {
   return get_runtime().owners.list_hosted_clients();
 }
 
-void AdminComponent::kill_scope(NodeId client, std::optional<uint64_t> scope) {
-  get_scheduler().kill_client(client, scope);
-}
+void AdminComponent::kill_client(NodeId client) { get_scheduler().kill_client(client); }
 
 void AdminComponent::kill_abandoned_processes(NodeId client) {
   get_scheduler().kill_owners([&](const OwnerId& owner) { return owner.client == client; });

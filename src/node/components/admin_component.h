@@ -1,6 +1,11 @@
 #pragma once
 
+#include <map>
+#include <vector>
+
+#include "base/fence.h"
 #include "cluster/membership/client_tracker.h"
+#include "cluster/request_service.h"
 #include "node/components/error_reporter.h"
 #include "node/node.h"
 
@@ -10,21 +15,38 @@ namespace alate {
 /// an uncaught error to its owner.
 class AdminComponent final : private ClientTracker::Host {
  public:
-  /// RequestService methods. The request is a name, and the reply the process count in decimal.
-  static constexpr std::string_view kKillUserMethod = "kill-user";
-  static constexpr std::string_view kKillJobMethod = "kill-job";
+  /// A RequestService method that kills the processes of a user or job. The request is a KillRound,
+  /// a Fence::Kind and a name. The reply is the process count in decimal, and is sent once the
+  /// spawns and migrations that had left this node have arrived.
+  static constexpr std::string_view kKillMethod = "kill";
+  enum class KillRound : uint8_t {
+    kFence,    ///< Also kills later processes, until kRelease or for at most kMaxKillDuration.
+    kRelease,  ///< The last round.
+  };
+  static constexpr std::chrono::seconds kMaxKillDuration{30};
 
   explicit AdminComponent(Node& node);
 
-  /// Kills the processes of one of this client's evaluation scopes, or of all, on every node.
-  /// Returns at once. Takes the NodeLock.
-  void kill_scope(std::optional<uint64_t> scope);
+  // These return at once, and take the NodeLock.
+  /// Kills the processes of one of this client's evaluation scopes on every node.
+  void kill_scope(uint64_t scope);
+  /// Kills all processes of this client on every node.
+  void kill_own_processes();
 
  private:
-  std::set<NodeId> list_hosted_clients() override;
-  void kill_scope(NodeId client, std::optional<uint64_t> scope) override;
-  void kill_abandoned_processes(NodeId client) override;
+  struct KillCommand {
+    std::vector<Fence> fences;
+    TimerId expiry_timer;
+  };
 
+  std::set<NodeId> list_hosted_clients() override;
+  void kill_client(NodeId client) override;
+  void kill_abandoned_processes(NodeId client) override;
+  void handle_kill_request(ReplyAddress address, ByteView request);
+  void end_kill_command(NodeId issuer);
+
+  Node& node_;
+  std::map<NodeId, KillCommand> kill_commands_;  // By issuer.
   ClientTracker tracker_;
   ErrorReporter error_reporter_;
 };

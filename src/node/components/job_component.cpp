@@ -4,6 +4,7 @@
 
 #include "codec/wire/wire.h"
 #include "data/error_report.h"
+#include "node/components/fence_component.h"
 #include "node/components/job_log_buffer.h"
 #include "node/components/task_component.h"
 #include "node/storage/storage_component.h"
@@ -54,6 +55,10 @@ std::string JobComponent::describe_raised_value(const Payload& value) {
   while (size > 0 && (text[size] & 0xC0) == 0x80) --size;  // A UTF-8 continuation byte.
   text.resize(size);
   return text;
+}
+
+void JobComponent::fence_job(const std::string& name) {
+  get_fence_service().issue_fence({Fence::Kind::kJob, {}, name});
 }
 
 bool JobComponent::can_start_job(const std::string& user) {

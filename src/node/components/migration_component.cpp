@@ -124,13 +124,10 @@ void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) 
   if (NameComponent::has_conflict(names, pid)) StartupComponent::mark_name_conflict(owner_id);
   const OwnerPtr owner = get_scheduler().intern_owner(owner_id);
   reader.read_varint();  // For reserve_memory().
-  // A task's claim moves with its processes, because the node that granted it may be gone.
   if (reader.read_byte() == 0) {
     get_task_component().add_remote_process(owner, pid);
-  } else if (!owner->may_cause_effects()) {
-    get_scheduler().permit_effects(*owner);
-    get_task_component().get_executor().report_permitted_arrival(
-        {owner->get_id().task, owner->get_id().attempt});
+  } else {
+    get_task_component().add_permitted_process(owner);
   }
   const ByteView summary_bytes = reader.read_bytes();
   const MessagePtr summary = summary_bytes.empty() ? nullptr : decode_to_message(summary_bytes, {});

@@ -10,6 +10,7 @@
 #include "codec/wire/small_value.h"
 #include "codec/wire/wire.h"
 #include "data/printer.h"
+#include "node/components/fence_component.h"
 #include "node/components/message_bursts.h"
 #include "node/components/signal_conversion.h"
 #include "node/components/spawn_history.h"
@@ -179,7 +180,10 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
   Bytes& buffer = get_encoding_buffer();
   ByteWriter writer(buffer);
   writer.write_bytes(encode_owner(owner));
-  if (owner.is_task()) writer.write_fixed(peek_child_lineage());
+  if (owner.is_task()) {
+    writer.write_fixed(peek_child_lineage());
+    writer.write_byte(get_current_owner().may_cause_effects());
+  }
   Heap& heap = Worker::get_current().get_heap();
   const Dependencies dependencies = encode_value(heap, start, buffer, kSpawnOptions);
   spawn_history.record_spawn(heap, parent, start, buffer.size());
@@ -195,6 +199,7 @@ RemoteTransport::SpawnResult SignalComponent::spawn_remote(Value node_name, Valu
   const SendResult result = signal_service_.get_sender().send_spawn(
       node_.find_node(get_symbol_name(node_name)), signal, buffer, dependencies);
   if (result != SendResult::kSent) return {convert_to_send_status(result), kFalse};
+  get_fence_service().record_process_destination(signal.target.node);
   if (owner.is_task()) {
     take_child_lineage();
     get_task_component().add_remote_process(get_current_owner().shared_from_this(), signal.target);
@@ -299,6 +304,7 @@ void SignalComponent::spawn_process(const RoutedSignal& signal, ByteView bytes,
                        .is_refused = dependencies.is_refused};
   if (options.owner->get_id().is_task()) {
     options.lineage = reader.read_fixed<uint64_t>();
+    if (reader.read_byte() != 0) get_task_component().add_permitted_process(options.owner);
     get_task_component().add_remote_process(options.owner, signal.sender);
   }
   // A link or monitor reports a refusal, so its parent is stopped only if it carries on regardless.

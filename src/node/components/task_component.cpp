@@ -8,6 +8,7 @@
 #include "codec/wire/wire.h"
 #include "heap/condition.h"
 #include "node/cell_access_log.h"
+#include "node/components/fence_component.h"
 #include "node/components/transfer_component.h"
 #include "node/proxy/proxy_component.h"
 #include "node/storage/storage_component.h"
@@ -152,8 +153,16 @@ void TaskComponent::submit_group(const TaskGroupPtr& group, const OwnerPtr& call
     }
     group->request_parent_claim = [this, id = *group->parent] { executor_.request_claim(id); };
   }
+  if (group->pinned_node != kNoNode)
+    get_fence_service().record_process_destination(group->pinned_node);
   dispatcher_.submit_group(group);
   if (caller->is_killed()) dispatcher_.cancel_group(group);
+}
+
+void TaskComponent::add_permitted_process(const OwnerPtr& owner) {
+  if (owner->may_cause_effects()) return;
+  scheduler_.permit_effects(*owner);
+  executor_.report_permitted_arrival(get_attempt_id(owner->get_id()));
 }
 
 void TaskComponent::add_remote_process(const OwnerPtr& owner, GlobalId pid) {
@@ -183,15 +192,18 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
   ByteReader reader(request.batch->context);
   OwnerId id = read_owner_id(reader);
   const bool has_read_trailer = reader.read_byte() != 0;
+  id.leave_task();
   id.task = request.id.task;
   id.attempt = request.id.number;
   ++id.task_depth;
   OwnerPtr owner = scheduler_.intern_owner(id);
-  if (memory_limit_result_ &&
-      owner->get_account().get_memory_pressure() > kMaxRemoteSpawnPressure) {
+  if (owner->get_account().get_memory_pressure() > kMaxRemoteSpawnPressure) {
     // Without a process, because attempts can arrive faster than refused processes exit.
-    services_.endpoint.start_timer(Duration::zero(), [this, attempt = request.id] {
-      executor_.complete_attempt(attempt, ResultKind::kRaised, *memory_limit_result_, false);
+    services_.endpoint.start_timer(Duration::zero(), [=, this, attempt = request.id] {
+      const ScratchHeap scratch;
+      auto [kind, result] = encode_result(scratch.get_heap(), ExitKind::kMemoryLimit, kFalse, {});
+      if (has_read_trailer) append_read_trailer(result.bytes, {});
+      executor_.complete_attempt(attempt, kind, std::move(result), false);
     });
     return std::make_unique<OwnedProcesses>(std::move(owner));
   }
@@ -230,10 +242,6 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
     // Tasks that are already running are held back by a review, if many finish at once.
     uncharged_shared_bytes += result.bytes.size();
   }
-  if (kind == ExitKind::kMemoryLimit) {
-    const NodeLock lock;
-    memory_limit_result_ = result;
-  }
   auto complete = [this, id = get_attempt_id(owner.get_id()), result_kind = result_kind,
                    result = std::move(result), has_survivors = owner.get_process_count() > 1,
                    charge = std::move(charge)]() mutable {
@@ -250,6 +258,10 @@ void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value
 void TaskComponent::kill_untracked_attempt(const AttemptId& id) {
   for (const OwnerPtr& owner : get_runtime().owners.list_attempt_owners(id.task, id.number))
     scheduler_.kill_owner(*owner);
+}
+
+void TaskComponent::fence_task(GlobalId task) {
+  get_fence_service().issue_fence({Fence::Kind::kTask, task});
 }
 
 void TaskComponent::merge_sums(SumParts parts, SumCallback on_done) {

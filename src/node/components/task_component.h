@@ -29,6 +29,9 @@ class TaskComponent final : private TaskHost {
 
   /// Submits `group` for a process of `caller`, whose client, job and attempt the tasks inherit.
   void submit_group(const TaskGroupPtr& group, const OwnerPtr& caller);
+  /// Call when a process of `owner` is spawned on this node or migrates here, if its attempt has
+  /// the claim. The claim moves with the process, because the node that granted it may be gone.
+  void add_permitted_process(const OwnerPtr& owner);
   /// Call on both nodes of a remote spawn inside a task, with the process on the other node.
   void add_remote_process(const OwnerPtr& owner, GlobalId pid);
 
@@ -37,6 +40,7 @@ class TaskComponent final : private TaskHost {
   std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
                                                   bool is_permitted) override;
   void kill_untracked_attempt(const AttemptId& id) override;
+  void fence_task(GlobalId task) override;
   uint8_t get_load() override;
   void merge_sums(SumParts parts, SumCallback on_done) override;
   void join_attempt(const OwnerPtr& owner);
@@ -50,8 +54,6 @@ class TaskComponent final : private TaskHost {
   TaskDispatcher dispatcher_;
   TaskExecutor executor_;
   JobProgressLookup find_job_progress_;
-  // Kept from an earlier attempt, because encoding the error needs a worker's heap.
-  std::optional<Payload> memory_limit_result_;
 };
 
 inline TaskComponent& get_task_component() { return get_node().get_component<TaskComponent>(); }

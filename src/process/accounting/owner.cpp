@@ -2,13 +2,25 @@
 
 #include <boost/container_hash/hash.hpp>
 #include <mutex>
+#include <utility>
 
 #include "process/process.h"
 
 namespace alate {
 
+void OwnerId::leave_task() {
+  // Without a limit, the memory of a recursion would be quadratic in its depth.
+  constexpr size_t kMaxEnclosingTaskCount = 32;
+  if (!is_task()) return;
+  if (enclosing_tasks.size() >= kMaxEnclosingTaskCount)
+    enclosing_tasks.erase(enclosing_tasks.begin() + kMaxEnclosingTaskCount / 2);
+  enclosing_tasks.push_back(std::exchange(task, {}));
+  attempt = 0;
+}
+
 size_t hash_value(const OwnerId& id) {
-  return boost::hash_value(std::tie(id.client, id.job, id.scope, id.task, id.attempt));
+  return boost::hash_value(
+      std::tie(id.client, id.job, id.scope, id.task, id.attempt, id.enclosing_tasks));
 }
 
 void write_owner_id(ByteWriter& writer, const OwnerId& id) {
@@ -20,16 +32,21 @@ void write_owner_id(ByteWriter& writer, const OwnerId& id) {
   writer.write_varint(id.task.serial);
   writer.write_varint(id.attempt);
   writer.write_varint(id.task_depth);
+  writer.write_varint(id.enclosing_tasks.size());
+  for (const GlobalId task : id.enclosing_tasks) writer.write_fixed(task);
 }
 
 OwnerId read_owner_id(ByteReader& reader) {
-  return {.client = reader.read_fixed<NodeId>(),
-          .user = std::string(reader.read_bytes()),
-          .job = std::string(reader.read_bytes()),
-          .scope = reader.read_varint(),
-          .task = {reader.read_varint(), reader.read_varint()},
-          .attempt = static_cast<uint32_t>(reader.read_varint()),
-          .task_depth = static_cast<uint32_t>(reader.read_varint())};
+  OwnerId id{.client = reader.read_fixed<NodeId>(),
+             .user = std::string(reader.read_bytes()),
+             .job = std::string(reader.read_bytes()),
+             .scope = reader.read_varint(),
+             .task = {reader.read_varint(), reader.read_varint()},
+             .attempt = static_cast<uint32_t>(reader.read_varint()),
+             .task_depth = static_cast<uint32_t>(reader.read_varint())};
+  id.enclosing_tasks.resize(reader.read_count());
+  for (GlobalId& task : id.enclosing_tasks) task = reader.read_fixed<GlobalId>();
+  return id;
 }
 
 void Owner::link_process(Process& process, Process*& link) {

@@ -33,8 +33,13 @@ struct OwnerId {
   uint32_t attempt = 0;
   /// How many tasks enclose the process.
   uint32_t task_depth = 0;
+  /// The tasks other than `task` that enclose the process, outermost first. Of a very deep nesting
+  /// it has only the outermost and the innermost ones.
+  std::vector<GlobalId> enclosing_tasks;
 
   bool is_task() const { return task.node != kNoNode; }
+  /// Moves `task` to `enclosing_tasks`. The process then needs no claim, but ends with the task.
+  void leave_task();
   friend bool operator==(const OwnerId&, const OwnerId&) = default;
 };
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cmath>
 
 namespace alate {
@@ -10,7 +11,7 @@ namespace {
 /// An account without processes is kept for this long after it last ran, for its service and its
 /// statistics.
 constexpr std::chrono::seconds kAccountRetention{30};
-constexpr std::chrono::minutes kKilledScopeRetention{2};
+constexpr std::chrono::minutes kKilledClientRetention{2};
 
 /// A smaller share is not worth reading the machine's memory for.
 constexpr int64_t kMinPublishedDemand = 16 << 20;
@@ -136,15 +137,38 @@ OwnerPtr OwnerTable::intern_owner(const OwnerId& id) {
     entry = owner ? std::next(entry) : owners.erase(entry);
   }
   OwnerPtr owner = std::make_shared<Owner>(id, intern_account(id));
-  owner->is_killed_ = killed_scope_expiries_.contains({id.client, id.scope}) ||
-                      killed_scope_expiries_.contains({id.client, std::nullopt});
+  owner->is_killed_ = killed_client_expiries_.contains(id.client) || has_matching_fence(id);
   owners.emplace(hash, owner);
   return owner;
 }
 
-void OwnerTable::record_killed_scope(NodeId client, std::optional<uint64_t> scope) {
+void OwnerTable::record_killed_client(NodeId client) {
   const std::lock_guard guard(mutex_);
-  killed_scope_expiries_[{client, scope}] = Clock::now() + kKilledScopeRetention;
+  killed_client_expiries_[client] = Clock::now() + kKilledClientRetention;
+}
+
+void OwnerTable::add_fence(const Fence& fence) {
+  const std::lock_guard guard(mutex_);
+  fences_.insert(fence);
+}
+
+void OwnerTable::remove_fence(const Fence& fence) {
+  const std::lock_guard guard(mutex_);
+  fences_.extract(fence);
+}
+
+bool OwnerTable::is_fenced(const OwnerId& id) {
+  const std::lock_guard guard(mutex_);
+  return has_matching_fence(id);
+}
+
+bool OwnerTable::has_matching_fence(const OwnerId& id) const {
+  if (fences_.empty()) return false;
+  using enum Fence::Kind;
+  const auto is_task_fenced = [this](GlobalId task) { return fences_.contains({kTask, task}); };
+  return is_task_fenced(id.task) || std::ranges::any_of(id.enclosing_tasks, is_task_fenced) ||
+         fences_.contains({kScope, {id.client, id.scope}}) ||
+         fences_.contains({kJob, {}, id.job}) || fences_.contains({kUser, {}, id.user});
 }
 
 std::vector<OwnerPtr> OwnerTable::list_owners() {
@@ -220,7 +244,7 @@ void OwnerTable::decay_accounts(Instant now) {
     account->get_service().decay_time(retained_fraction);
   }
   update_share_limits(now);
-  std::erase_if(killed_scope_expiries_, [&](const auto& entry) { return entry.second < now; });
+  std::erase_if(killed_client_expiries_, [&](const auto& entry) { return entry.second < now; });
   std::erase_if(accounts_, [&](const auto& entry) {
     return entry.second.use_count() == 1 &&
            now - entry.second->get_last_run_time() > kAccountRetention;

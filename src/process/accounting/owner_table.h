@@ -4,7 +4,9 @@
 #include <boost/unordered_map.hpp>
 #include <map>
 #include <mutex>
+#include <set>
 
+#include "base/fence.h"
 #include "process/accounting/account.h"
 #include "process/accounting/machine_limit.h"
 #include "process/scheduler.h"
@@ -24,8 +26,12 @@ class OwnerTable {
 
   OwnerPtr intern_owner(const OwnerId& id);
   std::shared_ptr<Account> obtain_account(const OwnerId& id);
-  /// For some minutes, new owners with this `client` and `scope` (default: any) are born killed.
-  void record_killed_scope(NodeId client, std::optional<uint64_t> scope);
+  /// For some minutes, new owners with this `client` are born killed.
+  void record_killed_client(NodeId client);
+  /// New owners that match `fence` are born killed, until remove_fence() has been called as often.
+  void add_fence(const Fence& fence);
+  void remove_fence(const Fence& fence);
+  bool is_fenced(const OwnerId& id);
   std::vector<OwnerPtr> list_owners();
   /// The owners with this `task` and `attempt`, in constant time.
   std::vector<OwnerPtr> list_attempt_owners(GlobalId task, uint32_t attempt);
@@ -71,6 +77,7 @@ class OwnerTable {
   const MemorySharePtr& intern_share(NodeId client, const std::string& user);
   const std::shared_ptr<Account>& intern_account(const OwnerId& id);
   void update_share_limits(Instant now);
+  bool has_matching_fence(const OwnerId& id) const;
 
   const std::shared_ptr<MemoryBudget> budget_;
   std::atomic<Instant> last_decay_ = Clock::now();
@@ -83,7 +90,8 @@ class OwnerTable {
   PayerId next_payer_ = kStoragePayer + 1;
   MachineLimit machine_limit_{{}, 0};
   std::array<OwnerShard, 64> owner_shards_;
-  std::map<std::pair<NodeId, std::optional<uint64_t>>, Instant> killed_scope_expiries_;
+  std::map<NodeId, Instant> killed_client_expiries_;
+  std::multiset<Fence> fences_;
 };
 
 }  // namespace alate

@@ -17,14 +17,10 @@ struct FakeHost final : ClientTracker::Host {
   std::set<NodeId> list_hosted_clients() override {
     return scopes.empty() ? std::set<NodeId>() : std::set{client};
   }
-  void kill_scope(NodeId killed_client, std::optional<uint64_t> scope) override {
-    std::erase_if(scopes, [&](uint64_t other) {
-      return killed_client == client && other == scope.value_or(other);
-    });
+  void kill_client(NodeId killed_client) override {
+    if (killed_client == client) scopes.clear();
   }
-  void kill_abandoned_processes(NodeId killed_client) override {
-    kill_scope(killed_client, std::nullopt);
-  }
+  void kill_abandoned_processes(NodeId killed_client) override { kill_client(killed_client); }
 
   NodeId client;
   std::set<uint64_t> scopes = {1, 2};
@@ -62,12 +58,12 @@ TEST_F(ClientTrackerTest, KillsOnlyAfterFiveMinutesWithoutContact) {
   EXPECT_TRUE(server_host_.scopes.empty());
 }
 
-TEST_F(ClientTrackerTest, KillsOneScopeOnceAPartitionHeals) {
+TEST_F(ClientTrackerTest, KillsTheProcessesOfAnExitingClientOnceAPartitionHeals) {
   network_.partition_pair(client_.get_id(), servers_[3]->get_id());
-  network_.run_on_node(client_, [&] { client_host_.tracker.end_own_scope(2); });
+  network_.run_on_node(client_, [&] { client_host_.tracker.end_own_processes(); });
   network_.run_for(20s);
   network_.heal_partitions();
-  EXPECT_TRUE(network_.run_until([&] { return server_host_.scopes == std::set<uint64_t>{1}; }));
+  EXPECT_TRUE(network_.run_until([&] { return server_host_.scopes.empty(); }));
 }
 
 }  // namespace

@@ -24,6 +24,7 @@ class FakeJobHost final : public JobHost {
   }
   Bytes encode_job_context(const JobRecord& /*job*/) override { return {}; }
   std::string describe_raised_value(const Payload& /*value*/) override { return "an error"; }
+  void fence_job(const std::string& /*name*/) override {}
   bool can_start_job(const std::string& /*user*/) override { return true; }
 
  private:

@@ -74,6 +74,7 @@ class TaskNode final : private TaskHost {
   /// Shared by all accounts.
   std::shared_ptr<AttainedService> service =
       std::make_shared<AttainedService>(std::make_shared<AttainedService::UserTotal>());
+  std::vector<GlobalId> fenced_tasks;
   size_t started_count = 0;
   size_t running_count = 0;
   size_t max_running_count = 0;
@@ -93,6 +94,7 @@ class TaskNode final : private TaskHost {
   std::unique_ptr<AttemptProcesses> start_attempt(AttemptRequest request,
                                                   bool is_permitted) override;
   void kill_untracked_attempt(const AttemptId& /*id*/) override {}
+  void fence_task(GlobalId task) override { fenced_tasks.push_back(task); }
   uint8_t get_load() override { return is_fully_loaded ? kFullLoad : 0; }
   void merge_sums(SumParts parts, SumCallback on_done) override;
   void run_process(const std::shared_ptr<Process>& process);
