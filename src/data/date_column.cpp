@@ -14,8 +14,9 @@ std::string get_date_text(Value cell) {
   return encode_utf8(StringRef(cell));
 }
 
-/// The order that the first date with only one reading needs.
-DateOrder infer_order(std::span<const Value> cells) {
+/// The order that the first date with only one reading needs. Without one, numbers between points
+/// are day first.
+DateOrder infer_day_and_month_order(std::span<const Value> cells) {
   std::string ambiguous_text;
   for (const Value cell : cells) {
     const std::string text = get_date_text(cell);
@@ -24,17 +25,51 @@ DateOrder infer_order(std::span<const Value> cells) {
     if (month_first == day_first) continue;
     if (!month_first || !day_first)
       return day_first ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
-    if (ambiguous_text.empty()) ambiguous_text = text;
+    const bool has_points = text[text.find_first_not_of("0123456789")] == '.';
+    if (ambiguous_text.empty() && !has_points) ambiguous_text = text;
   }
-  if (ambiguous_text.empty()) return DateOrder::kMonthFirst;
+  if (ambiguous_text.empty()) return DateOrder::kDayFirst;
   throw_error("\"{}\" is ambiguous; pass 'month-first or 'day-first to parse-dates",
               ambiguous_text);
+}
+
+/// The sum of the distances in days between successive dates, if all `cells` fit `order`.
+std::optional<int64_t> sum_date_distances(std::span<const Value> cells, DateOrder order) {
+  int64_t sum = 0;
+  std::optional<std::chrono::sys_days> previous;
+  for (const Value cell : cells) {
+    const std::string text = get_date_text(cell);
+    if (text.empty()) continue;
+    const std::optional<ParsedDate> parsed = parse_date(text, order);
+    if (!parsed) return std::nullopt;
+    const std::chrono::sys_days date = parsed->date;
+    sum += std::abs((date - previous.value_or(date)).count());
+    previous = date;
+  }
+  return sum;
+}
+
+/// A two-digit year may come first. It is last only if that puts the dates much closer together.
+DateOrder infer_order(std::span<const Value> cells) {
+  const DateOrder order = infer_day_and_month_order(cells);
+  const auto is_reordered = [order](Value cell) {
+    const std::string text = get_date_text(cell);
+    return parse_date(text, order) != parse_date(text, DateOrder::kYearFirst);
+  };
+  const auto example = std::ranges::find_if(cells, is_reordered);
+  if (example == cells.end()) return order;
+  const std::optional<int64_t> year_first = sum_date_distances(cells, DateOrder::kYearFirst);
+  const std::optional<int64_t> year_last = sum_date_distances(cells, order);
+  if (!year_first || (year_last && 2 * *year_last <= *year_first)) return order;
+  throw_error("\"{}\" is ambiguous; pass 'year-first or '{}-first to parse-dates",
+              get_date_text(*example), order == DateOrder::kDayFirst ? "day" : "month");
 }
 
 }  // namespace
 
 void normalize_dates(Heap& heap, std::span<Value> cells, std::optional<DateOrder> declared_order) {
   const DateOrder order = declared_order ? *declared_order : infer_order(cells);
+  char time_separator = '\0';  // All get the first, so that it does not affect their order.
   for (size_t index = 0; index < cells.size(); ++index) {
     const std::string text = get_date_text(cells[index]);
     const std::optional<ParsedDate> parsed = parse_date(text, order);
@@ -42,7 +77,14 @@ void normalize_dates(Heap& heap, std::span<Value> cells, std::optional<DateOrder
       throw_error("\"{:.60}\" at index {} is not a date{}", text, index,
                   is_date(text) ? " with the order of day and month of the others" : "");
     }
-    cells[index] = parsed ? heap.make_string(format_date(*parsed)) : kFalse;
+    cells[index] = kFalse;
+    if (!parsed) continue;
+    std::string date = format_date(*parsed);
+    if (!parsed->time.empty()) {
+      if (time_separator == '\0') time_separator = parsed->time[0];
+      date[std::size("YYYY-MM-DD") - 1] = time_separator;
+    }
+    cells[index] = heap.make_string(date);
   }
   heap.charge_fuel(50 * cells.size());
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <boost/algorithm/string/find.hpp>
 
 #include "base/ascii.h"
 
@@ -38,10 +39,7 @@ std::optional<DateField> take_field(std::string_view& text) {
 std::optional<std::array<DateField, 3>> take_fields(std::string_view& text, DateOrder order) {
   std::array<DateField, 3> fields;
   for (size_t index = 0; index < fields.size(); ++index) {
-    if (index > 0) {
-      if (text.starts_with('.')) order = DateOrder::kDayFirst;
-      text.remove_prefix(std::min(text.find_first_not_of("-/., "), text.size()));
-    }
+    if (index > 0) text.remove_prefix(std::min(text.find_first_not_of("-/., "), text.size()));
     const std::optional<DateField> field = take_field(text);
     if (!field) return std::nullopt;
     if (const unsigned number = field->number; index == 0 && field->digit_count == 8) {
@@ -49,10 +47,27 @@ std::optional<std::array<DateField, 3>> take_fields(std::string_view& text, Date
     }
     fields[index] = *field;
   }
-  if (fields[0].digit_count == 4) return fields;
+  if (fields[0].digit_count == 4 || order == DateOrder::kYearFirst) return fields;
   const bool is_day_first =
       fields[1].digit_count == 0 || (fields[0].digit_count != 0 && order == DateOrder::kDayFirst);
   return {{fields[2], fields[is_day_first], fields[!is_day_first]}};
+}
+
+/// `time` is a separator and a digit, followed by the rest of a time of day.
+std::string format_time(std::string_view time) {
+  std::string text(time);
+  const size_t digit_count = std::min(text.find_first_not_of("0123456789", 1), text.size()) - 1;
+  if (digit_count % 2 == 1) text.insert(text.begin() + 1, '0');
+  for (const std::string_view marker : {"am", "pm", "a.m.", "p.m."}) {
+    const auto match = boost::algorithm::ifind_first(text, marker);
+    const size_t end = text.find_last_not_of(' ', match.begin() - text.begin() - 1) + 1;
+    if (match.empty() || !is_ascii_digit(text[end - 1])) continue;
+    text.erase(end, match.end() - text.begin() - end);
+    if (const int hour = (text[1] - '0') * 10 + (text[2] - '0'); hour <= 12)
+      text.replace(1, 2, fmt::format("{:02}", hour % 12 + (marker[0] == 'p' ? 12 : 0)));
+    break;
+  }
+  return text;
 }
 
 }  // namespace
@@ -75,7 +90,8 @@ std::optional<ParsedDate> parse_date(std::string_view text, DateOrder order) {
 
 std::string format_date(const ParsedDate& parsed) {
   return fmt::format("{:04}-{:02}-{:02}{}", int{parsed.date.year()}, unsigned{parsed.date.month()},
-                     unsigned{parsed.date.day()}, parsed.time);
+                     unsigned{parsed.date.day()},
+                     parsed.time.empty() ? "" : format_time(parsed.time));
 }
 
 }  // namespace alate

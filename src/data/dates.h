@@ -10,8 +10,8 @@
 
 namespace alate {
 
-/// How to read two numbers before a year.
-enum class DateOrder : uint8_t { kMonthFirst, kDayFirst };
+/// How to read a date that does not start with a four-digit year.
+enum class DateOrder : uint8_t { kMonthFirst, kDayFirst, kYearFirst };
 
 struct ParsedDate {
   std::chrono::year_month_day date;
@@ -20,14 +20,14 @@ struct ParsedDate {
   bool operator==(const ParsedDate&) const = default;
 };
 
-/// A two-digit year is from 1969 to 2068, as in POSIX. Numbers between points are day first.
+/// A two-digit year is from 1969 to 2068, as in POSIX.
 std::optional<ParsedDate> parse_date(std::string_view text, DateOrder order);
 
 inline bool is_date(std::string_view text) {
   return parse_date(text, DateOrder::kMonthFirst) || parse_date(text, DateOrder::kDayFirst);
 }
 
-/// Writes YYYY-MM-DD and the time.
+/// Writes YYYY-MM-DD and the time, with a two-digit hour of the 24-hour clock.
 std::string format_date(const ParsedDate& parsed);
 
 }  // namespace alate

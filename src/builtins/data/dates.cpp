@@ -12,7 +12,8 @@ namespace {
 DateOrder convert_order(Value name) {
   if (name == intern_symbol("month-first")) return DateOrder::kMonthFirst;
   if (name == intern_symbol("day-first")) return DateOrder::kDayFirst;
-  throw_type_error("month-first or day-first", name);
+  if (name == intern_symbol("year-first")) return DateOrder::kYearFirst;
+  throw_type_error("month-first, day-first or year-first", name);
 }
 
 Value parse_dates(Heap& heap, Value dates, std::optional<Value> order_name) {
@@ -101,7 +102,8 @@ constexpr Builtin kDateBuiltins[] = {
      .entry = invoke_builtin<compute_year_fraction>},
     {.signature = "(parse-dates dates [order])",
      .summary = "Converts a list or vector of dates as files write them to strings of the form "
-                "YYYY-MM-DD. `order`, 'month-first or 'day-first, is needed if no date shows it.",
+                "YYYY-MM-DD. `order`, 'month-first, 'day-first or 'year-first, is needed if "
+                "no date shows it.",
      .entry = invoke_builtin<parse_dates>},
 };
 const BuiltinTopic kTopic("Dates", kDateBuiltins, BuiltinEffect::kComputes);
