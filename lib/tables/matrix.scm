@@ -200,8 +200,11 @@
   (let* ((rows (%get-matrix-rows 'cholesky matrix))
          (size (begin (%check-symmetric 'cholesky rows) (vector-length rows)))
          (factor (vector-map (lambda (row) (if (vector? row) (%pack-row row) (f64vector-copy row)))
-                             rows)))
+                             rows))
+         (diagonal (f64vector-tabulate (lambda (row) (f64vector-ref (vector-ref factor row) row)) size)))
     (%factor-columns! factor 0 size)
+    (when (%singular-factor? factor diagonal)
+      (error "cholesky: the matrix is not positive definite; it is singular or not finite"))
     (do ((row 0 (+ row 1))) ((>= row size) (%convert-matrix-like matrix factor))
       (f64vector-fill! (vector-ref factor row) 0.0 (+ row 1)))))
 

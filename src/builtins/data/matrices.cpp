@@ -1,6 +1,9 @@
 // The steps of lib/tables/matrix.scm. A matrix is a vector of f64vectors.
+#include <cmath>
 #include <memory>
+#include <numeric>
 
+#include "base/mix_bits.h"
 #include "builtins/data/array_operations.h"
 #include "math/matrix_functions.h"
 
@@ -102,6 +105,54 @@ Value factor_panel(Heap& heap, VectorRef matrix, Value column_range) {
   return pivot_count == width ? kFalse : Value::from_fixnum(columns.start + pivot_count);
 }
 
+double compute_norm(const double* elements, size_t count) {
+  return std::sqrt(std::inner_product(elements, elements + count, elements, 0.0));
+}
+
+/// Whether the squares of `elements` add up to `sum` with no rounding.
+bool is_exact_sum_of_squares(std::span<const double> elements, double sum) {
+  for (const double element : elements) {
+    const double square = element * element, remainder = sum - square;
+    if (std::fma(element, element, -square) != 0 || sum - remainder != square) return false;
+    sum = remainder;
+  }
+  return sum == 0;
+}
+
+/// Rounding can give a singular matrix positive pivots. So this estimates the least eigenvalue of
+/// the factored matrix, scaled to a unit diagonal, by inverse iteration. `diagonal` is that
+/// of the matrix.
+bool is_factor_singular(Heap& heap, VectorRef factor, F64VectorRef diagonal) {
+  constexpr int kIterationCount = 2;
+  const size_t size = factor.get_length();
+  const std::vector<const double*> rows = select_block<const double>(factor, {0, size}, {0, size});
+  const std::span<const double> squares = select_range(diagonal, 0, size);
+  std::vector<double> scales(size), vector(size);
+  bool is_exact = true;
+  for (size_t row = 0; row < size; ++row) {
+    is_exact = is_exact && is_exact_sum_of_squares({rows[row], row + 1}, squares[row]);
+    scales[row] = std::sqrt(squares[row]);
+    vector[row] = static_cast<double>(static_cast<int64_t>(mix_bits(row + 1)));
+  }
+  if (is_exact) return false;
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const double norm = compute_norm(vector.data(), size);
+    for (size_t row = 0; row < size; ++row) {
+      const double sum = std::inner_product(rows[row], rows[row] + row, vector.begin(), 0.0);
+      vector[row] = (vector[row] / norm * scales[row] - sum) / rows[row][row];
+    }
+    for (size_t row = size; row-- > 0;) {
+      const double solution = vector[row] / rows[row][row];
+      for (size_t column = 0; column < row; ++column)
+        vector[column] -= rows[row][column] * solution;
+      vector[row] = solution * scales[row];
+    }
+  }
+  heap.charge_fuel(size * size);
+  const double eigenvalue = 1 / compute_norm(vector.data(), size);
+  return !(eigenvalue > 2 * static_cast<double>(size) * std::numeric_limits<double>::epsilon());
+}
+
 VectorRef copy_columns(Heap& heap, VectorRef matrix, Value column_range) {
   const IndexRange columns(column_range);
   const size_t height = matrix.get_length();
@@ -149,6 +200,9 @@ constexpr Builtin kMatrixBuiltins[] = {
      .summary = "Factors `columns` in place, and returns the index of a pivot that is not "
                 "positive, or #f.",
      .entry = invoke_builtin<factor_panel>},
+    {.signature = "(%singular-factor? factor diagonal)",
+     .summary = "Returns whether a Cholesky factor is infinite, or singular within rounding error.",
+     .entry = invoke_builtin<is_factor_singular>},
 };
 
 const BuiltinTopic kTopic("Statistics", kMatrixBuiltins, BuiltinEffect::kComputes);

@@ -2,6 +2,7 @@
 
 #include <boost/math/tools/toms748_solve.hpp>
 #include <boost/random/sobol.hpp>
+#include <cmath>
 
 #include "builtins/data/nested_arrays.h"
 
@@ -10,8 +11,27 @@ namespace {
 
 struct Sample {
   double argument;
-  double magnitude;
+  double value;
+
+  double get_magnitude() const { return std::abs(value); }
 };
+
+/// Whether the magnitude grows towards the converged bracket from `left` to `right`.
+bool is_pole(std::span<const Sample> samples, Sample left, Sample right) {
+  constexpr double kNeighborDistanceRatio = 1e6;
+  constexpr double kMinGrowthRatio = 32;
+  const double distance = kNeighborDistanceRatio * (right.argument - left.argument);
+  // The nearest samples that are far enough for a root's rounding noise not to matter.
+  Sample below = samples[0], above = samples[1];
+  for (const Sample& sample : samples) {
+    if (sample.argument < left.argument - distance && sample.argument > below.argument)
+      below = sample;
+    if (sample.argument > right.argument + distance && sample.argument < above.argument)
+      above = sample;
+  }
+  const double peak = std::max(left.get_magnitude(), right.get_magnitude());
+  return peak > kMinGrowthRatio * std::max(below.get_magnitude(), above.get_magnitude());
+}
 
 /// C++ cannot call a Scheme procedure, so each step replays the solver on `results`, the function's
 /// values at `lower`, `upper` and each argument that an earlier step returned. Returns the next
@@ -21,7 +41,7 @@ Value advance_root_search(Heap& heap, double lower, double upper, double toleran
   using Limits = std::numeric_limits<double>;
   const std::span<const double> initial = select_range(results, 0, 2);
   const std::span<const double> values = results.get_elements();
-  std::vector<Sample> samples = {{lower, std::abs(initial[0])}, {upper, std::abs(initial[1])}};
+  std::vector<Sample> samples = {{lower, initial[0]}, {upper, initial[1]}};
   std::optional<double> next_argument;
   const auto replay_function = [&](double argument) {
     if (samples.size() == values.size()) {
@@ -29,29 +49,40 @@ Value advance_root_search(Heap& heap, double lower, double upper, double toleran
       return 0.0;  // Terminates the solver.
     }
     const double value = values[samples.size()];
-    samples.push_back({argument, std::abs(value)});
+    samples.push_back({argument, value});
     return value;
   };
   const auto has_converged = [&](double left, double right) {
     return right - left <=
            std::max({tolerance, 4 * Limits::epsilon() * std::abs(left), Limits::min()});
   };
-  std::uintmax_t evaluation_count = 10'000;
-  const auto [left, right] = boost::math::tools::toms748_solve(
-      replay_function, lower, upper, initial[0], initial[1], has_converged, evaluation_count);
-  heap.charge_fuel(32 * values.size());
-  if (next_argument) return heap.make_float(*next_argument);
-  if (!has_converged(left, right)) throw_error("no convergence in [{}, {}]", left, right);
-
-  const auto find_sample = [&](double argument) {
-    return *std::ranges::find(samples, argument, &Sample::argument);
+  Sample left = samples[0], right = samples[1];
+  const auto narrow_bracket = [&] {
+    std::uintmax_t evaluation_count = 10'000;
+    const auto [start, end] =
+        boost::math::tools::toms748_solve(replay_function, left.argument, right.argument,
+                                          left.value, right.value, has_converged, evaluation_count);
+    if (next_argument) return;
+    if (!has_converged(start, end)) throw_error("no convergence in [{}, {}]", start, end);
+    left = *std::ranges::find(samples, start, &Sample::argument);
+    right = *std::ranges::find(samples, end, &Sample::argument);
   };
-  Sample best = find_sample(left), worst = find_sample(right);
-  if (best.magnitude > worst.magnitude) std::swap(best, worst);
-  if (best.magnitude > std::max(samples[0].magnitude, samples[1].magnitude) &&
-      worst.magnitude == std::ranges::max(samples, {}, &Sample::magnitude).magnitude) {
-    throw_error("the sign changes at a pole near {}, which is not a root", best.argument);
+  heap.charge_fuel(32 * values.size());
+  narrow_bracket();
+  tolerance = 0;
+  bool may_be_pole = true;
+  if (!next_argument && !has_converged(left.argument, right.argument)) {
+    // Near a root, a secant step reduces the magnitude. If it does not, only a search to full
+    // precision can tell a pole from a function that is far from linear in the bracket.
+    const double fraction = 1 / (1 - right.value / left.value);
+    const double value = replay_function(std::lerp(left.argument, right.argument, fraction));
+    may_be_pole = 2 * std::abs(value) > std::min(left.get_magnitude(), right.get_magnitude());
+    if (may_be_pole) narrow_bracket();
   }
+  if (next_argument) return heap.make_float(*next_argument);
+  const Sample best = std::ranges::min(left, right, {}, &Sample::get_magnitude);
+  if (may_be_pole && is_pole(samples, left, right))
+    throw_error("the sign changes at a pole near {}, which is not a root", best.argument);
   return heap.make_list({heap.make_float(best.argument)});
 }
 

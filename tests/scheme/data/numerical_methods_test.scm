@@ -41,3 +41,25 @@
 (check-equal (sobol-points 3 2 0) '#(#f64(0.0 0.0) #f64(0.5 0.5) #f64(0.75 0.25)))
 (check-equal (sobol-points 5 9 12) (vector-copy (sobol-points 16 9) 11))
 (check-error-message (sobol-points 1 3668) "a dimension from 1 to 3667")
+
+;; A pole raises at any tolerance, however large the function is elsewhere; a root never does.
+(for-each
+  (lambda (tolerance)
+    (check-raises error-object? (find-root (lambda (x) (/ (exp x) (- x 1.1))) 0.5 600 tolerance))
+    (check-raises error-object? (find-root tan 1.5707 2 tolerance))
+    (for-each (lambda (function)
+                (check-true (<= (abs (- (find-root function -9 10 tolerance) 1.1)) (+ tolerance 1e-4))))
+              (list (lambda (x) (* (- x 1.1) (exp (- (* x x)))))
+                    (lambda (x) (+ (* x x x) (* -3.3 x x) (* 3.63 x) -1.331))
+                    (lambda (x) (if (< x 1.1) -1 1000)))))
+  '(0 1e-9 1e-3 0.1 3))
+
+;; The covariance of a spread and its two legs is singular, although rounding hides it.
+(do ((seed 0 (+ seed 1))) ((= seed 50))
+  (let* ((generator (make-rng seed))
+         (left (list-tabulate 20 (lambda (_) (rng-normal! generator))))
+         (right (map (lambda (value) (+ value (* 0.01 (rng-normal! generator)))) left)))
+    (check-equal (length (cholesky (covariance-matrix (list left right)))) 2)
+    (check-error-message (cholesky (covariance-matrix (list left right (map - left right))))
+                         "not positive definite")))
+(check-equal (cholesky '((1e-200 0) (0 1e200))) '((1e-100 0.0) (0.0 1e100)))
