@@ -40,12 +40,25 @@
     (make-table (append (table->alist (%gather-rows key-table (cdr grouping)))
                         (map compute-column aggregates)))))
 
+;; As `table-aggregate`, but the values of the first key that name the column `missing` are one.
+(define (%aggregate-pivot-cells table keys aggregate)
+  (let ((labels (vector-map (lambda (label) (and (not (member label '("" "missing" missing))) label))
+                            (table-column table (car keys))))
+        (value-column (table-column table (caddr aggregate))))
+    (table-aggregate (make-table `((,(car keys) . ,labels)
+                                   (%input . ,value-column)
+                                   ,@(table->alist (apply table-select table (cdr keys)))))
+                     keys
+                     (list (car aggregate) (cadr aggregate) '%input))))
+
 ;; Returns a table with a row for each distinct value of `keys` and a column for each distinct value
 ;; of the column `column-key`. A cell is `procedure` of the vector of its values in the column
 ;; `value-name`, or #f if it has none.
 (define (table-pivot table keys column-key value-name procedure)
   (let* ((keys (%convert-key-names 'table-pivot keys))
-         (cells (table-aggregate table (cons column-key keys) (list '%value procedure value-name)))
+         (cells (%aggregate-pivot-cells table
+                                        (cons column-key keys)
+                                        (list '%value procedure value-name)))
          (key-table (apply table-select cells keys))
          (row-grouping (%assign-group-indexes (%table-columns key-table)))
          (labels (table-column cells column-key))
@@ -63,13 +76,18 @@
     (make-table (append (table->alist (%gather-rows key-table (cdr row-grouping)))
                         (vector->list entries)))))
 
-;; Returns the sum of a list, vector or f64vector. It is exact if every element is. A missing value
-;; or NaN raises.
+;; Returns the sum of a list, vector or f64vector. It is exact if every element is, and otherwise
+;; compensated. A missing value or NaN raises.
 (define (column-sum numbers)
   (let ((numbers (%sequence->vector 'column-sum numbers)))
-    (do ((index 0 (+ index 1)) (sum 0 (+ sum (vector-ref numbers index))))
-        ((= index (vector-length numbers)) sum)
-      (let ((number (vector-ref numbers index)))
-        (unless (and (number? number) (= number number))
-          (error (format "column-sum: the value at index ~a is missing or not a number:" index)
-                 number))))))
+    (let loop ((index 0) (sum 0) (compensation 0))
+      (if (= index (vector-length numbers))
+          (if (or (zero? compensation) (not (finite? sum))) sum (+ sum compensation))
+          (let ((number (vector-ref numbers index)))
+            (unless (and (number? number) (= number number))
+              (error (format "column-sum: the value at index ~a is missing or not a number:" index)
+                     number))
+            (let* ((next-sum (+ sum number)) (added (- next-sum sum)))
+              (loop (+ index 1)
+                    next-sum
+                    (+ compensation (+ (- sum (- next-sum added)) (- number added))))))))))

@@ -108,6 +108,8 @@ class JsonWriter {
   }
 
  private:
+  using KeySet = boost::unordered_flat_set<std::string>;
+
   /// Writes `value` and a comma.
   void write_element(Value value) {
     check_cancellation();
@@ -118,7 +120,9 @@ class JsonWriter {
       write_array(VectorRef(value).get_slots());
     } else if (HashTableRef::matches(value)) {
       open_container('{');
-      HashTableRef(value).visit_entries([&](Value key, Value entry) { write_member(key, entry); });
+      KeySet keys;
+      HashTableRef(value).visit_entries(
+          [&](Value key, Value entry) { write_member(key, entry, keys); });
       close_container('}');
     } else if (!visit_numeric_vector(value, [&](auto elements) { write_array(elements); })) {
       write_atom(value);
@@ -129,7 +133,8 @@ class JsonWriter {
   void write_list(Value list) {
     if (!is_json_object(list)) return write_array(ListElements(list));
     open_container('{');
-    for (const Value entry : ListElements(list)) write_member(get_car(entry), get_cdr(entry));
+    KeySet keys;
+    for (const Value entry : ListElements(list)) write_member(get_car(entry), get_cdr(entry), keys);
     close_container('}');
   }
 
@@ -140,8 +145,10 @@ class JsonWriter {
     close_container(']');
   }
 
-  void write_member(Value key, Value value) {
+  void write_member(Value key, Value value, KeySet& keys) {
+    const size_t start = text_.size();
     write_string(key);
+    if (!keys.insert(text_.substr(start)).second) throw SchemeError("duplicate key", {key});
     text_ += ':';
     write_element(value);
   }

@@ -21,3 +21,9 @@
 (check-error-message (make-table '((a 1) (b 1 2))) "column b has 2 rows, but column a has 1")
 (check-error-message (make-table '((a 1) (a 2))) "duplicate column name")
 (check-raises error-object? (table-sort (make-table '((a 2.0 +nan.0 1.0))) 'a <))
+
+(check-equal (map column-sum '((1e16 1.0 -1e16) (1/2 1) (+inf.0 1.0) ())) '(1.0 3/2 +inf.0 0))
+(check-equal (table->alist (table-pivot (make-table '((desk a a a) (sector "" #f "missing") (pnl 1 2 4)))
+                                        'desk 'sector 'pnl column-sum))
+             '((desk . #(a)) (missing . #(7))))
+(check-error-message (write-json '((a . 1) (a . 2)) (open-output-string)) "duplicate key")
