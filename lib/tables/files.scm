@@ -4,12 +4,10 @@
 
 (define (%read-remaining-bytes port)
   (let loop ((blocks '()))
-    (let ((block (if (textual-port? port)
-                     (read-string %io-block-size port)
-                     (read-bytevector %io-block-size port))))
+    (let ((block (%read-undecoded-bytes %io-block-size port)))
       (if (eof-object? block)
           (bytevector-concatenate (reverse blocks))
-          (loop (cons (if (string? block) (string->utf8 block) block) blocks))))))
+          (loop (cons block blocks))))))
 
 ;; Reads into one buffer, which avoids a second copy unless the file's size is unknown or changes.
 (define (%read-file-bytes path)

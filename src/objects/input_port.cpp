@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "data/unicode.h"
 #include "value/error.h"
 #include "value/utf8.h"
 
@@ -109,23 +110,34 @@ std::optional<Value> InputPort::read_buffered(Heap& heap, const Operation& opera
   }
 }
 
+void InputPort::check_encoding(ByteView text, size_t consumed_size) {
+  const std::optional<size_t> index = find_invalid_utf8(text);
+  if (!index) return;
+  offset_ += consumed_size;
+  throw SchemeError(ErrorKind::kRead,
+                    fmt::format("byte 0x{:02x} is not valid UTF-8; save the file as UTF-8, or read "
+                                "it through a binary port",
+                                static_cast<uint8_t>(text[*index])));
+}
+
 std::optional<Value> InputPort::read_elements(Heap& heap, const Operation& operation,
                                               bool is_at_end) {
   const bool is_sequence = operation.kind == OperationKind::kReadElements;
   const size_t count = is_sequence ? operation.first.get_fixnum() : 1;
   ByteView bytes = get_unread();
-  const std::optional<size_t> size = !has_flag(kBinary)
-                                         ? measure_characters(bytes, count, is_at_end)
+  const bool is_binary = has_flag(kBinary) || operation.second == kTrue;
+  const std::optional<size_t> size = !is_binary ? measure_characters(bytes, count, is_at_end)
                                      : count <= bytes.size() ? std::optional(count)
                                                              : std::nullopt;
   if (!size && (!is_at_end || bytes.empty())) return std::nullopt;
   bytes = bytes.substr(0, size.value_or(bytes.size()));
   const size_t consumed_size = operation.kind == OperationKind::kPeekElement ? 0 : bytes.size();
   Value result;
-  if (has_flag(kBinary)) {
+  if (is_binary) {
     result = is_sequence ? heap.make_bytevector(bytes)
                          : Value::from_fixnum(static_cast<uint8_t>(bytes[0]));
   } else {
+    check_encoding(bytes, consumed_size);
     result =
         is_sequence ? heap.make_string(bytes) : Value::from_character(take_utf8_character(bytes));
   }
@@ -140,8 +152,10 @@ std::optional<Value> InputPort::read_line(Heap& heap, bool is_at_end) {
       text.begin();
   const ByteView rest = text.substr(length);
   if (text.empty() || (!is_at_end && (rest.empty() || rest == "\r"))) return std::nullopt;
+  const size_t size = length + (rest.starts_with("\r\n") ? 2 : std::min<size_t>(rest.size(), 1));
+  check_encoding(text.substr(0, length), size);
   const Value line = heap.make_string(text.substr(0, length));
-  offset_ += length + (rest.starts_with("\r\n") ? 2 : std::min<size_t>(rest.size(), 1));
+  offset_ += size;
   return line;
 }
 

@@ -43,6 +43,8 @@ class InputPort final : public Port {
 
   /// Performs `operation` on the buffered input, or returns nothing if that does not suffice.
   std::optional<Value> read_buffered(Heap& heap, const Operation& operation, bool is_at_end);
+  /// If `text` is not UTF-8, skips `consumed_size` bytes and throws a read error.
+  void check_encoding(ByteView text, size_t consumed_size);
   std::optional<Value> read_elements(Heap& heap, const Operation& operation, bool is_at_end);
   std::optional<Value> read_line(Heap& heap, bool is_at_end);
   std::optional<Value> read_datum(Heap& heap, bool is_at_end);

@@ -1,5 +1,6 @@
 """Exchanges CSV and SVG files with Python's standard readers and writers."""
 
+import os
 import csv
 import random
 from xml.etree import ElementTree
@@ -65,3 +66,17 @@ def test_random_rows_survive_reading_and_writing(alate, tmp_path, delimiter, quo
     alate.evaluate(f'(write-csv (read-csv "{source}") "{target}")')
     with target.open(newline="", encoding="utf-8") as file:
         assert list(csv.reader(file)) == [list(map(str, row)) for row in rows]
+
+
+def test_invalid_utf8_in_a_textual_port_or_a_file_name_raises(alate):
+    path = alate.create_path("names")
+    path.mkdir()
+    (path / os.fsdecode(b"caf\xe9")).touch()
+    (path / "cash.csv").write_bytes("currency,amount\n\u00a3,100\n".encode("windows-1252"))
+    assert alate.evaluate(f"""
+        (define (read-file procedure) (call-with-input-file "{path}/cash.csv" procedure))
+        (define (read-lines port) (read-line port) (read-line port))
+        (define (read-table port) (read-csv port '() '((encoding . "windows-1252"))))
+        (list (guard (raised ((read-error? raised) 'line)) (read-file read-lines))
+              (guard (raised ((file-error? raised) 'name)) (directory-files "{path}"))
+              (table->rows (read-file read-table)))""") == '(line name (("\u00a3" 100)))'

@@ -27,8 +27,9 @@ Value read_from_port(CallContext& call, std::optional<Value> port) {
 template <PortMode kMode>
 Value read_elements(CallContext& call, size_t count, std::optional<Value> port) {
   call.request_poll();
-  return perform_operation(call, get_input_port(call, port, kMode),
-                           {kReadElements, Value::from_fixnum(count)});
+  return perform_operation(
+      call, get_input_port(call, port, kMode),
+      {kReadElements, Value::from_fixnum(count), Value::from_boolean(kMode == kAny)});
 }
 
 Value get_eof_object() { return kEof; }
@@ -52,6 +53,8 @@ constexpr Builtin kInputBuiltins[] = {
      invoke_builtin<read_from_port<kPeekElement, kBinary>>},
     {"(read-bytevector count [port])", "Reads `count` bytes, or as many as remain.",
      invoke_builtin<read_elements<kBinary>>},
+    {"(%read-undecoded-bytes count port)", "As `read-bytevector`, for a textual port too.",
+     invoke_builtin<read_elements<kAny>>},
     {"(u8-ready? [port])", "Returns whether `read-u8` would not wait.",
      invoke_builtin<read_from_port<kIsReady, kBinary>>},
     {"(eof-object)", "Returns the end-of-file object.", invoke_builtin<get_eof_object>},

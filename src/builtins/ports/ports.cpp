@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "builtins/ports/port_arguments.h"
+#include "data/unicode.h"
 #include "objects/input_port.h"
 #include "objects/output_port.h"
 #include "objects/private_port.h"
@@ -92,7 +93,10 @@ Value list_directory(Heap& heap, const std::string& path) {
   std::vector<Value> names;
   try {
     for (const auto& entry : std::filesystem::directory_iterator(check_path(path))) {
-      names.push_back(heap.make_string(entry.path().filename().string()));
+      const std::string name = entry.path().filename();
+      names.push_back(heap.make_string(name));
+      if (find_invalid_utf8(name))
+        throw SchemeError(ErrorKind::kFile, "a name in " + path + " is not UTF-8:", {names.back()});
     }
   } catch (const std::filesystem::filesystem_error& error) {
     throw SchemeError(ErrorKind::kFile, "cannot list " + path + ": " + error.code().message());

@@ -36,6 +36,8 @@ struct CsvColumn {
   bool has_values = false;
   bool has_unquoted_value = false;
   bool has_unquoted_number = false;
+  bool has_needless_quotes = false;  ///< Around a number without a comma.
+  bool has_summary_label = false;    ///< Set only in a skipped column.
   bool has_lowercase_text = false;
   bool has_ambiguous_marker = false;  ///< A missing-value marker that may be text, such as NA or -.
   uint32_t traits = 0;
@@ -70,6 +72,7 @@ struct CsvColumn {
     } else if ((cell_traits & kCellNumber) != 0) {
       ++number_count;
       has_unquoted_number |= !field.is_quoted;
+      has_needless_quotes |= field.is_quoted && (cell_traits & kCellHasComma) == 0;
     } else if (traits == 0) {
       has_ambiguous_marker |= may_be_text(field.text);
     }

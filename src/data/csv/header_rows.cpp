@@ -39,6 +39,11 @@ bool is_empty(const CsvField& field) { return field.text.empty(); }
 bool has_date(const Row& row) { return is_date(row.fields[0].text); }
 bool has_number(const Row& row) { return std::ranges::any_of(row.fields, is_number); }
 
+/// Whether `text` describes the form of a date, as "yyyy-mm-dd" does.
+bool is_date_format(std::string_view text) {
+  return text.find_first_not_of("yYmMdDhHsST-/.:()[] ") == std::string_view::npos;
+}
+
 /// Whether `row` may be where a data frame names its index: only its first cell is filled, and
 /// those after it that are empty in `top`.
 bool may_name_index(const Row& top, const Row& row) {
@@ -95,7 +100,8 @@ bool continues_header(const Row& top, const Row& row, std::span<const ColumnKind
       (is_empty(field) ? has_empty_key : has_key) = true;
     }
   }
-  if (label_count == 0 || has_only_units) return label_count > 0;
+  if (label_count == 0) return labels_dates && !has_key && is_date_format(row.fields[0].text);
+  if (has_only_units) return true;
   return !has_unlabelled_numbers && (labels_dates || needs_lower_row(top, row) ||
                                      (has_empty_key && !has_key && label_count > 1));
 }
@@ -124,6 +130,14 @@ bool has_numeric_level(std::span<const Row> rows) {
          may_name_index(rows[0], rows[2]);
 }
 
+[[noreturn]] void throw_unclear_row(const Row& row, size_t header_row_count,
+                                    std::string_view role) {
+  throw_error(
+      "row {}, column 1: \"{:.60}\" may {} or start a row of missing values; pass the option "
+      "(header-rows . {}) or (header-rows . {})",
+      row.start.row_number, row.fields[0].text, role, header_row_count + 1, header_row_count);
+}
+
 }  // namespace
 
 void detect_header_rows(std::string_view text, const CsvOptions& options, CsvLayout& layout) {
@@ -140,13 +154,14 @@ void detect_header_rows(std::string_view text, const CsvOptions& options, CsvLay
     while (count < max_count && continues_header(rows[0], rows[count], kinds)) ++count;
     if (count > 1 && may_name_index(rows[0], rows[count]) &&
         std::ranges::none_of(rows[count - 1].fields, is_unit_label, &CsvField::text)) {
-      if (kinds[0] == ColumnKind::kOther) {
-        throw_error(
-            "row {}, column 1: \"{:.60}\" may name the first column or start a row of missing "
-            "values; pass the option (header-rows . {}) or (header-rows . {})",
-            rows[count].start.row_number, rows[count].fields[0].text, count + 1, count);
-      }
+      if (kinds[0] == ColumnKind::kOther)
+        throw_unclear_row(rows[count], count, "name the first column");
       ++count;
+    }
+    if (count < max_count && kinds[0] == ColumnKind::kDates && is_text(rows[count].fields[0]) &&
+        !has_date(rows[count]) &&
+        std::ranges::none_of(std::span(rows[count].fields).subspan(1), is_text)) {
+      throw_unclear_row(rows[count], count, "label the dates");
     }
     layout.first_row_with_numbers = first_numbers->start;
     layout.row_count_above_numbers = max_count;

@@ -11,6 +11,7 @@
 
 #include "data/csv/cell_syntax.h"
 #include "data/csv/header_rows.h"
+#include "data/dates.h"
 #include "data/errors.h"
 
 namespace alate {
@@ -23,6 +24,8 @@ constexpr std::string_view kBlankBytes = "\r\n\t ,;|";
 /// In order of preference on a tie: a comma also occurs inside the numbers of the first two.
 constexpr char kDelimiters[] = {'\t', ';', ',', '|'};
 
+using ColumnMask = std::bitset<64>;  // By column index, modulo the size.
+
 /// The summary of a non-blank row.
 struct SampleRow {
   CsvCursor start;
@@ -33,11 +36,20 @@ struct SampleRow {
   size_t number_count = 0;
   size_t text_count = 0;
   size_t year_count = 0;
-  std::bitset<64> text_mask;  // By column index, modulo the size.
-  std::bitset<64> number_mask;
+  ColumnMask text_mask;
+  ColumnMask number_mask;
+  ColumnMask date_mask;
   bool follows_blank_row = false;
   bool is_comment = false;
   bool has_duplicates = false;
+  bool starts_with_label = false;  // Its first cell is text other than a date.
+  bool has_colon = false;          // After a label, as in "Source: vendor".
+
+  bool has_dates() const { return date_mask.any(); }
+  bool has_values() const { return number_count > 0 || has_dates(); }
+  bool has_only_names() const { return text_count == filled_count && !has_dates(); }
+  /// As "As of,2027-01-08" and "Account:,ABC" are, whatever the width of the table.
+  bool is_marked_title() const { return is_comment || has_colon || has_dates(); }
 };
 
 bool is_year(std::string_view text) {
@@ -57,6 +69,11 @@ SampleRow summarize_row(const std::vector<CsvField>& fields) {
     row.has_duplicates |= !texts.insert(fields[index].text).second;
     row.number_count += (traits & kCellNumber) != 0;
     row.text_count += (traits & kCellText) != 0;
+    const bool is_date_cell = (traits & kCellText) != 0 && is_date(fields[index].text);
+    row.starts_with_label |= index == 0 && (traits & kCellText) != 0 && !is_date_cell;
+    if (is_date_cell) row.date_mask.set(index % row.date_mask.size());
+    row.has_colon |= fields[index].text.ends_with(':') ||
+                     fields[index].text.find(": ") != std::string_view::npos;
     row.year_count += is_year(fields[index].text);
     if ((traits & kCellText) != 0) row.text_mask.set(index % row.text_mask.size());
     if ((traits & kCellNumber) != 0) row.number_mask.set(index % row.number_mask.size());
@@ -134,7 +151,10 @@ size_t score_delimiter(std::string_view text, char delimiter, CsvCursor cursor) 
   if (title_count == 0 || sample.rows[title_count - 1].field_count > 1) return mode.frequency;
   // Unsplit rows are titles only if a header follows them. Otherwise the delimiter is inside the
   // values of a single column, as a decimal comma is.
-  return rows[0].text_count > 0 && mode.frequency > 1 ? mode.frequency : 0;
+  std::string_view line = text.substr(rows[0].start.offset);
+  line = line.substr(0, line.find_first_of("\r\n"));
+  const bool is_header = rows[0].text_count > 0 && (classify_cell(line) & kCellNumber) == 0;
+  return is_header && mode.frequency > 1 ? mode.frequency : 0;
 }
 
 char detect_delimiter(std::string_view text, CsvCursor cursor) {
@@ -171,8 +191,82 @@ bool starts_with_table(std::span<const SampleRow> rows) {
          });
 }
 
-/// Returns the index of the header. A row with several cells counts as a title only if a later row
-/// is clearly the header: it has no numbers, and numbers follow it.
+[[noreturn]] void throw_unclear_header(const SampleRow& upper, const SampleRow& lower) {
+  throw_error(
+      "row {}, column 1: either this row or row {} may be the header; pass the option "
+      "(skip-rows . {}) or (skip-rows . {})",
+      upper.start.row_number, lower.start.row_number, upper.start.row_number - 1,
+      lower.start.row_number - 1);
+}
+
+/// Returns the columns in which `rows[index]` has a name above the first numbers or dates. Numbers
+/// in the first column are left out, since they may be identifiers like the text above them.
+ColumnMask find_labelled_columns(std::span<const SampleRow> rows, size_t index) {
+  const auto following = rows.subspan(index + 1);
+  const auto values = std::ranges::find_if(following, &SampleRow::has_values);
+  if (values == following.end()) return {};
+  return rows[index].text_mask & ((values->number_mask & ~ColumnMask(1)) | values->date_mask);
+}
+
+/// Whether `rows[index]` is the header although the rows above it may be a header and data rows.
+/// Throws if both readings fit.
+bool supersedes_upper_rows(std::span<const SampleRow> rows, size_t index, size_t data_width) {
+  const ColumnMask labelled_columns = find_labelled_columns(rows, index);
+  const size_t name_count = labelled_columns.any() ? rows[index].width : data_width;
+  size_t upper = index;
+  for (size_t other = index; other-- > 0 && rows[other].filled_count > 1;) {
+    if (rows[other].has_only_names() && !rows[other].is_marked_title() &&
+        rows[other].filled_count >= name_count) {
+      upper = other;
+    }
+  }
+  if (upper == index) return true;
+  if (labelled_columns.none()) return false;
+  // As data, the row above would have text among the numbers too.
+  if (upper + 1 < index && (labelled_columns & rows[index - 1].text_mask).none())
+    throw_unclear_header(rows[upper], rows[index]);
+  return true;
+}
+
+/// Returns the index of the header where no numbers show it, as in a table of text or one with
+/// numeric names. `rows` start with the first that has several cells.
+size_t find_header_below_titles(std::span<const SampleRow> rows, size_t data_width) {
+  const auto is_title = [&](const SampleRow& row) {
+    return row.is_comment || row.width < data_width ||
+           (&row == rows.data() && row.is_marked_title());
+  };
+  const size_t index = std::ranges::find_if_not(rows, is_title) - rows.begin();
+  const auto is_separate = [&](size_t row_index) {
+    return rows[row_index].follows_blank_row && !rows[row_index + 1].follows_blank_row;
+  };
+  if (index == 0) {
+    // Titles such as "Desk,FX" have the shape of the rows of a table with two columns.
+    for (size_t other = 1; data_width == 2 && 2 * other < rows.size() - 1; ++other) {
+      if (rows[other].has_dates()) break;
+      if (rows[other].has_only_names() && (is_separate(other) || rows[other + 1].date_mask[1]))
+        throw_unclear_header(rows[0], rows[other]);
+    }
+    return 0;
+  }
+  if (index + 1 >= rows.size() || !rows[index].starts_with_label) return 0;
+  const SampleRow& row = rows[index];
+  const bool is_narrower = rows[0].width < data_width;
+  const bool is_marked = rows[0].has_colon || rows[0].has_dates();
+  if (row.has_only_names()) {
+    const bool labels_values = leads_to_numbers(rows, index + 1) || rows[index + 1].has_dates();
+    if (is_separate(index) || rows[0].has_colon || (is_marked && is_narrower) ||
+        (rows[0].is_marked_title() && labels_values))
+      return index;
+    // A narrower row above names and values is the upper row of the header.
+    if (!labels_values) throw_unclear_header(rows[0], row);
+  } else if (is_narrower && (is_marked || index > 1 || rows[0].width + 1 < data_width)) {
+    throw_unclear_header(rows[0], row);
+  }
+  return 0;
+}
+
+/// Returns the index of the header. A row with several cells counts as a title if a later row is
+/// clearly the header: it has no numbers, and numbers follow it.
 size_t find_header(std::span<const SampleRow> rows) {
   const auto body = skip_single_cell_rows(rows);
   const bool has_several_columns = !body.empty() && body[0].width > 1;
@@ -202,10 +296,12 @@ size_t find_header(std::span<const SampleRow> rows) {
     const bool may_be_data = row.width == rows[first].width &&
                              row.filled_count < rows[first].filled_count &&
                              (row.text_mask & rows[index + 1].number_mask).none();
-    if (are_titles_narrower || (row.follows_blank_row && !may_be_data))
+    if ((are_titles_narrower || (row.follows_blank_row && !may_be_data)) &&
+        (has_merged_cells || supersedes_upper_rows(rows, index, data_width))) {
       return index - has_merged_cells;
+    }
   }
-  return first;
+  return first + find_header_below_titles(rows.subspan(first), data_width);
 }
 
 CsvCursor skip_lines(std::string_view text, CsvCursor cursor, size_t line_count) {

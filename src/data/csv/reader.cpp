@@ -1,10 +1,12 @@
 #include "data/csv/reader.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
 #include <memory>
 
 #include "data/arithmetic.h"
 #include "data/csv/column.h"
+#include "data/csv/footnotes.h"
 #include "data/csv/header_rows.h"
 #include "data/csv/total_rows.h"
 #include "data/csv/type_inference.h"
@@ -43,6 +45,7 @@ struct Progress {
   size_t sample_row_count = 0;
   bool keeps_delimiter_rows = true;  ///< Until the types are known, so that `row_count` is a bound.
   size_t filled_row_count = 0;
+  FootnoteFinder footnotes;
 };
 
 /// A view of the reader's state for the duration of one step.
@@ -178,7 +181,17 @@ class CsvReader {
   }
 
   bool has_data_row() const {
-    return !is_blank_row(fields_) || (progress_.keeps_delimiter_rows && fields_.size() > 1);
+    if (progress_.keeps_delimiter_rows) return fields_.size() > 1 || !is_blank_row(fields_);
+    return !is_blank_row(fields_) && !has_only_dashes();
+  }
+
+  /// Whether fields_ is a rule, or a row of units without any, in a table of numbers and text.
+  bool has_only_dashes() const {
+    const auto is_dashes = [](const CsvField& field) {
+      return field.text.starts_with('-') && field.text.find_first_not_of('-') == std::string::npos;
+    };
+    return std::ranges::all_of(fields_, is_dashes) &&
+           std::ranges::any_of(table_.columns, &CsvColumn::is_numeric);
   }
 
   /// Calls `visit` with each data row of one step in fields_. Returns false after the last.
@@ -188,8 +201,8 @@ class CsvReader {
     CsvTokenizer tokenizer(table_.text, table_.layout.delimiter, row);
     for (; row.offset < start_offset + kBytesPerStep && tokenizer.read_row(fields_);
          row = tokenizer.get_cursor()) {
-      if (has_data_row()) visit(row);
       progress_.cursor = tokenizer.get_cursor();
+      if (has_data_row()) visit(row);
     }
     heap_.charge_fuel(2 * (row.offset - start_offset));
     return row.offset < table_.text.size();
@@ -237,6 +250,7 @@ class CsvReader {
     }
     progress_.cursor = table_.layout.first_data_row;
     progress_.filled_row_count = 0;
+    progress_.footnotes = {};
     progress_.phase = phase;
   }
 
@@ -245,10 +259,16 @@ class CsvReader {
     const size_t prefetched_row = std::min(progress_.filled_row_count + 16, progress_.row_count);
     if (progress_.filled_row_count == progress_.row_count) throw_error("more rows than line feeds");
     if (fields_.size() != table_.columns.size()) fit_row_to_header(row);
+    progress_.footnotes.observe_row(fields_, row, progress_.cursor.offset);
     for (size_t index = 0; index < table_.columns.size(); ++index) {
       CsvColumn& column = table_.columns[index];
       column.observe_presence(fields_[index]);
-      if (column.type == CsvColumnType::kSkip) continue;
+      if (column.type == CsvColumnType::kSkip) {
+        const std::string_view text = fields_[index].text;
+        column.has_summary_label |= !text.empty() && !is_ascii_digit(text.back()) &&
+                                    classify_summary_label(text) != SummaryLabel::kNone;
+        continue;
+      }
       const Value value = column.convert_cell(heap_, fields_[index]);
       if (value == kAbsent) {
         table_.throw_cell_error(row, index, column.describe_conversion_failure(fields_[index]));
@@ -273,6 +293,29 @@ class CsvReader {
     return VectorRef(vectors_.load_slot(index)).get_slots().first(progress_.filled_row_count);
   }
 
+  std::vector<Value> read_skipped_column(size_t index) {
+    std::vector<Value> cells;
+    CsvTokenizer tokenizer(table_.text, table_.layout.delimiter, table_.layout.first_data_row);
+    while (tokenizer.read_row(fields_)) {
+      if (has_data_row())
+        cells.push_back(heap_.make_string(index < fields_.size() ? fields_[index].text : ""));
+    }
+    heap_.charge_fuel(table_.text.size());
+    return cells;
+  }
+
+  void reject_footnote() const {
+    const std::optional<CsvCursor> row = progress_.footnotes.get_footnote();
+    if (!row || progress_.options.footer_row_count == 0 ||
+        progress_.options.total_rows == TotalRowPolicy::kKeep) {
+      return;
+    }
+    table_.throw_cell_error(*row, 0,
+                            fmt::format("this row may be a footnote{}; if it is data, pass the "
+                                        "option (total-rows . keep)",
+                                        table_.suggest_footer_option(*row)));
+  }
+
   /// Returns the rows of totals to drop. Throws if the options do not say what to do with one.
   std::vector<TotalRow> select_dropped_rows() {
     const CsvOptions& options = progress_.options;
@@ -280,8 +323,11 @@ class CsvReader {
     std::vector<std::span<const Value>> number_columns;
     std::vector<std::span<const Value>> text_columns;
     std::vector<size_t> number_indexes;
+    std::deque<std::vector<Value>> skipped_labels;
     for (size_t index = 0; index < table_.columns.size(); ++index) {
       const CsvColumn& column = table_.columns[index];
+      if (column.has_summary_label)
+        text_columns.emplace_back(skipped_labels.emplace_back(read_skipped_column(index)));
       if (column.type == CsvColumnType::kSkip || column.type == CsvColumnType::kBoolean) continue;
       (column.is_numeric() ? number_columns : text_columns).push_back(get_filled_cells(index));
       if (column.is_numeric()) number_indexes.push_back(index);
@@ -325,6 +371,7 @@ class CsvReader {
   }
 
   Value list_columns() {
+    reject_footnote();
     clear_missing_numbers();
     const std::vector<TotalRow> dropped_rows = select_dropped_rows();
     const size_t row_count = progress_.filled_row_count - dropped_rows.size();

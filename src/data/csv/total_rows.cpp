@@ -272,6 +272,7 @@ class TotalRowFinder {
       if (!is_footer && is_code(cell)) continue;
       std::string text = get_cell_text(cell);
       const SummaryLabel label = classify_summary_label(text);
+      if (is_footer && replaces_date(index, row)) return text;
       if (label == SummaryLabel::kNone) continue;
       const bool is_suffix = label == SummaryLabel::kSuffix;
       if (lacks_key(row) || (is_suffix && is_footer && index == 0) ||
@@ -280,6 +281,17 @@ class TotalRowFinder {
       }
     }
     return "";
+  }
+
+  /// Whether the only text of `row` is a label, such as "Sharpe", in a column that starts with
+  /// dates.
+  bool replaces_date(size_t index, size_t row) const {
+    const std::span<const Value> column = texts_[index];
+    const std::string text = get_cell_text(column[row]);
+    const auto is_filled = [row](auto other) { return !is_empty_text(other[row]); };
+    return row > 1 && is_date(get_cell_text(column[0])) && is_date(get_cell_text(column[1])) &&
+           !is_date(text) && (classify_cell(text) & kCellText) != 0 &&
+           std::ranges::count_if(texts_, is_filled) == 1;
   }
 
   /// Whether `row` has a text that is neither a summary label nor the group name of its neighbour.

@@ -35,10 +35,20 @@ std::string_view load_first_cell(const CsvTableView& table, size_t index, CellTr
 /// file that quotes every field.
 enum class QuoteRule : uint8_t { kNeverText, kTextIfNameIsQuoted, kAlwaysText };
 
+bool is_bare(const CsvField& name) { return !name.is_quoted && !name.text.empty(); }
+
+/// Whether the quotes in `column` may be there only to protect the commas of its numbers.
+bool are_quotes_required(const CsvColumn& column, std::span<const CsvField> header,
+                         const CsvField& name) {
+  const bool is_name_marked = name.is_quoted &&
+                              name.text.find_first_of(",;|\t\r\n\"") == std::string_view::npos &&
+                              std::ranges::any_of(header, is_bare);
+  return column.has_trait(kCellHasComma) && !column.has_needless_quotes && !is_name_marked;
+}
+
 QuoteRule detect_quote_rule(const CsvTableView& table, std::span<const CsvField> header) {
   if (std::ranges::any_of(table.columns, &CsvColumn::has_unquoted_value))
     return QuoteRule::kTextIfNameIsQuoted;
-  const auto is_bare = [](const CsvField& name) { return !name.is_quoted && !name.text.empty(); };
   if (std::ranges::none_of(header, is_bare)) return QuoteRule::kNeverText;
   const bool has_text = std::ranges::any_of(table.columns, [](const CsvColumn& column) {
     return column.has_trait(kCellText | kCellZeroPadded);
@@ -52,8 +62,9 @@ void infer_types(const CsvTableView& table) {
   for (size_t index = 0; index < table.columns.size(); ++index) {
     CsvColumn& column = table.columns[index];
     if (column.type != CsvColumnType::kInferred) continue;
+    const bool needs_quotes = are_quotes_required(column, header, header[index]);
     const bool is_quoted_text =
-        !column.has_unquoted_value && !column.has_trait(kCellHasComma) &&
+        !column.has_unquoted_value && !needs_quotes &&
         (quote_rule == QuoteRule::kAlwaysText ||
          (quote_rule == QuoteRule::kTextIfNameIsQuoted && header[index].is_quoted));
     if (!column.has_values) {
@@ -62,9 +73,8 @@ void infer_types(const CsvTableView& table) {
     } else if (column.traits == 0 && !column.has_ambiguous_marker && !is_quoted_text) {
       column.type = CsvColumnType::kNumber;
     } else {
-      const bool are_numbers_quoted = quote_rule != QuoteRule::kNeverText &&
-                                      !column.has_unquoted_number &&
-                                      !column.has_trait(kCellHasComma);
+      const bool are_numbers_quoted =
+          quote_rule != QuoteRule::kNeverText && !column.has_unquoted_number && !needs_quotes;
       if (column.has_stray_text() && !are_numbers_quoted) reject_stray_text(table, index);
       const bool is_numeric = column.looks_numeric(table.layout.delimiter) && !is_quoted_text;
       column.type = is_numeric ? CsvColumnType::kNumber : CsvColumnType::kString;

@@ -61,16 +61,26 @@ bool is_numeric_text(VectorRef column) {
   return has_text;
 }
 
+/// Whether every number in `column` has a comma, and so has quotes even if it is not text.
+bool has_required_quotes(VectorRef column) {
+  return std::ranges::all_of(column.get_slots(), [](Value cell) {
+    const uint32_t traits = cell.is_false() ? 0 : classify_cell(get_cell_text(cell));
+    return (traits & kCellNumber) == 0 || (traits & kCellHasComma) != 0;
+  });
+}
+
 }  // namespace
 
 std::string format_csv_header(std::span<const Value> names, std::span<const VectorRef> columns) {
   // If every field were quoted, the quotes would no longer mark text.
   const bool quotes_names = !std::ranges::all_of(columns, is_numeric_text);
+  const bool has_bare_name = quotes_names || !std::ranges::all_of(columns, has_required_quotes);
   std::string output;
   for (size_t index = 0; index < std::min(names.size(), columns.size()); ++index) {
     if (index > 0) output += ',';
     append_text(output, get_cell_text(names[index]),
-                quotes_names && is_numeric_text(columns[index]));
+                quotes_names ? is_numeric_text(columns[index])
+                             : has_bare_name && has_required_quotes(columns[index]));
     check_printed_size(output.size());
   }
   return output + '\n';

@@ -240,3 +240,41 @@
 (check-equal (parse-csv "day,pnl\n1/2/2027,1\n13/2/2027,5\n,2\n" '((day . date)))
              '((day pnl) ("2027-02-01" 1) ("2027-02-13" 5) (#f 2)))
 (check-error-message (parse-csv "day,pnl\n1/2/2027,1\n" '(date)) "column day: \"1/2/2027\" is ambiguous")
+
+;; A title is never the header, and data rows are never titles.
+(for-each (lambda (title)
+            (check-equal (parse-csv (string-append title "key,sector,country\nIBM,IT,US\nBP,Oil,UK\n"))
+                         '((key sector country) ("IBM" "IT" "US") ("BP" "Oil" "UK"))))
+          '("As of,2027-01-08,\n" "Desk,FX,\n,,\n" "Client,Huxley,\nAccount,12,\n,,\n" "# Source: a, b, c\n"))
+(check-equal (car (parse-csv "As of,2027-01-08\ndate,close\n2027-01-04,1.5\n2027-01-05,2\n")) '(date close))
+(check-equal (length (parse-csv "key,exchange\nIBM,NYSE\nXOM,NYSE\n\nBP,LSE\n7203,TSE\n")) 5)
+(for-each (lambda (text) (check-error-message (parse-csv text) "(skip-rows . 0) or"))
+          '("Desk,FX,,\ntenor,90,100,110\n1Y,0.1,0.2,0.3\n2Y,0.1,0.2,0.3\n"
+            "Desk,FX\n\nkey,sector\nIBM,IT\nBP,Oil\n"
+            "Desk,FX\nkey,listed\nIBM,2001-01-02\nBP,2001-01-03\n"
+            "key,kind,strike\nIBM,stock,\n\nAAPL,call,ATM\nMSFT,put,410\nNVDA,put,120\n"))
+
+;; Padded footnotes, and labels among dates
+(let ((positions "key,size,price\nIBM,1,2.5\nXOM,5,4.25\n"))
+  (for-each (lambda (note)
+              (let ((text (string-append positions note)))
+                (check-error-message (parse-csv text) "(footer-rows . 1)")
+                (check-equal (parse-csv text '() '((footer-rows . 1))) (parse-csv positions))))
+            '("Source: vendor,,\n" ",,\nUnaudited,,\n" "* estimated,,\n" "All figures in dollars,,\n"))
+  (check-equal (last (parse-csv (string-append positions "BP,,\n"))) '("BP" #f #f)))
+(let* ((rows "2027-01-04,1.5\n2027-01-05,2.0\n") (expected (parse-csv (string-append "date,fund\n" rows))))
+  (check-equal (parse-csv (string-append "date,fund\ndd/mm/yyyy,\n" rows "-,-\n")) expected)
+  (check-equal (parse-csv (string-append "date,fund\n" rows "Sortino,7\n") '() '((total-rows . drop)))
+               expected)
+  (check-error-message (parse-csv (string-append "date,fund\nUnits,-\n" rows)) "(header-rows . 2)"))
+(check-equal (parse-csv ",pnl\n0,1.5\n1,2.25\nTotal,3.75\n" '(skip) '((total-rows . drop)))
+             '((pnl) (1.5) (2.25)))
+
+;; Text that looks like numbers with commas
+(for-each (lambda (columns)
+            (let ((table (make-table columns)))
+              (check-equal (read-csv (open-input-string
+                                       (call-with-output-string (lambda (port) (write-csv table port)))))
+                           table)))
+          '(((ids "101,102" "1,5") (size 1 2)) ((ids "101,102" "103")) ((ids "101,102") (key "7"))))
+(check-equal (parse-csv "\"key\",\"value\"\nA,\"1,250.5\"\n") '((key value) ("A" 1250.5)))
