@@ -259,11 +259,14 @@ Value GraphCopy::copy_environment(Value object) {
   const bool is_small_number =
       policy_.uses_snapshots && segment->get_size() < kMinReferencedSize &&
       (has_type(pointer, ObjectType::kFloat) || has_type(pointer, ObjectType::kBignum));
-  if (!policy_.referenced_kinds.contains(segment->get_kind()) || is_small_number) {
+  // A migration copies what an overlay reaches, and leaves the overlay in place for an abort.
+  const bool is_migrated_overlay = policy_.copies_process_state && segment->is_writable();
+  if (!policy_.referenced_kinds.contains(segment->get_kind()) || is_small_number ||
+      is_migrated_overlay) {
     has_used_tables_ = true;
     auto& copies = buffers_.segment_object_copies;
     if (const auto entry = copies.find(pointer); entry != copies.end()) return entry->second;
-    if (!should_reference_part(*segment, pointer)) {
+    if (is_migrated_overlay || !should_reference_part(*segment, pointer)) {
       return copies[pointer] = append_object(pointer, *pointer.get_address());
     }
   } else if (segment->get_kind() == SegmentKind::kCopyOnWrite &&

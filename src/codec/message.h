@@ -60,6 +60,7 @@ class alignas(16) Message {
 
   /// Whether the message holds a SmallGraph, or just an atom.
   bool is_small() const { return is_small_; }
+  bool is_deferred() const { return is_deferred_; }
   /// Copies the words of a small message to `destination`, and returns its root. Offsets are
   /// increased by `base`.
   Value place_small_value(Value* destination, uint64_t base) const {

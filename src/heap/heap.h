@@ -264,6 +264,11 @@ class Heap {
   /// Frees every object in both generations, and detaches.
   void discard();
 
+  /// The size of the segment that the SegmentOverlay of the attached process covers, or zero.
+  size_t get_overlay_size() const {
+    return overlay_ != nullptr ? overlay_->get_instance().get_words().size_bytes() : 0;
+  }
+
   /// Returns the pages of the nursery, which must be empty, to the OS.
   void release_nursery_pages();
 

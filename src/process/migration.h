@@ -31,15 +31,33 @@ void set_migration_deferred(bool is_deferred);
 
 struct ProcessSnapshot {
   OwnerId owner;
-  /// The stack, mailbox, timers, links and monitors as one graph in the running heap. Valid only
-  /// during the callback, which encodes it in the codec's migration mode.
+  /// The stack, examined messages, timers, links and monitors as one graph in the running heap,
+  /// for the codec's migration mode.
   Value state;
   /// The part of `state` that restore_process reads, which is usually small.
   Value summary;
+  /// The unexamined parts of the mailbox, oldest first.
+  std::vector<const Message*> taken_messages;
+  std::vector<const Message*> incoming_messages;
+  const Message* answer = nullptr;  ///< Of its request.
+  const Message* exit_reason = nullptr;
+  size_t memory_size = 0;   ///< Its private memory, with garbage.
+  size_t overlay_size = 0;  ///< The size of the segment that its SegmentOverlay covers.
 };
 
-/// Calls `on_snapshot` on a worker with the state of a paused process. From just before that call,
-/// deliver_signal returns kRetry for the process and local senders go through the transport.
+/// Decoded copies of the parts of a ProcessSnapshot.
+struct RestoredState {
+  MessagePtr state;
+  MessagePtr summary;  ///< If null, `state` is not deferred and is read instead.
+  std::vector<MessagePtr> taken_messages;
+  std::vector<MessagePtr> incoming_messages;
+  MessagePtr answer;
+  MessagePtr exit_reason;
+};
+
+/// Calls `on_snapshot` on a worker with the state of a paused or snapshotted process, which is
+/// valid only during that call. From just before it, deliver_signal returns kRetry for the process
+/// and local senders go through the transport.
 void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_snapshot);
 
 /// Lets a paused, snapshotted or restored process run and accept signals.
@@ -53,10 +71,9 @@ void unregister_names(Value pid);
 /// Whether `byte_count` can move into `share` without getting one of its processes killed.
 bool has_room_for_arrival(const MemoryShare& share, size_t byte_count);
 
-/// Creates a paused process from a copy of ProcessSnapshot::state. It accepts signals at once.
-/// `summary` is a decoded copy of ProcessSnapshot::summary or of the state. Throws DecodeError if
-/// it is malformed.
-void restore_process(Value pid, const OwnerId& owner, const Message& summary, MessagePtr state);
+/// Creates a paused process, which accepts signals at once. Throws DecodeError if `restored` is
+/// malformed.
+void restore_process(Value pid, const OwnerId& owner, RestoredState restored);
 
 /// For the worker that first attaches a restored process.
 void import_snapshot(Value state);

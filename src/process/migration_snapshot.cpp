@@ -3,7 +3,6 @@
 #include "bytecode/named_procedure.h"
 #include "codec/flat_graph.h"
 #include "heap/condition.h"
-#include "process/accounting/memory_quota.h"
 #include "process/migration.h"
 #include "process/workers/worker.h"
 #include "value/identity.h"
@@ -21,9 +20,7 @@ enum StateSlot : uint8_t {
   kLosses,   ///< A vector with the target and the node name of each.
   kRequestRef,
   kRequestTarget,
-  kAnswer,
   kFailedNode,
-  kExitReason,
   kResultRef,
   kStateSlotCount,
 };
@@ -35,18 +32,18 @@ struct Scalars {
   int64_t request_timeout_ns;  ///< Negative if there is none.
   uint64_t lineage;
   uint64_t child_count;
+  uint64_t examined_bytes;
+  uint64_t expansion_bytes;  ///< See FlowState.
   uint8_t traps_exits;
   uint8_t is_request_tracked;
   uint8_t is_answered;
-  uint8_t has_answer_message;
   SignalFailure answer_failure;
   uint8_t must_exit;
   ExitKind exit_kind;
-  uint8_t unused;
+  std::array<uint8_t, 2> unused;
 };
 
-void export_request(Heap& heap, const Request& request, Instant now, StateSlots& slots,
-                    Scalars& scalars) {
+void export_request(const Request& request, Instant now, StateSlots& slots, Scalars& scalars) {
   slots[kRequestRef] = request.ref;
   slots[kRequestTarget] = request.target;
   scalars.is_request_tracked = request.is_tracked;
@@ -55,8 +52,6 @@ void export_request(Heap& heap, const Request& request, Instant now, StateSlots&
   if (!request.answer) return;
   scalars.is_answered = true;
   scalars.answer_failure = request.answer->failure;
-  scalars.has_answer_message = request.answer->message != nullptr;
-  if (request.answer->message) slots[kAnswer] = unpack_message(heap, *request.answer->message);
   slots[kFailedNode] = request.answer->failed_node;
 }
 
@@ -69,17 +64,23 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
   slots[kMachineState] = machine.export_state();
   slots[kEntries] = process.mailbox.get_next_entry(kFalse);
 
-  const std::lock_guard guard(process.lock);
+  std::unique_lock guard(process.lock);
   const ProcessExtension& extension = process.get_extension();
   Scalars scalars{.clock_ns = (now + process.get_clock_offset()).time_since_epoch().count(),
                   .request_timeout_ns = -1,
                   .lineage = process.lineage,
                   .child_count = process.child_count,
+                  .examined_bytes = process.mailbox.get_examined_bytes(),
+                  .expansion_bytes = extension.flow.expansion_bytes,
                   .traps_exits = process.flags.traps_exits,
                   .must_exit = process.flags.must_exit,
                   .exit_kind = extension.exit_kind};
   slots[kResultRef] = extension.result_ref;
-  if (process.flags.must_exit) slots[kExitReason] = process.unpack_exit_reason(heap);
+  ProcessSnapshot snapshot{
+      .owner = process.owner->get_id(),
+      .exit_reason = extension.exit_reason.get(),
+      .memory_size = process.get_memory_size() + process.mailbox.get_incoming_bytes(),
+      .overlay_size = heap.get_overlay_size()};
 
   std::vector<Value> fields;
   process.watches.visit_watches([&](Value key, const Watch& watch) {
@@ -96,12 +97,22 @@ ProcessSnapshot export_process(Machine& machine, Process& process) {
   // A request that has failed with a C++ exception had no effect, so it can start again.
   if (request != nullptr && request->mobility == Request::Mobility::kPortable &&
       !(request->answer && request->answer->error)) {
-    export_request(heap, *request, now, slots, scalars);
+    export_request(*request, now, slots, scalars);
+    if (request->answer) snapshot.answer = request->answer->message.get();
   }
+  const Message* newest = process.mailbox.get_newest_incoming();
+  guard.unlock();
+
+  process.mailbox.visit_taken(
+      [&](const Message& message) { snapshot.taken_messages.push_back(&message); });
+  Mailbox::visit_messages(
+      newest, [&](const Message& message) { snapshot.incoming_messages.push_back(&message); });
+  std::ranges::reverse(snapshot.incoming_messages);
   slots[kScalars] = heap.make_bytevector(view_as_bytes(&scalars));
-  const Value state = heap.make_object(ObjectType::kVector, slots);
-  for (const StateSlot slot : {kMachineState, kEntries, kAnswer, kExitReason}) slots[slot] = kFalse;
-  return {process.owner->get_id(), state, heap.make_object(ObjectType::kVector, slots)};
+  snapshot.state = heap.make_object(ObjectType::kVector, slots);
+  slots[kMachineState] = slots[kEntries] = kFalse;
+  snapshot.summary = heap.make_object(ObjectType::kVector, slots);
+  return snapshot;
 }
 
 /// Gives the exit callback of the paused `process` to a new process, which stays on this node and
@@ -197,6 +208,20 @@ std::unique_ptr<Request> read_request(const StateSlots& state, const Scalars& sc
   return request;
 }
 
+/// Flow control measures the incoming messages, so each message returns to its part of the mailbox.
+void restore_mailbox(Process& process, RestoredState& restored, const Scalars& scalars) {
+  Mailbox& mailbox = process.mailbox;
+  for (MessagePtr& message : restored.taken_messages) mailbox.push_message(std::move(message));
+  mailbox.append_taken(mailbox.detach_incoming());
+  process.get_account().charge_memory(process.update_charged_bytes());
+  for (MessagePtr& message : restored.incoming_messages) mailbox.push_message(std::move(message));
+  process.charge_incoming_bytes(0);
+  FlowState& flow = process.get_extension().flow;
+  flow.expansion_bytes = scalars.expansion_bytes;
+  flow.last_unexamined_bytes = mailbox.get_incoming_bytes() + mailbox.get_taken_bytes();
+  flow.last_progress = Clock::now();
+}
+
 }  // namespace
 
 void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_snapshot) {
@@ -206,29 +231,32 @@ void snapshot_process(Value pid, std::function<void(const ProcessSnapshot&)> on_
     Process& process = worker.get_process();
     if (process.has_exit_callback()) delegate_exit_callback(process);
     std::unique_lock guard(process.lock);
-    if (process.flags.migration_phase != MigrationPhase::kPaused) return;
+    if (process.flags.migration_phase < MigrationPhase::kPaused) return;
     process.flags.migration_phase = MigrationPhase::kSnapshotted;
-    process.take_incoming_messages(std::move(guard));
+    process.drain_send_buffers();
+    guard.unlock();
 
-    Heap& heap = machine->get_heap();
-    heap.set_allocation_limit(SIZE_MAX);  // The messages are charged already.
-    while (process.mailbox.has_taken()) process.mailbox.examine_taken(heap);
+    machine->get_heap().set_allocation_limit(SIZE_MAX);  // The exported state is temporary.
     worker.retry_after_collection([&] { on_snapshot(export_process(*machine, process)); });
     worker.switch_account();
   });
 }
 
-void restore_process(Value pid, const OwnerId& owner, const Message& summary, MessagePtr state) {
+void restore_process(Value pid, const OwnerId& owner, RestoredState restored) {
   // Signals need these at once. A worker unpacks the rest in import_snapshot.
-  const StateSlots root = read_slots(summary.get_graph());
+  const StateSlots root =
+      read_slots((restored.summary ? restored.summary : restored.state)->get_graph());
   const Scalars scalars = read_scalars(root[kScalars]);
   auto watches = read_watches(root);
   auto losses = read_losses(root);
   auto request = read_request(root, scalars);
+  if (request && request->answer) request->answer->message = std::move(restored.answer);
+  const Value result_ref = root[kResultRef];
 
   Runtime& runtime = get_runtime();
   const OwnerPtr interned_owner = runtime.owners.intern_owner(owner);
-  Process& process = runtime.create_process(std::move(state), *interned_owner);
+  Process& process = runtime.create_process(std::move(restored.state), *interned_owner);
+  restore_mailbox(process, restored, scalars);
   for (const auto& [key, watch] : watches) process.add_watch(key, watch);
   process.request = std::move(request);
   process.lineage = scalars.lineage;
@@ -236,7 +264,7 @@ void restore_process(Value pid, const OwnerId& owner, const Message& summary, Me
   process.get_extension().has_had_loss = !losses.empty();
   process.get_extension().losses = std::move(losses);
   process.get_extension().clock_offset = Instant(Duration(scalars.clock_ns)) - Clock::now();
-  if (root[kResultRef].is_ref()) process.get_extension().result_ref = root[kResultRef];
+  if (result_ref.is_ref()) process.get_extension().result_ref = result_ref;
   process.has_interrupt = true;
   process.flags.traps_exits = scalars.traps_exits;
   process.flags.has_name = true;  // From an earlier stay on this node, possibly.
@@ -244,9 +272,8 @@ void restore_process(Value pid, const OwnerId& owner, const Message& summary, Me
   process.flags.migration_phase = MigrationPhase::kPaused;
   process.flags.is_restored = true;
   process.flags.has_used_transport = true;
-  if (process.get_account().get_memory_pressure() > kHardPressure) {
-    request_memory_exit(runtime, process);
-  }
+  if (scalars.must_exit)
+    runtime.request_exit(process, scalars.exit_kind, std::move(restored.exit_reason));
   runtime.publish_process(process, pid, RunClass::kWoken);
 }
 
@@ -254,31 +281,17 @@ void import_snapshot(Value state) {
   Worker& worker = Worker::get_current();
   Process& process = worker.get_process();
   Heap& heap = worker.get_heap();
-  Scalars scalars{.exit_kind = ExitKind::kRaised};
-  MessagePtr answer;
-  MessagePtr exit_reason;
   try {
     worker.get_machine().start(kFalse);  // Leaves a valid stack if the import fails.
     check_slot_count(state);
-    scalars = read_scalars(load_slot(state, kScalars));
+    const Scalars scalars = read_scalars(load_slot(state, kScalars));
     worker.get_machine().import_state(load_slot(state, kMachineState));
-    process.mailbox.set_entries(load_slot(state, kEntries));
-    worker.rooted_value = state;
-    worker.retry_after_collection([&] {
-      if (scalars.has_answer_message)
-        answer = copy_to_message(heap, load_slot(worker.rooted_value, kAnswer));
-      if (scalars.must_exit)
-        exit_reason = copy_to_message(heap, load_slot(worker.rooted_value, kExitReason));
-    });
+    process.mailbox.set_entries(load_slot(state, kEntries), scalars.examined_bytes);
   } catch (const std::exception& error) {
-    exit_reason = copy_to_message(heap, make_condition(heap, SchemeError(error.what())));
+    MessagePtr reason = copy_to_message(heap, make_condition(heap, SchemeError(error.what())));
+    const std::lock_guard guard(process.lock);
+    worker.get_runtime().request_exit(process, ExitKind::kRaised, std::move(reason));
   }
-  worker.rooted_value = kFalse;
-  const std::lock_guard guard(process.lock);
-  if (answer && process.request && process.request->answer)
-    process.request->answer->message = std::move(answer);
-  if (exit_reason)
-    worker.get_runtime().request_exit(process, scalars.exit_kind, std::move(exit_reason));
 }
 
 }  // namespace alate

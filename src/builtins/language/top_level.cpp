@@ -3,6 +3,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "codec/segments/freeze.h"
 #include "compiler/builtin_library.h"
 #include "compiler/closure_replacement.h"
 #include "compiler/datum.h"
@@ -175,8 +176,10 @@ CompiledForms ProcessTopLevel::run_compiler(ProgramSource& source,
 }
 
 void ProcessTopLevel::log_compilation(const ProgramSource& source, size_t replay_index) const {
+  // The log has copies, because the caller may modify `source.datum` and `source.import_sets`.
   const Value fields = heap_.make_object(
-      ObjectType::kVector, {source.datum, source.path, source.import_sets, source.files});
+      ObjectType::kVector, {thaw_value(heap_, source.datum), thaw_value(heap_, source.path),
+                            thaw_value(heap_, source.import_sets), source.files});
   Value log = load_slot(state_, kReplayLog);
   // Loading one file repeatedly does not lengthen the log.
   if (log.is_pair() && is_equal(convert_argument<PairRef>(get_car(log)).get_cdr(), fields))

@@ -78,6 +78,10 @@ MessagePtr defer_payload(const Payload& payload) {
 
 MessagePtr make_refused_message() { return Message::create_deferred({}, 1, {}); }
 
+bool is_refused_message(const Message& message) {
+  return message.is_deferred() && message.get_graph().words.empty();
+}
+
 [[gnu::noinline]] Value unpack_deferred_message(Heap& heap, const Message& message) {
   try {
     return decode_value(heap, unpack_payload(message.get_graph().words));

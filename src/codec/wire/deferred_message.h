@@ -16,6 +16,7 @@ MessagePtr defer_payload(const Payload& payload);
 
 /// Stands for a value with Dependencies::is_refused. Unpacking it throws a limit error.
 MessagePtr make_refused_message();
+bool is_refused_message(const Message& message);
 
 /// For unpack_message. Throws SchemeError if the encoding is malformed.
 Value unpack_deferred_message(Heap& heap, const Message& message);

@@ -182,6 +182,11 @@ Value decode_frozen(const Payload& payload, SegmentKind kind, std::string_view s
   return root;
 }
 
+void move_large_encoding_to_blob(Payload& payload) {
+  if (payload.bytes.size() > kMaxInlineSize)
+    move_encoding_to_blob(payload.bytes, 0, payload.dependencies);
+}
+
 ByteView resolve_encoding(ByteView bytes, const Dependencies& dependencies) {
   if (dependencies.is_refused) throw DecodeError(kRefusalMessage);
   if (dependencies.blobs.empty() || bytes != kIndirectMarker) return bytes;

@@ -39,6 +39,8 @@ Value decode_surviving_value(Heap& heap, const Payload& payload, size_t& live_si
 Value decode_frozen(const Payload& payload, SegmentKind kind = SegmentKind::kFrozen,
                     std::string_view subject = {});
 
+/// Puts the bytes of `payload` in a blob if they are large, as encode_value does.
+void move_large_encoding_to_blob(Payload& payload);
 /// The encoding of a payload: `bytes`, or for a large one the content of its last dependency.
 ByteView resolve_encoding(ByteView bytes, const Dependencies& dependencies);
 

@@ -128,7 +128,7 @@ void DrainComponent::continue_drain() {
     status_.remaining.push_back(format_count(count, "process"));
   }
   auto& names = node_.get_component<NameComponent>();
-  names.continue_drain(daemon_destination_, status_.remaining);
+  names.continue_drain(daemon_destination_, listed_daemon_count_ > 0, status_.remaining);
   status_.notices = names.describe_conflicts();
   std::vector<std::string> immovable;
   endpoint.for_each_service([&](Service& service) {
@@ -179,9 +179,11 @@ void DrainComponent::evict_processes(const std::vector<NodeId>& destinations) {
   Migration& migration = node_.get_component<MigrationComponent>().get_migration();
   if (unvisited_processes_.empty()) {
     unvisited_processes_ = node_.get_scheduler().list_processes();
-    daemon_count_ = std::max<size_t>(
-        daemon_count_, std::ranges::count_if(unvisited_processes_, &ListedProcess::is_daemon));
+    listed_daemon_count_ = std::ranges::count_if(unvisited_processes_, &ListedProcess::is_daemon);
+    daemon_count_ = std::max(daemon_count_, listed_daemon_count_);
   }
+  if (daemon_count_ <= kMaxColocatedDaemonCount)
+    node_.get_component<NameComponent>().announce_daemon_names(daemon_destination_);
   while (!unvisited_processes_.empty() && migration.get_departure_count() < kMaxDepartureCount) {
     const ListedProcess process = unvisited_processes_.back();
     unvisited_processes_.pop_back();

@@ -53,7 +53,8 @@ class DrainComponent {
   NodeId daemon_destination_ = kNoNode;
   Instant daemon_destination_expiry_;
   std::vector<Scheduler::ListedProcess> unvisited_processes_;
-  size_t daemon_count_ = 0;  // The most that were listed at once during this drain.
+  size_t listed_daemon_count_ = 0;  // In the latest listing.
+  size_t daemon_count_ = 0;         // The most that were listed at once during this drain.
 };
 
 /// Drains this node, blocking for at most `timeout`. Not for a worker thread.

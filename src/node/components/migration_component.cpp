@@ -2,12 +2,12 @@
 
 #include "base/log.h"
 #include "cluster/transfer/transfer.h"
-#include "codec/wire/deferred_message.h"
-#include "codec/wire/wire.h"
+#include "codec/wire/node_blob.h"
 #include "node/components/group_component.h"
 #include "node/components/name_component.h"
 #include "node/components/signal_component.h"
 #include "node/components/signal_conversion.h"
+#include "node/components/snapshot_payload.h"
 #include "node/components/startup_component.h"
 #include "node/components/statistics_component.h"
 #include "node/components/task_component.h"
@@ -20,27 +20,21 @@
 namespace alate {
 namespace {
 
-std::optional<Payload> encode_snapshot(const ProcessSnapshot& snapshot, const OwnerId& owner,
-                                       ByteView registrations) {
-  Payload payload;
-  ByteWriter writer(payload.bytes);
-  writer.write_bytes(registrations);
-  write_owner_id(writer, owner);
-  writer.write_varint(Worker::get_current().get_process().get_memory_size());
-  writer.write_byte(get_current_owner().may_cause_effects());
+/// A smaller snapshot never waits for others.
+constexpr size_t kMinLimitedSnapshotSize = size_t{16} << 10;
+/// The larger snapshots in transit take at most this fraction of --max-memory, or else are one.
+constexpr int64_t kSnapshotMemoryDivisor = 8;
+
+std::optional<Payload> try_encode_snapshot(const ProcessSnapshot& snapshot, const OwnerId& owner,
+                                           ByteView registrations) {
   // The encoding is a network buffer. Charging it would stop the processes that a drain is moving.
   const PayerScope payer(kNoPayer);
   try {
-    Heap& heap = Worker::get_current().get_heap();
-    // A summary that is too large to be inline is omitted, because the state contains it.
-    const Payload summary = encode_value(heap, snapshot.summary, kMigrationOptions);
-    writer.write_bytes(summary.dependencies.is_empty() ? ByteView(summary.bytes) : ByteView());
-    payload.dependencies = encode_value(heap, snapshot.state, payload.bytes, kMigrationOptions);
+    return encode_snapshot(snapshot, owner, registrations);
   } catch (const SchemeError& error) {
     log_warning("snapshot_failed", {{"reason", error.message}});
     return std::nullopt;
   }
-  return payload;
 }
 
 PauseOutcome convert_to_pause_outcome(PauseStatus status) {
@@ -83,9 +77,10 @@ void MigrationComponent::snapshot_process(GlobalId pid) {
       make_pid(pid), [this, pid, registrations, is_draining](const ProcessSnapshot& snapshot) {
         // After an abort the process has a route to withdraw when it exits.
         Worker::get_current().get_process().flags.has_used_transport = true;
+        if (!admit_snapshot(pid, snapshot.memory_size + snapshot.overlay_size)) return;
         OwnerId owner = snapshot.owner;
         if (is_draining) startup_.mark_eviction(owner);
-        std::optional<Payload> payload = encode_snapshot(snapshot, owner, registrations);
+        std::optional<Payload> payload = try_encode_snapshot(snapshot, owner, registrations);
         const NodeLock lock;
         std::vector<RoutedSignal> watches;
         for (const Signal& watch : list_watches(make_pid(pid))) {
@@ -95,46 +90,79 @@ void MigrationComponent::snapshot_process(GlobalId pid) {
       });
 }
 
-void MigrationComponent::resume_process(GlobalId pid) { alate::resume_process(make_pid(pid)); }
+bool MigrationComponent::admit_snapshot(GlobalId pid, size_t byte_count) {
+  if (byte_count < kMinLimitedSnapshotSize) return true;
+  const NodeLock lock;
+  if (snapshot_sizes_.contains(pid) || try_reserve_snapshot(pid, byte_count)) return true;
+  waiting_snapshots_.emplace_back(pid, byte_count);
+  return false;
+}
+
+bool MigrationComponent::try_reserve_snapshot(GlobalId pid, size_t byte_count) {
+  const size_t limit = get_runtime().owners.get_budget()->max_bytes / kSnapshotMemoryDivisor;
+  if (snapshot_byte_count_ != 0 && snapshot_byte_count_ + byte_count > limit) return false;
+  snapshot_sizes_[pid] = byte_count;
+  snapshot_byte_count_ += byte_count;
+  return true;
+}
+
+void MigrationComponent::release_snapshot(GlobalId pid) {
+  const auto entry = snapshot_sizes_.extract(pid);
+  if (entry.empty()) return;
+  snapshot_byte_count_ -= entry.mapped();
+  for (; !waiting_snapshots_.empty(); waiting_snapshots_.pop_front()) {
+    const auto [waiting_pid, byte_count] = waiting_snapshots_.front();
+    if (!try_reserve_snapshot(waiting_pid, byte_count)) return;
+    snapshot_process(waiting_pid);
+  }
+}
+
+void MigrationComponent::resume_process(GlobalId pid) {
+  release_snapshot(pid);
+  alate::resume_process(make_pid(pid));
+}
 
 void MigrationComponent::remove_process(GlobalId pid, Route route) {
+  release_snapshot(pid);
   groups_.record_departure({pid, route});
+  names_.record_departure(pid);
   remove_migrated_process(make_pid(pid));
 }
 
 std::shared_ptr<void> MigrationComponent::reserve_memory(const Payload& snapshot) {
-  constexpr size_t kMaxDecodedBytesPerByte = 16;  // The size at the source includes garbage.
-  ByteReader reader(snapshot.bytes);
-  reader.read_bytes();
-  const OwnerPtr owner = get_scheduler().intern_owner(read_owner_id(reader));
-  size_t encoded_size = snapshot.bytes.size();  // A large encoding is in a blob.
-  for (const BlobPtr& blob : snapshot.dependencies.blobs)
-    encoded_size += blob->get_manifest().get_size();
-  const size_t byte_count =
-      std::min<size_t>(reader.read_varint(), kMaxDecodedBytesPerByte * encoded_size);
-  if (!has_room_for_arrival(owner->get_account().get_share(), byte_count)) return nullptr;
-  return std::make_shared<MemoryCharge>(owner->get_account(), byte_count);
+  const SnapshotReader reader(snapshot);
+  const OwnerPtr owner = get_scheduler().intern_owner(reader.get_owner());
+  MemoryShare& share = owner->get_account().get_share();
+  std::vector<const NodeObject*> unpaid_objects;
+  size_t unpaid_bytes = 0;
+  for (const BlobPtr& blob : reader.list_retained_blobs()) {
+    const NodeObject& object = NodeBlob::from_pointer(blob).get_owner();
+    if (object.get_payer() != kNoPayer) continue;
+    unpaid_objects.push_back(&object);
+    unpaid_bytes += blob->get_memory_size();
+  }
+  const size_t private_bytes = reader.estimate_private_bytes();
+  if (!has_room_for_arrival(share, private_bytes + unpaid_bytes)) return nullptr;
+  // The next census would do this, but other processes may arrive before it.
+  for (const NodeObject* object : unpaid_objects)
+    object->replace_payer(kNoPayer, share.get_payer());
+  share.add_retained_bytes(static_cast<int64_t>(unpaid_bytes));
+  return std::make_shared<MemoryCharge>(owner->get_account(), private_bytes);
 }
 
 void MigrationComponent::restore_process(GlobalId pid, const Payload& snapshot) {
-  ByteReader reader(snapshot.bytes);
-  ByteReader registrations(reader.read_bytes());
+  const SnapshotReader reader(snapshot);
+  ByteReader registrations(reader.get_registrations());
   const ByteView names = registrations.read_bytes();
-  OwnerId owner_id = read_owner_id(reader);
+  OwnerId owner_id = reader.get_owner();
   if (NameComponent::has_conflict(names, pid)) StartupComponent::mark_name_conflict(owner_id);
   const OwnerPtr owner = get_scheduler().intern_owner(owner_id);
-  reader.read_varint();  // For reserve_memory().
-  if (reader.read_byte() == 0) {
+  if (!reader.may_cause_effects()) {
     get_task_component().add_remote_process(owner, pid);
   } else {
     get_task_component().add_permitted_process(owner);
   }
-  const ByteView summary_bytes = reader.read_bytes();
-  const MessagePtr summary = summary_bytes.empty() ? nullptr : decode_to_message(summary_bytes, {});
-  MessagePtr state = summary ? decode_or_defer(reader.get_remaining(), snapshot.dependencies)
-                             : decode_to_message(reader.get_remaining(), snapshot.dependencies);
-  const Message& decoded = summary ? *summary : *state;
-  alate::restore_process(make_pid(pid), owner->get_id(), decoded, std::move(state));
+  alate::restore_process(make_pid(pid), owner->get_id(), reader.decode_state());
   groups_.restore_groups(registrations, pid);
   names_.restore_names(names, pid);
 }

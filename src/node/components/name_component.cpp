@@ -13,6 +13,11 @@ namespace alate {
 namespace {
 
 constexpr std::string_view kAdoptMethod = "names.adopt";
+constexpr std::string_view kAnnounceMethod = "names.announce";
+/// An announcement ends after this time, because its source may have failed.
+constexpr std::chrono::seconds kAnnouncementLifetime{4};
+constexpr std::chrono::seconds kAnnouncementInterval{1};
+constexpr std::chrono::milliseconds kDepartureCheckInterval{500};
 /// For this long both nodes have the name, so a search that visits the new node first finds it.
 constexpr std::chrono::milliseconds kOverlapDuration{250};
 
@@ -21,6 +26,8 @@ constexpr std::chrono::milliseconds kOverlapDuration{250};
 NameComponent::NameComponent(Node& node) : node_(node) {
   node.get_requests().register_method(std::string(kAdoptMethod),
                                       std::bind_front(&NameComponent::adopt_name, this));
+  node.get_requests().register_method(std::string(kAnnounceMethod),
+                                      std::bind_front(&NameComponent::handle_announcement, this));
 }
 
 Bytes NameComponent::encode_names(GlobalId pid) {
@@ -35,7 +42,8 @@ Bytes NameComponent::encode_names(GlobalId pid) {
 
 bool NameComponent::has_conflict(ByteView names, GlobalId pid) {
   for (ByteReader reader(names); !reader.is_at_end();) {
-    const Value holder = get_scheduler().find_name(intern_symbol(reader.read_bytes()));
+    const Value holder =
+        get_runtime().names.find_registered_name(intern_symbol(reader.read_bytes()));
     if (holder.is_pid() && holder != make_pid(pid)) return true;
   }
   return false;
@@ -50,6 +58,7 @@ void NameComponent::register_remote_name(const std::string& name, GlobalId pid,
 
 void NameComponent::restore_names(ByteView names, GlobalId pid) {
   Runtime& runtime = get_runtime();
+  if (departed_pids_.erase(pid) != 0) runtime.names.set_process_down(make_pid(pid), false);
   for (ByteReader reader(names); !reader.is_at_end();) {
     const Value name = intern_symbol(reader.read_bytes());
     std::shared_ptr<Account> account;
@@ -60,7 +69,86 @@ void NameComponent::restore_names(ByteView names, GlobalId pid) {
   }
 }
 
-void NameComponent::continue_drain(NodeId fallback, std::vector<std::string>& remaining) {
+void NameComponent::record_departure(GlobalId pid) {
+  if (!get_runtime().names.contains_process(make_pid(pid))) return;
+  departed_pids_.try_emplace(pid);
+  schedule_departure_check();
+}
+
+void NameComponent::schedule_departure_check() {
+  if (departed_pids_.empty() || std::exchange(is_departure_check_scheduled_, true)) return;
+  node_.get_endpoint().start_timer(kDepartureCheckInterval, [this] {
+    is_departure_check_scheduled_ = false;
+    // A lookup can start an arrival, which changes `departed_pids_`.
+    for (auto [pid, down_time] : std::exchange(departed_pids_, {})) {
+      if (check_departed_process(pid, down_time)) departed_pids_.emplace(pid, down_time);
+    }
+    schedule_departure_check();
+  });
+}
+
+bool NameComponent::check_departed_process(GlobalId pid, std::optional<Instant>& down_time) {
+  NameRegistry& names = get_runtime().names;
+  if (!names.contains_process(make_pid(pid))) return false;
+  Route route;
+  const RouteStatus status =
+      node_.get_component<SignalComponent>().get_signal_service().get_resolver().resolve_route(
+          pid, route);
+  if (status == RouteStatus::kLookingUp) return true;
+  const bool is_down = status == RouteStatus::kDown || node_.get_membership().is_down(route.node);
+  const Instant now = node_.get_endpoint().get_now();
+  names.set_process_down(make_pid(pid), is_down);
+  down_time = is_down ? std::optional(down_time.value_or(now)) : std::nullopt;
+  if (!down_time || now - *down_time < kAbandonmentTimeout) return route.node != node_.get_id();
+  names.unregister_process(make_pid(pid));
+  return false;
+}
+
+void NameComponent::announce_daemon_names(NodeId destination) {
+  Runtime& runtime = get_runtime();
+  Bytes names;
+  ByteWriter writer(names);
+  for (const auto& [name, pid] : runtime.names.list_entries()) {
+    const LockedProcess process = runtime.processes.find_process(pid);
+    if (!process || process->owner->get_id().client != kNoNode) continue;
+    writer.write_bytes(name);
+    writer.write_fixed(get_global_id(pid));
+  }
+  if (destination != announcement_destination_ && !announced_names_.empty())
+    send_announcement(announcement_destination_, {});
+  if (names != announced_names_ ||
+      (!names.empty() && node_.get_endpoint().get_now() >= announcement_renewal_time_))
+    send_announcement(destination, std::move(names));
+}
+
+void NameComponent::send_announcement(NodeId destination, Bytes names) {
+  announcement_destination_ = destination;
+  announced_names_ = std::move(names);
+  announcement_renewal_time_ = node_.get_endpoint().get_now() + kAnnouncementInterval;
+  node_.get_requests().send_request(destination, kAnnounceMethod, announced_names_,
+                                    [](std::optional<ByteView>) {});
+}
+
+void NameComponent::handle_announcement(ReplyAddress address, ByteView request) {
+  std::vector<std::pair<std::string, Value>> names;
+  for (ByteReader reader(request); !reader.is_at_end();) {
+    const ByteView name = reader.read_bytes();
+    names.emplace_back(name, make_pid(reader.read_fixed<GlobalId>()));
+  }
+  const NodeId source = address.node;
+  get_runtime().names.set_announced_names(source, names);
+  TimerId& timer = announcement_expiry_timers_[source];
+  node_.get_endpoint().cancel_timer(timer);
+  timer = node_.get_endpoint().start_timer(kAnnouncementLifetime, [this, source] {
+    announcement_expiry_timers_.erase(source);
+    get_runtime().names.set_announced_names(source, {});
+  });
+  node_.get_requests().send_reply(address, {});
+}
+
+void NameComponent::continue_drain(NodeId fallback, bool has_daemons,
+                                   std::vector<std::string>& remaining) {
+  has_daemons_ = has_daemons;
   for (auto& [name, pid] : get_runtime().names.list_entries()) {
     Registration registration(std::move(name), get_global_id(pid));
     if (!node_.get_scheduler().has_process(pid) && !conflicts_.contains(registration))
@@ -84,11 +172,16 @@ void NameComponent::send_name(const Registration& registration, NodeId fallback)
                         !membership.is_down(host->id) && (is_carried || !host->is_draining);
   const NodeId destination = can_host ? host->id : fallback;
   const auto remove_name = [this, registration] {
+    if (has_daemons_ && moving_names_.contains(registration)) {
+      moving_names_[registration] = false;  // They may still look it up.
+      return;
+    }
     moving_names_.erase(registration);
     carried_names_.erase(registration);
     const Value symbol = intern_symbol(registration.first);
     const Value process = make_pid(registration.second);
-    if (get_scheduler().find_name(symbol) == process && !get_scheduler().has_process(process))
+    if (get_runtime().names.find_registered_name(symbol) == process &&
+        !get_scheduler().has_process(process))
       get_runtime().names.unregister_name(symbol);
   };
   node_.get_requests().send_request(
@@ -114,7 +207,7 @@ void NameComponent::adopt_name(ReplyAddress address, ByteView request) {
   const Pinned name(intern_symbol(reader.get_remaining()));
   const auto send_reply = [this, address, pid, name] {
     const NodeLock lock;
-    const Value owner = get_scheduler().find_name(name.get_value());
+    const Value owner = get_runtime().names.find_registered_name(name.get_value());
     node_.get_requests().send_reply(address, encode_fields(owner.is_pid() && owner != pid));
   };
   // The process may have unregistered a carried name since it arrived.
@@ -131,13 +224,15 @@ std::vector<std::string> NameComponent::describe_conflicts() const {
   std::vector<std::string> lines;
   lines.reserve(conflicts_.size());
   for (const auto& [registration, destination] : conflicts_) {
-    lines.push_back("the name " + registration.first + " stays on " + node_.get_name() +
+    const std::string name(get_symbol_name(intern_symbol(registration.first)));
+    lines.push_back("the name " + name + " stays on " + node_.get_name() +
                     ", because another process has it on " + node_.get_node_name(destination));
   }
   return lines;
 }
 
 void NameComponent::end_drain() {
+  if (!announced_names_.empty()) send_announcement(announcement_destination_, {});
   carried_names_.clear();
   moving_names_.clear();
   conflicts_.clear();

@@ -17,6 +17,9 @@ namespace alate {
 /// 3. The draining node keeps a name until the new node has confirmed it, so `whereis` always finds
 ///    it on some node.
 /// 4. A name never replaces another process's at the destination. It stays, and is reported.
+/// 5. The daemons of a draining node find each other's names on both nodes until all have moved.
+///
+/// It also frees the names that a migrated process has left here, while its new node is down.
 class NameComponent {
  public:
   explicit NameComponent(Node& node);
@@ -30,9 +33,14 @@ class NameComponent {
   /// Registers `name` on this node for `pid`, which is on another, unless it is in use.
   void register_remote_name(const std::string& name, GlobalId pid, std::function<void()> on_done);
 
+  /// `pid` has migrated from this node.
+  void record_departure(GlobalId pid);
+
+  /// Tells `destination` the names of the local daemons. Call it before they are evicted.
+  void announce_daemon_names(NodeId destination);
   /// As Service::continue_drain(). `fallback` gets the names of processes that are on a client or
   /// on another draining server.
-  void continue_drain(NodeId fallback, std::vector<std::string>& remaining);
+  void continue_drain(NodeId fallback, bool has_daemons, std::vector<std::string>& remaining);
   /// One line per name that could not move.
   std::vector<std::string> describe_conflicts() const;
   void end_drain();
@@ -42,8 +50,21 @@ class NameComponent {
 
   void send_name(const Registration& registration, NodeId fallback);
   void adopt_name(ReplyAddress address, ByteView request);
+  void send_announcement(NodeId destination, Bytes names);
+  void handle_announcement(ReplyAddress address, ByteView request);
+  void schedule_departure_check();
+  /// Returns false once `pid` needs no further check.
+  bool check_departed_process(GlobalId pid, std::optional<Instant>& down_time);
 
   Node& node_;
+  /// The processes that have left names here, each with the time since which its node is down.
+  std::map<GlobalId, std::optional<Instant>> departed_pids_;
+  bool is_departure_check_scheduled_ = false;
+  NodeId announcement_destination_ = kNoNode;
+  Bytes announced_names_;
+  Instant announcement_renewal_time_;
+  std::map<NodeId, TimerId> announcement_expiry_timers_;
+  bool has_daemons_ = false;
   std::set<Registration> carried_names_;
   /// Whether a request is in flight for each. The registry may drop a remote process's name first.
   std::map<Registration, bool> moving_names_;

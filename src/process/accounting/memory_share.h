@@ -71,6 +71,11 @@ class MemoryShare : public std::enable_shared_from_this<MemoryShare> {
     unverified_bytes_ += byte_count;
     budget_->unverified_bytes += byte_count;
   }
+  /// For objects that this share has adopted since the last census.
+  void add_retained_bytes(int64_t byte_count) {
+    retained_bytes_ += byte_count;
+    charge_memory(byte_count);
+  }
   void set_retained_bytes(int64_t byte_count) {
     charge_memory(byte_count - retained_bytes_.exchange(byte_count));
   }

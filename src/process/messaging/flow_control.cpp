@@ -22,10 +22,13 @@ constexpr double kFloodPressure = 0.5;
 constexpr size_t kMaxInTransitBytes = 1 << 20;
 
 /// The charge of a process includes its taken messages, so it falls while the process receives.
+/// The pause for a migration does not count as a stall.
 bool is_receiving(const Process& receiver, FlowState& flow) {
   const Instant now = Clock::now();
   const size_t byte_count = receiver.get_charged_bytes();
-  if (byte_count < std::exchange(flow.last_charged_bytes, byte_count)) flow.last_progress = now;
+  if (byte_count < std::exchange(flow.last_charged_bytes, byte_count) ||
+      receiver.flags.migration_phase != MigrationPhase::kNone)
+    flow.last_progress = now;
   return now - flow.last_progress < kProgressTimeout;
 }
 

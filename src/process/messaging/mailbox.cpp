@@ -105,8 +105,12 @@ size_t Mailbox::count_messages() const {
   return count;
 }
 
-void Mailbox::set_entries(Value entries) {
-  for (first_entry_ = entries; entries.is_pair(); entries = get_cdr(entries)) last_entry_ = entries;
+void Mailbox::set_entries(Value entries, size_t examined_bytes) {
+  for (first_entry_ = entries; entries.is_pair(); entries = get_cdr(entries)) {
+    last_entry_ = entries;
+    examined_count_ += entries != first_entry_;
+  }
+  set_examined_bytes(examined_bytes);
   if (!entries.is_null()) clear();
 }
 

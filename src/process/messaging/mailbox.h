@@ -16,6 +16,11 @@ namespace alate {
 /// 3. Examined: unpacked into the heap by `recv` but not accepted, as a Scheme list of entries.
 class Mailbox {
  public:
+  /// The Message::kind of the first messages of a list. They let any thread build a `down` or
+  /// `exit` message around a reason that has already been copied.
+  static constexpr uint8_t kListPrefix = 1;
+  static constexpr uint8_t kBatch = 3;
+
   // These need the process lock.
 
   void push_message(MessagePtr message) {
@@ -81,8 +86,8 @@ class Mailbox {
     if (!first_entry_.is_null() || taken_->kind == kBatch) return append_entries(heap);
     return first_entry_ = last_entry_ = heap.make_pair(unpack_taken(heap), kNull);
   }
-  /// Adopts the entries of a migrated process.
-  void set_entries(Value entries);
+  /// Adopts the entries of a migrated process, with its get_examined_bytes.
+  void set_entries(Value entries, size_t examined_bytes);
   /// O(1) if `previous` still precedes `entry`.
   void remove_entry(Heap& heap, Value previous, Value entry) {
     if (entry != first_entry_) return unlink_entry(heap, previous, entry);
@@ -110,11 +115,6 @@ class Mailbox {
   void clear();
 
  private:
-  /// The Message::kind of the first messages of a list. They let any thread build a `down` or
-  /// `exit` message around a reason that has already been copied.
-  static constexpr uint8_t kListPrefix = 1;
-  static constexpr uint8_t kBatch = 3;
-
   static bool is_entry_present(Value entry) {
     return entry.is_pair() && !get_cdr(entry).is_false();
   }

@@ -12,14 +12,14 @@ constexpr size_t kEntryBytes = 256;
 
 Value NameRegistry::register_name(Value name, Value pid, ProcessTable& table, Account& account) {
   const std::lock_guard guard(mutex_);
-  if (const auto entry = entries_by_name_.find(name); entry != entries_by_name_.end()) {
-    return entry->second.pid;
-  }
+  if (const Value holder = find_holder(name); holder.is_pid()) return holder;
   if (const LockedProcess process = table.find_process(pid)) {
     process->flags.has_name = true;
+    down_pids_.erase(pid);
   } else if (!names_by_pid_.contains(pid)) {
     return kFalse;
   }
+  remove_name(name);
   const size_t byte_count = kEntryBytes + get_symbol_name(name).size();
   entries_by_name_.emplace(name, Entry{Pinned(name), pid, MemoryCharge(account, byte_count)});
   names_by_pid_[pid].push_back(name);
@@ -41,6 +41,11 @@ void NameRegistry::unregister_remote_process(Value pid) {
 
 void NameRegistry::unregister_name(Value name) {
   const std::lock_guard guard(mutex_);
+  remove_name(name);
+}
+
+void NameRegistry::remove_name(Value name) {
+  announced_names_.erase(name);
   const auto entry = entries_by_name_.find(name);
   if (entry == entries_by_name_.end()) return;
   std::erase(names_by_pid_[entry->second.pid], name);
@@ -51,20 +56,57 @@ void NameRegistry::unregister_process(Value pid) {
   const std::lock_guard guard(mutex_);
   for (const Value name : names_by_pid_[pid]) entries_by_name_.erase(name);
   names_by_pid_.erase(pid);
+  down_pids_.erase(pid);
   if (remote_pids_.erase(pid) != 0) has_remote_pids_ = !remote_pids_.empty();
+}
+
+bool NameRegistry::contains_process(Value pid) const {
+  const std::shared_lock guard(mutex_);
+  return names_by_pid_.contains(pid);
+}
+
+void NameRegistry::set_process_down(Value pid, bool is_down) {
+  const std::lock_guard guard(mutex_);
+  if (!is_down) {
+    down_pids_.erase(pid);
+  } else if (names_by_pid_.contains(pid)) {
+    down_pids_.insert(pid);
+  }
+}
+
+void NameRegistry::set_announced_names(NodeId source,
+                                       const std::vector<std::pair<std::string, Value>>& names) {
+  const std::lock_guard guard(mutex_);
+  erase_if(announced_names_, [source](const auto& entry) { return entry.second.source == source; });
+  for (const auto& [key, pid] : names) {
+    const Value name = intern_symbol(key);
+    announced_names_.emplace(name, AnnouncedName{Pinned(name), pid, source});
+  }
+}
+
+Value NameRegistry::find_holder(Value name) const {
+  const auto entry = entries_by_name_.find(name);
+  if (entry == entries_by_name_.end() || down_pids_.contains(entry->second.pid)) return kFalse;
+  return entry->second.pid;
 }
 
 Value NameRegistry::find_name(Value name) const {
   const std::shared_lock guard(mutex_);
-  const auto entry = entries_by_name_.find(name);
-  return entry != entries_by_name_.end() ? entry->second.pid : kFalse;
+  if (const Value holder = find_holder(name); holder.is_pid()) return holder;
+  const auto announced = announced_names_.find(name);
+  return announced != announced_names_.end() ? announced->second.pid : kFalse;
+}
+
+Value NameRegistry::find_registered_name(Value name) const {
+  const std::shared_lock guard(mutex_);
+  return find_holder(name);
 }
 
 std::vector<std::string> NameRegistry::list_names(Value pid) const {
   const std::shared_lock guard(mutex_);
   std::vector<std::string> names;
   if (const auto entry = names_by_pid_.find(pid); entry != names_by_pid_.end()) {
-    for (const Value name : entry->second) names.emplace_back(get_symbol_name(name));
+    for (const Value name : entry->second) names.emplace_back(Symbol::from_value(name).get_key());
   }
   return names;
 }
@@ -73,8 +115,10 @@ std::vector<std::pair<std::string, Value>> NameRegistry::list_entries() const {
   const std::shared_lock guard(mutex_);
   std::vector<std::pair<std::string, Value>> entries;
   entries.reserve(entries_by_name_.size());
-  for (const auto& [name, entry] : entries_by_name_)
-    entries.emplace_back(get_symbol_name(name), entry.pid);
+  for (const auto& [name, entry] : entries_by_name_) {
+    if (!down_pids_.contains(entry.pid))
+      entries.emplace_back(Symbol::from_value(name).get_key(), entry.pid);
+  }
   return entries;
 }
 

@@ -23,10 +23,20 @@ class NameRegistry {
   void unregister_remote_process(Value pid);
   void unregister_name(Value name);
   void unregister_process(Value pid);
+  /// Whether register_name accepts `pid` while it is on another node.
+  bool contains_process(Value pid) const;
+  /// While `is_down`, the names of the remote `pid` are not found or listed, and are free.
+  void set_process_down(Value pid, bool is_down);
+  /// Replaces the names of the processes that are about to arrive from `source`, by symbol key.
+  /// find_name falls back on them, and a registration replaces them.
+  void set_announced_names(NodeId source, const std::vector<std::pair<std::string, Value>>& names);
   /// Returns a pid or #f.
   Value find_name(Value name) const;
+  /// As find_name, without the announced names.
+  Value find_registered_name(Value name) const;
+  /// The keys of the symbols.
   std::vector<std::string> list_names(Value pid) const;
-  /// Each name with its pid.
+  /// The key of each name with its pid.
   std::vector<std::pair<std::string, Value>> list_entries() const;
 
  private:
@@ -36,10 +46,22 @@ class NameRegistry {
     MemoryCharge charge;
   };
 
+  struct AnnouncedName {
+    Pinned name;
+    Value pid;
+    NodeId source;
+  };
+
+  /// These need `mutex_`.
+  Value find_holder(Value name) const;
+  void remove_name(Value name);
+
   mutable std::shared_mutex mutex_;
   boost::unordered_flat_map<Value, Entry> entries_by_name_;
   boost::unordered_flat_map<Value, std::vector<Value>> names_by_pid_;
   boost::unordered_flat_set<Value> remote_pids_;
+  boost::unordered_flat_set<Value> down_pids_;
+  boost::unordered_flat_map<Value, AnnouncedName> announced_names_;
   std::atomic<bool> has_remote_pids_ = false;
 };
 
