@@ -23,7 +23,6 @@ class AliasAnalysis {
         schedule_(schedule) {}
 
   void resolve_aliases() {
-    if (model_.log_capacity > 0) is_used_ = find_used_nodes();
     for (const Promotion& promotion : model_.promotions) {
       require_unsearched(promotion.address);
       for (const Access& access : accesses_) check_disjoint(access, promotion.address);
@@ -36,16 +35,12 @@ class AliasAnalysis {
     for (size_t store = 0; store < accesses_.size(); ++store) {
       if (!accesses_[store].is_store()) continue;
       require_unsearched(accesses_[store].address);
-      if (accesses_[store].log_entry_count > 0) {
-        isolate_logged_store(store);
-        continue;
-      }
       convert_content(store);
       for (size_t other = 0; other < accesses_.size(); ++other) {
         if (!may_alias(accesses_[store].address, accesses_[other].address)) continue;
         if (!accesses_[other].is_store()) {
           order_load(other, store);
-        } else if (other < store && accesses_[other].log_entry_count == 0) {
+        } else if (other < store) {
           order_stores(other, store);
         }
       }
@@ -84,9 +79,9 @@ class AliasAnalysis {
     const auto is_related = [&](const auto& pair) {
       return pair.first == index || pair.second == index;
     };
-    if (!store.is_store() || store.log_entry_count > 0 ||
-        schedule_.store_stages[index] != Stage::kCommit || !store.content.is_untagged_number() ||
-        store.content.is_fixnum() || (store.content.types & kRatioType) != 0 ||
+    if (!store.is_store() || schedule_.store_stages[index] != Stage::kCommit ||
+        !store.content.is_untagged_number() || store.content.is_fixnum() ||
+        (store.content.types & kRatioType) != 0 ||
         std::ranges::any_of(schedule_.related_stores, is_related) ||
         std::ranges::count(schedule_.observed_stores, index) > 0) {
       return false;
@@ -199,72 +194,6 @@ class AliasAnalysis {
     delay_store(store_index, Stage::kTail);
   }
 
-  /// Whether anything that the iteration does depends on each node.
-  std::vector<bool> find_used_nodes() {
-    std::vector<NodeId> pending = graph_.roots;
-    std::vector<Term> terms;
-    for (const CarriedVariable& variable : translation_.variables) terms.push_back(variable.next);
-    for (const Access& access : accesses_) {
-      if (!access.is_store() || access.log_entry_count > 0) continue;
-      terms.push_back(access.content);
-      pending.insert(pending.end(), {access.address.object, access.address.index,
-                                     graph_.get_predicate(access.predicate).mask});
-    }
-    for (auto fields = translation_.final_state.fields; !terms.empty();) {
-      const Term term = terms.back();
-      terms.pop_back();
-      if (term.has_nodes()) std::ranges::copy(term.nodes, std::back_inserter(pending));
-      if (term.is_virtual() && term.index < std::ssize(fields) && fields[term.index]) {
-        std::ranges::copy(*std::exchange(fields[term.index], nullptr), std::back_inserter(terms));
-      }
-    }
-    kept_nodes_ = pending;
-    std::vector<bool> is_used(graph_.get_node_count());
-    while (!pending.empty()) {
-      const NodeId id = pending.back();
-      pending.pop_back();
-      if (id == kNoNode || is_used[id]) continue;
-      is_used[id] = true;
-      std::ranges::copy(graph_[id].get_inputs(), std::back_inserter(pending));
-      pending.push_back(graph_.get_predicate(graph_[id].predicate).mask);
-    }
-    return is_used;
-  }
-
-  /// Whether the number that `load` reads matters only to a log entry that adds to it.
-  bool is_augend(size_t load) const {
-    const auto next = std::ranges::find(accesses_.begin() + load + 1, accesses_.end(),
-                                        accesses_[load].address, &Access::address);
-    if (accesses_[load].is_store() || next == accesses_.end() || next->augend == kNoNode)
-      return false;
-    const Access& access = accesses_[load];
-    for (NodeId id = 0; id < std::ssize(is_used_); ++id) {
-      // A kAnd tests the tag, and the content remains a float.
-      const bool is_tag_test = graph_[id].opcode == kAnd && access.content.is_tagged();
-      if (is_used_[id] && !is_tag_test && std::ranges::count(graph_[id].operands, access.load) > 0)
-        return false;
-    }
-    return !is_used_[next->augend] && std::ranges::count(kept_nodes_, access.load) == 0;
-  }
-
-  /// The log is replayed last, so nothing else in the batch may access its objects.
-  void isolate_logged_store(size_t store) {
-    schedule_.store_stages[store] = Stage::kCommit;
-    const Address& address = accesses_[store].address;
-    for (size_t other = 0; other < accesses_.size(); ++other) {
-      const Access& access = accesses_[other];
-      if (!may_alias(address, access.address) || access.log_entry_count > 0 || is_augend(other))
-        continue;
-      if (graph_.is_invariant(address.object)) {
-        check_unequal(access.address.object, address.object);
-      } else if (graph_.is_invariant(access.address.object)) {
-        check_unequal(address.object, access.address.object);
-      } else {
-        throw Unsupported{"has an inner loop that reads what the loop stores"};
-      }
-    }
-  }
-
   /// Nothing may reach a scratch array except through its private copy.
   void isolate_scratch_array(const ScratchArray& array) {
     const auto check_object = [&](ObjectType type, NodeId object) {
@@ -298,8 +227,6 @@ class AliasAnalysis {
   ObjectModel& model_;
   std::vector<Access>& accesses_;
   Schedule& schedule_;
-  std::vector<bool> is_used_;
-  std::vector<NodeId> kept_nodes_;  ///< The roots, and what is stored or carried.
 };
 
 }  // namespace

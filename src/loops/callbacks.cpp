@@ -18,6 +18,9 @@ uint64_t adapt_function(void* context, uint64_t a, uint64_t b, uint64_t c) {
 
 template <size_t kArgumentCount>
 Value call_builtin(CallContext& call, const Operands& operands) {
+  // Compiled code does not poll, and its estimates do not know the length of a searched list.
+  constexpr int64_t kMaxFuelDeficit = 1'000'000;
+  if (call.get_heap().registers.fuel < -kMaxFuelDeficit) return kSignal;
   return std::bit_cast<const Builtin*>(operands[2])
       ->entry.function(call, operands.data(), kArgumentCount);
 }

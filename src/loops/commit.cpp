@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "loops/object_block.h"
-#include "loops/store_log.h"
 #include "math/random_generator.h"
 #include "vm/instruction_semantics.h"
 
@@ -211,10 +210,6 @@ void commit_batch(const CommitPlan& plan, const BatchMemory& memory, int64_t ite
                   Heap& heap, Value* frame) {
   Committer committer(plan, memory, heap);
   if (plan.opaque_count > 0 || !plan.stores.empty()) committer.commit_iterations(iteration_count);
-  for (int64_t iteration = 0; plan.log_size && iteration < iteration_count; ++iteration) {
-    store_log::replay_entries(heap, memory.private_words + iteration, memory.lane_count,
-                              plan.log_size->read_word(memory.words, iteration));
-  }
   for (const auto& array : plan.scratch_arrays)
     committer.commit_scratch_array(array, iteration_count);
   committer.commit_variables(iteration_count, frame);

@@ -57,7 +57,6 @@ struct CommitPlan {
   std::vector<Destination> scratch_arrays;  ///< Each `index` is a ScratchArray::offset.
   std::vector<Variable> variables;          ///< The opaque ones are first.
   size_t opaque_count = 0;
-  std::optional<Location> log_size;  ///< See store_log.h.
   bool reads_private_memory = false;
 };
 

@@ -13,7 +13,7 @@ class CommitPlanner {
     const ObjectModel& model = translation_.model;
     for (size_t index = 0; index < model.accesses.size(); ++index) {
       const Access& store = model.accesses[index];
-      if (schedule.store_stages[index] != Stage::kCommit || store.log_entry_count > 0) continue;
+      if (schedule.store_stages[index] != Stage::kCommit) continue;
       plan_.stores.push_back(
           {make_destination(store.address),
            exports_.locate_node(translation_.graph.get_predicate(store.predicate).mask),
@@ -31,10 +31,6 @@ class CommitPlanner {
     }
     for (const auto& [type, object, offset] : model.scratch_arrays) {
       plan_.scratch_arrays.push_back(make_destination({type, object, offset}));
-      plan_.reads_private_memory = true;
-    }
-    if (model.log_capacity > 0) {
-      plan_.log_size = exports_.locate_node(model.get_log_size(translation_.final_state));
       plan_.reads_private_memory = true;
     }
     return std::move(plan_);

@@ -227,6 +227,8 @@ NodeId Graph::add_relative_condition(PredicateId predicate, PredicateId ancestor
 }
 
 PredicateId Graph::unite_predicates(std::vector<PredicateId> predicates) {
+  constexpr size_t kMaxPathCount = 512;  // The time below is cubic in it.
+  if (predicates.size() > kMaxPathCount) throw std::length_error("has too many branches");
   const auto is_covered = [&](PredicateId id) {
     return predicates_[id].has_failed || std::ranges::count(predicates, id) > 0;
   };

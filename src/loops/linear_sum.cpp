@@ -26,9 +26,12 @@ NodeId LinearSum::build_node(Graph& graph) const {
   NodeId sum = Graph::kFalseNode;
   for (const int sign : {1, -1}) {
     for (const auto& [id, factor] : terms) {
-      if (sign * factor > 0)
-        sum = graph.add_node(sign > 0 ? kAdd : kSubtract, sum,
-                             graph.add_with_constant(kMultiply, id, sign * factor));
+      // Doubling wraps, as the sum must, where kMultiply would saturate.
+      NodeId multiple = id;
+      for (int64_t rest = sign * factor; rest > 0; rest /= 2) {
+        if (rest % 2 == 1) sum = graph.add_node(sign > 0 ? kAdd : kSubtract, sum, multiple);
+        if (rest > 1) multiple = graph.add_node(kAdd, multiple, multiple);
+      }
     }
   }
   return graph.add_with_constant(kAdd, sum, constant);

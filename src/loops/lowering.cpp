@@ -19,18 +19,6 @@ double estimate_commit_cost(const CommitPlan& plan) {
   return cost;
 }
 
-void add_log_cost(const Translation& translation, Costs& costs) {
-  constexpr double kReplayCost = 1;
-  double cost = 0;
-  for (const Access& access : translation.model.accesses) {
-    cost += kReplayCost * access.log_entry_count *
-            translation.graph.get_predicate(access.predicate).frequency;
-  }
-  // If the replay dominates, the inner loop had better be vectorized.
-  constexpr double kPenaltyFactor = 10;
-  costs.lane += cost > costs.lane / 2 ? kPenaltyFactor * cost : cost;
-}
-
 }  // namespace
 
 Schedule schedule_loop(Translation& translation) {
@@ -81,7 +69,6 @@ LoweredLoop emit_loop(const Translation& translation, const Schedule& schedule, 
   for (const Stage stage : {Stage::kTail, Stage::kBody, Stage::kHead, Stage::kSetup}) {
     emit_stage(translation, schedule, exports, stage, loop, vector_width);
   }
-  add_log_cost(translation, loop.costs);
   loop.costs.lane += estimate_commit_cost(loop.commit);
   loop.costs.lane_count = loop.private_word_count ? kMinLaneCount : simd::kMaxLaneCount;
   loop.workspace_size = exports.get_workspace_size();

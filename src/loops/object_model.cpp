@@ -213,7 +213,7 @@ Term ObjectModel::load_field(const State& state, const Term& object, ObjectType 
   if (type == ObjectType::kClosure || type == ObjectType::kEnvironment) return content;
   const Access access{address, graph_.current, load, content};
   for (const Access& store : accesses) {
-    if (!store.is_store() || store.address != address || store.log_entry_count > 0) continue;
+    if (!store.is_store() || store.address != address) continue;
     if (graph_.implies(graph_.current, store.predicate)) {
       content = store.content;
     } else {
@@ -269,8 +269,9 @@ void ObjectModel::store_field(State& state, const Term& object, ObjectType type,
   const Address address{type, object.get_node(), index};
   const NodeId is_unshared = test_unshared(address.object);
   graph_.add_check(is_unshared);
-  if (try_log_store(state, address, content)) return;
   if (!graph_.is_invariant(address.object) || !graph_.is_invariant(index)) {
+    if (graph_.is_in_inner_loop())
+      throw Unsupported{"has an inner loop that stores into existing objects"};
     accesses.push_back({address, graph_.current, kNoNode, content});
   } else if (const auto promotion = find_promotion(address)) {
     promotions[*promotion].is_written = true;

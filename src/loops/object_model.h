@@ -75,9 +75,7 @@ struct Access {
   Address address;
   PredicateId predicate;
   NodeId load = kNoNode;
-  Term content;             ///< Its `types` include those that the profile saw.
-  int log_entry_count = 0;  ///< Positive for a store that goes to the store log.
-  NodeId augend = kNoNode;  ///< The loaded float that those entries add to, if they do.
+  Term content;  ///< Its `types` include those that the profile saw.
 };
 
 /// A word at an invariant address that the loop writes. It is a loop-carried variable during a
@@ -168,13 +166,12 @@ class ObjectModel {
 
   /// Records that virtual object `copy` may stand for `original`.
   void record_copy(int original, int copy);
-  /// The elements of all private lists are one family, which the log's object stands for.
+  /// The elements of all private lists are one family, which the iteration's object stands for.
   void record_list_element(int index) { record_copy(static_cast<int>(promoted_count), index); }
   int find_family(int index) const;
 
   /// The fields of the virtual object that follows those of the promotions. Each starts as Term{}.
   enum IterationField : uint8_t {
-    kLogSize,     ///< In words.
     kPassCount,   ///< Of all inner loops.
     kParameters,  ///< DynamicRegister::kParameters, while the iteration has changed it.
     kIterationFieldCount,
@@ -182,15 +179,10 @@ class ObjectModel {
   const Term& get_iteration_field(const State& state, IterationField field) const {
     return (*state.fields[promoted_count])[field];
   }
-  NodeId get_log_size(const State& state) const {
-    return get_iteration_field(state, kLogSize).get_node();
-  }
   /// For a store of `site`. Returns whether `object` is a scratch array, possibly from now on.
   bool try_add_scratch_array(const Profile::Site& site, const Term& object, ObjectType type);
   /// Allocates the private copies, at the start of an attempt.
   void initialize_scratch_arrays(const State& state);
-  /// Adapts the store log to the last attempt, and returns whether that must be repeated.
-  bool update_log();
 
   std::vector<VirtualObject> objects;
   std::vector<Access> accesses;  ///< In program order.
@@ -202,9 +194,6 @@ class ObjectModel {
   size_t promoted_count = 0;
   bool has_list_search = false;          ///< A kCall reads pairs.
   std::vector<ObjectType> copied_types;  ///< A store to an existing object would miss its copy.
-  /// To keep their order, all stores to varying addresses of these types go to the store log.
-  std::vector<ObjectType> logged_types;
-  int64_t log_capacity = 0;  ///< In words.
   /// Of the private arrays and lists in the variables of the enclosing inner loops.
   std::vector<NodeId> carried_array_offsets;
   NodeId private_word_count = Graph::kFalseNode;
@@ -223,9 +212,6 @@ class ObjectModel {
   Term load_private_element(const State::Fields& array, NodeId index, TypeSet types);
   NodeId reserve_private_words(NodeId count);
   NodeId require_float(const Term& term, const char* reason);
-  /// If `content` is what was loaded from `address` plus some floats, returns those in order.
-  std::vector<NodeId> find_addends(const Address& address, const Term& content, NodeId& augend);
-  bool try_log_store(State& state, const Address& address, const Term& content);
   const ScratchArray* find_scratch_array(const Term& object, ObjectType type) const;
   std::optional<size_t> find_promotion(const Address& address) const;
 

@@ -1,8 +1,7 @@
-// The parts of ObjectModel that use each lane's private memory: new vectors, and the store log.
+// The parts of ObjectModel that use each lane's private memory: new vectors and work vectors.
 #include <algorithm>
 
 #include "loops/object_model.h"
-#include "loops/store_log.h"
 
 namespace alate::loops {
 
@@ -43,8 +42,7 @@ void ObjectModel::add_element_loop(NodeId length, uint32_t expected_length,
 
 NodeId ObjectModel::reserve_private_words(NodeId count) {
   const NodeId offset = private_word_count;
-  const NodeId room =
-      graph_.add_node(kSubtract, graph_.add_constant(log_capacity + kMaxPrivateWordCount), offset);
+  const NodeId room = graph_.add_node(kSubtract, graph_.add_constant(kMaxPrivateWordCount), offset);
   const NodeId has_room = graph_.add_node(kLessUnsigned, count, room);
   if (has_room == Graph::kFalseNode) throw Unsupported{"allocates long vectors in each iteration"};
   graph_.add_check(has_room);
@@ -136,85 +134,6 @@ NodeId ObjectModel::require_float(const Term& term, const char* reason) {
   const Term number = convert_to_number_term(graph_, term);
   graph_.add_check(graph_.add_not(number.get_exactness()));
   return number.get_node();
-}
-
-std::vector<NodeId> ObjectModel::find_addends(const Address& address, const Term& content,
-                                              NodeId& augend) {
-  // The load must be in the same pass, and no store may come between the two.
-  const auto load = std::find_if(accesses.rbegin(), accesses.rend(), [&](const Access& access) {
-    return access.is_store() ? access.address.type == address.type : access.address == address;
-  });
-  if (!content.is_float() || load == accesses.rend() || load->is_store() ||
-      (load->content.types & kOtherType) != 0 || !graph_.implies(graph_.current, load->predicate) ||
-      graph_.get_predicate(load->predicate).loop != graph_.get_predicate(graph_.current).loop) {
-    return {};
-  }
-  augend = convert_to_float_node(graph_, load->content);
-  std::vector<NodeId> addends;
-  for (NodeId sum = content.get_node(); sum != augend;) {
-    const Operation operation = graph_[sum].opcode;
-    auto [left, right, unused] = graph_[sum].operands;
-    if (operation != kFloatAdd && operation != kFloatSubtract) return {};
-    if (operation == kFloatAdd && right == augend) std::swap(left, right);
-    addends.insert(addends.begin(), operation == kFloatAdd
-                                        ? right
-                                        : graph_.add_with_constant(kXor, right, INT64_MIN));
-    sum = left;
-  }
-  return addends;
-}
-
-bool ObjectModel::try_log_store(State& state, const Address& address, const Term& content) {
-  const bool is_invariant =
-      graph_.is_invariant(address.object) && graph_.is_invariant(address.index);
-  const bool is_type_logged = std::ranges::count(logged_types, address.type) > 0;
-  if (find_promotion(address) || (!graph_.is_in_inner_loop() && (is_invariant || !is_type_logged)))
-    return false;
-  Access store{address, graph_.current, kNoNode, content};
-  std::vector<NodeId> numbers = find_addends(address, content, store.augend);
-  int64_t flags = address.type == ObjectType::kF64Vector ? 0 : store_log::kTaggedFlag;
-  if (!numbers.empty()) {
-    flags |= store_log::kAddsFlag;
-  } else if (is_invariant) {
-    return false;
-  } else {
-    store.augend = kNoNode;
-    numbers = {require_float(content, "has an inner loop that stores values other than floats")};
-  }
-  store.log_entry_count = static_cast<int>(numbers.size());
-  accesses.push_back(store);
-  const NodeId position = graph_.add_with_constant(
-      kOr, graph_.add_with_constant(kShiftLeft, address.index, store_log::kFlagBitCount), flags);
-  const NodeId offset = get_log_size(state);
-  const NodeId end =
-      graph_.add_with_constant(kAdd, offset, store.log_entry_count * store_log::kEntryWords);
-  // The capacity is 0 only in an attempt that is repeated.
-  if (log_capacity > 0) graph_.add_check(graph_.add_with_constant(kLess, end, log_capacity));
-  int64_t index = 0;
-  for (const NodeId number : numbers) {
-    for (const NodeId word : {address.object, position, number})
-      store_private_word(offset, graph_.add_constant(index++), word);
-  }
-  state.set_field(promoted_count, kLogSize, Term::make_fixnum(end));
-  return true;
-}
-
-bool ObjectModel::update_log() {
-  constexpr double kMinEntryCount = 1024;
-  constexpr double kMaxEntryCount = 4096;
-  double entry_count = 0;
-  const size_t type_count = logged_types.size();
-  for (const Access& access : accesses) {
-    entry_count += access.log_entry_count * graph_.get_predicate(access.predicate).frequency;
-    if (access.log_entry_count > 0 && std::ranges::count(logged_types, access.address.type) == 0) {
-      logged_types.push_back(access.address.type);
-    }
-  }
-  if (entry_count > kMaxEntryCount / 2) throw Unsupported{"has inner loops that store too much"};
-  if (logged_types.size() == type_count) return false;
-  log_capacity = store_log::kEntryWords *
-                 static_cast<int64_t>(std::clamp(4 * entry_count, kMinEntryCount, kMaxEntryCount));
-  return true;
 }
 
 }  // namespace alate::loops

@@ -42,7 +42,7 @@ class Translator final : PathTranslator {
       exits.erase(head);
       fail_paths(exits);
 
-      has_changed = update_promotions() || model_.update_log();
+      has_changed = update_promotions();
       if (has_changed) {
         variables.forget_objects();
         continue;
@@ -69,7 +69,7 @@ class Translator final : PathTranslator {
 
   /// Also forgets the previous attempt.
   State make_initial_state() {
-    restore_checkpoint({.private_word_count = graph_.add_constant(model_.log_capacity)});
+    restore_checkpoint({.private_word_count = Graph::kFalseNode});
 
     graph_.current = Graph::kEachIteration;
     model_.objects.clear();

@@ -207,6 +207,14 @@ LOOP_FORMS = [
     "(vector-tabulate (lambda ($) | (let* ((a (list 0.5)) (b (cons a a)))"
     " (do ((i 0 (+ i 1))) ((= i 12) (list (eq? (cdr b) (vector-ref out 0)) b))"
     " (set-car! a F) (when B (vector-set! out 0 a)) S))) 6)",
+    "(let ((totals (vector-tabulate (lambda (j) (cons 0.0 5.0)) 8)))"
+    " (do ((i 0 (+ i 1))) ((= i size) totals) (do ((j 0 (+ j 1))) ((= j 8))"
+    " (let ((p (vector-ref totals j))) (set-cdr! p (+ (cdr p) F))))))",
+    "(do ((i 0 (+ i 1))) ((= i size)) (do ((j 0 (+ j 1))) ((= j 8))"
+    " (let ((before (f64vector-ref ys j))) (f64vector-set! ys j (+ before F))"
+    " (f64vector-set! ys j (- (if B before (f64vector-ref ys j)) 1.0)))))",
+    "(let ((a (+ 4000000000000000100 k)) (b (+ 4000000000000000000 k)))"
+    " (map (lambda (i) (let ((d (- a b))) (if (< (+ i d d d) (+ i 10)) F 1.0))) (iota size)))",
 ]
 FORMS = {"F": FLOAT_FORMS, "I": INTEGER_FORMS, "N": NUMBER_FORMS, "B": TEST_FORMS,
          "V": VALUE_FORMS, "S": STATEMENT_FORMS}

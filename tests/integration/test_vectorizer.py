@@ -117,8 +117,6 @@ def test_passes_give_the_expected_body(alate, body, stages, operations):
 
 
 @pytest.mark.parametrize("body", [
-    "(do ((i 0 (+ i 1))) ((= i 99)) (do ((j 0 (+ j 1))) ((= j 40))"
-    " (f64vector-set! ys j (+ (f64vector-ref ys j) (rng-normal! generator)))))",
     "(vector-tabulate (lambda (i) (vector-tabulate (lambda (j) (* i j rate)) 40)) 99)",
     "(map (lambda (i) (mean (map (lambda (j) (* j rate)) (iota (+ i 40))))) (iota 99))",
     "(map (lambda (i) (do ((j 0 (+ j 1)) (grid (f64vector-copy xs)"
