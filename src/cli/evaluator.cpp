@@ -1,5 +1,8 @@
 #include "cli/evaluator.h"
 
+#include <iostream>
+
+#include "cli/error_display.h"
 #include "cli/interrupt_handler.h"
 #include "cli/progress_bar.h"
 #include "compiler/builtin_library.h"
@@ -47,7 +50,8 @@ void Evaluator::start_evaluation(EvaluationRequest request, uint64_t scope) {
   request.scope = scope;
   {
     const std::lock_guard lock(mutex_);
-    if (results_.empty()) request_ = std::make_shared<EvaluationRequest>(std::move(request));
+    request_ = std::make_shared<EvaluationRequest>(std::move(request));
+    is_request_started_ = false;
   }
   node_.get_scheduler().wake_process(main_pid_);
 }
@@ -58,6 +62,11 @@ EvaluationResult Evaluator::evaluate_forms(EvaluationRequest request) {
   start_evaluation(std::move(request), ++last_scope_);
   for (ProgressBar progress_bar;;) {
     if (std::optional<EvaluationResult> result = take_pending_result()) {
+      if (result->is_unsolicited && result->status != EvaluationResult::Status::kExited) {
+        if (result->status == EvaluationResult::Status::kFailed)
+          std::cerr << format_failure(*result, {});
+        continue;
+      }
       if (was_interrupted_) result->message = "interrupted";
       return std::move(*result);
     }
@@ -94,12 +103,15 @@ bool Evaluator::is_main_process(Value pid) { return pid == main_pid_ && !is_fini
 
 std::shared_ptr<const EvaluationRequest> Evaluator::get_request() {
   const std::lock_guard lock(mutex_);
+  is_request_started_ = request_ != nullptr;
   return request_;
 }
 
 void Evaluator::deliver_result(EvaluationResult result) {
   const std::lock_guard lock(mutex_);
-  request_.reset();
+  result.is_unsolicited = !std::exchange(is_request_started_, false);
+  if (!result.is_unsolicited || result.status == EvaluationResult::Status::kExited)
+    request_.reset();
   is_finished_ = !node_.get_options().is_client;
   results_.push_back(std::move(result));
   has_result_.notify_one();

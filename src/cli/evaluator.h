@@ -25,7 +25,7 @@ class Evaluator final : private EvaluationChannel {
   void start_evaluation(EvaluationRequest request, uint64_t scope);
 
   /// Blocks until the evaluation ends. Meanwhile SIGINT kills every process that it has started,
-  /// on every node, and makes it fail.
+  /// on every node, and makes it fail. Prints the failures from before it began.
   EvaluationResult evaluate_forms(EvaluationRequest request);
   bool was_interrupted() const { return was_interrupted_; }
 
@@ -50,9 +50,10 @@ class Evaluator final : private EvaluationChannel {
   /// A server's main process exits after its one evaluation, because a drain cannot move it.
   std::atomic<bool> is_finished_ = false;
 
-  std::mutex mutex_;  // Guards the following four members.
+  std::mutex mutex_;  // Guards the following five members.
   std::condition_variable has_result_;
   std::shared_ptr<const EvaluationRequest> request_;
+  bool is_request_started_ = false;
   std::deque<EvaluationResult> results_;
   std::vector<std::string> defined_names_;
 

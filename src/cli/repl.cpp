@@ -1,5 +1,6 @@
 #include "cli/repl.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -9,6 +10,7 @@
 #include "cli/line_editor.h"
 #include "cli/progress_bar.h"
 #include "compiler/reader.h"
+#include "objects/console_port.h"
 #include "objects/input_port.h"
 #include "objects/standard_ports.h"
 #include "value/identity.h"
@@ -22,6 +24,8 @@ constexpr std::string_view kInputName = "<repl>";
 constexpr PrintOptions kTerminalPrintOptions = {
     .max_depth = 20, .max_length = 200, .max_size = 8000};
 constexpr size_t kReadSize = size_t{1} << 16;
+/// A terminal that is not in raw mode discards the rest of a longer line.
+constexpr size_t kMaxTerminalLineSize = 4095;
 constexpr int kReadAheadTimeoutMs = 10;
 constexpr size_t kMaxTranscriptSize = size_t{1} << 20;
 
@@ -65,8 +69,15 @@ class Repl {
       form = reader.read_datum();
     } catch (const SchemeError& error) {
       if (reader.get_unterminated_start() && !is_at_end) return std::nullopt;
+      if (!reader.skip_malformed_datum() && !is_at_end) return std::nullopt;
       read_failure = make_failure(error);
-      is_interactive_ ? reader.skip_remaining_text() : reader.skip_malformed_datum();
+      if (is_interactive_) reader.skip_remaining_text();
+    }
+    if (form && is_interactive_ && has_truncated_line(offset_ + reader.get_offset())) {
+      form = nullptr;
+      read_failure = make_failure(SchemeError(fmt::format(
+          "the terminal has cut a line at {} bytes; break the line, or load the form from a file",
+          kMaxTerminalLineSize)));
     }
     offset_ += reader.get_offset();
     position_ = reader.get_position();
@@ -74,6 +85,17 @@ class Repl {
     if (!form) return read_failure;
     const EvaluationRequest request{.arena = arena, .forms = {form}};
     return is_interactive_ ? evaluate_typed_form(request) : evaluate_piped_form(request);
+  }
+
+  /// Whether a line that the terminal may have cut ends between `offset_` and `end`. Cutting leaves
+  /// the forms that end earlier in the line intact.
+  bool has_truncated_line(size_t end) const {
+    for (size_t start = transcript_.rfind('\n', offset_) + 1; start < end;) {
+      const size_t line_end = std::min(transcript_.find('\n', start), transcript_.size());
+      if (line_end <= end && line_end - start == kMaxTerminalLineSize) return true;
+      start = line_end + 1;
+    }
+    return false;
   }
 
   EvaluationResult evaluate_typed_form(EvaluationRequest request) {
@@ -87,17 +109,21 @@ class Repl {
   /// The form can read the input that follows it, less the rest of its line if that is blank.
   EvaluationResult evaluate_piped_form(EvaluationRequest request) {
     const size_t blank_size = get_unread_input().find_first_not_of(" \t\r");
-    if (blank_size != std::string_view::npos && get_unread_input()[blank_size] == '\n')
-      skip_input(blank_size + 1);
+    const bool is_line_unfinished = blank_size == std::string_view::npos;
+    if (is_line_unfinished || get_unread_input()[blank_size] == '\n')
+      skip_input(is_line_unfinished ? get_unread_input().size() : blank_size + 1);
     auto& port =
         static_cast<InputPort&>(get_standard_port(StandardStream::kInput, get_local_node_id()));
-    port.exchange_unread(Bytes(get_unread_input()));
+    port.exchange_unread(Bytes(get_unread_input()), is_line_unfinished);
     request.print_options = PrintOptions();
     EvaluationResult result = evaluator_.evaluate_forms(std::move(request));
     const Bytes remainder = port.exchange_unread({});
     const std::string_view offered = get_unread_input();
     skip_input(offered.size() - (offered.ends_with(remainder) ? remainder.size() : 0));
     transcript_.replace(offset_, std::string::npos, remainder);
+    auto& output =
+        static_cast<ConsolePort&>(get_standard_port(StandardStream::kOutput, get_local_node_id()));
+    if (!result.written_values.empty() && output.take_unfinished_line()) std::cout << '\n';
     return result;
   }
 
@@ -139,7 +165,9 @@ std::optional<std::string> read_plain_input(bool is_interactive, size_t incomple
   pollfd request = {.fd = STDIN_FILENO, .events = POLLIN};
   size_t size = 0;
   do {
-    const ssize_t read_size = read(STDIN_FILENO, text.data() + size, text.size() - size);
+    // The parent may have left stdin non-blocking.
+    const ssize_t read_size =
+        poll(&request, 1, -1) < 0 ? -1 : read(STDIN_FILENO, text.data() + size, text.size() - size);
     if (size == 0 && (read_size == 0 || (read_size < 0 && errno != EINTR))) return std::nullopt;
     if (read_size <= 0) break;
     size += read_size;

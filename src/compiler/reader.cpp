@@ -81,9 +81,39 @@ void Reader::skip_line() {
   while (!is_at_end() && !skip_line_ending()) skip_bytes(1);
 }
 
-void Reader::skip_malformed_datum() {
+bool Reader::skip_malformed_datum() {
+  const size_t error_offset = std::exchange(offset_, datum_offset_);
+  position_ = datum_position_;
+  std::vector<SourcePosition> open_lists;
+  bool has_list = false;
+  while (!is_at_end() && (offset_ < error_offset || !open_lists.empty())) {
+    const SourcePosition start = position_;
+    const char byte = peek_byte();
+    if (byte == ';') {
+      skip_line();
+    } else if (skip_prefix("#|")) {
+      while (!is_at_end() && !skip_prefix("|#")) skip_bytes(1);
+    } else if (skip_prefix("#\\")) {
+      skip_bytes(!is_at_end());
+    } else if (skip_bytes(1); byte == '"' || byte == '|') {
+      while (!is_at_end() && peek_byte() != byte) skip_bytes(skip_prefix("\\") ? !is_at_end() : 1);
+      if (is_at_end()) open_lists.push_back(start);
+      skip_bytes(!is_at_end());
+    } else if (byte == '(' || byte == '[') {
+      open_lists.push_back(start);
+      has_list = true;
+    } else if ((byte == ')' || byte == ']') && !open_lists.empty()) {
+      open_lists.pop_back();
+    }
+  }
+  if (!open_lists.empty()) {
+    unterminated_start_ = open_lists.back();
+    return false;
+  }
   skip_line();
-  while (peek_byte() == ' ' || peek_byte() == '\t') skip_line();
+  // An extra parenthesis has ended the previous form early, and the rest of its body is indented.
+  while (!has_list && (peek_byte() == ' ' || peek_byte() == '\t')) skip_line();
+  return true;
 }
 
 void Reader::throw_truncation_error(SourcePosition start, std::string_view message) {
@@ -188,6 +218,8 @@ const Syntax* Reader::make_value_node(Value value, SourcePosition start) {
 
 const Syntax* Reader::read_datum() {
   labels_.clear();
+  datum_offset_ = offset_;
+  datum_position_ = position_;
   skip_whitespace_and_comments();
   return is_at_end() ? nullptr : read_required_datum(position_, "");
 }
@@ -343,6 +375,7 @@ std::optional<SourcePosition> find_unterminated_datum(std::string_view text) {
     reader.read_all_data();
     return std::nullopt;
   } catch (const SchemeError&) {
+    if (!reader.get_unterminated_start()) reader.skip_malformed_datum();
     return reader.get_unterminated_start();
   }
 }

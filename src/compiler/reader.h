@@ -24,8 +24,9 @@ class Reader {
   const Syntax* read_datum();
   std::vector<const Syntax*> read_all_data();
 
-  /// After an error, skips the rest of the line and the indented lines that follow it.
-  void skip_malformed_datum();
+  /// After an error, skips to the parenthesis that closes the top-level datum, and the rest of that
+  /// line. Returns false if the text ends first.
+  bool skip_malformed_datum();
   void skip_remaining_text() { skip_bytes(text_.size() - offset_); }
 
   SourcePosition get_position() const { return position_; }
@@ -66,6 +67,9 @@ class Reader {
   std::string_view text_;
   size_t offset_ = 0;
   SourcePosition position_;
+  // The start of the current top-level datum.
+  size_t datum_offset_ = 0;
+  SourcePosition datum_position_ = position_;
   bool fold_case_;
   std::optional<SourcePosition> unterminated_start_;
   std::map<std::string_view, const Syntax*> labels_;  // A kBackReference while it is being read.

@@ -9,9 +9,14 @@ std::optional<Value> ConsolePort::transfer(const OperationContext& context,
   }
   if (record_write(get_car(operation.second).get_fixnum(),
                    get_cdr(operation.second).get_fixnum())) {
-    sink_(get_operand_bytes(operation.first));
+    write_text(get_operand_bytes(operation.first));
   }
   return kUnspecified;
+}
+
+void ConsolePort::write_text(ByteView text) {
+  if (!text.empty()) has_unfinished_line_ = !text.ends_with('\n');
+  sink_(text);
 }
 
 bool ConsolePort::record_write(int64_t writer, int64_t ordinal) {

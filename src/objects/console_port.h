@@ -27,15 +27,20 @@ class ConsolePort final : public OutputPort {
             heap.make_pair(Value::from_fixnum(writer), Value::from_fixnum(ordinal))};
   }
 
+  /// Returns whether the last write did not end its line, which the caller then does.
+  bool take_unfinished_line() { return has_unfinished_line_.exchange(false); }
+
  private:
   std::optional<Value> transfer(const OperationContext& context,
                                 const Operation& operation) override;
-  void append(const Heap& /*heap*/, ByteView bytes) override { sink_(bytes); }
+  void append(const Heap& /*heap*/, ByteView bytes) override { write_text(bytes); }
   void flush() override { sink_({}); }
+  void write_text(ByteView text);
   /// Returns whether the write is new.
   bool record_write(int64_t writer, int64_t ordinal);
 
   Sink sink_;
+  std::atomic<bool> has_unfinished_line_ = false;
   // The next ordinal of each writer. Two generations bound the memory.
   boost::unordered_flat_map<int64_t, int64_t> recent_writers_;
   boost::unordered_flat_map<int64_t, int64_t> older_writers_;

@@ -73,6 +73,7 @@ void InputPort::load_state(ByteReader& state) {
 }
 
 void InputPort::close() {
+  if (descriptor_ == STDIN_FILENO) return;  // The REPL takes back the buffered input.
   if (descriptor_ > STDIN_FILENO) ::close(descriptor_);
   descriptor_ = -1;
   Bytes().swap(buffer_);
@@ -193,11 +194,17 @@ bool InputPort::fill_buffer(const Heap& heap) {
   if (std::exchange(may_have_byte_order_mark_, false) && buffer_.starts_with("\xEF\xBB\xBF")) {
     offset_ = 3;
   }
+  if (skips_blank_line_) {
+    offset_ = std::min(buffer_.find_first_not_of(" \t\r", offset_), buffer_.size());
+    skips_blank_line_ = offset_ == buffer_.size();
+    offset_ += get_unread().starts_with('\n');
+  }
   return read_size != 0;
 }
 
-Bytes InputPort::exchange_unread(Bytes text) {
+Bytes InputPort::exchange_unread(Bytes text, bool skips_blank_line) {
   const std::lock_guard lock(mutex_);
+  skips_blank_line_ = skips_blank_line;
   buffer_.erase(0, std::exchange(offset_, 0));
   return std::exchange(buffer_, std::move(text));
 }

@@ -22,13 +22,15 @@ class InputPort final : public Port {
   void save_state(ByteWriter& state) const override;
   void load_state(ByteReader& state) override;
   /// Replaces the buffered input with `text` and returns it, for another reader of the descriptor.
-  Bytes exchange_unread(Bytes text);
+  /// With `skips_blank_line`, reading starts after the blanks and the line feed that come next.
+  Bytes exchange_unread(Bytes text, bool skips_blank_line = false);
 
   /// Performs kReadElement or kPeekElement if the next element is one buffered byte; otherwise
   /// returns kAbsent. Takes no lock, so the port must be a PrivatePort or locked by the caller.
   Value read_single_byte(OperationKind kind) {
     const bool is_consumed = kind == OperationKind::kReadElement;
-    if ((!is_consumed && kind != OperationKind::kPeekElement) || offset_ == buffer_.size())
+    if ((!is_consumed && kind != OperationKind::kPeekElement) || offset_ == buffer_.size() ||
+        !is_open())
       return kAbsent;
     const auto byte = static_cast<uint8_t>(buffer_[offset_]);
     if (!has_flag(kBinary) && byte >= 0x80) return kAbsent;
@@ -56,6 +58,7 @@ class InputPort final : public Port {
   Bytes buffer_;
   size_t offset_ = 0;
   bool may_have_byte_order_mark_ = false;
+  bool skips_blank_line_ = false;
   bool folds_case_ = false;
   std::vector<std::function<void()>> ready_callbacks_;
 };

@@ -106,7 +106,7 @@ def test_output_from_a_sleep_precedes_the_result_of_its_task(cluster):
         (newline) (sleep 5) (for-each display (iota 5)) 'done)))""")
     repl.read_line()
     suspend_client(repl)
-    assert repl.read_line() == "01234done"
+    assert [repl.read_line(), repl.read_line()] == ["01234", "done"]
 
 
 def test_nodes_raises_while_no_server_is_reachable(alate):

@@ -41,6 +41,7 @@ struct EvaluationResult {
   std::string message;
   std::vector<std::string> notes;
   std::vector<BacktraceFrame> backtrace;
+  bool is_unsolicited = false;  ///< It happened between two evaluations.
 };
 
 /// Connects the command line's thread to the client's main process, which runs %serve-evaluations
