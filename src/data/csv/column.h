@@ -36,8 +36,9 @@ struct CsvColumn {
   bool has_values = false;
   bool has_unquoted_value = false;
   bool has_unquoted_number = false;
-  bool has_needless_quotes = false;  ///< Around a number without a comma.
-  bool has_summary_label = false;    ///< Set only in a skipped column.
+  bool has_needless_quotes = false;    ///< Around a number without a comma.
+  bool has_summary_label = false;      ///< Set only in a skipped column.
+  bool has_non_finite_number = false;  ///< Such as inf, but not the ticker INF.
   bool has_lowercase_text = false;
   bool has_ambiguous_marker = false;  ///< A missing-value marker that may be text, such as NA or -.
   uint32_t traits = 0;
@@ -65,14 +66,16 @@ struct CsvColumn {
     if (type == CsvColumnType::kInferred || type == CsvColumnType::kSkip ? is_text : !is_numeric())
       return;
     const uint32_t cell_traits = classify_cell(field.text);
+    const auto is_lowercase = [](char byte) { return byte >= 'a' && byte <= 'z'; };
     if ((cell_traits & kCellText) != 0) {
       ++text_count;
-      has_lowercase_text |=
-          std::ranges::any_of(field.text, [](char byte) { return byte >= 'a' && byte <= 'z'; });
+      has_lowercase_text |= std::ranges::any_of(field.text, is_lowercase);
     } else if ((cell_traits & kCellNumber) != 0) {
       ++number_count;
       has_unquoted_number |= !field.is_quoted;
       has_needless_quotes |= field.is_quoted && (cell_traits & kCellHasComma) == 0;
+    } else if (cell_traits == kCellFractional) {
+      has_non_finite_number |= !field.is_quoted && std::ranges::any_of(field.text, is_lowercase);
     } else if (traits == 0) {
       has_ambiguous_marker |= may_be_text(field.text);
     }

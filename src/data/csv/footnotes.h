@@ -15,6 +15,11 @@ class FootnoteFinder {
   /// Takes each data row of the table in turn. It ends at `end_offset`.
   void observe_row(std::span<const CsvField> fields, CsvCursor row, size_t end_offset);
 
+  /// Whether blank rows separate `row` from the last observed one.
+  bool follows_blank_row(CsvCursor row) const {
+    return previous_end_offset_ != 0 && previous_end_offset_ != row.offset;
+  }
+
   /// The first footnote below the last row with several cells.
   std::optional<CsvCursor> get_footnote() const { return footnote_; }
 

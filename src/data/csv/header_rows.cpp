@@ -98,12 +98,15 @@ bool continues_header(const Row& top, const Row& row, std::span<const ColumnKind
       labels_dates = true;
     } else {
       (is_empty(field) ? has_empty_key : has_key) = true;
+      // A currency in a column of text is a key.
+      has_only_units &= !is_text(field) || !std::isupper(static_cast<uint8_t>(field.text[0]));
     }
   }
   if (label_count == 0) return labels_dates && !has_key && is_date_format(row.fields[0].text);
   if (has_only_units) return true;
-  return !has_unlabelled_numbers && (labels_dates || needs_lower_row(top, row) ||
-                                     (has_empty_key && !has_key && label_count > 1));
+  return !has_unlabelled_numbers &&
+         ((labels_dates && (!has_key || kinds[0] == ColumnKind::kDates)) ||
+          needs_lower_row(top, row) || (has_empty_key && !has_key && label_count > 1));
 }
 
 /// Counts the rows through the last that labels every series, if they lie above a column of dates.

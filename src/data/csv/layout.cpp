@@ -348,10 +348,14 @@ CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options) {
   if (rows.empty()) throw_error("row 1, column 1: expected a header, but the input is empty");
   const size_t index = options.skipped_row_count || !layout.has_header ? 0 : find_header(rows);
   const SampleRow& header = rows[index];
-  if (!options.has_header && header.text_count == 0 && header.number_count > 0 &&
+  const bool has_names = header.text_count > header.date_mask.count() ||
+                         (header.has_dates() && index + 1 < rows.size() &&
+                          header.date_mask != rows[index + 1].date_mask);
+  if (!options.has_header && !has_names && header.has_values() &&
       text[header.start.offset] != '"' && header.filled_count == header.width) {
     throw_error(
-        "row {}, column 1: expected column names, but the row has only numbers; pass the option "
+        "row {}, column 1: expected column names, but the row has only numbers or dates; pass the "
+        "option "
         "(header . #f) if there is no header, or (header . #t) if these are the names",
         header.start.row_number);
   }
@@ -364,11 +368,14 @@ CsvLayout detect_csv_layout(std::string_view text, const CsvOptions& options) {
 
 std::vector<double> list_missing_numbers(std::string_view text, const CsvLayout& layout) {
   const std::string_view titles = text.substr(0, layout.header.offset);
-  std::string_view line(boost::algorithm::ifind_first(titles, "missing").begin(), titles.end());
-  line = line.substr(0, line.find_first_of("\r\n"));
   std::vector<double> numbers;
-  for (size_t start = line.find("-99"); start < line.size(); start = line.find("-99", start + 1))
-    std::from_chars(line.data() + start, line.data() + line.size(), numbers.emplace_back());
+  for (size_t start = titles.find("-99"); start < titles.size();
+       start = titles.find("-99", start + 1)) {
+    std::string_view line = titles.substr(0, titles.find_first_of("\r\n", start));
+    line.remove_prefix(line.find_last_of("\r\n") + 1);
+    if (boost::algorithm::ifind_first(line, "missing"))
+      std::from_chars(titles.data() + start, line.data() + line.size(), numbers.emplace_back());
+  }
   return numbers;
 }
 

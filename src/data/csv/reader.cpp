@@ -259,6 +259,7 @@ class CsvReader {
     const size_t prefetched_row = std::min(progress_.filled_row_count + 16, progress_.row_count);
     if (progress_.filled_row_count == progress_.row_count) throw_error("more rows than line feeds");
     if (fields_.size() != table_.columns.size()) fit_row_to_header(row);
+    if (progress_.footnotes.follows_blank_row(row)) reject_second_header(row);
     progress_.footnotes.observe_row(fields_, row, progress_.cursor.offset);
     for (size_t index = 0; index < table_.columns.size(); ++index) {
       CsvColumn& column = table_.columns[index];
@@ -278,6 +279,21 @@ class CsvReader {
       heap_.store_slot(vector, progress_.filled_row_count, value);
     }
     ++progress_.filled_row_count;
+  }
+
+  /// Throws if `row` repeats a name of the header in its column.
+  void reject_second_header(CsvCursor row) const {
+    if (!table_.layout.has_header || progress_.options.total_rows == TotalRowPolicy::kKeep) return;
+    for (size_t index = 0; index < fields_.size(); ++index) {
+      const Value name = table_.names.load_slot(index);
+      if (name.is_false() || get_symbol_name(name) != fields_[index].text) continue;
+      table_.throw_cell_error(row, index,
+                              fmt::format("this row may start a second table; pass the option "
+                                          "(footer-rows . {}) to end the table "
+                                          "above it, or (total-rows . keep) if it is data",
+                                          table_.layout.footer_row_count +
+                                              count_footer_rows(table_.text.substr(row.offset))));
+    }
   }
 
   CsvCursor find_data_row(size_t row_index) {

@@ -70,7 +70,8 @@ void infer_types(const CsvTableView& table) {
     if (!column.has_values) {
       const bool is_padding = table.has_empty_header_cell(index);
       column.type = is_padding ? CsvColumnType::kSkip : CsvColumnType::kNumber;
-    } else if (column.traits == 0 && !column.has_ambiguous_marker && !is_quoted_text) {
+    } else if ((column.traits == 0 && !column.has_ambiguous_marker && !is_quoted_text) ||
+               (column.traits == kCellFractional && column.has_non_finite_number)) {
       column.type = CsvColumnType::kNumber;
     } else {
       const bool are_numbers_quoted =
@@ -106,7 +107,12 @@ char infer_decimal_separator(const CsvTableView& table, size_t index, uint32_t f
   }
   const uint32_t evidence = (column.has_trait(kEvidence) ? column.traits : file_traits) & kEvidence;
   if (evidence == kCellNeedsDecimalPoint) return '.';
-  if (evidence == kCellNeedsDecimalComma) return ',';
+  if (evidence == kCellNeedsDecimalComma) {
+    // Between commas, another column's quoted "1,2" may as well be a list.
+    if (table.layout.delimiter == ',' && !column.has_trait(kEvidence))
+      reject_ambiguity(table, index, kCellAmbiguousPoint);
+    return ',';
+  }
   if (evidence == kEvidence || table.layout.delimiter == ';')
     reject_ambiguity(table, index, kCellAmbiguousPoint);
   if (evidence == kEvidence || (table.layout.delimiter != ';' && table.layout.delimiter != ',')) {
@@ -121,7 +127,11 @@ void resolve_column_types(const CsvTableView& table, std::optional<char> decimal
   infer_types(table);
   uint32_t file_traits = 0;
   for (const CsvColumn& column : table.columns) {
-    if (column.is_numeric()) file_traits |= column.traits;
+    // Without a comma, 12.345.678 may be an identifier, and says nothing about other columns.
+    const uint32_t ignored_traits = column.has_trait(kCellHasComma) || table.layout.delimiter == ';'
+                                        ? 0U
+                                        : kCellNeedsDecimalComma;
+    if (column.is_numeric()) file_traits |= column.traits & ~ignored_traits;
   }
   for (size_t index = 0; index < table.columns.size(); ++index) {
     CsvColumn& column = table.columns[index];

@@ -73,7 +73,12 @@ bool has_required_quotes(VectorRef column) {
 
 std::string format_csv_header(std::span<const Value> names, std::span<const VectorRef> columns) {
   // If every field were quoted, the quotes would no longer mark text.
-  const bool quotes_names = !std::ranges::all_of(columns, is_numeric_text);
+  bool quotes_names = false;
+  for (size_t index = 0; index < std::min(names.size(), columns.size()); ++index) {
+    quotes_names |= !is_numeric_text(columns[index]) &&
+                    (!needs_quotes(get_cell_text(names[index])) ||
+                     !std::ranges::all_of(columns[index].get_slots(), &Value::is_false));
+  }
   const bool has_bare_name = quotes_names || !std::ranges::all_of(columns, has_required_quotes);
   std::string output;
   for (size_t index = 0; index < std::min(names.size(), columns.size()); ++index) {
