@@ -111,8 +111,8 @@
     (map (lambda (name) (cdr (assq name statistics))) '(bytes-sent bytes-received))))
 
 ;; (exit [status]) calls the pending `after` thunks of `dynamic-wind`, then ends the client with
-;; `status`: an integer, #t for 0 or #f for 1. In a task or job, and on a server, it ends only the
-;; calling process, with an error unless `status` is 0.
+;; `status`: an integer, #t for 0, or any other value for 1. In a task or job, and on a server, it ends
+;; only the calling process, with an error unless `status` is 0.
 (define (exit #!optional (status #t))
   (%wind-to! '())
   (%set-handlers! '())

@@ -110,6 +110,17 @@
                  ((%compares-nan? less? element element) (loop (+ index 1) maxima))
                  (else (loop (+ index 1) (cons element (filter is-unordered? maxima)))))))))
 
+;; An inconsistent comparison can hide an inversion from every linear scan, so this compares all
+;; pairs, if there are few.
+(define (%has-hidden-inversion? less? vector)
+  (and (<= (vector-length vector) 16)
+       (let loop ((earlier 0) (later 2))
+         (cond ((>= later (vector-length vector)) #f)
+               ((= (+ earlier 1) later) (loop 0 (+ later 1)))
+               (else (let ((left (vector-ref vector earlier)) (right (vector-ref vector later)))
+                       (or (and (less? right left) (not (less? left right)))
+                           (loop (+ earlier 1) later))))))))
+
 ;; An element whose key is NaN is tied with every other, so comparing neighbors misses a pair that
 ;; is out of order around it. This compares each element with the extreme of those before it.
 (define (%has-inversion? less? vector)
@@ -126,7 +137,9 @@
     (and start
          (or (scan start 1 (vector-length vector) (high next) (less? high next) (less? next high))
              (scan start -1 -1 (low next) (less? next low) (less? low next))
-             (and (not (%is-nan-watch-clear? watch)) (%has-inversion-across-nans? less? vector))))))
+             (if (not (%is-nan-watch-clear? watch))
+                 (%has-inversion-across-nans? less? vector)
+                 (%has-hidden-inversion? less? vector))))))
 
 ;; Returns `vector`, the result of a sort or merge, or raises if it is not in order.
 (define (%check-order less? vector)

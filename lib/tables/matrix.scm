@@ -172,7 +172,8 @@
                      (= row column)
                      (<= (abs (- lower upper))
                          (* 1e-9
-                            (sqrt (abs (* (get-element row row) (get-element column column)))))))
+                            (sqrt (abs (get-element row row)))
+                            (sqrt (abs (get-element column column))))))
            (error (format "~a: the matrix is not symmetric at row ~a, column ~a:"
                           caller row column)
                   lower

@@ -45,7 +45,9 @@ class Quasiquotation {
   Expression* expand_items(const Syntax& sequence, size_t depth) const {
     size_t count = sequence.items.size();
     const Syntax* tail = sequence.tail;
-    if (count > 2 && is_quotation(sequence, count - 2, "unquote")) {
+    if (count > 2 && (is_quotation(sequence, count - 2, "unquote") ||
+                      is_quotation(sequence, count - 2, "quasiquote") ||
+                      (depth > 1 && is_quotation(sequence, count - 2, "unquote-splicing")))) {
       count -= 2;
       tail = drop_items(expander_.get_arena(), sequence, count);
     }

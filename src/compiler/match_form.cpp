@@ -44,6 +44,8 @@ class PatternCompiler {
     check_stack_depth(pattern.position);
     if (is_quasi && pattern.has_head("unquote") && pattern.items.size() == 2) {
       add_pattern(*pattern.items[1], subject);
+    } else if (is_quasi && pattern.has_head("unquote-splicing")) {
+      throw_syntax_error(pattern, "unquote-splicing must end a list pattern");
     } else if (!is_quasi && pattern.is_identifier()) {
       add_identifier(pattern, subject);
     } else if (pattern.is_list()) {
@@ -93,7 +95,9 @@ class PatternCompiler {
   void add_identifier(const Syntax& identifier, Variable* subject) {
     if (is_ellipsis(&identifier)) throw_syntax_error(clause_, "an ellipsis must follow a pattern");
     if (identifier.is_named("_") || identifier.is_named("else")) return;
-    if (Variable* earlier = find_variable(variables_, identifier)) {
+    Variable* earlier = find_variable(variables_, identifier);
+    if (!earlier) earlier = find_variable(compared_variables_, identifier);
+    if (earlier) {
       return add_test(make_operation("equal?", subject, {builder_.make_reference(earlier)}));
     }
     variables_.push_back(
@@ -152,11 +156,25 @@ class PatternCompiler {
   PatternCompiler branch_on_failure() {
     Expression* thunk = builder_.make_lambda({}, nullptr);
     Variable* failure = bind_value(thunk);
-    return {enter_pattern_scope(), clause_, failure, std::exchange(hole_, &thunk->get_body())};
+    PatternCompiler branch = make_inner_compiler(failure, std::exchange(hole_, &thunk->get_body()));
+    branch.compared_variables_ = prepend_variables(compared_variables_);
+    return branch;
+  }
+
+  PatternVariables prepend_variables(PatternVariables others) const {
+    others.insert(others.begin(), variables_.begin(), variables_.end());
+    return others;
+  }
+
+  PatternCompiler make_inner_compiler(Variable* failure, Expression** hole) const {
+    PatternCompiler inner(enter_pattern_scope(), clause_, failure, hole);
+    inner.enclosing_variables_ = prepend_variables(enclosing_variables_);
+    return inner;
   }
 
   void add_negation(const Syntax& pattern, Variable* subject) {
     PatternCompiler branch = branch_on_failure();
+    branch.compared_variables_ = branch.enclosing_variables_;
     branch.add_pattern(pattern, subject);
     branch.fill_hole(make_call(failure_));
   }
@@ -216,6 +234,10 @@ class PatternCompiler {
           is_dotted_keyword_pattern(items.subspan(index), is_quasi)) {
         return add_pattern(*drop_items(expander_.get_arena(), pattern, index), subject, is_quasi);
       }
+      if (is_quasi && index + 1 == items.size() && !pattern.tail &&
+          items[index]->has_head("unquote-splicing") && items[index]->items.size() == 2) {
+        return add_pattern(*items[index]->items[1], subject);
+      }
       if (index + 1 < items.size() && is_ellipsis(items[index + 1])) {
         size_t trailing_count = items.size() - index - 2;
         if (items[index + 1]->is_named("..1")) add_test(make_length_test(subject, trailing_count));
@@ -242,7 +264,7 @@ class PatternCompiler {
     Variable* loop = builder_.make_variable("loop");
     Variable* remainder = builder_.make_variable("remainder");
     Expression* step = builder_.make_if(make_length_test(remainder, trailing_count), {}, {});
-    PatternCompiler element(enter_pattern_scope(), clause_, failure_, &step->operands[1]);
+    PatternCompiler element = make_inner_compiler(failure_, &step->operands[1]);
     element.add_pattern(pattern, element.bind_value(make_operation("car", remainder)), is_quasi);
 
     Expression* lambda = builder_.make_lambda({remainder}, step);
@@ -267,6 +289,9 @@ class PatternCompiler {
   Variable* failure_;
   Expression** hole_;
   PatternVariables variables_;
+  PatternVariables enclosing_variables_;
+  /// Those that a repeated name must equal. Under an ellipsis, the whole list is compared instead.
+  PatternVariables compared_variables_;
 };
 
 bool is_clause_option(const Expander& expander, SyntaxSpan items, std::string_view keyword) {

@@ -52,12 +52,29 @@ class RecordDefinition {
     return std::ranges::find_if(fields_, is_field) - fields_.begin();
   }
 
+  /// Returns the first identifier in `syntax` that no macro introduced. It distinguishes the types
+  /// to which the uses of one macro give the same name.
+  static const Syntax* find_written_name(const Syntax& syntax) {
+    check_stack_depth(syntax.position);
+    if (syntax.is_identifier()) return syntax.alias ? nullptr : &syntax;
+    for (const Syntax* item : syntax.items) {
+      if (const Syntax* name = find_written_name(*item)) return name;
+    }
+    return nullptr;
+  }
+
   void define_type() {
     const Syntax& name = require_identifier(*form_.items[1]);
     if (const std::string* library_name = context_.get_library_name()) {
       std::vector<std::string> field_names;
       for (const Syntax* field : fields_) field_names.emplace_back(field->text);
       constant_type_ = Pinned(RecordType::intern(*library_name, name.text, field_names));
+      if (const Syntax* qualifier = name.alias ? find_written_name(form_) : nullptr) {
+        unqualified_type_ = std::exchange(
+            constant_type_,
+            Pinned(RecordType::intern(*library_name + " for " + std::string(qualifier->text),
+                                      name.text, field_names)));
+      }
     } else {
       Arena& arena = expander_.get_arena();
       type_variable_ = make_alias(arena, name, expander_.get_scope(), name.position);
@@ -80,7 +97,12 @@ class RecordDefinition {
   }
 
   Expression* make_test(Variable* record) const {
-    return builder_.make_builtin_call("%record?", {builder_.make_reference(record), make_type()});
+    const auto test_type = [&](Expression* type) {
+      return builder_.make_builtin_call("%record?", {builder_.make_reference(record), type});
+    };
+    if (!unqualified_type_) return test_type(make_type());
+    return builder_.make_if(test_type(make_type()), builder_.make_constant(kTrue),
+                            test_type(builder_.make_constant(unqualified_type_->get_value())));
   }
 
   void define_procedure(const Syntax& name, size_t parameter_count,
@@ -137,6 +159,7 @@ class RecordDefinition {
   const Syntax& form_;
   std::vector<const Syntax*> fields_;
   Pinned constant_type_;
+  std::optional<Pinned> unqualified_type_;  ///< Stored records may have this type.
   const Syntax* type_variable_ = nullptr;
 };
 

@@ -1,6 +1,7 @@
 #include <functional>
 
 #include "builtins/data/comparison.h"
+#include "value/call_limits.h"
 #include "value/symbol.h"
 
 namespace alate {
@@ -19,7 +20,11 @@ Value convert_string_to_symbol(Heap& heap, const std::string& name) {
 
 Value append_symbols(RestArguments symbols) {
   std::string name;
-  for (const Value symbol : symbols) name += convert_argument<Symbol&>(symbol).get_name();
+  for (const Value symbol : symbols) {
+    const std::string_view part = convert_argument<Symbol&>(symbol).get_name();
+    check_temporary_size(name.size() + part.size(), "the symbol's name");
+    name += part;
+  }
   return intern_symbol(name);
 }
 

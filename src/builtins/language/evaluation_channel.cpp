@@ -155,8 +155,9 @@ void report_error(CallContext& call, Value raised, Value backtrace) {
 
 Value exit_program(CallContext& call, std::optional<Value> status) {
   const Value code = status.value_or(kTrue);
-  const int exit_code =
-      code.is_fixnum() ? static_cast<int>(code.get_fixnum() & 0xFF) : code.is_false();
+  const bool is_success = code == kTrue || code == Value::from_fixnum(0);
+  const int low_byte = code.is_fixnum() ? static_cast<int>(code.get_fixnum() & 0xFF) : 0;
+  const int exit_code = is_success ? 0 : std::max(low_byte, 1);
   EvaluationChannel* channel = get_owner_channel();
   if (channel != nullptr && !get_current_owner().get_id().is_task()) {
     channel->deliver_result({.status = Status::kExited, .exit_code = exit_code});

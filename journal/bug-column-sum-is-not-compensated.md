@@ -1,4 +1,4 @@
-# Column sum cancellation
+# Column sum is not compensated
 
 - **Found by:** an independent model tester.
 - **Symptom:** `column-sum` of `(1e16 1.0 -1e16)` was 0.0, while `mean` is compensated.

@@ -1,0 +1,11 @@
+# Sort inconsistent comparison
+
+- **Found by:** an independent model tester.
+- **Symptom:** A comparison with a tolerance left 5 before 3, with no error.
+- **Cause:** The check compared each element only with a running extreme.
+- **Fix:** Up to 16 elements, all pairs are compared. No fix exists for long inputs: an inconsistent comparison can invert any one pair, so
+  finding it takes quadratic time.
+- **Cost:** Up to 105 more comparisons.
+- **Failed attempt:** adding the check to `%check-order` broke stored continuations, in whose frames `less?` was no longer live. It is now
+  the last branch of `%has-inversion?`.
+- **Tests:** tests/cases/language/sort_inconsistent_comparison.scm
