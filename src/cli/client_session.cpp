@@ -44,7 +44,7 @@ ClientSession::ClientSession(const ClientOptions& options) {
   const int node_count = options.temporary_node_count;
   const bool is_connecting = !options.connect_addresses.empty();
   if (node_count > 0 && is_connecting) {
-    throw std::runtime_error("--nodes and --connect cannot be used together");
+    throw UsageError("--nodes and --connect cannot be used together");
   }
   for (const std::string& address : options.connect_addresses) parse_host_port(address);
   configure_logging("", LogLevel::kError);

@@ -104,7 +104,7 @@ int run_command_line(std::vector<std::string> arguments, const std::string& defa
     return app.exit(error) == 0 ? 0 : kUsageExitStatus;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "alate: %s\n", error.what());
-    return 1;
+    return dynamic_cast<const UsageError*>(&error) != nullptr ? kUsageExitStatus : 1;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,12 @@ class Option;
 }  // namespace CLI
 
 namespace alate {
+
+/// Options that are missing or contradict each other.
+class UsageError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 /// An option or positional argument of a Command.
 class CommandOption {
@@ -50,7 +57,7 @@ class Command {
   void add_flag(const std::string& name, bool& target, const std::string& help);
 
   /// `action` runs after the parse and returns the exit status. A std::exception that it throws is
-  /// printed as `alate: MESSAGE`, with status 1.
+  /// printed as `alate: MESSAGE`, with status 1, or 2 for a UsageError.
   void set_action(std::function<int()> action);
 
  private:

@@ -63,23 +63,35 @@ std::set<StoreId> find_machine_stores(const std::string& machine) {
                                        fmt::join(machines, ", ")));
 }
 
-void check_remaining_store(std::set<StoreId> leaving_stores) {
+StoreId find_remaining_store(std::set<StoreId> leaving_stores) {
   visit_prefix(kDecommissionedPrefix, [&](const CatalogEntry& entry) {
     leaving_stores.insert(parse_store_key(entry.key));
   });
   const NodeLock lock;
   for (const Member* server : get_node().get_membership().get_servers()) {
-    if (!leaving_stores.contains(server->store_id)) return;
+    if (!leaving_stores.contains(server->store_id)) return server->store_id;
   }
   throw std::runtime_error("no other live machine can take the data");
 }
 
-void mark_decommissioned(StoreId store, const std::string& machine) {
-  await_catalog([&](Catalog& catalog, const FailureCallback& on_done) {
-    catalog.commit_transaction(
-        {.writes = {{make_store_key(kDecommissionedPrefix, store), machine}}},
-        [on_done](const CatalogResult& result) { on_done(result.failure); });
-  });
+/// Returns false if another command has meanwhile marked the store that was to remain.
+bool try_mark_decommissioned(const std::set<StoreId>& stores, const std::string& machine) {
+  CatalogTransaction transaction{
+      .conditions = {{make_store_key(kDecommissionedPrefix, find_remaining_store(stores))}}};
+  bool is_committed = true;
+  for (auto store = stores.begin(); store != stores.end() && is_committed;) {
+    transaction.writes.clear();
+    while (store != stores.end() && transaction.writes.size() < kMaxTransactionKeyCount)
+      transaction.writes.push_back({make_store_key(kDecommissionedPrefix, *store++), machine});
+    await_catalog([&](Catalog& catalog, const FailureCallback& on_done) {
+      catalog.commit_transaction(transaction,
+                                 [&is_committed, on_done](const CatalogResult& result) {
+                                   is_committed = result.is_committed;
+                                   on_done(result.failure);
+                                 });
+    });
+  }
+  return is_committed;
 }
 
 /// Describes what still depends on `stores`, or returns an empty string.
@@ -104,11 +116,10 @@ std::string describe_remaining_state(const std::set<StoreId>& stores) {
 }
 
 int run_decommission(const DecommissionOptions& options) {
-  if (options.client.connect_addresses.empty()) throw std::runtime_error("--connect is required");
+  if (options.client.connect_addresses.empty()) throw UsageError("--connect is required");
   const ClientSession session(options.client);
   const std::set<StoreId> stores = find_machine_stores(options.machine);
-  check_remaining_store(stores);
-  for (const StoreId store : stores) mark_decommissioned(store, options.machine);
+  while (!try_mark_decommissioned(stores, options.machine)) continue;
   for (const Instant start_time = Clock::now();;) {
     std::this_thread::sleep_for(kCheckInterval);
     const std::string remaining = describe_remaining_state(stores);

@@ -56,7 +56,7 @@ bool poll_targets(Node& node, const DrainTargets& targets, bool is_draining) {
 }
 
 int run_drain(const DrainOptions& options, bool is_draining) {
-  if (options.client.connect_addresses.empty()) throw std::runtime_error("--connect is required");
+  if (options.client.connect_addresses.empty()) throw UsageError("--connect is required");
   ClientSession session(options.client);
   const DrainTargets targets = find_targets(session.get_node(), options.names);
   const Seconds timeout(std::clamp(options.timeout_seconds, 0.0, 1e6));

@@ -89,7 +89,7 @@ uint64_t run_kill_round(const KillOptions& options, AdminComponent::KillRound ro
 
 int run_kill(const KillOptions& options) {
   if (options.user.empty() == options.job.empty())
-    throw std::runtime_error("exactly one of --user and --job is required");
+    throw UsageError("exactly one of --user and --job is required");
   using enum AdminComponent::KillRound;
   const ClientSession session(options.client);
   const Instant deadline = Clock::now() + AdminComponent::kMaxKillDuration - kKillRoundTimeout;

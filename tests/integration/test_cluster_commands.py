@@ -3,11 +3,12 @@
 import signal
 import socket
 import stat
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness import is_process_running, wait_until
+from harness import EXECUTABLE, is_process_running, wait_until
 
 VISIT_ALL_NODES = """
 (let ((client (self)))
@@ -17,6 +18,23 @@ VISIT_ALL_NODES = """
 def assert_failure(result, text):
     assert result.returncode != 0
     assert text in result.stderr
+
+
+@pytest.mark.parametrize("arguments", [
+    ["eval", "--nodes=1", "--connect=127.0.0.1:1", "1"], ["drain", "n0"], ["decommission", "a"],
+    ["node", "--name=a"], ["kill", "--user=ann", "--job=eod"]])
+def test_contradictory_or_missing_options_exit_with_status_2(alate, arguments):
+    assert alate.run_command(*arguments, check=False).returncode == 2
+
+
+def test_write_beyond_the_file_size_limit_raises(alate):
+    source = f"""
+      (guard (raised ((file-error? raised) 'refused))
+        (call-with-output-file "{alate.directory / "large"}"
+          (lambda (port) (write-string (make-string 20000000 #\\a) port))))"""
+    result = subprocess.run(["prlimit", "--fsize=10000000", EXECUTABLE, "eval", source],
+                            env=alate.environment, capture_output=True, text=True, timeout=60)
+    assert result.stdout == "refused\n", result.stderr
 
 
 def start_failing_cluster(alate, base_port, *options):
