@@ -14,6 +14,7 @@ namespace {
 constexpr std::string_view kDescribeMethod = "startup.describe";
 constexpr std::string_view kStopMethod = "startup.stop";
 constexpr std::chrono::milliseconds kExitPollInterval{10};
+constexpr std::chrono::milliseconds kReturnPollInterval{100};
 
 // The fields of a scope.
 constexpr uint64_t kNodeMask = 0xffff'ffff'0000'0000;
@@ -52,7 +53,8 @@ std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
   const uint64_t scope = node_hash_ | (compute_hash(text) & kTextMask);
   RunState state = RunState::kAbsent;
   std::map<std::string, GlobalId> pids_by_name;
-  for (const Bytes& reply : query_servers(kDescribeMethod, scope)) {
+  std::set<NodeId> silent_servers;
+  for (const Bytes& reply : query_servers(kDescribeMethod, scope, silent_servers)) {
     ByteReader reader(reply);
     state = std::max(state, read_enum(reader, RunState::kObsolete));
     while (!reader.is_at_end()) {
@@ -60,10 +62,13 @@ std::optional<uint64_t> StartupComponent::prepare_program(ByteView text) {
       pids_by_name[name] = reader.read_fixed<GlobalId>();
     }
   }
-  if (state == RunState::kAbsent) return scope;
   if (state == RunState::kObsolete) {
-    query_servers(kStopMethod, scope);
+    query_servers(kStopMethod, scope, silent_servers);
     log_info("load_replaced");
+  }
+  if (state != RunState::kAdoptable) {
+    for (const NodeLock lock; const NodeId server : silent_servers)
+      request_late_stop(server, scope);
     return scope;
   }
   size_t pending_count = pids_by_name.size();
@@ -85,19 +90,44 @@ void StartupComponent::mark_name_conflict(OwnerId& owner) {
   if (is_startup_owner(owner)) owner.scope |= kIncompleteFlag;
 }
 
-std::vector<Bytes> StartupComponent::query_servers(std::string_view method, uint64_t scope) {
+std::vector<Bytes> StartupComponent::query_servers(std::string_view method, uint64_t scope,
+                                                   std::set<NodeId>& silent_servers) {
   std::vector<Bytes> replies;
   size_t pending_count = 0;
-  const auto handle_reply = [&](std::optional<ByteView> reply) {
-    if (reply) replies.emplace_back(*reply);
+  const auto handle_reply = [&](NodeId server, std::optional<ByteView> reply) {
+    if (reply) {
+      replies.emplace_back(*reply);
+    } else {
+      silent_servers.insert(server);
+    }
     --pending_count;
   };
-  for (const NodeLock lock; const Member* server : node_.get_membership().get_servers()) {
-    ++pending_count;
-    node_.get_requests().send_request(server->id, method, encode_fields(scope), handle_reply);
+  {
+    const NodeLock lock;
+    const Membership& membership = node_.get_membership();
+    for (const Member& server : membership.list_failed_servers()) silent_servers.insert(server.id);
+    for (const Member* server : membership.get_servers()) {
+      ++pending_count;
+      node_.get_requests().send_request(server->id, method, encode_fields(scope),
+                                        std::bind_front(handle_reply, server->id));
+    }
   }
   wait_until([&] { return pending_count == 0; }, Duration::max());
   return replies;
+}
+
+void StartupComponent::request_late_stop(NodeId server, uint64_t scope) {
+  const Membership& membership = node_.get_membership();
+  const Member* const member = membership.find_member(server);
+  if (member == nullptr || member->state >= MemberState::kLeaving) return;
+  const auto retry_unless_answered = [=, this](std::optional<ByteView> reply) {
+    if (reply) return;
+    node_.get_endpoint().start_timer(kReturnPollInterval,
+                                     [=, this] { request_late_stop(server, scope); });
+  };
+  if (membership.is_down(server)) return retry_unless_answered(std::nullopt);
+  node_.get_requests().send_request(server, kStopMethod, encode_fields(scope),
+                                    retry_unless_answered);
 }
 
 /// Replies with a RunState, and then each name of a moved process with its pid.

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <optional>
+#include <set>
 
 #include "cluster/request_service.h"
 #include "node/node.h"
@@ -15,7 +16,8 @@ namespace alate {
 ///    node's name and the program's text, and records whether a drain has moved them.
 /// 2. At the next start the moved processes are adopted, and the program does not run, if its text
 ///    is the same, it had ended, and each of them kept its registered names.
-/// 3. Otherwise they have exited before the program runs.
+/// 3. Otherwise they have exited before the program runs. A server that is unreachable then is
+///    told to stop them when it returns.
 class StartupComponent {
  public:
   explicit StartupComponent(Node& node);
@@ -32,8 +34,11 @@ class StartupComponent {
   static void mark_name_conflict(OwnerId& owner);
 
  private:
-  /// Returns the reply of each reachable server.
-  std::vector<Bytes> query_servers(std::string_view method, uint64_t scope);
+  /// Returns the reply of each reachable server, and adds the others to `silent_servers`.
+  std::vector<Bytes> query_servers(std::string_view method, uint64_t scope,
+                                   std::set<NodeId>& silent_servers);
+  /// Repeats the stop request until `server` has answered or exited. Needs the NodeLock.
+  void request_late_stop(NodeId server, uint64_t scope);
   void describe_moved_processes(ReplyAddress address, ByteView request);
   void stop_moved_processes(ReplyAddress address, uint64_t scope);
 
