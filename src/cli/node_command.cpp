@@ -13,6 +13,7 @@
 #include "cli/router_process.h"
 #include "cli/shared_options.h"
 #include "cli/startup_program.h"
+#include "cluster/catalog/store_registry.h"
 #include "cluster/membership/membership.h"
 #include "etcd/supervisor.h"
 #include "net/node_id.h"
@@ -30,7 +31,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kJoinTimeout = 30s;
 constexpr Duration kJoinTimeoutPerNode = 200ms;
+/// Both count from the last change of the catalog's members.
 constexpr Duration kCatalogSettleTimeout = 10s;
+constexpr Duration kLearnerCatchUpTimeout = 60s;
 constexpr Duration kDefaultDrainTimeout = 20s;
 constexpr timespec kRefusalCheckInterval = {.tv_sec = 5};
 
@@ -86,11 +89,43 @@ void drain_before_exit(Node& node, const ServerOptions& server) {
   }
 }
 
+[[noreturn]] void throw_superseded_error(const CatalogStatus& status) {
+  throw std::runtime_error("a peer belongs to a recovery of this data directory's cluster id " +
+                           format_id(status.cluster_id) +
+                           "; run `alate cluster recover --follow` on this machine");
+}
+
+/// A machine that fails right after this start must find the voters at their target.
+void await_voter_target(Node& node) {
+  const CatalogStatus& status = node.get_component<CatalogComponent>().get_status();
+  std::vector<CatalogStatus::Member> members;
+  Instant change_time = Clock::now();
+  const auto has_wait_ended = [&] {
+    if (status.is_superseded) throw_superseded_error(status);
+    if (status.is_settled) return true;
+    if (!std::ranges::equal(std::exchange(members, status.members), status.members, {},
+                            &CatalogStatus::Member::store_id, &CatalogStatus::Member::store_id)) {
+      change_time = Clock::now();
+    }
+    const bool is_catching_up = status.has_quorum && status.count_voters() < members.size();
+    return Clock::now() - change_time >
+           (is_catching_up ? kLearnerCatchUpTimeout : kCatalogSettleTimeout);
+  };
+  wait_until(has_wait_ended, kCatalogSettleTimeout + 2 * kLearnerCatchUpTimeout);
+}
+
+/// Throws if this node has been cut off from a cluster that was recovered since. It would serve the
+/// values of the old one. `was_superseded` is the state of the previous call.
+void check_recovery(Node& node, bool& was_superseded) {
+  const NodeLock lock;
+  const CatalogStatus& status = node.get_component<CatalogComponent>().get_status();
+  const bool is_superseded = status.is_superseded && !status.has_quorum;
+  if (std::exchange(was_superseded, is_superseded) && is_superseded) throw_superseded_error(status);
+}
+
 int serve_until_stopped(Node& node, const std::string& address, const ServerOptions& server,
                         const std::function<void()>& report_ready) {
-  // A machine that fails right after this start must find the voters at their target.
-  wait_until([&] { return node.get_component<CatalogComponent>().get_status().is_settled; },
-             kCatalogSettleTimeout);
+  await_voter_target(node);
   std::optional<StartupProgram> program;
   if (!server.load_file.empty()) program.emplace(node, server.load_file);
   const sigset_t signals = get_stop_signals();
@@ -99,8 +134,10 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
            {{"address", address}, {"os_pid", ::getpid()}, {"version", ALATE_VERSION}});
   report_ready();
   int signal_number = 0;
+  bool was_superseded = false;
   while ((signal_number = ::sigtimedwait(&signals, nullptr, &kRefusalCheckInterval)) < 0) {
     if (program) program->report_failure();
+    check_recovery(node, was_superseded);
     if (node.is_refused()) {
       throw std::runtime_error("the name " + node.get_name() + " belongs to another live node");
     }
@@ -113,7 +150,7 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
 }
 
 int run_standalone_node(const NodeCommandOptions& options) {
-  if (options.listen_address.empty()) throw std::runtime_error("--listen is required");
+  if (options.listen_address.empty()) throw UsageError("--listen is required");
   configure_logging(options.name, LogLevel::kInfo);
   const HostPort listener = parse_host_port(options.listen_address);
   const std::string address =
@@ -207,7 +244,7 @@ int run_cluster_node(const NodeCommandOptions& options) {
 }
 
 int run_node(const NodeCommandOptions& options) {
-  if (options.name.empty()) throw std::runtime_error("--name may not be empty");
+  if (options.name.empty()) throw UsageError("--name may not be empty");
   if (options.cluster_directory.empty()) return run_standalone_node(options);
   try {
     return run_cluster_node(options);

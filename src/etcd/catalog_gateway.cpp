@@ -7,8 +7,8 @@
 namespace alate {
 namespace {
 
-/// A paused node is disconnected at this backlog, and resumes its watches later.
-constexpr size_t kMaxUnsentBytes = size_t{64} << 20;
+/// A node that does not read its results is disconnected at this backlog.
+constexpr size_t kMaxUnsentBytes = 2 * CatalogSession::kMaxWatchBacklogBytes;
 
 }  // namespace
 
@@ -28,10 +28,12 @@ CatalogGateway::CatalogGateway(Reactor& reactor, StoreDirectory directory,
 void CatalogGateway::accept_node(FileDescriptor socket) {
   const auto connection = std::make_shared<StreamConnection>(reactor_);
   connection->attach_socket(std::move(socket));
-  const auto session = sessions_.emplace(sessions_.end(), catalog_, [connection](ByteView message) {
+  const auto send_message = [connection](ByteView message) {
     if (connection->get_unsent_size() > kMaxUnsentBytes) return connection->close();
     connection->send_message(message);
-  });
+  };
+  const auto session = sessions_.emplace(sessions_.end(), catalog_, send_message,
+                                         [connection] { return connection->get_unsent_size(); });
   connection->receive_messages([session](ByteView message) { session->handle_message(message); });
   CatalogStatus first_status = status_;
   for (const CatalogSession& other : sessions_) {
@@ -41,9 +43,25 @@ void CatalogGateway::accept_node(FileDescriptor socket) {
   connection->on_close = [this, session] { sessions_.erase(session); };
 }
 
-bool CatalogGateway::are_all_nodes_draining() const {
-  return std::ranges::any_of(sessions_, &CatalogSession::is_peer_draining) &&
-         std::ranges::none_of(sessions_, &CatalogSession::is_peer_active);
+NodePhase CatalogGateway::update_node_phase() {
+  if (std::ranges::any_of(sessions_, &CatalogSession::is_peer_active)) {
+    node_phase_ = NodePhase::kActive;
+    drain_revision_.reset();
+  } else if (std::ranges::any_of(sessions_, &CatalogSession::is_peer_draining)) {
+    node_phase_ = NodePhase::kDraining;
+  }
+  return node_phase_;
+}
+
+bool CatalogGateway::covers_drain_start(Revision revision) {
+  if (drain_revision_ == nullptr) {
+    drain_revision_ = std::make_shared<Revision>(UINT64_MAX);
+    catalog_.get_entry("probe", [this, target = drain_revision_](const CatalogResult& result) {
+      if (result.failure) return drain_revision_.reset();
+      *target = result.revision;
+    });
+  }
+  return revision >= *drain_revision_;
 }
 
 void CatalogGateway::select_voter(const SupervisorStatus& own_status) {
@@ -71,7 +89,10 @@ void CatalogGateway::select_voter(const SupervisorStatus& own_status) {
     catalog_.restart_attempts();
   voter_ = std::move(selected);
   catalog_.set_full_disk_machines(std::move(full_disk_machines));
-  catalog_.set_full(voter_.health.is_full);
+  catalog_.set_space_left(voter_.health.is_full ? SpaceLeft::kNone
+                          : voter_.health.database_bytes >= kMaxCatalogBytes
+                              ? SpaceLeft::kForDeletions
+                              : SpaceLeft::kForAll);
 }
 
 void CatalogGateway::connect_to_voter(const StreamConnectionPtr& connection) {
@@ -90,11 +111,13 @@ bool CatalogGateway::handle_tick() {
   return voter_.identity.store_id == store_id_;
 }
 
-void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_settled) {
+void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_settled,
+                                   bool is_superseded) {
   using Role = CatalogStatus::Role;
   CatalogStatus status{.cluster_id = own_status.identity.cluster_id,
                        .has_quorum = has_quorum(),
                        .is_settled = is_settled,
+                       .is_superseded = is_superseded,
                        .database_bytes = voter_.health.database_bytes};
   const std::map<StoreId, SupervisorStatus>& peers = member_.get_live_peers();
   for (const CatalogMember& member : own_status.member_list.members) {
@@ -107,7 +130,10 @@ void CatalogGateway::report_status(const SupervisorStatus& own_status, bool is_s
     const SupervisorStatus& store =
         member.store_id == store_id_ ? own_status : peers.at(member.store_id);
     entry.machine = store.machine;
-    entry.is_up = store.key == member.key && store.phase == MemberPhase::kRunning;
+    // Without a quorum no member serves, so a hung one cannot be told from the others.
+    entry.is_up =
+        store.key == member.key && store.phase == MemberPhase::kRunning &&
+        (!has_quorum() || store.health.is_serving || (member.is_learner && store.health.is_ready));
     if (entry.is_up && store.health.is_leader) entry.role = Role::kLeader;
   }
   status_ = std::move(status);

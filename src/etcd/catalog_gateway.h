@@ -22,9 +22,12 @@ class CatalogGateway {
   bool handle_tick();
 
   /// `is_settled` holds for `own_status`.
-  void report_status(const SupervisorStatus& own_status, bool is_settled);
+  void report_status(const SupervisorStatus& own_status, bool is_settled, bool is_superseded);
   bool has_quorum() const { return voter_.health.is_serving; }
-  bool are_all_nodes_draining() const;
+  /// Reads the phases that the nodes have reported. The last one lasts while no node is connected.
+  NodePhase update_node_phase();
+  /// Whether `revision` includes every transaction that had committed when the drain began.
+  bool covers_drain_start(Revision revision);
 
  private:
   void accept_node(FileDescriptor socket);
@@ -39,6 +42,8 @@ class CatalogGateway {
   SupervisorStatus voter_;           // Its store id is zero if there is none.
   MemberKey corrupt_voter_key_ = 0;  // Used only if no other voter serves.
   CatalogStatus status_;
+  NodePhase node_phase_ = NodePhase::kJoining;
+  std::shared_ptr<Revision> drain_revision_;  // UINT64_MAX while it is being read.
   std::list<CatalogSession> sessions_;
 };
 

@@ -16,6 +16,12 @@ constexpr Revision kImpossibleRevision = UINT64_MAX;
 
 }  // namespace
 
+bool has_space_for(const CatalogTransaction& transaction, SpaceLeft space) {
+  if (transaction.writes.empty() || space == SpaceLeft::kForAll) return true;
+  return space == SpaceLeft::kForDeletions &&
+         std::ranges::any_of(transaction.writes, [](const auto& write) { return !write.value; });
+}
+
 EtcdCatalog::EtcdCatalog(Reactor& reactor, ConnectFunction connect, StoreId store_id,
                          uint64_t random_id)
     : reactor_(reactor),
@@ -35,7 +41,7 @@ void EtcdCatalog::list_entries(CatalogRange range, Callback callback) {
 
 void EtcdCatalog::commit_transaction(CatalogTransaction transaction, Callback callback) {
   std::optional<CatalogFailure> failure = check_transaction_limits(transaction);
-  if (is_full_ && !transaction.writes.empty()) failure = {Kind::kNoSpace, "the catalog is full"};
+  if (!has_space_for(transaction, space_left_)) failure = {Kind::kNoSpace, "the catalog is full"};
   if (failure) {
     return reactor_.start_timer(Duration::zero(),
                                 [failure, callback = std::move(callback)] { callback({failure}); });

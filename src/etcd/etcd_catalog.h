@@ -9,6 +9,12 @@
 
 namespace alate {
 
+/// Which transactions with writes the catalog accepts. The others fail with kNoSpace.
+enum class SpaceLeft : uint8_t { kNone, kForDeletions, kForAll };
+
+/// Whether `space` admits `transaction`.
+bool has_space_for(const CatalogTransaction& transaction, SpaceLeft space);
+
 /// The catalog in etcd, as one machine reaches it. Not thread-safe: it runs on `reactor`, which
 /// must not be driven after it is destroyed.
 class EtcdCatalog final : public Catalog {
@@ -26,8 +32,7 @@ class EtcdCatalog final : public Catalog {
   void handle_tick();
   /// The voter or the leader has changed, so attempts in flight may never be answered.
   void restart_attempts() { route_.client.close_connections(); }
-  /// While etcd exceeds its quota, transactions with writes fail with kNoSpace.
-  void set_full(bool is_full) { is_full_ = is_full; }
+  void set_space_left(SpaceLeft space) { space_left_ = space; }
   /// Whether a checksum has failed since the last call.
   bool take_corruption_flag() { return std::exchange(route_.has_returned_corrupt_record, false); }
   /// A request that times out names these as a cause.
@@ -48,7 +53,7 @@ class EtcdCatalog final : public Catalog {
   RequestQueue requests_;  // By deadline.
   bool is_send_scheduled_ = false;
   std::set<std::string> full_disk_machines_;
-  bool is_full_ = false;
+  SpaceLeft space_left_ = SpaceLeft::kForAll;
 };
 
 }  // namespace alate

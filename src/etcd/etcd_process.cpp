@@ -16,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kUrlScheme = "unix://";
+/// At its quota etcd refuses every transaction with a put, and each deletion comes with one.
+constexpr uint64_t kDeletionReserveBytes = uint64_t{2} << 30;
 
 /// posix_spawn() cannot set the parent-death signal, and fork() would copy a node's page tables.
 [[gnu::noinline]] pid_t spawn_dependent_process(char* const* arguments, const char* directory,
@@ -69,9 +71,9 @@ std::vector<std::string> make_membership_arguments(const CatalogMember& self,
           fmt::format("--initial-cluster={}", fmt::join(members, ","))};
 }
 
-std::vector<std::string> make_server_arguments(const StoreDirectory& directory) {
+std::vector<std::string> make_server_arguments(const fs::path& etcd_path) {
   return {
-      "--data-dir=" + directory.get_etcd_path().string(),
+      "--data-dir=" + etcd_path.string(),
       fmt::format("--listen-peer-urls={}{}", kUrlScheme, kPeerSocketName),
       fmt::format("--listen-client-urls={}{}", kUrlScheme, kClientSocketName),
       fmt::format("--advertise-client-urls={}{}", kUrlScheme, kClientSocketName),
@@ -79,7 +81,7 @@ std::vector<std::string> make_server_arguments(const StoreDirectory& directory) 
       "--pre-vote",
       "--strict-reconfig-check=false",   // VoterPlanner checks; etcd's check adds 5 s per change.
       "--auto-compaction-retention=5m",  // A watch starts at the first page of a long listing.
-      "--quota-backend-bytes=8589934592",
+      fmt::format("--quota-backend-bytes={}", kMaxCatalogBytes + kDeletionReserveBytes),
       "--max-txn-ops=65536",
       "--max-request-bytes=4194304",
       "--snapshot-count=5000",  // An entry is a whole batch, and is in memory until a snapshot.

@@ -15,6 +15,9 @@ namespace alate {
 inline constexpr const char* kPeerSocketName = "peer:0";
 inline constexpr const char* kClientSocketName = "client:0";
 
+/// From this size of its database on, the catalog accepts only transactions that delete a key.
+inline constexpr uint64_t kMaxCatalogBytes = uint64_t{8} << 30;
+
 std::string format_member_socket_name(const CatalogMember& member);
 std::string format_member_url(const CatalogMember& member);
 /// The store id and key in a URL from format_member_url(). They are zero for any other URL.
@@ -50,6 +53,6 @@ class EtcdProcess {
 };
 
 /// The options of every etcd server, without those of make_membership_arguments().
-std::vector<std::string> make_server_arguments(const StoreDirectory& directory);
+std::vector<std::string> make_server_arguments(const std::filesystem::path& etcd_path);
 
 }  // namespace alate

@@ -1,5 +1,7 @@
 #include "etcd/local_etcd.h"
 
+#include <sys/wait.h>
+
 #include "base/log.h"
 #include "cluster/catalog/store_registry.h"
 #include "etcd/etcd_encoding.h"
@@ -42,14 +44,17 @@ std::optional<ChangeRequest> encode_change(const MemberChange& change) {
 
 LocalEtcd::LocalEtcd(Reactor& reactor, StoreDirectory directory)
     : directory_(std::move(directory)),
-      client_(reactor, [this](const StreamConnectionPtr& connection) {
-        connection->connect_to_path(directory_.get_sockets_path() / kClientSocketName);
-      }) {}
+      client_(reactor, std::bind_front(&LocalEtcd::connect_to_process, this)),
+      verifier_(reactor, std::bind_front(&LocalEtcd::connect_to_process, this)) {}
+
+void LocalEtcd::connect_to_process(const StreamConnectionPtr& connection) const {
+  connection->connect_to_path(directory_.get_sockets_path() / kClientSocketName);
+}
 
 void LocalEtcd::start_process(const LocalMemberState& member) {
   const CatalogMember* const self = member.member_list.find_member(member.key);
   if (self == nullptr) throw std::runtime_error("this store is not in its own member list");
-  std::vector<std::string> arguments = make_server_arguments(directory_);
+  std::vector<std::string> arguments = make_server_arguments(directory_.get_etcd_path());
   std::ranges::move(make_membership_arguments(*self, member.member_list),
                     std::back_inserter(arguments));
   if (member.has_log || member.member_list.members.size() > 1)
@@ -72,6 +77,12 @@ void LocalEtcd::stop_process() {
   operation_.reset();
   process_.reset();
   client_.close_connections();
+  verifier_.reset_result();
+}
+
+bool LocalEtcd::has_reported_failure() {
+  const std::optional<int> status = process_ ? process_->poll_exit_status() : std::nullopt;
+  return status && WIFEXITED(*status);
 }
 
 void LocalEtcd::send_step(std::string_view method, ByteView request,
@@ -152,6 +163,7 @@ void LocalEtcd::read_status() {
         !observation.member_list.members.empty() &&
         status.get_integer(StatusResponse::kLeader) ==
             status.get_message(rpc::kHeader).get_integer(rpc::ResponseHeader::kMemberId);
+    observation.revision = read_response_revision(status);
     observation.log_index = status.get_integer(StatusResponse::kRaftIndex);
     operation->callback(observation);
   });

@@ -6,12 +6,14 @@
 #include "cluster/catalog/voter_planner.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_process.h"
+#include "etcd/record_verifier.h"
 
 namespace alate {
 
 struct EtcdObservation {
   EtcdHealth health;
   uint64_t log_index = 0;
+  Revision revision = 0;  ///< The last one that the member has applied.
   // Only for a leader.
   MemberList member_list;
   std::set<StoreId> decommissioned_stores;
@@ -30,7 +32,10 @@ class LocalEtcd {
   void stop_process();
   bool is_started() const { return process_.has_value(); }
   bool has_exited() { return process_ && process_->poll_exit_status(); }
+  /// Whether it has exited by itself, as after a failed sync, and not by a signal.
+  bool has_reported_failure();
   bool is_busy() const { return operation_ != nullptr; }
+  RecordVerifier& get_verifier() { return verifier_; }
 
   /// Applies `change`, if it is one, and then observes the member. A failed change is only logged.
   void apply_and_observe(const MemberChange& change, ObservationCallback callback);
@@ -41,6 +46,7 @@ class LocalEtcd {
     EtcdObservation observation;
   };
 
+  void connect_to_process(const StreamConnectionPtr& connection) const;
   void send_step(std::string_view method, ByteView request, EtcdClient::Callback callback);
   void persist_commit_index();
   void read_decommissioned_stores();
@@ -49,6 +55,7 @@ class LocalEtcd {
 
   StoreDirectory directory_;
   EtcdClient client_;
+  RecordVerifier verifier_;
   std::optional<EtcdProcess> process_;
   std::shared_ptr<Operation> operation_;
 };

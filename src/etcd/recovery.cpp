@@ -7,7 +7,9 @@
 
 #include "base/time.h"
 #include "etcd/etcd_process.h"
+#include "etcd/log_segment.h"
 #include "net/private_files.h"
+#include "net/stream_connection.h"
 
 namespace alate {
 namespace {
@@ -16,47 +18,74 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 20ms;
-/// While etcd applies entries, it commits to its database every 100 ms.
-constexpr Duration kIdleDatabaseTime = 2s;
+constexpr const char* kMetricsSocketName = "metrics:0";
 
-fs::path get_database_path(const StoreDirectory& directory) {
-  return directory.get_etcd_path() / "member/snap/db";
-}
+fs::path get_database_path(const fs::path& etcd_path) { return etcd_path / "member/snap/db"; }
 
 [[noreturn]] void throw_etcd_error(const StoreDirectory& directory) {
   throw std::runtime_error("etcd cannot read this replica of the catalog; see " +
                            directory.get_etcd_log_path().string());
 }
 
-/// Runs etcd without peers until its database has the committed entries of its log.
-void replay_log(const StoreDirectory& directory) {
-  // etcd opens this socket after it has loaded its files, and does not wait for a quorum first.
-  const std::string socket_name = "metrics:0";
-  std::vector<std::string> arguments = make_server_arguments(directory);
-  arguments.insert(arguments.end(), {"--initial-cluster-state=existing",
-                                     "--listen-metrics-urls=unix://" + socket_name});
+/// Copies etcd's files to `path`, and commits the whole log there. Returns the commit index.
+/// A member learns that an entry has committed only after the writer has got its confirmation.
+uint64_t copy_with_committed_log(const StoreDirectory& directory, const fs::path& path) {
+  fs::remove_all(path);
+  create_private_directory(path);
+  fs::path last_segment;
+  for (const fs::path& file : directory.list_etcd_files()) {
+    const fs::path copy = path / file.lexically_relative(directory.get_etcd_path());
+    create_private_directory(copy.parent_path());
+    fs::copy_file(file, copy);
+    if (copy.extension() == ".wal") last_segment = copy;
+  }
+  if (last_segment.empty())
+    throw std::runtime_error(directory.get_etcd_path().string() + " has no log segment");
+  return commit_log_tail(last_segment);
+}
+
+/// Zero unless etcd answers. It serves metrics once it has loaded its files, also with no quorum.
+double fetch_applied_index(const StoreDirectory& directory) {
+  constexpr ByteView kMetricPrefix = "\netcd_server_proposals_applied_total ";
+  Reactor reactor;
+  Bytes response;
+  const auto connection = std::make_shared<StreamConnection>(reactor);
+  connection->on_input = [&](ByteQueue& input) { response = input.get_content(); };
+  connection->send_bytes("GET /metrics HTTP/1.0\r\n\r\n");
+  connection->connect_to_path(directory.get_sockets_path() / kMetricsSocketName);
+  while (!connection->is_closed()) {
+    reactor.wait_for_events(reactor.prepare_wait(kPollInterval));
+    reactor.dispatch_events();
+  }
+  const size_t offset = response.find(kMetricPrefix);
+  return offset == Bytes::npos ? 0 : std::strtod(&response[offset + kMetricPrefix.size()], nullptr);
+}
+
+/// Creates at `path` a copy of etcd's files whose database has every entry of the log.
+void replay_log(const StoreDirectory& directory, const fs::path& path) {
+  const uint64_t commit_index = copy_with_committed_log(directory, path);
+  std::vector<std::string> arguments = make_server_arguments(path);
+  // With a batch limit of 1, an entry is in the database once it counts as applied.
+  arguments.insert(arguments.end(),
+                   {"--initial-cluster-state=existing", "--backend-batch-limit=1",
+                    std::string("--listen-metrics-urls=unix://") + kMetricsSocketName});
   fs::remove_all(directory.get_sockets_path());
   directory.create_store();
   EtcdProcess server(directory, EtcdProcess::kServerProgram, std::move(arguments));
-  fs::file_time_type write_time;
-  for (Instant active_time = Clock::now(); Clock::now() < active_time + kIdleDatabaseTime;) {
-    std::this_thread::sleep_for(kPollInterval);
+  while (fetch_applied_index(directory) < static_cast<double>(commit_index)) {
     if (server.poll_exit_status()) throw_etcd_error(directory);
-    const auto previous_time =
-        std::exchange(write_time, fs::last_write_time(get_database_path(directory)));
-    if (write_time != previous_time || !fs::exists(directory.get_sockets_path() / socket_name))
-      active_time = Clock::now();
+    std::this_thread::sleep_for(kPollInterval);
   }
 }
 
-/// Creates at `path` a data directory with the store's database and only the member `self`.
+/// Creates at `path` a data directory with `database` and only the member `self`.
 /// etcd's --force-new-cluster would keep its cluster id, and cannot promote a learner.
 void restore_database(const StoreDirectory& directory, const CatalogMember& self,
-                      const fs::path& path) {
+                      const fs::path& database, const fs::path& path) {
   fs::remove_all(path);
   std::vector<std::string> arguments = make_membership_arguments(self, {.members = {self}});
-  arguments.insert(arguments.begin(), {"snapshot", "restore", get_database_path(directory),
-                                       "--skip-hash-check", "--data-dir=" + path.string()});
+  arguments.insert(arguments.begin(), {"snapshot", "restore", database, "--skip-hash-check",
+                                       "--data-dir=" + path.string()});
   EtcdProcess restoration(directory, EtcdProcess::kControlProgram, std::move(arguments));
   while (!restoration.poll_exit_status()) std::this_thread::sleep_for(kPollInterval);
   if (restoration.poll_exit_status() != 0) throw_etcd_error(directory);
@@ -65,15 +94,22 @@ void restore_database(const StoreDirectory& directory, const CatalogMember& self
 }  // namespace
 
 void recover_catalog(const StoreDirectory& directory) {
-  if (!fs::exists(get_database_path(directory))) {
+  if (!fs::exists(get_database_path(directory.get_etcd_path()))) {
     throw std::runtime_error(directory.get_data_path().string() +
                              " has no replica of the catalog; recover on a voter or a learner");
   }
   const CatalogMember self{.store_id = directory.read_identity().store_id,
                            .key = generate_random_id()};
   const fs::path restored_path = directory.get_etcd_path() += ".restored";
-  replay_log(directory);
-  restore_database(directory, self, restored_path);
+  const fs::path replayed_path = directory.get_etcd_path() += ".replayed";
+  try {
+    replay_log(directory, replayed_path);
+    restore_database(directory, self, get_database_path(replayed_path), restored_path);
+  } catch (const std::exception&) {
+    for (const fs::path& path : {replayed_path, restored_path}) fs::remove_all(path);
+    throw;
+  }
+  fs::remove_all(replayed_path);
 
   // From here on, an interrupted recovery leaves a store that does not run etcd.
   prepare_to_follow_recovery(directory);
@@ -96,8 +132,10 @@ void recover_catalog(const StoreDirectory& directory) {
 void prepare_to_follow_recovery(const StoreDirectory& directory) {
   const StoreIdentity identity = directory.read_identity();
   if (identity.cluster_id == 0) return;
-  directory.save_state(
-      {{.store_id = identity.store_id, .previous_cluster_id = identity.cluster_id}}, {identity});
+  directory.save_state({{.store_id = identity.store_id,
+                         .previous_cluster_id = identity.cluster_id,
+                         .earlier_cluster_ids = identity.get_lineage().ancestor_ids}},
+                       {identity});
 }
 
 }  // namespace alate

@@ -1,5 +1,6 @@
 #include "etcd/store_directory.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -13,6 +14,8 @@
 namespace alate {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kBlockBytes = size_t{256} << 10;
 
 uint64_t generate_random_id() {
   uint64_t id = 0;
@@ -38,6 +41,12 @@ bool StoreDirectory::has_store() const {
          (fs::exists(get_files_path()) && !fs::is_empty(get_files_path()));
 }
 
+bool StoreDirectory::has_joined_cluster() const {
+  if (!has_store()) return false;
+  const StoreIdentity identity = read_identity();
+  return identity.cluster_id != 0 || identity.previous_cluster_id != 0;
+}
+
 StoreIdentity StoreDirectory::read_identity() const {
   try {
     return decode_checked_json<StoreIdentity>(read_private_file(get_identity_path()));
@@ -51,7 +60,11 @@ SupervisorState StoreDirectory::load_state() const {
   SupervisorState state{.identity = read_identity()};
   if (state.identity.cluster_id == 0) return state;
   try {
-    state.member = decode_checked_json<LocalMemberState>(read_private_file(get_member_path()));
+    const Bytes text = read_private_file(get_member_path());
+    state.member = decode_checked_json<LocalMemberState>(text);
+    const uint64_t birth_time = decode_birth_time(text);
+    state.member.is_copy |= state.member.key != 0 && birth_time != 0 &&
+                            birth_time != read_birth_time(get_member_path());
     if (!are_etcd_files_intact(state.member))
       throw std::runtime_error("etcd's files are missing or have changed since it stopped");
   } catch (const std::exception& error) {
@@ -84,10 +97,34 @@ void StoreDirectory::save_state(const SupervisorState& state,
                                 const SupervisorState& saved_state) const {
   const bool has_new_identity = state.identity != saved_state.identity;
   // load_state() ignores the member file until the identity has a cluster id.
-  if (has_new_identity || state.member != saved_state.member)
-    replace_file_durably(get_member_path(), encode_checked_json(state.member));
+  if (has_new_identity || state.member != saved_state.member) {
+    replace_stamped_file_durably(get_member_path(), [&](uint64_t birth_time) {
+      return encode_checked_json(state.member, birth_time);
+    });
+  }
   if (has_new_identity)
     replace_file_durably(get_identity_path(), encode_checked_json(state.identity));
+}
+
+void StoreDirectory::sync_etcd_directories() const {
+  for (const char* name : {"member/wal", "member/snap"}) sync_path(get_etcd_path() / name);
+}
+
+void StoreDirectory::rewrite_etcd_files() const {
+  Bytes block(kBlockBytes, '\0');
+  for (const fs::path& path : list_etcd_files()) {
+    // A database refers to new pages only after their sync, from the first two pages.
+    const bool is_database = path.filename().string().ends_with("db");
+    const FileDescriptor file = open_private_file(path, O_RDWR);
+    for (off_t offset = 0; offset == 0 || !is_database; offset += kBlockBytes) {
+      const ssize_t size = ::pread(file.get(), block.data(), block.size(), offset);
+      if (size == 0) break;
+      const bool is_unused = size > 0 && block.find_first_not_of('\0') == Bytes::npos;
+      if (size < 0 || (!is_unused && ::pwrite(file.get(), block.data(), size, offset) != size))
+        throw std::system_error(errno, std::generic_category(), "cannot rewrite " + path.string());
+    }
+    sync_path(path);
+  }
 }
 
 std::vector<fs::path> StoreDirectory::list_etcd_files() const {
@@ -107,7 +144,7 @@ bool StoreDirectory::is_disk_full() const {
 
 uint64_t StoreDirectory::seal_etcd_files() const {
   uint64_t digest = 0;
-  std::vector<char> buffer(size_t{256} << 10);
+  std::vector<char> buffer(kBlockBytes);
   for (const fs::path& path : list_etcd_files()) {
     sync_path(path);
     std::ifstream file(path, std::ios::binary);

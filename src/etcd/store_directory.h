@@ -29,24 +29,33 @@ class StoreDirectory {
   /// Creates the directories and a store id, unless they exist.
   void create_store() const;
   bool has_store() const;
+  /// Whether the store has a cluster id, or has had one.
+  bool has_joined_cluster() const;
   StoreIdentity read_identity() const;
   /// Sets LocalMemberState::is_damaged if etcd's files are missing or have changed since a clean
-  /// stop.
+  /// stop, and `is_copy` if the member file is not the one that was saved.
   SupervisorState load_state() const;
   /// The saved addresses of the cluster's other members. Empty if there is no readable record.
   std::vector<std::string> list_peer_addresses() const;
   /// Durably writes the parts of `state` that differ from `saved_state`.
   void save_state(const SupervisorState& state, const SupervisorState& saved_state) const;
 
+  /// Sorted, and without temporary files.
+  std::vector<std::filesystem::path> list_etcd_files() const;
   /// Whether etcd could not allocate another segment of its log.
   bool is_disk_full() const;
+  /// Makes the names of etcd's files durable. etcd does not do so for its first log segment, its
+  /// snapshots, or a database that it has received.
+  void sync_etcd_directories() const;
+  /// Writes and syncs again whatever a stopped etcd may have failed to sync. After such a failure
+  /// Linux keeps the pages in its cache and never writes them, so etcd would append after a gap.
+  void rewrite_etcd_files() const;
   /// Syncs the files of a stopped etcd, and returns a nonzero digest of their content.
   uint64_t seal_etcd_files() const;
 
  private:
   std::filesystem::path get_identity_path() const { return get_data_path() / "identity.json"; }
   std::filesystem::path get_member_path() const { return get_data_path() / "member.json"; }
-  std::vector<std::filesystem::path> list_etcd_files() const;
   bool are_etcd_files_intact(const LocalMemberState& member) const;
 
   std::filesystem::path root_;

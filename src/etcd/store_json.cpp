@@ -11,15 +11,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberList, term, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRun, start_count, run_id, progress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerRecord, machine, address, last_run)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreIdentity, store_id, cluster_id,
-                                                previous_cluster_id)
+                                                previous_cluster_id, earlier_cluster_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalMemberState, key, has_log, is_damaged,
-                                                stop_digest, runs, member_list, records)
+                                                stop_digest, runs, member_list, records, is_copy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdHealth, is_ready, is_serving, is_leader,
                                                 is_full, term, database_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, identity, session_id, sequence,
                                                 machine, address, key, phase, is_disk_full,
-                                                is_draining, health, runs, member_list, records,
-                                                settled_tokens)
+                                                is_draining, is_joining, health, runs, member_list,
+                                                records, settled_tokens)
 
 namespace {
 
@@ -34,12 +34,19 @@ uint64_t compute_checksum(const json& content) {
   return XXH3_64bits(text.data(), text.size());
 }
 
+/// Most stores need neither field, and their files then have the original format.
+void remove_unused_fields(json& content) {
+  if (content.value("earlier_cluster_ids", json()).empty()) content.erase("earlier_cluster_ids");
+  if (!content.value("is_copy", false)) content.erase("is_copy");
+}
+
 }  // namespace
 
 template <typename T>
-std::string encode_checked_json(const T& content) {
+std::string encode_checked_json(const T& content, uint64_t birth_time) {
   json document;
-  document["content"] = content;
+  if (birth_time != 0) document["birth_time"] = birth_time;
+  remove_unused_fields(document["content"] = content);
   document["checksum"] = compute_checksum(document["content"]);
   return format_json(document) + "\n";
 }
@@ -57,9 +64,13 @@ T decode_checked_json(ByteView text) {
   }
 }
 
-template std::string encode_checked_json(const StoreIdentity&);
-template std::string encode_checked_json(const LocalMemberState&);
-template std::string encode_checked_json(const SupervisorStatus&);
+uint64_t decode_birth_time(ByteView text) {
+  return json::parse(text).value("birth_time", uint64_t{0});
+}
+
+template std::string encode_checked_json(const StoreIdentity&, uint64_t);
+template std::string encode_checked_json(const LocalMemberState&, uint64_t);
+template std::string encode_checked_json(const SupervisorStatus&, uint64_t);
 template StoreIdentity decode_checked_json(ByteView);
 template LocalMemberState decode_checked_json(ByteView);
 template SupervisorStatus decode_checked_json(ByteView);

@@ -1,6 +1,7 @@
 #include "etcd/supervisor.h"
 
 #include <future>
+#include <mutex>
 
 #include "base/log.h"
 #include "cluster/catalog/store_registry.h"
@@ -20,6 +21,8 @@ constexpr Duration kHeartbeatInterval = 500ms;
 constexpr Duration kObservationInterval = 1s;
 constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kLeaderMoveTimeout = 500ms;
+/// Longer than the interval at which a peer of another cluster is dialed.
+constexpr Duration kDescendantRetention = 5s;
 
 constexpr std::array kPhaseNames = {"spare", "waiting", "retired", "running"};
 
@@ -30,7 +33,7 @@ class Supervisor final : public CatalogSupervisor {
   Supervisor(const SupervisorOptions& options, const SupervisorState& state)
       : directory_(options.state_directory),
         join_addresses_(options.join_addresses),
-        cluster_id_(state.identity.cluster_id),
+        lineage_(state.identity.get_lineage()),
         connector_(reactor_, options.secret, kWireVersion, this),
         member_({options.machine, options.address, join_addresses_, generate_random_id}, state,
                 Clock::now()) {}
@@ -56,7 +59,14 @@ class Supervisor final : public CatalogSupervisor {
     thread_.start_thread();
   }
 
-  uint64_t get_cluster_id() const override { return cluster_id_; }
+  ClusterLineage get_lineage() const override {
+    const std::lock_guard lock(lineage_mutex_);
+    return lineage_;
+  }
+
+  void handle_descendant_peer() override {
+    descendant_expiry_ = Clock::now() + kDescendantRetention;
+  }
 
   void accept_stream(ReleasedStream stream) override {
     thread_.post_task([this, shared = std::make_shared<ReleasedStream>(std::move(stream))] {
@@ -82,26 +92,58 @@ class Supervisor final : public CatalogSupervisor {
     if (has_stopped_) return;
     const Instant now = Clock::now();
     // The only voter keeps its vote when it stops, because the whole cluster may be stopping.
-    member_.set_draining(is_stopping_ ? member_.get_state().member.member_list.count_voters() > 2
-                                      : gateway_.are_all_nodes_draining());
+    const NodePhase node_phase = gateway_.update_node_phase();
+    member_.set_joining(node_phase == NodePhase::kJoining);
+    member_.set_draining(
+        node_phase == NodePhase::kDraining ||
+        (is_stopping_ && member_.get_state().member.member_list.count_voters() > 2));
+    if (!member_.is_verified() && observation_.health.is_serving) verify_records();
     member_.update_state(now);
-    cluster_id_ = member_.get_state().identity.cluster_id;
-    save_state();
+    {
+      const std::lock_guard lock(lineage_mutex_);
+      lineage_ = member_.get_state().identity.get_lineage();
+    }
     reconcile_process(now);
+    save_state();
 
     SupervisorStatus status = member_.make_status();
-    status.is_disk_full = status.phase != MemberPhase::kSpare && !status.health.is_serving &&
-                          directory_.is_disk_full();
+    status.is_disk_full = !status.health.is_serving && directory_.is_disk_full();
     const MemberChange change = status.health.is_leader ? plan_change(status, now) : MemberChange{};
+    if (member_.is_verified() && change.kind == ChangeKind::kNone)
+      etcd_.get_verifier().reset_result();
     publish_status(std::move(status), now);
-    observe_etcd(change, now);
+    const bool is_lagging = node_phase == NodePhase::kDraining && is_replica_lagging();
+    observe_etcd(change, is_lagging, now);
     maintain_links();
     gateway_.select_voter(status_);
-    gateway_.report_status(status_, member_.is_settled(status_, now));
+    gateway_.report_status(status_,
+                           !status_.is_joining && !is_lagging && member_.is_settled(status_, now),
+                           now < descendant_expiry_.load());
     if (is_stopping_ && change.kind != ChangeKind::kMoveLeader) {
       has_stopped_ = true;
       leadership_released_.set_value();
     }
+  }
+
+  /// Returns whether the verification has ended, and the member may continue.
+  bool verify_records() {
+    const std::optional<bool> is_intact = etcd_.get_verifier().poll_result();
+    if (is_intact) member_.handle_verification(*is_intact);
+    return is_intact && member_.should_run_etcd();
+  }
+
+  /// A drained store may be stopped for a backup, which must have what was confirmed before.
+  bool is_replica_lagging() {
+    return member_.get_state().member.key != 0 &&
+           !gateway_.covers_drain_start(observation_.revision);
+  }
+
+  /// Makes durable what `member` says about etcd's files. Runs on `disk_thread_`.
+  void sync_etcd_files(const LocalMemberState& member, const LocalMemberState& saved) const {
+    if (!member.has_log || member.is_damaged) return;
+    const bool is_new_run = saved.has_log && member.runs.back().run_id != saved.runs.back().run_id;
+    if (is_new_run && saved.stop_digest == 0) directory_.rewrite_etcd_files();
+    directory_.sync_etcd_directories();
   }
 
   /// A sync can take a second on a busy disk, so it must not block the tunnels.
@@ -110,6 +152,7 @@ class Supervisor final : public CatalogSupervisor {
     is_saving_ = true;
     disk_thread_.post_task([this, state = member_.get_state(), saved = member_.get_saved_state()] {
       try {
+        sync_etcd_files(state.member, saved.member);
         directory_.save_state(state, saved);
         thread_.post_task([this, state] {
           is_saving_ = false;
@@ -127,7 +170,10 @@ class Supervisor final : public CatalogSupervisor {
   void reconcile_process(Instant now) {
     const LocalMemberState& state = member_.get_state().member;
     const bool should_run = member_.should_run_etcd();
-    if (!should_run && etcd_.is_started()) etcd_.stop_process();
+    if (!should_run && etcd_.is_started()) {
+      etcd_.stop_process();
+      observation_ = {};
+    }
     try {
       peers_.listen_for_members(should_run ? state.member_list : MemberList{});
       if (should_run && !etcd_.is_started()) etcd_.start_process(state);
@@ -139,10 +185,16 @@ class Supervisor final : public CatalogSupervisor {
       std::filesystem::remove_all(directory_.get_etcd_path(), ignored);
   }
 
+  /// Whether `change` may discard an intact replica, or copy the leader's database to another.
+  static bool replaces_replica(const MemberChange& change) {
+    return change.kind == ChangeKind::kAddLearner || change.kind == ChangeKind::kRemove;
+  }
+
   /// Also fills in the settled tokens of `status`.
   MemberChange plan_change(SupervisorStatus& status, Instant now) {
-    const MemberChange change =
-        planner_.plan_change(status, member_.get_live_peers(), decommissioned_stores_, now);
+    const MemberChange change = planner_.plan_change(status, member_.get_live_peers(),
+                                                     observation_.decommissioned_stores, now);
+    if (replaces_replica(change) && !verify_records()) return {ChangeKind::kWait};
     if (change.kind != ChangeKind::kNone) return change;
     status.settled_tokens.push_back(status.get_token());
     for (const auto& [store_id, peer] : member_.get_live_peers())
@@ -165,11 +217,11 @@ class Supervisor final : public CatalogSupervisor {
     peers_.broadcast_status(status_);
   }
 
-  void observe_etcd(const MemberChange& change, Instant now) {
+  void observe_etcd(const MemberChange& change, bool is_lagging, Instant now) {
     const auto has_later_term = [this](const auto& entry) {
       return entry.second.health.term > status_.health.term;
     };
-    const bool is_urgent = change.kind > ChangeKind::kWait || !status_.is_healthy() ||
+    const bool is_urgent = change.kind > ChangeKind::kWait || is_lagging || !status_.is_healthy() ||
                            std::ranges::any_of(member_.get_live_peers(), has_later_term);
     if (!etcd_.is_started() || etcd_.is_busy() ||
         now < observation_time_ + (is_urgent ? kTickInterval / 2 : kObservationInterval)) {
@@ -177,7 +229,7 @@ class Supervisor final : public CatalogSupervisor {
     }
     observation_time_ = now;
     etcd_.apply_and_observe(change, [this](const EtcdObservation& observation) {
-      decommissioned_stores_ = observation.decommissioned_stores;
+      observation_ = observation;
       member_.handle_etcd_health(observation.health, observation.log_index, observation.member_list,
                                  Clock::now());
       reconcile_state();
@@ -198,10 +250,12 @@ class Supervisor final : public CatalogSupervisor {
   /// Runs after both threads have stopped.
   void record_clean_stop() {
     has_stopped_ = true;
-    const bool was_healthy = etcd_.is_started() && member_.is_trusted();
+    const bool was_healthy =
+        etcd_.is_started() && !etcd_.has_reported_failure() && member_.is_trusted();
     etcd_.stop_process();
     try {
       if (was_healthy) member_.handle_clean_stop(directory_.seal_etcd_files());
+      sync_etcd_files(member_.get_state().member, member_.get_saved_state().member);
       directory_.save_state(member_.get_state(), member_.get_saved_state());
       member_.handle_state_saved(member_.get_state());
       publish_status(member_.make_status(), Clock::now());
@@ -216,7 +270,9 @@ class Supervisor final : public CatalogSupervisor {
   Reactor& reactor_ = thread_.get_reactor();
   const StoreDirectory directory_;
   const std::vector<std::string> join_addresses_;
-  std::atomic<ClusterId> cluster_id_;
+  mutable std::mutex lineage_mutex_;
+  ClusterLineage lineage_;
+  std::atomic<Instant> descendant_expiry_;
   bool is_started_ = false;
   std::promise<void> leadership_released_;
 
@@ -227,8 +283,8 @@ class Supervisor final : public CatalogSupervisor {
   LocalEtcd etcd_{reactor_, directory_};
   PeerNetwork peers_{reactor_, connector_, directory_, member_, [this] { reconcile_state(); }};
   CatalogGateway gateway_{reactor_, directory_, member_, peers_};
-  SupervisorStatus status_;  // As last published.
-  std::set<StoreId> decommissioned_stores_;
+  SupervisorStatus status_;      // As last published.
+  EtcdObservation observation_;  // The latest one of the running etcd.
   Instant publication_time_;
   Instant observation_time_;
   bool is_saving_ = false;

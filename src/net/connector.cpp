@@ -18,10 +18,30 @@ constexpr Duration kRejectionLogInterval = 1s;
 constexpr Duration kNameLookupPollInterval = 1ms;
 constexpr Duration kNameLookupLifetime = 5s;
 
+const char* select_remedy(const ClusterLineage& own, const ClusterLineage& peer) {
+  if (peer.has_ancestor(own.id)) {
+    return "the peer's cluster is a recovery of this one, so run `alate cluster recover --follow` "
+           "on this machine";
+  }
+  if (own.id == 0) {
+    return "after `alate cluster recover --follow`, a machine joins only a later recovery of its "
+           "cluster";
+  }
+  if (own.has_ancestor(peer.id)) {
+    return "this cluster is a recovery of the peer's, so run `alate cluster recover --follow` on "
+           "the peer";
+  }
+  if (own.shares_ancestor(peer)) {
+    return "both are recoveries of one cluster, so run `alate cluster recover --follow` on the "
+           "machines of one of them";
+  }
+  return "pass another --dir, or delete the stored data with `alate cluster reset`";
+}
+
 }  // namespace
 
 Connector::Connector(Reactor& reactor, Bytes secret, uint32_t wire_version,
-                     const CatalogPort* catalog_port)
+                     CatalogPort* catalog_port)
     : reactor_(reactor),
       tls_context_(std::move(secret)),
       wire_version_(wire_version),
@@ -101,7 +121,11 @@ void Connector::send_hello(Connection& connection, const RouterHello& hello) con
   Bytes payload;
   ByteWriter writer(payload);
   writer.write_fixed(wire_version_);
-  writer.write_fixed(get_cluster_id());
+  const ClusterLineage cluster =
+      catalog_port_ != nullptr ? catalog_port_->get_lineage() : hello.cluster;
+  writer.write_fixed(cluster.id);
+  writer.write_varint(cluster.ancestor_ids.size());
+  for (const uint64_t id : cluster.ancestor_ids) writer.write_fixed(id);
   writer.write_fixed(hello.router);
   writer.write_fixed(hello.node);
   writer.write_byte(hello.lane == TransportLane::kBulk);
@@ -118,19 +142,26 @@ RouterHello Connector::parse_hello(const RoutedFrame& frame) const {
                                 " and this build uses wire version " +
                                 std::to_string(wire_version_));
   }
-  const uint64_t cluster_id = get_cluster_id();
-  if (const auto peer_id = reader.read_fixed<uint64_t>();
-      peer_id != cluster_id && peer_id != 0 && cluster_id != 0) {
-    throw IncompatiblePeerError(fmt::format(
-        "the peer has cluster id {:016x} and this data directory has cluster id {:016x}; "
-        "pass another --dir, or delete the stored data with `alate cluster reset`",
-        peer_id, cluster_id));
-  }
+  ClusterLineage cluster{.id = reader.read_fixed<uint64_t>()};
+  for (size_t count = reader.read_count(); count > 0; --count)
+    cluster.ancestor_ids.push_back(reader.read_fixed<uint64_t>());
+  check_cluster(cluster);
   return {.router = reader.read_fixed<RouterId>(),
           .node = reader.read_fixed<NodeId>(),
           .lane = reader.read_byte() != 0 ? TransportLane::kBulk : TransportLane::kNormal,
           .is_listening = reader.read_byte() != 0,
-          .is_catalog_stream = reader.read_byte() != 0};
+          .is_catalog_stream = reader.read_byte() != 0,
+          .cluster = std::move(cluster)};
+}
+
+void Connector::check_cluster(const ClusterLineage& peer) const {
+  if (catalog_port_ == nullptr || peer.id == 0) return;
+  const ClusterLineage own = catalog_port_->get_lineage();
+  if (own.accepts_cluster(peer)) return;
+  if (peer.has_ancestor(own.id)) catalog_port_->handle_descendant_peer();
+  throw IncompatiblePeerError(fmt::format(
+      "the peer has cluster id {:016x} and this data directory has cluster id {:016x}; {}", peer.id,
+      own.id != 0 ? own.id : own.ancestor_ids.back(), select_remedy(own, peer)));
 }
 
 void Connector::log_rejection(const CloseReason& reason) {

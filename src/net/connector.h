@@ -5,6 +5,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "base/cluster_lineage.h"
 #include "net/reactor.h"
 #include "net/socket.h"
 #include "net/tls_stream.h"
@@ -18,6 +19,7 @@ struct RouterHello {
   TransportLane lane = TransportLane::kNormal;  ///< From the dialer: the connection's use.
   bool is_listening = false;
   bool is_catalog_stream = false;  ///< From the dialer: the connection is for CatalogPort.
+  ClusterLineage cluster;          ///< Connector supplies that of its CatalogPort, if it has one.
 };
 
 /// What a router needs from the supervisor of its machine's catalog. Thread-safe.
@@ -25,8 +27,10 @@ class CatalogPort {
  public:
   virtual ~CatalogPort() = default;
 
-  /// Zero while unknown. Two different cluster ids make a connection fail permanently.
-  virtual uint64_t get_cluster_id() const = 0;
+  /// A connection to a cluster that the result does not accept fails permanently.
+  virtual ClusterLineage get_lineage() const = 0;
+  /// A peer belongs to a forced recovery of this store's cluster.
+  virtual void handle_descendant_peer() = 0;
   /// Takes over an authenticated connection from another machine's supervisor.
   virtual void accept_stream(ReleasedStream stream) = 0;
 };
@@ -41,9 +45,9 @@ class Connector {
   using HelloCallback = std::function<void(Connection&, const RouterHello&)>;
   using ErrorCallback = std::function<void(const CloseReason&)>;
 
-  /// Without `catalog_port`, the cluster id is zero.
+  /// Without `catalog_port`, it does not check cluster ids.
   Connector(Reactor& reactor, Bytes secret, uint32_t wire_version,
-            const CatalogPort* catalog_port = nullptr);
+            CatalogPort* catalog_port = nullptr);
 
   /// Accepts connections on `address`, sends each `make_hello()`, and waits for the dialer's.
   void listen(const std::string& address, std::function<RouterHello()> make_hello,
@@ -76,9 +80,7 @@ class Connector {
                               ErrorCallback on_error);
   void finish_handshake(HandshakeIterator handshake, const RoutedFrame& frame);
   RouterHello parse_hello(const RoutedFrame& frame) const;
-  uint64_t get_cluster_id() const {
-    return catalog_port_ != nullptr ? catalog_port_->get_cluster_id() : 0;
-  }
+  void check_cluster(const ClusterLineage& peer) const;
   void log_rejection(const CloseReason& reason);
   void evict_oldest_inbound_handshake();
   void expire_handshakes();
@@ -86,7 +88,7 @@ class Connector {
   Reactor& reactor_;
   TlsContext tls_context_;
   uint32_t wire_version_;
-  const CatalogPort* catalog_port_;
+  CatalogPort* catalog_port_;
   size_t max_handshake_count_;
   std::list<Handshake> handshakes_;  // Oldest first.
   Instant next_rejection_log_time_;

@@ -18,6 +18,17 @@ constexpr size_t kMaxFileSize = size_t{1} << 20;
   throw std::system_error(errno, std::generic_category(), "cannot " + action + " " + path.string());
 }
 
+FileDescriptor create_private_file(const fs::path& path) {
+  ::unlink(path.c_str());  // An existing file would keep its mode.
+  return open_private_file(path, O_WRONLY | O_CREAT | O_EXCL);
+}
+
+void write_content(const FileDescriptor& file, const fs::path& path, ByteView content) {
+  if (::write(file.get(), content.data(), content.size()) != std::ssize(content)) {
+    throw_file_error("write", path);
+  }
+}
+
 }  // namespace
 
 FileDescriptor open_private_file(const fs::path& path, int flags) {
@@ -29,7 +40,8 @@ FileDescriptor open_private_file(const fs::path& path, int flags) {
 void create_private_directory(const fs::path& path) {
   fs::create_directories(path.parent_path());
   if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) throw_file_error("create", path);
-  if ((fs::status(path).permissions() & fs::perms::others_write) != fs::perms::none) {
+  constexpr fs::perms kSharedWrite = fs::perms::group_write | fs::perms::others_write;
+  if ((fs::status(path).permissions() & kSharedWrite) != fs::perms::none) {
     log_warning("directory_not_private", {{"path", path.string()}, {"fix", "chmod 700"}});
   }
 }
@@ -51,8 +63,21 @@ void sync_path(const fs::path& path) {
 }
 
 void replace_file_durably(const fs::path& path, ByteView content) {
+  replace_stamped_file_durably(path, [content](uint64_t) { return Bytes(content); });
+}
+
+uint64_t read_birth_time(const fs::path& path) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0) throw_file_error("stat", path);
+  if ((status.stx_mask & STATX_BTIME) == 0) return 0;
+  return status.stx_btime.tv_sec * uint64_t{1'000'000'000} + status.stx_btime.tv_nsec;
+}
+
+void replace_stamped_file_durably(const fs::path& path,
+                                  const std::function<Bytes(uint64_t)>& make_content) {
   const fs::path temporary_path = path.string() + ".new";
-  write_private_file(temporary_path, content);
+  const FileDescriptor file = create_private_file(temporary_path);
+  write_content(file, temporary_path, make_content(read_birth_time(temporary_path)));
   sync_path(temporary_path);
   fs::rename(temporary_path, path);
   sync_path(path.parent_path());
@@ -71,11 +96,7 @@ void publish_private_file(const fs::path& path, ByteView content) {
 }
 
 void write_private_file(const fs::path& path, ByteView content) {
-  ::unlink(path.c_str());  // An existing file would keep its mode.
-  const FileDescriptor file = open_private_file(path, O_WRONLY | O_CREAT | O_EXCL);
-  if (::write(file.get(), content.data(), content.size()) != std::ssize(content)) {
-    throw_file_error("write", path);
-  }
+  write_content(create_private_file(path), path, content);
 }
 
 }  // namespace alate

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -35,6 +37,9 @@ struct RouterOptions {
 /// Two listening routers share one connection per lane, and a client has one per router. A frame
 /// with no route is held while the router dials the known address, or asks its peers which of them
 /// can relay. Only a client's traffic is relayed, over at most one intermediate router.
+///
+/// All its connections have one cluster id. A server's is that of its store. A client keeps the
+/// first one that it meets, until that cluster is recovered or another has taken its addresses.
 class Router {
  public:
   /// Throws NetworkError if it cannot listen.
@@ -84,7 +89,14 @@ class Router {
   void resolve_address(NodeId requester, const std::string& address);
   void finish_resolution(const std::string& address, NodeId node, const CloseReason& reason);
   RouterHello make_hello(TransportLane lane, NodeId node = kNoNode) const;
-  void handle_dialed(const std::string& address, Connection& connection, const RouterHello& hello);
+  /// Returns why the peer is refused, if it is. `address` is empty unless this router dialed.
+  std::optional<CloseReason> admit_cluster(const std::string& address, const RouterHello& hello);
+  bool may_change_cluster(const std::string& address, const RouterHello& hello) const;
+  /// Returns the result of admit_cluster().
+  std::optional<CloseReason> handle_dialed(const std::string& address, Connection& connection,
+                                           const RouterHello& hello);
+  void adopt_dialed_connection(const std::string& address, Connection& connection,
+                               const RouterHello& hello);
   void dial_bulk_connection(RouterId id, const std::string& address);
   void handle_accepted(Connection& connection, const RouterHello& hello);
   void adopt_connection(Connection& connection, const RouterHello& hello, TransportLane lane);
@@ -97,6 +109,8 @@ class Router {
   LocalNodes& local_nodes_;
   RouterOptions options_;
   Connector connector_;
+  uint64_t cluster_id_ = 0;                  // Of every connection.
+  std::set<std::string> cluster_addresses_;  // Those that have answered with `cluster_id_`.
   std::unordered_map<RouterId, Peer> peers_;
   std::unordered_map<std::string, std::vector<NodeId>> requesters_by_address_;
 };

@@ -22,6 +22,8 @@ constexpr size_t kMaxEagerConnectionCount = 64;
 
 const CloseReason kRedundant{"another connection is in use"};
 const CloseReason kNoServer{"no server node is running there"};
+const CloseReason kNoClusterId{"one of the two machines has no cluster id yet"};
+const CloseReason kOtherCluster{"the peer has another cluster id than this client's servers", true};
 
 }  // namespace
 
@@ -102,8 +104,8 @@ void Router::resolve_address(NodeId requester, const std::string& address) {
   connector_.dial(
       address,
       [this, address](Connection& connection, const RouterHello& hello) {
-        handle_dialed(address, connection, hello);
-        finish_resolution(address, hello.node, kNoServer);
+        const std::optional<CloseReason> refusal = handle_dialed(address, connection, hello);
+        finish_resolution(address, refusal ? kNoNode : hello.node, refusal.value_or(kNoServer));
       },
       [this, address](const CloseReason& reason) { finish_resolution(address, kNoNode, reason); });
 }
@@ -126,11 +128,53 @@ void Router::finish_resolution(const std::string& address, NodeId node, const Cl
 }
 
 RouterHello Router::make_hello(TransportLane lane, NodeId node) const {
-  return {.router = options_.id, .node = node, .lane = lane, .is_listening = is_listening()};
+  return {.router = options_.id,
+          .node = node,
+          .lane = lane,
+          .is_listening = is_listening(),
+          .cluster = {cluster_id_}};
 }
 
-void Router::handle_dialed(const std::string& address, Connection& connection,
-                           const RouterHello& hello) {
+bool Router::may_change_cluster(const std::string& address, const RouterHello& hello) const {
+  if (cluster_id_ == 0 || hello.cluster.has_ancestor(cluster_id_)) return true;
+  const auto is_connected = [](const auto& entry) { return entry.second.connection != nullptr; };
+  return cluster_addresses_.contains(address) && std::ranges::none_of(peers_, is_connected);
+}
+
+// A peer with no id may join any cluster later, and its gossip would then merge the two.
+std::optional<CloseReason> Router::admit_cluster(const std::string& address,
+                                                 const RouterHello& hello) {
+  const uint64_t peer_id = hello.cluster.id;
+  if (options_.catalog_port != nullptr) {
+    if (peer_id != options_.catalog_port->get_lineage().id) return kNoClusterId;
+  } else if (peer_id != cluster_id_) {
+    if (peer_id == 0) return kNoClusterId;
+    if (hello.node == kNoNode) return kNoServer;
+    if (!may_change_cluster(address, hello)) return kOtherCluster;
+  }
+  if (std::exchange(cluster_id_, peer_id) != peer_id) {
+    cluster_addresses_.clear();
+    for (auto& [id, peer] : peers_) {
+      if (peer.connection != nullptr) close_connections(peer);
+    }
+  }
+  cluster_addresses_.insert(address);
+  return std::nullopt;
+}
+
+std::optional<CloseReason> Router::handle_dialed(const std::string& address, Connection& connection,
+                                                 const RouterHello& hello) {
+  std::optional<CloseReason> refusal = admit_cluster(address, hello);
+  if (refusal) {
+    connection.close(*refusal);
+  } else {
+    adopt_dialed_connection(address, connection, hello);
+  }
+  return refusal;
+}
+
+void Router::adopt_dialed_connection(const std::string& address, Connection& connection,
+                                     const RouterHello& hello) {
   if (hello.router == options_.id) return connection.close(kRedundant);
   Peer& peer = peers_[hello.router];
   peer.address = address;  // It works from here, which an advertised address may not.
@@ -159,6 +203,7 @@ void Router::handle_accepted(Connection& connection, const RouterHello& hello) {
     if (options_.catalog_port == nullptr) return connection.close(kNoServer);
     return options_.catalog_port->accept_stream(connection.release_stream());
   }
+  if (const auto refusal = admit_cluster("", hello)) return connection.close(*refusal);
   Peer& peer = peers_[hello.router];
   if (hello.lane == TransportLane::kBulk) {
     if (peer.connection == nullptr || peer.is_dialed_by_us || peer.bulk_connection != nullptr) {

@@ -31,6 +31,7 @@ Joiner::Joiner(Endpoint& endpoint, Membership& membership, Transport& transport,
 }
 
 void Joiner::start_join() {
+  membership_.set_min_join_order(std::chrono::system_clock::now().time_since_epoch() / 1ms);
   if (seeds_.empty() && former_peer_addresses_.empty()) return membership_.found_cluster();
   resolve_seeds();
   if (seeds_.empty()) return schedule_founding();

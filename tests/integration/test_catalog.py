@@ -209,6 +209,8 @@ def test_forced_recovery_admits_only_machines_that_follow_it(machines):
     machines.run_cluster_command("c", "recover")
     machines.start_machine("c")
     machines.assert_start_is_refused("d", "c", "cluster id")
+    machines.assert_start_is_refused("d", "c", "`alate cluster recover --follow` on this machine")
+    machines.assert_start_is_refused("d", "dc", "`alate cluster recover --follow` on this machine")
     machines.run_cluster_command("d", "recover", "--follow")
     machines.start_machine("d", "c")
     wait_until(lambda: machines.get_roles("d") == {"c": "leader", "d": "learner"})

@@ -114,6 +114,7 @@ void write_catalog_status(ByteWriter writer, const CatalogStatus& status) {
   writer.write_byte(status.has_quorum);
   writer.write_byte(status.is_settled);
   writer.write_byte(status.is_draining);
+  writer.write_byte(status.is_superseded);
   writer.write_varint(status.database_bytes);
   writer.write_varint(status.members.size());
   for (const CatalogStatus::Member& member : status.members) {
@@ -130,6 +131,7 @@ CatalogStatus read_catalog_status(ByteReader& reader) {
                        .has_quorum = read_flag(reader),
                        .is_settled = read_flag(reader),
                        .is_draining = read_flag(reader),
+                       .is_superseded = read_flag(reader),
                        .database_bytes = reader.read_varint()};
   for (size_t count = reader.read_count(); count > 0; --count) {
     status.members.push_back({reader.read_varint(), read_string(reader),

@@ -13,7 +13,7 @@ enum class CatalogMessage : uint8_t {
   kCommit,
   kStartWatch,
   kCancelWatch,
-  kNodeState,  ///< The serial is 1 if the node is draining, else 0. Its StoreUsage follows.
+  kNodeState,  ///< The serial is the NodePhase. The node's StoreUsage follows.
   // From the session.
   kResult,
   kWatchUpdate,

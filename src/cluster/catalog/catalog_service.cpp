@@ -43,27 +43,35 @@ RemoteCatalog& CatalogService::use_link(RemoteCatalog::Link& link, ClusterId clu
       endpoint_, link, std::bind_front(&CatalogService::set_status, this));
   remote_catalog_ = catalog.get();
   catalog_ = std::move(catalog);
+  report_node_phase();
   return *remote_catalog_;
+}
+
+void CatalogService::report_node_phase() {
+  NodePhase phase = membership_.get_self().is_draining ? NodePhase::kDraining : NodePhase::kActive;
+  if (membership_.get_join_state() != JoinState::kJoined) phase = NodePhase::kJoining;
+  if (remote_catalog_ != nullptr) remote_catalog_->set_node_phase(phase);
 }
 
 void CatalogService::request_connection() {
   if (host_ != kNoNode || !select_host_) return;
   host_ = select_host_();
   if (host_ == kNoNode) return;
-  if (const Member* host = membership_.find_member(host_)) host_machine_ = host->machine;
+  if (const Member* host = membership_.find_member(host_))
+    host_selection_indexes_[host->machine] = ++host_selection_count_;
   endpoint_.watch_peer(host_);
   remote_catalog_->handle_connected();
 }
 
 NodeId CatalogService::select_active_server() {
   std::vector<NodeId> servers;
-  for (const bool is_same_machine : {false, true}) {
-    for (const Member* server : membership_.get_servers()) {
-      if (!server->is_draining && !membership_.is_down(server->id) &&
-          (server->machine == host_machine_) == is_same_machine)
-        servers.push_back(server->id);
-    }
-    if (!servers.empty()) break;
+  uint64_t min_index = UINT64_MAX;
+  for (const Member* server : membership_.get_servers()) {
+    if (server->is_draining || membership_.is_down(server->id)) continue;
+    const uint64_t index = host_selection_indexes_[server->machine];
+    if (index < min_index) servers.clear();
+    min_index = std::min(min_index, index);
+    if (index == min_index) servers.push_back(server->id);
   }
   return servers.empty() ? kNoNode : servers[endpoint_.generate_random() % servers.size()];
 }
@@ -78,10 +86,9 @@ void CatalogService::leave_unsuitable_host() {
       select_active_server() == kNoNode) {
     return;
   }
-  remote_catalog_->close_connection([this] {
-    endpoint_.unwatch_peer(std::exchange(host_, kNoNode));
-    request_connection();
-  });
+  remote_catalog_->close_connection();
+  endpoint_.unwatch_peer(std::exchange(host_, kNoNode));
+  request_connection();
 }
 
 void CatalogService::schedule_host_check() {
@@ -113,7 +120,10 @@ void CatalogService::handle_frame(NodeId source, ByteView payload) {
   if (source == host_) return remote_catalog_->handle_message(payload);
   const bool is_from_former_host =
       ByteReader(payload).read_fixed<CatalogMessage>() >= CatalogMessage::kResult;
-  if (is_from_former_host) return;
+  if (is_from_former_host) {
+    if (remote_catalog_ != nullptr) remote_catalog_->handle_late_message(payload);
+    return;
+  }
   const auto send_reply = [this, source](ByteView message) {
     endpoint_.send_frame(source, ServiceId::kCatalog, message);
   };
@@ -138,7 +148,7 @@ void CatalogService::handle_member_change(const Member& /*member*/) {
   const Member& self = membership_.get_self();
   if (self.is_client) request_connection();  // A client must notice another cluster id.
   if (membership_.is_draining(host_)) leave_unsuitable_host();
-  if (remote_catalog_ != nullptr) remote_catalog_->set_draining(self.is_draining);
+  report_node_phase();
 }
 
 void CatalogService::continue_drain(std::vector<std::string>& remaining) {
@@ -147,7 +157,41 @@ void CatalogService::continue_drain(std::vector<std::string>& remaining) {
     return member.store_id != membership_.get_self().store_id;
   });
   if (!has_other_member || remote_catalog_ == nullptr || !remote_catalog_->is_connected()) return;
-  if (!status_.is_draining || !status_.is_settled) remaining.emplace_back("catalog leadership");
+  if (!is_drain_settled()) {
+    remaining.emplace_back("catalog leadership, or a replica of the catalog that is not current");
+  } else if (is_vote_needed()) {
+    remaining.emplace_back(
+        "a vote that the catalog needs, because other voters are down or draining");
+  }
+}
+
+bool CatalogService::has_active_server(StoreId store_id) const {
+  return std::ranges::any_of(membership_.get_servers(), [store_id](const Member* server) {
+    return server->store_id == store_id && !server->is_draining;
+  });
+}
+
+bool CatalogService::is_vote_needed() const {
+  const StoreId own_store = membership_.get_self().store_id;
+  const auto self = std::ranges::find(status_.members, own_store, &CatalogStatus::Member::store_id);
+  if (self == status_.members.end() || self->role == CatalogStatus::Role::kLearner ||
+      has_active_server(own_store)) {
+    return false;
+  }
+  const size_t vote_count = std::ranges::count_if(status_.members, [this](const auto& member) {
+    return member.role != CatalogStatus::Role::kLearner && member.is_up &&
+           has_active_server(member.store_id);
+  });
+  return 2 * vote_count <= status_.count_voters();
+}
+
+/// A job that is waited for on another draining server can record its result only with a quorum.
+bool CatalogService::is_needed_by_remote_job() const {
+  const auto awaits_job = [this](const Member* server) {
+    return server->drain_backlog == DrainBacklog::kUnrepeatableWork &&
+           server->store_id != membership_.get_self().store_id;
+  };
+  return std::ranges::any_of(membership_.get_servers(), awaits_job) && is_vote_needed();
 }
 
 }  // namespace alate

@@ -37,25 +37,34 @@ class CatalogService final : public Service, private RemoteCatalog::Link {
   void handle_peer_reachable(NodeId peer) override;
   void handle_member_change(const Member& member) override;
   void continue_drain(std::vector<std::string>& remaining) override;
+  bool can_move_state() const override { return !is_drain_settled(); }
+  /// Whether this draining node must keep running for the job of another store's node.
+  bool is_needed_by_remote_job() const;
 
  private:
   void request_connection() override;
   void send_message(ByteView message) override;
-  /// A random server that is neither down nor draining, or kNoNode. It is on another machine than
-  /// the latest host if possible.
+  /// A random server that is neither down nor draining, or kNoNode. It is on the machine that
+  /// was selected least recently.
   NodeId select_active_server();
   void schedule_host_check();
   void leave_unsuitable_host();
   void set_status(const CatalogStatus& status);
+  void report_node_phase();
+  bool is_drain_settled() const { return status_.is_draining && status_.is_settled; }
+  bool has_active_server(StoreId store_id) const;
+  /// Whether this store votes, and the catalog has no quorum without the stores that are draining.
+  bool is_vote_needed() const;
 
   Endpoint& endpoint_;
   Membership& membership_;
   CatalogState state_;
   std::unique_ptr<Catalog> catalog_;
-  RemoteCatalog* remote_catalog_ = nullptr;  // `catalog_`, unless that is in memory.
-  std::function<NodeId()> select_host_;      // Empty unless the link is a channel.
-  NodeId host_ = kNoNode;                    // Watched.
-  std::string host_machine_;
+  RemoteCatalog* remote_catalog_ = nullptr;                 // `catalog_`, unless that is in memory.
+  std::function<NodeId()> select_host_;                     // Empty unless the link is a channel.
+  NodeId host_ = kNoNode;                                   // Watched.
+  std::map<std::string, uint64_t> host_selection_indexes_;  // The latest, by machine.
+  uint64_t host_selection_count_ = 0;
   bool is_host_change_scheduled_ = false;
   CatalogStatus status_;
   std::vector<std::function<void()>> cluster_id_listeners_;

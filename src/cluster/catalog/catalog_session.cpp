@@ -26,7 +26,7 @@ void CatalogSession::handle_message(ByteView message) {
       if (const auto entry = watches_.extract(serial)) catalog_.cancel_watch(entry.mapped());
       return;
     case CatalogMessage::kNodeState:
-      is_peer_draining_ = serial != 0;
+      peer_phase_ = static_cast<NodePhase>(serial);
       store_usage_ = read_store_usage(reader);
       return reported_status_.reset();
     default:
@@ -48,13 +48,20 @@ void CatalogSession::start_watch(uint64_t serial, ByteReader& reader) {
   if (watches_.contains(serial)) throw DecodeError("duplicate watch serial");
   std::string prefix(reader.read_bytes());
   const Revision after_revision = reader.read_varint();
-  watches_[serial] = catalog_.start_watch(
-      std::move(prefix), after_revision, [this, serial](const WatchUpdate& update) {
-        if (update.is_compacted) watches_.erase(serial);
-        Bytes message = make_request_header(CatalogMessage::kWatchUpdate, serial);
-        write_watch_update(ByteWriter(message), update);
-        (*send_message_)(message);
-      });
+  watches_[serial] =
+      catalog_.start_watch(std::move(prefix), after_revision,
+                           std::bind_front(&CatalogSession::send_update, this, serial));
+}
+
+void CatalogSession::send_update(uint64_t serial, const WatchUpdate& update) {
+  Bytes message = make_request_header(CatalogMessage::kWatchUpdate, serial);
+  write_watch_update(ByteWriter(message), update);
+  if (update.is_compacted) {
+    catalog_.cancel_watch(watches_.extract(serial).mapped());
+  } else if (get_backlog_() + message.size() > kMaxWatchBacklogBytes) {
+    return send_update(serial, {.is_compacted = true});
+  }
+  (*send_message_)(message);
 }
 
 void CatalogSession::report_status(const CatalogStatus& status) {

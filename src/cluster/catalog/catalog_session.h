@@ -12,10 +12,19 @@ namespace alate {
 class CatalogSession {
  public:
   using SendFunction = std::function<void(ByteView message)>;
+  /// Returns the bytes that the connection has accepted and not transmitted.
+  using BacklogFunction = std::function<size_t()>;
 
-  /// `catalog` must outlive the session. `send_message` is not called after its destruction.
-  CatalogSession(Catalog& catalog, SendFunction send_message)
-      : catalog_(catalog), send_message_(std::make_shared<SendFunction>(std::move(send_message))) {}
+  /// A watch ends as compacted if an update would take the backlog past this size. The peer then
+  /// lists the prefix again, one page at a time.
+  static constexpr size_t kMaxWatchBacklogBytes = size_t{32} << 20;
+
+  /// `catalog` must outlive the session. The functions are not called after its destruction.
+  CatalogSession(
+      Catalog& catalog, SendFunction send_message, BacklogFunction get_backlog = [] { return 0; })
+      : catalog_(catalog),
+        send_message_(std::make_shared<SendFunction>(std::move(send_message))),
+        get_backlog_(std::move(get_backlog)) {}
   CatalogSession(const CatalogSession&) = delete;
   CatalogSession& operator=(const CatalogSession&) = delete;
   ~CatalogSession();
@@ -24,19 +33,21 @@ class CatalogSession {
   void handle_message(ByteView message);
   /// Sends `status` unless the peer already has it.
   void report_status(const CatalogStatus& status);
-  // Both are false until the peer has reported its state.
-  bool is_peer_draining() const { return is_peer_draining_ == true; }
-  bool is_peer_active() const { return is_peer_draining_ == false; }
+  // Both are false until the peer has joined.
+  bool is_peer_draining() const { return peer_phase_ == NodePhase::kDraining; }
+  bool is_peer_active() const { return peer_phase_ == NodePhase::kActive; }
   const std::optional<StoreUsage>& get_store_usage() const { return store_usage_; }
 
  private:
   Catalog::Callback make_reply_callback(uint64_t serial) const;
   void start_watch(uint64_t serial, ByteReader& reader);
+  void send_update(uint64_t serial, const WatchUpdate& update);
 
   Catalog& catalog_;
   std::shared_ptr<SendFunction> send_message_;
+  BacklogFunction get_backlog_;
   std::map<uint64_t, WatchId> watches_;  // By the peer's serial.
-  std::optional<bool> is_peer_draining_;
+  NodePhase peer_phase_ = NodePhase::kJoining;
   std::optional<StoreUsage> store_usage_;
   std::optional<CatalogStatus> reported_status_;
 };

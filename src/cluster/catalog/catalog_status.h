@@ -22,6 +22,9 @@ struct StoreUsage {
   bool operator==(const StoreUsage&) const = default;
 };
 
+/// What a node reports to the session that serves its catalog.
+enum class NodePhase : uint8_t { kJoining, kActive, kDraining };
+
 /// What one machine knows about the catalog's replication.
 struct CatalogStatus {
   enum class Role : uint8_t { kLearner, kVoter, kLeader };
@@ -38,7 +41,8 @@ struct CatalogStatus {
   bool has_quorum = false;
   /// No change of members or leader that this machine's start or drain causes is outstanding.
   bool is_settled = false;
-  bool is_draining = false;  ///< Echoes the last report of the node that receives this status.
+  bool is_draining = false;    ///< Echoes the last report of the node that receives this status.
+  bool is_superseded = false;  ///< A peer belongs to a forced recovery of this cluster.
   uint64_t database_bytes = 0;
   std::vector<Member> members;      ///< Empty for an in-memory catalog.
   std::optional<StoreUsage> usage;  ///< Only in the first status from a gateway.

@@ -10,8 +10,10 @@ using namespace std::chrono_literals;
 
 /// Gives peers that would recognize an old disk the time to redial.
 constexpr Duration kRecognitionDelay = 500ms;
+/// An empty store may replace a member, whose peers dial its address at least every 2 s.
+constexpr Duration kBootstrapDelay = 2500ms;
 /// How long the start of an empty store waits for a cluster id.
-constexpr Duration kDiscoveryTimeout = 2s;
+constexpr Duration kDiscoveryTimeout = kBootstrapDelay + 500ms;
 constexpr Duration kRestartDelay = 1s;
 constexpr Duration kProgressInterval = 500ms;
 constexpr size_t kMaxRunCount = 16;
@@ -32,6 +34,7 @@ LocalMember::LocalMember(LocalMemberOptions options, const SupervisorState& stat
       session_id_(options_.generate_random()),
       candidate_key_(options_.generate_random()),
       phase_(state.member.key != 0 ? MemberPhase::kWaiting : MemberPhase::kSpare),
+      is_verified_(state.member.stop_digest != 0),
       earliest_start_time_(now + kRecognitionDelay) {
   if (state.member.stop_digest != 0) cleanly_stopped_run_ = state.member.runs.back();
 }
@@ -42,13 +45,12 @@ void LocalMember::handle_peer_status(const SupervisorStatus& status,
   const StoreId peer_id = status.identity.store_id;
   if (!dialed_address.empty()) identities_by_address_[dialed_address] = status.identity;
   if (peer_id == identity.store_id || status.identity.cluster_id == 0) return;
-  if (identity.cluster_id == 0 &&
-      (identity.previous_cluster_id == 0 ||
-       identity.previous_cluster_id == status.identity.previous_cluster_id)) {
+  if (!identity.get_lineage().accepts_cluster(status.identity.get_lineage())) return;
+  if (identity.cluster_id == 0) {
     identity.cluster_id = status.identity.cluster_id;
     identity.previous_cluster_id = status.identity.previous_cluster_id;
+    identity.earlier_cluster_ids = status.identity.earlier_cluster_ids;
   }
-  if (status.identity.cluster_id != identity.cluster_id) return;
 
   const auto [entry, is_first_contact] = contacts_.try_emplace(peer_id);
   Contact& contact = entry->second;
@@ -104,8 +106,9 @@ void LocalMember::handle_etcd_health(const EtcdHealth& health, uint64_t log_inde
   health_ = health;
   if (!health.is_ready) return;
   member.has_log = true;
-  is_trusted_ |= health.is_serving;
-  if (health.is_leader) member.member_list = member_list;
+  if (!is_verified_) health_.is_serving = health_.is_leader = false;
+  is_trusted_ |= health_.is_serving;
+  if (health_.is_leader) member.member_list = member_list;
   if (const std::pair position(health.term, log_index);
       position != recorded_position_ && now >= next_progress_time_) {
     recorded_position_ = position;
@@ -116,9 +119,18 @@ void LocalMember::handle_etcd_health(const EtcdHealth& health, uint64_t log_inde
 
 void LocalMember::handle_etcd_failure(Instant now) {
   end_run();
-  is_trusted_ = false;
+  is_trusted_ = is_verified_ = false;
   cleanly_stopped_run_.reset();
   earliest_start_time_ = now + kRestartDelay;
+}
+
+void LocalMember::handle_verification(bool is_intact) {
+  // After a clean start the member is given up only if the other voters can continue without it.
+  if (!is_intact && (!is_verified_ || state_.member.member_list.count_voters() > 2)) {
+    state_.member.is_damaged = true;
+    return end_run();
+  }
+  is_verified_ = true;
 }
 
 void LocalMember::handle_clean_stop(uint64_t digest) {
@@ -131,19 +143,26 @@ void LocalMember::update_state(Instant now) {
   std::erase_if(peers_, [&](const auto& entry) {
     return now - contacts_[entry.first].time > kPeerStatusTimeout;
   });
-  if (may_bootstrap()) bootstrap_cluster();
+  if (may_bootstrap(now)) bootstrap_cluster();
   if (const SupervisorStatus* leader = find_leader()) apply_member_list(leader->member_list);
   if (phase_ == MemberPhase::kSpare || phase_ == MemberPhase::kRunning) return;
 
   const bool has_quorum = have_peers_quorum();
-  if (state_.member.is_damaged || (has_quorum && !is_trusted_)) {
+  const bool may_be_old = state_.member.is_copy && (has_quorum || !has_met_all_members());
+  if (state_.member.is_damaged || may_be_old || (has_quorum && !is_trusted_)) {
     phase_ = MemberPhase::kRetired;
   } else if (has_quorum || now >= earliest_start_time_) {
     start_run();
   }
 }
 
-bool LocalMember::may_bootstrap() const {
+bool LocalMember::has_met_all_members() const {
+  return std::ranges::all_of(state_.member.member_list.members, [this](const CatalogMember& other) {
+    return other.store_id == state_.identity.store_id || contacts_.contains(other.store_id);
+  });
+}
+
+bool LocalMember::may_bootstrap(Instant now) const {
   const auto is_empty = [](const StoreIdentity& identity) {
     return identity.cluster_id == 0 && identity.previous_cluster_id == 0;
   };
@@ -153,8 +172,10 @@ bool LocalMember::may_bootstrap() const {
     return entry != identities_by_address_.end() && is_empty(entry->second);
   };
   const std::vector<std::string>& addresses = options_.join_addresses;
-  return addresses.empty() || (std::ranges::all_of(addresses, is_known_empty) &&
-                               identities_by_address_.at(addresses.front()) == state_.identity);
+  if (addresses.empty()) return true;
+  return now >= earliest_start_time_ + kBootstrapDelay &&
+         std::ranges::all_of(addresses, is_known_empty) &&
+         identities_by_address_.at(addresses.front()) == state_.identity;
 }
 
 void LocalMember::bootstrap_cluster() {
@@ -170,7 +191,7 @@ void LocalMember::apply_member_list(const MemberList& member_list) {
   end_run();
   phase_ = MemberPhase::kSpare;
   member.key = 0;
-  member.has_log = false;
+  member.has_log = member.is_copy = false;
   member.stop_digest = 0;
   // A history that starts after every recorded run is not old.
   if (std::exchange(member.is_damaged, false)) {
@@ -180,7 +201,7 @@ void LocalMember::apply_member_list(const MemberList& member_list) {
   }
   if (member_list.find_member(candidate_key_) == nullptr) return;
   member.key = std::exchange(candidate_key_, options_.generate_random());
-  is_trusted_ = true;
+  is_trusted_ = is_verified_ = true;
   start_run();
 }
 
@@ -189,6 +210,7 @@ void LocalMember::start_run() {
   runs.push_back({runs.empty() ? 1 : runs.back().start_count + 1, options_.generate_random()});
   if (runs.size() > kMaxRunCount) runs.erase(runs.begin());
   state_.member.stop_digest = 0;
+  state_.member.is_copy = false;
   phase_ = MemberPhase::kRunning;
 }
 
@@ -224,6 +246,7 @@ SupervisorStatus LocalMember::make_status() const {
           .key = phase_ == MemberPhase::kSpare ? candidate_key_ : state_.member.key,
           .phase = is_run_unsaved ? MemberPhase::kWaiting : phase_,
           .is_draining = is_draining_,
+          .is_joining = is_joining_,
           // Until `has_log` is durable a restart discards the log, so nothing may depend on it.
           .health = saved_state_.member.has_log ? health_ : EtcdHealth{},
           .runs = saved_state_.member.runs,

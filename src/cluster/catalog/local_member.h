@@ -22,13 +22,16 @@ struct LocalMemberOptions {
 /// I/O: after any input, its owner calls update_state() and then makes the world match the getters.
 ///
 /// 1. An empty store bootstraps only if it has no join address, or if it is the first one and every
-///    other one has reported no cluster id. A store never changes its cluster id.
+///    other one has reported no cluster id, and no member has dialed it for some seconds. A store
+///    never changes its cluster id.
 /// 2. A run is durable on its store before etcd starts, and on a peer before that peer exchanges
 ///    Raft messages with it. So a disk that lacks a run or progress that a peer recorded is old.
 /// 3. A disk that is known to be old or corrupt never runs etcd again under the same key.
 /// 4. A member that meets a quorum of others without a clean stop that they recorded retires.
 /// 5. etcd's files are deleted only after a leader has confirmed the member's removal. Until then,
 ///    a retired member that is not damaged resumes if the others lose their quorum.
+/// 6. A copied disk resumes only once every other member has had the chance to recognize it as old.
+/// 7. After a crash, a member serves only once the checksums of all its records have matched.
 class LocalMember {
  public:
   /// `state` is what the disk holds.
@@ -43,10 +46,13 @@ class LocalMember {
                           const MemberList& member_list, Instant now);
   /// etcd has exited, or must do so because it returned a corrupt record.
   void handle_etcd_failure(Instant now);
+  /// The owner has read every record from the local etcd.
+  void handle_verification(bool is_intact);
   /// The owner has stopped etcd for good, and synced its files, which have `digest`.
   void handle_clean_stop(uint64_t digest);
   void handle_state_saved(const SupervisorState& state) { saved_state_ = state; }
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  void set_joining(bool is_joining) { is_joining_ = is_joining; }
 
   void update_state(Instant now);
 
@@ -56,6 +62,8 @@ class LocalMember {
   bool should_run_etcd() const;
   /// Whether the current run follows a recorded clean stop, is the member's first, or has served.
   bool is_trusted() const { return is_trusted_; }
+  /// If false, the member does not serve until handle_verification().
+  bool is_verified() const { return is_verified_; }
   bool should_delete_etcd_files() const;
   /// Whether etcd may exchange Raft messages with that of `store_id`.
   bool may_replicate_with(StoreId store_id) const;
@@ -73,7 +81,8 @@ class LocalMember {
   bool can_elect_leader(const SupervisorStatus& own_status) const;
   void merge_records(const SupervisorStatus& status);
   void check_own_record(const MemberRun& recorded_run);
-  bool may_bootstrap() const;
+  bool has_met_all_members() const;
+  bool may_bootstrap(Instant now) const;
   void bootstrap_cluster();
   void apply_member_list(const MemberList& member_list);
   void start_run();
@@ -86,10 +95,12 @@ class LocalMember {
   MemberKey candidate_key_;
   MemberPhase phase_;
   bool is_draining_ = false;
+  bool is_joining_ = false;
   EtcdHealth health_;
 
   std::optional<MemberRun> cleanly_stopped_run_;
   bool is_trusted_ = false;
+  bool is_verified_;
   Instant earliest_start_time_;
   Instant next_progress_time_;
   std::pair<uint64_t, uint64_t> recorded_position_;  // The term and log index.

@@ -41,7 +41,7 @@ void RemoteCatalog::submit_request(Bytes message, bool is_write, Callback callba
   });
   Request& request = requests_[serial] = {std::move(message), is_write, std::move(callback), timer};
   if (!is_connected_) return link_.request_connection();
-  if (!on_closed_) send_request(request);
+  send_request(request);
 }
 
 void RemoteCatalog::send_request(Request& request) {
@@ -54,22 +54,13 @@ void RemoteCatalog::complete_request(uint64_t serial, const CatalogResult& resul
   if (entry.empty()) return;
   endpoint_.cancel_timer(entry.mapped().timer);
   entry.mapped().callback(result);
-  finish_closing();
 }
 
-void RemoteCatalog::close_connection(std::function<void()> on_closed) {
-  on_closed_ = std::move(on_closed);
-  finish_closing();
-}
-
-void RemoteCatalog::finish_closing() {
-  const auto is_sent_write = [](const auto& entry) {
-    return entry.second.is_write && entry.second.is_sent;
-  };
-  if (!on_closed_ || std::ranges::any_of(requests_, is_sent_write)) return;
+void RemoteCatalog::close_connection() {
+  for (auto& [serial, request] : requests_)
+    request.is_detached = request.is_write && request.is_sent;
   for (const auto& [id, watch] : watches_) send_cancellation(id);
   is_connected_ = false;
-  std::exchange(on_closed_, nullptr)();
 }
 
 void RemoteCatalog::send_cancellation(WatchId id) {
@@ -109,8 +100,8 @@ void RemoteCatalog::deliver_update(WatchId id, const WatchUpdate& update) {
   callback(update);
 }
 
-void RemoteCatalog::set_draining(bool is_draining) {
-  if (std::exchange(is_draining_, is_draining) != is_draining && is_connected_) send_node_state();
+void RemoteCatalog::set_node_phase(NodePhase phase) {
+  if (std::exchange(node_phase_, phase) != phase && is_connected_) send_node_state();
 }
 
 void RemoteCatalog::set_store_usage(const std::optional<StoreUsage>& usage) {
@@ -118,7 +109,8 @@ void RemoteCatalog::set_store_usage(const std::optional<StoreUsage>& usage) {
 }
 
 void RemoteCatalog::send_node_state() {
-  Bytes message = make_request_header(CatalogMessage::kNodeState, is_draining_);
+  Bytes message =
+      make_request_header(CatalogMessage::kNodeState, static_cast<uint64_t>(node_phase_));
   write_store_usage(ByteWriter(message), store_usage_);
   link_.send_message(message);
 }
@@ -127,22 +119,23 @@ void RemoteCatalog::handle_connected() {
   is_connected_ = true;
   send_node_state();
   for (const auto& [id, watch] : watches_) send_watch(id, watch);
-  for (auto& [serial, request] : requests_) send_request(request);
+  for (auto& [serial, request] : requests_) {
+    if (!request.is_detached) send_request(request);
+  }
 }
 
 void RemoteCatalog::handle_disconnected() {
   if (!std::exchange(is_connected_, false)) return;
-  on_closed_ = nullptr;
   std::erase_if(requests_, [this](const auto& entry) {
     const Request& request = entry.second;
-    if (!request.is_write || !request.is_sent) return false;
+    if (!request.is_write || !request.is_sent || request.is_detached) return false;
     endpoint_.cancel_timer(request.timer);
     endpoint_.start_timer({}, [callback = request.callback] {
       callback(make_unreachable_result(/*may_have_applied=*/true));
     });
     return true;
   });
-  for (auto& [serial, request] : requests_) request.is_sent = false;
+  for (auto& [serial, request] : requests_) request.is_sent = request.is_detached;
 }
 
 void RemoteCatalog::handle_status(const CatalogStatus& status) {
@@ -156,6 +149,13 @@ void RemoteCatalog::handle_status(const CatalogStatus& status) {
     send_cancellation(id);
     deliver_update(id, {.is_compacted = true});
   }
+}
+
+void RemoteCatalog::handle_late_message(ByteView message) {
+  ByteReader reader(message);
+  if (reader.read_fixed<CatalogMessage>() != CatalogMessage::kResult) return;
+  const auto request = requests_.find(reader.read_varint());
+  if (request != requests_.end() && request->second.is_detached) handle_message(message);
 }
 
 void RemoteCatalog::handle_message(ByteView message) {

@@ -34,21 +34,22 @@ class RemoteCatalog final : public Catalog {
   void cancel_watch(WatchId watch) override;
 
   // These report this node's state to the current session and to later ones.
-  void set_draining(bool is_draining);
+  void set_node_phase(NodePhase phase);
   void set_store_usage(const std::optional<StoreUsage>& usage);
 
   bool is_connected() const { return is_connected_; }
   bool has_pending_request() const { return !requests_.empty(); }
 
-  /// Holds later requests for the next connection. Once no sent write is unanswered, it cancels the
-  /// session's watches, disconnects and calls `on_closed`, unless handle_disconnected() comes
-  /// first.
-  void close_connection(std::function<void()> on_closed);
+  /// Cancels the session's watches and disconnects. A write that was sent is not sent again, and
+  /// waits for handle_late_message().
+  void close_connection();
 
   void handle_connected();
   void handle_disconnected();
   /// Throws DecodeError.
   void handle_message(ByteView message);
+  /// For a message from a session after close_connection(). Throws DecodeError.
+  void handle_late_message(ByteView message);
 
  private:
   struct Request {
@@ -57,6 +58,7 @@ class RemoteCatalog final : public Catalog {
     Callback callback;
     TimerId timer;
     bool is_sent = false;
+    bool is_detached = false;  // A write that was sent on a connection that is closed.
   };
   struct Watch {
     std::string prefix;
@@ -68,7 +70,6 @@ class RemoteCatalog final : public Catalog {
   void submit_request(Bytes message, bool is_write, Callback callback);
   void complete_request(uint64_t serial, const CatalogResult& result);
   void send_request(Request& request);
-  void finish_closing();
   void send_watch(WatchId id, const Watch& watch);
   void send_cancellation(WatchId id);
   void send_node_state();
@@ -79,8 +80,7 @@ class RemoteCatalog final : public Catalog {
   Link& link_;
   StatusCallback on_status_;
   bool is_connected_ = false;
-  std::function<void()> on_closed_;  // Set while the connection is closing.
-  bool is_draining_ = false;
+  NodePhase node_phase_ = NodePhase::kActive;
   std::optional<StoreUsage> store_usage_;
   ClusterId cluster_id_ = 0;
   uint64_t serial_count_ = 0;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_lineage.h"
 #include "cluster/catalog/catalog_status.h"
 
 namespace alate {
@@ -69,9 +70,15 @@ using PeerRecords = std::map<StoreId, PeerRecord>;
 struct StoreIdentity {
   StoreId store_id = 0;
   ClusterId cluster_id = 0;
-  /// The id before a forced recovery. With no `cluster_id`, the store joins only that recovery.
+  /// The id before a forced recovery. With no `cluster_id`, the store joins only a recovery.
   ClusterId previous_cluster_id = 0;
+  std::vector<ClusterId> earlier_cluster_ids;  ///< Those before it, oldest first.
 
+  ClusterLineage get_lineage() const {
+    ClusterLineage lineage{cluster_id, earlier_cluster_ids};
+    if (previous_cluster_id != 0) lineage.ancestor_ids.push_back(previous_cluster_id);
+    return lineage;
+  }
   bool operator==(const StoreIdentity&) const = default;
 };
 
@@ -82,7 +89,8 @@ struct LocalMemberState {
   uint64_t stop_digest = 0;     ///< Of those files after a clean stop, else zero.
   std::vector<MemberRun> runs;  ///< The latest ones, oldest first.
   MemberList member_list;
-  PeerRecords records;  ///< Of the other stores.
+  PeerRecords records;   ///< Of the other stores.
+  bool is_copy = false;  ///< The files were copied since the last run, and so may be old.
 
   bool operator==(const LocalMemberState&) const = default;
 };
@@ -123,6 +131,7 @@ struct SupervisorStatus {
   MemberPhase phase = MemberPhase::kSpare;
   bool is_disk_full = false;  ///< Measured only while its etcd is not serving.
   bool is_draining = false;
+  bool is_joining = false;  ///< None of its nodes has been admitted since the supervisor started.
   EtcdHealth health;
   std::vector<MemberRun> runs;
   MemberList member_list;
@@ -136,7 +145,10 @@ struct SupervisorStatus {
     return self == nullptr || health.is_serving || (self->is_learner && health.is_ready);
   }
   /// Changes with each field that may cause a change of members or leader.
-  uint64_t get_token() const { return key + 2 * static_cast<uint64_t>(phase) + is_draining; }
+  uint64_t get_token() const {
+    return key + 4 * static_cast<uint64_t>(phase) + 2 * static_cast<uint64_t>(is_joining) +
+           is_draining;
+  }
   bool operator==(const SupervisorStatus&) const = default;
 };
 

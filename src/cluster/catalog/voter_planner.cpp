@@ -82,6 +82,22 @@ void VoterPlanner::observe_members(Candidates& candidates, const MemberList& mem
   }
 }
 
+bool VoterPlanner::is_majority_machine_draining(const Candidates& candidates) {
+  std::map<std::string, size_t> draining_counts;
+  std::set<std::string> active_machines;
+  for (const Candidate& candidate : candidates) {
+    if (!candidate.is_eligible()) continue;
+    if (candidate.is_draining()) {
+      ++draining_counts[candidate.machine];
+    } else if (candidate.status != nullptr) {
+      active_machines.insert(candidate.machine);
+    }
+  }
+  return !active_machines.empty() && std::ranges::any_of(draining_counts, [&](const auto& entry) {
+    return entry.second > 1 && !active_machines.contains(entry.first);
+  });
+}
+
 size_t VoterPlanner::compute_voter_target(const Candidates& candidates) {
   size_t store_count = 0;
   std::set<std::string> machines;
@@ -91,6 +107,7 @@ size_t VoterPlanner::compute_voter_target(const Candidates& candidates) {
     machines.insert(candidate.machine);
   }
   if (machines.size() >= 5) return 5;
+  if (machines.size() == 2 && is_majority_machine_draining(candidates)) return 1;
   return store_count >= 3 ? 3 : 1;
 }
 
@@ -99,9 +116,10 @@ void VoterPlanner::sort_by_preference(Candidates& candidates, StoreId leader, si
     // The only voter cannot give up its leadership without its vote.
     const bool must_hand_over = voter_target == 1 && candidate.is_draining();
     return std::tuple(candidate.is_decommissioned, candidate.is_lost, must_hand_over,
-                      !candidate.is_voter(), !candidate.is_serving(), candidate.store_id != leader,
-                      candidate.is_draining(), !candidate.is_learner(),
-                      learner_times_[candidate.store_id], candidate.store_id);
+                      !candidate.is_voter(), !candidate.is_serving(), candidate.is_disk_full(),
+                      candidate.store_id != leader, candidate.is_draining(),
+                      !candidate.is_learner(), learner_times_[candidate.store_id],
+                      candidate.store_id);
   });
 }
 
@@ -124,17 +142,22 @@ std::optional<MemberChange> VoterPlanner::plan_removal(const Candidates& candida
                                                        size_t voter_target, Instant now) const {
   const size_t voter_count = member_list_.count_voters();
   if (voter_count <= voter_target) return std::nullopt;
-  const auto surplus = std::find_if(
-      candidates.rbegin(), candidates.rend(),
-      [](const Candidate& candidate) { return candidate.is_voter() && !candidate.should_vote; });
-  if (surplus == candidates.rend()) return std::nullopt;
+  const auto is_surplus = [](const Candidate& candidate) {
+    return candidate.is_voter() && !candidate.should_vote;
+  };
+  if (std::ranges::none_of(candidates, is_surplus)) return std::nullopt;
+  const size_t serving_count = std::ranges::count_if(candidates, &Candidate::is_serving);
+  const auto surplus =
+      std::find_if(candidates.rbegin(), candidates.rend(), [&](const Candidate& candidate) {
+        return is_surplus(candidate) &&
+               2 * (serving_count - candidate.is_serving()) > voter_count - 1;
+      });
+  if (surplus == candidates.rend()) return {{Kind::kWait}};
   // A third voter that was being replaced may return, and meanwhile two keep two copies.
   if (voter_count == 2 && !surplus->is_draining() && !surplus->is_decommissioned &&
       now - change_time_ < kVoterReplacementDelay) {
     return MemberChange{};
   }
-  const size_t serving_count = std::ranges::count_if(candidates, &Candidate::is_serving);
-  if (2 * (serving_count - surplus->is_serving()) <= voter_count - 1) return {{Kind::kWait}};
   if (surplus->store_id != leader) return {{Kind::kRemove, *surplus->member}};
   return plan_leader_move(candidates, /*accepts_draining=*/true);
 }

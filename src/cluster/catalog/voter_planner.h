@@ -30,7 +30,8 @@ struct MemberChange {
 ///
 /// 1. The target is 5 voters with five machines, 3 with three stores, and otherwise 1 and a
 /// learner.
-///    Two voters share a machine only if there are fewer than three machines.
+///    Two voters share a machine only if there are fewer than three machines. If the one of two
+///    machines that has several stores drains, the target is 1.
 /// 2. A voter that is down counts toward the target, so only decommissioning lowers it.
 /// 3. Every voter starts as a learner, and is promoted only after it has caught up.
 /// 4. A voter is removed only if its store has given up its key, or if it is surplus and the voters
@@ -55,7 +56,12 @@ class VoterPlanner {
 
     bool is_voter() const { return member != nullptr && !member->is_learner; }
     bool is_learner() const { return member != nullptr && member->is_learner; }
-    bool is_eligible() const { return !is_decommissioned && (status != nullptr || is_voter()); }
+    /// The start of a store whose nodes are still joining may be refused.
+    bool is_eligible() const {
+      const bool is_started = status != nullptr && (member != nullptr || !status->is_joining);
+      return !is_decommissioned && (is_started || is_voter());
+    }
+    bool is_disk_full() const { return status != nullptr && status->is_disk_full; }
     bool is_serving() const { return is_voter() && status != nullptr && status->health.is_serving; }
     bool is_draining() const { return status != nullptr && status->is_draining; }
   };
@@ -64,6 +70,7 @@ class VoterPlanner {
   static Candidates list_candidates(const SupervisorStatus& leader,
                                     const std::map<StoreId, SupervisorStatus>& live_peers,
                                     const std::set<StoreId>& decommissioned_stores);
+  static bool is_majority_machine_draining(const Candidates& candidates);
   static size_t compute_voter_target(const Candidates& candidates);
   static void select_members(Candidates& candidates, size_t voter_target);
   void observe_members(Candidates& candidates, const MemberList& member_list, Instant now);

@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "cluster/wire_format.h"
+
 namespace alate {
 
 void write_member(ByteWriter& writer, const Member& member) {
@@ -17,6 +19,7 @@ void write_member(ByteWriter& writer, const Member& member) {
   writer.write_varint(member.version);
   writer.write_varint(member.join_order);
   writer.write_fixed(member.store_id);
+  writer.write_fixed(member.drain_backlog);
 }
 
 Member read_member(ByteReader& reader) {
@@ -33,6 +36,7 @@ Member read_member(ByteReader& reader) {
   member.version = reader.read_varint();
   member.join_order = reader.read_varint();
   member.store_id = reader.read_fixed<uint64_t>();
+  member.drain_backlog = read_enum(reader, DrainBacklog::kUnrepeatableWork);
   if (member.id == kNoNode || member.state > MemberState::kExited) {
     throw DecodeError("member record has an invalid id or state");
   }

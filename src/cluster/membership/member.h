@@ -12,6 +12,9 @@ namespace alate {
 /// version. A leaving node is about to exit, but still answers.
 enum class MemberState : uint8_t { kAlive, kSuspect, kDown, kLeaving, kExited };
 
+/// What a draining server would lose if it stopped now.
+enum class DrainBacklog : uint8_t { kNone, kState, kUnrepeatableWork };
+
 /// What membership knows about one incarnation of a node.
 struct Member {
   NodeId id = kNoNode;
@@ -26,6 +29,7 @@ struct Member {
   uint64_t version = 0;     ///< Incremented only by the member itself.
   uint64_t join_order = 0;  ///< Exceeds that of every server known when this one joined.
   uint64_t store_id = 0;    ///< Of its data directory, or zero if it has none.
+  DrainBacklog drain_backlog = DrainBacklog::kNone;
 
   bool is_live() const { return state <= MemberState::kSuspect; }
 };

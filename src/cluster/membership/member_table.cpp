@@ -48,7 +48,8 @@ std::vector<Member> MemberTable::list_failed_members() const {
   std::vector<Member> members;
   for (const NodeId node : down_nodes_) {
     const Member* member = find_member(node);
-    const bool has_left = member->is_draining && member->state >= MemberState::kLeaving;
+    const bool has_left = member->is_draining && member->drain_backlog == DrainBacklog::kNone &&
+                          member->state >= MemberState::kLeaving;
     if (!has_left && find_member(member->name) == member) members.push_back(*member);
   }
   std::ranges::sort(members, {}, &Member::name);

@@ -23,7 +23,8 @@ class MemberTable {
   const Member* find_member(std::string_view name) const;
   /// Sorted by name, and by join order among equal names.
   const std::vector<const Member*>& get_live_members() const { return live_members_; }
-  /// The members that failed or stopped without a drain, and whose name no later one has taken.
+  /// The members that failed or stopped without a complete drain, and whose name no later one has
+  /// taken.
   std::vector<Member> list_failed_members() const;
   bool is_down(NodeId node) const { return !down_nodes_.empty() && down_nodes_.contains(node); }
   bool is_draining(NodeId node) const {

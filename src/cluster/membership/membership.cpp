@@ -66,7 +66,7 @@ Membership::Membership(Endpoint& endpoint, Member self)
 void Membership::found_cluster() {
   if (join_state_ != JoinState::kJoining) return;
   join_state_ = JoinState::kJoined;
-  self_.join_order = servers_.get_max_join_order() + 1;
+  self_.join_order = std::max(self_.join_order, servers_.get_max_join_order() + 1);
   publish_self();
   for (const Member& member : std::exchange(deferred_joins_, {})) handle_join(member);
 }
@@ -101,7 +101,13 @@ std::string Membership::get_name(NodeId node) const {
 }
 
 void Membership::set_draining(bool is_draining) {
-  if (std::exchange(self_.is_draining, is_draining) != is_draining) publish_self();
+  if (std::exchange(self_.is_draining, is_draining) == is_draining) return;
+  self_.drain_backlog = DrainBacklog::kNone;
+  publish_self();
+}
+
+void Membership::set_drain_backlog(DrainBacklog backlog) {
+  if (std::exchange(self_.drain_backlog, backlog) != backlog) publish_self();
 }
 
 void Membership::leave_cluster() {

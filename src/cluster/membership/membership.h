@@ -31,6 +31,8 @@ class Membership final : public Service {
 
   /// Only before the join.
   void set_store_id(uint64_t store_id) { self_.store_id = store_id; }
+  /// Only before the join. A time orders servers that have joined without knowing of each other.
+  void set_min_join_order(uint64_t order) { self_.join_order = order; }
 
   /// Makes this node a cluster of its own.
   void found_cluster();
@@ -86,6 +88,8 @@ class Membership final : public Service {
   void request_refutations();
 
   void set_draining(bool is_draining);
+  /// Gossips a change with a new version, which makes senders discard their lookups.
+  void set_drain_backlog(DrainBacklog backlog);
   /// Gossips this node's record with a new version.
   void publish_self();
   /// Makes every node treat this server as down, for good.

@@ -5,6 +5,7 @@
 #include "base/format_count.h"
 #include "base/log.h"
 #include "cluster/wire_format.h"
+#include "node/components/catalog_component.h"
 #include "node/components/migration_component.h"
 #include "node/components/name_component.h"
 #include "node/node_collector.h"
@@ -70,6 +71,16 @@ bool has_unrepeatable_work(Node& node) {
                       std::ranges::any_of(get_runtime().owners.list_owners(), is_claimed_job_task));
 }
 
+DrainBacklog classify_backlog(Node& node, const DrainStatus& status) {
+  if (status.remaining.empty()) return DrainBacklog::kNone;
+  return has_unrepeatable_work(node) ? DrainBacklog::kUnrepeatableWork : DrainBacklog::kState;
+}
+
+bool is_needed_by_job(Node& node) {
+  return has_unrepeatable_work(node) ||
+         node.get_component<CatalogComponent>().is_needed_by_remote_job();
+}
+
 }  // namespace
 
 DrainComponent::DrainComponent(Node& node) : node_(node) {
@@ -123,7 +134,7 @@ void DrainComponent::continue_drain() {
     node_.get_component<CellMigrationComponent>().get_migration().evict_cells(daemon_destination_);
   }
 
-  const bool was_complete = std::exchange(status_, {}).remaining.empty();
+  status_ = {};
   if (const size_t count = node_.get_scheduler().get_stats().process_count; count > 0) {
     status_.remaining.push_back(format_count(count, "process"));
   }
@@ -136,10 +147,9 @@ void DrainComponent::continue_drain() {
   });
   if (!status_.remaining.empty()) last_progress_time_ = endpoint.get_now();
   status_.remaining.insert(status_.remaining.end(), immovable.begin(), immovable.end());
-  // A new version makes senders discard the lookups that they made during the drain.
-  if (!was_complete && status_.remaining.empty()) node_.get_membership().publish_self();
   status_.is_blocked =
       destinations.empty() || endpoint.get_now() - last_progress_time_ > kExportReleaseTimeout;
+  node_.get_membership().set_drain_backlog(classify_backlog(node_, status_));
   if (!immovable.empty() && immovable.size() == status_.remaining.size() && !status_.is_blocked)
     collect_remote_proxies();
   const Duration interval = std::max(status_.is_final() ? kFinalInterval : kActiveInterval,
@@ -209,9 +219,9 @@ DrainStatus drain_node(Node& node, Duration timeout) {
 DrainStatus drain_node_and_await_jobs(Node& node, Duration timeout) {
   for (;;) {
     DrainStatus status = drain_node(node, timeout);
-    if (const NodeLock lock; !has_unrepeatable_work(node)) return status;
+    if (const NodeLock lock; !is_needed_by_job(node)) return status;
     for (const std::string& item : status.remaining) log_warning("drain_waiting", {{"item", item}});
-    wait_until([&] { return !has_unrepeatable_work(node); }, Duration::max());
+    wait_until([&] { return !is_needed_by_job(node); }, Duration::max());
   }
 }
 

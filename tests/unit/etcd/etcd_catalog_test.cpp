@@ -5,6 +5,7 @@
 
 #include "cluster/catalog/catalog_state.h"
 #include "cluster/catalog/store_registry.h"
+#include "etcd/etcd_catalog.h"
 #include "etcd/etcd_encoding.h"
 #include "etcd/etcd_process.h"
 #include "unit/etcd/test_machine.h"
@@ -36,6 +37,16 @@ class EtcdCatalogTest : public testing::Test, public TestMachines {
                                                  apply_update);
   }
 };
+
+TEST(CatalogSpace, AFullCatalogAcceptsReadsAndTransactionsThatDeleteAKey) {
+  const CatalogTransaction put{.writes = {{"file", "record"}}};
+  const CatalogTransaction drop{.writes = {{"file"}, {"tombstone", "record"}}};
+  EXPECT_TRUE(has_space_for(put, SpaceLeft::kForAll));
+  EXPECT_FALSE(has_space_for(put, SpaceLeft::kForDeletions));
+  EXPECT_TRUE(has_space_for(drop, SpaceLeft::kForDeletions));
+  EXPECT_FALSE(has_space_for(drop, SpaceLeft::kNone));
+  EXPECT_TRUE(has_space_for({.conditions = {{"file"}}}, SpaceLeft::kNone));
+}
 
 TEST_F(EtcdCatalogTest, AgreesWithTheInMemoryCatalogThroughATunnel) {
   start_machines("ab");

@@ -168,6 +168,36 @@ TEST_F(SupervisorTest, DecommissionedLeaderIsReplacedByASpare) {
   EXPECT_TRUE(bind_key('d', "name"));
 }
 
+TEST_F(SupervisorTest, ForcedRecoveryKeepsTheLastTransactionOfEachMember) {
+  start_machines("abc");
+  ASSERT_TRUE(bind_key('a', "name"));
+  for (const char label : {'a', 'b', 'c'}) ::kill(get_machine(label).get_etcd_pid(), SIGKILL);
+  stop_machines("abc");
+  size_t replica_count = 0;
+  for (const char label : {'a', 'b', 'c'}) {
+    recover_catalog(get_machine(label).get_directory());
+    start_machines({&label, 1});
+    replica_count += read_value(label, "name") == "confirmed";
+    stop_machines({&label, 1});
+  }
+  EXPECT_GE(replica_count, 2);
+}
+
+TEST_F(SupervisorTest, ForcedRecoveryRefusesACorruptLog) {
+  start_machines("a");
+  ASSERT_TRUE(bind_key('a', "name"));
+  stop_machines("a");
+  const fs::path path =
+      get_data_path('a') / "etcd/member/wal/0000000000000000-0000000000000000.wal";
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  Bytes start(1 << 16, '\0');
+  file.read(start.data(), std::ssize(start));
+  file.seekp(static_cast<std::streamoff>(start.find("confirmed"))).put('X').flush();
+  const StoreIdentity identity = get_machine('a').get_directory().read_identity();
+  EXPECT_THROW(recover_catalog(get_machine('a').get_directory()), std::runtime_error);
+  EXPECT_EQ(get_machine('a').get_directory().read_identity(), identity);
+}
+
 TEST_F(SupervisorTest, ForcedRecoveryFromALearnerMakesANewCluster) {
   start_machines("a");
   ASSERT_TRUE(bind_key('a', "name"));

@@ -79,6 +79,48 @@ TEST_F(LocalMemberTest, EmptyFirstAddressAdoptsTheClusterOfAPeer) {
   EXPECT_EQ(get_phase(), MemberPhase::kSpare);
 }
 
+TEST_F(LocalMemberTest, EmptyStoreThatListsOnlyItselfWaitsForMembersToDialIt) {
+  start_member({{9}}, {"a:1"});
+  receive_status(member_->make_status(), "a:1");
+  advance_time(2s);
+  receive_status(peer_);
+  EXPECT_EQ(get_cluster_id(), kCluster);
+}
+
+TEST_F(LocalMemberTest, FollowerJoinsALaterRecoveryOfItsCluster) {
+  start_member({{.store_id = 9, .previous_cluster_id = kCluster, .earlier_cluster_ids = {70}}});
+  receive_status({{kPeer, kCluster, 70}});
+  EXPECT_EQ(get_cluster_id(), 0);
+  receive_status({{kPeer, 79, 78, {70, kCluster}}});
+  EXPECT_EQ(get_cluster_id(), 79);
+}
+
+TEST_F(LocalMemberTest, CopiedDiskResumesOnlyAfterItHasMetEveryMember) {
+  voter_.member.is_copy = true;
+  start_member(voter_);
+  advance_time(1h);
+  receive_status(peer_);
+  EXPECT_FALSE(member_->should_run_etcd());
+  peer_.identity.store_id = 3;
+  receive_status(peer_);
+  EXPECT_TRUE(member_->should_run_etcd());
+}
+
+TEST_F(LocalMemberTest, CrashedMemberServesOnlyAfterItsRecordsAreVerified) {
+  for (const bool is_intact : {true, false}) {
+    const EtcdHealth serving{.is_ready = true, .is_serving = true};
+    start_member(voter_);
+    advance_time(1s);
+    member_->handle_etcd_health(serving, 1, {}, now_);
+    EXPECT_FALSE(member_->make_status().health.is_serving);
+    member_->handle_verification(is_intact);
+    member_->handle_etcd_health(serving, 1, {}, now_);
+    advance_time(1h);
+    EXPECT_EQ(member_->make_status().health.is_serving, is_intact);
+    EXPECT_EQ(get_phase(), is_intact ? MemberPhase::kRunning : MemberPhase::kRetired);
+  }
+}
+
 TEST_F(LocalMemberTest, FollowerOfARecoveryJoinsNoOtherCluster) {
   start_member({{.store_id = 9, .previous_cluster_id = kCluster}});
   receive_status(peer_);

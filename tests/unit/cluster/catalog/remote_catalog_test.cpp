@@ -103,6 +103,34 @@ TEST_F(RemoteCatalogTest, WatchResumesUntilItsHistoryIsCompacted) {
   EXPECT_EQ(watched_, "k1 k2 k3 compacted");
 }
 
+TEST_F(RemoteCatalogTest, OversizedBacklogEndsAWatchAsCompacted) {
+  session_ = std::make_unique<CatalogSession>(
+      memory_, std::bind_front(&RemoteCatalog::handle_message, &remote_),
+      [] { return CatalogSession::kMaxWatchBacklogBytes; });
+  remote_.handle_connected();
+  watch_prefix("k");
+  put_keys({"k1", "k2"});
+  EXPECT_EQ(watched_, "compacted");
+}
+
+TEST_F(RemoteCatalogTest, ReadUsesTheNextSessionWhileAWriteWaitsForTheFormerOne) {
+  std::vector<Bytes> late_messages;
+  session_ = std::make_unique<CatalogSession>(
+      memory_, [&](ByteView message) { late_messages.emplace_back(message); });
+  remote_.handle_connected();
+  remote_.commit_transaction({{{"key"}}, {{"key", "value"}}}, make_recorder());
+  remote_.get_entry("key", make_recorder());
+  run_timers();
+  remote_.close_connection();
+  connect_session();
+  run_timers();
+  ASSERT_EQ(results_.size(), 1);
+  EXPECT_EQ(results_[0].entries.at(0).value, "value");
+  for (const Bytes& message : late_messages) remote_.handle_late_message(message);
+  ASSERT_EQ(results_.size(), 2);
+  EXPECT_TRUE(results_[1].is_committed);
+}
+
 TEST_F(RemoteCatalogTest, CancelledWatchGetsNoQueuedChange) {
   connect_session();
   const WatchId watch = watch_prefix("k");

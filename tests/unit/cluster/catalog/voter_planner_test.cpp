@@ -156,6 +156,37 @@ TEST_F(VoterPlannerTest, OnlyVoterChangesRolesWithItsLearnerToDrain) {
   EXPECT_EQ(apply_changes(), "^b>b-a+a");
 }
 
+TEST_F(VoterPlannerTest, DrainedMachineWithTwoStoresHandsOverToTheOtherMachine) {
+  start_stores("Ab");
+  apply_changes();
+  stores_['a'].is_draining = stores_['A'].is_draining = true;
+  EXPECT_EQ(apply_changes(), "-A>b-a+a");
+}
+
+TEST_F(VoterPlannerTest, StoreCountsOnlyOnceANodeHasJoined) {
+  start_stores("bc");
+  stores_['c'].is_joining = true;
+  EXPECT_EQ(apply_changes(), "+b");
+  stores_['c'].is_joining = false;
+  EXPECT_EQ(apply_changes(), "^b+c^c");
+}
+
+TEST_F(VoterPlannerTest, SpareIsPreferredToAStoreWithAFullDisk) {
+  start_stores("bcd");
+  apply_changes();
+  stores_['b'].phase = MemberPhase::kRetired;
+  stores_['b'].is_disk_full = true;
+  EXPECT_EQ(apply_changes(), "-b+d^d");
+}
+
+TEST_F(VoterPlannerTest, LostVoterLeavesBeforeADecommissionedOneThatTheQuorumNeeds) {
+  start_stores("bc");
+  apply_changes();
+  stores_.erase('c');
+  decommissioned_ = {'b'};
+  EXPECT_EQ(apply_changes(), "-c-b");
+}
+
 TEST_F(VoterPlannerTest, DecommissioningLowersTheTarget) {
   start_stores("bcde");
   apply_changes();
