@@ -40,7 +40,9 @@ int run_cluster_start(const ClusterCommandOptions& options) {
   }
   configure_logging("", LogLevel::kWarning);
   const ClusterDirectory directory(options.directory);
-  start_cluster(directory, options.configuration, load_cluster_secret(options.secret_file));
+  ClusterConfiguration configuration = options.configuration;
+  configuration.secret_file = std::filesystem::absolute(locate_secret_file(options.secret_file));
+  start_cluster(directory, configuration, load_cluster_secret(configuration.secret_file));
   const ClusterConfiguration started = directory.read_configuration();
   fmt::print("Started {}; logs are in {}\nConnect with: alate repl --connect {}\n",
              format_count(started.node_count, "node"), directory.get_path().string(),

@@ -18,7 +18,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterConfiguration, router_id,
                                                 name_prefix, base_port, listen_host,
                                                 advertised_host, batch_microseconds,
                                                 uses_sockets_for_frames, client_pid,
-                                                working_directory, server, executor_count, executor)
+                                                working_directory, secret_file, server,
+                                                executor_count, executor)
 
 namespace {
 

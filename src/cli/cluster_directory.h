@@ -39,6 +39,7 @@ struct ClusterConfiguration {
   /// Such a cluster has no TCP listener.
   pid_t client_pid = 0;
   std::string working_directory;
+  std::string secret_file;  ///< Absolute. Empty for the servers of --nodes.
   ServerOptions server;
   /// The first `executor_count` nodes have these options instead. See ServerView::list_executors.
   int executor_count = 0;

@@ -10,8 +10,10 @@
 #include "base/machine_cores.h"
 #include "base/machine_memory.h"
 #include "cli/child_process.h"
+#include "cli/cluster_secret.h"
 #include "cli/host_environment.h"
 #include "cli/router_process.h"
+#include "etcd/store_directory.h"
 #include "net/node_id.h"
 #include "net/private_files.h"
 #include "net/socket.h"
@@ -115,16 +117,25 @@ void designate_executors(ClusterConfiguration& configuration) {
       std::min(total_bytes, kMemoryOvercommitFactor * total_bytes / executor_count);
 }
 
-void apply_defaults(ClusterConfiguration& configuration) {
+/// A machine that has stored data keeps its default names, with or without --join.
+std::string select_name_prefix(const ClusterDirectory& directory, const ServerOptions& server) {
+  std::string host_prefix = get_host_name();
+  // Otherwise node 10 of host1 and node 0 of host11 would have one name.
+  if (std::isdigit(host_prefix.back()) != 0) host_prefix += '-';
+  if (directory.has_configuration() && StoreDirectory(directory.get_path()).has_joined_cluster()) {
+    std::string previous_prefix = directory.read_configuration().name_prefix;
+    if (previous_prefix == "n" || previous_prefix == host_prefix) return previous_prefix;
+  }
+  return server.join_addresses.empty() ? "n" : host_prefix;
+}
+
+void apply_defaults(const ClusterDirectory& directory, ClusterConfiguration& configuration) {
   ServerOptions& server = configuration.server;
   const int node_count = configuration.node_count;
   configuration.router_id = generate_router_id();
   configuration.working_directory = fs::current_path();
-  if (configuration.name_prefix.empty()) {
-    configuration.name_prefix = server.join_addresses.empty() ? "n" : get_host_name();
-    // Otherwise node 10 of host1 and node 0 of host11 would have one name.
-    if (std::isdigit(configuration.name_prefix.back()) != 0) configuration.name_prefix += '-';
-  }
+  if (configuration.name_prefix.empty())
+    configuration.name_prefix = select_name_prefix(directory, server);
   if (configuration.advertised_host.empty()) {
     configuration.advertised_host = get_default_advertised_host(configuration.listen_host);
   }
@@ -169,6 +180,26 @@ void stop_processes(const ClusterDirectory& directory, std::vector<std::string> 
   if (signal_number != SIGKILL) stop_processes(directory, std::move(names), SIGKILL);
 }
 
+void store_router_secret(const ClusterDirectory& directory, ByteView secret) {
+  // The servers of --nodes have none, and do not outlive a power loss.
+  if (!secret.empty()) replace_file_durably(directory.get_secret_path(), Bytes(secret) + "\n");
+}
+
+/// Prepares the start of the first node of a machine on which none is running.
+void renew_stopped_cluster(const ClusterDirectory& directory, ClusterConfiguration& configuration) {
+  if (!configuration.secret_file.empty()) {
+    const Bytes secret = load_cluster_secret(configuration.secret_file);
+    if (secret != load_cluster_secret(directory.get_secret_path())) {
+      stop_cluster(directory);
+      store_router_secret(directory, secret);
+    }
+  }
+  if (directory.find_running_process(ClusterDirectory::kRouterName) != 0) return;
+  // A node's id also has its start count, which a power loss may have taken back.
+  configuration.router_id = generate_router_id();
+  directory.write_configuration(configuration);
+}
+
 fs::path create_temporary_directory() {
   std::string path = fs::temp_directory_path() / "alate-XXXXXX";
   if (::mkdtemp(path.data()) == nullptr) {
@@ -181,7 +212,7 @@ fs::path create_temporary_directory() {
 
 std::vector<pid_t> start_cluster(const ClusterDirectory& directory,
                                  ClusterConfiguration configuration, ByteView secret) {
-  apply_defaults(configuration);
+  apply_defaults(directory, configuration);
   validate_configuration(configuration);
   create_private_directory(directory.get_path());
   const FileDescriptor lock = acquire_launcher_lock(directory);
@@ -193,7 +224,7 @@ std::vector<pid_t> start_cluster(const ClusterDirectory& directory,
     stop_cluster(directory);
   }
   fs::remove(directory.get_machine_load_path());
-  write_private_file(directory.get_secret_path(), secret);
+  store_router_secret(directory, secret);
   directory.write_configuration(configuration);
   try {
     start_router_process(directory);
@@ -212,13 +243,14 @@ std::vector<pid_t> start_cluster(const ClusterDirectory& directory,
 }
 
 void restart_cluster_node(const ClusterDirectory& directory, const std::string& name) {
-  const ClusterConfiguration configuration = directory.read_configuration();
-  const int index = configuration.get_node_index(name);
+  const int index = directory.read_configuration().get_node_index(name);
   const FileDescriptor lock = acquire_launcher_lock(directory);
+  ClusterConfiguration configuration = directory.read_configuration();
   stop_processes(directory, {name}, SIGINT);
   std::vector<std::string> join_addresses = configuration.server.join_addresses;
   constexpr size_t kMaxLocalSeedCount = 4;
   std::vector<int> seed_indexes = directory.find_running_nodes(configuration);
+  if (seed_indexes.empty()) renew_stopped_cluster(directory, configuration);
   seed_indexes.resize(std::min(seed_indexes.size(), kMaxLocalSeedCount));
   for (const int seed : seed_indexes)
     join_addresses.push_back(configuration.get_node_address(seed));

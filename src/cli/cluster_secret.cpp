@@ -22,6 +22,17 @@ void generate_secret_file(const fs::path& path) {
   publish_private_file(path, format_hex(random_bytes) + "\n");
 }
 
+bool is_secret_private(const fs::path& path) {
+  // systemd grants a service its credentials through an ACL, whose mask shows as the group's bits.
+  const char* const credentials = std::getenv("CREDENTIALS_DIRECTORY");
+  const bool is_credential = credentials != nullptr && path.parent_path() == credentials;
+  const fs::perms shared =
+      fs::perms::others_all | (is_credential ? fs::perms::none : fs::perms::group_all);
+  return (fs::status(path).permissions() & shared) == fs::perms::none;
+}
+
+}  // namespace
+
 fs::path locate_secret_file(const std::string& path) {
   if (!path.empty()) return path;
   const char* const variable = std::getenv("ALATE_SECRET_FILE");
@@ -30,8 +41,6 @@ fs::path locate_secret_file(const std::string& path) {
   if (!fs::exists(default_path)) generate_secret_file(default_path);
   return default_path;
 }
-
-}  // namespace
 
 Bytes load_cluster_secret(const std::string& path) {
   const fs::path secret_path = locate_secret_file(path);
@@ -47,7 +56,7 @@ Bytes load_cluster_secret(const std::string& path) {
                              std::to_string(secret.size()) + " bytes; it needs at least " +
                              std::to_string(kMinSecretSize));
   }
-  if ((fs::status(secret_path).permissions() & fs::perms::others_all) != fs::perms::none) {
+  if (!is_secret_private(secret_path)) {
     log_warning("secret_file_not_private", {{"path", secret_path.string()}, {"fix", "chmod 600"}});
   }
   return secret;

@@ -1,13 +1,17 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 
 #include "base/bytes.h"
 
 namespace alate {
 
-/// Reads the cluster secret from `path`; if that is empty, from $ALATE_SECRET_FILE; and otherwise
-/// from the per-user file, which is generated on first use. Throws a std::exception that names the
+/// Returns `path`; if that is empty, $ALATE_SECRET_FILE; and otherwise the per-user file, which is
+/// generated on first use.
+std::filesystem::path locate_secret_file(const std::string& path);
+
+/// Reads the cluster secret from locate_secret_file(`path`). Throws a std::exception that names the
 /// file if it is unreadable or too short.
 Bytes load_cluster_secret(const std::string& path);
 

@@ -9,11 +9,11 @@
 #include "base/machine_cores.h"
 #include "base/resource_usage.h"
 #include "cli/child_process.h"
+#include "cli/cluster_secret.h"
 #include "cli/termination_watcher.h"
 #include "etcd/supervisor.h"
 #include "net/attached_transport.h"
 #include "net/node_id.h"
-#include "net/private_files.h"
 #include "net/router_server.h"
 #include "process/workers/core_tokens.h"
 
@@ -38,7 +38,7 @@ RouterServerOptions make_server_options(const ClusterDirectory& directory,
       .max_batch_interval = std::chrono::microseconds(configuration.batch_microseconds),
       .core_count = count_available_cores()};
   const bool uses_tcp = configuration.client_pid == 0;
-  if (uses_tcp) options.router.secret = read_private_file(directory.get_secret_path());
+  if (uses_tcp) options.router.secret = load_cluster_secret(directory.get_secret_path());
   for (int index = 0; index < configuration.node_count; ++index) {
     options.router.advertised_addresses.push_back(configuration.get_node_address(index));
     if (!uses_tcp) continue;
