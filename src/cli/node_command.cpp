@@ -22,6 +22,7 @@
 #include "node/components/catalog_component.h"
 #include "node/components/drain_component.h"
 #include "node/node.h"
+#include "node/storage/storage_component.h"
 #include "process/workers/core_tokens.h"
 
 namespace alate {
@@ -128,6 +129,7 @@ int serve_until_stopped(Node& node, const std::string& address, const ServerOpti
   await_voter_target(node);
   std::optional<StartupProgram> program;
   if (!server.load_file.empty()) program.emplace(node, server.load_file);
+  node.get_component<StorageComponent>().finish_start();
   const sigset_t signals = get_stop_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   log_info("node_ready",

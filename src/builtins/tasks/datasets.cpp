@@ -38,6 +38,16 @@ std::vector<NodeId> resolve_holders(Value node_names) {
   return holders;
 }
 
+/// A task without effects may have been run again while its node was paused or cut off.
+DatasetStore::CallerCheck make_caller_check(RequestToken token) {
+  return [token, owner = get_current_owner().shared_from_this()](const auto& on_done) {
+    if (!token.is_pending() || owner->may_cause_effects()) return on_done(token.is_pending());
+    get_task_component().get_executor().request_exclusive_run(
+        {owner->get_id().task, owner->get_id().attempt}, Exclusivity::kDatasetPut,
+        [token, on_done](bool is_granted) { on_done(is_granted && token.is_pending()); });
+  };
+}
+
 Value put_dataset(CallContext& call, Value name, Value value, std::optional<Value> node_names) {
   const std::string written_name = format_datum_name(name);
   std::vector<NodeId> holders;
@@ -50,11 +60,15 @@ Value put_dataset(CallContext& call, Value name, Value value, std::optional<Valu
     payload = encode_frozen(frozen);
     digest = compute_equality_digest(frozen);
   }
-  return return_completion(call, await_result<Completion>([&](auto on_done) {
-                             get_datasets().put_dataset(written_name, digest, payload,
-                                                        get_current_owner().get_id().user, holders,
-                                                        on_done);
-                           }));
+  std::optional<Answer> answer = await_request([&](RequestToken token) {
+    const NodeLock lock;
+    get_datasets().put_dataset(
+        written_name, digest, payload, get_current_owner().get_id().user, holders,
+        [token](const Completion& completion) { token.complete({.data = completion}); },
+        make_caller_check(token));
+  });
+  if (!answer) return call.suspend();
+  return return_completion(call, std::any_cast<Completion>(answer->data));
 }
 
 /// The values that this thread has just fetched, which it may use again without the NodeLock. It

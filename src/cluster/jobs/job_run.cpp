@@ -90,6 +90,11 @@ void JobRun::handle_entry(const JobEntry& entry, bool was_outcome_sent) {
     verification_timer_ = endpoint.start_timer(delay, [this] { verify_record(); });
   }
   if (entry.failure) return handle_catalog_failure(*entry.failure);
+  if (!entry.record && on_started_ && uploads_.value) {
+    // The upload has been collected, or one of its stores has been decommissioned.
+    set_phase(Phase::kStoringThunk);
+    return submit_job(value_, on_started_);
+  }
   if (!entry.record)
     return refuse_start({FailureKind::kNodeDownNotApplied, "the upload of its thunk expired"});
   const JobRecord& current = *entry.record;

@@ -1,6 +1,5 @@
 #include "cluster/jobs/job_store.h"
 
-#include <array>
 #include <cstring>
 #include <memory>
 #include <utility>
@@ -11,18 +10,11 @@
 namespace alate {
 namespace {
 
-constexpr std::string_view kRunningKeyPrefix = "job/";
-
 enum KeyIndex : uint8_t { kRunningKey, kEndedKey, kDroppedKey };
 
-std::string get_file_key(JobFile file, const std::string& name) {
-  constexpr std::array kPrefixes{"job/thunk/", "job/result/", "job/log/", "job/outcome/"};
-  return kPrefixes[static_cast<size_t>(file)] + name;
-}
-
 std::string get_record_key(KeyIndex index, const std::string& name) {
-  if (index == kEndedKey) return kFileKeyPrefix + get_file_key(JobFile::kOutcome, name);
-  return (index == kDroppedKey ? kTombstoneKeyPrefix : "") + std::string(kRunningKeyPrefix) + name;
+  if (index == kEndedKey) return kFileKeyPrefix + get_job_file_key(JobFile::kOutcome, name);
+  return index == kDroppedKey ? get_dropped_job_key(name) : get_running_job_key(name);
 }
 
 /// Its conditions hold if `name` is unused. If they fail, the result has an entry per KeyIndex.
@@ -83,9 +75,10 @@ void add_outcome(CatalogTransaction& transaction, const JobRecord& record,
   transaction.writes.push_back({get_record_key(kRunningKey, name), std::nullopt});
   const Upload outcome{
       {.id = record.submission_id, .user = record.user, .metadata = record.encode()}};
-  outcome.add_commit(transaction, get_file_key(JobFile::kOutcome, name));
-  if (uploads.value) uploads.value->add_commit(transaction, get_file_key(JobFile::kResult, name));
-  if (uploads.log) uploads.log->add_commit(transaction, get_file_key(JobFile::kLog, name));
+  outcome.add_commit(transaction, get_job_file_key(JobFile::kOutcome, name));
+  if (uploads.value)
+    uploads.value->add_commit(transaction, get_job_file_key(JobFile::kResult, name));
+  if (uploads.log) uploads.log->add_commit(transaction, get_job_file_key(JobFile::kLog, name));
 }
 
 }  // namespace
@@ -100,7 +93,7 @@ void JobStore::look_up_job(const std::string& name, const Callback& on_done) {
 }
 
 void JobStore::look_up_ended_job(const std::string& name, const Callback& on_done) {
-  files_.read_file(get_file_key(JobFile::kOutcome, name), [on_done](const auto& result) {
+  files_.read_file(get_job_file_key(JobFile::kOutcome, name), [on_done](const auto& result) {
     if (const auto* file = std::get_if<FileContent>(&result))
       return on_done(decode_entry(file->record.metadata, file->record.revision));
     on_done({.failure = Failure{FailureKind::kNodeDownNotApplied, "the catalog is unavailable"}});
@@ -118,15 +111,16 @@ void JobStore::commit_record(const JobRecord& record, const JobEntry& expected,
   }
   if (record.state == JobState::kRunning) {
     transaction.writes.push_back({get_record_key(kRunningKey, name), record.encode()});
-    if (uploads.value) uploads.value->add_commit(transaction, get_file_key(JobFile::kThunk, name));
+    if (uploads.value)
+      uploads.value->add_commit(transaction, get_job_file_key(JobFile::kThunk, name));
   } else if (record.state == JobState::kDropped) {
     transaction.writes.push_back({get_record_key(kDroppedKey, name), encode_tombstone(record)});
     for (const JobFile file : {JobFile::kResult, JobFile::kLog, JobFile::kOutcome})
-      add_file_removal(transaction, get_file_key(file, name));
+      add_file_removal(transaction, get_job_file_key(file, name));
   } else {
     add_outcome(transaction, record, uploads);
     if (!expected.record.value().inline_value)
-      add_file_removal(transaction, get_file_key(JobFile::kThunk, name));
+      add_file_removal(transaction, get_job_file_key(JobFile::kThunk, name));
   }
   files_.commit_transaction(std::move(transaction), [=, this](const CatalogResult& result) {
     if (!result.failure && result.is_committed)
@@ -139,17 +133,19 @@ void JobStore::commit_record(const JobRecord& record, const JobEntry& expected,
 void JobStore::read_content(const JobRecord& record, JobFile file, const ContentCallback& on_done) {
   if (const auto& content = file == JobFile::kLog ? record.inline_log : record.inline_value)
     return on_done(share_bytes(*content));
-  files_.read_file(get_file_key(file, record.name), [on_done](const FileStore::ReadResult& result) {
-    if (const auto* failure = std::get_if<Failure>(&result)) return on_done(*failure);
-    on_done(std::get<FileContent>(result).bytes);
-  });
+  files_.read_file(get_job_file_key(file, record.name),
+                   [on_done](const FileStore::ReadResult& result) {
+                     if (const auto* failure = std::get_if<Failure>(&result))
+                       return on_done(*failure);
+                     on_done(std::get<FileContent>(result).bytes);
+                   });
 }
 
 void JobStore::visit_running_jobs(const Callback& visit, const CompletionCallback& on_done) {
   const auto visit_entry = [visit](const CatalogEntry& entry) {
     if (const JobEntry job = decode_entry(entry.value, entry.revision); job.record) visit(job);
   };
-  visit_entries({std::string(kRunningKeyPrefix)}, visit_entry, on_done);
+  visit_entries({kRunningJobKeyPrefix}, visit_entry, on_done);
 }
 
 // Running jobs come first, so that one that ends between the two listings is not missed.
@@ -164,8 +160,8 @@ void JobStore::list_names(const std::function<void(const NameList&)>& on_done) {
       failure ? on_done(*failure) : on_added();
     });
   };
-  add_names(std::string(kRunningKeyPrefix), [=] {
-    add_names(kFileKeyPrefix + get_file_key(JobFile::kOutcome, ""), [=] { on_done(names); });
+  add_names(kRunningJobKeyPrefix, [=] {
+    add_names(kFileKeyPrefix + get_job_file_key(JobFile::kOutcome, ""), [=] { on_done(names); });
   });
 }
 

@@ -9,10 +9,9 @@
 
 #include "cluster/jobs/job_record.h"
 #include "cluster/storage/file_store.h"
+#include "cluster/storage/job_keys.h"
 
 namespace alate {
-
-enum class JobFile : uint8_t { kThunk, kResult, kLog, kOutcome };
 
 /// The files that a record is committed with. Null for content that is inline or unchanged.
 struct JobUploads {

@@ -244,9 +244,24 @@ void DatasetHolder::finish_load(const DatasetRecord& record,
     slot->retry_time =
         context_.endpoint.get_now() + kLoadRetryDelay + kLoadRetryDelayPerByte * record.file.size;
     schedule_scan(kLoadRetryDelay);
+    if (failure->kind == FailureKind::kMemoryLimit) decline_substitution(record.name);
   }
   for (const CompletionCallback& callback : std::exchange(slot->waiting_callbacks, {}))
     callback(failure);
+}
+
+void DatasetHolder::decline_substitution(const std::string& name) {
+  const Member& self = context_.membership.get_self();
+  const DatasetRecordPtr record = locator_.find_record(name);
+  DatasetMetadata metadata = record->metadata;
+  if (std::ranges::count(metadata.holder_names, self.name) > 0 ||
+      std::ranges::count(metadata.full_substitutes, self.id) > 0 ||
+      std::ranges::count(context_.placement.compute_holders(*record), self.id) == 0)
+    return;
+  std::erase_if(metadata.full_substitutes,
+                [this](NodeId node) { return context_.membership.is_down(node); });
+  metadata.full_substitutes.push_back(self.id);
+  context_.catalog.commit_transaction(record->make_update(metadata), [](const CatalogResult&) {});
 }
 
 void DatasetHolder::handle_tick() {

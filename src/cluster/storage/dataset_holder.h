@@ -73,6 +73,8 @@ class DatasetHolder {
   void hand_over_dataset(const DatasetRecordPtr& record, const std::function<void()>& on_done);
   void start_loads();
   void finish_load(const DatasetRecord& record, std::variant<StagedValue, Failure> result);
+  /// If this node is full and only replaces a holder, has another node do so.
+  void decline_substitution(const std::string& name);
   void register_methods();
 
   StorageContext context_;

@@ -29,47 +29,63 @@ void DatasetLoader::load_value(const DatasetRecordPtr& record, bool prefers_disk
           ? !self.is_client
           : prefers_disk && record->file.find_replica(context_.get_store()) != nullptr;
   if (!record->metadata.has_content || !is_file_first)
-    return load_from_nodes(record, std::move(sources), on_done);
+    return load_from_nodes(record, sources, on_done);
   load_from_file(*record, [=, this](const ValueResult& result) {
     std::holds_alternative<Payload>(result) ? on_done(result)
                                             : load_from_nodes(record, sources, on_done);
   });
 }
 
-void DatasetLoader::load_from_nodes(const DatasetRecordPtr& record, std::vector<NodeId> nodes,
+void DatasetLoader::load_from_nodes(const DatasetRecordPtr& record,
+                                    const std::vector<NodeId>& nodes,
                                     const ValueCallback& on_done) {
-  std::erase_if(nodes, [this](NodeId node) { return context_.membership.is_down(node); });
-  if (nodes.empty()) return load_from_latest_file(record, on_done);
-  const NodeId source = nodes.back();
-  nodes.pop_back();
-  context_.requests.send_request(source, kFetchDatasetMethod,
-                                 encode_fields(record->file.id) + record->name,
-                                 [=, this](std::optional<ByteView> reply) {
-                                   if (!reply || reply->empty())
-                                     return load_from_nodes(record, nodes, on_done);
-                                   ByteReader reader(*reply);
-                                   on_done(context_.payload_requests.read_payload(reader, source));
-                                 });
+  std::vector<HedgedRead<Payload>::Source> sources;
+  for (auto node = nodes.rbegin(); node != nodes.rend(); ++node)
+    sources.emplace_back(std::bind_front(&DatasetLoader::load_from_node, this, record, *node));
+  sources.emplace_back([=, this](const ValueCallback& on_loaded) {
+    load_from_latest_file(record, on_loaded);
+    return ProgressCheck();
+  });
+  HedgedRead<Payload>::start_read(
+      context_.endpoint, std::move(sources), on_done,
+      [on_done](const std::vector<Failure>& failures) { on_done(failures.back()); });
+}
+
+ProgressCheck DatasetLoader::load_from_node(const DatasetRecordPtr& record, NodeId node,
+                                            const ValueCallback& on_done) {
+  const auto handle_reply = [=, this](std::optional<ByteView> reply) {
+    if (!reply || reply->empty()) return on_done(make_holders_lost_failure(record->name, node));
+    ByteReader reader(*reply);
+    on_done(context_.payload_requests.read_payload(reader, node));
+  };
+  if (context_.membership.is_down(node)) {
+    handle_reply(std::nullopt);
+    return nullptr;
+  }
+  context_.requests.send_request(node, kFetchDatasetMethod,
+                                 encode_fields(record->file.id) + record->name, handle_reply);
+  return make_liveness_check(context_.endpoint, node);
 }
 
 // Since the record was cached, the replicas may have moved or the dataset may have been dropped.
 void DatasetLoader::load_from_latest_file(const DatasetRecordPtr& record,
                                           const ValueCallback& on_done) {
-  files_.find_record(kDatasetFilePrefix + record->name,
-                     [=, this](const FileStore::RecordResult& result) {
-                       DatasetRecordPtr latest;
-                       if (const auto* file = std::get_if<FileRecord>(&result)) {
-                         latest = DatasetRecord::decode(record->name, *file);
-                       } else if (std::get<Failure>(result).kind == FailureKind::kInvalidName &&
-                                  is_enabled(Safeguard::kStaleHintRetry)) {
-                         return on_done(make_dropped_failure(record->name));
-                       }
-                       if (!latest || latest->metadata.digest != record->metadata.digest)
-                         latest = record;
-                       if (!latest->metadata.has_content)
-                         return on_done(make_holders_lost_failure(record->name, kNoNode));
-                       load_from_file(*latest, on_done);
-                     });
+  files_.find_record(
+      kDatasetFilePrefix + record->name,
+      [=, this](const FileStore::RecordResult& result) {
+        DatasetRecordPtr latest;
+        if (const auto* file = std::get_if<FileRecord>(&result)) {
+          latest = DatasetRecord::decode(record->name, *file);
+        } else if (std::get<Failure>(result).kind == FailureKind::kInvalidName &&
+                   is_enabled(Safeguard::kStaleHintRetry)) {
+          return on_done(make_dropped_failure(record->name));
+        }
+        if (!latest || latest->metadata.digest != record->metadata.digest) latest = record;
+        if (!latest->metadata.has_content)
+          return on_done(make_holders_lost_failure(record->name, kNoNode));
+        load_from_file(*latest, on_done);
+      },
+      FileStore::kRecheckTimeout);
 }
 
 void DatasetLoader::load_from_file(const DatasetRecord& record, const ValueCallback& on_done) {

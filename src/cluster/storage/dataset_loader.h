@@ -17,8 +17,10 @@ class DatasetLoader {
 
  private:
   /// Asks the last of `nodes` first, and reads the file if none has the value.
-  void load_from_nodes(const DatasetRecordPtr& record, std::vector<NodeId> nodes,
+  void load_from_nodes(const DatasetRecordPtr& record, const std::vector<NodeId>& nodes,
                        const ValueCallback& on_done);
+  ProgressCheck load_from_node(const DatasetRecordPtr& record, NodeId node,
+                               const ValueCallback& on_done);
   void load_from_latest_file(const DatasetRecordPtr& record, const ValueCallback& on_done);
   void load_from_file(const DatasetRecord& record, const ValueCallback& on_done);
 

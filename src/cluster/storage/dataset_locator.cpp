@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxEvictableBytes = 32 << 20;
 constexpr size_t kInitialPageCount = 4;
 constexpr Duration kRefreshAge = 2s;
+constexpr Duration kExistenceLifetime = 2s;
 constexpr Duration kHolderOmissionDuration = 1s;
 constexpr Duration kProbedLocationLifetime = 100ms;
 constexpr Duration kProbeResultLifetime = 5s;
@@ -33,6 +34,7 @@ constexpr Duration kRefreshDelay = 100ms;
 struct DatasetLocator::ServerQuery {
   std::string name;
   LookupCallback on_done;  // Null once it has run.
+  Instant start_time;
   Revision cached_revision = kAbsentRevision;
   std::vector<NodeId> asked_servers;
   size_t pending_count = 0;
@@ -61,10 +63,14 @@ void DatasetLocator::start_watching(std::function<void(const std::string& name)>
     if (auto record = DatasetRecord::decode(change.key, *change.value, change.revision))
       add_record(record, true);
   };
+  const auto finish_listing = [this, on_reset = std::move(on_reset)] {
+    erase_unconfirmed_entries();
+    on_reset();
+  };
   follower_.emplace(
       context_.endpoint, context_.catalog,
       CatalogFollower::Options{get_dataset_key(""), apply_change, [this] { ++listing_number_; },
-                               std::move(on_reset), kInitialPageCount});
+                               finish_listing, kInitialPageCount});
   follower_->start_following();
 }
 
@@ -73,6 +79,22 @@ void DatasetLocator::clear_records() {
   eviction_order_.clear();
   evictable_bytes_ = 0;
   recent_removals_.clear();
+  max_revision_ = 0;
+}
+
+void DatasetLocator::erase_entry(std::map<std::string, Entry>::iterator entry) {
+  set_evictable(entry->first, entry->second, false);
+  const auto removed = entries_.extract(entry);
+  on_removal_(*removed.mapped().record);
+  on_change_(removed.key());
+}
+
+// They may have been dropped during the gap. The holder confirms the pinned ones.
+void DatasetLocator::erase_unconfirmed_entries() {
+  for (auto position = eviction_order_.begin(); position != eviction_order_.end();) {
+    const auto entry = entries_.find(**position++);
+    if (entry->second.listing_number != listing_number_) erase_entry(entry);
+  }
 }
 
 void DatasetLocator::set_evictable(const std::string& name, Entry& entry, bool is_evictable) {
@@ -93,6 +115,7 @@ void DatasetLocator::set_pinned(const std::string& name, bool is_pinned) {
 
 void DatasetLocator::add_record(const DatasetRecordPtr& record, bool is_current) {
   const Revision revision = record->file.revision;
+  max_revision_ = std::max(max_revision_, revision);
   const auto removal = recent_removals_.find(record->name);
   if (removal != recent_removals_.end() && removal->second >= revision) return;
   auto& [name, entry] = *entries_.try_emplace(record->name).first;
@@ -117,6 +140,7 @@ void DatasetLocator::add_record(const DatasetRecordPtr& record, bool is_current)
 
 void DatasetLocator::remove_record(const std::string& name, Revision revision) {
   const Instant now = context_.endpoint.get_now();
+  max_revision_ = std::max(max_revision_, revision);
   for (; !removal_times_.empty(); removal_times_.pop_front()) {
     const auto& [time, old_name, old_revision] = removal_times_.front();
     if (now - time < kRemovalLifetime) break;
@@ -128,10 +152,7 @@ void DatasetLocator::remove_record(const std::string& name, Revision revision) {
   }
   const auto entry = entries_.find(name);
   if (entry == entries_.end() || entry->second.record->file.revision > revision) return;
-  set_evictable(entry->first, entry->second, false);
-  const auto removed = entries_.extract(entry);
-  on_removal_(*removed.mapped().record);
-  on_change_(removed.key());
+  erase_entry(entry);
 }
 
 DatasetRecordPtr DatasetLocator::find_record(const std::string& name) const {
@@ -221,6 +242,34 @@ void DatasetLocator::look_up_record(const std::string& name, LookupCallback on_d
   queue_lookup(name, std::move(on_done));
 }
 
+void DatasetLocator::look_up_existing_record(const std::string& name,
+                                             const LookupCallback& on_done) {
+  if (follower_) return look_up_record(name, on_done);
+  const auto confirm_record = [=, this](const LookupCallback& on_confirmed) {
+    queue_lookup(name, [=, this](const LookupResult& result) {
+      const auto entry = entries_.find(name);
+      const bool needs_catalog = std::holds_alternative<DatasetRecordPtr>(result) &&
+                                 entry != entries_.end() && entry->second.is_from_minority;
+      needs_catalog ? read_record(name, on_confirmed) : on_confirmed(result);
+    });
+  };
+  const auto found = entries_.find(name);
+  const Instant now = context_.endpoint.get_now();
+  if (found == entries_.end() || found->second.existence_time + kExistenceLifetime < now)
+    return confirm_record(on_done);
+  // So a steady reader never waits.
+  if (now - found->second.refresh_time > kExistenceLifetime / 2) {
+    found->second.refresh_time = now;
+    confirm_record([](const LookupResult&) {});
+  }
+  look_up_record(name, on_done);
+}
+
+void DatasetLocator::confirm_existence(const std::string& name, Instant time) {
+  if (const auto entry = entries_.find(name); entry != entries_.end())
+    entry->second.existence_time = std::max(entry->second.existence_time, time);
+}
+
 void DatasetLocator::queue_lookup(const std::string& name, LookupCallback on_done) {
   std::vector<LookupCallback>& callbacks = lookups_[name];
   callbacks.push_back(std::move(on_done));
@@ -257,6 +306,7 @@ void DatasetLocator::start_lookup(const std::string& name) {
   const auto query = std::make_shared<ServerQuery>(
       ServerQuery{.name = name,
                   .on_done = finish_lookup,
+                  .start_time = endpoint.get_now(),
                   .failure = {FailureKind::kHoldersLost,
                               "cannot look up dataset " + name + ": no server is reachable"}});
   if (const DatasetRecordPtr cached = find_record(name))
@@ -291,10 +341,7 @@ void DatasetLocator::query_server(const std::shared_ptr<ServerQuery>& query) {
         if (reply) {
           ByteReader reader(*reply);
           const std::optional<Failure> failure = read_completion(reader);
-          if (!failure) {
-            const DatasetRecordPtr record = DatasetRecord::read(reader);
-            return accept_record(record, query->take_callback(context_.endpoint));
-          }
+          if (!failure) return accept_reply(query, reader);
           query->failure = *failure;
         }
         const bool is_final = query->failure.kind == FailureKind::kInvalidName;
@@ -306,6 +353,20 @@ void DatasetLocator::query_server(const std::shared_ptr<ServerQuery>& query) {
       });
 }
 
+void DatasetLocator::accept_reply(const std::shared_ptr<ServerQuery>& query, ByteReader& reader) {
+  const DatasetRecordPtr record = DatasetRecord::read(reader);
+  const bool is_from_minority = reader.read_byte() != 0;
+  const LookupCallback on_done = query->take_callback(context_.endpoint);
+  // A name has another value only after the catalog has been restored from a backup.
+  const DatasetRecordPtr cached = find_record(query->name);
+  if (cached && cached->metadata.digest != record->metadata.digest) clear_records();
+  add_record(record, false);
+  if (const auto entry = entries_.find(query->name); entry != entries_.end())
+    entry->second.is_from_minority = is_from_minority;
+  if (!is_from_minority) confirm_existence(query->name, query->start_time);
+  accept_record(record, on_done);
+}
+
 // Another node's cache may lag behind a drop that this node knows of.
 void DatasetLocator::accept_record(const DatasetRecordPtr& record, const LookupCallback& on_done) {
   add_record(record, false);
@@ -314,11 +375,14 @@ void DatasetLocator::accept_record(const DatasetRecordPtr& record, const LookupC
 }
 
 void DatasetLocator::read_record(const std::string& name, const LookupCallback& on_done) {
-  const auto handle_result = [=, this](const CatalogResult& result) {
+  const auto handle_result = [=, this, start_time = context_.endpoint.get_now(),
+                              known_revision = max_revision_](const CatalogResult& result) {
     if (result.failure) {
       return on_done(
           make_catalog_failure("look up dataset " + name, {.message = result.failure->message}));
     }
+    // The catalog has been restored from a backup.
+    if (!follower_ && result.revision < known_revision) clear_records();
     if (result.is_committed || !result.entries.front().exists()) {
       if (!result.is_committed || entries_.contains(name)) remove_record(name, result.revision);
       return on_done(result.is_committed
@@ -329,6 +393,7 @@ void DatasetLocator::read_record(const std::string& name, const LookupCallback& 
     const DatasetRecordPtr record = DatasetRecord::decode(name, entry.value, entry.revision);
     if (!record) return on_done(make_unreadable_record_failure(name));
     add_record(record, watches_changes_after(result.revision));
+    confirm_existence(name, start_time);
     on_done(record);
   };
   // Without writes, this reads both keys atomically.
@@ -338,7 +403,9 @@ void DatasetLocator::read_record(const std::string& name, const LookupCallback& 
 
 void DatasetLocator::handle_lookup(ReplyAddress address, ByteView request) {
   look_up_record(std::string(request), [=, this](const LookupResult& result) {
-    context_.requests.send_reply(address, encode_lookup_result(result));
+    context_.requests.send_reply(
+        address,
+        encode_lookup_result(result) + encode_fields(context_.placement.may_be_outside_quorum()));
   });
 }
 

@@ -23,6 +23,7 @@ struct DatasetLocation {
 /// 1. A cached record was committed. A name is write-once, so its value is right however old it is.
 /// 2. Only a linearizable read reports that a name is unknown or dropped.
 /// 3. A server's cache is fed by a watch. A client asks servers, and refreshes what it uses.
+/// 4. A client reads a value only if the record's existence was confirmed in the last 2 s.
 class DatasetLocator {
  public:
   using LookupResult = std::variant<DatasetRecordPtr, Failure>;
@@ -50,6 +51,10 @@ class DatasetLocator {
   DatasetRecordPtr find_record(const std::string& name) const;
   /// `on_done` runs during the call if the record is cached.
   void look_up_record(const std::string& name, LookupCallback on_done);
+  /// As look_up_record(), but a client fails unless it can confirm that the dataset still exists.
+  void look_up_existing_record(const std::string& name, const LookupCallback& on_done);
+  /// The dataset existed at `time` or later.
+  void confirm_existence(const std::string& name, Instant time);
   /// Always reads the catalog.
   void read_record(const std::string& name, const LookupCallback& on_done);
   /// Whether the watch will report the next change of the cached record.
@@ -69,6 +74,8 @@ class DatasetLocator {
     DatasetRecordPtr record;
     uint64_t listing_number = 0;  // Zero if it may already have been out of date when it arrived.
     Instant refresh_time;
+    Instant existence_time;
+    bool is_from_minority = false;  // The server that last reported it may have missed a drop.
     DatasetLocation location;
     uint64_t placement_version = 0;
     Instant location_expiry_time;
@@ -81,9 +88,12 @@ class DatasetLocator {
   /// Returns whether `node` has answered a recent probe, and sends one if there was none.
   bool probe_server(NodeId node);
   void set_evictable(const std::string& name, Entry& entry, bool is_evictable);
+  void erase_entry(std::map<std::string, Entry>::iterator entry);
+  void erase_unconfirmed_entries();
   void queue_lookup(const std::string& name, LookupCallback on_done);
   void start_lookup(const std::string& name);
   void query_server(const std::shared_ptr<ServerQuery>& query);
+  void accept_reply(const std::shared_ptr<ServerQuery>& query, ByteReader& reader);
   void accept_record(const DatasetRecordPtr& record, const LookupCallback& on_done);
   void handle_lookup(ReplyAddress address, ByteView request);
 
@@ -93,6 +103,7 @@ class DatasetLocator {
   std::function<void(const std::string&)> on_change_ = [](const std::string&) {};
   std::function<void(const DatasetRecord&)> on_removal_;
   uint64_t listing_number_ = 0;
+  Revision max_revision_ = 0;             // Of the records and removals that the cache has had.
   std::map<std::string, Entry> entries_;  // Not a hash table, whose growth would stall the node.
   std::list<const std::string*> eviction_order_;
   size_t evictable_bytes_ = 0;

@@ -10,6 +10,7 @@ Bytes DatasetMetadata::encode() const {
   write_fixed_list(writer, extra_holders);
   writer.write_varint(holder_names.size());
   for (const std::string& name : holder_names) writer.write_bytes(name);
+  if (!full_substitutes.empty()) write_fixed_list(writer, full_substitutes);
   return bytes;
 }
 
@@ -22,6 +23,7 @@ DatasetMetadata DatasetMetadata::read(ByteReader& reader) {
   for (size_t count = reader.read_count(); count > 0; --count) {
     metadata.holder_names.emplace_back(reader.read_bytes());
   }
+  if (!reader.is_at_end()) metadata.full_substitutes = read_fixed_list<NodeId>(reader);
   return metadata;
 }
 
@@ -81,7 +83,8 @@ Failure make_unreadable_record_failure(const std::string& name) {
 Failure make_holders_lost_failure(const std::string& name, NodeId holder) {
   return {FailureKind::kHoldersLost,
           "every holder of dataset " + name +
-              " is lost or unreachable; put the same value again to restore it",
+              " is lost or unreachable; it is usable again once a node with a copy in memory or on "
+              "disk is reachable, or after a put of the same value",
           holder};
 }
 

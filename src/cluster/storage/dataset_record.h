@@ -22,6 +22,7 @@ struct DatasetMetadata {
   bool has_tombstone = false;      ///< The value was put again after a drop.
   std::vector<NodeId> extra_holders;      ///< Added because of load.
   std::vector<std::string> holder_names;  ///< The holders whenever they are available.
+  std::vector<NodeId> full_substitutes;   ///< They had no memory to replace a holder.
 
   Bytes encode() const;
   static DatasetMetadata read(ByteReader& reader);

@@ -31,12 +31,15 @@ struct DatasetStore::Put {
   PutRequest request;
   Payload value;
   Instant start_time;
+  CallerCheck check_caller;
   CompletionCallback on_done;
   PutLimiter::ReleaseFunction release_slot;
   size_t failure_count = 0;
   bool is_done = false;
   std::set<NodeId> failed_nodes;
-  bool has_unknown_outcome = false;
+  std::set<NodeId> suspected_nodes;  // A coordinator could not reach them, but this node can.
+  bool has_unknown_outcome = false;  // Of an attempt that has ended.
+  bool may_commit = false;           // Of the current attempt.
 };
 
 DatasetStore::DatasetStore(const StorageContext& context, DatasetLocator& locator,
@@ -51,28 +54,50 @@ DatasetStore::DatasetStore(const StorageContext& context, DatasetLocator& locato
     cache_.erase_value(record.file.id);
     ++removal_count_;
   });
-  context.requests.register_method(
-      kConfirmPutMethod, [this](ReplyAddress address, ByteView request) {
-        const auto id = ByteReader(request).read_fixed<uint64_t>();
-        context_.requests.send_reply(address, encode_fields(awaited_attempt_ids_.contains(id)));
-      });
+  context.requests.register_method(kConfirmPutMethod,
+                                   std::bind_front(&DatasetStore::handle_confirmation, this));
+}
+
+void DatasetStore::handle_confirmation(ReplyAddress address, ByteView request) {
+  ByteReader reader(request);
+  const auto id = reader.read_fixed<uint64_t>();
+  const bool undoes_drop = reader.read_byte() != 0;
+  const auto send_reply = [=, this](bool is_caller_current) {
+    const auto attempt = awaited_attempts_.find(id);
+    if (attempt == awaited_attempts_.end())
+      return context_.requests.send_reply(address, encode_fields(false));
+    const std::shared_ptr<Put> put = attempt->second;
+    if (!is_caller_current) {
+      put->on_done(Failure{
+          FailureKind::kNodeDownUnknown,
+          "cannot put dataset " + put->request.name +
+              " after its drop: the caller of this task is unreachable or has cancelled it"});
+    }
+    put->may_commit |= !put->is_done;
+    context_.requests.send_reply(address, encode_fields(!put->is_done));
+  };
+  const auto attempt = awaited_attempts_.find(id);
+  if (!undoes_drop || attempt == awaited_attempts_.end() || !attempt->second->check_caller)
+    return send_reply(true);
+  attempt->second->check_caller(send_reply);
 }
 
 void DatasetStore::put_dataset(const std::string& name, const ContentHash& digest,
                                const Payload& value, const std::string& user,
                                const std::vector<NodeId>& holders,
-                               const CompletionCallback& on_done) {
-  const auto put = std::make_shared<Put>(
-      Put{{name, user, digest, !holders.empty(), holders}, value, context_.endpoint.get_now()});
+                               const CompletionCallback& on_done, CallerCheck check_caller) {
+  const auto put = std::make_shared<Put>(Put{{name, user, digest, !holders.empty(), holders},
+                                             value,
+                                             context_.endpoint.get_now(),
+                                             std::move(check_caller)});
   const CompletionCallback finish_put = [weak_put = std::weak_ptr(put),
                                          on_done](std::optional<Failure> failure) {
     if (const auto pending = weak_put.lock()) {
       pending->is_done = true;
-      if (pending->release_slot) {
-        pending->release_slot();
-      } else {
-        failure.value().kind = FailureKind::kNodeDownNotApplied;
-      }
+      if (pending->release_slot) pending->release_slot();
+      if (failure && failure->kind == FailureKind::kNodeDownUnknown &&
+          !pending->has_unknown_outcome && !pending->may_commit)
+        failure->kind = FailureKind::kNodeDownNotApplied;
     }
     on_done(failure);
   };
@@ -86,6 +111,13 @@ void DatasetStore::put_dataset(const std::string& name, const ContentHash& diges
                             });
 }
 
+DatasetStore::MachineFailures& DatasetStore::get_machine_failures(NodeId node) {
+  const Member* member = context_.membership.find_member(node);
+  MachineFailures& failures = machine_failures_[member != nullptr ? member->machine : ""];
+  if (failures.expiry_time <= context_.endpoint.get_now()) failures.count = 0;
+  return failures;
+}
+
 // Among the nodes that got the fewest copies from this one, this node is first: it needs no
 // transfer.
 std::vector<NodeId> DatasetStore::select_holders(const std::set<NodeId>& failed_nodes) {
@@ -94,10 +126,11 @@ std::vector<NodeId> DatasetStore::select_holders(const std::set<NodeId>& failed_
       kDefaultHolderCount, {}, [&](NodeId node) {
         const PlacementHistory& history = placement_history_[node];
         return uint64_t{failed_nodes.contains(node)} << 63 |
-               uint64_t{endpoint.get_now() < history.avoidance_end_time} << 62 |
-               uint64_t{!context_.placement.get_servers().is_executor(node)} << 61 |
-               uint64_t{history.copy_count} << 30 |
-               (node == endpoint.get_node_id() ? 0 : endpoint.generate_random() >> 34);
+               uint64_t{get_machine_failures(node).count} << 47 |
+               uint64_t{endpoint.get_now() < history.avoidance_end_time} << 46 |
+               uint64_t{!context_.placement.get_servers().is_executor(node)} << 45 |
+               uint64_t{history.copy_count} << 13 |
+               (node == endpoint.get_node_id() ? 0 : (endpoint.generate_random() >> 51) | 1);
       });
 }
 
@@ -112,31 +145,49 @@ void DatasetStore::send_put(const std::shared_ptr<Put>& put) {
   const NodeId coordinator =
       std::ranges::count(request.holders, self) > 0 ? self : request.holders.front();
   request.attempt_id = ++attempt_count_;
-  awaited_attempt_ids_.insert(request.attempt_id);
+  // A small put does not spend a round trip on it.
+  request.needs_confirmation =
+      coordinator == self || compute_payload_size(put->value) > kMaxInlineFileSize;
+  put->may_commit = !request.needs_confirmation;
+  awaited_attempts_[request.attempt_id] = put;
   const auto handle_reply = [=, this](std::optional<ByteView> reply) {
-    awaited_attempt_ids_.erase(put->request.attempt_id);
+    awaited_attempts_.erase(put->request.attempt_id);
+    const bool may_have_committed = std::exchange(put->may_commit, false);
     if (!reply) {
-      return handle_put_failure(put, coordinator,
-                                {FailureKind::kNodeDownUnknown,
-                                 "cannot store dataset " + put->request.name + ": node " +
-                                     context_.membership.get_name(coordinator) + " is down",
-                                 coordinator});
+      return handle_put_failure(
+          put, coordinator,
+          {may_have_committed ? FailureKind::kNodeDownUnknown : FailureKind::kNodeDownNotApplied,
+           "cannot store dataset " + put->request.name + ": node " +
+               context_.membership.get_name(coordinator) + " is down",
+           coordinator});
     }
     ByteReader reader(*reply);
     if (std::optional<Failure> failure = read_completion(reader))
       return handle_put_failure(put, coordinator, std::move(*failure));
     locator_.add_record(DatasetRecord::read(reader), false);
+    locator_.confirm_existence(put->request.name, put->start_time);
+    for (const NodeId node : put->request.holders) get_machine_failures(node).count = 0;
     put->on_done(std::nullopt);
   };
   context_.payload_requests.send_request(coordinator, kPutDatasetMethod, put->value,
                                          request.encode(), handle_reply);
 }
 
-bool DatasetStore::replace_holders(Put& put, NodeId failed_node) {
+bool DatasetStore::replace_holders(Put& put, NodeId coordinator, NodeId failed_node, bool is_full) {
   if (put.request.has_fixed_holders) return false;
-  placement_history_[failed_node].avoidance_end_time =
-      context_.endpoint.get_now() + kAvoidanceDuration;
-  put.failed_nodes.insert(failed_node);
+  const Instant expiry_time = context_.endpoint.get_now() + kAvoidanceDuration;
+  placement_history_[failed_node].avoidance_end_time = expiry_time;
+  const bool may_be_partitioned = !is_full && !context_.membership.is_down(failed_node);
+  if (may_be_partitioned) {
+    // Either may be on the smaller side, whose machine then takes part in the most failures.
+    for (const NodeId node : std::set{coordinator, failed_node}) {
+      MachineFailures& failures = get_machine_failures(node);
+      failures = {static_cast<uint16_t>(std::min(failures.count + 1, UINT16_MAX)), expiry_time};
+    }
+  }
+  if (!may_be_partitioned || failed_node == coordinator ||
+      !put.suspected_nodes.insert(failed_node).second)
+    put.failed_nodes.insert(failed_node);
   for (const NodeId node : put.request.holders) {
     uint32_t& copy_count = placement_history_[node].copy_count;
     if (copy_count > 0) --copy_count;
@@ -160,7 +211,8 @@ void DatasetStore::handle_put_failure(const std::shared_ptr<Put>& put, NodeId co
                                !quorum_monitor_.is_quorum_overdue(put->start_time);
   const NodeId failed_node = is_local_outage ? coordinator : failure.node;
   if (failed_node != kNoNode && ++put->failure_count < kMaxPutAttemptCount &&
-      (replace_holders(*put, failed_node) || (is_local_outage && is_unknown))) {
+      (replace_holders(*put, coordinator, failed_node, failure.kind == FailureKind::kMemoryLimit) ||
+       (is_local_outage && is_unknown))) {
     return send_put(put);
   }
   if (put->has_unknown_outcome && failure.kind != FailureKind::kInvalidName)
@@ -177,7 +229,7 @@ const Payload* DatasetStore::find_held_value(const std::string& name,
 
 void DatasetStore::fetch_dataset(const std::string& name, const FetchCallback& on_done,
                                  const std::optional<ContentHash>& digest) {
-  locator_.look_up_record(name, [=, this](const DatasetLocator::LookupResult& result) {
+  locator_.look_up_existing_record(name, [=, this](const DatasetLocator::LookupResult& result) {
     if (const auto* failure = std::get_if<Failure>(&result)) return on_done(*failure);
     const auto& record = std::get<DatasetRecordPtr>(result);
     if (digest && *digest != record->metadata.digest) {

@@ -30,14 +30,18 @@ class DatasetStore {
   using ListResult = std::variant<std::shared_ptr<const std::deque<ListedDataset>>, Failure>;
   using ListCallback = std::function<void(const ListResult&)>;
 
+  /// Reports whether the caller of a put still awaits it, and has not been superseded.
+  using CallerCheck = std::function<void(const std::function<void(bool)>&)>;
+
   DatasetStore(const StorageContext& context, DatasetLocator& locator, DatasetLoader& loader,
                DatasetHolder& holder, ExtraHolders& extra_holders);
 
   /// Stores `value` durably, and in the memory of `holders`, or of two nodes if that is empty.
   /// `digest` identifies the value. A Failure has the kind kInvalidName only if `name` has another.
+  /// The put restores a dropped dataset only if `check_caller`, if given, succeeds after the drop.
   void put_dataset(const std::string& name, const ContentHash& digest, const Payload& value,
                    const std::string& user, const std::vector<NodeId>& holders,
-                   const CompletionCallback& on_done);
+                   const CompletionCallback& on_done, CallerCheck check_caller = nullptr);
   /// Fails unless the dataset has `digest`, if that is given.
   void fetch_dataset(const std::string& name, const FetchCallback& on_done,
                      const std::optional<ContentHash>& digest = std::nullopt);
@@ -68,11 +72,19 @@ class DatasetStore {
     Instant avoidance_end_time;  // The node has refused a dataset.
   };
 
+  /// Puts that involved a machine and failed although their caller reaches it, as in a partition.
+  struct MachineFailures {
+    uint16_t count = 0;
+    Instant expiry_time;
+  };
+
+  void handle_confirmation(ReplyAddress address, ByteView request);
+  MachineFailures& get_machine_failures(NodeId node);
   std::vector<NodeId> select_holders(const std::set<NodeId>& failed_nodes);
   void send_put(const std::shared_ptr<Put>& put);
   void handle_put_failure(const std::shared_ptr<Put>& put, NodeId coordinator, Failure failure);
   /// Gives `put` holders on which it has not failed. Returns false if there are too few.
-  bool replace_holders(Put& put, NodeId failed_node);
+  bool replace_holders(Put& put, NodeId coordinator, NodeId failed_node, bool is_full);
   void drop_record(const DatasetRecordPtr& record, const CompletionCallback& on_done);
   void release_holders(const DatasetRecord& record, Revision revision,
                        const CompletionCallback& on_done);
@@ -92,7 +104,8 @@ class DatasetStore {
   std::atomic<uint64_t> removal_count_ = 0;
   std::map<std::string, std::vector<ListCallback>> waiting_listings_;
   uint64_t attempt_count_ = 0;
-  std::set<uint64_t> awaited_attempt_ids_;
+  std::map<uint64_t, std::shared_ptr<Put>> awaited_attempts_;  // By their ids.
+  std::map<std::string, MachineFailures> machine_failures_;
   std::map<NodeId, PlacementHistory> placement_history_;
 };
 

@@ -27,13 +27,15 @@ Bytes PutRequest::encode() const {
   writer.write_byte(has_fixed_holders);
   write_fixed_list(writer, holders);
   writer.write_varint(attempt_id);
+  writer.write_byte(needs_confirmation);
   return bytes;
 }
 
 PutRequest PutRequest::read(ByteReader& reader) {
   return {std::string(reader.read_bytes()), std::string(reader.read_bytes()),
           reader.read_fixed<ContentHash>(), reader.read_byte() != 0,
-          read_fixed_list<NodeId>(reader),  reader.read_varint()};
+          read_fixed_list<NodeId>(reader),  reader.read_varint(),
+          reader.read_byte() != 0};
 }
 
 /// One put, on its coordinator. It assumes that the name is free until the catalog says otherwise.
@@ -48,9 +50,15 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
 
   void start_put() {
     metadata_ = {request_.digest, context_.host.is_durable(), request_.has_fixed_holders};
-    // Putting an equal value again must need neither memory nor quota.
-    if (writer_.locator_.find_record(name_)) return submit_transaction({conditions_});
-    stage_value();
+    writer_.history_.load_count([this, self = shared_from_this()](const auto& failure) {
+      if (failure)
+        return finish_put(
+            make_catalog_failure("put dataset " + name_, {.message = failure->message}));
+      first_revision_ = writer_.history_.get_revision_base();
+      // Putting an equal value again must need neither memory nor quota.
+      if (writer_.locator_.find_record(name_)) return submit_transaction({conditions_});
+      stage_value();
+    });
   }
 
  private:
@@ -110,23 +118,15 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
 
   void stage_on_other_holders(const std::variant<SharedBytes, Failure>& result) {
     if (const auto* failure = std::get_if<Failure>(&result)) return finish_put(*failure);
-    const auto& content = std::get<SharedBytes>(result);
+    content_ = std::get<SharedBytes>(result);
     std::vector<NodeId> nodes = request_.holders;
     std::erase(nodes, context_.endpoint.get_node_id());
     const auto write_replicas = [this,
                                  write = writer_.files_.prepare_write(
-                                     request_.user, content, bind_step(&Put::handle_upload))] {
+                                     request_.user, content_, bind_step(&Put::handle_upload))] {
       write(holder_stores_);
     };
-    // Inline content reaches them in the record, which saves a round trip.
-    if (!metadata_.has_content || request_.has_fixed_holders ||
-        content->size() > kMaxInlineFileSize)
-      return stage_on_nodes(nodes, write_replicas);
-    for (const NodeId node : nodes) {
-      if (const Member* member = context_.membership.find_member(node))
-        metadata_.holder_names.push_back(member->name);
-    }
-    write_replicas();
+    stage_on_nodes(nodes, write_replicas);
   }
 
   void handle_upload(const FileStore::WriteResult& result) {
@@ -151,6 +151,8 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
 
   /// The first write of `transaction`, if it has any, is the record.
   void submit_transaction(const CatalogTransaction& transaction) {
+    if (request_.needs_confirmation && !transaction.writes.empty())
+      return confirm_attempt(false, [=, this] { submit_transaction(transaction); });
     const std::optional<Bytes> record =
         transaction.writes.empty() ? std::nullopt : transaction.writes.front().value;
     writer_.files_.commit_transaction(
@@ -168,9 +170,10 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     const CatalogEntry& tombstone_entry = entries[1];
     if (record_entry.revision == conditions_[0].revision &&
         tombstone_entry.revision == conditions_[1].revision) {
-      return finish_put(
-          make_catalog_failure("put dataset " + name_,
-                               {.message = "its upload expired while this node was unreachable"}));
+      // The upload has been collected, or one of its stores has been decommissioned.
+      upload_.reset();
+      return writer_.files_.prepare_write(request_.user, content_,
+                                          bind_step(&Put::handle_upload))(holder_stores_);
     }
     conditions_[0].revision = record_entry.revision;
     conditions_[1].revision = tombstone_entry.revision;
@@ -183,15 +186,16 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     if (tombstone->digest != request_.digest) return finish_put(make_conflict_failure(name_));
     first_revision_ = tombstone->first_revision;
     owner_.reset();
-    confirm_attempt();
+    // The caller may have completed the put through another node before this drop.
+    confirm_attempt(true, [this] { write_value(); });
   }
 
-  /// The caller may have completed the put through another node before this drop.
-  void confirm_attempt() {
+  void confirm_attempt(bool undoes_drop, const std::function<void()>& on_confirmed) {
     context_.requests.send_request(
-        caller_.node, kConfirmPutMethod, encode_fields(request_.attempt_id),
-        [this, self = shared_from_this()](std::optional<ByteView> reply) {
-          if (reply == encode_fields(true)) return upload_ ? commit_upload() : stage_value();
+        caller_.node, kConfirmPutMethod, encode_fields(request_.attempt_id, undoes_drop),
+        [=, this, self = shared_from_this()](std::optional<ByteView> reply) {
+          request_.needs_confirmation = false;
+          if (reply == encode_fields(true)) return on_confirmed();
           finish_put(
               make_catalog_failure("put dataset " + name_, {.message = "its caller is down"}));
         });
@@ -202,15 +206,25 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
     if (record->metadata.digest != request_.digest) return finish_put(make_conflict_failure(name_));
     first_revision_ = record->file.first_revision;
     owner_ = record->file.user;
+    if (record->file.is_inline()) return load_existing_value(record);
+    // The holders may have a value whose replicas are all lost.
+    writer_.files_.get_verifier().verify_replicas(
+        kDatasetFilePrefix + name_, record->file, 1,
+        [=, this, self = shared_from_this()](bool is_verified) {
+          is_verified ? load_existing_value(record) : write_value();
+        });
+  }
+
+  void write_value() { upload_ ? commit_upload() : stage_value(); }
+
+  void load_existing_value(const DatasetRecordPtr& record) {
     const std::vector<NodeId> holders =
         request_.has_fixed_holders ? request_.holders : context_.placement.compute_holders(*record);
     writer_.holder_.request_loads(
         record, holders,
         [=, this, self = shared_from_this()](const std::vector<NodeId>& loaded_nodes) {
-          // The stored value may be lost, so this one replaces it.
-          if (loaded_nodes.size() < (request_.has_fixed_holders ? holders.size() : 1)) {
-            return upload_ ? commit_upload() : stage_value();
-          }
+          // The stored value may be lost, or a holder may be down or full.
+          if (loaded_nodes.size() < std::max<size_t>(holders.size(), 1)) return write_value();
           // The named holders may have been cut off before they learned of their own commit.
           const auto is_named = [&](NodeId node) {
             return std::ranges::count(record->metadata.holder_names,
@@ -265,18 +279,20 @@ class DatasetWriter::Put : public std::enable_shared_from_this<Put> {
   std::optional<std::string> owner_;  // Of the record that this put replaces.
   bool is_staged_ = false;
   std::optional<Failure> stage_failure_;
+  SharedBytes content_;
   UploadPtr upload_;
   PutLimiter::ReleaseFunction release_slot_;
 };
 
 DatasetWriter::DatasetWriter(const StorageContext& context, FileStore& files,
                              DatasetLocator& locator, DatasetHolder& holder,
-                             ClusterQuota& cluster_quota)
+                             ClusterQuota& cluster_quota, CatalogHistory& history)
     : context_(context),
       files_(files),
       locator_(locator),
       holder_(holder),
-      cluster_quota_(cluster_quota) {
+      cluster_quota_(cluster_quota),
+      history_(history) {
   RequestService& requests = context.requests;
   requests.register_method(kPutDatasetMethod, [this](ReplyAddress address, ByteView request) {
     ByteReader reader(request);

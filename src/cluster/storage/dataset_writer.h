@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/storage/catalog_history.h"
 #include "cluster/storage/cluster_quota.h"
 #include "cluster/storage/dataset_holder.h"
 #include "cluster/storage/put_limiter.h"
@@ -20,6 +21,8 @@ struct PutRequest {
   bool has_fixed_holders = false;
   std::vector<NodeId> holders;
   uint64_t attempt_id = 0;  ///< Unique on the caller's node.
+  /// Every commit waits for kConfirmPutMethod, so until then the caller knows the outcome.
+  bool needs_confirmation = false;
 
   Bytes encode() const;
   static PutRequest read(ByteReader& reader);
@@ -36,7 +39,7 @@ inline constexpr char kPutDatasetMethod[] = "dataset.put";
 class DatasetWriter {
  public:
   DatasetWriter(const StorageContext& context, FileStore& files, DatasetLocator& locator,
-                DatasetHolder& holder, ClusterQuota& cluster_quota);
+                DatasetHolder& holder, ClusterQuota& cluster_quota, CatalogHistory& history);
 
   bool is_staged(const std::string& name) const { return staged_names_.contains(name); }
   void handle_epoch_end(NodeId peer);
@@ -59,6 +62,7 @@ class DatasetWriter {
   DatasetLocator& locator_;
   DatasetHolder& holder_;
   ClusterQuota& cluster_quota_;
+  CatalogHistory& history_;
   // More large writes add no throughput, and take cores and bandwidth from interactive work.
   PutLimiter write_limiter_{context_.endpoint, {{0, SIZE_MAX}, {1 << 20, 4}, {64 << 20, 4}}};
   StageMap stages_;
@@ -66,7 +70,8 @@ class DatasetWriter {
   uint64_t put_count_ = 0;
   uint64_t finished_put_count_ = 0;
 };
-/// Asks the caller of a put whether it still awaits an attempt id.
+/// Asks the caller of a put whether it still awaits an attempt: the id, then whether the commit
+/// would undo a drop.
 inline constexpr char kConfirmPutMethod[] = "dataset.confirm_put";
 
 }  // namespace alate

@@ -34,7 +34,7 @@ struct DiskEntry {
 struct DiskResult {
   std::optional<DiskFailure> failure;
   SharedBytes content;             ///< read_file() and read_chunk().
-  ContentHash hash{};              ///< compute_hash().
+  ContentHash hash{};              ///< hash_file() and compute_hash().
   std::vector<DiskEntry> entries;  ///< list_files().
   uint64_t free_bytes = 0;         ///< list_files().
 };
@@ -64,13 +64,15 @@ class Disk {
   virtual void commit_file(std::string path, const ContentHash& hash, Callback callback) = 0;
   /// Reads the whole file, and verifies it against `hash`.
   virtual void read_file(std::string path, const ContentHash& hash, Callback callback) = 0;
+  /// Computes the hash of the whole file.
+  virtual void hash_file(std::string path, Callback callback) = 0;
   /// Reads `size` unverified bytes, or fewer at the end of the file.
   virtual void read_chunk(std::string path, uint64_t offset, size_t size, Callback callback) = 0;
   /// Removes the committed and the partial file. Succeeds if neither exists.
   virtual void remove_file(std::string path, Callback callback) = 0;
   /// Lists the files in `directory`, sorted by path. A missing directory is empty.
   virtual void list_files(std::string directory, Callback callback) = 0;
-  /// Runs compute_content_hash() where the disk's other slow work runs. Never fails.
+  /// Runs compute_content_hash() in the background. Never fails, and never waits for the disk.
   virtual void compute_hash(SharedBytes content, Callback callback) = 0;
 };
 

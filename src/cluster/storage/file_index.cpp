@@ -1,6 +1,10 @@
 #include "cluster/storage/file_index.h"
 
+#include <algorithm>
+
 #include "base/log.h"
+#include "cluster/storage/job_keys.h"
+#include "cluster/wire_format.h"
 
 namespace alate {
 namespace {
@@ -10,7 +14,41 @@ constexpr char kBarrierKey[] = ".barrier";
 constexpr std::chrono::seconds kMinCompactionInterval{30};
 constexpr std::chrono::seconds kAdoptionRetryDelay{1};
 
+/// Files that one transaction commits.
+struct FileGroup {
+  std::vector<std::string> file_keys;  ///< The others exist only together with the first.
+  /// Catalog keys that show that the name was dropped, or is in use without these files.
+  std::vector<std::string> conflicting_keys;
+};
+
+/// A thunk is in no group, because the markers lack the record of its running job.
+FileGroup get_file_group(const std::string& key) {
+  for (const std::string_view prefix : kJobFilePrefixes) {
+    if (!key.starts_with(prefix)) continue;
+    const std::string name = key.substr(prefix.size());
+    FileGroup group{.conflicting_keys = {get_running_job_key(name), get_dropped_job_key(name)}};
+    for (const JobFile file : {JobFile::kOutcome, JobFile::kResult, JobFile::kLog})
+      group.file_keys.push_back(get_job_file_key(file, name));
+    return group;
+  }
+  return {{key}, {kTombstoneKeyPrefix + key}};
+}
+
 }  // namespace
+
+Bytes MarkerReply::encode() const {
+  Bytes bytes = encode_fields(freshness, revision);
+  ByteWriter writer(bytes);
+  if (record) record->write(writer);
+  return bytes;
+}
+
+MarkerReply MarkerReply::decode(ByteView bytes) {
+  ByteReader reader(bytes);
+  MarkerReply reply{read_enum(reader, Freshness::kCurrent), reader.read_fixed<Revision>()};
+  if (!reader.is_at_end()) reply.record = FileRecord::read(reader);
+  return reply;
+}
 
 FileIndex::FileIndex(const StorageContext& context)
     : context_(context),
@@ -36,9 +74,25 @@ FileIndex::FileIndex(const StorageContext& context)
             const Entry& entry = entries_.at(key);
             markers_.append_marker({key, entry.encoded_record, entry.revision});
           },
-          [this] { markers_.end_compaction(); }) {
+          [this] {
+            markers_.append_marker({kBarrierKey, std::nullopt, marked_revision_});
+            markers_.end_compaction();
+          }) {
   markers_.load_markers(std::bind_front(&FileIndex::apply_marker, this),
-                        [this] { follower_.start_following(); });
+                        [this] { finish_loading(); });
+}
+
+void FileIndex::finish_loading() {
+  has_loaded_markers_ = true;
+  if (markers_.is_incomplete()) marked_revision_ = 0;
+  follower_.start_following();
+  for (const auto& answer_lookup : std::exchange(waiting_lookups_, {})) answer_lookup();
+}
+
+void FileIndex::release_entries() {
+  has_loaded_markers_ = true;
+  for (const auto& answer_lookup : std::exchange(waiting_lookups_, {})) answer_lookup();
+  destroy_incrementally(context_.endpoint, std::move(entries_));
 }
 
 CatalogTransaction FileIndex::make_barrier() {
@@ -51,20 +105,23 @@ std::optional<FileRecord> FileIndex::find_record(const std::string& key) const {
   return FileRecord::decode(entry->second.encoded_record, entry->second.revision);
 }
 
-Bytes FileIndex::encode_marker(const std::string& key) const {
-  const Revision revision = is_synchronized() ? get_revision() : 0;
-  std::optional<FileRecord> record;
+void FileIndex::find_marker(const std::string& key,
+                            const std::function<void(const MarkerReply&)>& on_done) {
+  using enum MarkerReply::Freshness;
+  if (!has_loaded_markers_)
+    return waiting_lookups_.push_back([=, this] { find_marker(key, on_done); });
+  MarkerReply reply{follower_.is_stalled() ? kOutdated : kUnchecked, marked_revision_,
+                    find_record(key)};
+  if (is_synchronized()) {
+    reply.freshness = context_.placement.may_be_outside_quorum() ? kOutdated : kCurrent;
+    reply.revision = get_revision();
+  }
   const auto announced = announced_records_.find(key);
   if (announced != announced_records_.end() && announced->second.revision > get_revision()) {
-    record = announced->second;
-  } else if (is_synchronized() || follower_.is_stalled()) {
-    record = find_record(key);
+    reply.freshness = std::max(reply.freshness, kOutdated);
+    reply.record = announced->second;
   }
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  writer.write_varint(revision);
-  if (record) record->write(writer);
-  return bytes;
+  on_done(reply);
 }
 
 void FileIndex::add_announced_record(const std::string& key, FileRecord record) {
@@ -77,6 +134,11 @@ void FileIndex::handle_tick() {
   std::erase_if(announced_records_,
                 [this](const auto& entry) { return entry.second.revision <= get_revision(); });
   if (!context_.host.is_durable()) return;
+  if (is_synchronized() && !markers_.is_incomplete() && !compaction_scan_.is_running() &&
+      marked_revision_ < get_revision()) {
+    marked_revision_ = get_revision();
+    markers_.append_marker({kBarrierKey, std::nullopt, marked_revision_});
+  }
   markers_.flush_markers();
   const Instant now = context_.endpoint.get_now();
   if (!is_synchronized() || compaction_scan_.is_running() || now < next_compaction_time_ ||
@@ -88,7 +150,21 @@ void FileIndex::handle_tick() {
   compaction_scan_.request_scan();
 }
 
+bool FileIndex::flush_markers() {
+  if (!has_loaded_markers_ || !context_.host.is_durable()) return true;
+  for (const auto& [key, record] : std::exchange(announced_records_, {})) {
+    if (record.revision > get_revision())
+      markers_.append_marker({key, record.encode(), record.revision});
+  }
+  markers_.flush_markers();
+  return markers_.is_flushed();
+}
+
 void FileIndex::apply_marker(const CatalogChange& marker, uint64_t cluster_id) {
+  if (marker.key == kBarrierKey) {
+    marked_revision_ = cluster_id == context_.host.get_cluster_id() ? marker.revision : 0;
+    return;
+  }
   store_entry(marker);
   if (const auto entry = entries_.find(marker.key); entry != entries_.end()) {
     entry->second.needs_adoption = cluster_id != context_.host.get_cluster_id();
@@ -99,11 +175,9 @@ void FileIndex::apply_change(const CatalogChange& change) {
   if (change.key == kBarrierKey) return;
   if (const auto found = entries_.find(change.key); found != entries_.end()) {
     Entry& entry = found->second;
-    const bool is_first_report = std::exchange(entry.listing_number, listing_number_) == 0;
+    entry.listing_number = listing_number_;
+    // The revisions of two clusters are not comparable, and the catalog's record is confirmed.
     if (!entry.needs_adoption && change.revision <= entry.revision) return;
-    if (is_first_report && change.value && change.revision < entry.revision) {
-      return adopt_record(change.key, change.revision);
-    }
   }
   store_entry(change);
   if (context_.host.is_durable()) markers_.append_marker(change);
@@ -142,36 +216,55 @@ void FileIndex::remove_if_unlisted(const std::string& key) {
   Entry& entry = entries_.at(key);
   if (is_listing_ || entry.listing_number == listing_number_) return;
   entry.listing_number = listing_number_;
-  if (entry.needs_adoption) return adopt_record(key, kAbsentRevision);
+  if (entry.needs_adoption) return adopt_file(key);
   apply_change({key, std::nullopt, entry.revision + 1});
 }
 
-void FileIndex::adopt_record(const std::string& key, Revision catalog_revision) {
+bool FileIndex::needs_adoption(const std::string& key) const {
   const auto entry = entries_.find(key);
-  if (entry == entries_.end() || !entry->second.needs_adoption) return;
-  const std::string catalog_key = kFileKeyPrefix + key;
-  const Bytes value = entry->second.encoded_record;
+  return entry != entries_.end() && entry->second.needs_adoption;
+}
+
+void FileIndex::adopt_file(const std::string& key) {
+  if (!needs_adoption(key)) return;
+  const FileGroup group = get_file_group(key);
+  if (std::ranges::count(group.file_keys, key) == 0 || !needs_adoption(group.file_keys.front()))
+    return apply_change({key, std::nullopt, entries_.at(key).revision + 1});
+
+  CatalogTransaction transaction;
+  for (const std::string& file_key : group.file_keys) {
+    transaction.conditions.push_back({kFileKeyPrefix + file_key});
+    // Encoding the record again makes its `first_revision` explicit.
+    if (needs_adoption(file_key))
+      transaction.writes.push_back({kFileKeyPrefix + file_key, find_record(file_key)->encode()});
+  }
+  for (const std::string& conflicting_key : group.conflicting_keys)
+    transaction.conditions.push_back({conflicting_key});
   ++adoption_count_;
   const auto handle_result = [=, this](const CatalogResult& result) {
     if (result.failure) {
       context_.endpoint.start_timer(kAdoptionRetryDelay, guard_.wrap([=, this] {
+        adopt_file(key);
         --adoption_count_;
-        adopt_record(key, catalog_revision);
       }));
       return;
     }
-    --adoption_count_;
     if (result.is_committed) log_info("file_adopted", {{"key", key}});
-    // The watch may already have reported this outcome, or a later one.
-    if (!entries_.contains(key) || !entries_.at(key).needs_adoption) return;
-    if (result.is_committed) return apply_change({key, value, result.revision});
-    const CatalogEntry& current = result.entries.front();
-    apply_change(
-        {key, current.exists() ? std::optional(current.value) : std::nullopt, current.revision});
+    for (size_t index = 0; index < group.file_keys.size(); ++index) {
+      const std::string& file_key = group.file_keys[index];
+      // The watch may already have reported this outcome, or a later one.
+      if (!needs_adoption(file_key)) continue;
+      if (result.is_committed) {
+        apply_change({file_key, find_record(file_key)->encode(), result.revision});
+      } else {
+        const CatalogEntry& current = result.entries[index];
+        apply_change({file_key, current.exists() ? std::optional(current.value) : std::nullopt,
+                      current.revision});
+      }
+    }
+    --adoption_count_;
   };
-  context_.catalog.commit_transaction(
-      {{{catalog_key, catalog_revision}, {kTombstoneKeyPrefix + key}}, {{catalog_key, value}}},
-      guard_.wrap(handle_result));
+  context_.catalog.commit_transaction(std::move(transaction), guard_.wrap(handle_result));
 }
 
 }  // namespace alate

@@ -19,10 +19,27 @@ inline int64_t estimate_catalog_bytes(std::string_view key, ByteView value) {
   return kOverheadBytes + key.size() + value.size();
 }
 
+/// What a store leader knows about one key.
+struct MarkerReply {
+  enum class Freshness : uint8_t {
+    kUnchecked,  ///< From markers on disk, while the catalog may still answer.
+    kOutdated,   ///< The leader cannot follow the catalog, so it may have missed a removal.
+    kCurrent,
+  };
+  Freshness freshness = Freshness::kUnchecked;
+  Revision revision = 0;  ///< The leader knows every change up to this one.
+  std::optional<FileRecord> record;
+
+  Bytes encode() const;
+  /// Throws DecodeError.
+  static MarkerReply decode(ByteView bytes);
+};
+
 /// A store leader's copy of every file record: loaded from the commit markers, then fed by a watch.
 ///
 /// Markers with another cluster id date from before a forced recovery. Records that the recovered
-/// catalog lacks are committed again from them, before anything is collected.
+/// catalog lacks are committed again from them, before anything is collected, unless their name has
+/// been dropped or used again. A record in the catalog is never replaced.
 class FileIndex {
  public:
   struct Entry {
@@ -45,13 +62,18 @@ class FileIndex {
   /// Listeners also get the markers, and the changes that precede is_synchronized().
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
   void handle_tick();
+  /// For a node that is stopping: starts to write every known commit to disk, and returns whether
+  /// that has ended.
+  bool flush_markers();
   /// Call before destruction while the node keeps running.
-  void release_entries() { destroy_incrementally(context_.endpoint, std::move(entries_)); }
+  void release_entries();
 
   /// Whether the entries reflect every transaction up to get_revision().
   bool is_synchronized() const {
     return !is_listing_ && !removal_scan_.is_running() && adoption_count_ == 0;
   }
+  /// Whether the entries are as recent as they can be: synchronized, or the catalog is unavailable.
+  bool is_loaded() const { return is_synchronized() || follower_.is_stalled(); }
   Revision get_revision() const { return follower_.get_revision(); }
   /// A later release has written a record, so a replica that seems unreferenced may not be.
   bool has_unreadable_record() const { return has_unreadable_record_; }
@@ -60,23 +82,23 @@ class FileIndex {
   const std::map<std::string, UserUsage>& get_usage_by_user() const { return usages_; }
   std::optional<FileRecord> find_record(const std::string& key) const;
 
-  /// The reply to a lookup by another node: the revision up to which it is accurate, or zero before
-  /// the index is synchronized, and then the record if there is one. Markers on disk may be
-  /// arbitrarily old, so until then they are used only if the catalog is unavailable.
-  Bytes encode_marker(const std::string& key) const;
-  /// encode_marker() uses `record` until the watch has reported it.
+  /// Answers a lookup by another node, once the markers have been loaded.
+  void find_marker(const std::string& key, const std::function<void(const MarkerReply&)>& on_done);
+  /// find_marker() uses `record` until the watch has reported it.
   void add_announced_record(const std::string& key, FileRecord record);
 
   /// A transaction with no effect, except that get_revision() reaches its revision.
   static CatalogTransaction make_barrier();
 
  private:
+  void finish_loading();
   void apply_marker(const CatalogChange& marker, uint64_t cluster_id);
   void apply_change(const CatalogChange& change);
   void store_entry(const CatalogChange& change);
   void add_usage(const std::string& key, const FileRecord& record, int64_t sign);
   void remove_if_unlisted(const std::string& key);
-  void adopt_record(const std::string& key, Revision catalog_revision);
+  bool needs_adoption(const std::string& key) const;
+  void adopt_file(const std::string& key);
 
   StorageContext context_;
   EntryMap entries_;
@@ -89,6 +111,9 @@ class FileIndex {
   IncrementalScan<EntryMap> removal_scan_;
   IncrementalScan<EntryMap> compaction_scan_;
   Instant next_compaction_time_;
+  Revision marked_revision_ = 0;  // The markers have every change up to this one.
+  bool has_loaded_markers_ = false;
+  std::vector<std::function<void()>> waiting_lookups_;
   uint32_t listing_number_ = 0;
   size_t adoption_count_ = 0;
   bool is_listing_ = true;

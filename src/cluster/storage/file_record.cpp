@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "cluster/wire_format.h"
 
@@ -20,7 +21,7 @@ FileRecord read_fields(ByteView bytes, Revision revision) {
                     .metadata = Bytes(reader.read_bytes()),
                     .first_revision = reader.read_varint(),
                     .revision = revision};
-  if (record.first_revision == kAbsentRevision) record.first_revision = revision;
+  if (record.first_revision % kRevisionsPerHistory == 0) record.first_revision += revision;
   if (record.is_inline()) {
     record.inline_content = reader.read_raw(record.size);
     return record;
@@ -103,6 +104,16 @@ std::string get_upload_key(const UploadId& id) { return kUploadKeyPrefix + forma
 
 std::string get_replica_path(const UploadId& id) {
   return fmt::format("{}/{}", kReplicaDirectory, format_upload_id(id));
+}
+
+std::optional<UploadId> parse_replica_path(std::string_view path) {
+  constexpr size_t kDigitCount = 16;
+  if (path.size() < 2 * kDigitCount) return std::nullopt;
+  UploadId id{};
+  const char* const middle = path.data() + path.size() - kDigitCount;
+  std::from_chars(middle - kDigitCount, middle, id[0], 16);
+  std::from_chars(middle, middle + kDigitCount, id[1], 16);
+  return get_replica_path(id) == path ? std::optional(id) : std::nullopt;
 }
 
 }  // namespace alate

@@ -27,6 +27,9 @@ inline constexpr char kReplicaDirectory[] = "replicas";
 inline constexpr size_t kMaxInlineFileSize = 2048;
 inline constexpr size_t kTargetReplicaCount = 3;
 
+/// Exceeds every revision of a catalog.
+inline constexpr Revision kRevisionsPerHistory = Revision{1} << 48;
+
 struct UploadRecord {
   UploadId id{};
   NodeId writer = kNoNode;
@@ -35,6 +38,8 @@ struct UploadRecord {
 struct Replica {
   StoreId store = 0;
   UploadId upload_id{};
+
+  bool operator==(const Replica&) const = default;
 };
 
 /// What the catalog stores for a committed file.
@@ -46,7 +51,8 @@ struct FileRecord {
   ContentHash hash{};             ///< Only if not is_inline().
   std::vector<Replica> replicas;  ///< Only if not is_inline(). In distinct stores.
   Bytes metadata;                 ///< Belongs to the writer.
-  /// Of the first commit. kAbsentRevision stands for that of the commit that writes this record.
+  /// Of the first commit, plus a CatalogHistory::get_revision_base(). The base alone stands for the
+  /// commit that writes this record.
   Revision first_revision = kAbsentRevision;
   Revision revision = kAbsentRevision;  ///< Of the catalog entry. Not part of encode().
 
@@ -78,5 +84,7 @@ std::string format_upload_id(const UploadId& id);
 std::string get_upload_key(const UploadId& id);
 /// The path of a replica on its store's Disk.
 std::string get_replica_path(const UploadId& id);
+/// The inverse of get_replica_path(). Returns nothing for another path.
+std::optional<UploadId> parse_replica_path(std::string_view path);
 
 }  // namespace alate

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <variant>
@@ -8,6 +10,7 @@
 
 #include "cluster/storage/file_record.h"
 #include "cluster/storage/replica_transfer.h"
+#include "cluster/storage/replica_verifier.h"
 #include "cluster/storage/store_table.h"
 
 namespace alate {
@@ -18,13 +21,16 @@ struct Upload {
   FileRecord record;  ///< The writer may set `metadata` and `first_revision`.
   Revision upload_revision = kAbsentRevision;  ///< Inline content has no upload record.
 
-  /// Makes `transaction` commit the file under `key`, with at most one condition and two writes. It
-  /// replaces any file there, so the caller's own conditions must keep `key` write-once. If the
-  /// transaction does not commit, the upload may be added to another.
+  /// Makes `transaction` commit the file under `key`, unless it has been collected or one of its
+  /// stores has been decommissioned. It replaces any file there, so the caller's own conditions
+  /// must keep `key` write-once. If the transaction does not commit, the upload may be added to
+  /// another.
   void add_commit(CatalogTransaction& transaction, const std::string& key) const {
     transaction.writes.push_back({kFileKeyPrefix + key, record.encode()});
     if (record.is_inline()) return;
     transaction.conditions.push_back({get_upload_key(record.id), upload_revision});
+    for (const Replica& replica : record.replicas)
+      transaction.conditions.push_back({make_store_key(kDecommissionedPrefix, replica.store)});
     transaction.writes.push_back({get_upload_key(record.id), std::nullopt});
   }
 };
@@ -61,7 +67,14 @@ class FileStore {
   using RecordResult = std::variant<FileRecord, Failure>;
   using RecordCallback = std::function<void(const RecordResult&)>;
 
+  static constexpr Duration kLookupTimeout = kCatalogTimeout + std::chrono::milliseconds(200);
+  /// For a lookup that only checks whether a known record has changed.
+  static constexpr Duration kRecheckTimeout = std::chrono::milliseconds(700);
+
   explicit FileStore(const StorageContext& context);
+
+  /// For a client that has met another cluster.
+  void clear_caches();
 
   /// Stores `content` for `user`. `on_done` may run during the call.
   void write_file(const std::string& user, const SharedBytes& content, WriteCallback on_done) {
@@ -72,7 +85,7 @@ class FileStore {
   WriteContinuation prepare_write(const std::string& user, const SharedBytes& content,
                                   WriteCallback on_done);
   /// If the catalog is slow or has no quorum, this uses a commit marker, so it may return a file
-  /// that has been removed. Never reuse a key for different content.
+  /// that another node has removed. Never reuse a key for different content.
   void read_file(const std::string& key, ReadCallback on_done);
 
   /// As Catalog::commit_transaction(). It also tells store leaders of the committed files before
@@ -83,29 +96,37 @@ class FileStore {
   void flush_announcements();
 
   /// The two steps of read_file(). The second reads again if the replicas of `record` have moved.
-  void find_record(const std::string& key, RecordCallback on_done);
+  void find_record(const std::string& key, RecordCallback on_done,
+                   Duration timeout = kLookupTimeout);
   void read_content(const std::string& key, const FileRecord& record, const ReadCallback& on_done);
 
   /// Creates an upload record with a new id. It is not collected while the result exists.
   void begin_upload(SharedBytes content, const WriteCallback& on_done);
   UploadId generate_upload_id();
   ReplicaTransfer& get_transfer() { return transfer_; }
+  ReplicaVerifier& get_verifier() { return verifier_; }
   StoreTable& get_store_table() { return stores_; }
-  /// Asks the leader of `store` to replace its replica of `key`.
-  void report_damaged_replica(StoreId store, const std::string& key);
 
  private:
   class Write;
   class Lookup;
 
-  void read_replica(const std::string& key, const FileRecord& record, std::vector<Replica> replicas,
-                    const std::string& reasons, const ReadCallback& on_done);
+  using ContentRead = HedgedRead<FileContent>;
+  using RemovalMap = std::map<std::string, Revision>;
+
+  ProgressCheck read_replica(const std::string& key, const FileRecord& record,
+                             const Replica& replica, const std::shared_ptr<bool>& is_cancelled,
+                             const ReadCallback& on_done);
+  void record_removal(const std::string& key, Revision revision);
 
   StorageContext context_;
   ReplicaTransfer transfer_;
+  ReplicaVerifier verifier_;
   StoreTable stores_;
   uint64_t upload_count_ = 0;
   Bytes announcements_;
+  RemovalMap removal_revisions_;  // Of the files that this node has removed recently.
+  std::deque<RemovalMap::iterator> removal_order_;
 };
 
 }  // namespace alate

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <set>
 #include <utility>
 
@@ -27,7 +28,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   WriteContinuation start_write(const SharedBytes& content) {
     // Each callback keeps this object alive through the barrier.
     const auto arrive = make_completion_barrier(4, [this, self = shared_from_this()] {
-      catalog_failure_ ? finish_write(*catalog_failure_) : rank_stores();
+      catalog_failure_ ? finish_write(*catalog_failure_) : start_copies();
     });
     context_.disk.compute_hash(content, [=, this](const DiskResult& result) {
       record_.hash = result.hash;
@@ -52,13 +53,14 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   }
 
  private:
-  enum class CopyState : uint8_t { kFailed, kUnused, kPending, kSynced };
+  enum class CopyState : uint8_t { kFailed, kUnused, kSlow, kPending, kSynced };
   struct Target {
     StoreId store;
     std::string machine;
     std::tuple<bool, bool, bool, double> rank;
     CopyState state = CopyState::kUnused;
     TimerId timer;
+    TimerId slow_timer;
   };
 
   /// Once enough replicas exist, the others get this long, or as long again. Repair adds the rest.
@@ -66,33 +68,51 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   /// A disk that takes longer than this counts as failed.
   static constexpr Duration kBaseCopyTimeout = 60s;
   static constexpr Duration kCopyTimeoutPerByte = 2us;
+  /// After this time another store gets a copy as well.
+  static constexpr Duration kBaseSlowCopyTime = 5s;
+  static constexpr Duration kSlowCopyTimePerByte = 200ns;
 
-  void rank_stores() {
+  void start_copies() {
     record_.id = upload_->record.id;
-    store_.stores_.update_states();
-    std::set<std::string> machines;
-    for (const auto& [id, store] : store_.stores_.get_stores()) {
-      if (store.is_decommissioned) continue;
-      machines.insert(store.machine);
-      if (store.state != StoreState::kReachable) {
-        reasons_ += "; machine " + store.machine + ": unreachable";
-        suspected_node_ = context_.endpoint.get_node_id();
-        continue;
-      }
-      // Sorting by the last key draws stores in proportion to their free space.
-      const double uniform = std::ldexp(context_.endpoint.generate_random() >> 11 | 1, -53);
-      targets_.push_back({id,
-                          store.machine,
-                          {store.free_bytes < record_.size,
-                           context_.placement.get_stores().at(id).available_servers.empty(),
-                           std::ranges::count(preferred_stores_, id) == 0,
-                           -std::log(uniform) / (static_cast<double>(store.free_bytes) + 1)}});
-    }
-    std::ranges::sort(targets_, {}, &Target::rank);
-    if (is_enabled(Safeguard::kWriteQuorum))
-      required_count_ = std::min(kTargetReplicaCount, machines.size() / 2 + 1);
     start_time_ = context_.endpoint.get_now();
     continue_write();
+  }
+
+  /// Stores can join while a slow disk writes.
+  void add_targets() {
+    StoreTable& stores = store_.stores_;
+    stores.update_states();
+    std::vector<Target> new_targets;
+    for (const auto& [id, store] : stores.get_stores()) {
+      if (store.state != StoreState::kReachable ||
+          std::ranges::count(targets_, id, &Target::store) > 0)
+        continue;
+      // Sorting by the last key draws stores in proportion to their free space.
+      const double uniform = std::ldexp(context_.endpoint.generate_random() >> 11 | 1, -53);
+      new_targets.push_back({id,
+                             store.machine,
+                             {store.free_bytes < record_.size,
+                              context_.placement.get_stores().at(id).available_servers.empty(),
+                              std::ranges::count(preferred_stores_, id) == 0,
+                              -std::log(uniform) / (static_cast<double>(store.free_bytes) + 1)}});
+    }
+    std::ranges::sort(new_targets, {}, &Target::rank);
+    std::ranges::move(new_targets, std::back_inserter(targets_));
+    if (is_enabled(Safeguard::kWriteQuorum)) required_count_ = stores.get_required_machine_count();
+  }
+
+  void fail_write() {
+    NodeId suspected_node = kNoNode;  // This one, if another writer may reach more stores.
+    for (const auto& [id, store] : store_.stores_.get_stores()) {
+      if (store.is_decommissioned || std::ranges::count(targets_, id, &Target::store) > 0) continue;
+      reasons_ += "; machine " + store.machine + ": unreachable";
+      suspected_node = context_.endpoint.get_node_id();
+    }
+    finish_write(
+        Failure{has_full_disk_ ? FailureKind::kMemoryLimit : FailureKind::kNodeDownNotApplied,
+                fmt::format("cannot write {} bytes to disk on {}{}", record_.size,
+                            format_count(required_count_, "machine"), reasons_),
+                suspected_node});
   }
 
   std::set<std::string_view> list_machines(CopyState min_state) const {
@@ -109,13 +129,8 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
 
   void continue_write() {
     using enum CopyState;
-    if (list_machines(kUnused).size() < required_count_) {
-      return finish_write(
-          Failure{has_full_disk_ ? FailureKind::kMemoryLimit : FailureKind::kNodeDownNotApplied,
-                  fmt::format("cannot write {} bytes to disk on {}{}", record_.size,
-                              format_count(required_count_, "machine"), reasons_),
-                  suspected_node_});
-    }
+    add_targets();
+    if (list_machines(kUnused).size() < required_count_) return fail_write();
     for (Target& target : targets_) {
       const std::set<std::string_view> used = list_machines(kPending);
       if (used.size() >= kTargetReplicaCount) break;
@@ -125,8 +140,9 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
       if (count_targets(kPending) + count_targets(kSynced) >= kTargetReplicaCount) break;
       if (target.state == kUnused) start_copy(target);
     }
+    if (list_machines(kSynced).size() < required_count_) return;
     if (count_targets(kPending) == 0) return complete_upload();
-    if (list_machines(kSynced).size() < required_count_ || grace_timer_ != TimerId()) return;
+    if (grace_timer_ != TimerId()) return;
     grace_timer_ = context_.endpoint.start_timer(
         std::max(kMinGracePeriod, context_.endpoint.get_now() - start_time_),
         [self = shared_from_this()] { self->complete_upload(); });
@@ -141,13 +157,24 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
         node == kNoNode ? Duration::zero() : timeout,
         [finish] { finish(TransferFailure{.message = "no answer"}); });
     if (node == kNoNode) return;
+    target.slow_timer =
+        context_.endpoint.start_timer(kBaseSlowCopyTime + kSlowCopyTimePerByte * record_.size,
+                                      [self = shared_from_this(), &target] {
+                                        target.state = CopyState::kSlow;
+                                        self->continue_write();
+                                      });
     store_.transfer_.request_copy(
         node, {context_.endpoint.get_node_id(), record_.id, record_.size, record_.hash}, finish);
   }
 
-  void finish_copy(Target& target, const std::optional<TransferFailure>& failure) {
-    if (!on_done_ || target.state != CopyState::kPending) return;
+  void cancel_timers(const Target& target) {
     context_.endpoint.cancel_timer(target.timer);
+    context_.endpoint.cancel_timer(target.slow_timer);
+  }
+
+  void finish_copy(Target& target, const std::optional<TransferFailure>& failure) {
+    if (!on_done_ || target.state == CopyState::kFailed) return;
+    cancel_timers(target);
     target.state = failure ? CopyState::kFailed : CopyState::kSynced;
     if (failure) {
       reasons_ += "; machine " + target.machine + ": " + failure->message;
@@ -166,7 +193,7 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   void finish_write(const WriteResult& result) {
     if (!on_done_) return;
     context_.endpoint.cancel_timer(grace_timer_);
-    for (const Target& target : targets_) context_.endpoint.cancel_timer(target.timer);
+    for (const Target& target : targets_) cancel_timers(target);
     upload_.reset();
     std::exchange(on_done_, nullptr)(result);
   }
@@ -178,12 +205,11 @@ class FileStore::Write : public std::enable_shared_from_this<Write> {
   WriteCallback on_done_;
   UploadPtr upload_;
   std::optional<Failure> catalog_failure_;
-  std::vector<Target> targets_;  // The best is first.
+  std::deque<Target> targets_;  // The best is first.
   size_t required_count_ = 1;
   Instant start_time_;
   TimerId grace_timer_;
   std::string reasons_;
-  NodeId suspected_node_ = kNoNode;  // This one, if another writer may reach more stores.
   bool has_full_disk_ = false;
 };
 
@@ -219,11 +245,20 @@ void FileStore::begin_upload(SharedBytes content, const WriteCallback& on_done) 
 void FileStore::commit_transaction(CatalogTransaction transaction, Catalog::Callback callback) {
   auto announce_files = [this, writes = transaction.writes,
                          callback = std::move(callback)](const CatalogResult& result) {
+    // A store of an upload may have been decommissioned.
+    if (std::ranges::any_of(result.entries, [](const CatalogEntry& entry) {
+          return entry.exists() && entry.key.starts_with(kDecommissionedPrefix);
+        }))
+      stores_.expire_stores();
     ByteWriter writer(announcements_);
     for (const auto& [key, value] : writes) {
-      if (result.failure || !result.is_committed || !value || !key.starts_with(kFileKeyPrefix))
+      if (result.failure || !result.is_committed || !key.starts_with(kFileKeyPrefix)) continue;
+      const std::string file_key = key.substr(std::strlen(kFileKeyPrefix));
+      if (!value) {
+        record_removal(file_key, result.revision);
         continue;
-      writer.write_bytes(key.substr(std::strlen(kFileKeyPrefix)));
+      }
+      writer.write_bytes(file_key);
       FileRecord::decode(*value, result.revision).value().write(writer);
       context_.endpoint.request_flush(ServiceId::kDatasets);
     }

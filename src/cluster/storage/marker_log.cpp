@@ -10,7 +10,6 @@
 namespace alate {
 namespace {
 
-constexpr std::string_view kDirectory = "markers";
 constexpr uint8_t kFormatVersion = 1;
 constexpr size_t kSegmentSize = 256 << 10;
 constexpr size_t kMaxSurplusSegmentCount = 256;
@@ -22,11 +21,11 @@ struct SegmentName {
   ContentHash hash{};
 
   std::string format_path() const {
-    return fmt::format("{}/{:016x}{}", kDirectory, sequence_number, format_hex(hash));
+    return fmt::format("{}/{:016x}{}", kMarkerDirectory, sequence_number, format_hex(hash));
   }
 
   static std::optional<SegmentName> parse_path(std::string_view path) {
-    const std::string_view digits = path.substr(kDirectory.size() + 1);
+    const std::string_view digits = path.substr(kMarkerDirectory.size() + 1);
     SegmentName name;
     if (digits.size() != kSequenceDigitCount + 2 * name.hash.size() ||
         digits.find_first_not_of("0123456789abcdef") != std::string_view::npos) {
@@ -59,7 +58,7 @@ bool visit_markers(ByteView content, const MarkerLog::Visitor& visit) {
 }  // namespace
 
 void MarkerLog::load_markers(const Visitor& visit, const std::function<void()>& on_done) {
-  disk_.list_files(std::string(kDirectory), guard_.wrap([=, this](const DiskResult& result) {
+  disk_.list_files(std::string(kMarkerDirectory), guard_.wrap([=, this](const DiskResult& result) {
     segments_ = result.entries;
     is_incomplete_ = segments_.empty();
     load_segment(0, visit, on_done);

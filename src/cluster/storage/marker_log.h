@@ -10,6 +10,8 @@
 
 namespace alate {
 
+inline constexpr std::string_view kMarkerDirectory = "markers";
+
 /// The commit markers of a store: a log of changes to file records, in immutable segments. A
 /// marker proves only that its record was once committed, so losing a segment is harmless.
 class MarkerLog {
@@ -23,7 +25,10 @@ class MarkerLog {
 
   void append_marker(const CatalogChange& change);
   void flush_markers();
+  bool is_flushed() const { return buffer_.empty() && pending_write_count_ == 0; }
 
+  /// Whether a segment could not be read or written since the last compaction, or there was none.
+  bool is_incomplete() const { return is_incomplete_; }
   /// Whether the log is incomplete, or much larger than the `live_bytes` of the current records.
   bool needs_compaction(uint64_t live_bytes) const;
   /// Between these calls, append a marker for every record. The earlier segments are then removed.

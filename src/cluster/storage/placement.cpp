@@ -17,6 +17,10 @@ uint64_t hash_name(std::string_view name) { return XXH3_64bits(name.data(), name
 void Placement::record_member_change(const Member& member) {
   servers_.record_member_change(member);
   ++change_count_;
+  const Member* latest = membership_.find_member(member.name);
+  if (latest == nullptr || latest->store_id == 0) return;
+  known_servers_[latest->name] = {latest->id, latest->store_id};
+  if (latest->state >= MemberState::kLeaving) known_servers_.erase(latest->name);
 }
 
 uint64_t Placement::get_version() const {
@@ -47,9 +51,22 @@ const Placement::StoreMap& Placement::get_stores() const {
     store.available_servers.push_back({server->id, hash_name(server->name)});
     available_servers_[server->name] = {server->id, &store};
   }
+  std::set<StoreId> silent_stores;
+  for (const auto& [name, server] : known_servers_) {
+    const auto [node, store] = server;
+    if (!stores_.contains(store) && !endpoint_.has_exited(node)) silent_stores.insert(store);
+  }
+  silent_store_count_ = silent_stores.size();
   available_machine_count_ = available_machines.size();
   if (std::exchange(server_hash_, server_hash) != server_hash) ++version_;
   return stores_;
+}
+
+bool Placement::may_be_outside_quorum() const {
+  constexpr size_t kMaxQuorumSize = 3;
+  const size_t store_count = get_stores().size() + silent_store_count_;
+  return silent_store_count_ > 0 &&
+         silent_store_count_ >= std::min(kMaxQuorumSize, (store_count + 1) / 2);
 }
 
 NodeId Placement::find_leader(StoreId store) const {
@@ -92,13 +109,18 @@ std::vector<NodeId> Placement::compute_holders(const DatasetRecord& record) cons
   const auto is_holder = [&](const Server& server) {
     return std::ranges::count(holders, server.id) > 0;
   };
+  const auto is_unusable = [&](const Server& server) {
+    return is_holder(server) || std::ranges::count(metadata.full_substitutes, server.id) > 0;
+  };
   const auto rank_store = [&](const StoreMap::value_type& entry) {
     return std::tuple(std::ranges::all_of(entry.second.available_servers, is_holder),
-                      count_uses(entry.second), record.file.find_replica(entry.first) == nullptr,
+                      count_uses(entry.second),
+                      std::ranges::all_of(entry.second.available_servers, is_unusable),
+                      record.file.find_replica(entry.first) == nullptr,
                       rank_for_file(record.file.id, entry.first));
   };
   const auto rank_server = [&](const Server& server) {
-    return std::tuple(is_holder(server), !servers_.is_executor(server.id),
+    return std::tuple(is_holder(server), is_unusable(server), !servers_.is_executor(server.id),
                       rank_for_file(record.file.id, server.name_hash));
   };
   while (holders.size() < holder_count && is_enabled(Safeguard::kHolderReplacement)) {

@@ -42,6 +42,8 @@ class Placement {
 
   /// The stores that have a reachable server. Valid until the endpoint is next driven.
   const StoreMap& get_stores() const;
+  /// Whether enough stores are unreachable, without having exited, to have a quorum of their own.
+  bool may_be_outside_quorum() const;
   /// These return kNoNode if `store` is unreachable.
   NodeId find_leader(StoreId store) const;
   NodeId select_random_node(StoreId store) const;
@@ -64,7 +66,9 @@ class Placement {
   Endpoint& endpoint_;
   Membership& membership_;
   ServerView servers_;
+  std::map<std::string, std::pair<NodeId, StoreId>> known_servers_;  // By name. Only with disks.
   uint64_t change_count_ = 0;
+  mutable size_t silent_store_count_ = 0;
   mutable std::optional<uint64_t> input_version_;
   mutable uint64_t server_hash_ = 0;
   mutable uint64_t version_ = 0;

@@ -14,9 +14,11 @@ constexpr std::chrono::milliseconds kSweepIntervalPerReplica{1};
 }  // namespace
 
 ReplicaCollector::ReplicaCollector(const StorageContext& context, FileIndex& index,
+                                   ReplicaRemover& remover,
                                    std::function<void(const std::string& key)> on_missing_replica)
     : context_(context),
       index_(index),
+      remover_(remover),
       on_missing_replica_(std::move(on_missing_replica)),
       missing_replica_scan_(
           context.endpoint, replicas_,
@@ -45,27 +47,26 @@ void ReplicaCollector::handle_record_change(const std::string& key, const FileRe
   if (old_path.empty()) return;
   replicas_.erase(old_path);
   used_bytes_ -= old_record->size;
-  if (index_.is_synchronized() && !index_.has_unreadable_record()) {
-    context_.disk.remove_file(old_path, [](const DiskResult&) {});
-  }
+  if (!index_.is_synchronized() || index_.has_unreadable_record()) return;
+  if (new_record != nullptr) return remover_.remove_replaced_replica(old_path, key);
+  context_.disk.remove_file(old_path, [](const DiskResult&) {});
 }
 
 void ReplicaCollector::handle_tick() {
   if (!index_.is_synchronized()) return;
   if (barrier_revision_ && index_.get_revision() >= *barrier_revision_) {
-    for (size_t count = 0; count < kScanStepSize && !unreferenced_paths_.empty(); ++count) {
-      const auto path = unreferenced_paths_.extract(unreferenced_paths_.begin());
-      if (!replicas_.contains(path.value()) && !index_.has_unreadable_record()) {
-        context_.disk.remove_file(path.value(), [](const DiskResult&) {});
-      }
+    barrier_revision_.reset();
+    std::vector<std::string> paths;
+    for (const std::string& path : unreferenced_paths_) {
+      if (!replicas_.contains(path)) paths.push_back(path);
     }
-    if (unreferenced_paths_.empty()) finish_sweep();
+    remover_.remove_unreferenced_replicas(std::move(paths), [this] { finish_sweep(); });
   }
   if (context_.endpoint.get_now() < next_sweep_time_) return;
   next_sweep_time_ = Instant::max();
   ++sweep_number_;
   context_.disk.list_files(kReplicaDirectory, guard_.wrap([this](const DiskResult& result) {
-    if (result.failure) return finish_sweep();
+    // After a failure there are no entries, so every replica counts as missing.
     compare_entries(std::make_shared<std::vector<DiskEntry>>(result.entries));
   }));
 }
@@ -123,7 +124,6 @@ void ReplicaCollector::collect_upload(const CatalogEntry& entry) {
 
 void ReplicaCollector::finish_sweep() {
   unreferenced_paths_.clear();
-  barrier_revision_.reset();
   next_sweep_time_ =
       context_.endpoint.get_now() + kSweepInterval + kSweepIntervalPerReplica * replicas_.size();
 }

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/storage/file_index.h"
+#include "cluster/storage/replica_remover.h"
 
 namespace alate {
 
@@ -16,11 +16,11 @@ namespace alate {
 /// 1. A replica is written only after its upload record exists, and enters a file record only in
 ///    the transaction that deletes that upload record.
 /// 2. So an upload id that has no upload record, and after that is in no file record, is never
-///    referenced again. Only the replicas of such ids are removed.
+///    referenced again. Only the replicas of such ids go to the ReplicaRemover.
 /// 3. Deleting the upload record of a writer that is still running only makes its commit fail.
 class ReplicaCollector {
  public:
-  ReplicaCollector(const StorageContext& context, FileIndex& index,
+  ReplicaCollector(const StorageContext& context, FileIndex& index, ReplicaRemover& remover,
                    std::function<void(const std::string& key)> on_missing_replica);
 
   void handle_tick();
@@ -44,6 +44,7 @@ class ReplicaCollector {
 
   StorageContext context_;
   FileIndex& index_;
+  ReplicaRemover& remover_;
   std::function<void(const std::string& key)> on_missing_replica_;
   ReplicaMap replicas_;
   uint64_t used_bytes_ = 0;

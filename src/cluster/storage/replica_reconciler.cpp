@@ -31,6 +31,7 @@ ReplicaReconciler::ReplicaReconciler(const StorageContext& context, FileStore& f
       scan_(context.endpoint, index.get_entries(),
             std::bind_front(&ReplicaReconciler::review_key, this), [this] {
               has_scanned_ = true;
+              if (is_ready_) is_count_outdated_ = false;
               start_repairs();
             }) {
   index.add_listener([this](const std::string& key, const FileRecord*, const FileRecord* record) {
@@ -41,10 +42,14 @@ ReplicaReconciler::ReplicaReconciler(const StorageContext& context, FileStore& f
 void ReplicaReconciler::handle_tick() {
   const bool was_ready =
       std::exchange(is_ready_, index_.is_synchronized() && stores_.has_read_catalog());
+  is_count_outdated_ |= !is_ready_;
   if (!is_ready_) return;
   const Instant now = context_.endpoint.get_now();
   const uint64_t state_version = stores_.update_states();
-  if (std::exchange(state_version_, state_version) != state_version || !was_ready ||
+  const bool has_changed =
+      std::exchange(state_version_, state_version) != state_version || !was_ready;
+  is_count_outdated_ |= has_changed;
+  if (has_changed ||
       (!under_replicated_keys_.empty() && queued_keys_.empty() && now >= next_scan_time_)) {
     next_scan_time_ = now + kRescanInterval + kRescanIntervalPerFile * index_.get_entries().size();
     scan_.request_scan();
@@ -57,6 +62,17 @@ void ReplicaReconciler::record_damaged_replica(const std::string& key) {
   damaged_keys_.insert(key);
   review_key(key);  // Discards the report of a reader that has not heard of a drop or a move.
   if (is_first && !damaged_keys_.empty()) log_warning("replica_damaged", {{"key", key}});
+}
+
+void ReplicaReconciler::restore_from_unlisted_replica(const std::string& key, const UploadId& id) {
+  copy_requests_[key].unlisted_id = id;
+  review_key(key);
+}
+
+void ReplicaReconciler::request_move(const std::string& key, StoreId source) {
+  if (active_keys_.contains(key)) return;
+  copy_requests_[key].replaced_store = source;
+  review_key(key);
 }
 
 FileRecord ReplicaReconciler::remove_surplus_replicas(FileRecord record) const {
@@ -86,6 +102,15 @@ FileRecord ReplicaReconciler::remove_surplus_replicas(FileRecord record) const {
   return record;
 }
 
+// Without a replica that this disk cannot restore, the file gets one on another store.
+FileRecord ReplicaReconciler::select_kept_replicas(const std::string& key,
+                                                   FileRecord record) const {
+  if (!damaged_keys_.contains(key)) return remove_surplus_replicas(std::move(record));
+  std::erase_if(record.replicas,
+                [this](const Replica& replica) { return replica.store == context_.get_store(); });
+  return record;
+}
+
 size_t ReplicaReconciler::count_reachable_replicas(const FileRecord& record) const {
   return std::ranges::count_if(record.replicas, [this](const Replica& replica) {
     return stores_.get_state(replica.store) == StoreState::kReachable;
@@ -96,10 +121,15 @@ ReplicaReconciler::Action ReplicaReconciler::select_action(const std::string& ke
                                                            const FileRecord& record) const {
   if (record.is_inline() || !is_enabled(Safeguard::kReplicaRepair)) return Action::kNone;
   const StoreId store = context_.get_store();
+  const auto request = copy_requests_.find(key);
+  const bool is_requested = request != copy_requests_.end();
   if (record.find_replica(store) == nullptr) {
-    return stores_.select_repair_target(record) == store ? Action::kAddReplica : Action::kNone;
+    return is_requested || stores_.select_repair_target(record) == store ? Action::kAddReplica
+                                                                         : Action::kNone;
   }
-  if (damaged_keys_.contains(key)) return Action::kRestoreReplica;
+  if (is_requested && request->second.unlisted_id) return Action::kRestoreReplica;
+  if (damaged_keys_.contains(key))
+    return is_disk_failing() ? Action::kRemoveReplicas : Action::kRestoreReplica;
   const std::vector<Replica> kept = remove_surplus_replicas(record).replicas;
   return kept.size() < record.replicas.size() && kept.front().store == store
              ? Action::kRemoveReplicas
@@ -117,8 +147,9 @@ void ReplicaReconciler::review_file(const std::string& key, const FileRecord* re
   if (!is_ready_) return;
   if (record == nullptr || record->find_replica(context_.get_store()) == nullptr)
     damaged_keys_.erase(key);
+  const bool needs_action = record != nullptr && select_action(key, *record) != Action::kNone;
+  if (!needs_action) copy_requests_.erase(key);
   if (record == nullptr || record->is_inline()) return;
-  const bool needs_action = select_action(key, *record) != Action::kNone;
   if (needs_action) queued_keys_.insert(key);
   if (needs_action || count_reachable_replicas(*record) < stores_.get_target_replica_count())
     under_replicated_keys_.insert(key);
@@ -144,79 +175,106 @@ void ReplicaReconciler::move_replica(const std::string& key, const FileRecord& r
   start_repair({key, record, nullptr, source, std::move(on_done)}, Action::kAddReplica);
 }
 
-void ReplicaReconciler::start_repair(const Repair& repair, Action action) {
+void ReplicaReconciler::start_repair(Repair repair, Action action) {
+  const FileRecord& record = repair.record;
   active_keys_.insert(repair.key);
-  active_bytes_ += repair.record.size;
-  if (action == Action::kRemoveReplicas) return commit_repair(repair);
+  active_bytes_ += record.size;
   next_copy_time_ = std::max(next_copy_time_, context_.endpoint.get_now() - kMaxCopyBurst) +
-                    kCopyTimePerByte * repair.record.size;
-  if (action == Action::kRestoreReplica) return copy_replica(repair, 0);
+                    kCopyTimePerByte * record.size;
+  if (action == Action::kRemoveReplicas) return remove_replicas(repair);
+
+  // A replica that is reported as damaged is among the sources, because the error may have been
+  // transient.
+  repair.sources = record.replicas;
+  std::ranges::rotate(
+      repair.sources,
+      repair.sources.begin() + static_cast<ptrdiff_t>(record.id[0] % record.replicas.size()));
+  if (const auto request = copy_requests_.extract(repair.key)) {
+    if (const auto& id = request.mapped().unlisted_id)
+      repair.sources.push_back({context_.get_store(), *id});
+    if (repair.replaced_store == 0) repair.replaced_store = request.mapped().replaced_store;
+  }
+  if (action == Action::kRestoreReplica) return copy_replica(std::move(repair));
   const auto is_unreachable = [this](const Replica& replica) {
     return context_.placement.find_leader(replica.store) == kNoNode;
   };
-  if (std::ranges::all_of(repair.record.replicas, is_unreachable)) return finish_repair(repair);
+  if (std::ranges::all_of(repair.sources, is_unreachable)) return finish_repair(repair);
   files_.begin_upload(nullptr, guard_.wrap([=, this](const FileStore::WriteResult& result) {
     if (std::holds_alternative<Failure>(result)) return finish_repair(repair);
     Repair addition = repair;
     addition.upload = std::get<UploadPtr>(result);
-    copy_replica(addition, 0);
+    copy_replica(std::move(addition));
   }));
 }
 
-// A replica that is reported as damaged is among the sources, because the error may have been
-// transient.
-void ReplicaReconciler::copy_replica(const Repair& repair, size_t source_index) {
+void ReplicaReconciler::remove_replicas(const Repair& repair) {
+  const FileRecord kept = select_kept_replicas(repair.key, repair.record);
+  const std::string key = kFileKeyPrefix + repair.key;
+  files_.get_verifier().verify_replicas(
+      repair.key, kept, std::max<size_t>(1, count_reachable_replicas(kept)),
+      guard_.wrap([=, this](bool is_verified) {
+        if (!is_verified) return finish_repair(repair);
+        commit_repair(repair, {{{key, kept.revision}}, {{key, kept.encode()}}});
+      }));
+}
+
+void ReplicaReconciler::copy_replica(Repair repair) {
   const FileRecord& record = repair.record;
   const UploadId target_id = repair.upload ? repair.upload->record.id
                                            : record.find_replica(context_.get_store())->upload_id;
-  if (source_index == record.replicas.size() || is_disk_failing()) {
+  if (repair.sources.empty() || is_disk_failing()) {
     if (repair.upload)
       context_.disk.remove_file(get_replica_path(target_id), [](const DiskResult&) {});
     return finish_repair(repair);
   }
-  const Replica source = record.replicas[(record.id[0] % record.replicas.size() + source_index) %
-                                         record.replicas.size()];
+  const Replica source = repair.sources.back();
+  repair.sources.pop_back();
   const NodeId node = context_.placement.select_random_node(source.store);
-  if (node == kNoNode) return copy_replica(repair, source_index + 1);
+  if (node == kNoNode) return copy_replica(std::move(repair));
   const auto handle_copy = [=, this](const std::optional<TransferFailure>& failure) {
     if (!failure) {
-      if (repair.upload) return commit_repair(repair);
+      if (repair.upload) return commit_addition(repair);
       damaged_keys_.erase(repair.key);
       review_key(repair.key);
       return finish_repair(repair, repair.record.revision);
     }
     if (failure->kind == TransferFailure::Kind::kSourceDamaged) {
       if (source.store != context_.get_store() && repair.upload)
-        files_.report_damaged_replica(source.store, repair.key);
+        files_.get_verifier().report_damaged_replica(source.store, repair.key);
     } else if (failure->kind != TransferFailure::Kind::kNodeDown) {
       log_warning("replica_write_failed", {{"key", repair.key}, {"reason", failure->message}});
       disk_retry_time_ = context_.endpoint.get_now() + kDiskRetryDelay;
     }
-    copy_replica(repair, source_index + 1);
+    copy_replica(repair);
   };
   files_.get_transfer().copy_to_disk({node, source.upload_id, record.size, record.hash}, target_id,
                                      guard_.wrap(handle_copy));
 }
 
-void ReplicaReconciler::commit_repair(const Repair& repair) {
+void ReplicaReconciler::commit_addition(const Repair& repair) {
+  const StoreId store = context_.get_store();
   // The metadata or the other replicas may have changed during a long copy.
   std::optional<FileRecord> record = index_.find_record(repair.key);
-  if (!record || record->id != repair.record.id ||
+  if (!record || record->id != repair.record.id || record->find_replica(store) != nullptr ||
       (repair.replaced_store != 0 && record->find_replica(repair.replaced_store) == nullptr))
     return finish_repair(repair);
+  const UploadId& id = repair.upload->record.id;
+  record->replicas.insert(record->replicas.begin(), {store, id});
+  // Of equally good replicas, the last is surplus.
+  std::stable_partition(
+      record->replicas.begin(), record->replicas.end(),
+      [&](const Replica& replica) { return replica.store != repair.replaced_store; });
+  // The new replica is the only one that is known to be intact, so it replaces at most one.
+  const FileRecord kept = remove_surplus_replicas(*record);
+  if (kept.find_replica(store) != nullptr && kept.replicas.size() + 1 == record->replicas.size())
+    record = kept;
   const std::string key = kFileKeyPrefix + repair.key;
-  CatalogTransaction transaction{{{key, record->revision}}};
-  if (repair.upload && record->find_replica(context_.get_store()) == nullptr) {
-    const UploadId& id = repair.upload->record.id;
-    record->replicas.insert(record->replicas.begin(), {context_.get_store(), id});
-    // Of equally good replicas, the last is surplus.
-    std::stable_partition(
-        record->replicas.begin(), record->replicas.end(),
-        [&](const Replica& replica) { return replica.store != repair.replaced_store; });
-    transaction.conditions.push_back({get_upload_key(id), repair.upload->upload_revision});
-    transaction.writes.push_back({get_upload_key(id), std::nullopt});
-  }
-  transaction.writes.push_back({key, remove_surplus_replicas(*record).encode()});
+  commit_repair(repair,
+                {{{key, record->revision}, {get_upload_key(id), repair.upload->upload_revision}},
+                 {{key, record->encode()}, {get_upload_key(id), std::nullopt}}});
+}
+
+void ReplicaReconciler::commit_repair(const Repair& repair, CatalogTransaction transaction) {
   context_.catalog.commit_transaction(std::move(transaction),
                                       guard_.wrap([=, this](const CatalogResult& result) {
                                         finish_repair(repair, get_commit_revision(result));

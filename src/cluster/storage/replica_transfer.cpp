@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/first_call.h"
 #include "cluster/wire_format.h"
 
 namespace alate {
@@ -11,6 +12,12 @@ constexpr size_t kChunkSize = 256 << 10;
 constexpr size_t kMaxPendingChunkCount = 4;
 /// Content up to this size travels with the request for a copy, which saves a round trip.
 constexpr size_t kMaxPushedSize = 32 << 10;
+/// A disk that has delivered nothing for this long is stalled, and then counts as failed.
+constexpr std::chrono::seconds kReadStallTime{2};
+constexpr std::chrono::seconds kReadTimeout{60};
+/// Added to both while a whole file is read.
+constexpr std::chrono::nanoseconds kReadTimePerByte{50};
+constexpr char kReadTimeoutMessage[] = "the disk does not answer";
 
 std::optional<TransferFailure> convert_write_failure(const DiskResult& result) {
   if (!result.failure) return std::nullopt;
@@ -93,7 +100,14 @@ void ReplicaTransfer::request_chunks(const std::shared_ptr<Download>& download) 
     const size_t size = std::min(kChunkSize, source.size - offset);
     download->next_offset += size;
     ++download->pending_count;
+    const auto has_ended = std::make_shared<bool>();
+    const TimerId timer = context_.endpoint.start_timer(kReadTimeout, [=] {
+      *has_ended = true;
+      finish_chunk(TransferFailure{.message = kReadTimeoutMessage});
+    });
     const auto handle_reply = [=, this](std::optional<ByteView> chunk) {
+      if (*has_ended) return;
+      context_.endpoint.cancel_timer(timer);
       if (!chunk) return finish_chunk(make_node_down_failure(download->source.node));
       if (chunk->size() == size) return download->consume_chunk(offset, *chunk, finish_chunk);
       finish_chunk(TransferFailure{TransferFailure::Kind::kSourceDamaged,
@@ -137,31 +151,55 @@ void ReplicaTransfer::request_copy(NodeId target, const ReplicaSource& source,
       });
 }
 
-void ReplicaTransfer::read_to_memory(const ReplicaSource& source, const ContentCallback& on_done) {
+ProgressCheck ReplicaTransfer::read_local_replica(const ReplicaSource& source,
+                                                  const ContentCallback& on_done) {
+  Endpoint& endpoint = context_.endpoint;
+  const Duration read_time = kReadTimePerByte * source.size;
+  const ContentCallback finish_read = accept_first_call(on_done);
+  const TimerId timer = endpoint.start_timer(kReadTimeout + read_time, [finish_read] {
+    finish_read(TransferFailure{.message = kReadTimeoutMessage});
+  });
+  context_.disk.read_file(
+      get_replica_path(source.upload_id), source.hash, [=, &endpoint](const DiskResult& result) {
+        endpoint.cancel_timer(timer);
+        if (!result.failure) return finish_read(result.content);
+        finish_read(
+            TransferFailure{TransferFailure::Kind::kSourceDamaged, result.failure->message});
+      });
+  return [&endpoint, stall_time = endpoint.get_now() + kReadStallTime + read_time] {
+    return endpoint.get_now() < stall_time;
+  };
+}
+
+ProgressCheck ReplicaTransfer::read_to_memory(const ReplicaSource& source,
+                                              std::shared_ptr<const bool> is_cancelled,
+                                              const ContentCallback& on_done) {
   using enum TransferFailure::Kind;
-  if (source.node == context_.endpoint.get_node_id()) {
-    return context_.disk.read_file(
-        get_replica_path(source.upload_id), source.hash, [=](const DiskResult& result) {
-          if (result.failure)
-            return on_done(TransferFailure{kSourceDamaged, result.failure->message});
-          on_done(result.content);
-        });
-  }
+  Endpoint& endpoint = context_.endpoint;
+  if (source.node == endpoint.get_node_id()) return read_local_replica(source, on_done);
   const auto content = std::make_shared<Bytes>();
   content->reserve(source.size);
-  const auto copy_chunk = [content](uint64_t offset, ByteView chunk, const Callback& on_copied) {
+  const auto stall_time = std::make_shared<Instant>(endpoint.get_now() + kReadStallTime);
+  const auto copy_chunk = [=, &endpoint, is_cancelled = std::move(is_cancelled)](
+                              uint64_t offset, ByteView chunk, const Callback& on_copied) {
+    if (*is_cancelled) return on_copied(TransferFailure{.message = "the read was cancelled"});
     content->resize(std::max(content->size(), offset));
     content->replace(offset, chunk.size(), chunk);
+    *stall_time = endpoint.get_now() + kReadStallTime;
     on_copied(std::nullopt);
   };
   const auto verify_content = [=, this](const std::optional<TransferFailure>& failure) {
     if (failure) return on_done(*failure);
+    *stall_time = Instant::max();
     context_.disk.compute_hash(content, [=](const DiskResult& result) {
       if (result.hash == source.hash) return on_done(SharedBytes(content));
       on_done(TransferFailure{kSourceDamaged, "the file does not match its hash"});
     });
   };
   request_chunks(std::make_shared<Download>(Download{source, copy_chunk, verify_content}));
+  return [&endpoint, stall_time, is_live = make_liveness_check(endpoint, source.node)] {
+    return is_live() && endpoint.get_now() < *stall_time;
+  };
 }
 
 }  // namespace alate

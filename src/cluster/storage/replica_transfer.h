@@ -7,6 +7,7 @@
 
 #include "cluster/storage/callback_guard.h"
 #include "cluster/storage/file_record.h"
+#include "cluster/storage/hedged_read.h"
 #include "cluster/storage/storage_context.h"
 
 namespace alate {
@@ -45,11 +46,15 @@ class ReplicaTransfer {
                     ByteView content = {});
   /// Has `target` run copy_to_disk() for an upload of this node, keeping its id.
   void request_copy(NodeId target, const ReplicaSource& source, const Callback& on_done);
-  void read_to_memory(const ReplicaSource& source, const ContentCallback& on_done);
+  /// The read ends early, with a failure, once `*is_cancelled` is true.
+  ProgressCheck read_to_memory(const ReplicaSource& source,
+                               std::shared_ptr<const bool> is_cancelled,
+                               const ContentCallback& on_done);
 
  private:
   struct Download;
 
+  ProgressCheck read_local_replica(const ReplicaSource& source, const ContentCallback& on_done);
   void request_chunks(const std::shared_ptr<Download>& download);
   void handle_chunk_request(ReplyAddress address, ByteView request);
   TransferFailure make_node_down_failure(NodeId node) const;

@@ -28,6 +28,8 @@ class StorageHost {
   virtual void decode_dataset(SharedBytes content, ValueCallback on_done) = 0;
   /// False in a cluster that ends with its client. Its datasets are only in their holders' memory.
   virtual bool is_durable() = 0;
+  /// False while the start of this server can still fail. Its store is not registered until then.
+  virtual bool has_started() { return true; }
   virtual uint64_t get_cluster_id() = 0;
   virtual bool has_idle_worker() = 0;
   /// The bytes that one user's records and tombstones may take in the catalog.

@@ -1,9 +1,13 @@
 #include "cluster/storage/storage_service.h"
 
+#include "base/format_count.h"
+
 namespace alate {
 namespace {
 
 constexpr std::chrono::milliseconds kTickInterval{500};
+/// The reply is the ReplicaDrain::count_dependent_files() of a store leader, or is empty.
+constexpr char kCountDependentFilesMethod[] = "file.count_dependent";
 
 }  // namespace
 
@@ -15,13 +19,30 @@ StorageService::StorageService(Endpoint& endpoint, Membership& membership, Reque
                                                  quota} {
   endpoint.register_service(ServiceId::kDatasets, *this);
   requests.register_method("file.find_marker", [this](ReplyAddress address, ByteView key) {
-    context_.requests.send_reply(
-        address, leader_ ? leader_->get_index().encode_marker(std::string(key)) : "");
+    update_leadership();
+    const auto send_reply = [this, address](const MarkerReply& reply) {
+      context_.requests.send_reply(address, reply.encode());
+    };
+    leader_ ? leader_->get_index().find_marker(std::string(key), send_reply) : send_reply({});
   });
   requests.register_method("file.damaged", [this](ReplyAddress address, ByteView key) {
     update_leadership();
     if (leader_) leader_->get_reconciler().record_damaged_replica(std::string(key));
     context_.requests.send_reply(address, {});
+  });
+  requests.register_method(kMoveReplicaMethod, [this](ReplyAddress address, ByteView request) {
+    ByteReader reader(request);
+    const auto source = reader.read_fixed<StoreId>();
+    if (leader_)
+      leader_->get_reconciler().request_move(std::string(reader.get_remaining()), source);
+    context_.requests.send_reply(address, {});
+  });
+  requests.register_method(kCountDependentFilesMethod, [this](ReplyAddress address, ByteView) {
+    update_leadership();
+    const std::optional<size_t> count = leader_ && ReplicaDrain::is_needed(context_)
+                                            ? leader_->get_drain().count_dependent_files()
+                                            : std::nullopt;
+    context_.requests.send_reply(address, count ? encode_fields(*count) : "");
   });
   requests.register_method(kReassignDatasetsMethod, [this](ReplyAddress address, ByteView) {
     // The node must read each record that is assigned at a revision before the start of its watch.
@@ -40,7 +61,7 @@ void StorageService::start_serving() {
 
 void StorageService::discard_caches() {
   locator_.clear_records();
-  files_.get_store_table().clear_stores();
+  files_.clear_caches();
 }
 
 void StorageService::handle_tick() {
@@ -48,6 +69,8 @@ void StorageService::handle_tick() {
   if (context_.membership.get_join_state() != JoinState::kJoined) return;
   holder_.handle_tick();
   extra_holders_.handle_tick(kTickInterval);
+  history_.load_count([](const std::optional<Failure>&) {});
+  files_.get_store_table().update_states();
   update_leadership();
   if (leader_) leader_->handle_tick();
   context_.host.report_store_usage(get_store_usage());
@@ -74,8 +97,40 @@ void StorageService::handle_frame(NodeId /*source*/, ByteView payload) {
 void StorageService::handle_member_change(const Member& member) {
   placement_.record_member_change(member);
   const bool has_joined = member.id == context_.endpoint.get_node_id() && member.version == 1;
-  if (has_joined && context_.host.is_durable()) files_.get_store_table().register_store();
-  if (leader_) leader_->reassign_datasets(member.id);
+  if (has_joined && context_.host.has_started()) register_store([] {});
+  if (!leader_) return;
+  leader_->reassign_datasets(member.id);
+  // Whoever has started a machine may read the status before the next tick.
+  leader_->get_reconciler().handle_tick();
+  context_.host.report_store_usage(get_store_usage());
+}
+
+void StorageService::register_store(const std::function<void()>& on_done) {
+  context_.host.is_durable() ? files_.get_store_table().register_store(on_done) : on_done();
+}
+
+void StorageService::continue_drain(std::vector<std::string>& remaining) {
+  holder_.continue_drain(remaining);
+  writer_.continue_drain(remaining);
+  // A store has no leader once its last server has been drained and is leaving.
+  const NodeId leader = placement_.find_leader(context_.get_store());
+  if (leader == kNoNode || !ReplicaDrain::is_needed(context_)) return;
+  const uint64_t version = placement_.get_version();
+  if (!dependent_file_count_ || dependent_count_version_ != version) {
+    remaining.emplace_back("the check of the stored files");
+  } else if (*dependent_file_count_ > 0) {
+    remaining.push_back(format_count(*dependent_file_count_, "stored file") +
+                        " without a verified replica elsewhere");
+  }
+  if (std::exchange(is_counting_dependent_files_, true)) return;
+  context_.requests.send_request(
+      leader, kCountDependentFilesMethod, {}, [=, this](std::optional<ByteView> reply) {
+        is_counting_dependent_files_ = false;
+        dependent_count_version_ = version;
+        dependent_file_count_.reset();
+        if (reply && !reply->empty())
+          dependent_file_count_ = ByteReader(*reply).read_fixed<size_t>();
+      });
 }
 
 std::optional<StoreUsage> StorageService::get_store_usage() const {

@@ -18,6 +18,11 @@ class StorageService final : public Service {
 
   /// For a server, and for a client that is the whole cluster.
   void start_serving();
+  /// Makes this store count in every write. `on_done` also runs after a failure, which the store's
+  /// leader then corrects.
+  void register_store(const std::function<void()>& on_done);
+  /// See FileIndex::flush_markers().
+  bool flush_markers() { return !leader_ || leader_->get_index().flush_markers(); }
   /// For a client that has met another cluster.
   void discard_caches();
 
@@ -35,10 +40,7 @@ class StorageService final : public Service {
   void handle_epoch_end(NodeId peer) override { writer_.handle_epoch_end(peer); }
   void handle_peer_exit(NodeId peer) override { datasets_.forget_node(peer); }
   void handle_member_change(const Member& member) override;
-  void continue_drain(std::vector<std::string>& remaining) override {
-    holder_.continue_drain(remaining);
-    writer_.continue_drain(remaining);
-  }
+  void continue_drain(std::vector<std::string>& remaining) override;
 
  private:
   void handle_tick();
@@ -51,10 +53,14 @@ class StorageService final : public Service {
   DatasetLoader loader_{context_, files_};
   DatasetHolder holder_{context_, locator_, loader_};
   ClusterQuota cluster_quota_{context_};
-  DatasetWriter writer_{context_, files_, locator_, holder_, cluster_quota_};
+  CatalogHistory history_{context_};
+  DatasetWriter writer_{context_, files_, locator_, holder_, cluster_quota_, history_};
   ExtraHolders extra_holders_{context_, locator_, holder_};
   DatasetStore datasets_{context_, locator_, loader_, holder_, extra_holders_};
   std::unique_ptr<StoreLeader> leader_;
+  std::optional<size_t> dependent_file_count_;
+  uint64_t dependent_count_version_ = 0;  // The Placement::get_version() of that count.
+  bool is_counting_dependent_files_ = false;
 };
 
 }  // namespace alate

@@ -21,8 +21,11 @@ StoreLeader::StoreLeader(const StorageContext& context, FileStore& files,
       cluster_quota_(cluster_quota),
       index_(context),
       reconciler_(context, files, index_),
-      collector_(context, index_,
+      remover_(context, index_, files.get_verifier(),
+               std::bind_front(&ReplicaReconciler::restore_from_unlisted_replica, &reconciler_)),
+      collector_(context, index_, remover_,
                  std::bind_front(&ReplicaReconciler::record_damaged_replica, &reconciler_)),
+      drain_(context, index_, files),
       scrubber_(context, index_,
                 std::bind_front(&ReplicaReconciler::record_damaged_replica, &reconciler_)),
       rebalancer_(context, index_, stores_, reconciler_),
@@ -42,6 +45,7 @@ StoreLeader::StoreLeader(const StorageContext& context, FileStore& files,
 
 void StoreLeader::handle_tick() {
   stores_.refresh_stores([](const std::optional<CatalogFailure>&) {});
+  stores_.publish_losses();
   index_.handle_tick();
   reconciler_.handle_tick();
   collector_.handle_tick();
@@ -85,9 +89,11 @@ void StoreLeader::measure_free_space() {
     // The record also counts this machine in every write's majority, so it does not wait for the
     // used bytes to be known.
     const bool is_usage_known = index_.is_synchronized();
-    next_measurement_time_ =
-        is_usage_known ? context_.endpoint.get_now() + kMeasurementInterval : Instant();
+    next_measurement_time_ = is_usage_known && context_.host.has_started()
+                                 ? context_.endpoint.get_now() + kMeasurementInterval
+                                 : Instant();
     free_bytes_ = result.failure ? 0 : result.free_bytes;
+    if (!context_.host.has_started()) return;
     stores_.publish_capacity(reconciler_.is_disk_failing() ? 0 : free_bytes_,
                              is_usage_known ? free_bytes_ + collector_.get_used_bytes()
                                             : StoreTable::Store().total_bytes);

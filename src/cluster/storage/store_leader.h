@@ -7,6 +7,7 @@
 #include "cluster/storage/cluster_quota.h"
 #include "cluster/storage/rebalancer.h"
 #include "cluster/storage/replica_collector.h"
+#include "cluster/storage/replica_drain.h"
 #include "cluster/storage/replica_reconciler.h"
 #include "cluster/storage/replica_scrubber.h"
 
@@ -24,6 +25,7 @@ class StoreLeader {
 
   FileIndex& get_index() { return index_; }
   ReplicaReconciler& get_reconciler() { return reconciler_; }
+  ReplicaDrain& get_drain() { return drain_; }
   /// Nothing until the leader has caught up with the catalog.
   std::optional<StoreUsage> get_usage() const;
 
@@ -38,7 +40,9 @@ class StoreLeader {
   const ClusterQuota& cluster_quota_;
   FileIndex index_;
   ReplicaReconciler reconciler_;
+  ReplicaRemover remover_;
   ReplicaCollector collector_;
+  ReplicaDrain drain_;
   ReplicaScrubber scrubber_;
   Rebalancer rebalancer_;
   std::optional<QuotaAccounting> accounting_;

@@ -4,12 +4,15 @@
 #include <set>
 #include <utility>
 
+#include "base/completion_barrier.h"
 #include "cluster/storage/catalog_follower.h"
 
 namespace alate {
 namespace {
 
 constexpr std::chrono::seconds kTableLifetime{2};
+/// An empty entry for each store that has been unreachable for kStoreLossTimeout.
+constexpr std::string_view kLostPrefix = "lost/";
 
 }  // namespace
 
@@ -17,6 +20,7 @@ void StoreTable::refresh_stores(Callback on_done) {
   if (context_.endpoint.get_now() < expiry_time_) return on_done(std::nullopt);
   waiting_callbacks_.push_back(std::move(on_done));
   if (waiting_callbacks_.size() > 1) return;
+  refresh_start_time_ = context_.endpoint.get_now();
   const auto read_capacity = [this](const CatalogEntry& entry) {
     const CapacityRecord record = CapacityRecord::decode(entry.value);
     const StoreId id = parse_store_key(entry.key);
@@ -26,22 +30,44 @@ void StoreTable::refresh_stores(Callback on_done) {
     store.free_bytes = record.free_bytes;
     store.total_bytes = record.total_bytes;
     store.machine = record.machine;
+    store.is_registered = true;
   };
-  const auto mark_decommissioned = [this](const CatalogEntry& entry) {
-    stores_[parse_store_key(entry.key)].is_decommissioned = true;
+  const auto arrive = make_completion_barrier(3, [this] { finish_refresh(); });
+  const Callback finish_listing = [=, this](const std::optional<CatalogFailure>& failure) {
+    if (failure) refresh_failure_ = failure;
+    arrive();
   };
   visit_catalog_entries(context_.catalog, {std::string(kCapacityPrefix)}, read_capacity,
-                        [=, this](const std::optional<CatalogFailure>& failure) {
-                          if (failure) return finish_refresh(failure);
-                          visit_catalog_entries(context_.catalog,
-                                                {std::string(kDecommissionedPrefix)},
-                                                mark_decommissioned,
-                                                std::bind_front(&StoreTable::finish_refresh, this));
-                        });
+                        finish_listing);
+  read_marked_stores(kDecommissionedPrefix, &Store::is_decommissioned, finish_listing);
+  read_marked_stores(kLostPrefix, &Store::is_recorded_as_lost, finish_listing);
 }
 
-void StoreTable::finish_refresh(const std::optional<CatalogFailure>& failure) {
-  if (!failure) expiry_time_ = context_.endpoint.get_now() + kTableLifetime;
+void StoreTable::read_marked_stores(std::string_view prefix, bool Store::*mark,
+                                    const Callback& on_done) {
+  const auto ids = std::make_shared<std::set<StoreId>>();
+  visit_catalog_entries(
+      context_.catalog, {std::string(prefix)},
+      [ids](const CatalogEntry& entry) { ids->insert(parse_store_key(entry.key)); },
+      [=, this](const std::optional<CatalogFailure>& failure) {
+        if (failure) return on_done(failure);
+        for (const StoreId id : *ids) stores_.try_emplace(id);
+        for (auto& [id, store] : stores_) store.*mark = ids->contains(id);
+        on_done(std::nullopt);
+      });
+}
+
+void StoreTable::finish_refresh() {
+  const std::optional<CatalogFailure> failure = std::exchange(refresh_failure_, std::nullopt);
+  if (!failure) {
+    expiry_time_ = context_.endpoint.get_now() + kTableLifetime;
+    // A store that has gone without registering has failed to start.
+    state_version_ += std::erase_if(stores_, [this](const auto& entry) {
+      const Store& store = entry.second;
+      return !store.is_registered && store.state == StoreState::kUnreachable &&
+             store.last_contact_time < refresh_start_time_ && context_.host.is_durable();
+    });
+  }
   for (const Callback& callback : std::exchange(waiting_callbacks_, {})) callback(failure);
 }
 
@@ -60,7 +86,9 @@ uint64_t StoreTable::update_states() {
         !store.last_contact_time) {
       store.last_contact_time = now;
     }
-    if (now - *store.last_contact_time > kStoreLossTimeout) state = StoreState::kLost;
+    if (now - *store.last_contact_time > kStoreLossTimeout ||
+        (state == StoreState::kUnreachable && store.is_recorded_as_lost))
+      state = StoreState::kLost;
     if (store.is_decommissioned) state = StoreState::kDecommissioned;
     if (std::exchange(store.state, state) != state) ++state_version_;
   }
@@ -76,6 +104,17 @@ size_t StoreTable::get_target_replica_count() const {
   const size_t store_count = std::ranges::count_if(
       stores_, [](const auto& entry) { return entry.second.state <= StoreState::kUnreachable; });
   return std::clamp<size_t>(store_count, 1, kTargetReplicaCount);
+}
+
+size_t StoreTable::get_required_machine_count() const {
+  std::set<std::string_view> machines;
+  std::set<std::string_view> lasting_machines;
+  for (const auto& [id, store] : stores_) {
+    if (!store.is_decommissioned) machines.insert(store.machine);
+    if (is_lasting(id)) lasting_machines.insert(store.machine);
+  }
+  return std::clamp(lasting_machines.size() / 2 + 1, std::min<size_t>(machines.size(), 2),
+                    kTargetReplicaCount);
 }
 
 StoreId StoreTable::select_repair_target(const FileRecord& record) const {
@@ -99,13 +138,29 @@ StoreId StoreTable::select_repair_target(const FileRecord& record) const {
   return std::get<2>(best);
 }
 
-void StoreTable::register_store() {
+void StoreTable::register_store(std::function<void()> on_done) {
   const std::string key = make_store_key(kCapacityPrefix, context_.get_store());
   const Store unmeasured;
   const CapacityRecord record{unmeasured.free_bytes, unmeasured.total_bytes,
                               context_.membership.get_self().machine};
-  context_.catalog.commit_transaction({{{key}}, {{key, record.encode()}}},
-                                      [](const CatalogResult&) {});
+  context_.catalog.commit_transaction(
+      {{{key}}, {{key, record.encode()}}},
+      [on_done = std::move(on_done)](const CatalogResult&) { on_done(); });
+}
+
+void StoreTable::publish_losses() {
+  if (!context_.host.is_durable() || context_.endpoint.get_now() >= expiry_time_) return;
+  update_states();
+  for (auto& [id, store] : stores_) {
+    const bool is_lost = store.state == StoreState::kLost && store.is_registered &&
+                         context_.placement.get_servers().reaches_majority();
+    if (store.is_recorded_as_lost ? id != context_.get_store() : !is_lost) continue;
+    store.is_recorded_as_lost = is_lost;
+    context_.catalog.commit_transaction(
+        {.writes = {{make_store_key(kLostPrefix, id),
+                     is_lost ? std::optional(Bytes()) : std::nullopt}}},
+        [](const CatalogResult&) {});
+  }
 }
 
 void StoreTable::publish_capacity(uint64_t free_bytes, uint64_t total_bytes) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "cluster/storage/marker_log.h"
 #include "net/file_descriptor.h"
 #include "node/storage/background_call.h"
 
@@ -20,9 +21,15 @@ constexpr size_t kVerificationBlockSize = 1 << 20;
 /// Left free, so that replicas never keep the catalog from recording a drop.
 constexpr uint64_t kCatalogReserveBytes = 512 << 20;
 
+/// Commit markers may use all but this fraction of the reserve, because values that the catalog
+/// stores are unreadable without them once it has stopped.
+constexpr uint64_t kMarkerReserveDivisor = 4;
+
 uint64_t get_usable_bytes(const fs::path& directory) {
   const fs::space_info space = fs::space(directory);
-  return space.available - std::min({space.available, kCatalogReserveBytes, space.capacity / 4});
+  uint64_t reserve_bytes = std::min<uint64_t>(kCatalogReserveBytes, space.capacity / 4);
+  if (directory.filename() == kMarkerDirectory) reserve_bytes /= kMarkerReserveDivisor;
+  return space.available - std::min<uint64_t>(space.available, reserve_bytes);
 }
 
 fs::path get_partial_path(const fs::path& path) { return path.string() + kPartialExtension; }
@@ -52,6 +59,15 @@ Bytes read_range(const FileDescriptor& file, const fs::path& path, uint64_t offs
     position += count;
   }
   return bytes;
+}
+
+ContentHash compute_file_hash(const FileDescriptor& file, const fs::path& path) {
+  uint64_t offset = 0;
+  return compute_stream_hash([&, size = fs::file_size(path)] {
+    Bytes block = read_range(file, path, offset, std::min(kVerificationBlockSize, size - offset));
+    offset += block.size();
+    return block;
+  });
 }
 
 DiskResult make_mismatch_result(const fs::path& path) {
@@ -109,14 +125,7 @@ void DirectoryDisk::commit_file(std::string path, const ContentHash& hash, Callb
     const fs::path partial = get_partial_path(target);
     const FileDescriptor file = open_file(partial, O_RDWR);
     check_result(::fdatasync(file.get()), partial);
-    uint64_t offset = 0;
-    const auto read_block = [&, size = fs::file_size(partial)] {
-      Bytes block =
-          read_range(file, partial, offset, std::min(kVerificationBlockSize, size - offset));
-      offset += block.size();
-      return block;
-    };
-    if (compute_stream_hash(read_block) != hash) return make_mismatch_result(partial);
+    if (compute_file_hash(file, partial) != hash) return make_mismatch_result(partial);
     fs::rename(partial, target);
     sync_directory(target.parent_path());
     // The directories above the file may be new too.
@@ -137,6 +146,13 @@ void DirectoryDisk::read_file(std::string path, const ContentHash& hash, Callbac
     return DiskResult{.content = share_bytes(std::move(content))};
   };
   run_operation(path, read, std::move(callback));
+}
+
+void DirectoryDisk::hash_file(std::string path, Callback callback) {
+  const auto hash = [](const fs::path& source) {
+    return DiskResult{.hash = compute_file_hash(open_file(source, O_RDONLY), source)};
+  };
+  run_operation(path, hash, std::move(callback));
 }
 
 void DirectoryDisk::read_chunk(std::string path, uint64_t offset, size_t size, Callback callback) {
@@ -176,7 +192,7 @@ void DirectoryDisk::list_files(std::string directory, Callback callback) {
 
 void DirectoryDisk::compute_hash(SharedBytes content, Callback callback) {
   call_in_background(
-      pool_, [content] { return DiskResult{.hash = compute_content_hash(*content)}; },
+      hash_pool_, [content] { return DiskResult{.hash = compute_content_hash(*content)}; },
       std::move(callback));
 }
 

@@ -51,6 +51,12 @@ void MemoryDisk::read_file(std::string path, const ContentHash& /*hash*/, Callba
   defer_callback(std::move(callback), find_content(path));
 }
 
+void MemoryDisk::hash_file(std::string path, Callback callback) {
+  const DiskResult result = find_content(path);
+  result.failure ? defer_callback(std::move(callback), result)
+                 : compute_hash(result.content, std::move(callback));
+}
+
 void MemoryDisk::read_chunk(std::string path, uint64_t offset, size_t size, Callback callback) {
   DiskResult result = find_content(path);
   if (!result.failure)

@@ -22,6 +22,7 @@ class MemoryDisk final : public Disk {
                    Callback callback) override;
   void commit_file(std::string path, const ContentHash& hash, Callback callback) override;
   void read_file(std::string path, const ContentHash& hash, Callback callback) override;
+  void hash_file(std::string path, Callback callback) override;
   void read_chunk(std::string path, uint64_t offset, size_t size, Callback callback) override;
   void remove_file(std::string path, Callback callback) override;
   void list_files(std::string directory, Callback callback) override;

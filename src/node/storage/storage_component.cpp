@@ -14,6 +14,7 @@ namespace {
 
 /// About two million short names.
 constexpr int64_t kMaxCatalogShare = int64_t{512} << 20;
+constexpr std::chrono::seconds kMarkerFlushTimeout{2};
 
 /// Returns how much more the machine can store and still have a reserve for processes.
 class MachineRoomReader {
@@ -82,14 +83,31 @@ StorageComponent::StorageComponent(Node& node)
   add_statistics();
 }
 
+void StorageComponent::finish_start() {
+  const auto is_done = std::make_shared<bool>();
+  {
+    const NodeLock lock;
+    has_started_ = true;
+    service_.register_store([is_done] { *is_done = true; });
+  }
+  wait_until([&] { return *is_done || !catalog_.get_status().has_quorum; }, kCatalogTimeout);
+}
+
+void StorageComponent::stop_threads() {
+  wait_until([this] { return service_.flush_markers(); }, kMarkerFlushTimeout);
+  disk_threads_.stop_threads();
+  hash_threads_.stop_threads();
+}
+
 std::unique_ptr<Disk> StorageComponent::create_disk() {
   const auto& directory = catalog_.get_data_directory();
   if (!directory)
-    return std::make_unique<MemoryDisk>(node_.get_endpoint(), disk_threads_,
+    return std::make_unique<MemoryDisk>(node_.get_endpoint(), hash_threads_,
                                         get_runtime().owners.get_budget());
   disk_threads_.reserve_thread();
+  hash_threads_.reserve_thread();
   get_runtime().background.reserve_thread();
-  return std::make_unique<DirectoryDisk>(disk_threads_, *directory);
+  return std::make_unique<DirectoryDisk>(disk_threads_, hash_threads_, *directory);
 }
 
 void StorageComponent::add_statistics() {

@@ -18,13 +18,18 @@ class StorageComponent final : private StorageHost {
   PayloadRequests& get_payload_requests() { return payload_requests_; }
   StorageQuota& get_quota() { return quota_; }
 
-  /// No callback of the disk runs after this. Call it without the NodeLock.
-  void stop_threads() { disk_threads_.stop_threads(); }
+  /// Registers the store, once the start of this server can no longer fail. Call it without the
+  /// NodeLock. It waits for the catalog, if that has a quorum.
+  void finish_start();
+  /// Flushes the commit markers. No callback of the disk runs after this. Call it without the
+  /// NodeLock.
+  void stop_threads();
 
  private:
   void encode_dataset(Payload value, EncodeCallback on_done) override;
   void decode_dataset(SharedBytes content, ValueCallback on_done) override;
   bool is_durable() override { return catalog_.get_data_directory().has_value(); }
+  bool has_started() override { return has_started_; }
   uint64_t get_cluster_id() override { return catalog_.get_cluster_id(); }
   bool has_idle_worker() override;
   int64_t get_catalog_share() override;
@@ -36,11 +41,13 @@ class StorageComponent final : private StorageHost {
 
   Node& node_;
   CatalogComponent& catalog_;
-  BackgroundPool disk_threads_;
+  BackgroundPool disk_threads_{BackgroundPool::WorkKind::kBlocking};
+  BackgroundPool hash_threads_;
   std::unique_ptr<Disk> disk_;
   StorageQuota quota_;
   PayloadRequests payload_requests_;
   StorageService service_;
+  bool has_started_ = false;
 };
 
 inline StorageComponent& get_storage_component() {

@@ -96,7 +96,8 @@ void BackgroundPool::run_thread(bool is_permanent) {
     queue->second.pop_front();
     guard.unlock();
     {
-      const MutatorScope mutator;
+      std::optional<MutatorScope> mutator;
+      if (kind_ == WorkKind::kComputing) mutator.emplace();
       BackgroundLimits limits;
       std::exchange(work, nullptr)();
     }

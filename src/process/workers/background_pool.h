@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <map>
@@ -16,8 +17,13 @@ class BackgroundPool {
  public:
   static constexpr size_t kMaxThreadCount = 8;
 
+  /// kBlocking work may wait for I/O indefinitely. So it runs outside a MutatorScope, and may use
+  /// Values only under the NodeLock.
+  enum class WorkKind : uint8_t { kComputing, kBlocking };
+
   /// See set_thread_boosted.
   explicit BackgroundPool(bool is_boosted = false) : is_boosted_(is_boosted) {}
+  explicit BackgroundPool(WorkKind kind) : is_boosted_(false), kind_(kind) {}
   ~BackgroundPool() { stop_threads(); }
 
   /// Functions with the same `key` run one at a time, in order. They may use Values as a built-in
@@ -36,6 +42,7 @@ class BackgroundPool {
   void run_thread(bool is_permanent);
 
   const bool is_boosted_;
+  const WorkKind kind_ = WorkKind::kComputing;
   std::mutex mutex_;
   std::condition_variable work_added_;
   std::map<const void*, std::deque<std::function<void()>>> queues_;

@@ -77,6 +77,12 @@ void SimulatedDisk::read_file(std::string path, const ContentHash& hash, Callbac
   });
 }
 
+void SimulatedDisk::hash_file(std::string path, Callback callback) {
+  read_chunk(std::move(path), 0, SIZE_MAX, [=](const DiskResult& result) {
+    callback(result.failure ? result : DiskResult{.hash = compute_content_hash(*result.content)});
+  });
+}
+
 void SimulatedDisk::read_chunk(std::string path, uint64_t offset, size_t size, Callback callback) {
   const auto read = [=, this] {
     const auto file = drive_.files.find(path);

@@ -175,8 +175,10 @@ TEST(Datasets, StayReadableAfterAFailedPutOfAnotherValue) {
   ASSERT_FALSE(cluster.put_dataset(isolated, "earlier", "value"));
   cluster.network.isolate_node(isolated.get_id());
   for (const std::string& name : names) {
-    isolated.datasets.put_dataset(name, {}, {Bytes(2 * kMaxInlineFileSize, 'x')}, "owner", {},
-                                  [](const auto& failure) { EXPECT_TRUE(failure); });
+    isolated.datasets.put_dataset(
+        name, {}, {Bytes(2 * kMaxInlineFileSize, 'x')}, "owner", {}, [](const auto& failure) {
+          EXPECT_EQ(failure.value().kind, FailureKind::kNodeDownNotApplied);
+        });
   }
   cluster.network.run_for(20s);
   for (const std::string& name : names) {

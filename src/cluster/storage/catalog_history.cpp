@@ -1,0 +1,56 @@
+#include "cluster/storage/catalog_history.h"
+
+#include <utility>
+
+#include "cluster/wire_format.h"
+
+namespace alate {
+namespace {
+
+constexpr char kHistoryKey[] = "history";
+
+struct HistoryRecord {
+  uint64_t cluster_id = 0;
+  uint64_t count = 0;
+};
+
+}  // namespace
+
+void CatalogHistory::load_count(CompletionCallback on_done) {
+  if (count_ != 0 || !context_.host.is_durable()) return on_done(std::nullopt);
+  waiting_callbacks_.push_back(std::move(on_done));
+  if (waiting_callbacks_.size() == 1)
+    context_.catalog.get_entry(kHistoryKey, std::bind_front(&CatalogHistory::handle_entry, this));
+}
+
+void CatalogHistory::handle_entry(const CatalogResult& result) {
+  const uint64_t cluster_id = context_.host.get_cluster_id();
+  if (result.failure || cluster_id == 0) {
+    return finish_load(
+        Failure{FailureKind::kNodeDownNotApplied,
+                result.failure ? result.failure->message : "the cluster id is not known yet"});
+  }
+  const CatalogEntry& entry = result.entries.front();
+  const HistoryRecord record = entry.value.size() < sizeof(HistoryRecord)
+                                   ? HistoryRecord()
+                                   : ByteReader(entry.value).read_fixed<HistoryRecord>();
+  if (record.cluster_id == cluster_id) {
+    count_ = record.count;
+    return finish_load(std::nullopt);
+  }
+  context_.catalog.commit_transaction(
+      {{{kHistoryKey, entry.revision}},
+       {{kHistoryKey, encode_fields(HistoryRecord{cluster_id, record.count + 1})}}},
+      [=, this](const CatalogResult& update) {
+        if (get_commit_revision(update) == kAbsentRevision) return handle_entry(update);
+        count_ = record.count + 1;
+        finish_load(std::nullopt);
+      });
+}
+
+void CatalogHistory::finish_load(const std::optional<Failure>& failure) {
+  for (const CompletionCallback& callback : std::exchange(waiting_callbacks_, {}))
+    callback(failure);
+}
+
+}  // namespace alate

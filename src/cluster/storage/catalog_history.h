@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/storage/file_record.h"
+#include "cluster/storage/storage_context.h"
+
+namespace alate {
+
+/// Counts the cluster ids that the catalog has had. A recovered catalog repeats revisions of the
+/// former cluster, so only this count orders its puts after the files that it adopts.
+class CatalogHistory {
+ public:
+  explicit CatalogHistory(const StorageContext& context) : context_(context) {}
+
+  /// Reads or increments the count, unless it is known. Then `on_done` runs during the call.
+  void load_count(CompletionCallback on_done);
+  /// Exceeds each FileRecord::first_revision of the former clusters, once load_count() has
+  /// succeeded.
+  Revision get_revision_base() const { return count_ * kRevisionsPerHistory; }
+
+ private:
+  void handle_entry(const CatalogResult& result);
+  void finish_load(const std::optional<Failure>& failure);
+
+  StorageContext context_;
+  uint64_t count_ = 0;
+  std::vector<CompletionCallback> waiting_callbacks_;
+};
+
+}  // namespace alate
