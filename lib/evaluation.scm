@@ -121,6 +121,5 @@
 ;; Returns the list of the program's file name and its arguments.
 (define (command-line)
   (match (%get-command-line)
-    ((? symbol? client)
-     (call (spawn client (lambda () (recv (('call from _) (reply from (command-line)))))) #f))
+    ((? port? client-console) (%call-at-home client-console command-line))
     (arguments arguments)))

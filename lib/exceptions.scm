@@ -10,6 +10,7 @@
       results)))
 
 (define (%call-handler object)
+  (%track-handler-call! object)
   (match (%get-handlers)
     ((handler . outer) (%set-handlers! outer) (handler object))
     (() (%fail object))))

@@ -53,20 +53,16 @@
 (define (%call-at-task-home task operation)
   (let ((result (operation %task-proxy-marker)))
     (if (eq? result %task-proxy-marker)
-        (match (call (spawn (node-of task) (%make-task-delegate (self) task operation)) #f)
-          ((reads 'returned . value) (%import-reads! reads) value)
-          ((reads 'raised . object) (%import-reads! reads) (raise object)))
+        (match (%call-at-home task (%make-task-delegate task operation))
+          ((reads 'returned value) (%import-reads! reads) value)
+          ((reads 'raised object index) (%import-reads! reads) (%raise-for-task object index)))
         result)))
 
-;; A drain may move the delegate away from the home before it runs.
-(define (%make-task-delegate caller task operation)
+(define (%make-task-delegate task operation)
   (lambda ()
-    (monitor caller)
-    (recv (('call from _)
-           (let ((outcome (guard (object (#t (cons 'raised object)))
-                            (cons 'returned (%call-at-task-home task operation)))))
-             (reply from (cons (%export-reads) outcome))))
-          (('down . _) #f))))
+    (let ((outcome (guard (object (#t (list 'raised object (error-task-index object))))
+                     (list 'returned (operation %task-proxy-marker)))))
+      (cons (%export-reads) outcome))))
 
 ;; Returns a group with one task per position of `lists`, up to the end of the shortest.
 ;; (add-task! group elements) adds the task for the elements at one position.

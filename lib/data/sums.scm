@@ -3,15 +3,16 @@
 (define (%sum-values terms)
   (%complete-sum (%add-terms terms)))
 
-;;; C++ has added the values of `equal?` keys. A custom equivalence may identify further keys.
+;;; C++ has added the values of `equal?` keys. A custom equivalence may identify further keys, so the
+;;; values of such a table are still unrounded terms for `%add-terms`.
 (define (%complete-sum sum-and-custom-tables)
   (for-each %add-equivalent-entries! (cdr sum-and-custom-tables))
   (car sum-and-custom-tables))
 
 (define (%add-equivalent-entries! table)
-  (let ((keys (hash-table-keys table)) (sums (hash-table-values table)))
+  (let ((keys (hash-table-keys table)) (terms (hash-table-values table)))
     (hash-table-clear! table)
-    (for-each (lambda (key sum)
-                (hash-table-update!/default table key (lambda (total) (%sum-values (list total sum)))
-                                            0))
-              keys sums)))
+    (for-each (lambda (key term)
+                (hash-table-update!/default table key (lambda (others) (cons term others)) '()))
+              keys terms)
+    (for-each (lambda (key) (hash-table-update! table key %sum-values)) (hash-table-keys table))))

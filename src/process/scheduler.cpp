@@ -136,8 +136,8 @@ std::vector<Scheduler::ListedProcess> Scheduler::list_processes() const {
     if (!process.get_pid().is_pid()) continue;
     const std::lock_guard guard(process.lock);
     if (process.get_pid().is_pid() && !process.flags.is_exiting) {
-      listed.push_back({process.get_pid(), !process.is_root() && process.owner->may_cause_effects(),
-                        process.owner->get_id().client == kNoNode});
+      listed.push_back(
+          {process.get_pid(), !process.is_root(), process.owner->get_id().client == kNoNode});
     }
   }
   return listed;

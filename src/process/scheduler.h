@@ -138,7 +138,6 @@ class Scheduler {
   bool has_process(Value pid) const;
   struct ListedProcess {
     Value pid;
-    /// False also for a process of a task attempt without the claim, which is rerun instead.
     bool is_migratable;
     bool is_daemon;
   };

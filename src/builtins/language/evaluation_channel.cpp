@@ -7,6 +7,7 @@
 #include "data/lists.h"
 #include "heap/condition.h"
 #include "node/components/signal_conversion.h"
+#include "objects/standard_ports.h"
 #include "process/scheduler.h"
 #include "value/identity.h"
 #include "value/symbol.h"
@@ -177,7 +178,8 @@ Value get_command_line(CallContext& call) {
   const EvaluationChannel* channel = get_owner_channel();
   if (!channel) {
     const NodeId client = get_current_owner().get_id().client;
-    if (client != kNoNode && client != get_local_node_id()) return intern_node_name(client);
+    if (client != kNoNode && client != get_local_node_id())
+      return get_standard_port(StandardStream::kOutput, client).get_value();
     return heap.make_list({heap.make_string("alate")});
   }
   ListBuilder list(heap);
@@ -187,7 +189,7 @@ Value get_command_line(CallContext& call) {
 }
 
 constexpr Builtin kProgramBuiltins[] = {
-    {"(%get-command-line)", "Returns a list of strings, or the name of the client that has it.",
+    {"(%get-command-line)", "Returns a list of strings, or a port of the client that has it.",
      invoke_builtin<get_command_line>},
     {"(emergency-exit [status])", "As `exit`, but calls no `after` thunk of `dynamic-wind`.",
      invoke_builtin<exit_program>},

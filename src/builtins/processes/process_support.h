@@ -51,6 +51,9 @@ Value await_reply(CallContext& call, Value subject);
 /// servers.
 std::optional<Value> find_client_object(const Payload& payload);
 
+/// The parameter bindings for a daemon or job. It writes to a log, so it inherits no port.
+Value list_detached_bindings(CallContext& call);
+
 /// Throws a node-down error for `node` if this node has no transport.
 RemoteTransport& get_transport_to(NodeNameRef node);
 

@@ -120,14 +120,7 @@ void check_daemon_placement(Heap& heap, NodeNameRef node, Value thunk) {
 
 Value spawn_daemon(CallContext& call, NodeNameRef node, ProcedureRef thunk) {
   if (!acquire_effect_permission()) return call.suspend();
-  // A daemon writes to its node's log, so it inherits no binding of a port.
-  std::vector<Value> bindings;
-  for (Value rest = call.get_dynamic(DynamicRegister::kParameters); rest.is_pair();
-       rest = get_cdr(rest)) {
-    const Value binding = get_car(rest);
-    if (binding.is_pair() && !is_port(get_cdr(binding))) bindings.push_back(binding);
-  }
-  const Value start = make_start(call, thunk, call.get_heap().make_list(bindings));
+  const Value start = make_start(call, thunk, list_detached_bindings(call));
   check_daemon_placement(call.get_heap(), node, start);
   // The scope of a process without a client identifies its --load program.
   const OwnerId& parent = get_current_owner().get_id();
@@ -193,4 +186,15 @@ constexpr Builtin kSpawnBuiltins[] = {
 const BuiltinTopic kTopic("Processes", kSpawnBuiltins);
 
 }  // namespace
+
+Value list_detached_bindings(CallContext& call) {
+  std::vector<Value> bindings;
+  for (Value rest = call.get_dynamic(DynamicRegister::kParameters); rest.is_pair();
+       rest = get_cdr(rest)) {
+    const Value binding = get_car(rest);
+    if (binding.is_pair() && !is_port(get_cdr(binding))) bindings.push_back(binding);
+  }
+  return call.get_heap().make_list(bindings);
+}
+
 }  // namespace alate

@@ -18,8 +18,8 @@ constexpr double kMaxPollSeconds = 0.5;
 void check_independent_of_clients(const Payload& thunk) {
   if (const std::optional<Value> object = find_client_object(thunk)) {
     throw SchemeError(
-        "job-submit: a job outlives its client, so the thunk may not reach a cell or port whose "
-        "home is a client; create it inside the thunk instead:",
+        "job-submit: a job outlives its client, so the thunk and the parameter bindings may not "
+        "reach a cell or port whose home is a client; create it inside the thunk instead:",
         {*object});
   }
 }
@@ -52,7 +52,7 @@ Value submit_job(CallContext& call, Value name, Value thunk, bool is_idempotent)
   if (!acquire_effect_permission()) return call.suspend();
   Payload payload;
   if (!has_started_request()) {
-    payload = encode_task_procedure(call, thunk, kNull);
+    payload = encode_task_procedure(call, thunk, list_detached_bindings(call));
     check_independent_of_clients(payload);
   }
   const bool is_done = await_change(
@@ -87,6 +87,8 @@ SchemeError make_job_error(const JobRecord& job, Value name) {
   if (job.state == JobState::kCancelled) return SchemeError("the job was cancelled:", {name});
   const std::string message = "job " + job.name + ": " + job.failure;
   if (job.state == JobState::kAborted) return SchemeError(message);
+  if (job.failure.starts_with(kUnreadableThunkPrefix))
+    return make_failure_error({FailureKind::kNodeDownUnknown, message});
   if (job.state != JobState::kLost) return {ErrorKind::kLimit, message};
   SchemeError error = make_failure_error({FailureKind::kNodeDownUnknown, message});
   error.node_name = job.runner_name;

@@ -13,7 +13,10 @@
 #include "data/lists.h"
 #include "heap/condition.h"
 #include "node/cell_access_log.h"
+#include "node/proxy/home_call.h"
+#include "node/proxy/operations.h"
 #include "node/storage/storage_component.h"
+#include "node/task_indexes.h"
 #include "objects/bound_object.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/memory_review.h"
@@ -150,7 +153,7 @@ Value create_group(CallContext& call, Value procedure, Value node, bool is_idemp
     for (const RequestToken& waiter : std::exchange(done.waiters, {})) waiter.complete();
   };
   set_migration_deferred(true);
-  return (new TaskHandle(group))->get_value();
+  return adopt_object(*new TaskHandle(group));
 }
 
 void share_arguments(Heap& heap, Value elements) {
@@ -210,9 +213,12 @@ Value report_proxy(Value task, Value marker) {
   return marker;
 }
 
-Value cancel_task(Value task, Value proxy_marker) {
+Value cancel_task(CallContext& call, Value task, Value proxy_marker) {
+  if (is_task(task) && !may_change(BoundObject::from_value(task))) return call.suspend();
   if (is_task_proxy(task)) return report_proxy(task, proxy_marker);
-  cancel_group(convert_argument<TaskHandle&>(task).group);
+  const TaskGroupPtr group = convert_argument<TaskHandle&>(task).group;
+  const NodeLock lock;
+  get_task_component().get_dispatcher().cancel_group(group);
   return kUnspecified;
 }
 
@@ -230,13 +236,34 @@ void add_waiter(AwaitedGroup& group, RequestToken token) {
   }
 }
 
+struct TaskError {
+  Value raised;
+  Value index = kFalse;  ///< Its `error-task-index` inside the task.
+};
+
 /// What the failed task of `group` raised, or an error object for its failure.
-Value get_raised_object(CallContext& call, const AwaitedGroup& group) {
+TaskError get_task_error(CallContext& call, const AwaitedGroup& group) {
   Heap& heap = call.get_heap();
-  const Value raised = group.failure ? make_condition(heap, make_failure_error(*group.failure),
-                                                      call.capture_backtrace())
-                                     : group.decode_result(heap, *group.failed_index);
-  return group.may_have_caused_effects ? make_outcome_unknown(heap, raised) : raised;
+  TaskError error;
+  if (group.failure) {
+    error.raised =
+        make_condition(heap, make_failure_error(*group.failure), call.capture_backtrace());
+  } else {
+    const auto pair = convert_argument<PairRef>(group.decode_result(heap, *group.failed_index));
+    error = {pair.get_car(), pair.get_cdr()};
+  }
+  if (group.may_have_caused_effects) error.raised = make_outcome_unknown(heap, error.raised);
+  return error;
+}
+
+Value raise_for_task(CallContext& call, Value raised, Value index) {
+  record_task_index(call, raised, index);
+  return call.raise(raised);
+}
+
+Value call_at_object_home(CallContext& call, Value object, ProcedureRef thunk) {
+  if (!BoundObject::matches(object)) throw_type_error("a node-bound object", object);
+  return call_at_home(call, BoundObject::from_value(object), thunk);
 }
 
 Value await_task(CallContext& call, Value task, Value timeout, Value proxy_marker) {
@@ -251,21 +278,12 @@ Value await_task(CallContext& call, Value task, Value timeout, Value proxy_marke
                       {timeout});
   }
   CellAccessLog::import_reads(call, group.reads);
-  if (group.failed_index) return call.raise(get_raised_object(call, group));
-  return group.decode_result(call.get_heap(), 0);
+  if (!group.failed_index) return group.decode_result(call.get_heap(), 0);
+  const auto [raised, index] = get_task_error(call, group);
+  return raise_for_task(call, raised, index);
 }
 
-/// Names the process's (object . index) for the last map that raised an object with no index slot.
-Value get_failed_task_key() {
-  static const Value key = intern_permanent_symbol("%failed-task");
-  return key;
-}
-
-Value get_task_index(CallContext& call, Value raised) {
-  const Value failure = call.get_process_local(get_failed_task_key());
-  if (failure.is_pair() && get_car(failure) == raised) return get_cdr(failure);
-  return ConditionRef::matches(raised) ? load_slot(raised, ConditionRef::kTaskIndex) : kFalse;
-}
+Value get_task_index(CallContext& call, Value raised) { return find_task_index(call, raised); }
 
 Value run_group(CallContext& call, TaskHandle& handle, bool is_sum) {
   if (is_in_critical_section()) set_migration_deferred(false);  // The request raises.
@@ -283,15 +301,9 @@ Value run_group(CallContext& call, TaskHandle& handle, bool is_sum) {
   const std::optional<size_t> failed_index = handle.group->failed_index;
   set_migration_deferred(!failed_index && !handle.group->tasks.empty());
   if (!failed_index) return kUnspecified;
-  const Value raised = get_raised_object(call, *handle.group);
+  const Value raised = get_task_error(call, *handle.group).raised;
   handle.release_group();
-  if (ConditionRef::matches(raised) && !is_shared_pointer(raised)) {
-    call.get_heap().store_slot(raised, ConditionRef::kTaskIndex, Value::from_fixnum(*failed_index));
-  } else {
-    call.set_process_local(get_failed_task_key(),
-                           call.get_heap().make_pair(raised, Value::from_fixnum(*failed_index)));
-  }
-  return call.raise(raised);
+  return raise_for_task(call, raised, Value::from_fixnum(*failed_index));
 }
 
 // A map frees each result as it goes, because a handle lives until the next node collection.
@@ -344,6 +356,13 @@ constexpr Builtin kTaskBuiltins[] = {
      "Returns the index of the element of `parallel-map` or `dataset-map` that raised the object, "
      "or #f.",
      invoke_builtin<get_task_index>},
+    {"(%raise-for-task object index)", "Raises `object` with this `error-task-index`.",
+     invoke_builtin<raise_for_task>},
+    {"(%track-handler-call! object)",
+     "Ends the `error-task-index` of an object that is raised anew.",
+     invoke_builtin<track_handler_call>},
+    {"(%call-at-home object thunk)", "Calls `thunk` at the home of a node-bound object.",
+     invoke_builtin<call_at_object_home>},
     {"(task? value)", "Returns whether `value` is a result of `async`.", invoke_builtin<is_task>},
     {"(%wait-for-task-room)", "Blocks while many tasks of the caller's level are unplaced.",
      invoke_builtin<wait_for_task_room>},

@@ -13,8 +13,11 @@ constexpr size_t kMaxSubmitAttemptCount = 8;
 /// A lookup that takes longer also searches the commit markers.
 constexpr Duration kMarkerLookupDelay = 50ms;
 constexpr Duration kRunnerReplyTimeout = 1s;
-/// The runner of a cancelled job has this long to store its log.
-constexpr Duration kCancellationWait = 2s;
+constexpr Duration kCancellationPollInterval = 500ms;
+/// While it answers, the runner of a cancelled job has this long to store its log.
+constexpr Duration kCancellationTimeout = 20s;
+/// A runner that is paused for less than this is not reported as down either.
+constexpr Duration kCancellationReplyTimeout = 3s;
 /// The log of a running job is only on its runner. This covers a takeover.
 constexpr Duration kLogTimeout = 10s;
 constexpr Duration kPollInterval = 100ms;
@@ -129,7 +132,9 @@ void JobClient::query_run(GlobalId run, RunQuery query, Duration max_wait,
   const TimerId timer =
       query == RunQuery::kLog
           ? TimerId()
-          : endpoint.start_timer(max_wait + kRunnerReplyTimeout, [=] { report(std::nullopt); });
+          : endpoint.start_timer(query == RunQuery::kCancel ? kCancellationReplyTimeout
+                                                            : max_wait + kRunnerReplyTimeout,
+                                 [=] { report(std::nullopt); });
   const auto handle_reply = [=, this](std::optional<ByteView> reply) {
     services_.endpoint.cancel_timer(timer);
     if (!reply || reply->empty()) return report(std::nullopt);
@@ -219,16 +224,29 @@ void JobClient::read_content(const JobRecord& record, JobFile file, const QueryC
   });
 }
 
-// The runner is asked first, because only it can store the log.
 void JobClient::cancel_job(const std::string& name, const CompletionCallback& on_done) {
-  const CompletionCallback finish =
-      quorum_monitor_.guard_operation(FailureKind::kNodeDownUnknown, "cancel job " + name, on_done);
-  find_job(name, finish, [=, this](const JobEntry& job) {
-    if (job.record->state != JobState::kRunning) return finish(std::nullopt);
-    query_run(job.record->run, RunQuery::kCancel, kCancellationWait, [=, this](const auto& record) {
-      if (record && record->state != JobState::kRunning) return finish(std::nullopt);
-      commit_cancellation(job, finish);
-    });
+  find_and_cancel_job(name, services_.endpoint.get_now() + kCancellationTimeout,
+                      FailureKind::kNodeDownNotApplied,
+                      quorum_monitor_.guard_operation(FailureKind::kNodeDownUnknown,
+                                                      "cancel job " + name, on_done));
+}
+
+// The runner is asked first, because only it can store the log.
+void JobClient::find_and_cancel_job(const std::string& name, Instant deadline,
+                                    FailureKind node_down_kind, const CompletionCallback& on_done) {
+  const auto report_failure = [=](Failure failure) {
+    if (failure.kind == FailureKind::kNodeDownNotApplied) failure.kind = node_down_kind;
+    on_done(failure);
+  };
+  find_job(name, report_failure, [=, this](const JobEntry& job) {
+    if (job.record->state != JobState::kRunning) return on_done(std::nullopt);
+    const auto handle_record = [=, this](const std::optional<JobRecord>& record) {
+      if (record && record->state != JobState::kRunning) return on_done(std::nullopt);
+      if (!record || services_.endpoint.get_now() >= deadline)
+        return commit_cancellation(job, on_done);
+      find_and_cancel_job(name, deadline, FailureKind::kNodeDownUnknown, on_done);
+    };
+    query_run(job.record->run, RunQuery::kCancel, kCancellationPollInterval, handle_record);
   });
 }
 

@@ -60,6 +60,9 @@ class JobClient {
   /// Reports a record with the log of a running job, or with which that of an ended one is found.
   void find_log(const std::string& name, Instant deadline, const QueryCallback& on_done);
   void read_content(const JobRecord& record, JobFile file, const QueryCallback& on_done);
+  /// `node_down_kind` is the kind of a failed lookup.
+  void find_and_cancel_job(const std::string& name, Instant deadline, FailureKind node_down_kind,
+                           const CompletionCallback& on_done);
   void commit_cancellation(const JobEntry& job, const CompletionCallback& on_done);
   void find_and_drop_job(const std::string& name, const std::string& user,
                          const CompletionCallback& on_done);

@@ -13,6 +13,8 @@ namespace alate {
 inline constexpr size_t kMaxJobLogSize = 16 << 20;
 /// So that every transaction on a job is within the catalog's limits.
 inline constexpr size_t kMaxJobNameSize = 16 << 10;
+/// Starts the failure of a running job that waits for a readable replica of its thunk.
+inline constexpr std::string_view kUnreadableThunkPrefix = "its thunk cannot be read: ";
 
 /// The values are stored in the catalog.
 enum class JobState : uint8_t {

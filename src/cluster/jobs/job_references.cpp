@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/bound_handle.h"
 #include "base/completion_barrier.h"
 #include "base/format_count.h"
 #include "cluster/wire_format.h"
@@ -40,7 +41,8 @@ JobReferences::JobReferences(const JobServices& services) : services_(services) 
     const Payload references = services_.payload_requests.read_payload(reader, address.node);
     const JobState state = read_enum(reader, JobState::kRaised);
     const bool is_accepted = !services_.membership.get_self().is_draining;
-    if (is_accepted) add_hold({std::string(reader.get_remaining()), state}, references);
+    if (is_accepted)
+      add_hold({std::string(reader.get_remaining()), state}, references, address.node);
     services_.requests.send_reply(address, encode_fields(is_accepted));
   });
   services.requests.register_method(kFetchMethod, [this](ReplyAddress address, ByteView request) {
@@ -87,14 +89,40 @@ void JobReferences::hold_references(const JobRecord& job, const Payload& value) 
   const Payload references{.dependencies = {.references = list_references(value)}};
   if (references.dependencies.is_empty()) return;
   const Key key{job.name, job.state};
-  add_hold(key, references);
-  const NodeId server = services_.servers.select_random_server({services_.endpoint.get_node_id()});
-  if (server != kNoNode) send_hold(server, key, [](auto) {});
+  add_hold(key, references, kNoNode);
+  select_partner(key);
+  std::set<NodeId> homes;
+  for (const BoundReference& reference : references.dependencies.references)
+    homes.insert(get_handle(reference).get_id().node);
+  for (const Member* server : services_.membership.get_servers()) {
+    if (homes.contains(server->id) && server->id != services_.endpoint.get_node_id())
+      copy_hold(server->id, key);
+  }
 }
 
-void JobReferences::add_hold(const Key& key, const Payload& references) {
-  if (holds_.try_emplace(key, Hold{references}).second)
+void JobReferences::add_hold(const Key& key, const Payload& references, NodeId partner) {
+  if (holds_.try_emplace(key, Hold{references, partner}).second)
     schedule_verification(key, kMinVerificationDelay);
+}
+
+void JobReferences::select_partner(const Key& key) {
+  const NodeId server = services_.servers.select_random_server({services_.endpoint.get_node_id()});
+  holds_.at(key).partner = server;
+  if (server != kNoNode) copy_hold(server, key);
+}
+
+void JobReferences::copy_hold(NodeId server, const Key& key) {
+  send_hold(server, key, [=, this](std::optional<ByteView> reply) {
+    if (!reply && holds_.contains(key) && !services_.membership.is_down(server))
+      copy_hold(server, key);
+  });
+}
+
+void JobReferences::handle_server_change(const Member& server) {
+  if (services_.membership.get_self().is_draining) return;
+  for (const auto& [key, hold] : holds_) {
+    if (hold.partner == (server.is_live() ? kNoNode : server.id)) select_partner(key);
+  }
 }
 
 void JobReferences::send_hold(NodeId server, const Key& key,

@@ -7,6 +7,8 @@ namespace {
 
 /// For a run that was cut off when notify_runner() was called.
 constexpr std::chrono::seconds kVerificationInterval{10};
+/// After a restart, the machines with the replicas of a thunk may start this much later.
+constexpr std::chrono::seconds kThunkFailureDelay{30};
 
 }  // namespace
 
@@ -111,7 +113,8 @@ void JobRun::handle_entry(const JobEntry& entry, bool was_outcome_sent) {
   if (phase_ == Phase::kAcquiring) {
     uploads_ = {};
     set_phase(Phase::kRunning);
-    record_.run_number == 1 ? start_thunk(std::exchange(value_, {})) : load_thunk();
+    record_.run_number == 1 ? start_thunk(std::exchange(value_, {}))
+                            : load_thunk(endpoint.get_now());
   } else if (is_upload_collected) {
     set_phase(Phase::kStoringOutcome);
     store_result();
@@ -128,16 +131,21 @@ void JobRun::handle_catalog_failure(Failure failure) {
   may_be_acquired_ ? report_start(failure) : refuse_start(failure);
 }
 
-void JobRun::load_thunk() {
+void JobRun::load_thunk(Instant start_time) {
   const auto start = bind_to_phase([this](const std::variant<Payload, Failure>& thunk) {
     if (const auto* failure = std::get_if<Failure>(&thunk))
       return finish_job(JobState::kAborted, "its thunk cannot be decoded: " + failure->message);
     start_thunk(std::get<Payload>(thunk));
   });
-  const auto decode = bind_to_phase([this, start](const auto& content) {
+  const auto decode = bind_to_phase([=, this](const auto& content) {
+    thunk_failure_.clear();
     if (const auto* bytes = std::get_if<SharedBytes>(&content))
       return references_.decode_value(record_, *bytes, start);
-    services_.endpoint.start_timer(4 * kRetryDelay, bind_to_phase([this] { load_thunk(); }));
+    // The job does not fail, because a machine with an intact replica may still return.
+    if (services_.endpoint.get_now() - start_time >= kThunkFailureDelay)
+      thunk_failure_ = std::string(kUnreadableThunkPrefix) + std::get<Failure>(content).message;
+    services_.endpoint.start_timer(4 * kRetryDelay,
+                                   bind_to_phase([=, this] { load_thunk(start_time); }));
   });
   services_.store.read_content(record_, JobFile::kThunk, decode);
 }
@@ -172,7 +180,7 @@ bool JobRun::is_repeatable() const {
 }
 
 void JobRun::hand_over_job() {
-  if (phase_ != Phase::kRunning) return;
+  if (phase_ != Phase::kRunning && phase_ != Phase::kAwaitingRestart) return;
   set_phase(Phase::kHandingOver);
   stop_thunk();
   request_takeover();
@@ -194,12 +202,13 @@ JobRecord JobRun::get_status() const {
   JobRecord status = record_;
   status.inline_value = Bytes();
   status.progress = *progress_;
-  status.failure = space_failure_;
+  status.failure = phase_ == Phase::kRunning ? thunk_failure_ : space_failure_;
   return status;
 }
 
 void JobRun::answer_query(ReplyAddress address, RunQuery query, Duration max_wait) {
-  if (query == RunQuery::kCancel && (phase_ == Phase::kRunning || !space_failure_.empty()))
+  const bool is_unfinished = phase_ >= Phase::kRunning && phase_ <= Phase::kHandingOver;
+  if (query == RunQuery::kCancel && (is_unfinished || !space_failure_.empty()))
     finish_job(JobState::kCancelled);
   const auto timer = std::make_shared<TimerId>();
   *timer = services_.endpoint.start_timer(max_wait, [=, this] {

@@ -60,6 +60,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     kStoringThunk,
     kAcquiring,
     kRunning,
+    kAwaitingRestart,
     kHandingOver,
     kStoringOutcome,
     kCommittingOutcome,
@@ -86,9 +87,15 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void request_takeover();
   void end_run(const JobRecord* ended_record);
 
-  void load_thunk();
+  void load_thunk(Instant start_time);
   void start_thunk(Payload thunk);
   void stop_thunk();
+
+  // In job_run_restart.cpp.
+  /// Returns false if `raised` is the outcome of the job.
+  bool try_restart_job(const RaisedValue& raised);
+  bool has_down_server() const;
+  void wait_for_servers(Instant deadline);
 
   // In job_run_outcome.cpp.
   void handle_thunk_exit();
@@ -119,7 +126,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool needs_verification_ = false;
   TimerId verification_timer_;
 
-  Payload value_;  // The submitted thunk until it starts, and later the result.
+  Payload value_;              // The submitted thunk until it starts, and later the result.
+  std::string thunk_failure_;  // Set while the thunk has been unreadable for a long time.
   TaskGroupPtr group_;
   std::shared_ptr<TaskCounts> progress_ = std::make_shared<TaskCounts>();
   JobLog log_;

@@ -22,8 +22,9 @@ void JobRun::handle_thunk_exit() {
   Payload& result = group->tasks[0].result;
   if (group->failure) return finish_job(JobState::kCancelled);
   if (!group->failed_index) return finish_job(JobState::kReturned, {}, std::move(result));
-  std::string description = services_.host.describe_raised_value(result);
-  finish_job(JobState::kRaised, std::move(description), std::move(result));
+  RaisedValue raised = services_.host.describe_raised_value(result);
+  if (try_restart_job(raised)) return;
+  finish_job(JobState::kRaised, std::move(raised.description), std::move(result));
 }
 
 void JobRun::finish_job(JobState state, std::string failure, Payload result) {

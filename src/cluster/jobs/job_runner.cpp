@@ -48,6 +48,12 @@ std::optional<Failure> JobRunner::check_availability() const {
   return Failure{FailureKind::kNodeDownNotApplied, "node " + self.name + " is draining"};
 }
 
+Failure JobRunner::make_memory_failure(const std::string& user) const {
+  return {FailureKind::kMemoryLimit, "node " + services_.membership.get_self().name +
+                                         " has too little memory left for user " + user +
+                                         "; cancel jobs, or raise --max-memory"};
+}
+
 void JobRunner::handle_submission(ReplyAddress address, ByteView request) {
   ByteReader reader(request);
   Payload thunk = services_.payload_requests.read_payload(reader, address.node);
@@ -58,12 +64,8 @@ void JobRunner::handle_submission(ReplyAddress address, ByteView request) {
   if (const std::optional<Failure> failure = check_availability()) return send_reply(failure);
   if (auto failure = services_.cluster_quota.check_addition("it", record.user))
     return send_reply(*failure);
-  if (thunk.dependencies.is_refused || !services_.host.can_start_job(record.user)) {
-    return send_reply(Failure{FailureKind::kMemoryLimit,
-                              "node " + services_.membership.get_self().name +
-                                  " has too little memory left for user " + record.user +
-                                  "; cancel jobs, or raise --max-memory"});
-  }
+  if (thunk.dependencies.is_refused || !services_.host.can_start_job(record.user))
+    return send_reply(make_memory_failure(record.user));
   add_run(std::move(record), kAbsentRevision)->submit_job(std::move(thunk), send_reply);
 }
 
@@ -76,8 +78,12 @@ void JobRunner::handle_takeover(ReplyAddress address, ByteView request) {
     services_.requests.send_reply(address, encode_completion(failure));
   };
   if (const std::optional<Failure> failure = check_availability()) return send_reply(failure);
-  if (!record.is_claimed || !is_enabled(Safeguard::kJobClaimFinality))
+  if (!record.is_claimed || !is_enabled(Safeguard::kJobClaimFinality)) {
+    // The requester then asks another server.
+    if (!services_.host.can_start_job(record.user))
+      return send_reply(make_memory_failure(record.user));
     return add_run(record, revision)->take_over_job(send_reply);
+  }
 
   const JobRecord lost = make_ended_record(
       record, JobState::kLost,
@@ -131,7 +137,10 @@ void JobRunner::handle_frame(NodeId /*source*/, ByteView payload) {
   if (entry != runs_.end()) entry->second->verify_record();
 }
 
-void JobRunner::handle_member_change(const Member& /*member*/) { recovery_.handle_server_change(); }
+void JobRunner::handle_member_change(const Member& member) {
+  recovery_.handle_server_change();
+  references_.handle_server_change(member);
+}
 
 void JobRunner::continue_drain(std::vector<std::string>& remaining) {
   const bool has_destination =

@@ -39,6 +39,7 @@ class JobRunner final : public Service {
   void handle_takeover(ReplyAddress address, ByteView request);
   void handle_query(ReplyAddress address, ByteView request);
   std::optional<Failure> check_availability() const;
+  Failure make_memory_failure(const std::string& user) const;
   std::shared_ptr<JobRun> add_run(JobRecord record, Revision revision);
   void record_ended_job(JobRecord record);
 

@@ -9,6 +9,14 @@
 
 namespace alate {
 
+/// What the job protocol needs to know about a value that a job has raised.
+struct RaisedValue {
+  std::string description;  ///< One short line.
+  bool is_node_down = false;
+  bool is_dataset_error = false;
+  std::string node_name;  ///< The node that is down, if the error names one, or else its origin.
+};
+
 /// What jobs need from the layers that know values and processes.
 class JobHost {
  public:
@@ -20,8 +28,7 @@ class JobHost {
 
   /// The TaskGroup::context of a run of `job`.
   virtual Bytes encode_job_context(const JobRecord& job) = 0;
-  /// One short line for what a job has raised.
-  virtual std::string describe_raised_value(const Payload& value) = 0;
+  virtual RaisedValue describe_raised_value(const Payload& value) = 0;
   /// Kills the processes of every run of the job `name`, on every node.
   virtual void fence_job(const std::string& name) = 0;
   /// Whether `user` may start the processes of another job on this node.

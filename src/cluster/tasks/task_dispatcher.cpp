@@ -437,7 +437,10 @@ void TaskDispatcher::handle_epoch_end(NodeId peer) {
     const bool is_resumable =
         location.group->tasks[location.index].is_claimed || location.group->pinned_node != kNoNode;
     // Any other attempt may be waiting for its process on a joined node that has failed.
-    if (is_resumable && location.attempt->node != peer) continue;
+    if (is_resumable && location.attempt->node != peer) {
+      location.group->has_lost_joined_node = true;
+      continue;
+    }
     if (is_resumable && may_resume) {
       write_attempt_id(writer, id);
     } else {

@@ -66,7 +66,6 @@ class SummandEncoder {
     writer_.write_varint(length);
   }
 
-  /// The key of a table with a custom equivalence is written as (hash . key).
   void write_table(HashTableRef table, size_t depth) {
     write_header(Kind::kTable, table.get_size());
     write_key(heap_.make_list({Value::from_fixnum(static_cast<int>(table.get_equivalence())),
@@ -74,11 +73,7 @@ class SummandEncoder {
               0);
     for (size_t entry = 0; entry < table.get_entry_limit(); ++entry) {
       if (!table.has_entry(entry)) continue;
-      const Value key = table.get_entry_key(entry);
-      write_key(table.get_equivalence() == KeyEquivalence::kCustom
-                    ? heap_.make_pair(Value::from_fixnum(table.get_entry_hash(entry)), key)
-                    : key,
-                entry);
+      write_key(table.get_entry_key(entry), entry);
       write_value(table.get_entry_value(entry), depth + 1);
     }
   }
@@ -118,6 +113,19 @@ class SumBuilder {
       return intern_key(key);
     }).append_encoding(get_cdr(summand), encoding);
     tree_.add_encoded_sum(encoding, [](ByteView key) { return Bytes(key); });
+  }
+
+  void add_term(Value term) {
+    const PairRef pair = check_pair(term);
+    if (!VectorRef::matches(pair.get_car()) || !BytevectorRef::matches(pair.get_cdr()))
+      throw_decode_error("a term of a sum is malformed");
+    const auto keys = VectorRef(pair.get_car()).get_slots();
+    const auto encoding = BytevectorRef(pair.get_cdr()).get_elements();
+    tree_.add_encoded_sum(view_as_bytes(encoding.data(), encoding.size()), [&](ByteView key) {
+      const size_t index = ByteReader(key).read_fixed<Value>().get_fixnum();
+      if (index >= keys.size()) throw_decode_error("a term of a sum has an unknown key");
+      return intern_key(keys[index]);
+    });
   }
 
   Value build_result() {
@@ -163,6 +171,12 @@ class SumBuilder {
                                     : heap_.make_object(ObjectType::kVector, elements);
   }
 
+  /// A term is (vector of `keys_` . encoding).
+  Value build_term(const SumTree::Node& node) {
+    if (key_vector_.is_false()) key_vector_ = heap_.make_object(ObjectType::kVector, keys_);
+    return heap_.make_pair(key_vector_, heap_.make_bytevector(tree_.encode_subtree(node)));
+  }
+
   HashTableRef create_table(Value description) {
     const std::vector<Value> fields = get_list_elements(description);
     if (fields.size() != 3) throw_decode_error("a hash table in a sum is malformed");
@@ -180,12 +194,10 @@ class SumBuilder {
                       [&](size_t index) { return node.table->keys[index].occurrence; });
     for (const size_t index : indexes) {
       const Value key = get_key(node.table->keys[index]);
-      const Value value = build_value(node.children[index]);
       if (is_custom) {
-        const PairRef pair = check_pair(key);
-        table.append_entry(heap_, pair.get_car().get_fixnum(), pair.get_cdr(), value);
+        table.append_entry(heap_, 0, key, build_term(node.children[index]));
       } else {
-        table.store_value(heap_, key, value);
+        table.store_value(heap_, key, build_value(node.children[index]));
       }
     }
     return table;
@@ -194,6 +206,7 @@ class SumBuilder {
   Heap& heap_;
   SumTree tree_;
   std::vector<Value> keys_;
+  Value key_vector_ = kFalse;
   HashTableRef key_indexes_;
   boost::unordered_flat_map<ByteView, Bytes> translated_keys_;
   std::vector<Value> custom_tables_;
@@ -233,6 +246,12 @@ std::optional<Bytes> merge_sums(std::span<const ByteView> parts) {
 Value finish_sum(Heap& heap, std::span<const Payload> parts) {
   SumBuilder builder(heap);
   for (const Payload& part : parts) builder.add_part(part);
+  return builder.build_result();
+}
+
+Value finish_sum_of_terms(Heap& heap, Value terms) {
+  SumBuilder builder(heap);
+  for (const Value term : ListElements(terms)) builder.add_term(term);
   return builder.build_result();
 }
 

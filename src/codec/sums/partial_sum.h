@@ -20,7 +20,10 @@ Payload encode_summand(Heap& heap, Value value, size_t task_index);
 std::optional<Bytes> merge_sums(std::span<const ByteView> parts);
 
 /// Returns the argument for `%complete-sum`: a pair of the sum and the list of the hash tables in
-/// it that have a custom equivalence, outermost first. Throws SchemeError if the shapes differ.
+/// it that have a custom equivalence. Each value of such a table is an unrounded term, and its keys
+/// are not hashed yet. Throws SchemeError if the shapes differ.
 Value finish_sum(Heap& heap, std::span<const Payload> parts);
+/// As finish_sum, for a list of those terms.
+Value finish_sum_of_terms(Heap& heap, Value terms);
 
 }  // namespace alate

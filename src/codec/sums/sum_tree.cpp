@@ -137,13 +137,13 @@ void SumTree::add_encoded_sum(ByteView encoding, const KeyTranslator& translate_
   Merger(encoding, sums_, translate_key).add_to(root_);
 }
 
-Bytes SumTree::encode() const {
+Bytes SumTree::encode_subtree(const Node& node) const {
   Bytes shape;
   ByteWriter shape_writer(shape);
   std::vector<Run> runs;
-  write_shape(shape_writer, root_, runs);
+  write_shape(shape_writer, node, runs);
   ExactSums ordered_sums;
-  ordered_sums.append_empty_sums(sums_.get_size());
+  if (!runs.empty()) ordered_sums.append_empty_sums(runs.back().target_index + runs.back().length);
   for (const Run& run : runs) ordered_sums.add_sums(sums_, run);
   Bytes encoding;
   ByteWriter writer(encoding);

@@ -43,7 +43,8 @@ class SumTree {
 
   /// Throws DecodeError, or SchemeError if the shapes differ. The tree is then unusable.
   void add_encoded_sum(ByteView encoding, const KeyTranslator& translate_key);
-  Bytes encode() const;
+  Bytes encode() const { return encode_subtree(root_); }
+  Bytes encode_subtree(const Node& node) const;
 
   const Node& get_root() const { return root_; }
   const ExactSums& get_sums() const { return sums_; }

@@ -4,6 +4,7 @@
 
 #include "codec/wire/wire.h"
 #include "data/error_report.h"
+#include "heap/condition.h"
 #include "node/components/fence_component.h"
 #include "node/components/job_log_buffer.h"
 #include "node/components/task_component.h"
@@ -11,6 +12,7 @@
 #include "objects/console_port.h"
 #include "process/accounting/memory_quota.h"
 #include "process/runtime.h"
+#include "value/symbol.h"
 
 namespace alate {
 namespace {
@@ -21,6 +23,14 @@ constexpr size_t kMaxLogBytesPerCollection = 4 << 20;
 /// A larger raised value is not decoded under the NodeLock.
 constexpr size_t kMaxDescribedValueBytes = 64 << 10;
 constexpr size_t kMaxDescriptionSize = 200;
+
+std::string format_description(Value raised) {
+  std::string text = format_raised_object(raised);
+  size_t size = std::min({text.find('\n'), text.size(), kMaxDescriptionSize});
+  while (size > 0 && (text[size] & 0xC0) == 0x80) --size;  // A UTF-8 continuation byte.
+  text.resize(size);
+  return text;
+}
 
 }  // namespace
 
@@ -48,13 +58,20 @@ Bytes JobComponent::encode_job_context(const JobRecord& job) {
   return encode_task_context({.user = job.user, .job = job.name});
 }
 
-std::string JobComponent::describe_raised_value(const Payload& value) {
-  if (compute_payload_size(value) > kMaxDescribedValueBytes) return "it raised a large value";
-  std::string text = format_raised_object(decode_frozen(value));
-  size_t size = std::min({text.find('\n'), text.size(), kMaxDescriptionSize});
-  while (size > 0 && (text[size] & 0xC0) == 0x80) --size;  // A UTF-8 continuation byte.
-  text.resize(size);
-  return text;
+RaisedValue JobComponent::describe_raised_value(const Payload& value) {
+  if (compute_payload_size(value) > kMaxDescribedValueBytes) return {"it raised a large value"};
+  try {
+    const Value raised = decode_frozen(value);
+    RaisedValue result{format_description(raised)};
+    if (!ConditionRef::matches(raised)) return result;
+    result.is_node_down = ConditionRef(raised).has_kind(ErrorKind::kNodeDown);
+    result.is_dataset_error = ConditionRef(raised).has_kind(ErrorKind::kDataset);
+    if (const Value node = load_slot(raised, ConditionRef::kNode); is_symbol(node))
+      result.node_name = get_symbol_name(node);
+    return result;
+  } catch (const SchemeError& error) {
+    return {"it raised a value that cannot be printed: " + error.message};
+  }
 }
 
 void JobComponent::fence_job(const std::string& name) {

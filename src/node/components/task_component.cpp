@@ -12,6 +12,7 @@
 #include "node/components/transfer_component.h"
 #include "node/proxy/proxy_component.h"
 #include "node/storage/storage_component.h"
+#include "node/task_indexes.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/result_backlog.h"
 #include "process/workers/worker.h"
@@ -66,8 +67,10 @@ ResultKind classify_raised_value(Value raised) {
              : ResultKind::kRaised;
 }
 
+/// With a `task_index`, a raised value is encoded as (value . task_index).
 std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value value,
-                                             std::optional<size_t> summand_index) {
+                                             std::optional<size_t> summand_index,
+                                             std::optional<Value> task_index) {
   if (kind == ExitKind::kReturned && summand_index) {
     return {ResultKind::kReturned, encode_summand(heap, value, *summand_index)};
   }
@@ -76,8 +79,10 @@ std::pair<ResultKind, Payload> encode_result(Heap& heap, ExitKind kind, Value va
     value = make_condition(
         heap, {ErrorKind::kLimit, "the task exceeded its client's share of --max-memory"});
   }
-  return {kind == ExitKind::kReturned ? ResultKind::kReturned : classify_raised_value(value),
-          encode_value(heap, value, {.moves_large_graphs = false})};
+  const ResultKind result_kind =
+      kind == ExitKind::kReturned ? ResultKind::kReturned : classify_raised_value(value);
+  if (kind != ExitKind::kReturned && task_index) value = heap.make_pair(value, *task_index);
+  return {result_kind, encode_value(heap, value, {.moves_large_graphs = false})};
 }
 
 std::optional<Bytes> merge_sums_and_reads(const std::vector<Bytes>& results) {
@@ -201,7 +206,8 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
     // Without a process, because attempts can arrive faster than refused processes exit.
     services_.endpoint.start_timer(Duration::zero(), [=, this, attempt = request.id] {
       const ScratchHeap scratch;
-      auto [kind, result] = encode_result(scratch.get_heap(), ExitKind::kMemoryLimit, kFalse, {});
+      auto [kind, result] = encode_result(scratch.get_heap(), ExitKind::kMemoryLimit, kFalse, {},
+                                          has_read_trailer ? std::optional(kFalse) : std::nullopt);
       if (has_read_trailer) append_read_trailer(result.bytes, {});
       executor_.complete_attempt(attempt, kind, std::move(result), false);
     });
@@ -227,11 +233,13 @@ std::unique_ptr<AttemptProcesses> TaskComponent::start_attempt(AttemptRequest re
 void TaskComponent::handle_attempt_exit(const Owner& owner, ExitKind kind, Value value,
                                         std::optional<size_t> summand_index,
                                         bool has_read_trailer) {
+  Worker& worker = Worker::get_current();
   auto [result_kind, result] =
-      encode_result(Worker::get_current().get_heap(), kind, value, summand_index);
+      encode_result(worker.get_heap(), kind, value, summand_index,
+                    has_read_trailer ? std::optional(find_task_index(worker.get_machine(), value))
+                                     : std::nullopt);
   if (has_read_trailer && result_kind != ResultKind::kKilled) {
-    append_read_trailer(result.bytes,
-                        CellAccessLog::export_reads(Worker::get_current().get_machine()));
+    append_read_trailer(result.bytes, CellAccessLog::export_reads(worker.get_machine()));
   }
   std::shared_ptr<void> charge;
   const size_t size = compute_payload_size(result);

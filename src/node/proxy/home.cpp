@@ -5,6 +5,7 @@
 #include "codec/wire/node_blob.h"
 #include "heap/condition.h"
 #include "node/node.h"
+#include "node/proxy/home_call.h"
 #include "node/proxy/work_estimate.h"
 #include "objects/cell_activity.h"
 #include "objects/shared_cell.h"
@@ -136,8 +137,9 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   BoundObject& object = BoundObject::from_reference(request.object);
   const PayerScope payer(object.get_payer());
   ByteReader details(request.details);
-  if (details.read_fixed<RequestKind>() == RequestKind::kUpdate)
-    return start_update(request, details);
+  const auto kind = details.read_fixed<RequestKind>();
+  if (kind == RequestKind::kUpdate) return start_update(request, details);
+  if (kind == RequestKind::kCall) return start_home_call(service_, request, details);
 
   const ScratchHeap scratch;
   Heap& heap = scratch.get_heap();

@@ -15,6 +15,7 @@ class ProxyHome {
   enum class RequestKind : uint8_t {
     kOperations,  ///< Then the number of reads that share the answer of the first, as a varint.
     kUpdate,      ///< Then an OwnerId. The payload starts the process that runs `box-update!`.
+    kCall,        ///< Then an OwnerId. The payload is a thunk; see home_call.h.
   };
 
   ProxyHome(Endpoint& endpoint, ProxyService& service) : endpoint_(endpoint), service_(service) {}

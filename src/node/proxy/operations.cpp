@@ -25,11 +25,6 @@ struct CellCombiners {
   CellCombiner resumable{true};
 };
 
-/// A client's work must finish although the client sleeps, so it waits for the client's objects.
-bool is_resumable(const BoundObject& proxy) {
-  return get_current_owner().get_id().client == proxy.get_id().node;
-}
-
 uint64_t get_current_creator() {
   const OwnerId& owner = get_current_owner().get_id();
   return owner.is_task() ? hash_value(owner) | 1 : 0;
@@ -37,11 +32,6 @@ uint64_t get_current_creator() {
 
 bool has_effect_permission(const BoundObject& object) {
   return get_current_owner().may_cause_effects() || object.creator == get_current_creator();
-}
-
-bool may_change(const BoundObject& object) {
-  return has_effect_permission(object) || object.has_flag(BoundObject::kConsole) ||
-         acquire_effect_permission();
 }
 
 /// Tells the client, once per variable, that a loop pays a round trip for each read.
@@ -112,6 +102,15 @@ BoundObject& redirect_log_port(BoundObject& port) {
 }
 
 }  // namespace
+
+bool is_resumable(const BoundObject& proxy) {
+  return get_current_owner().get_id().client == proxy.get_id().node;
+}
+
+bool may_change(const BoundObject& object) {
+  return has_effect_permission(object) || object.has_flag(BoundObject::kConsole) ||
+         acquire_effect_permission();
+}
 
 bool can_access_directly(const BoundObject& port) {
   return !port.is_proxy() && !port.has_flag(BoundObject::kConsole) && has_effect_permission(port) &&

@@ -32,6 +32,12 @@ BoundObject& get_console_port(StandardStream stream);
 /// Records that the running process made `object`, and returns its Value.
 Value adopt_object(BoundObject& object);
 
+/// A client's work must finish although the client sleeps, so it waits for the client's objects.
+bool is_resumable(const BoundObject& proxy);
+
+/// As acquire_effect_permission, unless the running process's task attempt made `object`.
+bool may_change(const BoundObject& object);
+
 /// Whether the running process may read or write `port` with nothing but its lock.
 bool can_access_directly(const BoundObject& port);
 

@@ -23,7 +23,7 @@ class FakeJobHost final : public JobHost {
         {}, std::bind_front(on_done, Payload{Bytes(ByteReader(*bytes).read_bytes())}));
   }
   Bytes encode_job_context(const JobRecord& /*job*/) override { return {}; }
-  std::string describe_raised_value(const Payload& /*value*/) override { return "an error"; }
+  RaisedValue describe_raised_value(const Payload& /*value*/) override { return {"an error"}; }
   void fence_job(const std::string& /*name*/) override {}
   bool can_start_job(const std::string& /*user*/) override { return true; }
 

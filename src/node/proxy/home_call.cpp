@@ -1,0 +1,69 @@
+#include "node/proxy/home_call.h"
+
+#include "codec/wire/deferred_message.h"
+#include "codec/wire/wire.h"
+#include "heap/condition.h"
+#include "node/proxy/operations.h"
+#include "node/proxy/proxy_component.h"
+#include "process/workers/worker.h"
+
+namespace alate {
+namespace {
+
+void send_call(Heap& heap, BoundObject& proxy, Value thunk, RequestToken token) {
+  Payload start = encode_value(heap, thunk, kSpawnOptions);
+  OwnerId owner = get_current_owner().get_id();
+  owner.leave_task();
+  Bytes details;
+  ByteWriter writer(details);
+  writer.write_fixed(ProxyHome::RequestKind::kCall);
+  write_owner_id(writer, owner);
+  const NodeLock lock;
+  get_proxy_service().send_request(
+      proxy.get_id(), details, std::move(start),
+      [token, pinned = Pinned(proxy)](const ProxyReply& reply) { token.complete({.data = reply}); },
+      is_resumable(proxy));
+}
+
+/// The reply is (returned? . value).
+Payload encode_outcome(Heap& heap, ExitKind kind, Value value) {
+  if (kind == ExitKind::kKilled) {
+    value = make_condition(heap, SchemeError("the request was killed at its home node"));
+  } else if (kind == ExitKind::kMemoryLimit) {
+    value = make_condition(
+        heap, {ErrorKind::kLimit, "the request exceeded a share of --max-memory at its home node"});
+  }
+  return encode_value(heap, heap.make_pair(Value::from_boolean(kind == ExitKind::kReturned), value),
+                      {.moves_large_graphs = false});
+}
+
+}  // namespace
+
+Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk) {
+  Heap& heap = call.get_heap();
+  const auto answer = await_request(
+      [&](RequestToken token) { send_call(heap, proxy, thunk, token); }, {.is_restartable = true});
+  if (!answer) return call.suspend();
+  const auto& reply = std::any_cast<const ProxyReply&>(answer->data);
+  if (reply.status == ProxyReply::Status::kTooLarge || reply.payload.dependencies.is_refused)
+    throw_refusal_error();
+  if (reply.status != ProxyReply::Status::kApplied)
+    throw_node_down_error(get_node().get_node_name(proxy.get_id().node), ErrorOutcome::kUnknown);
+  const Value outcome = decode_value(heap, reply.payload);
+  if (!outcome.is_pair()) throw_type_error("the outcome of a call", outcome);
+  return get_car(outcome).is_false() ? call.raise(get_cdr(outcome)) : get_cdr(outcome);
+}
+
+void start_home_call(ProxyService& service, const ProxyRequest& request, ByteReader& details) {
+  const auto send_reply = [&service, request](ExitKind kind, Value value) {
+    const Payload outcome = encode_outcome(Worker::get_current().get_heap(), kind, value);
+    const NodeLock lock;
+    service.send_reply(request, outcome);
+  };
+  Scheduler& scheduler = get_scheduler();
+  scheduler.spawn_process(
+      decode_or_defer(request.payload.bytes, request.payload.dependencies),
+      {.owner = scheduler.intern_owner(read_owner_id(details)), .on_exit = send_reply});
+}
+
+}  // namespace alate

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "cluster/proxy/proxy_service.h"
+#include "objects/bound_object.h"
+#include "vm/call_context.h"
+
+// Calls a thunk at the home of a node-bound object, as one proxy request. Unlike a remote spawn, it
+// waits for a sleeping client, and changes neither the caller's seeds and lineage nor its task.
+
+namespace alate {
+
+/// Returns the result of `thunk`, or kSignal. A migration repeats the call, so `thunk` must be
+/// idempotent. Every node-down error has the outcome `unknown`.
+Value call_at_home(CallContext& call, BoundObject& proxy, Value thunk);
+
+/// The home's half. `details` is at the OwnerId.
+void start_home_call(ProxyService& service, const ProxyRequest& request, ByteReader& details);
+
+}  // namespace alate
