@@ -18,6 +18,16 @@ bool needs_default_command(const std::vector<std::string>& arguments) {
   return first.starts_with("--") && first != "--help" && first != "--version";
 }
 
+/// CLI11 reads `[a,b]` as two values. No argument contains a NUL, so one can mark it as text.
+void escape_brackets(std::string& argument) {
+  if (argument.starts_with('[') && argument.ends_with(']')) argument += '\0';
+}
+
+std::string unescape_brackets(std::string argument) {
+  std::erase(argument, '\0');
+  return argument;
+}
+
 }  // namespace
 
 CommandOption& CommandOption::set_required() {
@@ -53,7 +63,7 @@ Command Command::add_subcommand(const std::string& name, const std::string& desc
 
 CommandOption Command::add_option(const std::string& name, std::string& target,
                                   const std::string& help) {
-  return CommandOption(app_->add_option(name, target, help));
+  return CommandOption(app_->add_option(name, target, help)->transform(unescape_brackets));
 }
 
 CommandOption Command::add_option(const std::string& name, int& target, const std::string& help) {
@@ -67,7 +77,7 @@ CommandOption Command::add_option(const std::string& name, double& target,
 
 CommandOption Command::add_option(const std::string& name, std::vector<std::string>& target,
                                   const std::string& help) {
-  CLI::Option* option = app_->add_option(name, target, help);
+  CLI::Option* option = app_->add_option(name, target, help)->transform(unescape_brackets);
   if (name.starts_with("--")) option->delimiter(',')->allow_extra_args(false);
   return CommandOption(option);
 }
@@ -94,6 +104,7 @@ int run_command_line(std::vector<std::string> arguments, const std::string& defa
   app.require_subcommand(0, 1);
   add_commands(Command(&app));
   if (needs_default_command(arguments)) arguments.insert(arguments.begin(), default_command);
+  std::ranges::for_each(arguments, escape_brackets);
   std::ranges::reverse(arguments);  // CLI11 consumes the vector from its end.
   try {
     app.parse(arguments);
