@@ -29,12 +29,16 @@ Value make_variable_cell(Heap& heap, std::string_view name, Value content) {
   return heap.make_object(ObjectType::kVariable, {content, intern_symbol(name)});
 }
 
-void BindingRef::set_content(Heap& heap, Value content) const {
+void BindingRef::ensure_dependents_writable() const {
   // An environment that a large graph reaches may have moved into a copy-on-write segment.
   for (const Value dependent : ListElements(load_slot(kDependents))) {
     const Value environment = alate::load_slot(dependent, 0);
     if (environment != kAbsent) Heap::ensure_writable(environment);
   }
+}
+
+void BindingRef::set_content(Heap& heap, Value content) const {
+  ensure_dependents_writable();
   heap.store_slot(*this, kContent, content);
   heap.store_slot(*this, kIsSent, kFalse);
   for (const Value dependent : ListElements(load_slot(kDependents))) {

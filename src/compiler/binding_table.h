@@ -24,6 +24,8 @@ class BindingRef : public VectorRef {
   Value get_name() const { return load_slot(kName); }
   void set_name(Heap& heap, Value name) const { heap.store_slot(*this, kName, name); }
 
+  /// May throw a request to retry, after which set_content does not.
+  void ensure_dependents_writable() const;
   /// Makes a new binding, which existing environments use from now on.
   void set_content(Heap& heap, Value content) const;
   /// Makes slot `slot_index` of `environment` follow the content. Does not keep it alive.

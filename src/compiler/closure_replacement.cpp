@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "codec/flat_graph.h"
+#include "codec/segments/segment_instance.h"
 #include "codec/variable_names.h"
 #include "data/lists.h"
 
@@ -15,10 +16,17 @@ struct ClosureSlot {
   ClosureRef closure;
 };
 
+/// A large graph moves into a copy-on-write segment when it is sent, and stays the process's own.
+bool is_writable(Value object) {
+  if (!is_in_shared_space(object)) return true;
+  const SegmentInstance* segment = SegmentInstance::find_containing(object);
+  return segment != nullptr && segment->get_kind() == SegmentKind::kCopyOnWrite;
+}
+
 std::vector<ClosureSlot> list_closure_slots(BindingTable bindings, Value programs) {
   std::vector<ClosureSlot> closure_slots;
   const auto add_slots = [&](Value object, Value) {
-    if (is_in_shared_space(object) || EnvironmentRef::matches(object) ||
+    if (!is_writable(object) || EnvironmentRef::matches(object) ||
         has_type(object, ObjectType::kFrames)) {
       return false;
     }
@@ -75,12 +83,18 @@ class ClosureReplacer {
   Value replace_closures(BindingTable bindings, Value programs) {
     const std::vector<ClosureSlot> slots = list_closure_slots(bindings, programs);
     for (const ClosureSlot& slot : slots) add_replacement(slot.closure);
-    // This may throw a request to retry, so it precedes the other stores.
+    std::vector<BindingRef> replaced_bindings;
     for (const Value binding : bindings.get_elements()) {
-      if (binding.is_false() || !new_closures_.contains(BindingRef(binding).get_content()))
-        continue;
-      BindingRef(binding).set_content(heap_, new_closures_.at(BindingRef(binding).get_content()));
+      if (!binding.is_false() && new_closures_.contains(BindingRef(binding).get_content()))
+        replaced_bindings.emplace_back(binding);
     }
+    // These may throw a request to retry, so they precede every store.
+    for (const BindingRef binding : replaced_bindings) binding.ensure_dependents_writable();
+    for (const ClosureSlot& slot : slots) {
+      if (new_closures_.contains(slot.closure)) Heap::ensure_writable(slot.object);
+    }
+    for (const BindingRef binding : replaced_bindings)
+      binding.set_content(heap_, new_closures_.at(binding.get_content()));
     for (const ClosureSlot& slot : slots) {
       if (new_closures_.contains(slot.closure)) store_closure(slot, new_closures_.at(slot.closure));
     }

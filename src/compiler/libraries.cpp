@@ -53,43 +53,42 @@ std::optional<std::string> find_library_file(const Syntax& name) {
   return is_source_file(relative_path) ? std::optional(relative_path.string()) : std::nullopt;
 }
 
-/// Redefines the variables of a library's earlier versions as those that it now exports, so that
-/// existing closures and other libraries use the new definitions too.
-void redefine_earlier_versions(TopLevelContext& context, const Syntax& name) {
-  LibraryRegistry& registry = context.get_libraries();
-  const std::string key = format_library_name(name);
-  const ExpressionBuilder builder = context.get_expander().get_builder(name);
-  for (TopLevelScope& scope : registry.scopes) {
-    if (scope.get_library_name() != key) continue;
-    for (const auto& [exported_name, entry] : registry.exports[key]) {
-      auto* variable = get_denoted<GlobalVariable>(entry.denotation);
-      if (!variable) continue;
-      GlobalVariable& earlier = scope.get_variable(make_identifier(variable->name));
-      if (&earlier == variable || !earlier.binding_index) continue;
-      Expression* value = builder.make_expression(ExpressionKind::kGlobalReference);
-      value->global = variable;
-      Expression* definition = builder.make_expression(ExpressionKind::kGlobalDefinition, {value});
-      definition->global = &earlier;
-      context.add_expanded_forms({definition});
-    }
-  }
+std::string get_canonical_path(const std::string& path) {
+  return is_source_file(path) ? std::filesystem::weakly_canonical(path).string() : "";
+}
+
+/// Whether the library `key` is loaded, and needs no new load from `path`.
+bool is_library_current(const LibraryRegistry& registry, const std::string& key,
+                        const std::optional<std::string>& path) {
+  if (!registry.exports.contains(key)) return false;
+  if (!path || !registry.sources.contains(key)) return true;
+  const LibraryVersion& version = registry.versions.at(key).back();
+  return version.has_same_origin(get_canonical_path(*path)) &&
+         !have_sources_changed(registry.sources.at(key)) &&
+         registry.is_defined(*version.completion_flag);
 }
 
 ExportMap get_library_exports(TopLevelContext& context, const Syntax& name) {
   LibraryRegistry& registry = context.get_libraries();
   const std::string key = format_library_name(name);
-  if (registry.exports.contains(key) && !have_sources_changed(registry.sources[key]))
-    return registry.exports[key];
-  if (std::optional<ExportMap> exports = find_standard_exports(key)) return *exports;
-  if (const std::optional<std::string> path = find_library_file(name)) {
-    if (!registry.loading_names.insert(key).second) throw_syntax_error(name, "circular import");
+  if (!registry.exports.contains(key)) {
+    if (std::optional<ExportMap> exports = find_standard_exports(key)) return *exports;
+  }
+  std::optional<std::string> path = find_library_file(name);
+  if (const auto versions = registry.versions.find(key);
+      !path && versions != registry.versions.end() &&
+      is_source_file(versions->second.back().path)) {
+    path = versions->second.back().path;
+  }
+  if (path && !is_library_current(registry, key, path)) {
+    if (!registry.loading_names.insert(key).second && !registry.exports.contains(key))
+      throw_syntax_error(name, "circular import");
     registry.exports.erase(key);
     SourceRecorder recorder;
     context.scan_forms(read_source_file(context.get_expander().get_arena(), *path));
     registry.sources[key] = recorder.hashes;
   }
   if (!registry.exports.contains(key)) throw_syntax_error(name, "unknown library");
-  redefine_earlier_versions(context, name);
   return registry.exports[key];
 }
 
@@ -147,6 +146,32 @@ void import_library(TopLevelContext& context, const Syntax& import_set) {
     if (is_builtin && is_bound(expander.get_scope().find_denotation(*identifier))) continue;
     context.add_keyword(*identifier, entry.denotation);
   }
+}
+
+void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelScope& scope,
+                         ExportMap exports) {
+  LibraryRegistry& registry = context.get_libraries();
+  const std::string& key = scope.get_library_name();
+  const ExpressionBuilder builder = context.get_expander().get_builder(form);
+  LibraryVersion version{get_canonical_path(form.position.file ? *form.position.file : "")};
+  for (const auto& [name, entry] : exports) {
+    auto* variable = get_denoted<GlobalVariable>(entry.denotation);
+    if (variable && variable == &scope.get_variable(make_identifier(variable->name)))
+      version.exported_variables[name] = variable;
+    for (const LibraryVersion& earlier : registry.versions[key]) {
+      const auto found = earlier.exported_variables.find(name);
+      if (found == earlier.exported_variables.end() || !earlier.has_same_origin(version.path))
+        continue;
+      if (Expression* definition = make_alias_definition(builder, *found->second, entry.denotation))
+        context.add_expanded_forms({definition});
+    }
+  }
+  GlobalVariable& flag = scope.get_variable(make_identifier("%is-library-complete"));
+  context.add_expanded_forms({make_definition(builder, flag, builder.make_constant(kTrue))});
+  version.completion_flag = &flag;
+  registry.versions[key].push_back(std::move(version));
+  registry.exports[key] = std::move(exports);
+  registry.sources.erase(key);
 }
 
 std::string find_exporting_library(std::string_view name) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <set>
 
@@ -12,6 +13,18 @@ namespace alate {
 
 class TopLevelContext;
 
+/// One evaluation of a `define-library` form.
+struct LibraryVersion {
+  std::string path;  ///< Canonical; empty if the form is not in a file.
+  std::map<std::string, GlobalVariable*> exported_variables;  ///< Those that it defines itself.
+  const GlobalVariable* completion_flag = nullptr;            ///< Defined after its body.
+
+  /// Libraries of one name in different files are unrelated.
+  bool has_same_origin(const std::string& other_path) const {
+    return path.empty() || other_path.empty() || path == other_path;
+  }
+};
+
 /// The libraries that one process has defined.
 struct LibraryRegistry {
   std::map<std::string, ExportMap> exports;  ///< By the written form of the library's name.
@@ -19,6 +32,9 @@ struct LibraryRegistry {
   std::list<TopLevelScope> scopes;
   /// For each library from a file: the files that it and its imports were expanded from.
   std::map<std::string, SourceHashes> sources;
+  std::map<std::string, std::vector<LibraryVersion>> versions;  ///< Oldest first.
+  /// Whether a variable is bound, or is new in the current compilation. Valid only during it.
+  std::function<bool(const GlobalVariable&)> is_defined;
   /// The libraries that the current compilation has loaded from files.
   std::set<std::string> loading_names;
 
@@ -35,8 +51,13 @@ std::string format_library_name(const Syntax& name);
 bool is_library_available(const Syntax& name, const LibraryRegistry* registry);
 
 /// Binds the names of `import_set` in `context`. A library (a b) is loaded from a/b.sld if it is
-/// unknown, or if its sources have changed.
+/// unknown, if its sources have changed, or if its body did not finish.
 void import_library(TopLevelContext& context, const Syntax& import_set);
+
+/// Registers the library that `form` defines in `scope`, whose body `context` has just added. Its
+/// earlier versions' variables become those that it now exports, for closures and other libraries.
+void add_library_version(TopLevelContext& context, const Syntax& form, TopLevelScope& scope,
+                         ExportMap exports);
 
 /// Returns the name of a standard library that exports the built-in `name`.
 std::string find_exporting_library(std::string_view name);

@@ -129,8 +129,7 @@ void scan_library_definition(DefinitionContext& context, const Syntax& form) {
   FormList export_specifications;
   scan_declarations(library, form.items.subspan(2), export_specifications);
   program.add_expanded_forms(library.expand_deferred_forms());
-  registry.exports[name] = resolve_exports(scope, export_specifications);
-  registry.sources.erase(name);
+  add_library_version(program, form, scope, resolve_exports(scope, export_specifications));
 }
 
 [[noreturn]] FormList report_syntax_error(const Expander& /*expander*/, const Syntax& form) {

@@ -57,6 +57,10 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   arena.set_memory_quota(std::max(heap.get_allocation_limit(), retained_bytes_) - retained_bytes_);
   check_expansion_size(arena, {});  // A macro definition expands nothing.
   libraries_.discard_loading_libraries();
+  libraries_.is_defined = [&heap, bindings](const GlobalVariable& variable) {
+    return !variable.binding_index ||
+           bindings.get_binding(heap, *variable.binding_index).get_content() != kUnbound;
+  };
   TopLevelScope* scope = &main_scope_;
   SyntaxSpan new_imports;
   const std::string key = import_sets ? format_syntax(*import_sets, SIZE_MAX) : "";
@@ -89,7 +93,8 @@ void Namespace::define_variable(Heap& heap, BindingTable bindings, size_t bindin
                                 Value value, bool is_assigned) const {
   const GlobalVariable* variable = variables_.at(binding_index);
   const BindingRef binding = bindings.get_binding(heap, binding_index);
-  if (is_assigned || binding.is_always_cell())
+  // The content of another binding may already be a cell, which both then share.
+  if ((is_assigned || binding.is_always_cell()) && !is_variable_cell(value) && value != kUnbound)
     value = make_variable_cell(heap, variable ? variable->name : "", value);
   binding.set_content(heap, value);
 }

@@ -66,6 +66,7 @@ SourceBundle::SourceBundle() { current_bundle = this; }
 SourceBundle::~SourceBundle() { current_bundle = nullptr; }
 
 bool is_source_file(const std::string& path) {
+  if (current_bundle && current_bundle->is_complete) return is_bundled(path);
   std::error_code error;
   return is_bundled(path) || std::filesystem::is_regular_file(path, error);
 }

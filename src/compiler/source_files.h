@@ -18,6 +18,7 @@ class SourceBundle {
   ~SourceBundle();
 
   std::map<std::string, std::string> texts;  ///< By path.
+  bool is_complete = false;  ///< Then a search for a file ignores this node's file system.
 };
 
 /// A hash of the text of each source file, by path.

@@ -8,6 +8,23 @@
 
 namespace alate {
 
+Expression* make_definition(const ExpressionBuilder& builder, GlobalVariable& variable,
+                            Expression* value) {
+  Expression* definition = builder.make_expression(ExpressionKind::kGlobalDefinition, {value});
+  definition->global = &variable;
+  return definition;
+}
+
+Expression* make_alias_definition(const ExpressionBuilder& builder, GlobalVariable& variable,
+                                  Denotation source) {
+  if (is_keyword_denotation(source)) return nullptr;
+  if (auto* builtin = get_denoted<BuiltinDefinition>(source))
+    return make_definition(builder, variable, builder.make_builtin(*builtin));
+  Expression* content = builder.make_expression(ExpressionKind::kGlobalCell);
+  content->global = get_denoted<GlobalVariable>(source);
+  return make_definition(builder, variable, content);
+}
+
 TopLevelContext::~TopLevelContext() {
   for (const Rebinding& rebinding : boost::adaptors::reverse(rebindings_)) {
     scope_.bind_identifier(*rebinding.identifier, rebinding.previous.denotation);
@@ -16,16 +33,22 @@ TopLevelContext::~TopLevelContext() {
 
 void TopLevelContext::add_definition(const Syntax& identifier, DeferredExpression value) {
   GlobalVariable* variable = &scope_.get_variable(identifier);
-  if (auto* builtin = get_denoted<BuiltinDefinition>(scope_.find_denotation(identifier))) {
+  const ExpressionBuilder builder = get_expander().get_builder(identifier);
+  const Denotation previous = scope_.find_denotation(identifier);
+  if (auto* builtin = get_denoted<BuiltinDefinition>(previous)) {
     variable->shadowed_builtin = builtin;
+  } else if (auto* imported = get_denoted<GlobalVariable>(previous);
+             imported && imported != variable) {
+    // The name keeps its imported value if an earlier form, or the new value, raises.
+    const auto keep_value = [=] { return make_alias_definition(builder, *variable, previous); };
+    const auto is_same_name = [&](const Rebinding& rebinding) {
+      return is_same_identifier(*rebinding.identifier, identifier);
+    };
+    if (std::ranges::none_of(rebindings_, is_same_name)) initial_steps_.emplace_back(keep_value);
+    steps_.emplace_back(keep_value);
   }
   add_keyword(identifier, variable);
-  const ExpressionBuilder builder = get_expander().get_builder(identifier);
-  add_form([=] {
-    Expression* definition = builder.make_expression(ExpressionKind::kGlobalDefinition, {value()});
-    definition->global = variable;
-    return definition;
-  });
+  add_form([=] { return make_definition(builder, *variable, value()); });
 }
 
 void TopLevelContext::add_form(DeferredExpression expand_form) {
@@ -89,6 +112,7 @@ std::vector<Expression*> TopLevelContext::expand_deferred_forms() {
     scope_.bind_identifier(*rebinding.identifier, rebinding.previous.denotation);
   }
   std::vector<Expression*> forms;
+  for (const DeferredExpression& run_step : initial_steps_) forms.push_back(run_step());
   for (const DeferredExpression& run_step : steps_) {
     if (Expression* form = run_step()) forms.push_back(form);
   }

@@ -4,6 +4,13 @@
 
 namespace alate {
 
+Expression* make_definition(const ExpressionBuilder& builder, GlobalVariable& variable,
+                            Expression* value);
+/// Gives `variable` the value of a built-in procedure, or the value or cell of another variable.
+/// Returns nullptr if `source` is syntax.
+Expression* make_alias_definition(const ExpressionBuilder& builder, GlobalVariable& variable,
+                                  Denotation source);
+
 /// The top level of a program or library.
 class TopLevelContext final : public DefinitionContext {
  public:
@@ -50,6 +57,7 @@ class TopLevelContext final : public DefinitionContext {
   std::optional<std::string> find_loaded_file(const Syntax& form) const;
 
   TopLevelScope& scope_;
+  std::vector<DeferredExpression> initial_steps_;
   std::vector<DeferredExpression> steps_;  // One that only rebinds an identifier returns null.
   std::map<const Expression*, const DeferredExpression*> form_sources_;
   std::vector<Denotation> replaced_variables_;

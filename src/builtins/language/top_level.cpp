@@ -152,6 +152,7 @@ Value ProcessTopLevel::compile_source(ProgramSource source) const {
 CompiledForms ProcessTopLevel::run_compiler(ProgramSource& source,
                                             std::optional<size_t> replay_index) const {
   SourceBundle bundle;
+  bundle.is_complete = replay_index || source.files.is_pair();
   for (const Value file : ListElements(source.files)) {
     const auto entry = convert_argument<PairRef>(file);
     bundle.texts[convert_argument<std::string>(entry.get_car())] =
