@@ -20,16 +20,19 @@ Namespace::Namespace(Value id, BindingTable bindings) : id_(id) {
   }
 }
 
-void Namespace::finish_replay() {
-  for (const GlobalVariable* variable : variables_) {
+void Namespace::bind_variable_names(size_t count) {
+  for (const GlobalVariable* variable :
+       std::span(variables_).first(std::min(count, variables_.size()))) {
     if (variable == nullptr) continue;
     const Syntax identifier = make_identifier(variable->name);
     GlobalVariable* named_variable = &main_scope_.get_variable(identifier);
-    if (named_variable == variable &&
-        main_scope_.find_denotation(identifier) == find_builtin_denotation(identifier.text)) {
+    if (named_variable == variable && !is_bound(main_scope_.find_denotation(identifier)))
       main_scope_.bind_identifier(identifier, named_variable);
-    }
   }
+}
+
+void Namespace::finish_replay() {
+  bind_variable_names(variables_.size());
   needs_replay_ = false;
 }
 
@@ -51,6 +54,8 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
                                        const Syntax* import_sets,
                                        std::optional<size_t> replay_index) {
   replay_index_ = replay_index;
+  if (replay_index) bind_variable_names(*replay_index);
+  const size_t old_scope_count = libraries_.scopes.size();
   const size_t first_index = variables_.size();
   auto count_hidden_state = [&] { return unnamed_variable_count_ + libraries_.scopes.size(); };
   const size_t old_hidden_count = count_hidden_state();
@@ -86,7 +91,8 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   if (count_names() > old_name_count) retained_bytes_ += arena.get_allocated_bytes();
   heap.charge_fuel(arena.get_allocated_bytes());
   const bool must_replay = context.has_changed_syntax() || count_hidden_state() != old_hidden_count;
-  return {thunks, must_replay ? std::optional(first_index) : std::nullopt};
+  return {thunks, must_replay ? std::optional(first_index) : std::nullopt,
+          libraries_.scopes.size() != old_scope_count};
 }
 
 void Namespace::define_variable(Heap& heap, BindingTable bindings, size_t binding_index,

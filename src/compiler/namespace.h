@@ -10,6 +10,7 @@ struct CompiledForms {
   VectorRef thunks;  ///< To be called in order.
   /// Set if the forms changed macros, imports or libraries, which the BindingTable does not hold.
   std::optional<size_t> replay_index;
+  bool has_library = false;  ///< Whether they defined or loaded one.
 };
 
 /// The compile-time state of one process's top level: its names, macros and libraries. The values
@@ -46,6 +47,8 @@ class Namespace {
  private:
   class Linker;
 
+  /// Binds the names of the first `count` variables, except those that name a built-in or syntax.
+  void bind_variable_names(size_t count);
   size_t allocate_binding_index(const GlobalVariable& variable, bool is_named);
 
   /// Runs the second pass of `context`, and returns a thunk for each form. Earlier thunks replace

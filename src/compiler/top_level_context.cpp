@@ -68,7 +68,7 @@ void TopLevelContext::add_keyword(const Syntax& identifier, Denotation denotatio
                                previous == find_builtin_denotation(identifier.text);
   const bool is_sequential = is_bound(previous) && !shadows_builtin;
   const Denotation own_variable = &scope_.get_variable(identifier);
-  has_changed_syntax_ |= is_sequential || denotation != own_variable;
+  has_changed_syntax_ |= is_bound(previous) || denotation != own_variable;
   const Denotation replaced = is_bound(previous) ? previous : own_variable;
   if (replaced != denotation && !is_keyword_denotation(denotation))
     replaced_variables_.push_back(replaced);

@@ -37,7 +37,7 @@ class TopLevelContext final : public DefinitionContext {
   }
   /// The built-ins and variables whose names now mean another variable.
   const std::vector<Denotation>& get_replaced_variables() const { return replaced_variables_; }
-  /// Whether a macro or an imported name has been bound or replaced.
+  /// Whether a macro or an imported name has been bound or replaced, or a built-in replaced.
   bool has_changed_syntax() const { return has_changed_syntax_; }
 
   TopLevelContext* get_top_level() override { return this; }

@@ -145,7 +145,7 @@ Value ProcessTopLevel::compile_forms(Arena& arena, SyntaxSpan forms) const {
 Value ProcessTopLevel::compile_source(ProgramSource source) const {
   replay_compilations();
   const CompiledForms compiled = run_compiler(source, std::nullopt);
-  if (compiled.replay_index) log_compilation(source, *compiled.replay_index);
+  if (compiled.replay_index) log_compilation(source, compiled);
   return make_program(compiled.thunks);
 }
 
@@ -176,16 +176,20 @@ CompiledForms ProcessTopLevel::run_compiler(ProgramSource& source,
   return compiled;
 }
 
-void ProcessTopLevel::log_compilation(const ProgramSource& source, size_t replay_index) const {
+void ProcessTopLevel::log_compilation(const ProgramSource& source,
+                                      const CompiledForms& compiled) const {
   // The log has copies, because the caller may modify `source.datum` and `source.import_sets`.
   const Value fields = heap_.make_object(
       ObjectType::kVector, {thaw_value(heap_, source.datum), thaw_value(heap_, source.path),
-                            thaw_value(heap_, source.import_sets), source.files});
+                            thaw_value(heap_, source.import_sets), source.files,
+                            Value::from_boolean(compiled.has_library)});
   Value log = load_slot(state_, kReplayLog);
-  // Loading one file repeatedly does not lengthen the log.
-  if (log.is_pair() && is_equal(convert_argument<PairRef>(get_car(log)).get_cdr(), fields))
+  // Loading one file repeatedly does not lengthen the log, but a later load cannot stand for
+  // one that made a library.
+  if (!compiled.has_library && log.is_pair() &&
+      is_equal(convert_argument<PairRef>(get_car(log)).get_cdr(), fields))
     log = get_cdr(log);
-  const Value entry = heap_.make_pair(convert_result(heap_, replay_index), fields);
+  const Value entry = heap_.make_pair(convert_result(heap_, *compiled.replay_index), fields);
   heap_.store_slot(state_, kReplayLog, heap_.make_pair(entry, log));
 }
 

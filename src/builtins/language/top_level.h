@@ -52,7 +52,7 @@ class ProcessTopLevel {
 
   /// Adds the files that it reads to `source`.
   CompiledForms run_compiler(ProgramSource& source, std::optional<size_t> replay_index) const;
-  void log_compilation(const ProgramSource& source, size_t replay_index) const;
+  void log_compilation(const ProgramSource& source, const CompiledForms& compiled) const;
   void replay_compilations() const;
   Value make_program(VectorRef thunks) const;
 
