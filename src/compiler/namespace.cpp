@@ -61,6 +61,7 @@ CompiledForms Namespace::compile_forms(Heap& heap, BindingTable bindings, Arena&
   const size_t old_hidden_count = count_hidden_state();
   arena.set_memory_quota(std::max(heap.get_allocation_limit(), retained_bytes_) - retained_bytes_);
   check_expansion_size(arena, {});  // A macro definition expands nothing.
+  redefinitions_.discard_unused_sources(bindings, state.programs);
   libraries_.discard_loading_libraries();
   libraries_.is_defined = [&heap, bindings](const GlobalVariable& variable) {
     return !variable.binding_index ||

@@ -58,8 +58,18 @@ void RedefinitionTracker::add_recent_source(FormSource source) {
   if (!recent_sources_.empty() && recent_sources_.back().arena == source.arena)
     recent_bytes_ -= std::exchange(recent_sources_.back().arena_bytes, 0);
   recent_bytes_ += recent_sources_.emplace_back(std::move(source)).arena_bytes;
-  for (; recent_bytes_ > kMaxRecentBytes; recent_sources_.pop_front())
+}
+
+void RedefinitionTracker::discard_unused_sources(BindingTable bindings, Value programs) {
+  if (recent_bytes_ <= kMaxRecentBytes) return;
+  for (; recent_bytes_ > kMaxRecentBytes / 2; recent_sources_.pop_front()) {
     recent_bytes_ -= recent_sources_.front().arena_bytes;
+    older_sources_.push_back(std::move(recent_sources_.front()));
+  }
+  std::erase_if(older_sources_,
+                [codes = list_closure_codes(bindings, programs)](const FormSource& source) {
+                  return !contains_any_code(Code::from_value(source.code.get_value()), codes);
+                });
 }
 
 std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_users(
@@ -71,6 +81,7 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_users(
       dependents.push_back(&source);
   };
   for (auto& [variable, source] : definitions_) add_if_dependent(source);
+  std::ranges::for_each(older_sources_, add_if_dependent);
   std::ranges::for_each(recent_sources_, add_if_dependent);
   return dependents;
 }

@@ -39,6 +39,8 @@ class RedefinitionTracker {
   static void add_references(Expression& expression, std::set<Denotation>& references);
 
   void add_source(FormSource source);
+  /// Once the sources are large, forgets the older ones that have no closures.
+  void discard_unused_sources(BindingTable bindings, Value programs);
 
   /// Throws if a running call uses a name that `context` replaces, since a frame keeps its code.
   void check_running_calls(const TopLevelContext& context, const ExecutionState& state);
@@ -54,6 +56,7 @@ class RedefinitionTracker {
   /// The latest expressions and superseded definitions.
   std::deque<FormSource> recent_sources_;
   size_t recent_bytes_ = 0;
+  std::vector<FormSource> older_sources_;  ///< Each had closures when it was last examined.
 };
 
 }  // namespace alate
