@@ -137,9 +137,8 @@
     (and start
          (or (scan start 1 (vector-length vector) (high next) (less? high next) (less? next high))
              (scan start -1 -1 (low next) (less? next low) (less? low next))
-             (if (not (%is-nan-watch-clear? watch))
-                 (%has-inversion-across-nans? less? vector)
-                 (%has-hidden-inversion? less? vector))))))
+             (and (not (%is-nan-watch-clear? watch)) (%has-inversion-across-nans? less? vector))
+             (%has-hidden-inversion? less? vector)))))
 
 ;; Returns `vector`, the result of a sort or merge, or raises if it is not in order.
 (define (%check-order less? vector)

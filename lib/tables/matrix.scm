@@ -195,17 +195,21 @@
               (error (format "cholesky: the matrix is not positive definite; pivot ~a is" row)
                      (f64vector-ref (vector-ref factor row) row))))))
 
+(define (%check-nonsingular matrix factor)
+  (let* ((rows (%get-matrix-rows 'cholesky matrix))
+         (get-diagonal (lambda (row) (inexact (%get-row-element (vector-ref rows row) row)))))
+    (when (%singular-factor? factor (f64vector-tabulate get-diagonal (vector-length rows)))
+      (error "cholesky: the matrix is not positive definite; it is singular or not finite"))))
+
 ;; Returns the lower-triangular matrix L for which L times its transpose is `matrix`. Raises unless
 ;; `matrix` is symmetric and positive definite.
 (define (cholesky matrix)
   (let* ((rows (%get-matrix-rows 'cholesky matrix))
          (size (begin (%check-symmetric 'cholesky rows) (vector-length rows)))
          (factor (vector-map (lambda (row) (if (vector? row) (%pack-row row) (f64vector-copy row)))
-                             rows))
-         (diagonal (f64vector-tabulate (lambda (row) (f64vector-ref (vector-ref factor row) row)) size)))
+                             rows)))
     (%factor-columns! factor 0 size)
-    (when (%singular-factor? factor diagonal)
-      (error "cholesky: the matrix is not positive definite; it is singular or not finite"))
+    (%check-nonsingular matrix factor)
     (do ((row 0 (+ row 1))) ((>= row size) (%convert-matrix-like matrix factor))
       (f64vector-fill! (vector-ref factor row) 0.0 (+ row 1)))))
 
