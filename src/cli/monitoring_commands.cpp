@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <future>
 #include <set>
 #include <sstream>
 #include <thread>
@@ -14,6 +15,7 @@
 #include "cli/shared_options.h"
 #include "cluster/wire_format.h"
 #include "node/components/admin_component.h"
+#include "node/components/job_component.h"
 #include "node/monitoring/server_query.h"
 #include "node/monitoring/usage_tables.h"
 
@@ -87,11 +89,51 @@ uint64_t run_kill_round(const KillOptions& options, AdminComponent::KillRound ro
   return process_count;
 }
 
-int run_kill(const KillOptions& options) {
+/// Blocks until `start`, which runs under the NodeLock, has passed a result to its argument.
+template <typename Result, typename Start>
+Result wait_for_result(const Start& start) {
+  const auto promise = std::make_shared<std::promise<Result>>();
+  {
+    const NodeLock lock;
+    start([promise](const Result& result) { promise->set_value(result); });
+  }
+  return promise->get_future().get();
+}
+
+/// The quotes of a job that is named by a string are optional, unless a job has the bare name.
+std::string resolve_job_name(const std::string& name) {
+  const auto find_job = [](const std::string& written_name) {
+    return wait_for_result<JobEntry>(
+        [&](auto on_done) { get_job_protocol().get_store().look_up_job(written_name, on_done); });
+  };
+  const JobEntry entry = find_job(name);
+  const std::string quoted_name = '"' + name + '"';
+  return !entry.failure && !entry.record && find_job(quoted_name).record ? quoted_name : name;
+}
+
+/// Cancels the matching jobs, because one that awaits a takeover has no process to kill.
+std::optional<Failure> cancel_jobs(const KillOptions& options) {
+  std::vector<std::string> names;
+  const auto add_name = [&](const JobEntry& job) {
+    if (options.job.empty() ? job.record->user == options.user : job.record->name == options.job)
+      names.push_back(job.record->name);
+  };
+  auto failure = wait_for_result<std::optional<Failure>>(
+      [&](auto on_done) { get_job_protocol().get_store().visit_running_jobs(add_name, on_done); });
+  for (size_t index = 0; index < names.size() && !failure; ++index) {
+    failure = wait_for_result<std::optional<Failure>>(
+        [&](auto on_done) { get_job_protocol().get_client().cancel_job(names[index], on_done); });
+    if (failure && failure->kind == FailureKind::kInvalidName) failure.reset();  // It was dropped.
+  }
+  return failure;
+}
+
+int run_kill(KillOptions options) {
   if (options.user.empty() == options.job.empty())
     throw UsageError("exactly one of --user and --job is required");
   using enum AdminComponent::KillRound;
   const ClientSession session(options.client);
+  if (!options.job.empty()) options.job = resolve_job_name(options.job);
   const Instant deadline = Clock::now() + AdminComponent::kMaxKillDuration - kKillRoundTimeout;
   std::set<std::string> silent_names;
   const uint64_t process_count = run_kill_round(options, kFence, silent_names);
@@ -103,6 +145,9 @@ int run_kill(const KillOptions& options) {
         run_kill_round(options, kFence, silent_names) == 0 ? empty_round_count + 1 : 0;
   }
   run_kill_round(options, kRelease, silent_names);
+  const std::optional<Failure> job_failure = cancel_jobs(options);
+  if (job_failure)
+    fmt::print(stderr, "alate: matching jobs may start again: {}\n", job_failure->message);
   for (const Member& server : list_down_servers()) {
     if (server.state != MemberState::kExited) silent_names.insert(server.name);
   }
@@ -111,7 +156,7 @@ int run_kill(const KillOptions& options) {
   if (silent_names.empty() && empty_round_count < 2)
     fmt::print(stderr, "alate: matching processes are still starting or exiting\n");
   fmt::print("killed {}\n", format_count(process_count, "process"));
-  return silent_names.empty() && empty_round_count == 2 ? 0 : 1;
+  return silent_names.empty() && empty_round_count == 2 && !job_failure ? 0 : 1;
 }
 
 }  // namespace

@@ -58,6 +58,19 @@ sigset_t get_stop_signals() {
   return signals;
 }
 
+bool is_stop_signal_pending() {
+  sigset_t pending;
+  ::sigpending(&pending);
+  return sigismember(&pending, SIGINT) == 1 || sigismember(&pending, SIGTERM) == 1;
+}
+
+/// The kernel does not apply the default action of a signal to process 1 of a container.
+void emulate_default_stop_action() {
+  if (::getpid() != 1) return;
+  for (const int signal_number : {SIGINT, SIGTERM})
+    std::signal(signal_number, [](int received) { ::_exit(128 + received); });
+}
+
 NodeOptions make_node_options(const std::string& name, const ServerOptions& server) {
   for (const std::string& address : server.join_addresses) parse_host_port(address);
   const int thread_count = server.thread_count > 0 ? server.thread_count : count_available_cores();
@@ -73,6 +86,7 @@ NodeOptions make_node_options(const std::string& name, const ServerOptions& serv
 /// Starts the node's threads with the stop signals blocked. This thread still takes their default
 /// action, so that a node can be interrupted while it joins.
 std::unique_ptr<Node> start_node(NodeOptions options, std::unique_ptr<Transport> transport) {
+  emulate_default_stop_action();
   const sigset_t signals = get_stop_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   auto node = std::make_unique<Node>(std::move(options), std::move(transport));
@@ -103,7 +117,7 @@ void await_voter_target(Node& node) {
   Instant change_time = Clock::now();
   const auto has_wait_ended = [&] {
     if (status.is_superseded) throw_superseded_error(status);
-    if (status.is_settled) return true;
+    if (status.is_settled || is_stop_signal_pending()) return true;
     if (!std::ranges::equal(std::exchange(members, status.members), status.members, {},
                             &CatalogStatus::Member::store_id, &CatalogStatus::Member::store_id)) {
       change_time = Clock::now();
@@ -126,12 +140,14 @@ void check_recovery(Node& node, bool& was_superseded) {
 
 int serve_until_stopped(Node& node, const std::string& address, const ServerOptions& server,
                         const std::function<void()>& report_ready) {
-  await_voter_target(node);
-  std::optional<StartupProgram> program;
-  if (!server.load_file.empty()) program.emplace(node, server.load_file);
-  node.get_component<StorageComponent>().finish_start();
+  // The node has joined, so it may get work that a stop must drain.
   const sigset_t signals = get_stop_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  await_voter_target(node);
+  std::optional<StartupProgram> program;
+  if (!server.load_file.empty() && !is_stop_signal_pending())
+    program.emplace(node, server.load_file);
+  node.get_component<StorageComponent>().finish_start();
   log_info("node_ready",
            {{"address", address}, {"os_pid", ::getpid()}, {"version", ALATE_VERSION}});
   report_ready();

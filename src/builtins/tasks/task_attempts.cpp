@@ -52,7 +52,13 @@ Value get_task_arguments(CallContext& call) {
 
 /// `reason` is that of a monitor with ProcessExtension::result_ref.
 Value exit_like_process(CallContext& call, PidRef pid, Value reason) {
-  if (!reason.is_pair()) throw_node_down_error(find_process_node_name(pid), ErrorOutcome::kUnknown);
+  if (!reason.is_pair()) {
+    const OwnerId& owner = get_current_owner().get_id();
+    post_to_node([id = AttemptId{owner.task, owner.attempt}] {
+      get_task_component().get_executor().record_migrated_loss(id);
+    });
+    throw_node_down_error(find_process_node_name(pid), ErrorOutcome::kUnknown);
+  }
   const std::vector<Value> fields = get_list_elements(reason);
   const auto kind = static_cast<ExitKind>(convert_argument<size_t>(fields.at(0)));
   const Value value = fields.at(1);

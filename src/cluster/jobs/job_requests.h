@@ -15,6 +15,8 @@ inline constexpr char kTakeOverJobMethod[] = "job.take_over";
 /// A run's serial, a RunQuery, and how long to wait for the end of the job. The reply is a
 /// JobRecord, or empty if the node has no such run.
 inline constexpr char kQueryRunMethod[] = "job.query";
+/// The reply is the name and the user of each job whose run on that node cannot be repeated.
+inline constexpr char kListUnrepeatableJobsMethod[] = "job.list_unrepeatable";
 
 enum class RunQuery : uint8_t { kStatus, kLog, kCancel };
 

@@ -17,8 +17,16 @@ constexpr uint64_t kMaxRunCountWithoutOutage = 3;
 }  // namespace
 
 bool JobRun::has_down_server() const {
+  // After a restart of every machine, only the catalog knows of those that have not started yet.
+  StoreTable& stores = services_.files.get_store_table();
+  stores.update_states();
+  const auto is_absent = [](const auto& entry) {
+    return entry.second.state == StoreState::kUnreachable ||
+           entry.second.state == StoreState::kLost;
+  };
   const std::vector<Member> failed_servers = services_.membership.list_failed_servers();
-  return std::ranges::count(failed_servers, MemberState::kDown, &Member::state) > 0 ||
+  return std::ranges::any_of(stores.get_stores(), is_absent) ||
+         std::ranges::count(failed_servers, MemberState::kDown, &Member::state) > 0 ||
          services_.servers.list_reachable_servers().size() <
              services_.membership.get_servers().size();
 }
@@ -32,10 +40,13 @@ bool JobRun::try_restart_job(const RaisedValue& raised) {
       (named_node == nullptr || services_.membership.is_down(named_node->id)) &&
       services_.servers.reaches_majority();
   if (names_failed_node && !group_->has_lost_joined_node) return false;
-  const bool waits_for_servers = !names_failed_node && has_down_server();
+  const bool waits_for_servers =
+      !names_failed_node &&
+      (has_down_server() || !services_.files.get_store_table().has_read_catalog());
   if (record_.run_number >= (waits_for_servers ? kMaxRunCount : kMaxRunCountWithoutOutage))
     return false;
 
+  services_.files.get_store_table().refresh_stores([](const auto& /*failure*/) {});
   set_phase(Phase::kAwaitingRestart);
   stop_thunk();
   const Duration delay = std::min<Duration>(1s * (1 << record_.run_number), kMaxRestartDelay);

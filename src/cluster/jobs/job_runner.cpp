@@ -19,6 +19,8 @@ JobRunner::JobRunner(const JobServices& services, TaskDispatcher& dispatcher,
   requests.register_method(kSubmitJobMethod, std::bind_front(&JobRunner::handle_submission, this));
   requests.register_method(kTakeOverJobMethod, std::bind_front(&JobRunner::handle_takeover, this));
   requests.register_method(kQueryRunMethod, std::bind_front(&JobRunner::handle_query, this));
+  requests.register_method(kListUnrepeatableJobsMethod,
+                           std::bind_front(&JobRunner::report_unrepeatable_jobs, this));
 }
 
 JobRun* JobRunner::find_executing_run(const std::string& name) const {
@@ -131,6 +133,17 @@ void JobRunner::handle_query(ReplyAddress address, ByteView request) {
   entry->second->answer_query(address, query, reader.read_fixed<Duration>());
 }
 
+void JobRunner::report_unrepeatable_jobs(ReplyAddress address, ByteView /*request*/) {
+  Bytes reply;
+  ByteWriter writer(reply);
+  for (const auto& [serial, run] : runs_) {
+    if (run->is_repeatable()) continue;
+    writer.write_bytes(run->get_name());
+    writer.write_bytes(run->get_status().user);
+  }
+  services_.requests.send_reply(address, reply);
+}
+
 // The only frame is that of notify_runner().
 void JobRunner::handle_frame(NodeId /*source*/, ByteView payload) {
   const auto entry = runs_.find(ByteReader(payload).read_fixed<uint64_t>());
@@ -152,11 +165,13 @@ void JobRunner::continue_drain(std::vector<std::string>& remaining) {
                         (is_repeatable ? ", which is running" : ", which cannot be rerun"));
   }
   references_.continue_drain(remaining);
+  remote_jobs_.poll_runners();
 }
 
 bool JobRunner::has_unrepeatable_work() const {
-  return std::ranges::any_of(runs_,
-                             [](const auto& entry) { return !entry.second->is_repeatable(); });
+  return remote_jobs_.is_node_needed() || std::ranges::any_of(runs_, [](const auto& entry) {
+           return !entry.second->is_repeatable();
+         });
 }
 
 }  // namespace alate

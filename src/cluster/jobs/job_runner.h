@@ -10,6 +10,7 @@
 
 #include "cluster/jobs/job_recovery.h"
 #include "cluster/jobs/job_run.h"
+#include "cluster/jobs/remote_job_monitor.h"
 
 namespace alate {
 
@@ -38,6 +39,7 @@ class JobRunner final : public Service {
   void handle_submission(ReplyAddress address, ByteView request);
   void handle_takeover(ReplyAddress address, ByteView request);
   void handle_query(ReplyAddress address, ByteView request);
+  void report_unrepeatable_jobs(ReplyAddress address, ByteView request);
   std::optional<Failure> check_availability() const;
   Failure make_memory_failure(const std::string& user) const;
   std::shared_ptr<JobRun> add_run(JobRecord record, Revision revision);
@@ -47,6 +49,7 @@ class JobRunner final : public Service {
   TaskDispatcher& dispatcher_;
   JobReferences& references_;
   JobRecovery recovery_{services_};
+  RemoteJobMonitor remote_jobs_{services_};
   std::map<uint64_t, std::shared_ptr<JobRun>> runs_;  // By serial.
   std::set<std::pair<std::string, uint64_t>> names_and_serials_;
   uint64_t last_serial_ = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +19,8 @@ struct RaisedValue {
   std::string node_name;  ///< The node that is down, if the error names one, or else its origin.
 };
 
+using JobUsers = std::map<std::string, std::string>;  ///< By the name of the job.
+
 /// What jobs need from the layers that know values and processes.
 class JobHost {
  public:
@@ -31,6 +35,9 @@ class JobHost {
   virtual RaisedValue describe_raised_value(const Payload& value) = 0;
   /// Kills the processes of every run of the job `name`, on every node.
   virtual void fence_job(const std::string& name) = 0;
+  /// Whether this node has a process of one of `jobs` (by default any job), or exports an
+  /// object that one may have made.
+  virtual bool has_job_state(const std::optional<JobUsers>& jobs) = 0;
   /// Whether `user` may start the processes of another job on this node.
   virtual bool can_start_job(const std::string& user) = 0;
 };

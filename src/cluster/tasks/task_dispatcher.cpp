@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/format_count.h"
 #include "cluster/storage/failure_encoding.h"
 #include "cluster/transfer/transfer.h"
 #include "cluster/wire_format.h"
@@ -104,6 +105,14 @@ void TaskDispatcher::cancel_group(const TaskGroupPtr& group) {
   if (group->failure && group->failure->kind == FailureKind::kNodeDownUnknown)
     fence_task(*group, *group->failed_index);
   fail_group(group, 0, kCancellation);
+}
+
+void TaskDispatcher::cancel_groups(const std::function<bool(ByteView)>& matches) {
+  std::vector<TaskGroupPtr> groups;
+  for (const auto& [serial, group] : groups_) {
+    if (matches(group->context)) groups.push_back(group);
+  }
+  for (const TaskGroupPtr& group : groups) cancel_group(group);
 }
 
 // An attempt without the claim needs no fence, because each node that has it waits for a decision.
@@ -259,6 +268,11 @@ void TaskDispatcher::complete_task(const AttemptLocation& location, ResultKind k
   }
   if (kind == ResultKind::kDatasetUnreachable && rerun_outside_partition(location, result.bytes))
     return;
+  if (kind == ResultKind::kMigratedAndLost && group->is_idempotent &&
+      group->pinned_node == kNoNode &&
+      group->tasks[location.index].loss_count + 1 < kMaxLossCount) {
+    return handle_lost_attempt(location, ResultKind::kLost, location.attempt->node);
+  }
   accept_attempt(location, has_survivors);
   store_result(*group, location.index, std::move(result));
   if (kind == ResultKind::kReturned) return handle_progress(group);
@@ -450,6 +464,17 @@ void TaskDispatcher::handle_epoch_end(NodeId peer) {
   if (resumed_ids.empty()) return;
   services_.endpoint.send_frame(peer, ServiceId::kTaskExecutor,
                                 encode_fields(ExecutorFrame::kResume), Lane::kNormal, resumed_ids);
+}
+
+// An executor kills an attempt without the claim if its caller stops, also if nobody awaits it.
+void TaskDispatcher::continue_drain(std::vector<std::string>& remaining) {
+  size_t task_count = 0;
+  for (const auto& [serial, group] : groups_) {
+    const bool is_job = group->parent && group->parent->number == 0;  // JobRunner lists it.
+    if (!group->is_done && !is_job) task_count += group->tasks.size() - group->completed_count;
+  }
+  if (task_count > 0)
+    remaining.push_back(format_count(task_count, "unfinished task") + " started from this node");
 }
 
 }  // namespace alate

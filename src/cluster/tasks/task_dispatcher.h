@@ -40,6 +40,8 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
   void submit_group(const TaskGroupPtr& group);
   /// Kills the group's unfinished tasks, and what they have started.
   void cancel_group(const TaskGroupPtr& group);
+  /// Cancels each group whose TaskGroup::context matches.
+  void cancel_groups(const std::function<bool(ByteView)>& matches);
   /// Permits or cancels the groups whose `parent` this is, and the processes that they left behind.
   void apply_parent_decision(const AttemptId& parent, bool is_permitted);
   /// Whether that call would affect any group or process.
@@ -56,6 +58,7 @@ class TaskDispatcher final : public Service, private TaskRelay::Caller {
 
   void handle_frame(NodeId source, ByteView payload) override;
   void handle_epoch_end(NodeId peer) override;
+  void continue_drain(std::vector<std::string>& remaining) override;
 
  private:
   struct AttemptLocation {

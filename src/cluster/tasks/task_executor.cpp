@@ -135,6 +135,7 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end() || !entry->second.batch) return;
   Attempt& attempt = entry->second;
+  if (kind == ResultKind::kRaised && attempt.has_migrated_loss) kind = ResultKind::kMigratedAndLost;
   if (kind == ResultKind::kDatasetUnreachable) {
     const uint32_t server_count = services_.servers.list_reachable_servers().size();
     result.bytes.insert(0, encode_fields(services_.endpoint.get_node_id(), server_count));
@@ -158,6 +159,11 @@ void TaskExecutor::complete_attempt(const AttemptId& id, ResultKind kind, Payloa
   }
   if (is_batch_done || kind != ResultKind::kReturned) flush_results(id.task.node);
   if (!awaits_decision) forget_attempt(id);
+}
+
+void TaskExecutor::record_migrated_loss(const AttemptId& id) {
+  if (const auto entry = attempts_.find(id); entry != attempts_.end())
+    entry->second.has_migrated_loss = true;
 }
 
 void TaskExecutor::join_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes) {
@@ -298,9 +304,10 @@ void TaskExecutor::handle_flush() {
     });
     if (sent_count > 0) services_.endpoint.send_frame(caller, ServiceId::kTaskDispatcher, frame);
     if (sent_count > 0 && is_interactive) relay_.request_urgency(caller);
-    if (!retained.empty()) {
+    if (sent_count > 0) {
       const bool has_charge = std::ranges::any_of(
           retained, [](const Result& result) { return result.charge != nullptr; });
+      retained.push_back({.charge = drain_guard_});
       services_.endpoint.retain_until_acknowledged(
           caller, std::make_shared<std::vector<Result>>(std::move(retained)));
       // Further tasks may wait for the charges, so the acknowledgement must not be delayed.
@@ -332,6 +339,7 @@ void TaskExecutor::continue_drain(std::vector<std::string>& remaining) {
   for (const AttemptId& id : abandoned) abandon_attempt({id, ResultKind::kAbandoned});
   for (const auto& entry : unsent_results_) running_count += entry.second.size();
   if (running_count > 0) remaining.push_back(format_count(running_count, "running task"));
+  if (drain_guard_.use_count() > 1) remaining.emplace_back("unacknowledged task results");
   if (!kept_results_.empty()) {
     remaining.push_back(format_count(kept_results_.size(), "task result") +
                         " for unreachable clients");

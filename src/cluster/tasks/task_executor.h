@@ -33,6 +33,8 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   /// `charge` is kept until the caller has the result.
   void complete_attempt(const AttemptId& id, ResultKind kind, Payload result, bool has_survivors,
                         std::shared_ptr<void> charge = nullptr);
+  /// Call before the attempt raises because the node of its migrated first process is down.
+  void record_migrated_loss(const AttemptId& id);
   /// Call when an attempt that is not yet permitted starts a task here.
   void track_attempt(const AttemptId& id, std::unique_ptr<AttemptProcesses> processes);
   /// Call when such an attempt starts a remote process, or when one of its processes arrives here.
@@ -69,6 +71,7 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
     bool is_exclusive = false;
     bool has_requested_claim = false;
     bool has_dependents = false;
+    bool has_migrated_loss = false;
   };
   struct Result {
     AttemptId id;
@@ -121,6 +124,8 @@ class TaskExecutor final : public Service, private TaskRelay::Executor {
   std::map<NodeId, std::vector<Result>> unsent_results_;
   std::map<AttemptId, KeptResult> kept_results_;
   std::set<NodeId> clients_with_expired_results_;
+  /// Each unacknowledged frame of results has a copy.
+  const std::shared_ptr<void> drain_guard_ = std::make_shared<char>();
   std::set<NodeId> callers_to_flush_;
   bool is_flush_timer_running_ = false;
 };

@@ -40,6 +40,7 @@ enum class ResultKind : uint8_t {
   /// Raised because no holder of a dataset was reachable. The value starts with the executor's id
   /// and the number of servers that it reaches.
   kDatasetUnreachable,
+  kMigratedAndLost,  ///< Raised because the node to which its first process had migrated is down.
   kKilled,
   kAbandoned,  ///< Given up before any effect: by a draining node, or as a hedge with no room.
   kNotFound,   ///< Answers kResume: the attempt never started, or was killed before any effect.

@@ -3,6 +3,7 @@
 #include "base/completion_barrier.h"
 #include "cluster/wire_format.h"
 #include "node/components/fence_component.h"
+#include "node/components/task_component.h"
 #include "process/runtime.h"
 #include "process/scheduler.h"
 
@@ -25,18 +26,21 @@ void AdminComponent::handle_kill_request(ReplyAddress address, ByteView request)
   const std::string name(reader.get_remaining());
   if (kind < Fence::Kind::kJob || name.empty())
     throw DecodeError("a kill request names neither a user nor a job");
-  const std::string quoted_name = '"' + name + '"';  // A job may be named by a string.
 
   Endpoint& endpoint = node_.get_endpoint();
   if (round == KillRound::kFence && !kill_commands_.contains(address.node)) {
     const KillCommand& command = kill_commands_[address.node] = {
-        {{kind, {}, name}, {kind, {}, quoted_name}},
+        {kind, {}, name},
         endpoint.start_timer(kMaxKillDuration, [=, this] { end_kill_command(address.node); })};
-    for (const Fence& fence : command.fences) get_runtime().owners.add_fence(fence);
+    get_runtime().owners.add_fence(command.fence);
   }
-  const size_t process_count = get_scheduler().kill_owners([&](const OwnerId& owner) {
-    const std::string& owner_name = kind == Fence::Kind::kJob ? owner.job : owner.user;
-    return owner_name == name || owner_name == quoted_name;
+  const auto matches = [&](const OwnerId& owner) {
+    return (kind == Fence::Kind::kJob ? owner.job : owner.user) == name;
+  };
+  const size_t process_count = get_scheduler().kill_owners(matches);
+  get_task_component().get_dispatcher().cancel_groups([&](ByteView context) {
+    ByteReader context_reader(context);
+    return matches(read_owner_id(context_reader));
   });
   if (round == KillRound::kRelease) end_kill_command(address.node);
 
@@ -55,7 +59,7 @@ void AdminComponent::end_kill_command(NodeId issuer) {
   const auto command = kill_commands_.extract(issuer);
   if (command.empty()) return;
   node_.get_endpoint().cancel_timer(command.mapped().expiry_timer);
-  for (const Fence& fence : command.mapped().fences) get_runtime().owners.remove_fence(fence);
+  get_runtime().owners.remove_fence(command.mapped().fence);
 }
 
 void AdminComponent::kill_scope(uint64_t scope) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "base/fence.h"
 #include "cluster/membership/client_tracker.h"
@@ -35,7 +34,7 @@ class AdminComponent final : private ClientTracker::Host {
 
  private:
   struct KillCommand {
-    std::vector<Fence> fences;
+    Fence fence;
     TimerId expiry_timer;
   };
 

@@ -1,5 +1,7 @@
 #include "node/components/job_component.h"
 
+#include <algorithm>
+#include <set>
 #include <utility>
 
 #include "codec/wire/wire.h"
@@ -8,6 +10,7 @@
 #include "node/components/fence_component.h"
 #include "node/components/job_log_buffer.h"
 #include "node/components/task_component.h"
+#include "node/proxy/reference_component.h"
 #include "node/storage/storage_component.h"
 #include "objects/console_port.h"
 #include "process/accounting/memory_quota.h"
@@ -76,6 +79,27 @@ RaisedValue JobComponent::describe_raised_value(const Payload& value) {
 
 void JobComponent::fence_job(const std::string& name) {
   get_fence_service().issue_fence({Fence::Kind::kJob, {}, name});
+}
+
+bool JobComponent::has_job_state(const std::optional<JobUsers>& jobs) {
+  OwnerTable& owners = get_runtime().owners;
+  const auto has_job_process = [&](const OwnerPtr& owner) {
+    const std::string& name = owner->get_id().job;
+    return !name.empty() && owner->get_process_count() > 0 && (!jobs || jobs->contains(name));
+  };
+  // An object records only its payer, which is the same for all jobs and daemons of a user.
+  std::set<PayerId> payers;
+  for (const auto& [name, user] : jobs.value_or(JobUsers()))
+    payers.insert(owners.obtain_share(kNoNode, user)->get_payer());
+  const auto is_job_object = [&](const BoundReference& reference) {
+    const BoundObject& object = BoundObject::from_reference(reference);
+    return !object.has_flag(BoundObject::kConsole) &&
+           (!jobs || payers.contains(object.get_payer()));
+  };
+  return std::ranges::any_of(owners.list_owners(), has_job_process) ||
+         std::ranges::any_of(
+             get_node().get_component<ReferenceComponent>().get_service().list_exports(),
+             is_job_object);
 }
 
 bool JobComponent::can_start_job(const std::string& user) {

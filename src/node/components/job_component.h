@@ -25,6 +25,7 @@ class JobComponent final : private JobHost {
   Bytes encode_job_context(const JobRecord& job) override;
   RaisedValue describe_raised_value(const Payload& value) override;
   void fence_job(const std::string& name) override;
+  bool has_job_state(const std::optional<JobUsers>& jobs) override;
   bool can_start_job(const std::string& user) override;
 
   /// Thread-safe. Makes the run of `name` collect its output soon.

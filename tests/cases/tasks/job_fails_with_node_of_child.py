@@ -1,5 +1,5 @@
-# JOB4: a job without effects starts again if it fails because the node of its child has crashed.
-# case: severity=1 report=tasks
+# A job without effects starts again if it fails because the node of its child has crashed.
+# case: severity=1
 from harness import IS_CONTROL, Cluster, check_equal
 
 cluster = Cluster("a", node_count=3, has_namespaces=True)

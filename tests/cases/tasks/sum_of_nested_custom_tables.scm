@@ -1,6 +1,6 @@
-;; TASK9: nested tables with a custom equivalence are added exactly, and keep the keys of standard
+;; Nested tables with a custom equivalence are added exactly, and keep the keys of standard
 ;; tables intact.
-;; case: nodes=2 severity=1 report=tasks
+;; case: nodes=2 severity=1
 (define (make-custom-table key value)
   (alist->hash-table (list (cons key value)) string-ci=? string-ci-hash))
 (define (convert-to-alist value)

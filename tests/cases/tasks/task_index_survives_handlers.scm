@@ -1,6 +1,6 @@
-;; TASK2: the index of a raised symbol survives a re-raise, another failing map and an `await` on
+;; The index of a raised symbol survives a re-raise, another failing map and an `await` on
 ;; another node.
-;; case: nodes=2 severity=1 report=tasks
+;; case: nodes=2 severity=1
 (define (fail-map symbol index)
   (parallel-map (lambda (element) (when (= element index) (raise symbol))) '(0 1 2)))
 (define (get-failed-index thunk) (guard (raised (#t (error-task-index raised))) (thunk)))

@@ -25,6 +25,7 @@ class FakeJobHost final : public JobHost {
   Bytes encode_job_context(const JobRecord& /*job*/) override { return {}; }
   RaisedValue describe_raised_value(const Payload& /*value*/) override { return {"an error"}; }
   void fence_job(const std::string& /*name*/) override {}
+  bool has_job_state(const std::optional<JobUsers>& /*jobs*/) override { return false; }
   bool can_start_job(const std::string& /*user*/) override { return true; }
 
  private:
