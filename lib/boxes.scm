@@ -1,11 +1,19 @@
 ;; Atomically replaces the content of `box` with (procedure content), and returns the new content.
 ;; On a shared box, `procedure` runs once, at the home node, and may not block or use another proxy.
+;; If the home is another node, the data that it captures is read-only.
 (define (box-update! box procedure)
   (%update-box! box procedure %serve-box-update))
 
 (define (%update-box-without-result! box procedure)
   (%update-box! box procedure %serve-box-update-without-result)
   #f)
+
+;;; The home of a proxy runs this, in a process that continues the caller's default random source.
+(define (%report-box-update update! box procedure generator-state)
+  (%set-rng-state! (%default-rng) generator-state)
+  (with-exception-handler
+   (lambda (raised) (%finish-remote-update #f raised))
+   (lambda () (%finish-remote-update box (update! box procedure)))))
 
 ;;; A continuation of the caller is a copy at the home, where it would run the caller's code again.
 (define (%serve-box-update box procedure)
@@ -43,18 +51,22 @@
 
 ;;; The compiler calls this for a store to a shared cell that may depend on a read of it; see
 ;;; src/compiler/checked_stores.cpp. `recompute` is #f, or maps a content to the value, from
-;;; operands that depend on `operand-reads`.
-(define (%store-dependent! cell value value-reads test-reads recompute operand-reads)
+;;; operands that depend on `operand-reads`. `snapshots` are of its data before the first attempt.
+(define (%store-dependent! cell value value-reads test-reads recompute operand-reads . snapshots)
   (unless (or (%store-unless-stale! cell value value-reads test-reads recompute)
               (and recompute
                    (not (%has-read-cell? cell operand-reads))
                    (not (%has-read-cell? cell test-reads))
                    (not (%may-have-effects? recompute))
+                   (%data-unchanged? recompute snapshots)
                    (%retry-update! cell (%freeze-operand cell recompute))))
-    (error (string-append
-            "an update of " (%describe-cell cell) " would be lost: another process wrote it "
-            "after the read that this store depends on; use box-update! on a box, or return the "
-            "values and add them with parallel-sum"))))
+    (%raise-lost-update cell)))
+
+;;; A snapshot is #f if the data was too large, or the cell was not shared yet.
+(define (%data-unchanged? recompute snapshots)
+  (if (memq #f snapshots)
+      (not (%may-mutate-data? recompute))
+      (every %snapshot-current? snapshots)))
 
 ;;; `recompute` has no effect, so nobody can tell that it runs at the home, where it meets no conflict.
 ;;; It is read-only, so it raises where it would repeat a mutation; this then returns #f.

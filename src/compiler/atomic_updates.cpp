@@ -9,6 +9,7 @@ namespace {
 using enum ExpressionKind;
 
 constexpr std::string_view kAtomicOperations[] = {"+", "-", "*", "min", "max", "cons"};
+constexpr std::string_view kResultUseName = "%use-result";
 
 /// Returns whether `reference` reads the variable that `other` reads or assigns.
 bool is_reference_to(const Expression& reference, const Expression& other) {
@@ -65,22 +66,34 @@ Expression* make_aliased_box_update(const ExpressionBuilder& builder, const Expr
   std::ranges::generate(variables, [&] { return builder.make_variable("operand"); });
   auto make_target = [&] { return builder.make_reference(variables[0]); };
   auto make_source = [&] { return builder.make_reference(variables[1 + index]); };
-  auto make_value = [&] {
+  auto make_alias_test = [&] {
+    return builder.make_builtin_call("eq?", {make_target(), make_source()});
+  };
+  auto make_value = [&](Expression* source_content) {
     std::vector<Expression*> arguments;
     for (Variable* variable : std::span(variables).subspan(1))
       arguments.push_back(builder.make_reference(variable));
-    arguments[index] = builder.make_builtin_call("unbox", {make_source()});
+    arguments[index] = source_content;
     return builder.make_builtin_call(get_called_builtin_name(value), arguments);
   };
+  // Another box is read in its turn, before the remaining operands.
+  Variable* source_content = builder.make_variable("content");
+  Expression* read = builder.make_if(make_alias_test(), builder.make_constant(kFalse),
+                                     builder.make_builtin_call("unbox", {make_source()}));
   // The variable keeps this store from being converted again.
   Variable* content = builder.make_variable("content");
   Expression* store = builder.make_let(
-      {content}, {make_value()},
+      {content}, {make_value(builder.make_reference(source_content))},
       builder.make_builtin_call("set-box!", {make_target(), builder.make_reference(content)}));
-  return builder.make_let(
-      variables, initializers,
-      builder.make_if(builder.make_builtin_call("eq?", {make_target(), make_source()}),
-                      make_box_combination(builder, make_target(), *make_value(), index), store));
+  Expression* update = builder.make_if(
+      make_alias_test(),
+      make_box_combination(builder, make_target(), *make_value(make_source()), index), store);
+  const auto bind_operands = [&](size_t begin, size_t end, Expression* body) {
+    return builder.make_let({variables.begin() + begin, variables.begin() + end},
+                            {initializers.begin() + begin, initializers.begin() + end}, body);
+  };
+  update = bind_operands(index + 2, variables.size(), update);
+  return bind_operands(0, index + 2, builder.make_let({source_content}, {read}, update));
 }
 
 void convert_box_update(Arena& arena, Expression& call) {
@@ -106,6 +119,39 @@ void discard_update_results(Expression& sequence) {
   }
 }
 
+bool is_atomic_call(const Expression& expression) {
+  const std::string_view name = get_called_builtin_name(expression);
+  return (name == "box-add!" || name == "box-swap!" || name == "box-update!") &&
+         expression.operands.size() == 3;
+}
+
+/// Whether `form` binds, tests or passes on the value of operand `index`, and not only returns it.
+bool uses_operand(const Expression& form, size_t index) {
+  if (form.kind == kIf) return index == 0;
+  if (form.kind != kLet) {
+    return form.kind != kSequence && form.kind != kFix && !form.is_lambda() &&
+           get_called_builtin_name(form) != kResultUseName;
+  }
+  return index < form.variables.size() && form.get_body().kind != kLocalReference &&
+         contains_expression(form.get_body(), [&](const Expression& part) {
+           return part.variable == form.variables[index];
+         });
+}
+
+/// Makes each result of an atomic form that `form` uses count as a read.
+void mark_used_results(Arena& arena, Expression& form) {
+  for (size_t index = 0; index < form.operands.size(); ++index) {
+    Expression*& call = form.operands[index];
+    if (!is_atomic_call(*call) || !uses_operand(form, index)) continue;
+    const ExpressionBuilder builder(arena, call->position);
+    Variable* box = builder.make_variable("box");
+    Expression* initializer = std::exchange(call->operands[1], builder.make_reference(box));
+    call = builder.make_let(
+        {box}, {initializer},
+        builder.make_builtin_call(kResultUseName, {builder.make_reference(box), call}));
+  }
+}
+
 }  // namespace
 
 void find_atomic_updates(Arena& arena, Expression& expression) {
@@ -117,6 +163,7 @@ void find_atomic_updates(Arena& arena, Expression& expression) {
     } else if (form.kind == kSequence) {
       discard_update_results(form);
     }
+    mark_used_results(arena, form);
   });
 }
 

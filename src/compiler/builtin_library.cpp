@@ -242,7 +242,8 @@ class BuiltinLibrary {
                                           clauses);
     }
     auto arena = std::make_shared<Arena>();
-    Expression* lambda = optimize_expression(*arena, expand_library_definition(*arena, definition));
+    Expression* lambda = optimize_expression(*arena, expand_library_definition(*arena, definition),
+                                             CodeOrigin::kLibrary);
     definition.procedure->define(*generate_code(*lambda, CodeOrigin::kLibrary).code);
   }
 

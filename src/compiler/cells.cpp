@@ -165,9 +165,9 @@ class CellConversion {
 
 }  // namespace
 
-Expression* introduce_cells(Arena& arena, Expression* expression) {
+Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin origin) {
   VariableSet cells = CellAnalysis().find_cells(*expression);
-  const bool has_stores = add_store_checks(arena, expression, cells);
+  const bool has_stores = add_store_checks(arena, expression, cells, origin);
   remove_guard_markers(*expression);
   if (has_stores) cells.merge(CellAnalysis().find_cells(*expression));
   return CellConversion(arena, std::move(cells)).convert_expression(expression);

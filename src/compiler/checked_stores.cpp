@@ -4,6 +4,7 @@
 #include "compiler/checked_stores.h"
 
 #include <boost/range/adaptor/reversed.hpp>
+#include <map>
 
 #include "compiler/read_set.h"
 #include "compiler/recomputation.h"
@@ -16,6 +17,8 @@ using Node = ReadDependence::Node;
 
 /// A variable that depends on more gets a shadow, so that a long chain has code of linear size.
 constexpr size_t kMaxIntervalCount = 8;
+/// The same for the enclosing tests of a store.
+constexpr size_t kMaxTestPartCount = 8;
 
 /// Appends a variable to the kLet `binding`, which has no body yet.
 Variable* append_binding(Expression& binding, Variable* variable, Expression* value) {
@@ -25,8 +28,11 @@ Variable* append_binding(Expression& binding, Variable* variable, Expression* va
 
 class StoreChecker {
  public:
-  StoreChecker(Arena& arena, const ReadDependence& graph, Expression& root)
-      : arena_(arena), graph_(graph), named_reads_(root) {}
+  StoreChecker(Arena& arena, const ReadDependence& graph, Expression& root, CodeOrigin origin)
+      : arena_(arena),
+        graph_(graph),
+        named_reads_(root),
+        is_program_(origin == CodeOrigin::kProgram) {}
 
   /// `tests` are the reads of the enclosing tests.
   Expression* rewrite_expression(Expression* expression, const ReadSet& tests) {
@@ -187,11 +193,28 @@ class StoreChecker {
                       builder.make_sequence({rewrite_operation(assignment, tests), update}));
   }
 
+  /// Replaces the intervals and shadows of `reads` by one variable of `binding`.
+  void compact_reads(Expression& binding, ReadSet& reads) const {
+    const ExpressionBuilder builder = get_builder(binding);
+    Variable* shadow =
+        append_binding(binding, builder.make_variable("reads"), reads.make_shadow_value(builder));
+    // Each test precedes those of its enclosing tests, and the earliest start covers the others.
+    std::map<CellName, Variable*> starts;
+    std::vector<CellName> cells;
+    for (const auto& [start, cell] : reads.named_reads) {
+      if (starts.insert_or_assign(cell, start).second) cells.push_back(cell);
+    }
+    reads = {.shadows = {shadow}};
+    for (const CellName& cell : cells) reads.named_reads.emplace_back(starts[cell], cell);
+  }
+
   /// `start` is the clock before the tests that directly precede this one, as in a `cond`, or null.
-  Expression* rewrite_if(Expression& branch, const ReadSet& outer_tests, Variable* start) {
+  Expression* rewrite_if(Expression& branch, ReadSet outer_tests, Variable* start) {
     if (!graph_.find_node(&branch)) return rewrite_operation(branch, outer_tests);
     const ExpressionBuilder builder = get_builder(branch);
     Expression* binding = builder.make_expression(kLet);
+    if (is_program_ && outer_tests.count_parts() > kMaxTestPartCount)
+      compact_reads(*binding, outer_tests);
     Expression*& test = branch.operands[0];
     ReadSet tests = collect_variable_reads(*test);
     if (tests.is_mutable()) {
@@ -329,10 +352,15 @@ class StoreChecker {
   }
 
   Expression* rewrite_operation(Expression& expression, const ReadSet& tests) {
-    if (graph_.is_store(expression) && graph_.find_node(&expression))
+    if (graph_.is_store(expression) &&
+        (graph_.find_node(&expression) || stores_literal(expression)))
       return rewrite_store(expression, tests);
     for (Expression*& operand : expression.operands) operand = rewrite_expression(operand, tests);
     return &expression;
+  }
+
+  bool stores_literal(const Expression& store) const {
+    return is_program_ && store.operands.back()->kind == kLiteral;
   }
 
   Expression* rewrite_store(Expression& store, const ReadSet& tests) {
@@ -342,12 +370,21 @@ class StoreChecker {
     const auto add_binding = [&]() -> Expression& {
       return *bindings.emplace_back(builder.make_expression(kLet));
     };
+    const auto finish_bindings = [&](Expression* body) {
+      for (Expression* binding : boost::adaptors::reverse(bindings))
+        body = finish_let(binding, body);
+      return body;
+    };
     const auto bind_operand = [&](Expression*& operand) {
       Expression* value = rewrite_expression(operand, tests);
       operand = builder.make_reference(
           append_binding(add_binding(), builder.make_variable("operand"), value));
     };
     if (store.kind == kCall) bind_operand(store.operands[1]);
+    if (stores_literal(store)) {
+      return finish_bindings(
+          make_checked_store(store, kLiteralStoreName, {tests.make_store_argument(builder, name)}));
+    }
 
     Expression*& value = store.operands.back();
     ReadSet operand_reads = collect_variable_reads(*value);
@@ -358,26 +395,38 @@ class StoreChecker {
       add_named_reads(*value, start, value_reads);
     }
     const Recomputation recomputation = extract_recomputation(arena_, *value, name);
+    SnapshotPlan snapshot_plan(builder, is_program_ ? recomputation : Recomputation());
+    std::vector<Expression*> snapshots;
+    const auto add_snapshot = [&](const Expression& step) {
+      Expression* root = snapshot_plan.take_root_before(step);
+      if (!root) return;
+      Expression* snapshot = make_sharing_branch(
+          store, make_target(store), builder.make_builtin_call("%take-snapshot", {root}),
+          builder.make_constant(kFalse));
+      snapshots.push_back(builder.make_reference(
+          append_binding(add_binding(), builder.make_variable("snapshot"), snapshot)));
+    };
     for (const auto& [variable, step_value, is_operand] : recomputation.steps) {
       if (is_operand) {
         // An operand uses no earlier step, so it can share the preceding clock load.
         Expression& binding = bindings.empty() ? add_binding() : *bindings.back();
         operand_reads.add_reads(append_tracked_binding(binding, variable, step_value, tests));
+        snapshot_plan.add_operand(variable);
       } else {
+        add_snapshot(*step_value);
         append_binding(add_binding(), variable, rewrite_expression(step_value, tests));
       }
     }
+    add_snapshot(*value);
     bind_operand(value);
     if (recomputation.lambda) pass_empty_shadows(*recomputation.lambda);
     if (!recomputation.lambda) operand_reads = {};
-    Expression* result = make_checked_store(
-        store,
-        {value_reads.make_store_argument(builder, name), tests.make_store_argument(builder, name),
-         recomputation.lambda ? recomputation.lambda : builder.make_constant(kFalse),
-         operand_reads.make_store_argument(builder, name)});
-    for (Expression* binding : boost::adaptors::reverse(bindings))
-      result = finish_let(binding, result);
-    return result;
+    std::vector<Expression*> arguments = {
+        value_reads.make_store_argument(builder, name), tests.make_store_argument(builder, name),
+        recomputation.lambda ? recomputation.lambda : builder.make_constant(kFalse),
+        operand_reads.make_store_argument(builder, name)};
+    arguments.insert(arguments.end(), snapshots.begin(), snapshots.end());
+    return finish_bindings(make_checked_store(store, kDependentStoreName, std::move(arguments)));
   }
 
   void pass_empty_shadows(Expression& lambda) const {
@@ -388,8 +437,9 @@ class StoreChecker {
     });
   }
 
-  /// The operands of `store` are variable references.
-  Expression* make_checked_store(Expression& store, std::vector<Expression*> arguments) const {
+  /// The operands of `store` are variable references or literals.
+  Expression* make_checked_store(Expression& store, std::string_view procedure,
+                                 std::vector<Expression*> arguments) const {
     const ExpressionBuilder builder = get_builder(store);
     Expression* binding = builder.make_expression(kLet);
     Variable* cell = append_binding(*binding, builder.make_variable("cell"), make_target(store));
@@ -398,19 +448,27 @@ class StoreChecker {
     arguments.insert(arguments.begin(), {make_cell(), make_value()});
     // It is no tail call, so that a backtrace shows the store.
     Expression* shared_store =
-        builder.make_sequence({builder.make_builtin_call(kDependentStoreName, std::move(arguments)),
+        builder.make_sequence({builder.make_builtin_call(procedure, std::move(arguments)),
                                builder.make_constant(kUnspecified)});
     const bool is_box = store.kind == kCall;
     Expression* plain_store = builder.make_builtin_call(is_box ? "set-box!" : "%variable-set!",
                                                         {make_cell(), make_value()});
-    Expression* test =
-        builder.make_builtin_call(is_box ? "%shared-cell?" : "%unshared-variable?", {make_cell()});
-    return finish_let(binding, is_box ? builder.make_if(test, shared_store, plain_store)
-                                      : builder.make_if(test, plain_store, shared_store));
+    return finish_let(binding, make_sharing_branch(store, make_cell(), shared_store, plain_store));
+  }
+
+  /// `cell` is the target of `store`.
+  Expression* make_sharing_branch(const Expression& store, Expression* cell, Expression* if_shared,
+                                  Expression* if_unshared) const {
+    const ExpressionBuilder builder = get_builder(store);
+    if (store.kind == kCall)
+      return builder.make_if(builder.make_builtin_call("%shared-cell?", {cell}), if_shared,
+                             if_unshared);
+    return builder.make_if(builder.make_builtin_call("%unshared-variable?", {cell}), if_unshared,
+                           if_shared);
   }
 
   Expression* make_target(const Expression& store) const {
-    if (store.kind == kCall) return store.operands[1];
+    if (store.kind == kCall) return arena_.create(*store.operands[1]);
     Expression* cell = get_builder(store).make_expression(store.global ? kGlobalCell : kLocalCell);
     cell->variable = store.variable;
     cell->global = store.global;
@@ -420,6 +478,7 @@ class StoreChecker {
   Arena& arena_;
   const ReadDependence& graph_;
   NamedReadAnalysis named_reads_;
+  const bool is_program_;
   Variable* last_clock_ = nullptr;   ///< Of append_clock_load, which merges consecutive loads.
   Variable* entry_clock_ = nullptr;  ///< The clock value when the current procedure was called.
   std::unordered_map<const Node*, ReadSet> scope_;
@@ -430,11 +489,12 @@ class StoreChecker {
 
 }  // namespace
 
-bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells) {
+bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells,
+                      CodeOrigin origin) {
   rebind_mutated_variables(arena, *root, cells);
   const ReadDependence graph(*root, cells);
   if (!graph.has_stores()) return false;
-  root = StoreChecker(arena, graph, *root).rewrite_expression(root, {});
+  root = StoreChecker(arena, graph, *root, origin).rewrite_expression(root, {});
   return true;
 }
 

@@ -6,6 +6,8 @@ namespace alate {
 
 /// The procedure of lib/boxes.scm that performs a checked store to a shared cell.
 inline constexpr std::string_view kDependentStoreName = "%store-dependent!";
+/// The built-in that stores a literal in a shared cell.
+inline constexpr std::string_view kLiteralStoreName = "%store-literal!";
 
 /// Rebinds a variable after each statement that mutates its data, as by `vector-set!`, if a store
 /// follows, so that the store depends on the reads of that statement.
@@ -15,6 +17,6 @@ void rebind_mutated_variables(Arena& arena, Expression& root, const VariableSet&
 /// depends on if the cell is shared; see node/cell_access_log.h. `cells` are the local variables
 /// that need cells. Returns false if `root` has no store; otherwise it may have new assigned
 /// variables.
-bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells);
+bool add_store_checks(Arena& arena, Expression*& root, const VariableSet& cells, CodeOrigin origin);
 
 }  // namespace alate

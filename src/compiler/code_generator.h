@@ -15,11 +15,6 @@ struct CompiledLambda {
   std::vector<CompiledLambda> children;
 };
 
-enum class CodeOrigin : uint8_t {
-  kProgram,
-  kLibrary,  ///< Backtraces omit it.
-};
-
 /// Compiles an optimized kLambda that has no kGlobalDefinition. The Code is not pinned.
 CompiledLambda generate_code(const Expression& lambda, CodeOrigin origin);
 

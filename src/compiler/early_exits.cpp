@@ -15,15 +15,20 @@ class GuardMarking {
       : arena_(arena), analysis_(analysis) {}
 
   /// Returns the cells that `expression` stores to, with kUnnamedBox for every box.
-  std::set<CellName> rewrite_expression(Expression& expression) const {
+  std::set<CellName> rewrite_expression(Expression& expression) {
     check_stack_depth(expression.position);
     std::set<CellName> stored_cells;
+    enter_scope(expression);
     const bool is_ordered = expression.kind == kSequence || expression.kind == kLet;
     for (size_t index = expression.operands.size(); index-- > 0;) {
       Expression& operand = *expression.operands[index];
       if (is_ordered && !stored_cells.empty()) add_marker(expression, index, stored_cells);
+      // The variables of a kLet are in scope only in its body, where its markers are.
+      if (expression.kind == kLet && index < expression.variables.size()) leave_scope(expression);
       stored_cells.merge(rewrite_expression(operand));
+      if (expression.kind == kLet) enter_scope(expression);
     }
+    leave_scope(expression);
     if (is_non_atomic_store(expression)) {
       stored_cells.insert({expression.variable, expression.global, expression.kind == kCall});
     }
@@ -31,10 +36,20 @@ class GuardMarking {
   }
 
  private:
+  void enter_scope(const Expression& binding) {
+    scope_.insert(binding.variables.begin(), binding.variables.end());
+  }
+  void leave_scope(const Expression& binding) {
+    for (const Variable* variable : binding.variables) scope_.erase(variable);
+  }
+
   /// Puts what follows operand `index` of `parent` under the guards of that operand.
   void add_marker(Expression& parent, size_t index, const std::set<CellName>& stored_cells) const {
     std::vector<Expression*>& operands = parent.operands;
     ExitGuardAnalysis::Guards guards = analysis_.find_guards(*operands[index]);
+    // A parameter of a local procedure leads to the arguments of its other calls too.
+    std::erase_if(guards.outer_variables,
+                  [&](const Variable* variable) { return !scope_.contains(variable); });
     const ReadSummary& reads = guards.summary.guard_reads;
     const bool reads_stored_cell =
         reads.has_unknown_callee || std::ranges::any_of(stored_cells, [&](const CellName& cell) {
@@ -60,6 +75,7 @@ class GuardMarking {
 
   Arena& arena_;
   const ExitGuardAnalysis& analysis_;
+  VariableSet scope_;
 };
 
 class ExitNesting {
@@ -107,8 +123,9 @@ class ExitNesting {
 
   /// Makes each branch of `statement` that does not exit end with a call of `join`.
   void append_call(Expression*& statement, Variable* join) const {
-    if (analysis_.is_exit(*statement)) return;
-    if (may_exit(*statement)) {
+    if (analysis_.is_exit(*statement)) {
+      if (!analysis_.may_return(*statement)) return;
+    } else if (may_exit(*statement)) {
       if (statement->kind == kIf) append_call(statement->operands[1], join);
       return append_call(statement->operands.back(), join);
     }

@@ -168,7 +168,11 @@ void ExitGuardAnalysis::add_parameter_values(const Expression& call) {
   for (Expression* argument : arguments) {
     const Expression* receiver = find_procedure(*argument);
     if (!receiver) continue;
+    const Expression* name = argument;
+    while (name->kind == kLet || name->kind == kFix) name = &name->get_body();
+    const bool has_other_uses = name->variable && name->variable->reference_count > 1;
     for (const Variable* parameter : receiver->variables) {
+      if (has_other_uses) uncertain_continuations_.insert(parameter);
       if (captures_continuation && !parameter->is_assigned) continuations_.insert(parameter);
       std::ranges::remove_copy(arguments, std::back_inserter(values_[parameter]), argument);
     }

@@ -24,6 +24,10 @@ class ExitGuardAnalysis {
   explicit ExitGuardAnalysis(Expression& root);
 
   bool is_exit(const Expression& expression) const;
+  /// Whether the exit `call` may return, because its continuation's receiver has other callers.
+  bool may_return(const Expression& call) const {
+    return uncertain_continuations_.contains(call.operands[0]->variable);
+  }
   /// Returns the guards of the exits that leave `statement`.
   Guards find_guards(Expression& statement) const;
   /// Describes a call of `procedure`, which is the value of `global`.
@@ -38,6 +42,7 @@ class ExitGuardAnalysis {
 
   NamedReadAnalysis named_reads_;
   VariableSet continuations_;
+  VariableSet uncertain_continuations_;
   std::unordered_map<const Variable*, Expression*> procedures_;
   std::unordered_map<const Variable*, std::vector<Expression*>> values_;
 };

@@ -29,6 +29,13 @@ struct Variable {
   Expression* known_value = nullptr;
 };
 
+enum class CodeOrigin : uint8_t {
+  kProgram,
+  /// Backtraces omit it. Stored continuations refer to its instructions by index, so it does not
+  /// get the store checks that only programs need.
+  kLibrary,
+};
+
 enum class ExpressionKind : uint8_t {
   kLiteral,           ///< `datum`.
   kBuiltin,           ///< `builtin`.

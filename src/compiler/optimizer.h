@@ -32,7 +32,7 @@ void convert_tail_calls_to_jumps(Arena& arena, Expression& expression);
 
 /// Puts assigned variables in cells. One stays in a register, and keeps its kLocalAssignment, if
 /// neither a closure nor a continuation can capture it. Also runs add_store_checks.
-Expression* introduce_cells(Arena& arena, Expression* expression);
+Expression* introduce_cells(Arena& arena, Expression* expression, CodeOrigin origin);
 
 /// Runs the passes that simplify_expression requires, on the output of the expander.
 inline void prepare_expression(Arena& arena, Expression& expression) {
@@ -41,12 +41,13 @@ inline void prepare_expression(Arena& arena, Expression& expression) {
   count_references(expression);
 }
 
-inline Expression* optimize_expression(Arena& arena, Expression* expression) {
+inline Expression* optimize_expression(Arena& arena, Expression* expression,
+                                       CodeOrigin origin = CodeOrigin::kProgram) {
   prepare_expression(arena, *expression);
   nest_stores_after_exits(arena, *expression);
   expression = simplify_expression(arena, expression);
   convert_tail_calls_to_jumps(arena, *expression);
-  return introduce_cells(arena, expression);
+  return introduce_cells(arena, expression, origin);
 }
 
 }  // namespace alate

@@ -27,6 +27,10 @@ bool is_builtin_call(const Expression& expression, std::string_view name, size_t
          expression.get_arguments().size() == argument_count;
 }
 
+bool returns_box_content(std::string_view name) {
+  return name == "unbox" || name == "box-add!" || name == "box-swap!";
+}
+
 const void* get_variable_key(const Expression& expression) {
   return expression.global ? static_cast<const void*>(expression.global) : expression.variable;
 }
@@ -114,7 +118,8 @@ bool ReadDependence::may_read_cell(const Expression& expression) const {
     if (is_reference(part)) return stored_variables_.contains(get_variable_key(part));
     if (part.kind != kCall) return false;
     const std::string_view name = get_called_builtin_name(part);
-    return name.empty() || part.operands[0]->builtin->form || (has_box_store_ && name == "unbox");
+    return name.empty() || part.operands[0]->builtin->form ||
+           (has_box_store_ && returns_box_content(name));
   });
 }
 

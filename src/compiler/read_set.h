@@ -11,6 +11,7 @@ struct ReadSet {
   using Interval = std::pair<Variable*, Variable*>;
 
   bool is_empty() const { return intervals.empty() && shadows.empty(); }
+  size_t count_parts() const { return intervals.size() + shadows.size(); }
   /// Whether its meaning changes when a variable is assigned.
   bool is_mutable() const { return std::ranges::any_of(shadows, &Variable::is_assigned); }
   void add_reads(const ReadSet& other);

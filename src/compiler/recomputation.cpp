@@ -1,5 +1,7 @@
 #include "compiler/recomputation.h"
 
+#include "compiler/builtin_library.h"
+
 namespace alate {
 namespace {
 
@@ -72,6 +74,14 @@ bool is_self_contained(Expression& lambda) {
          });
 }
 
+bool may_call_mutator(const Expression& expression) {
+  return contains_expression(expression, [](const Expression& part) {
+    if (part.kind != kCall) return false;
+    const std::string_view name = get_called_builtin_name(part);
+    return name.empty() || name.ends_with('!') || part.operands[0]->builtin->form;
+  });
+}
+
 }  // namespace
 
 Recomputation extract_recomputation(Arena& arena, Expression& value, CellName cell) {
@@ -95,6 +105,31 @@ Recomputation extract_recomputation(Arena& arena, Expression& value, CellName ce
   Expression* lambda = builder.make_lambda({content}, body);
   if (is_captured || body->is_lambda() || !is_self_contained(*lambda)) return {};
   return {extraction.commit_steps(), lambda};
+}
+
+SnapshotPlan::SnapshotPlan(const ExpressionBuilder& builder, const Recomputation& recomputation)
+    : builder_(builder), is_enabled_(recomputation.lambda != nullptr) {
+  if (!is_enabled_) return;
+  VariableSet excluded;
+  for (const Recomputation::Step& step : recomputation.steps) excluded.insert(step.variable);
+  std::unordered_set<const GlobalVariable*> globals;
+  visit_expressions(*recomputation.lambda, [&](const Expression& part) {
+    excluded.insert(part.variables.begin(), part.variables.end());
+    if (part.kind == kLocalReference && excluded.insert(part.variable).second)
+      add_operand(part.variable);
+    if (part.kind == kGlobalReference && globals.insert(part.global).second)
+      references_.emplace_back(builder.make_expression(kGlobalReference))->global = part.global;
+  });
+}
+
+void SnapshotPlan::add_operand(Variable* variable) {
+  if (is_enabled_) references_.push_back(builder_.make_reference(variable));
+}
+
+Expression* SnapshotPlan::take_root_before(const Expression& step) {
+  if (references_.empty() || !may_call_mutator(step)) return nullptr;
+  return builder_.make_lambda({},
+                              builder_.make_builtin_call("list", std::exchange(references_, {})));
 }
 
 }  // namespace alate

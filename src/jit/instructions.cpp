@@ -44,7 +44,7 @@ bool compile_global_load(Compiler& compiler, int result, size_t index) {
   const Value sample = compiler.samples[content];
   if (has_type(sample, ObjectType::kVariable)) {
     specialize_type(compiler, content);
-    compile_word_load(compiler, content, content, Value::kObjectTag, 1);
+    compile_cell_load(compiler, content, content);
     guard_bound(compiler, content);
   } else if (sample == compiler.samples[closure] && compiler.get_attempt() == 0) {
     compiler.code.cmp(compiler.state.load_gpr(content), compiler.state.load_gpr(closure));

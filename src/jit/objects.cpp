@@ -138,9 +138,16 @@ bool compile_setter(Compiler& compiler, const Operation& operation) {
   return true;
 }
 
+template <Type kType>
+bool compile_cell_getter(Compiler& compiler, const Operation& operation) {
+  if (!expect_type(compiler, operation[0], kType)) return false;
+  compile_cell_load(compiler, operation.result, operation[0]);
+  return true;
+}
+
 bool compile_variable_load(Compiler& compiler, const Operation& operation) {
   const int content = compiler.get_temporary();
-  if (!compile_getter<Type::kVariable, 1>(compiler, {operation.arguments, content})) return false;
+  if (!compile_cell_getter<Type::kVariable>(compiler, {operation.arguments, content})) return false;
   guard_bound(compiler, content);
   compiler.define_copy(operation.result, content);
   return true;
@@ -347,7 +354,7 @@ constexpr Intrinsic kIntrinsics[] = {
     {"box", 1, compile_constructor<ObjectType::kBox>},
     {"car", 1, compile_getter<Type::kPair, 0>},
     {"cdr", 1, compile_getter<Type::kPair, 1>},
-    {"unbox", 1, compile_getter<Type::kBox, 1>},
+    {"unbox", 1, compile_cell_getter<Type::kBox>},
     {"%variable-ref", 1, compile_variable_load},
     {"set-car!", 2, compile_setter<Type::kPair, 0>},
     {"set-cdr!", 2, compile_setter<Type::kPair, 1>},
@@ -393,6 +400,14 @@ void compile_word_load(Compiler& compiler, int result, int object, uint64_t tag,
   const x86::Gp content = compiler.state.allocate_gpr();
   compiler.code.mov(content, address_word(pointer, tag, index));
   compiler.define_gpr(result, content, Type::kUnknown, sample);
+}
+
+void compile_cell_load(Compiler& compiler, int result, int cell) {
+  constexpr int kFlagByteIndex = 2;
+  compiler.code.mov(x86::byte_ptr(compiler.state.load_gpr(cell),
+                                  kFlagByteIndex - static_cast<int>(Value::kObjectTag)),
+                    Header::kReadFlag >> 8 * kFlagByteIndex);
+  compile_word_load(compiler, result, cell, Value::kObjectTag, 1);
 }
 
 void compile_word_store(Compiler& compiler, int object, uint64_t tag, size_t index, int content) {

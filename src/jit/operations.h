@@ -50,6 +50,8 @@ void compile_allocation(Compiler& compiler, int result, ObjectType type,
 void compile_list_allocation(Compiler& compiler, int result, std::span<const int> elements);
 /// Sets `result` to word `index`, counting any header, of the `tag`ged pointer in `object`.
 void compile_word_load(Compiler& compiler, int result, int object, uint64_t tag, size_t index);
+/// Compiles read_private_cell.
+void compile_cell_load(Compiler& compiler, int result, int cell);
 /// Stores `content` in such a word, with the write barrier.
 void compile_word_store(Compiler& compiler, int object, uint64_t tag, size_t index, int content);
 /// Executes the general case if `slot` holds kUnbound.

@@ -4,6 +4,7 @@
 
 #include "data/hashing.h"
 #include "data/lists.h"
+#include "objects/shared_cell.h"
 #include "process/symbols.h"
 #include "vm/invoke_builtin.h"
 
@@ -148,6 +149,11 @@ int64_t CellAccessLog::Entry::find_read_after(int64_t time) const {
   return read == read_times.rend() ? INT64_MAX : *read;
 }
 
+std::optional<int64_t> CellAccessLog::Entry::find_last_read_version() const {
+  if (first_read_time == 0) return std::nullopt;
+  return last_read_foreign_write_count < 0 ? -1 : last_read_foreign_write_count + own_write_count;
+}
+
 void CellAccessLog::Entry::observe_version(int64_t version) {
   if (version - own_write_count <= min_foreign_write_count) return;
   min_foreign_write_count = version - own_write_count;
@@ -155,7 +161,14 @@ void CellAccessLog::Entry::observe_version(int64_t version) {
 }
 
 CellAccessLog::CellAccessLog(CallContext& call, const BoundObject& cell)
-    : CellAccessLog(call, fold_multiply(hash_value(cell.get_id())) | 1) {}
+    : CellAccessLog(call, fold_multiply(hash_value(cell.get_id())) | 1) {
+  const bool is_new = entry_->read_times[0] == 0 && entry_->own_write_count == 0;
+  // After an eviction, a new entry may replace one with a later read.
+  if (is_new && eviction_time_ == 0 && !cell.is_proxy() &&
+      static_cast<const SharedCell&>(cell).was_read_before_sharing()) {
+    entry_->first_read_time = -1;
+  }
+}
 
 CellAccessLog::CellAccessLog(CallContext& call, uint64_t cell_hash) : call_(call) {
   Table table(call);
@@ -165,16 +178,30 @@ CellAccessLog::CellAccessLog(CallContext& call, uint64_t cell_hash) : call_(call
 }
 
 void CellAccessLog::record_read(int64_t version) {
+  record_result(version);
+  export_latest_read();
+  set_last_read();
+}
+
+void CellAccessLog::record_result(int64_t version) {
   entry_->observe_version(version);
   append_read(version - entry_->own_write_count);
 }
 
+void CellAccessLog::set_last_read() {
+  entry_->last_read_time = entry_->read_times[0];
+  entry_->last_read_foreign_write_count = entry_->foreign_write_count;
+  if (entry_->first_read_time == 0) entry_->first_read_time = entry_->last_read_time;
+}
+
+void CellAccessLog::export_latest_read() {
+  if (entry_->exported_read_time != 0) return;
+  entry_->exported_read_time = entry_->read_times[0];
+  entry_->exported_foreign_write_count = entry_->foreign_write_count;
+}
+
 void CellAccessLog::append_read(int64_t foreign_write_count) {
   const int64_t time = advance_read_clock(call_);
-  if (entry_->exported_read_time == 0) {
-    entry_->exported_read_time = time;
-    entry_->exported_foreign_write_count = foreign_write_count;
-  }
   if (std::exchange(entry_->foreign_write_count, foreign_write_count) != foreign_write_count)
     entry_->stale_read_time = entry_->read_times[0];
   int64_t shifted_time = time;
@@ -187,6 +214,7 @@ void CellAccessLog::consume_reads(Value reads) {
     if (element.is_pair()) start = std::max(start, convert_interval(element).first);
   }
   if (entry_->exported_read_time > start) entry_->exported_read_time = 0;
+  if (entry_->first_read_time > start) clear_last_read();
 }
 
 TaskReads CellAccessLog::export_reads(const CallContext& call) {
@@ -206,8 +234,15 @@ void CellAccessLog::import_reads(CallContext& call, const TaskReads& reads) {
 void CellAccessLog::import_read(int64_t version) {
   // The process may have written the cell since the task read it, so `version` gives only a bound.
   entry_->observe_version(version);
-  if (version >= entry_->foreign_write_version) return append_read(entry_->min_foreign_write_count);
-  append_read(entry_->foreign_write_count);
+  const bool is_current = version >= entry_->foreign_write_version;
+  append_read(is_current ? entry_->min_foreign_write_count : entry_->foreign_write_count);
+  export_latest_read();
+  if (is_current) return set_last_read();
+  // A last read that the process already has is either later, or stale too.
+  if (entry_->first_read_time == 0) {
+    set_last_read();
+    entry_->last_read_foreign_write_count = -1;
+  }
   entry_->exported_foreign_write_count = -1;
   entry_->stale_read_time = std::max(
       entry_->stale_read_time, std::exchange(entry_->stale_import_time, entry_->read_times[0]));

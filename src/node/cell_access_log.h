@@ -20,6 +20,9 @@
 //    error but never a lost update.
 // 6. Receiving the outcome of a task counts as making the task's reads, except those of its atomic
 //    updates.
+// 7. Any other store of a computed value depends on the process's *last read* of the cell. That is
+//    no read of an atomic update, unless the program uses its result, and none before a store of a
+//    literal.
 //
 // The clock and the log are process state, and migrate with it.
 //
@@ -37,6 +40,18 @@ class CellAccessLog {
   CellAccessLog(CallContext& call, const BoundObject& cell);
 
   void record_read(int64_t version);
+  /// The process's own write has returned a content of `version`.
+  void record_result(int64_t version);
+  /// Makes the latest read or result the last read.
+  void set_last_read();
+  void clear_last_read() { entry_->first_read_time = 0; }
+  /// As find_expected_version, for the last read.
+  std::optional<int64_t> find_last_read_version() const { return entry_->find_last_read_version(); }
+  /// The version after the process's own writes, if nobody else wrote since its latest read or
+  /// result.
+  int64_t get_known_version() const {
+    return entry_->own_write_count + entry_->foreign_write_count;
+  }
   /// An atomic update has used the reads of the latest interval in the read set `reads`.
   void consume_reads(Value reads);
   /// Returns the reads of the running process, which is a task.
@@ -65,7 +80,12 @@ class CellAccessLog {
     /// The time of the first read to export, or 0, and the lowest count that one of them saw.
     int64_t exported_read_time = 0;
     int64_t exported_foreign_write_count = 0;
+    /// The time of the first read that counts for invariant 7, or 0 if there is no last read.
+    int64_t first_read_time = 0;
+    int64_t last_read_time = 0;
+    int64_t last_read_foreign_write_count = 0;  ///< Negative if it was stale on arrival.
 
+    std::optional<int64_t> find_last_read_version() const;
     void observe_version(int64_t version);
     int64_t get_last_use_time() const { return std::max(creation_time, read_times[0]); }
     /// A lower bound on the time of the first read after `time`, or INT64_MAX.
@@ -75,6 +95,8 @@ class CellAccessLog {
 
   CellAccessLog(CallContext& call, uint64_t cell_hash);
   void append_read(int64_t foreign_write_count);
+  /// Makes the latest read count for the receiver of the task's outcome.
+  void export_latest_read();
   void import_read(int64_t version);
 
   CallContext& call_;

@@ -15,6 +15,7 @@ enum class OperationKind : uint8_t {
   kCompareAndSwap,    ///< (expected, content)
   kWriteIfUnchanged,  ///< (content, expected version); returns whether it wrote.
   kWriteIfUnchangedOrEqual,  ///< The same, but it also writes if the cell holds an equal content.
+  kUpdate,                   ///< (start of the process that runs `box-update!`); see UpdateRunner.
 
   // Ports.
   kIsOpen,

@@ -59,12 +59,19 @@ CellTransition compute_transition(Heap& heap, CellState state, const Operation& 
   return {{content, state.version + has_written_cell(operation.kind, result)}, result};
 }
 
+Value make_shared_result(Heap& heap, OperationKind kind, CellTransition transition) {
+  if (!returns_version(kind)) return transition.result;
+  return heap.make_pair(transition.result, Value::from_fixnum(transition.state.version));
+}
+
 SharedCell& SharedCell::create_from(Value private_cell, std::string_view box_name) {
-  if (has_type(private_cell, ObjectType::kBox))
-    return *new SharedCell(ObjectType::kSharedBox, box_name, is_daemon_running);
-  const Value name = load_slot(private_cell, 1);
-  return *new SharedCell(ObjectType::kSharedVariable, is_symbol(name) ? get_symbol_name(name) : "",
-                         is_daemon_running);
+  const bool is_box = has_type(private_cell, ObjectType::kBox);
+  const Value name = is_box ? kFalse : load_slot(private_cell, 1);
+  const std::string_view variable_name = is_symbol(name) ? get_symbol_name(name) : "";
+  auto* cell = new SharedCell(is_box ? ObjectType::kSharedBox : ObjectType::kSharedVariable,
+                              is_box ? box_name : variable_name, is_daemon_running);
+  if (get_header(private_cell).has_flag(Header::kReadFlag)) cell->first_reader_ = running_pid;
+  return *cell;
 }
 
 CellState SharedCell::get_state() const {
@@ -103,11 +110,12 @@ void SharedCell::end_update() {
 std::optional<Value> SharedCell::apply(const OperationContext& context,
                                        const Operation& operation) {
   count_cell_operations(*this, 1);
-  if (operation.kind == OperationKind::kRead) return get_content();
   const std::lock_guard lock(mutex_);
   if (is_updating_ || load_successor() != nullptr) return std::nullopt;
-  const auto [state, result] = compute_transition(context.heap, get_state(), operation);
-  store_state({context.freeze(context.heap, state.content, *this), state.version});
+  const CellTransition transition = compute_transition(context.heap, get_state(), operation);
+  const Value result = make_shared_result(context.heap, operation.kind, transition);
+  const auto [content, version] = transition.state;
+  store_state({context.freeze(context.heap, content, *this), version});
   return result;
 }
 

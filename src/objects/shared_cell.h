@@ -31,6 +31,14 @@ struct CellTransition {
 /// The result is kUnbound if the operation reads a variable before its definition. Throws
 /// SchemeError.
 CellTransition compute_transition(Heap& heap, CellState state, const Operation& operation);
+/// Whether an operation on a shared cell returns (result . version), because its result is a
+/// content.
+inline bool returns_version(OperationKind kind) {
+  return kind == OperationKind::kRead || kind == OperationKind::kSwap ||
+         kind == OperationKind::kAdd;
+}
+/// The result of `transition` as a shared cell returns it; see returns_version.
+Value make_shared_result(Heap& heap, OperationKind kind, CellTransition transition);
 /// Whether the cell operation that returned `result` has incremented the version.
 bool has_written_cell(OperationKind kind, Value result);
 
@@ -45,10 +53,16 @@ class SharedCell final : public BoundObject {
   /// Whether this thread is running a daemon or a job, whose cells a drain moves.
   static inline thread_local constinit bool is_daemon_running = false;
 
+  /// The process that this thread is running, or last ran.
+  static inline thread_local constinit Value running_pid = kFalse;
+
   SharedCell(ObjectType type, std::string_view name, bool is_movable = false)
       : BoundObject(type, 0, name), is_movable_(is_movable) {}
 
   bool is_movable() const override { return is_movable_; }
+
+  /// Whether the running process shared this cell after it had read it.
+  bool was_read_before_sharing() const { return first_reader_ == running_pid; }
 
   /// `frozen` is a shared pointer or no pointer.
   void initialize(Value frozen) { store_state({frozen}); }
@@ -76,6 +90,7 @@ class SharedCell final : public BoundObject {
 
  private:
   const bool is_movable_;
+  Value first_reader_ = kAbsent;  ///< A pid. Constant once the cell is shared.
   std::atomic<Value> content_ = kFalse;
   std::atomic<int64_t> version_ = 0;  ///< Negative during store_state, as in a sequence lock.
   std::mutex mutex_;                  ///< Guards stores and the members below.

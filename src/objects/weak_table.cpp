@@ -1,5 +1,6 @@
 #include "objects/weak_table.h"
 
+#include "bytecode/named_procedure.h"
 #include "objects/shared_cell.h"
 #include "value/error.h"
 #include "value/generated_symbol.h"
@@ -21,7 +22,7 @@ void write_key(ByteWriter& writer, Value key) {
   } else if (is_symbol(key) && Symbol::from_value(key).is_generated()) {
     writer.write_fixed(kGensymKeyTag);
     writer.write_raw(Symbol::from_value(key).get_key());
-  } else if (!key.is_pointer() || is_node_object(key)) {
+  } else if (!key.is_object() || is_node_object(key)) {
     writer.write_fixed(key);
   } else {
     const Header header = get_header(key);
@@ -57,7 +58,7 @@ Bytes encode_creator(Value pid) {
 }  // namespace
 
 bool has_cluster_identity(Value key) {
-  if (!key.is_object()) return !key.is_pointer();
+  if (!key.is_object()) return !key.is_pointer() || is_named_procedure(key);
   const ObjectType type = get_header(key).get_type();
   return is_node_object(key) || is_private_bound_type(type) || type == ObjectType::kFloat ||
          type == ObjectType::kBignum || type == ObjectType::kRatio ||

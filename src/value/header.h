@@ -75,9 +75,12 @@ class Header {
   static constexpr uint64_t kSentFlag = 1 << 18;
   /// On frames that this process's VM wrote, which it can restore without checking them.
   static constexpr uint64_t kVerifiedFlag = 1 << 19;
+  /// On an unshared cell that has been read. A cell has no other flag.
+  static constexpr uint64_t kReadFlag = 1 << 20;
   static constexpr uint64_t kNegativeFlag = 1 << 23;
   /// The flags that describe one copy of an object, not its content.
-  static constexpr uint64_t kStorageFlags = kLargeFlag | kMarkedFlag | kSentFlag | kVerifiedFlag;
+  static constexpr uint64_t kStorageFlags =
+      kLargeFlag | kMarkedFlag | kSentFlag | kVerifiedFlag | kReadFlag;
 
   constexpr Header(ObjectType type, size_t length)
       : bits_(length << kLengthShift | static_cast<uint64_t>(type) << 8 | Value::kHeaderTag) {}

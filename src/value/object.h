@@ -43,6 +43,12 @@ inline bool is_variable_cell(Value value) {
   return has_type(value, ObjectType::kVariable) || has_type(value, ObjectType::kSharedVariable);
 }
 
+/// Returns the content of an unshared box or variable, and records that the program has read it.
+inline Value read_private_cell(Value cell) {
+  *cell.get_address() = get_header(cell).add_flags(Header::kReadFlag);
+  return load_slot(cell, 0);
+}
+
 class ValueRef {
  public:
   explicit ValueRef(Value value) : value_(value) {}

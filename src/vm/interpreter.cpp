@@ -107,7 +107,7 @@ HandleLoadGlobal:
   result = load_global_slot(frame, instruction.get_c());
   if (result.is_object()) {
     REQUIRE(get_header(result).get_type() != ObjectType::kSharedVariable);
-    if (get_header(result).get_type() == ObjectType::kVariable) result = load_slot(result, 0);
+    if (get_header(result).get_type() == ObjectType::kVariable) result = read_private_cell(result);
   }
   REQUIRE(result != kUnbound);
   COMPLETE(result);
@@ -134,7 +134,7 @@ HandleIsUnsharedVariable:
   COMPLETE_TEST(Value::from_boolean(has_type(R_B, ObjectType::kVariable)));
 HandleVariableRef:
   REQUIRE(has_type(R_B, ObjectType::kVariable) && load_slot(R_B, 0) != kUnbound);
-  COMPLETE(load_slot(R_B, 0));
+  COMPLETE(read_private_cell(R_B));
 HandleVariableSet:
   REQUIRE(has_type(R_A, ObjectType::kVariable) && !is_in_shared_space(R_A));
   heap_.store_slot(R_A, 0, R_B);

@@ -153,7 +153,7 @@ Value Machine::load_global(Instruction instruction) {
     return get_primitive_builtin(Opcode::kVariableRef).entry.function(*this, &content, 1);
   }
   const Value result =
-      is_read && has_type(content, ObjectType::kVariable) ? load_slot(content, 0) : content;
+      is_read && has_type(content, ObjectType::kVariable) ? read_private_cell(content) : content;
   if (result != kUnbound) return result;
   throw SchemeError("unbound variable", {closure.get_code().get_definition().global_names[index]});
 }

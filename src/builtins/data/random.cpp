@@ -96,12 +96,16 @@ Value get_base_seed(CallContext& call) {
   return seeds.is_pair() ? get_car(seeds) : kFalse;
 }
 
-void set_generator_state(CallContext& call, GeneratorRef generator, Value state) {
+void copy_generator_state(GeneratorRef generator, Value state) {
   if (!BytevectorRef::matches(state) ||
       BytevectorRef(state).get_length() != sizeof(RandomGenerator)) {
     throw_type_error("a state from random-source-state-ref", state);
   }
   generator.get_writable_state() = GeneratorRef(state).get_elements()[0];
+}
+
+void set_generator_state(CallContext& call, GeneratorRef generator, Value state) {
+  copy_generator_state(generator, state);
   if (generator.get_value() == call.get_process_local(get_generator_key()))
     restart_child_seeds(call, generator.get_elements()[0]);
 }
@@ -157,6 +161,16 @@ void advance_child_seed(CallContext& call) {
   const Value seeds = call.get_process_local(get_child_seed_key());
   if (seeds.is_pair())
     call.get_heap().store_cdr(seeds, Value::from_fixnum(get_cdr(seeds).get_fixnum() + 1));
+}
+
+Value save_default_generator(CallContext& call) {
+  const GeneratorRef generator(get_default_generator(call));
+  Heap::ensure_writable(generator);
+  return get_generator_state(call.get_heap(), generator);
+}
+
+void restore_default_generator(CallContext& call, Value state) {
+  copy_generator_state(GeneratorRef(get_default_generator(call)), state);
 }
 
 void seed_default_generator(CallContext& call, Value seed) {

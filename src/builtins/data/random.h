@@ -16,4 +16,10 @@ void advance_child_seed(CallContext& call);
 /// `seed` is a result of peek_child_seed other than #f.
 void seed_default_generator(CallContext& call, Value seed);
 
+/// Returns the state of the running process's default generator, as a bytevector. May throw a
+/// request to retry.
+Value save_default_generator(CallContext& call);
+/// Continues from such a `state`. After save_default_generator, it throws no request to retry.
+void restore_default_generator(CallContext& call, Value state);
+
 }  // namespace alate

@@ -1,5 +1,8 @@
+#include "builtins/data/random.h"
+#include "builtins/sharing/data_snapshot.h"
 #include "builtins/sharing/effect_analysis.h"
 #include "bytecode/closure.h"
+#include "bytecode/named_procedure.h"
 #include "node/cell_access_log.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/operations.h"
@@ -40,8 +43,11 @@ Value apply_to_shared_cell(CallContext& call, BoundObject& cell, const Operation
   if (operation.kind == kRead) return read_shared_cell(call, cell);
   CellAccessLog log(call, cell);
   const Value result = perform_operation(call, cell, operation);
-  if (result != kSignal && has_written_cell(operation.kind, result)) log.record_write();
-  return result;
+  if (result == kSignal || !has_written_cell(operation.kind, result)) return result;
+  log.record_write();
+  if (!returns_version(operation.kind)) return result;
+  log.record_result(get_cdr(result).get_fixnum());
+  return get_car(result);
 }
 
 Value apply_to_cell(CallContext& call, Value cell, const Operation& operation) {
@@ -49,8 +55,8 @@ Value apply_to_cell(CallContext& call, Value cell, const Operation& operation) {
   if (is_shared_cell(cell)) {
     result = apply_to_shared_cell(call, BoundObject::from_value(cell), operation);
   } else {
-    const CellTransition transition =
-        compute_transition(call.get_heap(), {load_slot(cell, 0)}, operation);
+    const Value content = operation.kind == kRead ? read_private_cell(cell) : load_slot(cell, 0);
+    const CellTransition transition = compute_transition(call.get_heap(), {content}, operation);
     call.get_heap().store_slot(cell, 0, transition.state.content);
     result = transition.result;
   }
@@ -63,7 +69,8 @@ Value apply_to_cell(CallContext& call, Value cell, const Operation& operation) {
 Value make_box(Heap& heap, Value content) { return heap.make_object(ObjectType::kBox, {content}); }
 
 Value read_cell(CallContext& call, CellRef cell) {
-  return has_type(cell, ObjectType::kBox) ? load_slot(cell, 0) : apply_to_cell(call, cell, {kRead});
+  return has_type(cell, ObjectType::kBox) ? read_private_cell(cell)
+                                          : apply_to_cell(call, cell, {kRead});
 }
 
 template <OperationKind kKind>
@@ -91,13 +98,54 @@ BoundObject& get_shared_cell(Value cell) {
   return BoundObject::from_value(cell);
 }
 
+[[noreturn]] void throw_lost_update_error(Value cell) {
+  throw SchemeError("an update of " + get_shared_cell(cell).get_subject() +
+                    " would be lost: another process wrote it after the read that this store may "
+                    "depend on; use box-update! on a box, or return the values and add them with "
+                    "parallel-sum. To overwrite the new content, read it first");
+}
+
+/// Performs the store `kind` if there is an `expected_version`, and otherwise a plain one.
+Value store_or_raise(CallContext& call, Value cell, Value content, OperationKind kind,
+                     std::optional<int64_t> expected_version) {
+  if (!expected_version) return apply_to_cell(call, cell, {kWrite, content});
+  const Value result =
+      apply_to_cell(call, cell, {kind, content, Value::from_fixnum(*expected_version)});
+  if (result.is_false()) throw_lost_update_error(cell);
+  return result == kSignal ? kSignal : kUnspecified;
+}
+
+/// For a `content` that may depend on the last read, by a path that the compiler does not follow.
+Value store_computed_value(CallContext& call, CellRef cell, Value content) {
+  if (!is_shared_cell(cell)) return apply_to_cell(call, cell, {kWrite, content});
+  return store_or_raise(call, cell, content, kWriteIfUnchanged,
+                        CellAccessLog(call, get_shared_cell(cell)).find_last_read_version());
+}
+
+Value store_literal(CallContext& call, Value cell, Value content, Value test_reads) {
+  CellAccessLog log(call, get_shared_cell(cell));
+  const Value result = store_or_raise(call, cell, content, kWriteIfUnchangedOrEqual,
+                                      log.find_expected_version(test_reads));
+  if (result != kSignal) log.clear_last_read();
+  return result;
+}
+
+Value use_result(CallContext& call, Value box, Value result) {
+  if (is_shared_cell(box)) {
+    CellAccessLog(call, get_shared_cell(box)).set_last_read();
+  } else if (is_private_cell(box)) {
+    read_private_cell(box);
+  }
+  return result;
+}
+
 Value store_unless_stale(CallContext& call, Value cell, Value content, Value value_reads,
                          Value test_reads, Value recompute) {
   CellAccessLog log(call, get_shared_cell(cell));
   if (!recompute.is_false()) log.consume_reads(value_reads);
   const auto value_version = log.find_expected_version(value_reads);
   const auto test_version = log.find_expected_version(test_reads);
-  if (!value_version && !test_version) return apply_to_cell(call, cell, {kWrite, content});
+  if (!value_version && !test_version) return store_computed_value(call, CellRef(cell), content);
   const int64_t version =
       std::min(value_version.value_or(INT64_MAX), test_version.value_or(INT64_MAX));
   return apply_to_cell(call, cell,
@@ -124,9 +172,29 @@ bool is_proxy_box(BoxRef box) {
 Value update_proxy_box(CallContext& call, CellRef box, ProcedureRef procedure,
                        ProcedureRef update) {
   CellAccessLog log(call, get_shared_cell(box));
-  const Value result = update_remote_box(call, get_shared_cell(box), procedure, update);
-  if (result != kSignal) log.record_write();
-  return result;
+  static const Value kEntryPoint = find_named_procedure("%report-box-update").value();
+  const Value arguments =
+      call.get_heap().make_list({update, box, procedure, save_default_generator(call)});
+  const Value report = update_remote_box(call, get_shared_cell(box), kEntryPoint, arguments);
+  if (report == kSignal) return kSignal;
+  const auto fields = convert_argument<VectorRef>(report).get_slots();
+  if (fields.size() != 3) throw_type_error("the report of an update", report);
+  const auto [value, version, generator_state] = std::tuple(fields[0], fields[1], fields[2]);
+  restore_default_generator(call, generator_state);
+  if (!version.is_fixnum()) return call.raise(value);
+  log.record_write();
+  log.record_result(version.get_fixnum());
+  return value;
+}
+
+/// Ends the process that runs a remote update. `box` is #f if it has raised `value`.
+Value finish_remote_update(CallContext& call, Value box, Value value) {
+  const Value version =
+      box.is_false()
+          ? kFalse
+          : Value::from_fixnum(CellAccessLog(call, get_shared_cell(box)).get_known_version());
+  return call.finish(call.get_heap().make_object(ObjectType::kVector,
+                                                 {value, version, save_default_generator(call)}));
 }
 
 SharedCell& get_home_cell(BoxRef box) {
@@ -157,9 +225,11 @@ Value commit_update(CallContext& call, CellRef box, Value content) {
     throw SchemeError("box-update!: the procedure was resumed after it had exited");
   CellAccessLog log(call, cell);
   content = freeze_content(call.get_heap(), content, cell);
-  cell.store_state({content, cell.get_state().version + 1});
+  const int64_t version = cell.get_state().version + 1;
+  cell.store_state({content, version});
   count_cell_operations(cell, 1);
   log.record_write();
+  log.record_result(version);
   return content;
 }
 
@@ -173,7 +243,7 @@ constexpr Builtin kCellBuiltins[] = {
      invoke_builtin<read_cell>, BuiltinEffect::kReadsCell},
     {"(set-box! box value)",
      "Stores `value` in `box`. A box that has been sent keeps a read-only copy.",
-     invoke_builtin<modify_cell<kWrite>>, BuiltinEffect::kWritesObject},
+     invoke_builtin<store_computed_value>, BuiltinEffect::kWritesObject},
     {"(box-add! box number)", "Atomically adds `number` to the content, and returns the sum.",
      invoke_builtin<modify_cell<kAdd>>},
     {"(box-swap! box value)", "Atomically stores `value`, and returns the old content.",
@@ -184,7 +254,7 @@ constexpr Builtin kCellBuiltins[] = {
      invoke_builtin<compare_and_swap>},
     {"(%variable-ref cell)", "Reads an assigned variable.", invoke_builtin<read_cell>,
      BuiltinEffect::kReadsCell},
-    {"(%variable-set! cell value)", "Assigns a variable.", invoke_builtin<modify_cell<kWrite>>,
+    {"(%variable-set! cell value)", "Assigns a variable.", invoke_builtin<store_computed_value>,
      BuiltinEffect::kWritesObject},
     {"(%shared-cell? value)", "Returns whether `value` is a cell that has been sent.",
      invoke_builtin<is_shared_cell>},
@@ -195,6 +265,20 @@ constexpr Builtin kCellBuiltins[] = {
     {"(%store-unless-stale! cell value value-reads test-reads recompute)",
      "Stores `value`, or returns #f if another process wrote `cell` after one of the reads.",
      invoke_builtin<store_unless_stale>},
+    {"(%store-literal! cell value test-reads)",
+     "Stores `value`, or raises if another process wrote `cell` after one of the reads.",
+     invoke_builtin<store_literal>},
+    {"(%raise-lost-update cell)", "Raises the error of a checked store.",
+     invoke_builtin<throw_lost_update_error>},
+    {"(%use-result box result)",
+     "Counts `result`, of an atomic form on `box`, as the last read, and returns it.",
+     invoke_builtin<use_result>},
+    {"(%take-snapshot root)", "Returns a digest of the data that `root` reaches, or #f.",
+     invoke_builtin<take_data_snapshot>},
+    {"(%snapshot-current? snapshot)", "Returns whether the data of `snapshot` is unchanged.",
+     invoke_builtin<is_snapshot_current>},
+    {"(%may-mutate-data? value)", "Returns whether code that `value` reaches has a mutator.",
+     invoke_builtin<may_mutate_data>},
     {"(%has-read-cell? cell reads)", "Returns whether the read set includes a read of `cell`.",
      invoke_builtin<has_read_cell>},
     {"(%guards-passed? value ...)", "Returns #t; see compiler/exit_guards.h.",
@@ -206,9 +290,12 @@ constexpr Builtin kCellBuiltins[] = {
      invoke_builtin<may_have_effects>},
     {"(%freeze-operand cell value)", "Returns the copy of `value` that `cell` would keep.",
      invoke_builtin<freeze_operand>},
-    {"(%describe-cell cell)", "Names a shared cell for a message.", invoke_builtin<describe_cell>},
+    {"(%describe-cell cell)", "Names a shared cell for a message. Only stored code calls it.",
+     invoke_builtin<describe_cell>},
     {"(%update-proxy-box! box procedure update!)", "Runs `box-update!` at the home of `box`.",
      invoke_builtin<update_proxy_box>},
+    {"(%finish-remote-update box value)", "Ends the process with the report for the caller.",
+     invoke_builtin<finish_remote_update>},
     {"(%begin-update! box)",
      "Excludes other writers if `box` is shared and at home; else returns #f.",
      invoke_builtin<begin_update>},

@@ -14,6 +14,8 @@ namespace {
 
 class EffectSearch {
  public:
+  explicit EffectSearch(bool counts_mutations) : counts_mutations_(counts_mutations) {}
+
   bool find_effect(Value root) {
     // With no shared cell in reach, it is never called.
     visited_.insert(find_named_procedure(kDependentStoreName).value_or(kFalse));
@@ -58,24 +60,38 @@ class EffectSearch {
   }
 
   bool add_code(const Code& code) {
-    if (code.builtin) return code.builtin->entry.traits->is_computation;
+    if (code.builtin)
+      return code.builtin->entry.traits->is_computation && !is_mutator(code.builtin->get_name());
+    for (const Instruction instruction : code.get_definition().instructions) {
+      if (is_mutator(get_opcode_info(instruction.get_opcode()).procedure)) return false;
+    }
     for (const Value constant : code.get_definition().constants) add_value(constant);
     for (const Code* child : code.get_definition().children) add_value(child->get_value());
     return true;
   }
 
+  bool is_mutator(std::string_view name) const {
+    return counts_mutations_ && name.ends_with('!') && !name.starts_with("%variable-") &&
+           name != "%cell-combine!" && name != kLiteralStoreName;
+  }
+
+  const bool counts_mutations_;
   boost::unordered_flat_set<Value> visited_;
   std::vector<Value> pending_;
 };
 
-}  // namespace
-
-bool may_have_effects(Heap& heap, Value value) {
+bool search_effects(Heap& heap, Value value, bool counts_mutations) {
   if (!value.is_pointer()) return false;
-  EffectSearch search;
+  EffectSearch search(counts_mutations);
   const bool has_effect = search.find_effect(value);
   heap.charge_fuel(search.get_visited_count());
   return has_effect;
 }
+
+}  // namespace
+
+bool may_have_effects(Heap& heap, Value value) { return search_effects(heap, value, false); }
+
+bool may_mutate_data(Heap& heap, Value value) { return search_effects(heap, value, true); }
 
 }  // namespace alate

@@ -8,4 +8,8 @@ namespace alate {
 /// code that it reaches can do nothing but compute, mutate heap objects and raise.
 bool may_have_effects(Heap& heap, Value value);
 
+/// Whether code that `value` reaches calls a procedure whose name ends in `!`, other than to assign
+/// a variable.
+bool may_mutate_data(Heap& heap, Value value);
+
 }  // namespace alate

@@ -35,7 +35,8 @@ std::string format_message(const SegmentInstance& segment, Value object) {
     case SegmentKind::kTaskCapture:
       if (subject.empty()) subject = describe_capturing_variable(segment, object);
       return fmt::format(
-          "{} is captured by a task, so its value is read-only; return the value from the task, "
+          "{} is captured by a task or a remote box-update!, so its value is read-only; return the "
+          "value from the task, "
           "give each task its own (make-rng seed index), or make a private copy with thaw",
           get_subject_or("this object"));
     case SegmentKind::kDataset:

@@ -16,16 +16,20 @@ namespace {
 /// As Answer::data. Otherwise it is the result itself, if that is no pointer.
 struct RaisedMessage {};
 struct TooLarge {};
+struct UnavailableResult {
+  std::string node_name;
+};
 struct NodeDown {
   std::string node_name;
   ErrorOutcome outcome;
 };
 
-void answer_waiters(Heap& heap, const BoundObject& proxy, OperationResult result,
-                    std::span<const RequestToken> tokens) {
-  if (!result.is_raised && proxy.get_type() != ObjectType::kPort) {
-    result.value = freeze_content(heap, result.value, proxy);
-  }
+std::string find_home_name(const BoundObject& proxy) {
+  const BoundReference successor = proxy.get_successor();
+  return get_node().get_node_name((successor ? get_handle(successor) : proxy).get_id().node);
+}
+
+void answer_with_value(Heap& heap, OperationResult result, std::span<const RequestToken> tokens) {
   for (const RequestToken& token : tokens) {
     if (!result.is_raised && !result.value.is_pointer()) {
       token.complete({.data = result.value});
@@ -37,10 +41,9 @@ void answer_waiters(Heap& heap, const BoundObject& proxy, OperationResult result
 }
 
 /// Answers with a CellState as Answer::data. A content that is a pointer is in Answer::message.
-void answer_readers(Heap& heap, const BoundObject& proxy, OperationResult result,
-                    std::span<const RequestToken> tokens) {
-  if (result.is_raised) return answer_waiters(heap, proxy, result, tokens);
-  if (!result.value.is_pair()) throw DecodeError("the reply to a read has no version");
+void answer_with_version(Heap& heap, const BoundObject& proxy, OperationResult result,
+                         std::span<const RequestToken> tokens) {
+  if (!result.value.is_pair()) throw DecodeError("a returned content has no version");
   const CellState state{freeze_content(heap, get_car(result.value), proxy),
                         get_cdr(result.value).get_fixnum()};
   for (const RequestToken& token : tokens) {
@@ -51,6 +54,32 @@ void answer_readers(Heap& heap, const BoundObject& proxy, OperationResult result
   }
 }
 
+void answer_waiters(Heap& heap, const BoundObject& proxy, OperationKind kind,
+                    OperationResult result, std::span<const RequestToken> tokens) {
+  if (result.is_unavailable()) {
+    const std::any failure = Operation{kind}.has_effect()
+                                 ? std::any(UnavailableResult{find_home_name(proxy)})
+                                 : std::any(TooLarge{});
+    for (const RequestToken& token : tokens) token.complete({.data = failure});
+    return;
+  }
+  if (result.is_raised || kind == OperationKind::kUpdate || proxy.get_type() == ObjectType::kPort)
+    return answer_with_value(heap, result, tokens);
+  if (returns_version(kind)) return answer_with_version(heap, proxy, result, tokens);
+  answer_with_value(heap, {freeze_content(heap, result.value, proxy)}, tokens);
+}
+
+/// Only a node-down error may follow an operation that has been applied.
+[[noreturn]] void throw_unavailable_result_error(const std::string& node_name) {
+  SchemeError error(ErrorKind::kNodeDown,
+                    "node " + node_name +
+                        " may have applied the operation, but its result cannot be received within "
+                        "this node's --max-memory");
+  error.node_name = node_name;
+  error.outcome = ErrorOutcome::kUnknown;
+  throw std::move(error);
+}
+
 }  // namespace
 
 void OperationBatch::add_operation(const Operation& operation, RequestToken token) {
@@ -59,7 +88,15 @@ void OperationBatch::add_operation(const Operation& operation, RequestToken toke
     if (operand.is_pointer()) operands_.emplace_back(operand);
   }
   operations_.push_back(operation);
-  add_waiter(token);
+  add_waiter(operation, token);
+}
+
+std::vector<RequestToken> OperationBatch::list_abandoned_requests() const {
+  std::vector<RequestToken> tokens;
+  for (const Waiter& waiter : waiters_) {
+    if (!waiter.token.is_pending()) tokens.push_back(waiter.token);
+  }
+  return tokens;
 }
 
 Bytes OperationBatch::encode_details() const {
@@ -77,8 +114,7 @@ Payload OperationBatch::encode_request() {
 }
 
 void OperationBatch::complete(const BoundObject& proxy, const ProxyReply& reply) const {
-  if (reply.status == ProxyReply::Status::kTooLarge || reply.payload.dependencies.is_refused)
-    return answer_all(TooLarge{});
+  if (reply.status == ProxyReply::Status::kTooLarge) return answer_all(TooLarge{});
   if (reply.status != ProxyReply::Status::kApplied) {
     const bool is_unknown = reply.status == ProxyReply::Status::kUnknown;
     return fail(proxy, is_unknown ? ErrorOutcome::kUnknown : ErrorOutcome::kNotApplied);
@@ -95,29 +131,30 @@ void OperationBatch::deliver_results(const BoundObject& proxy, const Payload& pa
   try {
     const auto results = decode_results(heap, payload, waiters_.size() + !readers_.empty());
     for (size_t index = 0; index < waiters_.size(); ++index) {
-      answer_waiters(heap, proxy, results[index], {&waiters_[index], 1});
+      const auto& [kind, token] = waiters_[index];
+      answer_waiters(heap, proxy, kind, results[index], {&token, 1});
     }
-    if (!readers_.empty()) answer_readers(heap, proxy, results.back(), readers_);
+    if (!readers_.empty())
+      answer_waiters(heap, proxy, OperationKind::kRead, results.back(), readers_);
   } catch (const std::exception&) {
     fail(proxy, ErrorOutcome::kUnknown);
   }
 }
 
 void OperationBatch::fail(const BoundObject& proxy, ErrorOutcome outcome) const {
-  const BoundReference successor = proxy.get_successor();
-  const NodeId home = (successor ? get_handle(successor) : proxy).get_id().node;
-  answer_all(NodeDown{get_node().get_node_name(home), outcome});
+  answer_all(NodeDown{find_home_name(proxy), outcome});
 }
 
 void OperationBatch::answer_all(const std::any& failure) const {
-  for (const auto* tokens : {&waiters_, &readers_}) {
-    for (const RequestToken& token : *tokens) token.complete({.data = failure});
-  }
+  for (const Waiter& waiter : waiters_) waiter.token.complete({.data = failure});
+  for (const RequestToken& token : readers_) token.complete({.data = failure});
 }
 
 Value convert_answer(CallContext& call, const Answer& answer) {
   if (const auto* immediate = std::any_cast<Value>(&answer.data)) return *immediate;
   if (std::any_cast<TooLarge>(&answer.data) != nullptr) throw_refusal_error();
+  if (const auto* failure = std::any_cast<UnavailableResult>(&answer.data))
+    throw_unavailable_result_error(failure->node_name);
   if (const auto* failure = std::any_cast<NodeDown>(&answer.data)) {
     throw_node_down_error(failure->node_name, failure->outcome);
   }
@@ -128,6 +165,13 @@ Value convert_answer(CallContext& call, const Answer& answer) {
     call.get_heap().store_slot(value, ConditionRef::kBacktrace, call.capture_backtrace());
   }
   return call.raise(value);
+}
+
+CellState convert_versioned_answer(CallContext& call, const Answer& answer) {
+  const auto* state = std::any_cast<CellState>(&answer.data);
+  if (!state) return {convert_answer(call, answer)};
+  if (!answer.message) return *state;
+  return {unpack_message(call.get_heap(), *answer.message), state->version};
 }
 
 }  // namespace alate

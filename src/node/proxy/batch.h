@@ -4,6 +4,7 @@
 
 #include "cluster/proxy/proxy_service.h"
 #include "objects/proxy.h"
+#include "objects/shared_cell.h"
 #include "process/messaging/request.h"
 #include "value/error.h"
 
@@ -17,28 +18,39 @@ class OperationBatch {
   /// The operands must be shared pointers or no pointers. All reads share one operation.
   void add_operation(const Operation& operation, RequestToken token);
   /// For a request whose payload the caller encodes, and that has one result.
-  void add_waiter(RequestToken token) { waiters_.push_back(token); }
+  void add_waiter(const Operation& operation, RequestToken token) {
+    waiters_.push_back({operation.kind, token});
+  }
   bool is_empty() const { return waiters_.empty() && readers_.empty(); }
   bool has_writes() const { return !waiters_.empty(); }
 
   // These need the NodeLock.
+  /// Returns the tokens of the writers that have been killed or interrupted.
+  std::vector<RequestToken> list_abandoned_requests() const;
   Bytes encode_details() const;
   Payload encode_request();
   /// Wakes every waiting process with its own result, or with a node-down error.
   void complete(const BoundObject& proxy, const ProxyReply& reply) const;
 
  private:
+  struct Waiter {
+    OperationKind kind;
+    RequestToken token;
+  };
+
   void answer_all(const std::any& failure) const;
   void deliver_results(const BoundObject& proxy, const Payload& payload) const;
   void fail(const BoundObject& proxy, ErrorOutcome outcome) const;
 
   std::vector<Operation> operations_;
-  std::vector<RequestToken> waiters_;  ///< One per operation.
+  std::vector<Waiter> waiters_;  ///< One per operation.
   std::vector<RequestToken> readers_;
   std::vector<Pinned> operands_;
 };
 
 /// Returns or raises, in a built-in procedure, what OperationBatch::complete answered.
 Value convert_answer(CallContext& call, const Answer& answer);
+/// The same for an operation that satisfies returns_version. The content may be kSignal.
+CellState convert_versioned_answer(CallContext& call, const Answer& answer);
 
 }  // namespace alate

@@ -1,7 +1,6 @@
 #include "node/proxy/home.h"
 
 #include "base/log.h"
-#include "codec/wire/deferred_message.h"
 #include "codec/wire/node_blob.h"
 #include "heap/condition.h"
 #include "node/node.h"
@@ -10,8 +9,8 @@
 #include "objects/cell_activity.h"
 #include "objects/shared_cell.h"
 #include "process/accounting/memory_quota.h"
+#include "process/runtime.h"
 #include "process/scheduler.h"
-#include "process/workers/worker.h"
 
 namespace alate {
 namespace {
@@ -49,17 +48,13 @@ void check_growth(const BoundObject& object, const ProxyRequest& request) {
   }
 }
 
-/// The reply to a read is (content . version).
-OperationResult make_read_result(Heap& heap, CellState state) {
-  return {heap.make_pair(state.content, Value::from_fixnum(state.version))};
-}
-
 /// Applies a batch as one step, so only its final content is frozen.
 std::optional<Results> apply_to_cell(const ProxyRequest& request, Heap& heap, SharedCell& cell,
                                      std::span<const Operation> operations) {
   if (operations.size() == 1 && operations[0].kind == OperationKind::kRead) {
     if (&cell.resolve_moves() != &cell) return std::nullopt;
-    return Results{make_read_result(heap, cell.get_state())};
+    const CellState state = cell.get_state();
+    return Results{{make_shared_result(heap, OperationKind::kRead, {state, state.content})}};
   }
   Results results;
   results.reserve(operations.size());
@@ -69,9 +64,8 @@ std::optional<Results> apply_to_cell(const ProxyRequest& request, Heap& heap, Sh
   for (const Operation& operation : operations) {
     try {
       const CellTransition transition = compute_transition(heap, state, operation);
+      results.push_back({make_shared_result(heap, operation.kind, transition)});
       state = transition.state;
-      results.push_back(operation.kind != OperationKind::kRead ? OperationResult{transition.result}
-                                                               : make_read_result(heap, state));
     } catch (const SchemeError& error) {
       results.push_back(make_error_result(heap, error));
     }
@@ -138,14 +132,22 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   const PayerScope payer(object.get_payer());
   ByteReader details(request.details);
   const auto kind = details.read_fixed<RequestKind>();
-  if (kind == RequestKind::kUpdate) return start_update(request, details);
   if (kind == RequestKind::kCall) return start_home_call(service_, request, details);
+  if (kind == RequestKind::kCancelUpdates) {
+    const NodeLock lock;
+    update_runner_.cancel_updates(details);
+    return service_.send_reply(request, {});
+  }
 
   const ScratchHeap scratch;
   Heap& heap = scratch.get_heap();
   heap.set_allocation_limit(get_runtime().owners.get_budget()->max_bytes / 2);
-  const size_t combined_read_count = details.read_varint();
   const std::vector<Operation> operations = decode_operations(heap, request.payload);
+  if (kind == RequestKind::kUpdates) {
+    const NodeLock lock;
+    return update_runner_.start_updates(request, details, operations);
+  }
+  const size_t combined_read_count = details.read_varint();
   const bool is_cell = is_shared_cell(object.get_value());
   if (!is_cell && operations.size() != 1) throw DecodeError("only cell operations are batched");
   if (must_be_brief && !are_operations_brief(object, operations)) return offload_request(request);
@@ -161,27 +163,9 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   });
 }
 
-void ProxyHome::start_update(const ProxyRequest& request, ByteReader& details) {
-  const auto reply = [this, request](ExitKind kind, Value value) {
-    const OperationResult result = {value, kind != ExitKind::kReturned};
-    send_results(request, Worker::get_current().get_heap(), {&result, 1}, 1);
-  };
-  Scheduler& scheduler = get_scheduler();
-  scheduler.spawn_process(
-      decode_or_defer(request.payload.bytes, request.payload.dependencies),
-      {.owner = scheduler.intern_owner(read_owner_id(details)), .on_exit = reply});
-}
-
 void ProxyHome::send_results(const ProxyRequest& request, Heap& heap,
                              std::span<const OperationResult> results, size_t operation_count) {
-  Payload payload;
-  try {
-    payload = encode_results(heap, results);
-  } catch (const SchemeError& error) {
-    payload = encode_results(
-        heap, Results(results.size(),
-                      {make_condition(heap, SchemeError(error.kind, error.message)), true}));
-  }
+  const Payload payload = encode_results(heap, results);
   const NodeLock lock;
   service_.send_reply(request, payload);
 

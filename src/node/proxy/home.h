@@ -4,6 +4,7 @@
 
 #include "cluster/proxy/proxy_service.h"
 #include "node/proxy/messages.h"
+#include "node/proxy/update_runner.h"
 
 namespace alate {
 
@@ -13,12 +14,14 @@ class ProxyHome {
  public:
   /// The first byte of ProxyRequest::details.
   enum class RequestKind : uint8_t {
-    kOperations,  ///< Then the number of reads that share the answer of the first, as a varint.
-    kUpdate,      ///< Then an OwnerId. The payload starts the process that runs `box-update!`.
-    kCall,        ///< Then an OwnerId. The payload is a thunk; see home_call.h.
+    kOperations,     ///< Then the number of reads that share the answer of the first, as a varint.
+    kUpdates,        ///< Then the details of UpdateRunner::start_updates.
+    kCancelUpdates,  ///< Then those of UpdateRunner::cancel_updates. It has no payload.
+    kCall,  ///< Then an OwnerId. The payload is a thunk; see home_call.h.
   };
 
-  ProxyHome(Endpoint& endpoint, ProxyService& service) : endpoint_(endpoint), service_(service) {}
+  ProxyHome(Endpoint& endpoint, ProxyService& service)
+      : endpoint_(endpoint), service_(service), update_runner_(service) {}
 
   /// Needs the NodeLock.
   void handle_request(ProxyRequest&& request);
@@ -27,12 +30,12 @@ class ProxyHome {
   void offload_request(const ProxyRequest& request);
   /// Needs no lock. With `must_be_brief`, long work goes to offload_request instead.
   void apply_request(const ProxyRequest& request, bool must_be_brief);
-  void start_update(const ProxyRequest& request, ByteReader& details);
   void send_results(const ProxyRequest& request, Heap& heap,
                     std::span<const OperationResult> results, size_t operation_count);
 
   Endpoint& endpoint_;
   ProxyService& service_;
+  UpdateRunner update_runner_;
 };
 
 }  // namespace alate

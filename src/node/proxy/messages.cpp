@@ -1,8 +1,10 @@
 #include "node/proxy/messages.h"
 
+#include "base/trailer.h"
 #include "codec/segments/freeze.h"
 #include "codec/segments/segment_instance.h"
 #include "codec/wire/wire.h"
+#include "value/error.h"
 
 namespace alate {
 namespace {
@@ -19,6 +21,43 @@ std::span<const Value> decode_vector(Heap& heap, const Payload& payload) {
   const Value vector = unpack_message(heap, *decode_to_message(payload));
   if (!VectorRef::matches(vector)) throw DecodeError("proxy payload is not a vector");
   return VectorRef(vector).get_slots();
+}
+
+/// Encodes a vector of the results, followed by the indexes of those that were raised.
+Payload encode_result_vector(Heap& heap, std::span<const OperationResult> results) {
+  const size_t raised_count = std::ranges::count_if(results, &OperationResult::is_raised);
+  const Value vector = heap.allocate_object(ObjectType::kVector, results.size() + raised_count);
+  for (size_t index = 0, next_slot = results.size(); index < results.size(); ++index) {
+    initialize_slot(vector, index, results[index].value);
+    if (results[index].is_raised) initialize_slot(vector, next_slot++, Value::from_fixnum(index));
+  }
+  return encode_value(heap, vector, kProxySendOptions);
+}
+
+/// Makes each result unavailable that cannot be encoded, or whose encoding `is_accepted` rejects.
+std::vector<OperationResult> filter_results(Heap& heap, std::span<const OperationResult> results,
+                                            bool (*is_accepted)(const Payload&)) {
+  std::vector<OperationResult> filtered(results.begin(), results.end());
+  for (OperationResult& result : filtered) {
+    if (!result.value.is_pointer()) continue;
+    try {
+      if (is_accepted(encode_value(heap, result.value, kProxySendOptions))) continue;
+      result = OperationResult::make_unavailable();
+    } catch (const SchemeError&) {
+      result = OperationResult::make_unavailable();
+    }
+  }
+  return filtered;
+}
+
+bool is_self_contained(const Payload& payload) { return payload.dependencies.is_empty(); }
+
+/// Returns the part of `reply` that this node can decode, if any.
+std::optional<Payload> select_reply_part(const Payload& reply) {
+  ByteView bytes = reply.bytes;
+  const ByteView fallback = remove_trailer(bytes);
+  if (!reply.dependencies.is_refused) return Payload{Bytes(bytes), reply.dependencies};
+  return fallback.empty() ? std::nullopt : std::optional(Payload{Bytes(fallback)});
 }
 
 }  // namespace
@@ -66,21 +105,29 @@ std::vector<Operation> decode_operations(Heap& heap, const Payload& payload) {
   return operations;
 }
 
-// A reply is a vector of the results, followed by the indexes of those that were raised.
+// The trailer of a reply repeats the results that need no blob, for a requester that refuses one.
 
 Payload encode_results(Heap& heap, std::span<const OperationResult> results) {
-  const size_t raised_count = std::ranges::count_if(results, &OperationResult::is_raised);
-  const Value vector = heap.allocate_object(ObjectType::kVector, results.size() + raised_count);
-  for (size_t index = 0, next_slot = results.size(); index < results.size(); ++index) {
-    initialize_slot(vector, index, results[index].value);
-    if (results[index].is_raised) initialize_slot(vector, next_slot++, Value::from_fixnum(index));
+  Payload payload;
+  try {
+    payload = encode_result_vector(heap, results);
+  } catch (const SchemeError&) {
+    payload = encode_result_vector(
+        heap, filter_results(heap, results, [](const Payload& /*payload*/) { return true; }));
   }
-  return encode_value(heap, vector, kProxySendOptions);
+  Payload fallback;
+  if (results.size() > 1 && !payload.dependencies.blobs.empty())
+    fallback = encode_result_vector(heap, filter_results(heap, results, is_self_contained));
+  append_trailer(payload.bytes,
+                 is_self_contained(fallback) ? ByteView(fallback.bytes) : ByteView());
+  return payload;
 }
 
 std::vector<OperationResult> decode_results(Heap& heap, const Payload& payload,
                                             size_t expected_count) {
-  const std::span<const Value> slots = decode_vector(heap, payload);
+  const std::optional<Payload> part = select_reply_part(payload);
+  if (!part) return std::vector(expected_count, OperationResult::make_unavailable());
+  const std::span<const Value> slots = decode_vector(heap, *part);
   if (slots.size() < expected_count) throw DecodeError("proxy reply has too few results");
   std::vector<OperationResult> results(expected_count);
   for (size_t index = 0; index < expected_count; ++index) results[index].value = slots[index];

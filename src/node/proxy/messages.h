@@ -34,6 +34,10 @@ class ScratchHeap {
 struct OperationResult {
   Value value;
   bool is_raised = false;
+
+  /// Stands for a result that could not be transferred. The operation may have been applied.
+  static OperationResult make_unavailable() { return {kFalse, true}; }
+  bool is_unavailable() const { return is_raised && value.is_false(); }
 };
 
 /// Implements OperationContext::freeze. May throw CollectionRequest if `value` reaches an unshared
@@ -43,6 +47,8 @@ Value freeze_content(Heap& heap, Value value, const BoundObject& container);
 /// The values must reach no unshared cell. The decoders throw DecodeError.
 Payload encode_operations(Heap& heap, std::span<const Operation> operations);
 std::vector<Operation> decode_operations(Heap& heap, const Payload& payload);
+/// A result that cannot be encoded, or that the requester has no memory for, arrives as unavailable
+/// and does not affect the others.
 Payload encode_results(Heap& heap, std::span<const OperationResult> results);
 std::vector<OperationResult> decode_results(Heap& heap, const Payload& payload,
                                             size_t expected_count);

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/membership.h"
+#include "codec/segments/freeze.h"
 #include "codec/wire/wire.h"
 #include "node/components/task_component.h"
 #include "node/profiling/sampler.h"
 #include "node/proxy/cell_combiner.h"
 #include "node/proxy/proxy_component.h"
+#include "node/proxy/update_combiner.h"
 #include "objects/cell_activity.h"
 #include "objects/console_port.h"
 #include "objects/shared_cell.h"
@@ -23,6 +25,8 @@ namespace {
 struct CellCombiners {
   CellCombiner plain{false};
   CellCombiner resumable{true};
+  UpdateCombiner plain_updates{false};
+  UpdateCombiner resumable_updates{true};
 };
 
 uint64_t get_current_creator() {
@@ -52,14 +56,14 @@ void report_read_loop(Heap& heap, const Proxy& variable) {
       {port.get_reference(), text, writer}, [] {});
 }
 
-void send_single_request(BoundObject& proxy, ByteView details, const Payload& payload,
+void send_single_request(Heap& heap, BoundObject& proxy, const Operation& operation,
                          RequestToken token) {
-  if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
+  const Payload payload = encode_operations(heap, {&operation, 1});
   OperationBatch batch;
-  batch.add_waiter(token);
+  batch.add_waiter(operation, token);
   const NodeLock lock;
   get_proxy_service().send_request(
-      proxy.get_id(), details, payload,
+      proxy.get_id(), batch.encode_details(), payload,
       [pinned = Pinned(proxy), batch](const ProxyReply& reply) {
         batch.complete(pinned.get_object<BoundObject>(), reply);
       },
@@ -67,11 +71,8 @@ void send_single_request(BoundObject& proxy, ByteView details, const Payload& pa
 }
 
 void send_operation(Heap& heap, Proxy& proxy, const Operation& operation, RequestToken token) {
-  if (!is_shared_cell(proxy.get_value())) {
-    return send_single_request(proxy, OperationBatch().encode_details(),
-                               encode_operations(heap, {&operation, 1}), token);
-  }
   if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
+  if (!is_shared_cell(proxy.get_value())) return send_single_request(heap, proxy, operation, token);
   auto& combiners = proxy.get_state<CellCombiners>();
   CellCombiner& combiner = is_resumable(proxy) ? combiners.resumable : combiners.plain;
   if (combiner.take_read_loop_notice() && proxy.get_type() == ObjectType::kSharedVariable)
@@ -142,7 +143,11 @@ Value perform_operation(CallContext& call, BoundObject& object, Operation operat
   if (!answer) return call.suspend();
   // A cell may have moved during the request, so only the answer shows which kind it was.
   const bool was_sent = answer->message || answer->data.has_value();
-  return was_sent ? convert_answer(call, *answer) : call.yield_and_retry();
+  if (!was_sent) return call.yield_and_retry();
+  if (!returns_version(operation.kind)) return convert_answer(call, *answer);
+  const CellState state = convert_versioned_answer(call, *answer);
+  if (state.content == kSignal) return kSignal;
+  return make_shared_result(heap, operation.kind, {state, state.content});
 }
 
 CellState read_cell_at_home(CallContext& call, BoundObject& original) {
@@ -156,11 +161,7 @@ CellState read_cell_at_home(CallContext& call, BoundObject& original) {
         send_operation(call.get_heap(), static_cast<Proxy&>(cell), {OperationKind::kRead}, token);
       },
       {.is_restartable = true});
-  if (!answer) return {call.suspend()};
-  const auto* state = std::any_cast<CellState>(&answer->data);
-  if (!state) return {convert_answer(call, *answer)};
-  if (!answer->message) return *state;
-  return {unpack_message(call.get_heap(), *answer->message), state->version};
+  return answer ? convert_versioned_answer(call, *answer) : CellState{call.suspend()};
 }
 
 Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
@@ -199,21 +200,22 @@ Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes) {
   return kUnspecified;
 }
 
-Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value update) {
+Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value arguments) {
   if (!may_change(box)) return call.suspend();
   const auto answer = await_request([&](RequestToken token) {
     Heap& heap = call.get_heap();
     const Value parameters = call.get_dynamic(DynamicRegister::kParameters);
-    const Payload start =
-        encode_value(heap, heap.make_list({update, parameters, box.get_value(), procedure}));
+    const Value start =
+        freeze_value(heap, heap.make_pair(procedure, heap.make_pair(parameters, arguments)),
+                     SegmentKind::kTaskCapture);
     OwnerId owner = get_current_owner().get_id();
     owner.task = {};  // The caller has claimed the effect.
     owner.attempt = 0;
-    Bytes details;
-    ByteWriter writer(details);
-    writer.write_fixed(ProxyHome::RequestKind::kUpdate);
-    write_owner_id(writer, owner);
-    send_single_request(box.resolve_moves(), details, start, token);
+    auto& proxy = static_cast<Proxy&>(box.resolve_moves());
+    if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
+    auto& combiners = proxy.get_state<CellCombiners>();
+    (is_resumable(proxy) ? combiners.resumable_updates : combiners.plain_updates)
+        .submit_update(proxy, {Pinned(start), std::move(owner), token});
   });
   return answer ? convert_answer(call, *answer) : call.suspend();
 }

@@ -11,6 +11,7 @@
 namespace alate {
 
 /// Returns the result of `operation`, whose operands may be any values. Not for reading a cell.
+/// See also returns_version.
 Value perform_operation(CallContext& call, BoundObject& object, Operation operation);
 
 /// The content of the result may be kSignal.
@@ -23,8 +24,9 @@ Value wait_until_ready(CallContext& call, BoundObject& object);
 /// Writes to an output port, as one operation.
 Value write_to_port(CallContext& call, BoundObject& original, ByteView bytes);
 
-/// Runs `(update box procedure)` in a process at the home of `box`.
-Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value update);
+/// Applies `procedure` to the list `arguments` in a process at the home of the proxy `box`, and
+/// returns its result. What they reach is read-only there.
+Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Value arguments);
 
 /// The port for `stream` of the running process's client, or of this node if it has no client.
 BoundObject& get_console_port(StandardStream stream);

@@ -1,6 +1,7 @@
 // One activation: from claiming a process until it suspends, yields or exits.
 
 #include "heap/condition.h"
+#include "objects/shared_cell.h"
 #include "process/accounting/memory_quota.h"
 #include "process/accounting/memory_review.h"
 #include "process/process_exit.h"
@@ -58,6 +59,7 @@ void Worker::cancel_handoff() {
 
 [[gnu::flatten]] void Worker::run_process(Process& process) {
   process_ = &process;
+  SharedCell::running_pid = process.get_pid();
   wakes_on_message_ = false;
   if (&process.get_account() != meter_.get_account()) switch_account();
   machine_.attach(process.fiber);

@@ -14,11 +14,9 @@
   (spawn (first (nodes)) (lambda () (recv (('call from _) (reply from (add-hundred!)))))))
 (define (wait-for-writer) (call writer 'write))
 (when is-control (wait-for-writer))
-(define is-stored
-  (guard (raised ((error-object? raised) #f))
-    (add-one! (if is-control (lambda () #f) wait-for-writer))
-    #t))
-(define expected (if is-stored 101 100))
-(unless (eqv? (get-total) expected)
-  (format #t "expected: a total of 101, or an error and a total of 100~%actual: ~s~%" (get-total))
+;; box-add! has been applied also if the store raises.
+(guard (raised ((and (error-object? raised) (not is-control)) #f))
+  (add-one! (if is-control (lambda () #f) wait-for-writer)))
+(unless (eqv? (get-total) 101)
+  (format #t "expected: a total of 101~%actual: ~s~%" (get-total))
   (exit 1))

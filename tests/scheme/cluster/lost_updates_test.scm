@@ -1,4 +1,5 @@
-;; A store that depends on a read of its shared cell is atomic or raises. Others are plain writes.
+;; A store that depends on a read of its shared cell is atomic or raises. So does a store of a
+;; computed value after a stale read. Others are plain writes.
 
 (load "tests/scheme/cluster/support.scm")
 
@@ -162,7 +163,7 @@
                  (hash-table-update!/default table 'sum (lambda (sum) (+ sum old)) 0)
                  (pause) (put! (hash-table-ref table 'sum))))
   (5 5 (let ((sums (vector 0)))
-         (call-get) (vector-set! sums 0 (+ (pause) 5)) (put! (vector-ref sums 0))))
+         (call-get) (vector-set! sums 0 (+ (pause) 5)) (call-get) (put! (vector-ref sums 0))))
   ;; Through tests.
   (5 'conflict (call/cc (lambda (return) (when (> (get) 5) (return #f)) (pause) (put! 5))))
   (5 'conflict (call/cc (lambda (return)
@@ -179,16 +180,29 @@
   (5 'conflict (match (list (get)) ((0) #f) (_ (pause) (put! 5))))
   (5 'conflict (let ((low? #f)) (when (< (get) 5) (set! low? #t)) (pause) (when low? (put! 5))))
   (101 'conflict (let ((old (get))) (when (< old 5) (pause) (put! (+ old 100)))))
+  ;; After the last read, by any path.
+  (5 'conflict (begin (call-get) (put! (+ (pause) 5))))
+  (5 'conflict (let ((new (identity 5)) (old (get))) (pause) (put! new) old))
+  (5 'conflict (let ((new (get))) (set! new 5) (pause) (put! new)))
+  (5 'conflict (let loop ((new (get)) (done? #f)) (if done? (put! new) (loop (+ (pause) 5) #t))))
+  (5 'conflict (let ((sums (vector 0)))
+                 (call-get) (vector-set! sums 0 (+ (pause) 5)) (put! (vector-ref sums 0))))
+  (2 'conflict ((identity (lambda (new) (put! new))) (+ (get) (pause) 1)))
+  (2 'conflict ((identity (lambda (new) (put! new))) (+ (await (async call-get)) (pause) 1)))
+  (2 'conflict ((identity (lambda (new) (put! (if new new (get))))) (+ (get) (pause) 1)))
+  (5 5 (begin (call-get) (put! 1) (pause) (put! (identity 5))))
+  (5 5 (begin (put! (add (get) 0)) (pause) (put! (identity 5))))
   ;; Plain writes.
   (5 5 (begin (assert (positive? (get))) (pause) (put! 5)))
   (5 5 (begin (call/cc (lambda (return) (when (> (get) 5) (return #f)) (pause))) (put! 5)))
   (5 5 (let ((new (if (identity #t) 5 (call-get)))) (pause) (put! new)))
   (101 101 (when (< (get) 5) (pause) (put! 101)))
-  (5 5 (begin (call-get) (put! (+ (pause) 5))))
-  (5 5 (let ((new (identity 5)) (old (get))) (pause) (put! new) old))
-  (5 5 (let ((new (get))) (set! new 5) (pause) (put! new)))
+  (5 5 (begin (call-get) (let ((new (+ (pause) 5))) (call-get) (put! new))))
+  (5 5 (let ((new (identity 5)) (old (get))) (pause) (call-get) (put! new) old))
+  (5 5 (let ((new (get))) (set! new 5) (pause) (call-get) (put! new)))
   (5 5 (begin (when (< (get) 5) (pause)) (put! 5)))
-  (5 5 (let loop ((new (get)) (done? #f)) (if done? (put! new) (loop (+ (pause) 5) #t))))
+  (5 5 (let loop ((new (get)) (done? #f))
+         (if done? (begin (call-get) (put! new)) (loop (+ (pause) 5) #t))))
   (2 102 (let loop ((old (get)) (done? #f))
            (if done? (put! (+ old 1)) (loop (+ (pause) (get)) #t))))
   ;; The process's own writes are no conflict.
@@ -255,6 +269,8 @@
   (conflict (let ((old 0)) (set! old total) (pause) (set! total old)))
   (conflict (do ((sum total (+ sum (pause))) (done? #f #t)) (done? (set! total sum))))
   (conflict (let ((old (map (lambda (factor) (* factor total)) '(1 2)))) (pause) (set! total old)))
+  (conflict ((identity (lambda (new) (set! total new))) (+ total (pause))))
+  (plain (begin (identity total) (pause) (set! total 5)))
   (plain (set! total (pause)))
   (plain (let ((new (begin (pause) total))) (set! total (+ new 1))))
   (plain (begin (pause) (let ((new (if (identity #f) total 0))) (set! total new)))))
@@ -263,7 +279,38 @@
 (check-first-send (total (box 1) pause (box-add! total 100))
   (conflict (let ((old (get-content total 0))) (pause) (set-box! total old)))
   (conflict (let ((old (unbox (identity total)))) (pause) (set-box! (identity total) old)))
+  (conflict (apply set-box! (list total (+ (read-box total) (pause)))))
   (plain (let ((new (get-content (box 5) 0))) (pause) (set-box! total new))))
+
+;; Native code also records a read before the first send.
+(do ((index 0 (+ index 1))) ((= index 100000)) (read-box (box index)))
+(let* ((total (box 1)) (old (read-box total)))
+  (await (async (lambda () (box-add! total 1))))
+  (check-raises lost-update-error? (apply set-box! (list total old))))
+
+;; The result of an atomic form is a read only if it is used.
+(for-each
+ (lambda (node)
+   (let ((total (box 1)))
+     (define (pause) (run-on (get-server 1) (lambda () (box-add! total 100) 0)))
+     (define (store! new) (apply set-box! (list total new)))
+     (define-syntax check-atomic-result
+       (syntax-rules ()
+         ((_ form ...)
+          (begin
+            (begin
+              (check-raises lost-update-error? (run-on node (lambda () (store! (+ form (pause))))))
+              (check-raises lost-update-error?
+                            (run-on node (lambda ()
+                                           (let ((old ((identity (lambda () form)))))
+                                             (pause) (unbox total) (set-box! total old)))))
+              (run-on node (lambda () (store! (+ form 1)) (set-box! total 1) form (store! (pause)))))
+            ...))))
+     (check-atomic-result (box-add! total 1) (box-swap! total 1) (box-update! total -))
+     (parallel-map (lambda (amount) (box-add! total amount)) '(1 2 3))
+     (store! 7)
+     (check-equal (unbox total) 7)))
+ (list (current-node) (get-server 0)))
 
 ;; Every kind of write counts, and a failed compare-and-swap does not.
 (for-each
@@ -294,6 +341,41 @@
             (list count-call send-value))
   (check-equal calls #(1))
   (check-equal (list (recv) (recv ('called #t) (after 0 #f))) '(called #f)))
+
+;; Nor is one whose first attempt has mutated data, also if a second would not.
+(define seen-keys (make-hash-table))
+(define (add-once sum key)
+  (if (hash-table-ref/default seen-keys key #f) sum (begin (hash-table-set! seen-keys key #t) (+ sum 1))))
+(define (add-first sum amounts) (+ sum (vector-ref amounts 0)))
+(define (take-first! sum amounts)
+  (let ((amount (vector-ref amounts 0)))
+    (unless (zero? amount) (vector-set! amounts 0 0))
+    (+ sum amount)))
+(for-each
+ (lambda (length)
+   (let ((total 1) (amounts (make-vector length 1)))
+     (define (interfere) (run-on (get-server 0) (lambda () (set! total 2))) 0)
+     (set! total (add (add-first total amounts) (interfere)))
+     (check-equal total 3)
+     (check-raises lost-update-error? (set! total (add (take-first! total amounts) (interfere))))
+     (check-raises lost-update-error? (set! total (add (add-once total length) (interfere))))
+     (set! total (add (add-once total length) (interfere)))
+     (check-equal total 2)))
+ '(1 100000))
+
+;; The code for a long chain of guarded stores has linear size.
+(let ((count-up! (eval `(lambda (pause)
+                          (let ((total 0))
+                            (define (add-100!) (set! total (+ total 100)))
+                            ,@(append-map (lambda (index)
+                                            `((when (> total ,index) (error "too high"))
+                                              (set! total ,(+ index 1))))
+                                          (iota 1500))
+                            (pause add-100!)
+                            (set! total 0)
+                            total)))))
+  (check-equal (count-up! identity) 0)
+  (check-raises lost-update-error? (count-up! (lambda (add-100!) (await (async add-100!))))))
 
 ;; A read is not lost when more cells are read than the log holds.
 (let ((total (box 1)) (others (run-on (current-node) (lambda () (map box (iota 20000))))))

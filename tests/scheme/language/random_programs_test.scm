@@ -10,7 +10,7 @@
     (generate-expression rng (- depth 1 (rng-integer! rng 2)) (append new-variables variables)
                          (append new-procedures procedures)))
   (let ((x (choose '(a b c))) (y (choose '(d e))) (f (gensym)) (g (gensym)) (n (gensym)))
-    (case (if (<= depth 0) (rng-integer! rng 3) (rng-integer! rng 26))
+    (case (if (<= depth 0) (rng-integer! rng 3) (rng-integer! rng 29))
       ((0) (rng-integer! rng 10))
       ((1 2) (choose variables))
       ((3) `(,(choose '(+ - max)) ,(generate) ,(generate) ,(generate)))
@@ -36,6 +36,19 @@
       ((23) (let ((target (choose variables)))
               `(begin (set! ,target (,(choose procedures) (+ ,target ,(generate)))) ,(generate))))
       ((24) `(apply (lambda (,x ,y) ,(generate (list x y))) ,(generate) (list ,(generate))))
+      ((25) `(let ((,f (lambda (,g)       ; A receiver of a continuation, with another caller.
+                         (begin (if (odd? ,(generate)) (,g ,(generate)) 0)
+                                (set! ,(choose variables) (values ,(generate)))
+                                ,(generate)))))
+               (+ (,f ,(choose procedures)) (call/cc ,f))))
+      ((26) `(call/cc                     ; A validator, whose second argument is bound later.
+              (lambda (,g)
+                (let ((,f (lambda (,n) (if (< ,n 0) (,g ,n) 0))))
+                  (begin (,f ,(generate))
+                         (let ((,y ,(generate)))
+                           (begin (set! ,y (values ,(generate (list y)))) (,f ,y) ,y)))))))
+      ((27) `(let ((,f (box ,(generate))) (,g (box 0)))   ; A store of another box's content.
+               (begin (set-box! ,g (- (unbox ,f) (box-swap! ,f ,(generate)))) (unbox ,g))))
       (else `(record-value! ,(generate))))))
 
 (define (interpret-expression form environment)
