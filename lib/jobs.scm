@@ -9,8 +9,11 @@
                  (lambda ()
                    (let ((log-port (%open-job-log)))
                      (parameterize ((current-output-port log-port) (current-error-port log-port))
-                       (%call-seeded seed thunk))))
+                       (%call-job-thunk seed thunk))))
                  (%idempotent? thunk))))
+
+(define (%call-job-thunk seed thunk)
+  (%attach-reads (%call-seeded seed thunk)))
 
 ;; Submits the program in the file `path` as the job `name`, with `arguments` as the rest of its
 ;; command line. Its result is the value of its last form. The files that it includes, imports or

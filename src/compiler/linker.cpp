@@ -24,6 +24,27 @@ bool contains_private_object(const Syntax& datum, std::unordered_set<const Synta
   return std::ranges::any_of(datum.items, has_object) || (datum.tail && has_object(datum.tail));
 }
 
+using Summaries = std::vector<std::tuple<GlobalVariable*, ReadSummary, ExitSummary>>;
+
+/// For the variables that `forms` define, and that earlier code may refer to.
+Summaries list_summaries(const std::vector<Expression*>& forms) {
+  Summaries summaries;
+  for (const Expression* form : forms) {
+    if (form->kind == kGlobalDefinition && form->global->binding_index)
+      summaries.emplace_back(form->global, form->global->call_reads, form->global->call_exits);
+  }
+  return summaries;
+}
+
+std::vector<Denotation> list_changed_summaries(const Summaries& old_summaries) {
+  std::vector<Denotation> variables;
+  for (const auto& [variable, reads, exits] : old_summaries) {
+    if (variable->call_reads != reads || variable->call_exits != exits)
+      variables.emplace_back(variable);
+  }
+  return variables;
+}
+
 }  // namespace
 
 /// Turns the expanded forms of one file or REPL input into closures in the heap.
@@ -35,6 +56,7 @@ class Namespace::Linker {
   VectorRef link_forms(TopLevelContext& context, const ExecutionState& state) {
     names_.redefinitions_.check_running_calls(context, state);
     const std::vector<Expression*> forms = context.expand_deferred_forms();
+    const Summaries old_summaries = list_summaries(forms);
     // In a file, `eval` or `load` may redefine a variable before a later form assigns it.
     for (const Expression* form : forms) {
       analyze_expression(*form, forms.size() > 1);
@@ -48,7 +70,8 @@ class Namespace::Linker {
       });
     }
     summarize_exits(forms);
-    recompile_dependents(context.get_replaced_variables(), state.programs);
+    recompile_dependents(context.get_replaced_variables(), list_changed_summaries(old_summaries),
+                         state.programs);
     std::vector<Value> thunks;
     thunks.reserve(initial_forms_.size() + forms.size());
     for (Expression* form : initial_forms_) thunks.push_back(link_form(form));
@@ -61,9 +84,11 @@ class Namespace::Linker {
   }
 
  private:
-  void recompile_dependents(const std::vector<Denotation>& replaced, Value programs) {
+  void recompile_dependents(const std::vector<Denotation>& replaced,
+                            const std::vector<Denotation>& resummarized, Value programs) {
     Value replacements = kNull;
-    for (auto* source : names_.redefinitions_.list_dependents(bindings_, programs, replaced)) {
+    for (auto* source :
+         names_.redefinitions_.list_dependents(bindings_, programs, replaced, resummarized)) {
       const Value old_code = source->code.get_value();
       Value thunk = kFalse;
       if (source->expand_form) {

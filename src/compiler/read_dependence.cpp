@@ -118,7 +118,7 @@ bool ReadDependence::may_read_cell(const Expression& expression) const {
     if (is_reference(part)) return stored_variables_.contains(get_variable_key(part));
     if (part.kind != kCall) return false;
     const std::string_view name = get_called_builtin_name(part);
-    return name.empty() || part.operands[0]->builtin->form ||
+    return name.empty() || part.operands[0]->builtin->form || name == "call" ||
            (has_box_store_ && returns_box_content(name));
   });
 }

@@ -4,6 +4,7 @@
 
 #include "compiler/builtin_library.h"
 #include "compiler/closure_replacement.h"
+#include "compiler/exit_guards.h"
 #include "compiler/top_level_context.h"
 #include "value/error.h"
 
@@ -34,6 +35,9 @@ RedefinitionTracker::FormSource RedefinitionTracker::describe_form(const TopLeve
   const auto* expand_form = context.find_form_source(&form);
   if (!expand_form || !(form.position.file || source.defined_variable)) return source;
   add_references(form, source.references);
+  source.stores_literal = contains_expression(form, [](const Expression& part) {
+    return is_non_atomic_store(part) && part.operands.back()->kind == ExpressionKind::kLiteral;
+  });
   source.scope = &context.get_expander().get_scope();
   Arena& arena = context.get_expander().get_arena();
   source.arena_bytes = arena.get_allocated_bytes();
@@ -86,6 +90,31 @@ std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_users(
   return dependents;
 }
 
+std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_literal_stores(
+    const std::vector<Denotation>& resummarized) {
+  std::vector<FormSource*> stores;
+  std::vector<const FormSource*> definitions;
+  std::set<const FormSource*> visited;
+  for (std::vector<Denotation> pending = resummarized; !pending.empty();) {
+    for (FormSource* source : list_users(std::exchange(pending, {}))) {
+      if (!source->expand_form || !visited.insert(source).second) continue;
+      if (source->stores_literal) stores.push_back(source);
+      const auto entry = definitions_.find(source->defined_variable);
+      if (entry == definitions_.end() || &entry->second != source) continue;
+      const Denotation variable = source->defined_variable;
+      if (std::ranges::count(resummarized, variable) > 0) continue;
+      definitions.push_back(source);
+      pending.push_back(variable);
+    }
+  }
+  if (stores.empty()) return stores;
+  std::vector<Expression*> forms;
+  forms.reserve(definitions.size());
+  for (const FormSource* source : definitions) forms.push_back((*source->expand_form)());
+  summarize_exits(forms);
+  return stores;
+}
+
 void RedefinitionTracker::check_running_calls(const TopLevelContext& context,
                                               const ExecutionState& state) {
   const std::vector<Denotation>& replaced = context.get_replaced_variables();
@@ -108,8 +137,12 @@ void RedefinitionTracker::check_running_calls(const TopLevelContext& context,
 }
 
 std::vector<RedefinitionTracker::FormSource*> RedefinitionTracker::list_dependents(
-    BindingTable bindings, Value programs, const std::vector<Denotation>& replaced) {
+    BindingTable bindings, Value programs, const std::vector<Denotation>& replaced,
+    const std::vector<Denotation>& resummarized) {
   std::vector<FormSource*> dependents = list_users(replaced);
+  for (FormSource* source : list_literal_stores(resummarized)) {
+    if (std::ranges::count(dependents, source) == 0) dependents.push_back(source);
+  }
   if (dependents.empty()) return dependents;
   std::erase_if(dependents,
                 [codes = list_closure_codes(bindings, programs)](const FormSource* source) {

@@ -24,7 +24,7 @@ struct ExecutionState {
 class RedefinitionTracker {
  public:
   struct FormSource {
-    const GlobalVariable* defined_variable = nullptr;
+    GlobalVariable* defined_variable = nullptr;
     std::set<Denotation> references;
     const Scope* scope = nullptr;
     std::shared_ptr<Arena> arena;
@@ -32,6 +32,7 @@ class RedefinitionTracker {
     const DefinitionContext::DeferredExpression* expand_form = nullptr;
     Pinned code;  ///< Of its thunk.
     size_t arena_bytes = 0;
+    bool stores_literal = false;  ///< Only the summaries of its callees can check such a store.
   };
 
   /// Describes the expanded `form`. The caller sets FormSource::code.
@@ -44,12 +45,17 @@ class RedefinitionTracker {
 
   /// Throws if a running call uses a name that `context` replaces, since a frame keeps its code.
   void check_running_calls(const TopLevelContext& context, const ExecutionState& state);
-  /// Returns the forms that use any of `replaced` and have closures, until the next add_source.
+  /// Returns the forms that have closures, and use any of `replaced` or store a literal and reach
+  /// any of `resummarized`, until the next add_source. Those are variables that have been defined
+  /// with other summaries of their reads or exits.
   std::vector<FormSource*> list_dependents(BindingTable bindings, Value programs,
-                                           const std::vector<Denotation>& replaced);
+                                           const std::vector<Denotation>& replaced,
+                                           const std::vector<Denotation>& resummarized);
 
  private:
   std::vector<FormSource*> list_users(const std::vector<Denotation>& replaced);
+  /// Also updates the exit summaries of the definitions in between, if the result is not empty.
+  std::vector<FormSource*> list_literal_stores(const std::vector<Denotation>& resummarized);
   void add_recent_source(FormSource source);
 
   std::map<const GlobalVariable*, FormSource> definitions_;

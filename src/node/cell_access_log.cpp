@@ -41,7 +41,7 @@ class CellAccessLog::Table {
   explicit Table(CallContext& call) : call_(call), heap_(call.get_heap()) {
     state_ = call.ensure_process_local(get_table_key(), [&] {
       return heap_.make_object(ObjectType::kVector,
-                               {allocate_entries(2), Value{}, Value{}, Value{}});
+                               {allocate_entries(2), Value{}, Value{}, Value{}, Value{}});
     });
   }
 
@@ -61,6 +61,27 @@ class CellAccessLog::Table {
     }
     return reads;
   }
+
+  static bool exists(const CallContext& call) {
+    return !call.get_process_local(get_table_key()).is_false();
+  }
+
+  void ensure_writable() const {
+    Heap::ensure_writable(state_);
+    get_entries();
+  }
+
+  TaskReads export_reply_reads(int64_t time) const {
+    TaskReads reads;
+    const int64_t reply_time = get_integer(kReplyTime);
+    if (reply_time == time) return reads;
+    for (const Entry& entry : get_entries()) {
+      const std::optional<int64_t> version = entry.find_last_read_version();
+      if (version && entry.last_read_time > reply_time) reads[entry.cell_hash] = *version;
+    }
+    return reads;
+  }
+  void set_reply_time(int64_t time) { set_integer(kReplyTime, time); }
 
   /// Returns a read of each cell in the table, from before any write.
   TaskReads list_initial_reads() const {
@@ -84,7 +105,7 @@ class CellAccessLog::Table {
 
  private:
   using EntriesRef = ArrayRef<ObjectType::kBytevector, Entry>;
-  enum Field : uint8_t { kEntries, kSize, kEvictionTime, kSharingTime };
+  enum Field : uint8_t { kEntries, kSize, kEvictionTime, kSharingTime, kReplyTime };
   static constexpr size_t kMaxCapacity = 8192;
   static constexpr size_t kRetainedCount = 4096;
   /// In clock ticks. Only stores consult the log, so the cells that the process writes stay longer.
@@ -189,6 +210,7 @@ void CellAccessLog::record_result(int64_t version) {
 }
 
 void CellAccessLog::set_last_read() {
+  entry_->is_last_read_imported = false;
   entry_->last_read_time = entry_->read_times[0];
   entry_->last_read_foreign_write_count = entry_->foreign_write_count;
   if (entry_->first_read_time == 0) entry_->first_read_time = entry_->last_read_time;
@@ -222,6 +244,21 @@ TaskReads CellAccessLog::export_reads(const CallContext& call) {
   return state.is_false() ? TaskReads() : Table::export_reads(state);
 }
 
+TaskReads CellAccessLog::export_reply_reads(CallContext& call) {
+  if (!Table::exists(call)) return {};
+  const Table table(call);
+  table.ensure_writable();  // For record_reply.
+  return table.export_reply_reads(get_read_clock(call));
+}
+
+void CellAccessLog::record_reply(CallContext& call) {
+  if (Table::exists(call)) Table(call).set_reply_time(get_read_clock(call));
+}
+
+void CellAccessLog::prepare_import(CallContext& call) {
+  if (Table::exists(call)) Table(call).ensure_writable();
+}
+
 void CellAccessLog::import_reads(CallContext& call, const TaskReads& reads) {
   for (const auto& [cell_hash, version] : reads) {
     if (cell_hash != kAnyCellHash) CellAccessLog(call, cell_hash).import_read(version);
@@ -237,12 +274,13 @@ void CellAccessLog::import_read(int64_t version) {
   const bool is_current = version >= entry_->foreign_write_version;
   append_read(is_current ? entry_->min_foreign_write_count : entry_->foreign_write_count);
   export_latest_read();
-  if (is_current) return set_last_read();
-  // A last read that the process already has is either later, or stale too.
-  if (entry_->first_read_time == 0) {
+  // The process's own read stays the last, and a stale import replaces no other.
+  if (entry_->first_read_time == 0 || (is_current && entry_->is_last_read_imported)) {
     set_last_read();
-    entry_->last_read_foreign_write_count = -1;
+    entry_->is_last_read_imported = true;
+    if (!is_current) entry_->last_read_foreign_write_count = -1;
   }
+  if (is_current) return;
   entry_->exported_foreign_write_count = -1;
   entry_->stale_read_time = std::max(
       entry_->stale_read_time, std::exchange(entry_->stale_import_time, entry_->read_times[0]));

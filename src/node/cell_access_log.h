@@ -19,7 +19,8 @@
 // 5. The log is bounded. A read that it cannot exclude counts as made, so forgetting can cause an
 //    error but never a lost update.
 // 6. Receiving the outcome of a task counts as making the task's reads, except those of its atomic
-//    updates.
+//    updates. So does receiving the result of a job, or a reply, for the last reads since the
+//    sender's previous reply.
 // 7. Any other store of a computed value depends on the process's *last read* of the cell. That is
 //    no read of an atomic update, unless the program uses its result, and none before a store of a
 //    literal.
@@ -56,6 +57,12 @@ class CellAccessLog {
   void consume_reads(Value reads);
   /// Returns the reads of the running process, which is a task.
   static TaskReads export_reads(const CallContext& call);
+  /// Returns the last reads of the running process since its previous reply.
+  static TaskReads export_reply_reads(CallContext& call);
+  /// Call it once the reply has been sent.
+  static void record_reply(CallContext& call);
+  /// May throw a request to retry, so that import_reads will not.
+  static void prepare_import(CallContext& call);
   /// May throw a request to retry, and is idempotent.
   static void import_reads(CallContext& call, const TaskReads& reads);
   void record_write() { ++entry_->own_write_count; }
@@ -84,6 +91,7 @@ class CellAccessLog {
     int64_t first_read_time = 0;
     int64_t last_read_time = 0;
     int64_t last_read_foreign_write_count = 0;  ///< Negative if it was stale on arrival.
+    bool is_last_read_imported = false;
 
     std::optional<int64_t> find_last_read_version() const;
     void observe_version(int64_t version);

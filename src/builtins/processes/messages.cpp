@@ -1,5 +1,7 @@
 #include "builtins/processes/process_support.h"
 #include "codec/wire/wire.h"
+#include "node/carried_reads.h"
+#include "node/cell_access_log.h"
 #include "process/accounting/memory_quota.h"
 #include "process/messaging/flow_control.h"
 #include "process/messaging/signal_delivery.h"
@@ -129,10 +131,11 @@ Value call_process(CallContext& call, PidRef target, Value request, std::optiona
   }
   constexpr size_t kRequestIndex = 1;
   if (get_process(call).request) {
+    CellAccessLog::prepare_import(call);
     const Value reply = await_reply(call, target);
     FullMailboxTable& table = get_worker(call).get_runtime().full_mailboxes;
     if (reply != kSignal && table.may_contain(target)) table.record_reply(target, current_payer);
-    return reply;
+    return reply == kSignal ? kSignal : detach_reads(call, reply);
   }
   const bool has_timeout = timeout && !timeout->is_false();
   const Value result =
@@ -153,7 +156,9 @@ Value send_reply(CallContext& call, Value from, Value value) {
                       .target = get_car(from),
                       .ref = get_cdr(from)};
   if (!acquire_signal_permission(call, signal.target)) return call.suspend();
-  send_payload(call, signal, value);
+  send_payload(call, signal,
+               attach_reads(call.get_heap(), value, CellAccessLog::export_reply_reads(call)));
+  CellAccessLog::record_reply(call);
   const std::lock_guard guard(process.lock);
   process.remove_watch(signal.ref);
   return kUnspecified;

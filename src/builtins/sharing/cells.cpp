@@ -3,6 +3,7 @@
 #include "builtins/sharing/effect_analysis.h"
 #include "bytecode/closure.h"
 #include "bytecode/named_procedure.h"
+#include "node/carried_reads.h"
 #include "node/cell_access_log.h"
 #include "node/proxy/messages.h"
 #include "node/proxy/operations.h"
@@ -157,6 +158,10 @@ bool has_read_cell(CallContext& call, Value cell, Value reads) {
   return CellAccessLog(call, get_shared_cell(cell)).find_expected_version(reads).has_value();
 }
 
+Value attach_task_reads(CallContext& call, Value value) {
+  return attach_reads(call.get_heap(), value, CellAccessLog::export_reads(call));
+}
+
 bool pass_guards(RestArguments /*values*/) { return true; }
 
 Value freeze_operand(Heap& heap, Value cell, Value operand) {
@@ -223,7 +228,7 @@ Value commit_update(CallContext& call, CellRef box, Value content) {
   SharedCell& cell = get_home_cell(box);
   if (!is_in_critical_section())
     throw SchemeError("box-update!: the procedure was resumed after it had exited");
-  CellAccessLog log(call, cell);
+  CellAccessLog log(call, get_shared_cell(box));  // A cell that has moved has another id.
   content = freeze_content(call.get_heap(), content, cell);
   const int64_t version = cell.get_state().version + 1;
   cell.store_state({content, version});
@@ -281,6 +286,8 @@ constexpr Builtin kCellBuiltins[] = {
      invoke_builtin<may_mutate_data>},
     {"(%has-read-cell? cell reads)", "Returns whether the read set includes a read of `cell`.",
      invoke_builtin<has_read_cell>},
+    {"(%attach-reads value)", "Adds the reads of this process to the result of its job.",
+     invoke_builtin<attach_task_reads>},
     {"(%guards-passed? value ...)", "Returns #t; see compiler/exit_guards.h.",
      invoke_builtin<pass_guards>},
     {"(%join-reads first second)", "Returns the union of two read sets.",

@@ -5,6 +5,7 @@
 #include "codec/wire/wire.h"
 #include "data/lists.h"
 #include "heap/condition.h"
+#include "node/carried_reads.h"
 #include "node/components/job_component.h"
 
 namespace alate {
@@ -108,7 +109,8 @@ Value poll_job_result(CallContext& call, Value name, double timeout) {
   if (job.state != JobState::kReturned && job.state != JobState::kRaised)
     throw make_job_error(job, name);
   const Value value = decode_value(call.get_heap(), report->result);
-  if (job.state == JobState::kReturned) return call.get_heap().make_list({value});
+  if (job.state == JobState::kReturned)
+    return call.get_heap().make_list({detach_reads(call, value)});
   // The record does not say whether any run put a dataset.
   return call.raise(make_outcome_unknown(call.get_heap(), value));
 }

@@ -91,14 +91,6 @@ void OperationBatch::add_operation(const Operation& operation, RequestToken toke
   add_waiter(operation, token);
 }
 
-std::vector<RequestToken> OperationBatch::list_abandoned_requests() const {
-  std::vector<RequestToken> tokens;
-  for (const Waiter& waiter : waiters_) {
-    if (!waiter.token.is_pending()) tokens.push_back(waiter.token);
-  }
-  return tokens;
-}
-
 Bytes OperationBatch::encode_details() const {
   Bytes details;
   ByteWriter writer(details);

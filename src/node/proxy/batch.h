@@ -25,8 +25,6 @@ class OperationBatch {
   bool has_writes() const { return !waiters_.empty(); }
 
   // These need the NodeLock.
-  /// Returns the tokens of the writers that have been killed or interrupted.
-  std::vector<RequestToken> list_abandoned_requests() const;
   Bytes encode_details() const;
   Payload encode_request();
   /// Wakes every waiting process with its own result, or with a node-down error.

@@ -133,9 +133,9 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   ByteReader details(request.details);
   const auto kind = details.read_fixed<RequestKind>();
   if (kind == RequestKind::kCall) return start_home_call(service_, request, details);
-  if (kind == RequestKind::kCancelUpdates) {
+  if (kind == RequestKind::kWithdrawal) {
     const NodeLock lock;
-    update_runner_.cancel_updates(details);
+    withdraw_operation(details.read_fixed<GlobalId>());
     return service_.send_reply(request, {});
   }
 
@@ -157,10 +157,26 @@ void ProxyHome::apply_request(const ProxyRequest& request, bool must_be_brief) {
   heap.set_allocation_limit(SIZE_MAX);  // What has been applied must be reported.
   if (results)
     return send_results(request, heap, *results, operations.size() + combined_read_count);
-  object.call_when_ready([this, request = request]() mutable {
+  park_request(request,
+               details.is_at_end() ? std::nullopt : std::optional(details.read_fixed<GlobalId>()));
+}
+
+void ProxyHome::park_request(const ProxyRequest& request, std::optional<GlobalId> id) {
+  if (id) {
     const NodeLock lock;
-    if (service_.is_awaited(request)) service_.dispatch_request(std::move(request));
-  });
+    parked_requests_[*id] = request;
+  }
+  BoundObject::from_reference(request.object)
+      .call_when_ready([this, request = request, id]() mutable {
+        const NodeLock lock;
+        if (id && parked_requests_.erase(*id) == 0) return;
+        if (service_.is_awaited(request)) service_.dispatch_request(std::move(request));
+      });
+}
+
+void ProxyHome::withdraw_operation(GlobalId id) {
+  update_runner_.kill_update(id);
+  if (const auto parked = parked_requests_.extract(id)) service_.refuse_request(parked.mapped());
 }
 
 void ProxyHome::send_results(const ProxyRequest& request, Heap& heap,

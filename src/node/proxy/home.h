@@ -14,10 +14,12 @@ class ProxyHome {
  public:
   /// The first byte of ProxyRequest::details.
   enum class RequestKind : uint8_t {
-    kOperations,     ///< Then the number of reads that share the answer of the first, as a varint.
-    kUpdates,        ///< Then the details of UpdateRunner::start_updates.
-    kCancelUpdates,  ///< Then those of UpdateRunner::cancel_updates. It has no payload.
-    kCall,  ///< Then an OwnerId. The payload is a thunk; see home_call.h.
+    /// Then the number of reads that share the answer of the first, as a varint, and optionally an
+    /// id for kWithdrawal.
+    kOperations,
+    kUpdates,     ///< Then the details of UpdateRunner::start_updates.
+    kWithdrawal,  ///< Then the id of an update or a waiting request. It has no payload.
+    kCall,        ///< Then an OwnerId. The payload is a thunk; see home_call.h.
   };
 
   ProxyHome(Endpoint& endpoint, ProxyService& service)
@@ -30,12 +32,16 @@ class ProxyHome {
   void offload_request(const ProxyRequest& request);
   /// Needs no lock. With `must_be_brief`, long work goes to offload_request instead.
   void apply_request(const ProxyRequest& request, bool must_be_brief);
+  /// Dispatches `request` again once its object is ready, unless it has been withdrawn by `id`.
+  void park_request(const ProxyRequest& request, std::optional<GlobalId> id);
+  void withdraw_operation(GlobalId id);
   void send_results(const ProxyRequest& request, Heap& heap,
                     std::span<const OperationResult> results, size_t operation_count);
 
   Endpoint& endpoint_;
   ProxyService& service_;
   UpdateRunner update_runner_;
+  std::map<GlobalId, ProxyRequest> parked_requests_;  ///< Those with an id.
 };
 
 }  // namespace alate

@@ -9,6 +9,7 @@
 #include "node/profiling/sampler.h"
 #include "node/proxy/cell_combiner.h"
 #include "node/proxy/proxy_component.h"
+#include "node/proxy/request_withdrawal.h"
 #include "node/proxy/update_combiner.h"
 #include "objects/cell_activity.h"
 #include "objects/console_port.h"
@@ -61,10 +62,13 @@ void send_single_request(Heap& heap, BoundObject& proxy, const Operation& operat
   const Payload payload = encode_operations(heap, {&operation, 1});
   OperationBatch batch;
   batch.add_waiter(operation, token);
+  Bytes details = batch.encode_details();
+  ByteWriter(details).write_fixed(get_global_id(token.ref));
+  const std::shared_ptr<void> unanswered = withdraw_if_abandoned(proxy, token);
   const NodeLock lock;
   get_proxy_service().send_request(
-      proxy.get_id(), batch.encode_details(), payload,
-      [pinned = Pinned(proxy), batch](const ProxyReply& reply) {
+      proxy.get_id(), details, payload,
+      [pinned = Pinned(proxy), batch, unanswered](const ProxyReply& reply) {
         batch.complete(pinned.get_object<BoundObject>(), reply);
       },
       is_resumable(proxy));
@@ -209,13 +213,13 @@ Value update_remote_box(CallContext& call, BoundObject& box, Value procedure, Va
         freeze_value(heap, heap.make_pair(procedure, heap.make_pair(parameters, arguments)),
                      SegmentKind::kTaskCapture);
     OwnerId owner = get_current_owner().get_id();
-    owner.task = {};  // The caller has claimed the effect.
-    owner.attempt = 0;
+    owner.leave_task();  // The caller has claimed the effect.
     auto& proxy = static_cast<Proxy&>(box.resolve_moves());
     if (Sampler::is_any_active()) Sampler::measure_request(proxy.get_subject());
     auto& combiners = proxy.get_state<CellCombiners>();
     (is_resumable(proxy) ? combiners.resumable_updates : combiners.plain_updates)
-        .submit_update(proxy, {Pinned(start), std::move(owner), token});
+        .submit_update(
+            proxy, {Pinned(start), std::move(owner), token, withdraw_if_abandoned(proxy, token)});
   });
   return answer ? convert_answer(call, *answer) : call.suspend();
 }

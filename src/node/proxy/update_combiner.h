@@ -12,6 +12,7 @@ struct RemoteUpdate {
   Pinned start;  ///< Read-only. See Scheduler::spawn_process.
   OwnerId owner;
   RequestToken token;
+  std::shared_ptr<void> unanswered;  ///< From withdraw_if_abandoned.
 };
 
 /// The updates that travel in one request.
@@ -19,10 +20,8 @@ struct UpdateBatch {
   bool is_empty() const { return updates.empty(); }
   bool has_writes() const { return true; }
 
-  Proxy* proxy = nullptr;
   std::vector<RemoteUpdate> updates;
-  /// Set when the batch is sent. The request is in flight while this exists.
-  std::shared_ptr<OperationBatch> operations;
+  OperationBatch operations;  ///< Filled when the batch is sent.
 };
 
 /// Combines the `box-update!` calls of this node's processes on one remote cell. They do not travel

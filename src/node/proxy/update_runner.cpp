@@ -42,10 +42,6 @@ void UpdateRunner::start_updates(const ProxyRequest& request, ByteReader& detail
   schedule_caller_check(batch);
 }
 
-void UpdateRunner::cancel_updates(ByteReader& details) {
-  while (!details.is_at_end()) kill_update(details.read_fixed<GlobalId>());
-}
-
 void UpdateRunner::finish_update(RunningBatch& batch, size_t index, bool is_raised, Value value) {
   Payload result = encode_value(Worker::get_current().get_heap(), value, kProxySendOptions);
   {
@@ -73,6 +69,7 @@ void UpdateRunner::send_results(const RunningBatch& batch) {
 }
 
 void UpdateRunner::schedule_caller_check(const std::weak_ptr<RunningBatch>& weak_batch) {
+  constexpr std::chrono::milliseconds kCallerCheckInterval{250};
   service_.get_endpoint().start_timer(kCallerCheckInterval, [this, weak_batch] {
     const std::shared_ptr<RunningBatch> batch = weak_batch.lock();
     if (!batch) return;

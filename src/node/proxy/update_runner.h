@@ -11,15 +11,13 @@ namespace alate {
 /// caller. Every method needs the NodeLock.
 class UpdateRunner {
  public:
-  static constexpr std::chrono::milliseconds kCallerCheckInterval{250};
-
   explicit UpdateRunner(ProxyService& service) : service_(service) {}
 
   /// Replies when all of `operations` have ended. `details` has an id and an OwnerId for each.
   void start_updates(const ProxyRequest& request, ByteReader& details,
                      std::span<const Operation> operations);
-  /// Kills the processes of the updates whose ids are in `details`.
-  void cancel_updates(ByteReader& details);
+  /// Kills the process of the update `id`, if it is running.
+  void kill_update(GlobalId id);
 
  private:
   struct RunningBatch;
@@ -29,7 +27,6 @@ class UpdateRunner {
   void send_results(const RunningBatch& batch);
   /// Kills the remaining updates once their callers have been told of a failure, or have exited.
   void schedule_caller_check(const std::weak_ptr<RunningBatch>& weak_batch);
-  void kill_update(GlobalId id);
 
   ProxyService& service_;
   std::map<GlobalId, Value> pids_;  ///< By the id of each running update.

@@ -6,6 +6,8 @@
 (define (add left right) (+ left right))
 (define (identity value) value)
 
+(define (spawn-server thunk) (spawn (lambda () (recv (('call from _) (reply from (thunk)))))))
+
 (define (check-below value limit) (unless (< value limit) (raise-limit-error value)))
 (define (raise-limit-error value) (error "value exceeds the limit" value))
 
@@ -104,6 +106,11 @@
                   (await task) (put! 7) (call-get) (put! (+ (await task) 1)))))
   (5 5 (put! (+ (await (async (lambda () (if (identity #t) 5 (get))))) (pause))))
   (5 5 (put! (+ (parallel-sum (lambda (index) (put! (add (get) index)) 1) (iota 5)) (pause))))
+  ;; Through a reply.
+  (1 'conflict (put! (+ (call (spawn-server call-get) #f) (pause))))
+  (1 'conflict (let ((old (call (spawn-server call-get) #f))) (pause) (call-get) (put! old)))
+  (2 102 (begin (pause) (put! (+ (call (spawn-server call-get) #f) 1))))
+  (5 5 (put! (+ (call (spawn-server (lambda () 5)) #f) (pause))))
   ;; Through an exit in a callee or an earlier loop.
   (5 'conflict (begin (check-below (get) 5) (pause) (put! 5)))
   (5 'conflict (let ((old (get))) (check-below old 5) (pause) (put! 5)))
@@ -190,6 +197,8 @@
   (2 'conflict ((identity (lambda (new) (put! new))) (+ (get) (pause) 1)))
   (2 'conflict ((identity (lambda (new) (put! new))) (+ (await (async call-get)) (pause) 1)))
   (2 'conflict ((identity (lambda (new) (put! (if new new (get))))) (+ (get) (pause) 1)))
+  (2 'conflict ((identity (lambda (new) (put! new)))
+                (+ (get) (pause) (begin (await (async call-get)) 1))))
   (5 5 (begin (call-get) (put! 1) (pause) (put! (identity 5))))
   (5 5 (begin (put! (add (get) 0)) (pause) (put! (identity 5))))
   ;; Plain writes.
@@ -351,17 +360,20 @@
   (let ((amount (vector-ref amounts 0)))
     (unless (zero? amount) (vector-set! amounts 0 0))
     (+ sum amount)))
-(for-each
- (lambda (length)
-   (let ((total 1) (amounts (make-vector length 1)))
-     (define (interfere) (run-on (get-server 0) (lambda () (set! total 2))) 0)
-     (set! total (add (add-first total amounts) (interfere)))
-     (check-equal total 3)
-     (check-raises lost-update-error? (set! total (add (take-first! total amounts) (interfere))))
-     (check-raises lost-update-error? (set! total (add (add-once total length) (interfere))))
-     (set! total (add (add-once total length) (interfere)))
-     (check-equal total 2)))
- '(1 100000))
+(define (update-after-conflict combine operand)
+  (let ((total 1))
+    (define (interfere) (run-on (get-server 0) (lambda () (set! total 2))) 0)
+    (interfere)
+    (guard (raised ((lost-update-error? raised) 'conflict))
+      (set! total (add (combine total operand) (interfere)))
+      total)))
+(for-each (lambda (length)
+            (let ((amounts (make-vector length 1)))
+              (check-equal (update-after-conflict add-first amounts) 3)
+              (check-equal (update-after-conflict take-first! amounts) 'conflict)
+              (check-equal (update-after-conflict add-once length) 'conflict)
+              (check-equal (update-after-conflict add-once length) 2)))
+          '(1 100000))
 
 ;; The code for a long chain of guarded stores has linear size.
 (let ((count-up! (eval `(lambda (pause)

@@ -1,0 +1,41 @@
+#include "node/carried_reads.h"
+
+#include "node/cell_access_log.h"
+#include "value/symbol.h"
+
+namespace alate {
+namespace {
+
+/// The slots of a vector. Stored job results have this layout.
+enum CarrierSlot : uint8_t { kTag, kReads, kValue, kSlotCount };
+
+Value get_carrier_tag() {
+  static const Value tag = intern_permanent_symbol("%carried-reads");
+  return tag;
+}
+
+bool is_carrier(Value value) {
+  return VectorRef::matches(value) && VectorRef(value).get_length() == kSlotCount &&
+         load_slot(value, kTag) == get_carrier_tag() &&
+         BytevectorRef::matches(load_slot(value, kReads));
+}
+
+}  // namespace
+
+Value attach_reads(Heap& heap, Value value, const TaskReads& reads) {
+  if (reads.empty()) return value;
+  Bytes trailer;
+  append_read_trailer(trailer, reads);
+  return heap.make_object(ObjectType::kVector,
+                          {get_carrier_tag(), heap.make_bytevector(trailer), value});
+}
+
+Value detach_reads(CallContext& call, Value carrier) {
+  if (!is_carrier(carrier)) return carrier;
+  TaskReads reads;
+  parse_read_trailer(get_raw_bytes(load_slot(carrier, kReads)), reads);
+  CellAccessLog::import_reads(call, reads);
+  return load_slot(carrier, kValue);
+}
+
+}  // namespace alate
