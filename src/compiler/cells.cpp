@@ -113,9 +113,8 @@ class CellConversion {
     target->global = assignment.global;
     target->variable = assignment.variable;
     if (assignment.variable && !cells_.contains(assignment.variable)) {
-      if (assignment.builtin) {
-        assignment.operands = {make_operation(builder, assignment, assignment.operands, target)};
-      }
+      if (assignment.builtin)
+        assignment.operands = {make_register_operation(builder, assignment, target)};
       return &assignment;
     }
     if (assignment.builtin) return make_atomic_update(builder, assignment, target);
@@ -130,6 +129,23 @@ class CellConversion {
                                     std::vector<Expression*> arguments, Expression* old_value) {
     arguments.insert(arguments.begin() + assignment.cell_operand_index, old_value);
     return builder.make_call(builder.make_builtin(*assignment.builtin), std::move(arguments));
+  }
+
+  /// As for a cell, the variable is read last, which matters only if an operand assigns it.
+  static Expression* make_register_operation(const ExpressionBuilder& builder,
+                                             const Expression& assignment, Expression* target) {
+    const bool has_nested_assignment = contains_expression(assignment, [&](const Expression& part) {
+      return &part != &assignment && part.kind == kLocalAssignment &&
+             part.variable == assignment.variable;
+    });
+    if (!has_nested_assignment)
+      return make_operation(builder, assignment, assignment.operands, target);
+    std::vector<Variable*> operands(assignment.operands.size());
+    std::vector<Expression*> arguments;
+    for (Variable*& operand : operands)
+      arguments.push_back(builder.make_reference(operand = builder.make_variable("operand")));
+    return builder.make_let(operands, assignment.operands,
+                            make_operation(builder, assignment, arguments, target));
   }
 
   /// Only its own process can see a cell that is not shared, so a read and a write suffice for it.

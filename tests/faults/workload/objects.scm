@@ -40,10 +40,20 @@
                                      (write-string (format "~a\n" value) port)
                                      #t))))))
 
+;; A store after a stale read raises and is not applied, so a blind write reads and tries again.
+(define (overwrite-cell! read-cell store!)
+  (guard (raised ((and (error-object? raised)
+                       (string-contains (error-object-message raised) "would be lost"))
+                  (read-cell)
+                  (overwrite-cell! read-cell store!)))
+    (store!)
+    #t))
+
 (define (make-register-methods)
   (let ((cell (box 0)))
     `((register-read ,(lambda (value) (unbox cell)))
-      (register-write ,(lambda (value) (set-box! cell value) #t))
+      (register-write ,(lambda (value)
+                         (overwrite-cell! (lambda () (unbox cell)) (lambda () (set-box! cell value)))))
       (register-swap ,(lambda (value) (box-swap! cell value))))))
 
 ;; The content is a vector, which takes the path of large values: segments and version checks.
@@ -54,9 +64,9 @@
                         (let ((content variable))
                           (vector-ref content (- (vector-length content) 1)))))
       (register-write ,(lambda (value)
-                         (set! variable
-                               (make-vector (if (zero? (remainder value 7)) 20 2) value))
-                         #t)))))
+                         (let ((content (make-vector (if (zero? (remainder value 7)) 20 2) value)))
+                           (overwrite-cell! (lambda () variable)
+                                            (lambda () (set! variable content)))))))))
 
 (define (make-weak-table-methods)
   (let ((table (make-weak-table))

@@ -89,6 +89,14 @@
       (saved-continuation 5))
     recorded-values))
 
+;; An atomic form reads its variable last, whether or not that needs a cell.
+(check-equal (let ((total 1)) (set! total (+ total (begin (set! total 10) 5))) total) 15)
+(check-equal (let ((total 1))
+               (freeze (lambda () total))
+               (set! total (+ total (begin (set! total 10) 5)))
+               total)
+             15)
+
 (define program-count (match (command-line) ((_ count) (string->number count)) (_ 1000)))
 
 (do ((seed 0 (+ seed 1))) ((= seed program-count))
