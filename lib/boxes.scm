@@ -51,11 +51,25 @@
 
 ;;; The compiler calls this for a store to a shared cell that may depend on a read of it; see
 ;;; src/compiler/checked_stores.cpp. `recompute` is #f, or maps a content to the value, from
-;;; operands that depend on `operand-reads`. `snapshots` are of its data before the first attempt.
-(define (%store-dependent! cell value value-reads test-reads recompute operand-reads . snapshots)
+;;; operands that depend on `operand-reads`.
+(define (%store-dependent! cell value value-reads test-reads recompute operand-reads)
   (unless (or (%store-unless-stale! cell value value-reads test-reads recompute)
               (and recompute
                    (not (%has-read-cell? cell operand-reads))
+                   (not (%has-read-cell? cell test-reads))
+                   (not (%may-have-effects? recompute))
+                   (%retry-update! cell (%freeze-operand cell recompute))))
+    (error (string-append
+            "an update of " (%describe-cell cell) " would be lost: another process wrote it "
+            "after the read that this store depends on; use box-update! on a box, or return the "
+            "values and add them with parallel-sum"))))
+
+;;; The same for a value expression that may mutate data. `snapshots` precede its first attempt.
+;;; It is separate because stored continuations refer to the instructions of %store-dependent!.
+(define (%store-after-snapshots! cell value value-reads test-reads recompute operand-reads
+                                 . snapshots)
+  (unless (or (%store-unless-stale! cell value value-reads test-reads recompute)
+              (and (not (%has-read-cell? cell operand-reads))
                    (not (%has-read-cell? cell test-reads))
                    (not (%may-have-effects? recompute))
                    (%data-unchanged? recompute snapshots)

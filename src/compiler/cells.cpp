@@ -56,7 +56,9 @@ class CellAnalysis {
   /// Neither a procedure in C++, nor one that always raises, nor a store can.
   static bool may_return_twice(const Expression& call) {
     const std::string_view name = get_called_builtin_name(call);
-    if (name == "raise" || name.starts_with("%raise-") || name == kDependentStoreName) return false;
+    if (name == "raise" || name.starts_with("%raise-") || name == kDependentStoreName ||
+        name == kSnapshotStoreName)
+      return false;
     return name.empty() || call.operands[0]->builtin->form;
   }
 

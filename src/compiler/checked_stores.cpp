@@ -426,7 +426,8 @@ class StoreChecker {
         recomputation.lambda ? recomputation.lambda : builder.make_constant(kFalse),
         operand_reads.make_store_argument(builder, name)};
     arguments.insert(arguments.end(), snapshots.begin(), snapshots.end());
-    return finish_bindings(make_checked_store(store, kDependentStoreName, std::move(arguments)));
+    return finish_bindings(make_checked_store(
+        store, snapshots.empty() ? kDependentStoreName : kSnapshotStoreName, std::move(arguments)));
   }
 
   void pass_empty_shadows(Expression& lambda) const {

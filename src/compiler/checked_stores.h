@@ -6,6 +6,8 @@ namespace alate {
 
 /// The procedure of lib/boxes.scm that performs a checked store to a shared cell.
 inline constexpr std::string_view kDependentStoreName = "%store-dependent!";
+/// The same, if the value expression may mutate data.
+inline constexpr std::string_view kSnapshotStoreName = "%store-after-snapshots!";
 /// The built-in that stores a literal in a shared cell.
 inline constexpr std::string_view kLiteralStoreName = "%store-literal!";
 

@@ -17,8 +17,9 @@ class EffectSearch {
   explicit EffectSearch(bool counts_mutations) : counts_mutations_(counts_mutations) {}
 
   bool find_effect(Value root) {
-    // With no shared cell in reach, it is never called.
-    visited_.insert(find_named_procedure(kDependentStoreName).value_or(kFalse));
+    // With no shared cell in reach, they are never called.
+    for (const std::string_view name : {kDependentStoreName, kSnapshotStoreName})
+      visited_.insert(find_named_procedure(name).value_or(kFalse));
     // A handler could hide the error that a mutation of a read-only copy raises.
     const auto handler_installer = find_named_procedure("with-exception-handler");
     add_value(root);
