@@ -16,6 +16,8 @@ constexpr Duration kLoadRetryDelay = 5s;
 constexpr Duration kLoadRetryDelayPerByte = 200ns;
 /// Nodes agree on the servers within this time after a change.
 constexpr Duration kViewLagTimeout = 10s;
+/// From the commit of a put until its coordinator has told the holders.
+constexpr Duration kStageTimeout = 1s;
 constexpr Duration kReviewRetryDelay = 500ms;
 /// No load starts while this much is being loaded. A load briefly needs twice its size.
 constexpr uint64_t kMaxLoadingBytes = 16 << 20;
@@ -72,13 +74,23 @@ void DatasetHolder::register_methods() {
   requests.register_method(kFetchDatasetMethod, [this](ReplyAddress address, ByteView request) {
     ByteReader reader(request);
     const auto file_id = reader.read_fixed<UploadId>();
-    const auto slot = slots_.find(std::string(reader.get_remaining()));
-    if (slot == slots_.end() || slot->second.state != State::kLoaded ||
-        slot->second.file_id != file_id) {
-      return context_.requests.send_reply(address, {});
-    }
-    context_.payload_requests.send_reply(address, slot->second.content.value, {});
+    const std::string name(reader.get_remaining());
+    await_staged_value(name, kStageTimeout, [=, this] {
+      const Payload* value = find_value(name);
+      if (value == nullptr || slots_.at(name).file_id != file_id)
+        return context_.requests.send_reply(address, {});
+      context_.payload_requests.send_reply(address, *value, {});
+    });
   });
+}
+
+void DatasetHolder::await_staged_value(const std::string& name, Duration timeout,
+                                       const std::function<void()>& on_done) {
+  constexpr Duration kPollInterval = 5ms;
+  if (find_value(name) != nullptr || !is_staged_(name) || timeout <= Duration::zero())
+    return on_done();
+  context_.endpoint.start_timer(
+      kPollInterval, [=, this] { await_staged_value(name, timeout - kPollInterval, on_done); });
 }
 
 const Payload* DatasetHolder::find_value(const std::string& name) const {
@@ -214,10 +226,12 @@ void DatasetHolder::start_loads() {
     loading_bytes_ += byte_count;
     const auto handle_value = [=, this](const ValueResult& result) {
       loading_bytes_ -= byte_count;
-      const auto* value = std::get_if<Payload>(&result);
-      finish_load(*record, value != nullptr
-                               ? reserve_memory(record->name, record->file.user, *value)
-                               : std::get<Failure>(result));
+      if (const auto* value = std::get_if<Payload>(&result)) {
+        finish_load(*record, reserve_memory(record->name, record->file.user, *value));
+      } else {
+        await_staged_value(record->name, kStageTimeout,
+                           [=, this] { finish_load(*record, std::get<Failure>(result)); });
+      }
       start_loads();
     };
     if (context_.quota.has_room(record->file.user, record->file.size / 2)) {

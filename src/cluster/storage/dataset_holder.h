@@ -71,6 +71,9 @@ class DatasetHolder {
   void review_dataset(const std::string& name);
   void start_reviews();
   void hand_over_dataset(const DatasetRecordPtr& record, const std::function<void()>& on_done);
+  /// Others can learn of a commit before the holders on which its value is staged.
+  void await_staged_value(const std::string& name, Duration timeout,
+                          const std::function<void()>& on_done);
   void start_loads();
   void finish_load(const DatasetRecord& record, std::variant<StagedValue, Failure> result);
   /// If this node is full and only replaces a holder, has another node do so.

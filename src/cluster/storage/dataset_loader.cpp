@@ -81,6 +81,9 @@ void DatasetLoader::load_from_latest_file(const DatasetRecordPtr& record,
           return on_done(make_dropped_failure(record->name));
         }
         if (!latest || latest->metadata.digest != record->metadata.digest) latest = record;
+        if (!latest->metadata.has_content && latest->file.revision > record->file.revision &&
+            latest->file.id != record->file.id)
+          return on_done(make_dropped_failure(record->name));  // And put again.
         if (!latest->metadata.has_content)
           return on_done(make_holders_lost_failure(record->name, kNoNode));
         load_from_file(*latest, on_done);

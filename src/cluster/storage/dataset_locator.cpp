@@ -230,6 +230,8 @@ void DatasetLocator::refresh_location(const std::string& name, const CompletionC
       entry->second.location_expiry_time = {};
     if (find_location(name) != nullptr) return on_done(std::nullopt);
     const auto* failure = std::get_if<Failure>(&result);
+    // A drop has overtaken the lookup.
+    if (failure == nullptr && !entries_.contains(name)) return refresh_location(name, on_done);
     on_done(failure != nullptr ? *failure : make_holders_lost_failure(name, kNoNode));
   };
   if (!is_confirmed(name)) return queue_lookup(name, compute_location);
@@ -245,24 +247,37 @@ void DatasetLocator::look_up_record(const std::string& name, LookupCallback on_d
 void DatasetLocator::look_up_existing_record(const std::string& name,
                                              const LookupCallback& on_done) {
   if (follower_) return look_up_record(name, on_done);
-  const auto confirm_record = [=, this](const LookupCallback& on_confirmed) {
-    queue_lookup(name, [=, this](const LookupResult& result) {
-      const auto entry = entries_.find(name);
-      const bool needs_catalog = std::holds_alternative<DatasetRecordPtr>(result) &&
-                                 entry != entries_.end() && entry->second.is_from_minority;
-      needs_catalog ? read_record(name, on_confirmed) : on_confirmed(result);
-    });
-  };
   const auto found = entries_.find(name);
   const Instant now = context_.endpoint.get_now();
   if (found == entries_.end() || found->second.existence_time + kExistenceLifetime < now)
-    return confirm_record(on_done);
+    return check_existence(name, on_done);
   // So a steady reader never waits.
   if (now - found->second.refresh_time > kExistenceLifetime / 2) {
     found->second.refresh_time = now;
-    confirm_record([](const LookupResult&) {});
+    check_existence(name, [](const LookupResult&) {});
   }
   look_up_record(name, on_done);
+}
+
+void DatasetLocator::check_existence(const std::string& name, const LookupCallback& on_done) {
+  queue_lookup(name, [=, this](const LookupResult& result) {
+    const auto entry = entries_.find(name);
+    if (std::holds_alternative<Failure>(result) || entry == entries_.end() ||
+        entry->second.split_store_count == 0)
+      return on_done(result);
+    if (context_.placement.may_be_outside_quorum(entry->second.split_store_count))
+      return read_record(name, on_done);
+    // This client reaches a store of every quorum, whose leader would know of a drop.
+    files_.find_record(
+        kDatasetFilePrefix + name,
+        [=, this, start_time = context_.endpoint.get_now()](const FileStore::RecordResult& file) {
+          if (const auto* failure = std::get_if<Failure>(&file))
+            return failure->kind == FailureKind::kInvalidName ? read_record(name, on_done)
+                                                              : on_done(*failure);
+          confirm_existence(name, start_time);
+          on_done(result);
+        });
+  });
 }
 
 void DatasetLocator::confirm_existence(const std::string& name, Instant time) {
@@ -355,15 +370,15 @@ void DatasetLocator::query_server(const std::shared_ptr<ServerQuery>& query) {
 
 void DatasetLocator::accept_reply(const std::shared_ptr<ServerQuery>& query, ByteReader& reader) {
   const DatasetRecordPtr record = DatasetRecord::read(reader);
-  const bool is_from_minority = reader.read_byte() != 0;
+  const auto split_store_count = reader.read_fixed<uint32_t>();
   const LookupCallback on_done = query->take_callback(context_.endpoint);
   // A name has another value only after the catalog has been restored from a backup.
   const DatasetRecordPtr cached = find_record(query->name);
   if (cached && cached->metadata.digest != record->metadata.digest) clear_records();
   add_record(record, false);
   if (const auto entry = entries_.find(query->name); entry != entries_.end())
-    entry->second.is_from_minority = is_from_minority;
-  if (!is_from_minority) confirm_existence(query->name, query->start_time);
+    entry->second.split_store_count = split_store_count;
+  if (split_store_count == 0) confirm_existence(query->name, query->start_time);
   accept_record(record, on_done);
 }
 
@@ -403,9 +418,11 @@ void DatasetLocator::read_record(const std::string& name, const LookupCallback& 
 
 void DatasetLocator::handle_lookup(ReplyAddress address, ByteView request) {
   look_up_record(std::string(request), [=, this](const LookupResult& result) {
-    context_.requests.send_reply(
-        address,
-        encode_lookup_result(result) + encode_fields(context_.placement.may_be_outside_quorum()));
+    const Placement& placement = context_.placement;
+    const uint32_t split_store_count =
+        placement.may_be_outside_quorum() ? placement.count_running_stores() : 0;
+    context_.requests.send_reply(address,
+                                 encode_lookup_result(result) + encode_fields(split_store_count));
   });
 }
 

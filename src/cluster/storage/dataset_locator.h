@@ -75,7 +75,8 @@ class DatasetLocator {
     uint64_t listing_number = 0;  // Zero if it may already have been out of date when it arrived.
     Instant refresh_time;
     Instant existence_time;
-    bool is_from_minority = false;  // The server that last reported it may have missed a drop.
+    // If the server that last reported it may have missed a drop, its count of running stores.
+    size_t split_store_count = 0;
     DatasetLocation location;
     uint64_t placement_version = 0;
     Instant location_expiry_time;
@@ -90,6 +91,7 @@ class DatasetLocator {
   void set_evictable(const std::string& name, Entry& entry, bool is_evictable);
   void erase_entry(std::map<std::string, Entry>::iterator entry);
   void erase_unconfirmed_entries();
+  void check_existence(const std::string& name, const LookupCallback& on_done);
   void queue_lookup(const std::string& name, LookupCallback on_done);
   void start_lookup(const std::string& name);
   void query_server(const std::shared_ptr<ServerQuery>& query);

@@ -319,10 +319,19 @@ void DatasetStore::list_holders(const std::string& name,
   locator_.refresh_location(name, [=, this](const std::optional<Failure>& failure) {
     if (failure) return on_done(*failure);
     const DatasetRecordPtr record = locator_.find_record(name);
+    // The holders also refuse a record that has been dropped, and perhaps put again.
+    const auto handle_latest_record = [=, this](const DatasetLocator::LookupResult& result) {
+      const auto* latest = std::get_if<DatasetRecordPtr>(&result);
+      if (latest != nullptr && (*latest)->file.id != record->file.id)
+        return list_holders(name, on_done);
+      if (latest == nullptr && std::get<Failure>(result).kind == FailureKind::kInvalidName)
+        return on_done(std::get<Failure>(result));
+      on_done(make_holders_lost_failure(name, kNoNode));
+    };
     holder_.request_loads(record, context_.placement.compute_all_holders(*record),
-                          [=](const std::vector<NodeId>& nodes) {
+                          [=, this](const std::vector<NodeId>& nodes) {
                             if (nodes.empty())
-                              return on_done(make_holders_lost_failure(name, kNoNode));
+                              return locator_.read_record(name, handle_latest_record);
                             on_done(nodes);
                           });
   });

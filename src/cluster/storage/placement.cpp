@@ -62,11 +62,15 @@ const Placement::StoreMap& Placement::get_stores() const {
   return stores_;
 }
 
-bool Placement::may_be_outside_quorum() const {
+size_t Placement::count_running_stores() const {
+  const size_t reachable_count = get_stores().size();  // It updates the other count.
+  return reachable_count + silent_store_count_;
+}
+
+bool Placement::may_be_outside_quorum(size_t store_count) const {
   constexpr size_t kMaxQuorumSize = 3;
-  const size_t store_count = get_stores().size() + silent_store_count_;
-  return silent_store_count_ > 0 &&
-         silent_store_count_ >= std::min(kMaxQuorumSize, (store_count + 1) / 2);
+  const size_t quorum_size = std::clamp<size_t>((store_count + 1) / 2, 1, kMaxQuorumSize);
+  return store_count >= get_stores().size() + quorum_size;
 }
 
 NodeId Placement::find_leader(StoreId store) const {

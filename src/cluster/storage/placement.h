@@ -42,8 +42,11 @@ class Placement {
 
   /// The stores that have a reachable server. Valid until the endpoint is next driven.
   const StoreMap& get_stores() const;
-  /// Whether enough stores are unreachable, without having exited, to have a quorum of their own.
-  bool may_be_outside_quorum() const;
+  /// The stores with a server that is reachable, or is not known to have exited.
+  size_t count_running_stores() const;
+  /// Whether enough of `store_count` running stores are unreachable to have a quorum of their own.
+  bool may_be_outside_quorum(size_t store_count) const;
+  bool may_be_outside_quorum() const { return may_be_outside_quorum(count_running_stores()); }
   /// These return kNoNode if `store` is unreachable.
   NodeId find_leader(StoreId store) const;
   NodeId select_random_node(StoreId store) const;

@@ -14,6 +14,10 @@ using namespace std::chrono_literals;
 constexpr Duration kRescanInterval = 5s;
 constexpr Duration kRescanIntervalPerFile = 50us;
 constexpr Duration kDiskRetryDelay = 30s;
+/// A source that has delivered nothing for this long gives way to another, if one is left, and is
+/// then the last choice for a while.
+constexpr Duration kSourceTimeout = 5s;
+constexpr Duration kSourceAvoidanceDuration = 5min;
 constexpr size_t kMaxActiveRepairCount = 16;
 constexpr uint64_t kMaxActiveBytes = 4 << 20;
 /// 50 MB/s per machine, which leaves most of a disk and a core to requests.
@@ -175,6 +179,12 @@ void ReplicaReconciler::move_replica(const std::string& key, const FileRecord& r
   start_repair({key, record, nullptr, source, std::move(on_done)}, Action::kAddReplica);
 }
 
+bool ReplicaReconciler::has_reachable_source(const Repair& repair) const {
+  return std::ranges::any_of(repair.sources, [this](const Replica& replica) {
+    return context_.placement.find_leader(replica.store) != kNoNode;
+  });
+}
+
 void ReplicaReconciler::start_repair(Repair repair, Action action) {
   const FileRecord& record = repair.record;
   active_keys_.insert(repair.key);
@@ -186,19 +196,19 @@ void ReplicaReconciler::start_repair(Repair repair, Action action) {
   // A replica that is reported as damaged is among the sources, because the error may have been
   // transient.
   repair.sources = record.replicas;
-  std::ranges::rotate(
-      repair.sources,
-      repair.sources.begin() + static_cast<ptrdiff_t>(record.id[0] % record.replicas.size()));
+  const auto offset = static_cast<ptrdiff_t>(record.id[0] % record.replicas.size());
+  std::rotate(repair.sources.begin(), repair.sources.begin() + offset, repair.sources.end());
+  std::stable_partition(
+      repair.sources.begin(), repair.sources.end(), [this](const Replica& replica) {
+        return context_.endpoint.get_now() < source_avoidance_times_[replica.store];
+      });
   if (const auto request = copy_requests_.extract(repair.key)) {
     if (const auto& id = request.mapped().unlisted_id)
       repair.sources.push_back({context_.get_store(), *id});
     if (repair.replaced_store == 0) repair.replaced_store = request.mapped().replaced_store;
   }
   if (action == Action::kRestoreReplica) return copy_replica(std::move(repair));
-  const auto is_unreachable = [this](const Replica& replica) {
-    return context_.placement.find_leader(replica.store) == kNoNode;
-  };
-  if (std::ranges::all_of(repair.sources, is_unreachable)) return finish_repair(repair);
+  if (!has_reachable_source(repair)) return finish_repair(repair);
   files_.begin_upload(nullptr, guard_.wrap([=, this](const FileStore::WriteResult& result) {
     if (std::holds_alternative<Failure>(result)) return finish_repair(repair);
     Repair addition = repair;
@@ -241,14 +251,18 @@ void ReplicaReconciler::copy_replica(Repair repair) {
     if (failure->kind == TransferFailure::Kind::kSourceDamaged) {
       if (source.store != context_.get_store() && repair.upload)
         files_.get_verifier().report_damaged_replica(source.store, repair.key);
+    } else if (failure->kind == TransferFailure::Kind::kSourceStalled) {
+      source_avoidance_times_[source.store] =
+          context_.endpoint.get_now() + kSourceAvoidanceDuration;
     } else if (failure->kind != TransferFailure::Kind::kNodeDown) {
       log_warning("replica_write_failed", {{"key", repair.key}, {"reason", failure->message}});
       disk_retry_time_ = context_.endpoint.get_now() + kDiskRetryDelay;
     }
     copy_replica(repair);
   };
-  files_.get_transfer().copy_to_disk({node, source.upload_id, record.size, record.hash}, target_id,
-                                     guard_.wrap(handle_copy));
+  ReplicaSource replica{node, source.upload_id, record.size, record.hash};
+  if (has_reachable_source(repair)) replica.timeout = kSourceTimeout;
+  files_.get_transfer().copy_to_disk(replica, target_id, guard_.wrap(handle_copy));
 }
 
 void ReplicaReconciler::commit_addition(const Repair& repair) {

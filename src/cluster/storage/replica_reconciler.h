@@ -66,6 +66,7 @@ class ReplicaReconciler {
   void review_file(const std::string& key, const FileRecord* record);
   void review_key(const std::string& key);
   void start_repairs();
+  bool has_reachable_source(const Repair& repair) const;
   void start_repair(Repair repair, Action action);
   void remove_replicas(const Repair& repair);
   void copy_replica(Repair repair);
@@ -88,6 +89,7 @@ class ReplicaReconciler {
   uint64_t active_bytes_ = 0;
   Instant next_copy_time_;
   Instant disk_retry_time_;
+  std::map<StoreId, Instant> source_avoidance_times_;  // When each ends.
   bool is_ready_ = false;
   bool has_scanned_ = false;
   bool is_count_outdated_ = false;

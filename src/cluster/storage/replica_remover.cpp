@@ -74,6 +74,12 @@ void ReplicaRemover::check_next_candidate() {
   candidate.keys.pop_back();
   const std::optional<FileRecord> record = index_.find_record(key);
   if (!record || record->is_inline()) return finish_step();
+  // After a forced recovery, another store may have adopted a record that lists it.
+  const Replica* replica = record->find_replica(context_.get_store());
+  if (replica != nullptr && get_replica_path(replica->upload_id) == candidate.path) {
+    candidates_.pop_front();
+    return finish_step();
+  }
   verifier_.verify_replicas(key, *record, 1, guard_.wrap([=, this](bool is_verified) {
     if (!is_verified) {
       if (const auto id = parse_replica_path(candidates_.front().path)) on_last_copy_(key, *id);

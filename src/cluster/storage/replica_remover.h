@@ -11,7 +11,7 @@
 
 namespace alate {
 
-/// Removes the replicas that no record lists and that can never be listed again. If a file with the
+/// Removes the replicas that no record lists and that no upload can commit. If a file with the
 /// same content still exists, one of its listed replicas must verify first. So only a drop removes
 /// the last intact copy of a file.
 class ReplicaRemover {

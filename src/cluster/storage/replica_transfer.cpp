@@ -12,12 +12,14 @@ constexpr size_t kChunkSize = 256 << 10;
 constexpr size_t kMaxPendingChunkCount = 4;
 /// Content up to this size travels with the request for a copy, which saves a round trip.
 constexpr size_t kMaxPushedSize = 32 << 10;
-/// A disk that has delivered nothing for this long is stalled, and then counts as failed.
+/// A disk that has delivered nothing for this long is stalled.
 constexpr std::chrono::seconds kReadStallTime{2};
-constexpr std::chrono::seconds kReadTimeout{60};
-/// Added to both while a whole file is read.
+/// Added to that and to the timeout while a whole file is read.
 constexpr std::chrono::nanoseconds kReadTimePerByte{50};
-constexpr char kReadTimeoutMessage[] = "the disk does not answer";
+
+TransferFailure make_timeout_failure() {
+  return {TransferFailure::Kind::kSourceStalled, "the disk does not answer"};
+}
 
 std::optional<TransferFailure> convert_write_failure(const DiskResult& result) {
   if (!result.failure) return std::nullopt;
@@ -45,7 +47,8 @@ ReplicaTransfer::ReplicaTransfer(const StorageContext& context) : context_(conte
                            std::bind_front(&ReplicaTransfer::handle_chunk_request, this));
   requests.register_method("file.copy", [this](ReplyAddress address, ByteView request) {
     ByteReader reader(request);
-    const auto source = reader.read_fixed<ReplicaSource>();
+    auto source = reader.read_fixed<ReplicaSource>();
+    source.timeout = ReplicaSource().timeout;
     const auto send_reply = [=, this](const std::optional<TransferFailure>& failure) {
       // The writer asks each machine once, so this replica is never committed.
       if (failure)
@@ -101,9 +104,9 @@ void ReplicaTransfer::request_chunks(const std::shared_ptr<Download>& download) 
     download->next_offset += size;
     ++download->pending_count;
     const auto has_ended = std::make_shared<bool>();
-    const TimerId timer = context_.endpoint.start_timer(kReadTimeout, [=] {
+    const TimerId timer = context_.endpoint.start_timer(source.timeout, [=] {
       *has_ended = true;
-      finish_chunk(TransferFailure{.message = kReadTimeoutMessage});
+      finish_chunk(make_timeout_failure());
     });
     const auto handle_reply = [=, this](std::optional<ByteView> chunk) {
       if (*has_ended) return;
@@ -156,9 +159,8 @@ ProgressCheck ReplicaTransfer::read_local_replica(const ReplicaSource& source,
   Endpoint& endpoint = context_.endpoint;
   const Duration read_time = kReadTimePerByte * source.size;
   const ContentCallback finish_read = accept_first_call(on_done);
-  const TimerId timer = endpoint.start_timer(kReadTimeout + read_time, [finish_read] {
-    finish_read(TransferFailure{.message = kReadTimeoutMessage});
-  });
+  const TimerId timer = endpoint.start_timer(
+      source.timeout + read_time, [finish_read] { finish_read(make_timeout_failure()); });
   context_.disk.read_file(
       get_replica_path(source.upload_id), source.hash, [=, &endpoint](const DiskResult& result) {
         endpoint.cancel_timer(timer);

@@ -18,10 +18,18 @@ struct ReplicaSource {
   UploadId upload_id{};
   uint64_t size = 0;
   ContentHash hash{};
+  /// A read fails once the disk of `node` has not answered for this long.
+  Duration timeout = std::chrono::seconds(60);
 };
 
 struct TransferFailure {
-  enum class Kind : uint8_t { kNodeDown, kSourceDamaged, kNoSpace, kTargetDiskFailed };
+  enum class Kind : uint8_t {
+    kNodeDown,
+    kSourceStalled,
+    kSourceDamaged,
+    kNoSpace,
+    kTargetDiskFailed
+  };
   Kind kind = Kind::kNodeDown;
   std::string message;
 };

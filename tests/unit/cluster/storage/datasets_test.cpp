@@ -287,7 +287,8 @@ TEST(Datasets, WithoutDisksReportTheLossOfEveryHolderAndCanBeRestored) {
   for (TaskNode* server : cluster.servers) server->storage_host.has_disks = false;
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
   for (TaskNode* holder : cluster.list_holders("a")) cluster.network.crash_node(holder->node);
-  EXPECT_THAT(cluster.fetch_dataset(*cluster.client, "a"), HasSubstr("every holder"));
+  EXPECT_THAT(cluster.fetch_dataset(*cluster.client, "a"),
+              testing::AllOf(HasSubstr("every holder"), HasSubstr("usable again")));
   EXPECT_TRUE(cluster.put_dataset(*cluster.client, "a", "other"));
   ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
   EXPECT_EQ(cluster.fetch_dataset(*cluster.client, "a"), "value");

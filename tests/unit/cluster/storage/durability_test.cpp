@@ -331,6 +331,93 @@ TEST(Durability, AForcedRecoveryAdoptsFilesThatTheCatalogLacks) {
   EXPECT_TRUE(cluster.is_value_readable());
 }
 
+TEST(Durability, AForcedRecoveryListsAdoptedDatasetsBeforeLaterPuts) {
+  DurableCluster cluster(1);
+  for (const char* name : {"c", "b"})
+    ASSERT_FALSE(cluster.put_dataset(*cluster.client, name, name));
+  cluster.network.run_for(2s);
+  const SimulatedDrive follower_drive = cluster.storage.drives.at("m0");
+  cluster.restart_all_machines(
+      [&] {
+        cluster.storage.drives.at("m0") = {};
+        for (const char* name : {"c", "b"})
+          cluster.write_catalog(get_dataset_key(name), std::nullopt);
+      },
+      2);
+  cluster.network.run_for(2s);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "a"));
+  cluster.storage.drives["m1"] = follower_drive;
+  cluster.add_server({.name = "follower", .machine = "m1"}).storage_host.cluster_id = 2;
+  cluster.network.run_for(5s);
+  std::map<Revision, std::string> keys;
+  for (const auto& [key, record] : list_file_records(cluster.storage))
+    keys[record.first_revision] = key;
+  EXPECT_THAT(keys, testing::ElementsAre(testing::Pair(testing::_, "dataset/c"),
+                                         testing::Pair(testing::_, "dataset/b"),
+                                         testing::Pair(testing::_, "dataset/a")));
+}
+
+TEST(Durability, AReplacedReplicaRestoresAFileWhoseListedReplicasAreLost) {
+  DurableCluster cluster(5);
+  ASSERT_FALSE(cluster.put_value());
+  const std::string machine = cluster.list_replicas().front();
+  cluster.crash_machine(machine);
+  cluster.network.run_for(90s);
+  const std::vector<std::string> listed_machines = cluster.list_replicas();
+  ASSERT_THAT(listed_machines, Not(Contains(machine)));
+  for (const std::string& listed : listed_machines) cluster.get_replica_content(listed)[7] ^= 1;
+  cluster.add_server({.name = "returned", .machine = machine});
+  cluster.network.run_for(2min);
+  EXPECT_THAT(cluster.list_replicas(), SizeIs(3));
+  EXPECT_TRUE(is_storage_collected(cluster.storage));
+}
+
+TEST(Durability, ADrainOfEveryMachineWithAReplicaMovesOne) {
+  DurableCluster cluster(5);
+  ASSERT_FALSE(cluster.put_value());
+  const std::vector<std::string> machines = cluster.list_replicas();
+  std::vector<TaskNode*> drained_servers;
+  for (TaskNode* server : cluster.servers) {
+    if (std::ranges::count(machines, server->node.membership.get_self().machine) == 0) continue;
+    server->node.membership.set_draining(true);
+    drained_servers.push_back(server);
+  }
+  cluster.network.run_for(1s);
+  for (TaskNode* server : drained_servers)
+    ASSERT_TRUE(cluster.network.run_until([&] { return server->continue_drain(); }, 5s));
+  for (const std::string& machine : machines) cluster.destroy_machine(machine);
+  EXPECT_THAT(cluster.list_replicas(), Not(testing::IsEmpty()));
+}
+
+TEST(Durability, ARestartedServerDoesNotWaitForAMachineThatIsLost) {
+  DurableCluster cluster(4);
+  cluster.crash_machine("m3");
+  cluster.network.run_for(70s);
+  cluster.crash_machine("m0");
+  TaskNode& restarted = cluster.add_server({.name = "n0", .machine = "m0"});
+  cluster.network.run_for(2s);
+  cluster.storage.drives.at("m1").is_failing = true;
+  EXPECT_FALSE(cluster.put_dataset(restarted, "a", cluster.value, {restarted.get_id()}));
+}
+
+TEST(Durability, APutThatOverlapsADecommissionIsWrittenAgain) {
+  DurableCluster cluster(2);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "earlier", cluster.value));
+  cluster.write_catalog(make_store_key(kDecommissionedPrefix, get_simulated_store_id("m0")), "m0");
+  ASSERT_FALSE(cluster.put_value());
+  EXPECT_THAT(cluster.list_replicas(), testing::ElementsAre("m1"));
+}
+
+TEST(Durability, AStoppingLeaderFlushesItsMarkers) {
+  DurableCluster cluster(1);
+  ASSERT_FALSE(cluster.put_dataset(*cluster.client, "a", "value"));
+  ASSERT_TRUE(cluster.network.run_until([&] { return cluster.servers[0]->storage.flush_markers(); },
+                                        100ms));
+  cluster.restart_all_machines([&] { cluster.storage.quorum.start_outage(1h); });
+  cluster.network.run_for(10s);
+  EXPECT_EQ(cluster.fetch_dataset(*cluster.client, "a"), "value");
+}
+
 TEST(Durability, StatusCountsUnderReplicatedFiles) {
   DurableCluster cluster(3);
   ASSERT_FALSE(cluster.put_value());

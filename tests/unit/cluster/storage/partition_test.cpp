@@ -66,6 +66,18 @@ TEST(Partition, MapsSucceedWhileNoSideHasAQuorum) {
   }
 }
 
+TEST(Partition, AClientThatReachesEverySideReadsDatasetsWithoutAQuorum) {
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    PartitionedCluster cluster(seed);
+    const std::vector<std::string> names = cluster.put_datasets(*cluster.client);
+    cluster.partition_servers(2, false);
+    cluster.network.run_for(15s);
+    for (const std::string& name : names)
+      EXPECT_THAT(cluster.fetch_dataset(*cluster.client, name), testing::EndsWith("x" + name));
+  }
+}
+
 TEST(Partition, AMapFindsDatasetsThatWerePutWhileItsEntryWasCutOff) {
   for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
